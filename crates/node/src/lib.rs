@@ -1,0 +1,3 @@
+//! A Sinbrook node: the process around the protocol core.
+
+pub mod store;

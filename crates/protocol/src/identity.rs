@@ -1,0 +1,182 @@
+//! Keys, signatures, hashes and identifiers.
+
+use ed25519_dalek::{Signer as _, SigningKey, VerifyingKey};
+use hmac::{Hmac, KeyInit, Mac};
+use serde::{Deserialize, Serialize};
+use sha2::{Digest as _, Sha256};
+
+/// A string is not the hexadecimal form of a key, hash or identifier.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{text:?} is not {digit_count} hexadecimal digits")]
+pub struct ParseHexError {
+    text: String,
+    digit_count: usize,
+}
+
+/// Defines a fixed-size byte string that is hexadecimal in text and raw in binary formats.
+macro_rules! define_bytes {
+    ($(#[$attribute:meta])* $name:ident, $length:literal) => {
+        $(#[$attribute])*
+        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        pub struct $name(pub [u8; $length]);
+
+        impl std::fmt::Display for $name {
+            fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                formatter.write_str(&hex::encode(self.0))
+            }
+        }
+
+        impl std::fmt::Debug for $name {
+            fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                formatter.write_str(&hex::encode(&self.0[..4]))
+            }
+        }
+
+        impl std::str::FromStr for $name {
+            type Err = ParseHexError;
+            fn from_str(text: &str) -> Result<Self, ParseHexError> {
+                let mut bytes = [0; $length];
+                hex::decode_to_slice(text, &mut bytes)
+                    .map_err(|_| ParseHexError { text: text.into(), digit_count: 2 * $length })?;
+                Ok(Self(bytes))
+            }
+        }
+
+        impl Serialize for $name {
+            fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                if serializer.is_human_readable() {
+                    serializer.collect_str(self)
+                } else {
+                    serializer.serialize_bytes(&self.0)
+                }
+            }
+        }
+
+        impl<'de> Deserialize<'de> for $name {
+            fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                if deserializer.is_human_readable() {
+                    String::deserialize(deserializer)?.parse().map_err(serde::de::Error::custom)
+                } else {
+                    serde_bytes::deserialize(deserializer).map(Self)
+                }
+            }
+        }
+    };
+}
+
+define_bytes!(
+    /// An Ed25519 public key, which is a firm's identity.
+    PublicKey, 32
+);
+define_bytes!(
+    /// An Ed25519 signature.
+    Signature, 64
+);
+define_bytes!(
+    /// A SHA-256 hash.
+    Digest, 32
+);
+define_bytes!(
+    /// A message authentication code that only its author can verify.
+    Authenticator, 16
+);
+define_bytes!(
+    /// Identifies a trustline at both ends. It is a hash of the two public keys.
+    TrustlineId, 16
+);
+define_bytes!(
+    /// Identifies a lift. It is the hash lock: the SHA-256 hash of the lift's [`Secret`].
+    LiftId, 32
+);
+define_bytes!(
+    /// The preimage of a [`LiftId`]. Whoever shows it proves that the initiator revealed it.
+    Secret, 32
+);
+
+/// The index of a trustline within one node. Indexes count up from 0 and are never reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LinkId(pub u32);
+
+impl LinkId {
+    /// Returns the value as a vector index.
+    pub fn get_index(self) -> usize {
+        self.0 as usize
+    }
+}
+
+impl Digest {
+    /// Hashes the concatenation of `parts`.
+    pub fn compute(parts: &[&[u8]]) -> Self {
+        Self(parts.iter().fold(Sha256::new(), |hasher, part| hasher.chain_update(part)).finalize().into())
+    }
+}
+
+impl TrustlineId {
+    /// Returns the identifier of the trustline between two keys, in either order.
+    pub fn from_keys(first: PublicKey, second: PublicKey) -> Self {
+        let digest = Digest::compute(&[b"sinbrook trustline 1", &first.min(second).0, &first.max(second).0]);
+        Self(std::array::from_fn(|index| digest.0[index]))
+    }
+}
+
+impl Secret {
+    /// Returns the lift that this secret unlocks.
+    pub fn get_lift_id(&self) -> LiftId {
+        LiftId(Digest::compute(&[&self.0]).0)
+    }
+}
+
+impl PublicKey {
+    /// Returns whether `signature` is this key's Ed25519 signature of `message`.
+    pub fn verify(&self, message: &[u8], signature: &Signature) -> bool {
+        let signature = ed25519_dalek::Signature::from_bytes(&signature.0);
+        VerifyingKey::from_bytes(&self.0).is_ok_and(|key| key.verify_strict(message, &signature).is_ok())
+    }
+}
+
+/// A node's private key operations. The simulator substitutes a cheaper scheme for [`Identity`] in large runs.
+pub trait Signer: Send {
+    /// Returns the node's public key.
+    fn get_public_key(&self) -> PublicKey;
+    /// Signs `message`.
+    fn sign(&self, message: &[u8]) -> Signature;
+    /// Returns whether `signature` is the signature of `message` by `key`.
+    fn verify(&self, key: &PublicKey, message: &[u8], signature: &Signature) -> bool;
+    /// Computes a code for `message` that depends only on the private key, so it survives an empty disk.
+    fn authenticate(&self, message: &[u8]) -> Authenticator;
+}
+
+/// An Ed25519 key pair.
+#[derive(Clone)]
+pub struct Identity {
+    signing_key: SigningKey,
+    authentication_key: Hmac<Sha256>,
+}
+
+impl Identity {
+    /// Derives the key pair from its 32-byte private seed.
+    pub fn from_seed(seed: [u8; 32]) -> Self {
+        let key = Digest::compute(&[b"sinbrook authenticator 1", &seed]);
+        let authentication_key = Hmac::new_from_slice(&key.0).expect("HMAC accepts keys of any length");
+        Self { signing_key: SigningKey::from_bytes(&seed), authentication_key }
+    }
+}
+
+impl Signer for Identity {
+    fn get_public_key(&self) -> PublicKey {
+        PublicKey(self.signing_key.verifying_key().to_bytes())
+    }
+
+    fn sign(&self, message: &[u8]) -> Signature {
+        Signature(self.signing_key.sign(message).to_bytes())
+    }
+
+    fn verify(&self, key: &PublicKey, message: &[u8], signature: &Signature) -> bool {
+        key.verify(message, signature)
+    }
+
+    fn authenticate(&self, message: &[u8]) -> Authenticator {
+        let code = self.authentication_key.clone().chain_update(message).finalize().into_bytes();
+        Authenticator(std::array::from_fn(|index| code[index]))
+    }
+}

@@ -1,0 +1,123 @@
+//! The inputs and outputs of a [`Node`](super::Node).
+
+use std::collections::BTreeMap;
+
+use crate::storage::TrustlineRecord;
+use crate::trustline::{Rejection, Side};
+use crate::wire::Frame;
+use crate::{Amount, LinkId, TrustlineId};
+
+/// The settings of one run of a node.
+#[derive(Clone, Debug)]
+pub struct NodeOptions {
+    /// Random bytes that are secret and new in every run. Lift secrets derive from them.
+    pub seed: [u8; 32],
+    /// Whether the node takes part in clearing.
+    pub is_clearing_enabled: bool,
+}
+
+/// The driver's identifier for a submission.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RequestId(pub u64);
+
+/// What a node asks its driver to do.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Output {
+    /// Send a frame on the current connection of the link.
+    Frame(LinkId, Frame),
+    /// Close the current connection of the link and dial again. The node already counts it as disconnected.
+    Disconnect(LinkId, DisconnectReason),
+    /// Answer a submitted document.
+    Reply(RequestId, Result<DocumentState, SubmitError>),
+    /// Answer a submitted barrier.
+    Barrier(RequestId),
+}
+
+/// Why a node closes a connection.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DisconnectReason {
+    /// The peer left a ping unanswered.
+    #[error("the peer did not answer a ping")]
+    Timeout,
+    /// The peer broke the protocol, or its log differs from this one.
+    #[error("protocol violation: {0}")]
+    Violation(String),
+}
+
+/// The result of an accepted document.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DocumentState {
+    /// Both ends have written it durably.
+    Saved,
+    /// The same document was saved by an earlier request.
+    AlreadySaved,
+    /// It waits in the durable outbox.
+    Queued,
+}
+
+/// Why a document is not accepted.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SubmitError {
+    /// The trustline refuses it. The cause is never `Duplicate` or `Blocked`.
+    #[error(transparent)]
+    Rejected(#[from] Rejection),
+    /// Too many documents of this trustline are not saved yet.
+    #[error("the trustline's outbox is full ({0} documents)")]
+    OutboxFull(usize),
+}
+
+/// A trustline as its node sees it.
+#[derive(Clone, Copy, Debug)]
+pub struct TrustlineView<'a> {
+    /// The identifier that both ends use.
+    pub id: TrustlineId,
+    /// This node's side.
+    pub side: Side,
+    /// The peer, and the state after the entries that both ends have.
+    pub record: &'a TrustlineRecord,
+    /// There is a connection.
+    pub is_connected: bool,
+    /// The current connection has compared the logs and found them equal.
+    pub is_synced: bool,
+    /// The trustline has been synced at some time in this run, so the view is not that of an old disk.
+    pub has_caught_up: bool,
+    /// The number of this node's documents that are not saved yet.
+    pub pending_count: usize,
+    /// The peer's protocol violation that ended a connection since the trustline was last synced.
+    pub violation: Option<&'a str>,
+}
+
+impl TrustlineView<'_> {
+    /// Returns the `host:port` to dial: the one in the peer's profile, or else the one that the user gave.
+    pub fn get_dial_address(&self) -> Option<&str> {
+        let profile = &self.record.state.parties[self.side.get_opposite()].profile;
+        profile.address.as_deref().or(self.record.dial_address.as_deref())
+    }
+}
+
+/// The counters of one run of a node.
+#[derive(Clone, Debug, Default)]
+pub struct Statistics {
+    /// Messages sent, by kind.
+    pub sent_messages: BTreeMap<&'static str, u64>,
+    /// Messages received.
+    pub received_message_count: u64,
+    /// Frames sent.
+    pub sent_frame_count: u64,
+    /// Transactions written.
+    pub commit_count: u64,
+    /// Lifts that this node initiated.
+    pub started_lift_count: u64,
+    /// Lifts for which this node's verdict was to commit.
+    pub committed_lift_count: u64,
+    /// Lifts for which this node's verdict was to abort.
+    pub aborted_lift_count: u64,
+    /// Lifts that changed only one of this node's edges.
+    pub split_lift_count: u64,
+    /// Unfinished lifts.
+    pub open_lift_count: u64,
+    /// The receivables that lifts cancelled in entries that both ends have. Each edge counts at its creditor.
+    pub cleared_amount: Amount,
+    /// Connections that this node closed after an unanswered ping.
+    pub timeout_count: u64,
+}

@@ -1,0 +1,58 @@
+//! Times and calendar dates.
+
+use std::ops::{Add, Sub};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// Microseconds since the Unix epoch.
+///
+/// The `now` that the core receives is the *protocol clock*: the wall clock at process start plus monotonic time.
+/// It never steps during a run. The operators saturate, because peers supply times too.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Time(pub i64);
+
+impl Time {
+    /// Returns this time moved by a signed number of microseconds.
+    pub fn shift(self, microseconds: i64) -> Self {
+        Self(self.0.saturating_add(microseconds))
+    }
+
+    /// Returns the UTC date.
+    pub fn get_date(self) -> Date {
+        Date(self.0.div_euclid(86_400_000_000) as i32)
+    }
+}
+
+impl Add<Duration> for Time {
+    type Output = Self;
+    fn add(self, duration: Duration) -> Self {
+        self.shift(duration.as_micros() as i64)
+    }
+}
+
+impl Sub<Duration> for Time {
+    type Output = Self;
+    fn sub(self, duration: Duration) -> Self {
+        self.shift(-(duration.as_micros() as i64))
+    }
+}
+
+impl Sub for Time {
+    type Output = Duration;
+    /// Returns zero if `earlier` is later.
+    fn sub(self, earlier: Self) -> Duration {
+        Duration::from_micros(self.0.saturating_sub(earlier.0).max(0) as u64)
+    }
+}
+
+/// Days since 1970-01-01.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Date(pub i32);
+
+impl Date {
+    /// Returns whether the date lies in the years 1900 to 2999, the range that a log accepts.
+    pub fn is_in_range(self) -> bool {
+        (-25_567..376_200).contains(&self.0)
+    }
+}

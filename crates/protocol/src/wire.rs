@@ -1,0 +1,120 @@
+//! What neighbours send each other.
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::discovery::DiscoveryMessage;
+use crate::identity::{Authenticator, LiftId, Secret};
+use crate::lift::Verdict;
+use crate::trustline::{Entry, Head, Operation, Rejection, SignedHead};
+use crate::{Signature, Time};
+
+/// The version in [`Message::Hello`]. Peers with different versions do not connect.
+pub const PROTOCOL_VERSION: u32 = 1;
+/// The largest encoded [`Frame`] that a node sends or accepts.
+pub const MAX_FRAME_BYTES: usize = 4 << 20;
+
+/// Everything that a node has for one neighbour at one moment. A connection delivers frames in order.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Frame {
+    /// The sender's protocol clock.
+    pub sent_at: Time,
+    /// The sender's lowest recent value of (its clock at arrival − `sent_at`) in microseconds. The two directions
+    /// together bound the clock offset.
+    pub min_transit: Option<i64>,
+    /// The number of frames that the sender has received on this connection.
+    pub received_count: u64,
+    /// The sender expects a frame that acknowledges this one.
+    pub needs_acknowledgement: bool,
+    /// The messages, in order.
+    pub messages: Vec<Message>,
+}
+
+/// One message of a [`Frame`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Message {
+    /// The first message of a connection.
+    Hello {
+        /// The sender's [`PROTOCOL_VERSION`].
+        version: u32,
+        /// From the follower: its signed head.
+        follower_head: Option<SignedHead>,
+    },
+    /// The sequencer asks for a batch of the follower's entries.
+    Fetch {
+        /// The first entry that it needs.
+        first_sequence: u64,
+    },
+    /// Consecutive entries: new ones from the sequencer, or the follower's answer to [`Message::Fetch`].
+    Entries {
+        /// The sequence number of the first entry.
+        first_sequence: u64,
+        /// The entries.
+        entries: Vec<Entry>,
+        /// The sequencer's signature of the head after the last entry.
+        signature: Signature,
+    },
+    /// The follower has this head durably.
+    Acknowledge(SignedHead),
+    /// The sequencer has found that both ends have this head, and starts to append.
+    Synced(Head),
+    /// The follower asks the sequencer to append an entry.
+    Propose {
+        /// See [`Origin::Follower`](crate::trustline::Origin::Follower).
+        nonce: u64,
+        /// See [`Origin::Follower`](crate::trustline::Origin::Follower).
+        authenticator: Authenticator,
+        /// The operation.
+        operation: Operation,
+    },
+    /// The sequencer refuses a proposal.
+    Reject {
+        /// The nonce of the proposal.
+        nonce: u64,
+        /// The cause.
+        rejection: Rejection,
+    },
+    /// The sender's current signal for a lift that is reserved on this trustline.
+    Lift(LiftId, Signal),
+    /// The sender's clearing switch. The first one on a connection also marks the end of the repeated lift signals.
+    Clearing {
+        /// How often the sender has switched clearing in this run. It is on if the count is odd.
+        switch_count: u32,
+        /// The receiver's count, as far as the sender knows it.
+        peer_switch_count: Option<u32>,
+    },
+    /// Soft state of loop detection.
+    Discovery(DiscoveryMessage),
+    /// Asks for a [`Message::Pong`].
+    Ping,
+    /// Answers a [`Message::Ping`], after all writes that preceded it are durable.
+    Pong,
+}
+
+/// What a node tells a neighbour about a lift. It is state, and is repeated on every new connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Signal {
+    /// The initiator got its reservation back in time.
+    Reveal(Secret),
+    /// No upstream node has seen the secret by the reveal cutoff.
+    Poll,
+    /// An upstream node has aborted.
+    Cancel,
+    /// The sender's verdict. A follower adds its [`Settle::consent`](crate::trustline::Settle::consent).
+    Decided(Verdict, Option<Authenticator>),
+}
+
+/// Bytes are not the binary form of the expected type.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("malformed binary value: {0}")]
+pub struct DecodeError(String);
+
+/// Returns the binary form of `value`, which frames, hashes and stores use.
+pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
+    postcard::to_vec(value).expect("protocol types serialize without error")
+}
+
+/// Parses the result of [`encode`].
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
+    postcard::from_bytes_exact(bytes).map_err(|error| DecodeError(error.to_string()))
+}

@@ -1,0 +1,3 @@
+//! The `sinbrook` command line.
+
+fn main() {}

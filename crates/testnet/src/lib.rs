@@ -1,0 +1,1 @@
+//! Test networks: workloads, real processes, the simulator and the checks that both share.
