@@ -1,10 +1,14 @@
-//! The ledger database.
+//! The ledger database: one SQLite file with a single writer, the [`Store`], and any number of [`Reader`]s.
 
-#![allow(unused_variables)]
+mod reader;
+mod schema;
+mod writer;
 
-use std::path::Path;
+use std::path::PathBuf;
 
-use sinbrook_protocol::storage::{Archive, Snapshot, WriteBatch};
+pub use reader::Reader;
+pub use schema::{FORMAT_VERSION, LEDGER_FILE_NAME};
+pub use writer::Store;
 
 /// Why the ledger cannot be read or written.
 #[derive(Debug, thiserror::Error)]
@@ -12,29 +16,16 @@ pub enum StoreError {
     /// SQLite reported an error.
     #[error("ledger database: {0}")]
     Database(#[from] rusqlite::Error),
-}
-
-/// The only writer of a ledger. The storage thread owns it.
-pub struct Store {}
-
-impl Store {
-    /// Opens or creates `ledger.sqlite` in `data_directory`.
-    pub fn open(data_directory: &Path) -> Result<Self, StoreError> {
-        unimplemented!()
-    }
-
-    /// Reads what the core needs at start.
-    pub fn load_snapshot(&self) -> Result<Snapshot, StoreError> {
-        unimplemented!()
-    }
-
-    /// Returns the core's read access to history.
-    pub fn open_archive(&self) -> Result<Box<dyn Archive>, StoreError> {
-        unimplemented!()
-    }
-
-    /// Writes `batch` as one transaction, and returns when it is durable.
-    pub fn commit(&mut self, batch: WriteBatch) -> Result<(), StoreError> {
-        unimplemented!()
-    }
+    /// A file operation failed.
+    #[error("ledger file: {0}")]
+    Io(#[from] std::io::Error),
+    /// The file is not a ledger.
+    #[error("{0} is not a Sinbrook ledger")]
+    NotLedger(PathBuf),
+    /// A later release wrote the ledger.
+    #[error("the ledger has format version {0}, but this release reads up to {FORMAT_VERSION}: upgrade sinbrook")]
+    NewerFormat(i32),
+    /// A row is missing or cannot be decoded.
+    #[error("the ledger is corrupt: {0}")]
+    Corrupt(String),
 }
