@@ -1,0 +1,77 @@
+//! The tables, their keys and the format version.
+
+use std::path::Path;
+
+use rusqlite::{Connection, Row};
+use serde::de::DeserializeOwned;
+use sinbrook_protocol::trustline::{DocumentKind, Side};
+use sinbrook_protocol::{LinkId, wire};
+
+use super::StoreError;
+
+/// The name of the database in a data directory. The names of its auxiliary files start with it.
+pub const LEDGER_FILE_NAME: &str = "ledger.sqlite";
+
+/// The format that this release writes. It covers the tables and the encoding of their records.
+pub const FORMAT_VERSION: i32 = 1;
+
+/// "Sinb", which marks the file as a ledger.
+const APPLICATION_ID: i32 = 0x5369_6e62;
+
+const SEQUENCE_BITS: u32 = 40;
+
+/// The highest sequence number that an entry key can hold.
+pub(super) const MAX_SEQUENCE: u64 = (1 << SEQUENCE_BITS) - 1;
+
+/// Every `record` is a postcard-encoded value of [`sinbrook_protocol::storage`].
+const TABLES: &str = "
+    CREATE TABLE trustlines (link INTEGER PRIMARY KEY, record BLOB NOT NULL);
+    CREATE TABLE entries (key INTEGER PRIMARY KEY, record BLOB NOT NULL);
+    CREATE TABLE documents (link INTEGER, namespace INTEGER, number TEXT, sequence INTEGER NOT NULL,
+        PRIMARY KEY (link, namespace, number)) WITHOUT ROWID;
+    CREATE TABLE outbox (link INTEGER, position INTEGER, record BLOB NOT NULL,
+        PRIMARY KEY (link, position)) WITHOUT ROWID;
+    CREATE TABLE lifts (lift_id BLOB PRIMARY KEY, record BLOB NOT NULL) WITHOUT ROWID;
+    CREATE TABLE refusals (id INTEGER PRIMARY KEY, record BLOB NOT NULL);
+    CREATE TABLE splits (lift_id BLOB PRIMARY KEY, record BLOB NOT NULL) WITHOUT ROWID;";
+
+/// Returns whether the database has no tables yet.
+pub(super) fn is_empty(connection: &Connection) -> rusqlite::Result<bool> {
+    connection.query_row("SELECT count(*) = 0 FROM sqlite_schema", [], |row| row.get(0))
+}
+
+/// Creates the tables in one transaction.
+pub(super) fn create_tables(connection: &Connection) -> rusqlite::Result<()> {
+    connection.execute_batch(&format!(
+        "BEGIN; {TABLES} PRAGMA application_id = {APPLICATION_ID}; PRAGMA user_version = {FORMAT_VERSION}; COMMIT;"
+    ))
+}
+
+/// Refuses a database that is not a ledger of a known format.
+pub(super) fn check_format(connection: &Connection, path: &Path) -> Result<(), StoreError> {
+    let read_pragma = |name| connection.pragma_query_value(None, name, |row| row.get::<_, i32>(0));
+    if read_pragma("application_id")? != APPLICATION_ID {
+        return Err(StoreError::NotLedger(path.into()));
+    }
+    match read_pragma("user_version")? {
+        version if version > FORMAT_VERSION => Err(StoreError::NewerFormat(version)),
+        _ => Ok(()),
+    }
+}
+
+/// Returns the row id of an entry, which keeps each log contiguous and in order.
+pub(super) fn get_entry_key(link: LinkId, sequence: u64) -> i64 {
+    i64::from(link.0) << SEQUENCE_BITS | sequence.min(MAX_SEQUENCE) as i64
+}
+
+/// Returns the `namespace` column for the documents of one issuer and kind.
+pub(super) fn get_namespace(issuer: Side, kind: DocumentKind) -> i64 {
+    kind as i64 * 2 + issuer as i64
+}
+
+/// Decodes the `record` column at `index`.
+pub(super) fn decode_record<T: DeserializeOwned>(row: &Row<'_>, index: usize) -> Result<T, StoreError> {
+    let bytes = row.get_ref(index)?.as_blob().map_err(|error| StoreError::Corrupt(error.to_string()))?;
+    wire::decode(bytes)
+        .map_err(|error| StoreError::Corrupt(format!("cannot decode {}: {error}", std::any::type_name::<T>())))
+}
