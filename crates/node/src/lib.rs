@@ -1,3 +1,5 @@
 //! A Sinbrook node: the process around the protocol core.
 
+pub mod client;
+pub mod config;
 pub mod store;

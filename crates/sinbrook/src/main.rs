@@ -1,3 +1,50 @@
-//! The `sinbrook` command line.
+//! The `sinbrook` command line. Each module holds one command or group of commands.
 
-fn main() {}
+pub mod connection;
+mod init;
+
+use std::process::ExitCode;
+
+use clap::{CommandFactory, Parser, Subcommand};
+
+/// A peer-to-peer trade-credit network that cancels cyclic debt.
+#[derive(Parser)]
+#[command(name = "sinbrook", version)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Create a firm's data directory
+    Init(init::Arguments),
+    /// Print a shell completion script
+    Completion {
+        /// The shell that reads the script
+        shell: clap_complete::Shell,
+    },
+}
+
+fn run_command(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Init(arguments) => init::run_command(arguments),
+        Command::Completion { shell } => print_completion(shell),
+    }
+}
+
+fn print_completion(shell: clap_complete::Shell) -> anyhow::Result<()> {
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut Arguments::command(), "sinbrook", &mut script);
+    Ok(std::io::Write::write_all(&mut std::io::stdout(), &script)?)
+}
+
+fn main() -> ExitCode {
+    match run_command(Arguments::parse().command) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! A blocking client of a node's HTTP API.
+
+use std::io::{BufReader, Read};
+use std::path::Path;
+use std::time::Duration;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use serde_json::Value;
+use ureq::http::Response;
+use ureq::{Agent, Body, RequestBuilder};
+
+use crate::config::{Config, ConfigError};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Why a request has no result.
+#[derive(Debug, thiserror::Error)]
+pub enum ClientError {
+    /// The request or its response was not delivered.
+    #[error("no answer from the node at {url} ({cause}); check that `sinbrook run` is running")]
+    Transport {
+        /// The node's URL.
+        url: String,
+        /// The error.
+        cause: ureq::Error,
+    },
+    /// The node answered with an error.
+    #[error("{message}")]
+    Api {
+        /// The HTTP status code.
+        status: u16,
+        /// The error's `code`.
+        code: String,
+        /// The error's `message`.
+        message: String,
+    },
+    /// The response is not the expected JSON.
+    #[error("unexpected response from the node: {0}")]
+    Decode(#[from] serde_json::Error),
+}
+
+/// A connection pool to one node. Paths start with a slash, as in `/v1/status`.
+#[derive(Clone, Debug)]
+pub struct Client {
+    agent: Agent,
+    url: String,
+    authorization: String,
+}
+
+impl Client {
+    /// Returns a client of the API at `url`, such as `http://127.0.0.1:2001`.
+    pub fn new(url: &str, token: &str) -> Self {
+        // A proxy from the environment would see the token.
+        let config =
+            Agent::config_builder().proxy(None).http_status_as_error(false).timeout_connect(Some(CONNECT_TIMEOUT));
+        Self {
+            agent: config.build().into(),
+            url: url.trim_end_matches('/').into(),
+            authorization: format!("Bearer {token}"),
+        }
+    }
+
+    /// Returns a client of the node that runs in `data_directory`.
+    pub fn from_data_directory(data_directory: &Path) -> Result<Self, ConfigError> {
+        let config = Config::load(data_directory)?;
+        Ok(Self::new(&config.get_api_url(), &config.api_token))
+    }
+
+    /// Sends a `GET` request with `query`, which it escapes, and parses the response.
+    pub fn get<T: DeserializeOwned>(&self, path: &str, query: &[(&str, &str)]) -> Result<T, ClientError> {
+        parse_body(self.get_stream(path, query)?)
+    }
+
+    /// Sends a `GET` request, and returns the response body without buffering it.
+    pub fn get_stream(&self, path: &str, query: &[(&str, &str)]) -> Result<impl Read + use<>, ClientError> {
+        let request = self.authorize(self.agent.get(self.url.clone() + path)).query_pairs(query.iter().copied());
+        self.check_response(request.call())
+    }
+
+    /// Returns the items of every page of a list.
+    pub fn list_all<T: DeserializeOwned>(&self, path: &str, query: &[(&str, &str)]) -> Result<Vec<T>, ClientError> {
+        let mut items = Vec::new();
+        let mut cursor: Option<String> = None;
+        loop {
+            let mut query = [query, &[("limit", "1000")]].concat();
+            query.extend(cursor.as_deref().map(|cursor| ("cursor", cursor)));
+            let mut page: Value = self.get(path, &query)?;
+            items.extend(serde_json::from_value::<Vec<T>>(page["items"].take())?);
+            cursor = serde_json::from_value(page["next_cursor"].take())?;
+            if cursor.is_none() {
+                return Ok(items);
+            }
+        }
+    }
+
+    /// Sends a `POST` request with a JSON body, and parses the response.
+    pub fn post<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T, ClientError> {
+        self.send_json(self.agent.post(self.url.clone() + path), body)
+    }
+
+    /// Sends a `PUT` request with a JSON body, and parses the response.
+    pub fn put<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T, ClientError> {
+        self.send_json(self.agent.put(self.url.clone() + path), body)
+    }
+
+    fn send_json<T: DeserializeOwned>(
+        &self,
+        request: RequestBuilder<ureq::typestate::WithBody>,
+        body: &impl Serialize,
+    ) -> Result<T, ClientError> {
+        let response = self.authorize(request).content_type("application/json").send(serde_json::to_vec(body)?);
+        parse_body(self.check_response(response)?)
+    }
+
+    fn authorize<B>(&self, request: RequestBuilder<B>) -> RequestBuilder<B> {
+        request.header("authorization", &self.authorization)
+    }
+
+    fn check_response(&self, result: Result<Response<Body>, ureq::Error>) -> Result<impl Read + use<>, ClientError> {
+        let response = result.map_err(|cause| ClientError::Transport { url: self.url.clone(), cause })?;
+        let status = response.status();
+        let body = response.into_body().into_reader();
+        if status.is_success() {
+            return Ok(body);
+        }
+        let body: Value = parse_body(body).unwrap_or_default();
+        let get_field = |name: &str| body["error"][name].as_str().map_or_else(|| format!("HTTP {status}"), Into::into);
+        Err(ClientError::Api { status: status.as_u16(), code: get_field("code"), message: get_field("message") })
+    }
+}
+
+fn parse_body<T: DeserializeOwned>(body: impl Read) -> Result<T, ClientError> {
+    Ok(serde_json::from_reader(BufReader::new(body))?)
+}

@@ -1,0 +1,243 @@
+//! The files of a data directory other than the ledger: `config.toml` and `identity.key`.
+
+use std::fs::{self, DirBuilder, File, OpenOptions};
+use std::io::{self, Write};
+use std::net::SocketAddr;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use sinbrook_protocol::trustline::{Document, DocumentBody, Profile, Terms};
+use sinbrook_protocol::{Identity, PublicKey, Signer};
+
+/// The name of the settings file in a data directory.
+pub const CONFIG_FILE_NAME: &str = "config.toml";
+/// The name of the private key file in a data directory. It holds the Ed25519 seed as 64 hexadecimal digits.
+pub const IDENTITY_FILE_NAME: &str = "identity.key";
+
+const MIN_TOKEN_BYTES: usize = 16;
+
+/// Why a data directory cannot be read or written.
+#[derive(Debug, thiserror::Error)]
+pub enum ConfigError {
+    /// The operating system reported an error.
+    #[error("{}: {cause}", path.display())]
+    Io {
+        /// The file or directory.
+        path: PathBuf,
+        /// The error.
+        cause: io::Error,
+    },
+    /// A file or a setting is malformed.
+    #[error("{}: {message}", path.display())]
+    Invalid {
+        /// The file.
+        path: PathBuf,
+        /// The cause.
+        message: String,
+    },
+    /// The directory has no `config.toml`.
+    #[error("{} has no {CONFIG_FILE_NAME}; create it with `sinbrook init`", .0.display())]
+    NotInitialized(PathBuf),
+    /// The directory already has a `config.toml`.
+    #[error("{} already has a {CONFIG_FILE_NAME}", .0.display())]
+    AlreadyInitialized(PathBuf),
+}
+
+/// The settings of a node, as in `config.toml`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// The firm's name, which its peers see.
+    pub name: String,
+    /// The ISO 4217 code of every amount.
+    pub currency: String,
+    /// Whether the node takes part in clearing. `PUT /v1/clearing` rewrites it.
+    pub clearing: bool,
+    /// Where the node accepts peers. Without it, the node only dials.
+    pub listen_address: Option<SocketAddr>,
+    /// The `host:port` that peers dial.
+    pub advertised_address: Option<String>,
+    /// Where the node serves the HTTP API.
+    pub api_address: SocketAddr,
+    /// The bearer token for every request.
+    pub api_token: String,
+    /// The bearer token for `GET` requests only.
+    pub read_only_api_token: String,
+}
+
+impl Config {
+    /// Returns settings with new tokens, clearing on, and no inbound peer address.
+    pub fn new(name: &str, currency: &str, api_address: SocketAddr) -> Self {
+        Self {
+            name: name.into(),
+            currency: currency.to_ascii_uppercase(),
+            clearing: true,
+            listen_address: None,
+            advertised_address: None,
+            api_address,
+            api_token: hex::encode(generate_random_bytes::<20>()),
+            read_only_api_token: hex::encode(generate_random_bytes::<20>()),
+        }
+    }
+
+    /// Reads and validates `config.toml` in `data_directory`.
+    pub fn load(data_directory: &Path) -> Result<Self, ConfigError> {
+        let path = data_directory.join(CONFIG_FILE_NAME);
+        let text = fs::read_to_string(&path).map_err(|cause| match cause.kind() {
+            io::ErrorKind::NotFound => ConfigError::NotInitialized(data_directory.into()),
+            _ => ConfigError::Io { path: path.clone(), cause },
+        })?;
+        let config = toml::from_str::<Self>(&text).map_err(|error| error.to_string());
+        config
+            .and_then(|config| config.validate().map(|()| config))
+            .map_err(|message| ConfigError::Invalid { path, message })
+    }
+
+    /// Replaces `config.toml` in `data_directory` atomically and durably.
+    pub fn save(&self, data_directory: &Path) -> Result<(), ConfigError> {
+        let text = toml::to_string(self).expect("the settings are flat strings and booleans");
+        write_private_file(data_directory, CONFIG_FILE_NAME, &text)
+    }
+
+    /// Returns how the firm presents itself on a trustline.
+    pub fn get_profile(&self) -> Profile {
+        Profile { name: self.name.clone(), address: self.advertised_address.clone(), currency: self.currency.clone() }
+    }
+
+    /// Returns the URL at which a program on the same host reaches the API.
+    pub fn get_api_url(&self) -> String {
+        match self.api_address {
+            address if address.ip().is_unspecified() => format!("http://127.0.0.1:{}", address.port()),
+            address => format!("http://{address}"),
+        }
+    }
+
+    fn validate(&self) -> Result<(), String> {
+        if self.currency.len() != 3 || !self.currency.bytes().all(|byte| byte.is_ascii_uppercase()) {
+            return Err(format!("currency {:?} is not a three-letter ISO 4217 code such as EUR", self.currency));
+        }
+        if self.api_token.len().min(self.read_only_api_token.len()) < MIN_TOKEN_BYTES {
+            return Err(format!("api_token and read_only_api_token must have at least {MIN_TOKEN_BYTES} bytes"));
+        }
+        if self.api_token == self.read_only_api_token {
+            return Err("api_token and read_only_api_token must differ".into());
+        }
+        self.advertised_address.as_deref().map_or(Ok(()), validate_dial_address)?;
+        let body = DocumentBody::Open { profile: Box::new(self.get_profile()), terms: Terms::default() };
+        Document { number: "profile".into(), body }.validate().map_err(|rejection| rejection.to_string())
+    }
+}
+
+/// Checks that `address` has the form `host:port`.
+pub fn validate_dial_address(address: &str) -> Result<(), String> {
+    let is_host = |host: &str| (1..=190).contains(&host.len()) && host.bytes().all(|byte| byte.is_ascii_graphic());
+    match address.rsplit_once(':') {
+        Some((host, port))
+            if is_host(host) && !host.contains('/') && port.parse::<u16>().is_ok_and(|port| port > 0) =>
+        {
+            Ok(())
+        }
+        _ => Err(format!("address {address:?} is not of the form host:port")),
+    }
+}
+
+/// Creates `data_directory` with `config`, and returns the node's public key.
+///
+/// An `identity.key` that is already there is kept, which is how a node is recovered from its key alone.
+pub fn initialize_data_directory(data_directory: &Path, config: &Config) -> Result<PublicKey, ConfigError> {
+    let config_path = data_directory.join(CONFIG_FILE_NAME);
+    if config_path.exists() {
+        return Err(ConfigError::AlreadyInitialized(data_directory.into()));
+    }
+    config.validate().map_err(|message| ConfigError::Invalid { path: config_path, message })?;
+    DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(data_directory)
+        .map_err(|cause| ConfigError::Io { path: data_directory.into(), cause })?;
+    if !data_directory.join(IDENTITY_FILE_NAME).exists() {
+        let text = hex::encode(generate_random_bytes::<32>()) + "\n";
+        write_private_file(data_directory, IDENTITY_FILE_NAME, &text)?;
+    }
+    let public_key = load_identity(data_directory)?.get_public_key();
+    config.save(data_directory)?;
+    Ok(public_key)
+}
+
+/// Reads `identity.key` in `data_directory`.
+pub fn load_identity(data_directory: &Path) -> Result<Identity, ConfigError> {
+    let path = data_directory.join(IDENTITY_FILE_NAME);
+    let text = fs::read_to_string(&path).map_err(|cause| ConfigError::Io { path: path.clone(), cause })?;
+    let mut seed = [0; 32];
+    hex::decode_to_slice(text.trim(), &mut seed)
+        .map_err(|_| ConfigError::Invalid { path, message: "the key is not 64 hexadecimal digits".into() })?;
+    Ok(Identity::from_seed(seed))
+}
+
+/// Returns bytes from the operating system's secure random number generator.
+pub fn generate_random_bytes<const LENGTH: usize>() -> [u8; LENGTH] {
+    let mut bytes = [0; LENGTH];
+    getrandom::fill(&mut bytes).expect("the operating system provides random numbers");
+    bytes
+}
+
+/// Replaces a file atomically and durably with one that only its owner can read.
+fn write_private_file(directory: &Path, file_name: &str, text: &str) -> Result<(), ConfigError> {
+    let path = directory.join(file_name);
+    let temporary_path = path.with_added_extension("tmp");
+    let write = || {
+        let mut file = OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&temporary_path)?;
+        file.write_all(text.as_bytes())?;
+        file.sync_all()?;
+        fs::rename(&temporary_path, &path)?;
+        File::open(directory)?.sync_all()
+    };
+    write().map_err(|cause| ConfigError::Io { path, cause })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::PermissionsExt;
+
+    use super::*;
+
+    fn build_config() -> Config {
+        Config::new("Bakery", "eur", "127.0.0.1:2001".parse().unwrap())
+    }
+
+    #[test]
+    fn initializes_private_files_once() {
+        let directory = tempfile::tempdir().unwrap();
+        let config = build_config();
+        let public_key = initialize_data_directory(directory.path(), &config).unwrap();
+
+        assert_eq!(Config::load(directory.path()).unwrap(), config);
+        assert_eq!(load_identity(directory.path()).unwrap().get_public_key(), public_key);
+        for file_name in [CONFIG_FILE_NAME, IDENTITY_FILE_NAME] {
+            assert_eq!(fs::metadata(directory.path().join(file_name)).unwrap().permissions().mode() & 0o777, 0o600);
+        }
+        let result = initialize_data_directory(directory.path(), &config);
+        assert!(matches!(result, Err(ConfigError::AlreadyInitialized(_))));
+    }
+
+    #[test]
+    fn keeps_an_existing_key() {
+        let directory = tempfile::tempdir().unwrap();
+        let public_key = initialize_data_directory(directory.path(), &build_config()).unwrap();
+        fs::remove_file(directory.path().join(CONFIG_FILE_NAME)).unwrap();
+        assert_eq!(initialize_data_directory(directory.path(), &build_config()).unwrap(), public_key);
+    }
+
+    #[test]
+    fn names_the_invalid_setting() {
+        for (config, expected) in [
+            (Config { currency: "EURO".into(), ..build_config() }, "currency"),
+            (Config { name: " ".into(), ..build_config() }, "name"),
+            (Config { api_token: String::new(), ..build_config() }, "api_token"),
+            (Config { advertised_address: Some("bakery.example".into()), ..build_config() }, "host:port"),
+        ] {
+            assert!(config.validate().unwrap_err().contains(expected), "{expected}");
+        }
+    }
+}

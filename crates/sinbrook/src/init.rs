@@ -1,0 +1,84 @@
+//! `sinbrook init`.
+
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, ToSocketAddrs};
+use std::ops::Range;
+use std::path::PathBuf;
+
+use anyhow::Context;
+use sinbrook_node::config::{self, Config};
+
+/// Ports below the range from which Linux assigns ports to outbound sockets.
+const DEFAULT_PORTS: Range<u16> = 20_000..32_000;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The directory to create. An identity.key in it is kept
+    #[arg(long, env = "SINBROOK_DATA_DIRECTORY", value_name = "DIR")]
+    data_directory: PathBuf,
+    /// The firm's name, which its peers see
+    #[arg(long)]
+    name: String,
+    /// The ISO 4217 code of every amount, such as EUR
+    #[arg(long, value_name = "CODE")]
+    currency: String,
+    /// Where to accept peers [default: a free port on every interface]
+    #[arg(long, value_name = "IP:PORT")]
+    listen_address: Option<SocketAddr>,
+    /// The address that peers dial [default: this host's name and the listen port]
+    #[arg(long, value_name = "HOST:PORT")]
+    advertised_address: Option<String>,
+    /// Accept no inbound connections, as behind NAT: the node dials all of its peers
+    #[arg(long, conflicts_with_all = ["listen_address", "advertised_address"])]
+    no_listen: bool,
+    /// Where to serve the HTTP API [default: a free port on 127.0.0.1]
+    #[arg(long, value_name = "IP:PORT")]
+    api_address: Option<SocketAddr>,
+}
+
+pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    let api_address = choose_address(arguments.api_address, Ipv4Addr::LOCALHOST.into(), arguments.listen_address)?;
+    let mut config = Config::new(&arguments.name, &arguments.currency, api_address);
+    if !arguments.no_listen {
+        let listen_address = choose_address(arguments.listen_address, Ipv4Addr::UNSPECIFIED.into(), Some(api_address))?;
+        config.listen_address = Some(listen_address);
+        config.advertised_address = arguments.advertised_address.or_else(|| Some(get_dial_address(listen_address)));
+    }
+    let public_key = config::initialize_data_directory(&arguments.data_directory, &config)?;
+
+    let data_directory = arguments.data_directory.display();
+    println!("Created {data_directory} for {} ({}).", config.name, config.currency);
+    println!("  Public key  {public_key}");
+    println!("  Peers dial  {}", config.advertised_address.as_deref().unwrap_or("nothing: this node dials them"));
+    println!("  API         {} (the token is in {})", config.get_api_url(), config::CONFIG_FILE_NAME);
+    println!("Start the node with: sinbrook run --data-directory {data_directory}");
+    Ok(())
+}
+
+/// Returns `requested`, or else a free port on `default_ip`. The port differs from that of `other_address`.
+fn choose_address(
+    requested: Option<SocketAddr>,
+    default_ip: IpAddr,
+    other_address: Option<SocketAddr>,
+) -> anyhow::Result<SocketAddr> {
+    if let Some(address) = requested.filter(|address| address.port() != 0) {
+        return Ok(address);
+    }
+    let ip = requested.map_or(default_ip, |address| address.ip());
+    // A random start keeps apart the nodes that are created before any of them runs.
+    let offset = usize::from(u16::from_le_bytes(config::generate_random_bytes())) % DEFAULT_PORTS.len();
+    (DEFAULT_PORTS.cycle().skip(offset).take(DEFAULT_PORTS.len()))
+        .filter(|port| other_address.is_none_or(|address| address.port() != *port))
+        .map(|port| SocketAddr::new(ip, port))
+        .find(|address| TcpListener::bind(address).is_ok())
+        .with_context(|| format!("no port in {DEFAULT_PORTS:?} is free on {ip}"))
+}
+
+/// Returns the `host:port` at which other programs reach `listen_address`.
+fn get_dial_address(listen_address: SocketAddr) -> String {
+    if !listen_address.ip().is_unspecified() {
+        return listen_address.to_string();
+    }
+    let port = listen_address.port();
+    let address = format!("{}:{port}", rustix::system::uname().nodename().to_string_lossy());
+    if address.to_socket_addrs().is_ok() { address } else { format!("127.0.0.1:{port}") }
+}
