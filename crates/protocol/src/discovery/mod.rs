@@ -2,16 +2,20 @@
 //!
 //! All of it is soft state. It is never written to disk, and an error in it can cost time but no money.
 
-#![allow(unused_variables, dead_code)]
-
+mod claim;
+mod edges;
 mod plan;
+mod search;
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use crate::{Amount, LinkId, Time};
+use claim::Claims;
+use edges::Edges;
 use plan::PlanMessage;
+use search::{Search, SearchMessage};
 
 /// Identifies a claim around one loop. The reservations of the lift that follows carry it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -24,6 +28,16 @@ pub enum Role {
     Debtor,
     /// The peer owes this node. In a lift it is the downstream edge.
     Creditor,
+}
+
+impl Role {
+    /// Returns the peer's role on the same edge.
+    fn get_opposite(self) -> Self {
+        match self {
+            Self::Debtor => Self::Creditor,
+            Self::Creditor => Self::Debtor,
+        }
+    }
 }
 
 /// A trustline's debts less holds and open reservations. At most one of them is above zero.
@@ -64,22 +78,36 @@ pub enum ReservationStage {
 pub enum DiscoveryMessage {
     /// Pruning and planning.
     Plan(PlanMessage),
+    /// Searching and claiming.
+    Search(SearchMessage),
+    /// The sender has given up a claim.
+    Release(ClaimId),
 }
 
 impl DiscoveryMessage {
     /// Returns the name under which statistics count this message.
     pub fn get_kind(&self) -> &'static str {
-        "plan"
+        match self {
+            Self::Plan(message) => message.get_kind(),
+            Self::Search(SearchMessage::Probe(_)) => "probe",
+            Self::Search(SearchMessage::Match(_)) => "match",
+            Self::Search(SearchMessage::Claim(_)) => "claim",
+            Self::Release(_) => "release",
+        }
     }
 
     /// Returns whether a neighbour that does not acknowledge this message must leave the plan.
     pub fn needs_acknowledgement(&self) -> bool {
-        true
+        match self {
+            Self::Plan(message) => message.needs_acknowledgement(),
+            Self::Search(message) => matches!(message, SearchMessage::Claim(_)),
+            Self::Release(_) => false,
+        }
     }
 
     /// Returns whether the message may be dropped while its link is congested.
     pub fn is_droppable(&self) -> bool {
-        false
+        matches!(self, Self::Search(SearchMessage::Probe(_)))
     }
 }
 
@@ -107,52 +135,100 @@ pub enum DiscoveryOutput {
 /// Both ends see the same epochs, and messages arrive in order and only within their epoch. A debt change reaches an
 /// end before any message that its peer sent after seeing that change.
 #[derive(Debug)]
-pub struct Discovery {}
+pub struct Discovery {
+    edges: Edges,
+    claims: Claims,
+    search: Search,
+}
 
 impl Discovery {
     /// Creates the state of a node without links.
     pub fn new(seed: u64) -> Self {
-        Self {}
+        Self { edges: Edges::new(seed), claims: Claims::default(), search: Search::new(!seed) }
     }
 
     /// Starts an epoch: `link` is synced, and clearing is on at both ends.
-    pub fn handle_link_up(&mut self, now: Time, link: LinkId, debts: Debts, round_trip: Duration) {}
+    pub fn handle_link_up(&mut self, now: Time, link: LinkId, debts: Debts, round_trip: Duration) {
+        self.edges.handle_link_up(now, link, debts, round_trip);
+        self.search.handle_round_trip(round_trip);
+    }
 
     /// Ends the epoch of `link`.
-    pub fn handle_link_down(&mut self, now: Time, link: LinkId) {}
+    pub fn handle_link_down(&mut self, now: Time, link: LinkId) {
+        self.claims.handle_link_down(now, &mut self.edges, link);
+        self.edges.handle_link_down(now, link);
+    }
 
     /// Takes the debts of `link` after a log entry, and the reservation that the entry opened or settled.
-    pub fn handle_debts(&mut self, now: Time, link: LinkId, debts: Debts, event: Option<ReservationEvent>) {}
+    pub fn handle_debts(&mut self, now: Time, link: LinkId, debts: Debts, event: Option<ReservationEvent>) {
+        if !self.edges.is_up(link) {
+            return;
+        }
+        let plan_change = event.and_then(|event| {
+            self.claims.handle_reservation(now, &mut self.edges, link, event);
+            match event.stage {
+                ReservationStage::Reserved => Some((event.role, -event.amount)),
+                ReservationStage::Committed => None,
+                ReservationStage::Aborted => Some((event.role, event.amount)),
+            }
+        });
+        self.edges.planner.handle_debts(now, link, debts, plan_change);
+    }
 
     /// Takes a neighbour's message, whose values may be arbitrary.
-    pub fn handle_message(&mut self, now: Time, link: LinkId, message: DiscoveryMessage) {}
+    pub fn handle_message(&mut self, now: Time, link: LinkId, message: DiscoveryMessage) {
+        if !self.edges.is_up(link) {
+            return;
+        }
+        match message {
+            DiscoveryMessage::Plan(message) => self.edges.planner.handle_message(now, link, message),
+            DiscoveryMessage::Search(message) => {
+                self.edges.refresh();
+                self.search.handle_message(now, &mut self.edges, &mut self.claims, link, message);
+            }
+            DiscoveryMessage::Release(claim_id) => self.claims.handle_release(now, &mut self.edges, link, claim_id),
+        }
+    }
 
     /// Takes the queueing delay of a received frame: its transit time less the link's lowest recent one.
-    pub fn handle_queueing_delay(&mut self, now: Time, delay: Duration) {}
+    pub fn handle_queueing_delay(&mut self, _now: Time, delay: Duration) {
+        let smoothed_delay = self.search.handle_queueing_delay(delay);
+        self.edges.planner.set_queueing_delay(smoothed_delay);
+    }
 
     /// Returns the downstream link for a relay's upstream reservation, or `None` if this node has no such claim.
-    pub fn take_route(&mut self, now: Time, claim_id: ClaimId, upstream: LinkId, amount: Amount) -> Option<LinkId> {
-        None
+    pub fn take_route(&mut self, _now: Time, claim_id: ClaimId, upstream: LinkId, amount: Amount) -> Option<LinkId> {
+        self.claims.get_route(claim_id, upstream, amount)
     }
 
     /// Takes the news that a downstream reservation for `claim_id` was refused or will not be offered.
-    pub fn handle_lift_refused(&mut self, now: Time, claim_id: ClaimId) {}
+    pub fn handle_lift_refused(&mut self, now: Time, claim_id: ClaimId) {
+        self.claims.release(now, &mut self.edges, claim_id);
+    }
 
     /// Does the work that inputs and timers have made due. The node calls it once after each batch of inputs.
-    pub fn advance(&mut self, now: Time) {}
+    pub fn advance(&mut self, now: Time) {
+        self.claims.expire(now, &mut self.edges);
+        self.edges.planner.advance(now);
+        self.edges.refresh();
+        self.search.advance(now, &mut self.edges, &mut self.claims);
+    }
 
     /// Returns the next output.
     pub fn poll_output(&mut self) -> Option<DiscoveryOutput> {
-        None
+        self.edges.poll_output()
     }
 
     /// Returns when [`Discovery::advance`] is due without further input. It is `None` once nothing is left to clear.
     pub fn poll_timeout(&self) -> Option<Time> {
-        None
+        [self.edges.planner.poll_timeout(), self.claims.poll_timeout(), self.search.poll_timeout()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// Returns the sum of the plan on the edge of `link` in `role`, including its claimed part.
     pub fn get_plan(&self, link: LinkId, role: Role) -> Amount {
-        Amount::ZERO
+        self.edges.planner.get_plan(link, role)
     }
 }

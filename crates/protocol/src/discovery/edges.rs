@@ -1,0 +1,142 @@
+//! The plan as searches and claims see it: each edge's available amount, sorted.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::plan::Planner;
+use super::{Debts, DiscoveryMessage, DiscoveryOutput, Role};
+use crate::{Amount, LinkId, Time};
+
+/// The most claims and unsettled lifts on one link. It keeps the link below its limit of open reservations.
+const MAX_CLAIMS_PER_LINK: u8 = 48;
+
+/// The state of one link during an epoch.
+#[derive(Clone, Copy, Debug, Default)]
+struct LinkState {
+    /// The amounts under which the link's edges stand in [`Edges::sorted`], by role.
+    available: [Amount; 2],
+    /// What the creditor has claimed of this node's payable. The planner counts claims only at the creditor's end.
+    claimed_payable: Amount,
+    claim_count: u8,
+}
+
+/// The planner, an index of its edges, and the queue of outputs.
+#[derive(Debug)]
+pub struct Edges {
+    pub planner: Planner,
+    /// By link index; `None` outside an epoch.
+    links: Vec<Option<LinkState>>,
+    /// By role: the edges with an available amount, in ascending order of it.
+    sorted: [Vec<(Amount, LinkId)>; 2],
+    outputs: VecDeque<DiscoveryOutput>,
+}
+
+impl Edges {
+    pub fn new(seed: u64) -> Self {
+        Self { planner: Planner::new(seed), links: Vec::new(), sorted: Default::default(), outputs: VecDeque::new() }
+    }
+
+    pub fn handle_link_up(&mut self, now: Time, link: LinkId, debts: Debts, round_trip: Duration) {
+        self.links.resize(self.links.len().max(link.get_index() + 1), None);
+        self.links[link.get_index()].get_or_insert_default();
+        self.planner.handle_link_up(now, link, debts, round_trip);
+    }
+
+    pub fn handle_link_down(&mut self, now: Time, link: LinkId) {
+        if self.is_up(link) {
+            self.planner.handle_link_down(now, link);
+            self.set_available(link, [Amount::ZERO; 2]);
+            self.links[link.get_index()] = None;
+        }
+    }
+
+    pub fn is_up(&self, link: LinkId) -> bool {
+        self.get_link(link).is_some()
+    }
+
+    /// Returns how much a new claim can take of an edge.
+    pub fn get_available(&self, link: LinkId, role: Role) -> Amount {
+        self.get_link(link).map_or(Amount::ZERO, |state| state.available[role as usize])
+    }
+
+    /// Returns the edges on which at least `floor` is available, the widest last.
+    pub fn get_at_least(&self, role: Role, floor: Amount) -> &[(Amount, LinkId)] {
+        let sorted = &self.sorted[role as usize];
+        &sorted[sorted.partition_point(|&(available, _)| available < floor)..]
+    }
+
+    /// Returns the most that one loop through this node can carry.
+    pub fn get_width(&self) -> Amount {
+        let [payable, receivable] = self.sorted.each_ref().map(|sorted| sorted.last().map(|edge| edge.0));
+        payable.min(receivable).unwrap_or_default()
+    }
+
+    /// Changes the claimed amount of an edge, and the number of claims on its link.
+    pub fn adjust_claimed(&mut self, now: Time, link: LinkId, role: Role, change: Amount, count_change: i8) {
+        let Some(Some(state)) = self.links.get_mut(link.get_index()) else { return };
+        state.claim_count = state.claim_count.saturating_add_signed(count_change);
+        match role {
+            Role::Debtor => state.claimed_payable += change,
+            Role::Creditor => self.planner.adjust_claimed(now, link, change),
+        }
+        self.refresh_link(link);
+    }
+
+    /// Returns whether the neighbour has used up its quota of claims.
+    pub fn is_full(&self, link: LinkId) -> bool {
+        self.get_link(link).is_none_or(|state| state.claim_count >= MAX_CLAIMS_PER_LINK)
+    }
+
+    /// Brings the index up to date with the planner.
+    pub fn refresh(&mut self) {
+        while let Some(link) = self.planner.poll_changed_link() {
+            self.refresh_link(link);
+        }
+    }
+
+    /// Queues `message`, unless the epoch of `link` has ended.
+    pub fn send(&mut self, link: LinkId, message: DiscoveryMessage) {
+        if self.is_up(link) {
+            self.push_output(DiscoveryOutput::Send(link, message));
+        }
+    }
+
+    pub fn push_output(&mut self, output: DiscoveryOutput) {
+        self.outputs.push_back(output);
+    }
+
+    pub fn poll_output(&mut self) -> Option<DiscoveryOutput> {
+        let plan_message = self.planner.poll_message();
+        plan_message
+            .map(|(link, message)| DiscoveryOutput::Send(link, DiscoveryMessage::Plan(message)))
+            .or_else(|| self.outputs.pop_front())
+    }
+
+    fn get_link(&self, link: LinkId) -> Option<&LinkState> {
+        self.links.get(link.get_index())?.as_ref()
+    }
+
+    fn refresh_link(&mut self, link: LinkId) {
+        let Some(state) = self.get_link(link) else { return };
+        let payable = self.planner.get_available(link, Role::Debtor) - state.claimed_payable;
+        let receivable = self.planner.get_available(link, Role::Creditor);
+        let available = if self.is_full(link) { [Amount::ZERO; 2] } else { [payable, receivable] };
+        self.set_available(link, available.map(|amount| amount.max(Amount::ZERO)));
+    }
+
+    fn set_available(&mut self, link: LinkId, available: [Amount; 2]) {
+        let Some(state) = &mut self.links[link.get_index()] else { return };
+        let previous = std::mem::replace(&mut state.available, available);
+        for ((sorted, old), new) in self.sorted.iter_mut().zip(previous).zip(available) {
+            if old == new {
+                continue;
+            }
+            if let Ok(index) = sorted.binary_search(&(old, link)) {
+                sorted.remove(index);
+            }
+            if new > Amount::ZERO {
+                sorted.insert(sorted.partition_point(|&edge| edge < (new, link)), (new, link));
+            }
+        }
+    }
+}
