@@ -1,0 +1,257 @@
+//! Reads CSV files as people and spreadsheets save them.
+//!
+//! The separator is a comma, semicolon, tab or vertical bar. Rows above the header and empty rows are skipped. Column
+//! names are compared by their letters and digits, in any case, so `*Due Date` matches `due_date`.
+//!
+//! ```
+//! # use sinbrook_node::table::Table;
+//! let table = Table::open("Limits\n\nLender;Limit\nmill;1.240,50\n".as_bytes(), &["lender", "limit"])?;
+//! let (lender, limit) = (table.get_column("lender")?, table.get_column("limit")?);
+//! for row in table.read_rows() {
+//!     let row = row?;
+//!     assert_eq!((row.number, row.get_text(lender)), (4, "mill"));
+//!     assert_eq!(row.parse_amount(limit)?.to_string(), "1240.50");
+//! }
+//! # Ok::<(), sinbrook_node::table::TableError>(())
+//! ```
+
+mod decimal;
+
+use std::borrow::Cow;
+use std::fmt::Display;
+use std::io::Read;
+
+pub use decimal::{DecimalError, DecimalSeparator, parse_decimal};
+use encoding_rs::{Encoding, UTF_8};
+use sinbrook_protocol::Amount;
+
+const SEPARATORS: [u8; 4] = *b",;\t|";
+/// The header must be among this many rows at the start of the file.
+const HEADER_SEARCH_ROW_COUNT: usize = 50;
+/// A last line that the reader appends. If it ends up inside a cell, that cell's quote was never closed.
+const END_MARKER: &str = "\n\0";
+
+/// Why a table cannot be read.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum TableError {
+    /// The bytes are not text in the named encoding.
+    #[error("the file is not {0} text; save it as CSV UTF-8")]
+    Encoding(&'static str),
+    /// No row near the start has these columns.
+    #[error("no header row has the columns: {0}")]
+    MissingColumns(String),
+    /// Two columns have this name.
+    #[error("the header has more than one column named {0:?}")]
+    DuplicateColumn(String),
+    /// A row is malformed.
+    #[error("row {row_number}: {cause}")]
+    Row {
+        /// See [`Row::number`].
+        row_number: u64,
+        /// What is wrong with it.
+        cause: String,
+    },
+}
+
+/// Decodes `bytes` by their byte order mark, or else as `encoding`.
+pub fn decode_text<'a>(bytes: &'a [u8], encoding: &'static Encoding) -> Result<Cow<'a, str>, TableError> {
+    let (text, encoding, has_errors) = encoding.decode(bytes);
+    if has_errors || text.contains('\0') { Err(TableError::Encoding(encoding.name())) } else { Ok(text) }
+}
+
+/// Returns the form in which column names and keywords are compared: lowercase letters and digits.
+pub fn normalize_keyword(text: &str) -> String {
+    text.chars().filter(|character| character.is_alphanumeric()).flat_map(char::to_lowercase).collect()
+}
+
+/// A column of a [`Table`].
+#[derive(Clone, Copy, Debug)]
+pub struct Column<'a> {
+    index: usize,
+    /// The name as the file spells it.
+    pub name: &'a str,
+}
+
+/// A row that has at least one value.
+#[derive(Clone, Debug)]
+pub struct Row {
+    /// The line of the file on which it starts, from 1.
+    pub number: u64,
+    cells: csv::StringRecord,
+}
+
+impl Row {
+    /// Returns every cell, without surrounding white space.
+    pub fn get_cells(&self) -> impl Iterator<Item = &str> {
+        self.cells.iter().map(trim_cell)
+    }
+
+    /// Returns a cell without surrounding white space. A cell beyond the end of the row is empty.
+    pub fn get_text(&self, column: Column) -> &str {
+        self.cells.get(column.index).map_or("", trim_cell)
+    }
+
+    /// Returns a cell as an amount, in any spelling that is unambiguous by itself.
+    pub fn parse_amount(&self, column: Column) -> Result<Amount, TableError> {
+        parse_decimal(self.get_text(column), None)
+            .map_err(|error| self.create_error(format_args!("column {:?}: {error}", column.name)))
+    }
+
+    /// Returns an error that names this row.
+    pub fn create_error(&self, cause: impl Display) -> TableError {
+        TableError::Row { row_number: self.number, cause: cause.to_string() }
+    }
+
+    /// Returns whether a cell equals `name` as a keyword, which makes this row a candidate for the header.
+    pub fn has_column(&self, name: &str) -> bool {
+        self.find_columns(name).next().is_some()
+    }
+
+    fn find_columns(&self, name: &str) -> impl Iterator<Item = Column<'_>> {
+        let keyword = normalize_keyword(name);
+        let columns = self.get_cells().enumerate().map(|(index, name)| Column { index, name });
+        columns.filter(move |column| !column.name.is_empty() && normalize_keyword(column.name) == keyword)
+    }
+}
+
+/// A CSV file whose header has been found.
+#[derive(Debug)]
+pub struct Table<'a> {
+    text: Cow<'a, str>,
+    separator: u8,
+    header: Row,
+}
+
+impl<'a> Table<'a> {
+    /// Opens UTF-8 text, or UTF-16 with a byte order mark, whose header has all of `required_columns`.
+    pub fn open(bytes: &'a [u8], required_columns: &[&str]) -> Result<Self, TableError> {
+        let count_columns = |row: &Row| required_columns.iter().filter(|name| row.has_column(name)).count();
+        let table = Self::find(decode_text(bytes, UTF_8)?, count_columns);
+        let is_missing = |name: &&str| !table.as_ref().is_some_and(|table| table.header.has_column(name));
+        let missing_columns: Vec<&str> = required_columns.iter().copied().filter(is_missing).collect();
+        table
+            .filter(|_| missing_columns.is_empty())
+            .ok_or_else(|| TableError::MissingColumns(missing_columns.join(", ")))
+    }
+
+    /// Takes as the header the first row, under any separator, with the highest `score`. An empty file gives `None`.
+    pub fn find<Score: Ord>(text: Cow<'a, str>, score: impl Fn(&Row) -> Score) -> Option<Self> {
+        let candidates = SEPARATORS.into_iter().flat_map(|separator| {
+            let rows = split_rows(&text, separator).take(HEADER_SEARCH_ROW_COUNT).map_while(Result::ok);
+            rows.map(move |row| (separator, row))
+        });
+        let (separator, header) = candidates.min_by_key(|(_, row)| std::cmp::Reverse(score(row)))?;
+        Some(Self { text, separator, header })
+    }
+
+    /// Returns the header row.
+    pub fn get_header(&self) -> &Row {
+        &self.header
+    }
+
+    /// Returns an optional column.
+    pub fn find_column(&self, name: &str) -> Result<Option<Column<'_>>, TableError> {
+        let mut columns = self.header.find_columns(name);
+        match (columns.next(), columns.next()) {
+            (_, Some(_)) => Err(TableError::DuplicateColumn(name.into())),
+            (column, None) => Ok(column),
+        }
+    }
+
+    /// Returns a required column.
+    pub fn get_column(&self, name: &str) -> Result<Column<'_>, TableError> {
+        self.find_column(name)?.ok_or_else(|| TableError::MissingColumns(name.into()))
+    }
+
+    /// Returns the rows below the header.
+    ///
+    /// A value beyond the last named column is an error, because an unquoted `1,240.00` would be read as `1`.
+    pub fn read_rows(&self) -> impl Iterator<Item = Result<Row, TableError>> {
+        let named_columns = self.header.get_cells().enumerate().filter(|(_, name)| !name.is_empty());
+        let column_count = named_columns.last().map_or(0, |(index, _)| index + 1);
+        let rows = split_rows(&self.text, self.separator);
+        rows.skip_while(|row| row.as_ref().is_ok_and(|row| row.number <= self.header.number)).map(move |row| {
+            let row = row?;
+            if row.get_cells().skip(column_count).any(|cell| !cell.is_empty()) {
+                return Err(row.create_error(format_args!(
+                    "it has more values than the header's {column_count} columns; quote values that contain {:?}",
+                    char::from(self.separator)
+                )));
+            }
+            Ok(row)
+        })
+    }
+}
+
+/// Removes white space, and the quotes that the CSV parser keeps when a space precedes them.
+fn trim_cell(cell: &str) -> &str {
+    let trimmed = cell.trim();
+    let unquoted = trimmed.strip_prefix('"').and_then(|rest| rest.strip_suffix('"'));
+    unquoted.filter(|_| cell.starts_with(' ')).map_or(trimmed, str::trim)
+}
+
+fn split_rows(text: &str, separator: u8) -> impl Iterator<Item = Result<Row, TableError>> {
+    let input = text.as_bytes().chain(END_MARKER.as_bytes());
+    let reader = csv::ReaderBuilder::new().delimiter(separator).has_headers(false).flexible(true).from_reader(input);
+    // Valid UTF-8 in memory, with rows of any length, cannot make the reader fail.
+    reader.into_records().map_while(Result::ok).filter_map(move |cells| {
+        // The reader's position precedes the empty lines that it skips, and it counts only line feeds.
+        let position = cells.position()?;
+        let line_breaks = text.get(position.byte() as usize..)?.bytes().take_while(|byte| b"\r\n".contains(byte));
+        let line = position.line() + line_breaks.filter(|&byte| byte == b'\n').count() as u64;
+        let row = Row { number: line.max(position.record() + 1), cells };
+        if row.cells.as_slice().ends_with(END_MARKER) {
+            return Some(Err(row.create_error("a quote is not closed")));
+        }
+        let has_value = row.get_cells().any(|cell| !matches!(cell, "" | "\0"));
+        has_value.then_some(Ok(row))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn read_limits(bytes: &[u8]) -> Result<Vec<(u64, String, i64)>, TableError> {
+        let table = Table::open(bytes, &["firm_name", "limit"])?;
+        let (name, limit) = (table.get_column("firm_name")?, table.get_column("limit")?);
+        let convert_row = |row: Row| Ok((row.number, row.get_text(name).to_owned(), row.parse_amount(limit)?.0));
+        table.read_rows().map(|row| convert_row(row?)).collect()
+    }
+
+    #[test]
+    fn reads_common_spellings_with_their_row_numbers() {
+        for (text, row_number) in [
+            ("firm_name,limit\nMüller,1240.50", 2),
+            ("firm_name,limit\rMüller,1240.50\r", 2),
+            ("\u{feff}*Firm Name;LIMIT;\r\n\r\n;;\r\nMüller;1.240,50;\r\n", 4),
+            ("sep=|\nLimits, May\n\nlimit|firm_name\n1 240,5| Müller \n", 5),
+            ("firm_name\tnote\tlimit\nMüller\t\"a\nb\"\t\"$1,240.50\"\n", 2),
+            ("limit, firm_name\n1240.5, \"Müller\"\n", 2),
+        ] {
+            assert_eq!(read_limits(text.as_bytes()), Ok(vec![(row_number, "Müller".into(), 124_050)]), "{text:?}");
+        }
+    }
+
+    #[test]
+    fn reads_utf16_with_a_byte_order_mark() {
+        let bytes: Vec<u8> = "\u{feff}firm_name\tlimit\nÅ\t1".encode_utf16().flat_map(u16::to_le_bytes).collect();
+        assert_eq!(read_limits(&bytes), Ok(vec![(2, "Å".into(), 100)]));
+    }
+
+    #[test]
+    fn names_the_cause_of_a_malformed_file() {
+        for (bytes, expected) in [
+            (&b""[..], "no header row has the columns: firm_name, limit"),
+            (b"Title\nfirm_name;amount\n", "no header row has the columns: limit"),
+            (b"firm_name,limit,Limit\n", "more than one column named \"limit\""),
+            (b"firm_name,limit\nM\xfcller,1\n", "not UTF-8 text"),
+            (b"firm_name,limit\nmill,1,240.00\n", "row 2: it has more values"),
+            (b"firm_name,limit,note\nmill,1,\"open\nfarm,2,\n", "row 2: a quote is not closed"),
+            (b"firm_name;limit\nmill;1.240\n", "row 2: column \"limit\": amount \"1.240\" is ambiguous"),
+        ] {
+            let message = read_limits(bytes).unwrap_err().to_string();
+            assert!(message.contains(expected), "{message}");
+        }
+    }
+}
