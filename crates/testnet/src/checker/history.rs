@@ -1,0 +1,166 @@
+//! The second stage: all ends together.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use sinbrook_protocol::{Amount, Time};
+
+use super::{LiftEdge, LiftKey, LogSummary, Promise, Violation};
+
+/// The faults of a run, as far as the promises depend on them. The default value is a run without faults.
+#[derive(Clone, Debug, Default)]
+pub struct FaultHistory {
+    /// The firms that may have been unreachable past a deadline. Only they may be split.
+    pub unreachable_firms: BTreeSet<u32>,
+    /// When the last fault ended, on the clock that books entries.
+    pub healed_at: Time,
+}
+
+/// A firm whose net position one lift changed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SplitFirm {
+    /// The lift.
+    pub lift: LiftKey,
+    /// The index of the firm.
+    pub firm: u32,
+    /// The payables less the receivables that the lift cancelled.
+    pub gain: Amount,
+}
+
+/// The result of [`check_history`].
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct HistoryReport {
+    /// Every violation of P1 to P4.
+    pub violations: Vec<Violation>,
+    /// Every split, including those that P3 allows.
+    pub splits: Vec<SplitFirm>,
+    /// The number of invoices in the logs.
+    pub invoice_count: u64,
+    /// The sum of |balance| over all trustlines.
+    pub total_debt: Amount,
+    /// The sum of all committed edges.
+    pub lifted_amount: Amount,
+    /// The number of lifts that committed every edge, by hop count.
+    pub committed_lift_counts: BTreeMap<u8, u64>,
+    /// The number of lifts that aborted every edge that they reserved.
+    pub aborted_lift_count: u64,
+    /// The longest time from a `reserve` entry to its `settle` entry.
+    pub longest_reservation: Duration,
+}
+
+/// Returns the time from the start of a lift to its initiator's deadline.
+pub fn get_deadline_period(hop_count: u8) -> Duration {
+    Duration::from_millis(127_000 + 2_100 * u64::from(hop_count))
+}
+
+/// Checks P1 to P4 on the `summaries` of both ends of every trustline, taken after the network has come to rest.
+pub fn check_history(summaries: &[LogSummary], faults: &FaultHistory) -> HistoryReport {
+    let mut report = HistoryReport::default();
+    report.check_ends(summaries);
+    let mut edges: Vec<Edge> = summaries
+        .iter()
+        .flat_map(|summary| {
+            summary.lift_edges.iter().map(|edge| Edge { creditor: summary.firm, debtor: summary.peer, details: edge })
+        })
+        .collect();
+    edges.sort_unstable_by_key(|edge| (edge.details.lift, edge.details.position, edge.creditor));
+    for lift_edges in edges.chunk_by(|first, second| first.details.lift == second.details.lift) {
+        report.check_loop(lift_edges);
+        if report.check_resolution(lift_edges, faults.healed_at) {
+            report.check_atomicity(lift_edges, &faults.unreachable_firms);
+        }
+    }
+    report
+}
+
+struct Edge<'a> {
+    creditor: u32,
+    debtor: u32,
+    details: &'a LiftEdge,
+}
+
+impl HistoryReport {
+    fn add_violation(&mut self, promise: Promise, message: String) {
+        self.violations.push(Violation::new(promise, message));
+    }
+
+    fn check_ends(&mut self, summaries: &[LogSummary]) {
+        let ends: HashMap<_, _> = summaries.iter().map(|summary| ((summary.firm, summary.peer), summary)).collect();
+        for summary @ LogSummary { firm, peer, head, .. } in summaries {
+            self.violations.extend_from_slice(&summary.violations);
+            self.invoice_count += summary.invoice_count;
+            self.total_debt += summary.balance.max(Amount::ZERO);
+            match ends.get(&(*peer, *firm)) {
+                None => self.add_violation(Promise::P1, format!("firm {peer} has no log with firm {firm}")),
+                Some(other) if firm < peer && (other.head != *head || other.balance != -summary.balance) => {
+                    let message = format!("the logs of firms {firm} and {peer} differ: {head:?} and {:?}", other.head);
+                    self.add_violation(Promise::P1, message);
+                }
+                Some(_) => {}
+            }
+        }
+    }
+
+    /// Checks that the edges are one path with one amount, which is a whole loop if any edge committed.
+    fn check_loop(&mut self, edges: &[Edge]) {
+        let (first, last) = (&edges[0], &edges[edges.len() - 1]);
+        let &LiftEdge { lift, amount, hop_count, .. } = first.details;
+        let is_path = edges.iter().enumerate().all(|(index, edge)| usize::from(edge.details.position) == index)
+            && edges.windows(2).all(|pair| pair[0].debtor == pair[1].creditor);
+        let is_loop = edges.len() == usize::from(hop_count) && last.debtor == first.creditor;
+        let problem = if edges.iter().any(|edge| (edge.details.amount, edge.details.hop_count) != (amount, hop_count)) {
+            "has edges with different amounts or hop counts"
+        } else if !is_path {
+            "has edges that are not one path from position 0"
+        } else if !is_loop && edges.iter().any(|edge| edge.details.is_committed()) {
+            "committed an edge without a closed loop"
+        } else {
+            return;
+        };
+        self.add_violation(Promise::P3, format!("lift {lift} {problem}"));
+    }
+
+    /// Returns whether every edge is settled.
+    fn check_resolution(&mut self, edges: &[Edge], healed_at: Time) -> bool {
+        for Edge { creditor, debtor, details } in edges {
+            let deadline = details.reserved_at.max(healed_at) + 2 * get_deadline_period(details.hop_count);
+            let problem = match details.settlement {
+                None => "is still open".into(),
+                Some(settlement) => {
+                    let duration = settlement.settled_at - details.reserved_at;
+                    self.longest_reservation = self.longest_reservation.max(duration);
+                    if settlement.settled_at <= deadline {
+                        continue;
+                    }
+                    format!("was open for {duration:?}")
+                }
+            };
+            let message = format!("the reservation of lift {} by firm {creditor} at firm {debtor}", details.lift);
+            self.add_violation(Promise::P4, format!("{message} {problem}"));
+        }
+        edges.iter().all(|edge| edge.details.settlement.is_some())
+    }
+
+    fn check_atomicity(&mut self, edges: &[Edge], unreachable_firms: &BTreeSet<u32>) {
+        let &LiftEdge { lift, hop_count, .. } = edges[0].details;
+        let mut gains: BTreeMap<u32, Amount> = BTreeMap::new();
+        for edge in edges.iter().filter(|edge| edge.details.is_committed()) {
+            self.lifted_amount += edge.details.amount;
+            *gains.entry(edge.creditor).or_default() -= edge.details.amount;
+            *gains.entry(edge.debtor).or_default() += edge.details.amount;
+        }
+        if gains.is_empty() {
+            self.aborted_lift_count += 1;
+        } else if edges.iter().all(|edge| edge.details.is_committed()) {
+            *self.committed_lift_counts.entry(hop_count).or_default() += 1;
+        }
+        for (firm, gain) in gains.into_iter().filter(|&(_, gain)| gain != Amount::ZERO) {
+            self.splits.push(SplitFirm { lift, firm, gain });
+            if !unreachable_firms.contains(&firm) {
+                let message = format!("lift {lift} changed the net position of the reachable firm {firm} by {gain}");
+                self.add_violation(Promise::P3, message);
+            }
+        }
+    }
+}

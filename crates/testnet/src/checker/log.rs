@@ -1,0 +1,288 @@
+//! The first stage: one end of one trustline.
+
+use std::borrow::Borrow;
+use std::collections::{BTreeMap, HashMap};
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use sinbrook_protocol::identity::LiftId;
+use sinbrook_protocol::trustline::{
+    Document, DocumentBody, DocumentKey, DocumentKind, Entry, Head, Operation, Outcome, Reserve, Settle, Side,
+};
+use sinbrook_protocol::{Amount, Time, TrustlineId};
+
+use super::account::Account;
+use super::{Promise, Violation};
+
+/// A summary keeps at most this many violations, so that it stays small.
+const MAX_VIOLATION_COUNT: usize = 8;
+
+/// One end of a trustline, and what its firm's clients saw.
+#[derive(Clone, Copy, Debug)]
+pub struct LogEnd<'a> {
+    /// The trustline.
+    pub trustline: TrustlineId,
+    /// The index of the firm that stores the log.
+    pub firm: u32,
+    /// The index of the firm at the other end.
+    pub peer: u32,
+    /// The side of `firm`.
+    pub side: Side,
+    /// One record for each document that clients submitted at this end. It must include every invoice.
+    pub records: &'a [ClientRecord],
+    /// Heads that this end showed at earlier times. Each must be part of the log.
+    pub shown_heads: &'a [Head],
+}
+
+/// A document that a client submitted, and the last answer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClientRecord {
+    /// The kind of the document.
+    pub kind: DocumentKind,
+    /// Its number.
+    pub number: String,
+    /// Its amount, or zero for a kind that has none.
+    pub amount: Amount,
+    /// The last answer.
+    pub answer: Answer,
+}
+
+/// What a client learned about a document.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Answer {
+    /// It is saved, so the log must have it.
+    Saved,
+    /// It is refused, so the log must not have it.
+    Refused,
+    /// It was queued or the request failed, so the log may have it.
+    Unknown,
+}
+
+/// The first 8 bytes of a [`LiftId`], which tell the lifts of a run apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LiftKey(pub u64);
+
+/// One reservation, as its creditor's log has it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LiftEdge {
+    /// The lift.
+    pub lift: LiftKey,
+    /// The reserved amount.
+    pub amount: Amount,
+    /// The creditor's position on the loop.
+    pub position: u8,
+    /// The number of edges on the loop.
+    pub hop_count: u8,
+    /// The booking time of the `reserve` entry.
+    pub reserved_at: Time,
+    /// `None` while the reservation is open.
+    pub settlement: Option<Settlement>,
+}
+
+/// How a [`LiftEdge`] ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settlement {
+    /// The debt was cancelled.
+    pub is_committed: bool,
+    /// The booking time of the `settle` entry.
+    pub settled_at: Time,
+}
+
+/// What [`check_history`](super::check_history) needs from one end of a trustline.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogSummary {
+    /// The index of the firm that stores the log.
+    pub firm: u32,
+    /// The index of the firm at the other end.
+    pub peer: u32,
+    /// The head, computed from the entries.
+    pub head: Head,
+    /// What `peer` owes `firm`.
+    pub balance: Amount,
+    /// The number of invoices that `firm` issued.
+    pub invoice_count: u64,
+    /// The reservations in which `firm` is the creditor, in log order.
+    pub lift_edges: Vec<LiftEdge>,
+    /// The first violations that this end shows by itself.
+    pub violations: Vec<Violation>,
+}
+
+impl ClientRecord {
+    /// Creates the record of `document`.
+    pub fn from_document(document: &Document, answer: Answer) -> Self {
+        Self { kind: document.get_kind(), number: document.number.clone(), amount: get_amount(document), answer }
+    }
+}
+
+impl From<LiftId> for LiftKey {
+    fn from(lift_id: LiftId) -> Self {
+        Self(u64::from_be_bytes(std::array::from_fn(|index| lift_id.0[index])))
+    }
+}
+
+impl fmt::Display for LiftKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:016x}", self.0)
+    }
+}
+
+impl LiftEdge {
+    /// Returns whether the debt was cancelled.
+    pub fn is_committed(&self) -> bool {
+        self.settlement.is_some_and(|settlement| settlement.is_committed)
+    }
+}
+
+/// Replays the `entries` that `end` shows, from the first one, and checks everything that needs no other log.
+pub fn summarize_log(end: LogEnd<'_>, entries: impl IntoIterator<Item = impl Borrow<Entry>>) -> LogSummary {
+    let mut replay = Replay::new(end);
+    let mut shown_heads: Vec<Head> = end.shown_heads.iter().copied().filter(|head| head.entry_count > 0).collect();
+    shown_heads.sort_by_key(|head| std::cmp::Reverse(head.entry_count));
+    for entry in entries {
+        replay.apply_entry(entry.borrow());
+        let head = replay.summary.head;
+        while let Some(shown_head) = shown_heads.pop_if(|shown_head| shown_head.entry_count == head.entry_count) {
+            if shown_head != head {
+                replay.report(Promise::P1, format!("entry {} changed after it was shown", head.entry_count));
+            }
+        }
+    }
+    if let Some(shown_head) = shown_heads.first() {
+        replay.report(Promise::P1, format!("entry {} was shown and is missing", shown_head.entry_count));
+    }
+    replay.check_records();
+    let balance = replay.account.get_debt(end.side.get_opposite());
+    LogSummary { balance: Amount(balance as i64), ..replay.summary }
+}
+
+struct OpenReservation {
+    debtor: Side,
+    amount: Amount,
+    /// The index in [`LogSummary::lift_edges`], if this end is the creditor.
+    edge_index: Option<usize>,
+}
+
+struct Replay<'a> {
+    end: LogEnd<'a>,
+    account: Account,
+    document_amounts: BTreeMap<DocumentKey, Amount>,
+    reservations: HashMap<LiftId, OpenReservation>,
+    summary: LogSummary,
+}
+
+impl<'a> Replay<'a> {
+    fn new(end: LogEnd<'a>) -> Self {
+        let summary = LogSummary {
+            firm: end.firm,
+            peer: end.peer,
+            head: Head::from_trustline(end.trustline),
+            balance: Amount::ZERO,
+            invoice_count: 0,
+            lift_edges: Vec::new(),
+            violations: Vec::new(),
+        };
+        Self {
+            end,
+            account: Account::default(),
+            document_amounts: BTreeMap::new(),
+            reservations: HashMap::new(),
+            summary,
+        }
+    }
+
+    fn report(&mut self, promise: Promise, problem: String) {
+        if self.summary.violations.len() < MAX_VIOLATION_COUNT {
+            let message = format!("log of firm {} with firm {}: {problem}", self.end.firm, self.end.peer);
+            self.summary.violations.push(Violation::new(promise, message));
+        }
+    }
+
+    fn apply_entry(&mut self, entry: &Entry) {
+        self.summary.head = self.summary.head.chain_entry(entry);
+        let earlier_exposures = Side::ALL.map(|debtor| self.account.get_exposure(debtor));
+        match &entry.operation {
+            Operation::Document(document) => self.apply_document(entry, document),
+            Operation::Reserve(reserve) => self.apply_reserve(entry, reserve),
+            Operation::Settle(settle) => self.apply_settle(entry, settle),
+        }
+        // A limit that was lowered below the exposure follows it down, so only a rise can break it.
+        for (debtor, earlier_exposure) in Side::ALL.into_iter().zip(earlier_exposures) {
+            let (exposure, limit) = (self.account.get_exposure(debtor), self.account.get_limit(debtor));
+            if exposure > limit.max(earlier_exposure) {
+                let sequence = self.summary.head.entry_count;
+                let (exposure, limit) = (Amount(exposure as i64), Amount(limit as i64));
+                self.report(Promise::P2, format!("entry {sequence} raises an exposure to {exposure}, above {limit}"));
+            }
+        }
+    }
+
+    fn apply_document(&mut self, entry: &Entry, document: &Document) {
+        let key = document.get_key(entry.get_author());
+        self.summary.invoice_count += u64::from(key.issuer == self.end.side && key.kind == DocumentKind::Invoice);
+        self.account.apply_document(key.issuer, document, entry.booked_at.get_date());
+        if self.document_amounts.insert(key, get_amount(document)).is_some() {
+            self.report(Promise::P1, format!("{:?} {:?} is saved twice", document.get_kind(), document.number));
+        }
+    }
+
+    fn apply_reserve(&mut self, entry: &Entry, reserve: &Reserve) {
+        let (debtor, lift) = (entry.get_author().get_opposite(), LiftKey::from(reserve.lift_id));
+        let &Reserve { amount, position, hop_count, .. } = reserve;
+        if amount <= Amount::ZERO || i128::from(amount.0) > self.account.get_free_debt(debtor) {
+            self.report(Promise::P2, format!("lift {lift} reserves {amount}, which is not free debt"));
+        }
+        self.account.reserve(debtor, amount.0.into());
+        let edges = &mut self.summary.lift_edges;
+        let edge_index = (debtor != self.end.side).then(|| {
+            edges.push(LiftEdge { lift, amount, position, hop_count, reserved_at: entry.booked_at, settlement: None });
+            edges.len() - 1
+        });
+        if self.reservations.insert(reserve.lift_id, OpenReservation { debtor, amount, edge_index }).is_some() {
+            self.report(Promise::P3, format!("lift {lift} has two open reservations"));
+        }
+    }
+
+    fn apply_settle(&mut self, entry: &Entry, settle: &Settle) {
+        let lift = LiftKey::from(settle.lift_id);
+        let Some(reservation) = self.reservations.remove(&settle.lift_id) else {
+            return self.report(Promise::P3, format!("lift {lift} is settled without a reservation"));
+        };
+        if matches!(settle.outcome, Outcome::Committed(secret) if secret.get_lift_id() != settle.lift_id) {
+            self.report(Promise::P3, format!("lift {lift} is committed without its secret"));
+        }
+        let is_committed = settle.outcome != Outcome::Aborted;
+        self.account.settle(reservation.debtor, reservation.amount.0.into(), is_committed);
+        if let Some(index) = reservation.edge_index {
+            self.summary.lift_edges[index].settlement = Some(Settlement { is_committed, settled_at: entry.booked_at });
+        }
+    }
+
+    fn check_records(&mut self) {
+        let LogEnd { side, records, .. } = self.end;
+        for ClientRecord { kind, number, amount, answer } in records {
+            let key = DocumentKey { issuer: side, kind: *kind, number: number.clone() };
+            let problem = match (self.document_amounts.remove(&key), answer) {
+                (None, Answer::Saved) => "was answered as saved and is missing".into(),
+                (Some(_), Answer::Refused) => "was refused and is saved".into(),
+                (Some(saved), _) if saved != *amount => format!("was sent as {amount} and is saved as {saved}"),
+                _ => continue,
+            };
+            self.report(Promise::P1, format!("{kind:?} {number:?} {problem}"));
+        }
+        for key in std::mem::take(&mut self.document_amounts).into_keys() {
+            if key.issuer == side && key.kind == DocumentKind::Invoice {
+                self.report(Promise::P1, format!("Invoice {:?} is saved, but no client sent it", key.number));
+            }
+        }
+    }
+}
+
+fn get_amount(document: &Document) -> Amount {
+    match document.body {
+        DocumentBody::Invoice { amount, .. }
+        | DocumentBody::CreditNote { amount, .. }
+        | DocumentBody::Payment { amount, .. }
+        | DocumentBody::Hold { amount, .. } => amount,
+        _ => Amount::ZERO,
+    }
+}

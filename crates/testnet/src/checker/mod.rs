@@ -1,0 +1,55 @@
+//! Checks a network's history against the promises P1 to P4.
+//!
+//! The check has two stages, so that no host needs every log. [`summarize_log`] reduces one end of one trustline, with
+//! what that firm's clients sent and got back, to a [`LogSummary`]. [`check_history`] then checks the summaries of all
+//! ends together. The arithmetic is independent of the node's, so that a mistake there does not hide itself.
+
+mod account;
+mod history;
+mod log;
+#[cfg(test)]
+mod tests;
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+pub use history::{FaultHistory, HistoryReport, SplitFirm, check_history, get_deadline_period};
+pub use log::{Answer, ClientRecord, LiftEdge, LiftKey, LogEnd, LogSummary, Settlement, summarize_log};
+
+/// A property that a run must have. `docs/promises.md` defines each one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Promise {
+    /// Saved documents are in one log that both ends share.
+    P1,
+    /// No balance exceeds its limit.
+    P2,
+    /// Lifts are atomic.
+    P3,
+    /// Reservations resolve.
+    P4,
+    /// Cyclic debt is cancelled.
+    P5,
+}
+
+/// One broken promise.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Violation {
+    /// The promise.
+    pub promise: Promise,
+    /// What was found, and where.
+    pub message: String,
+}
+
+impl Violation {
+    /// Creates a violation of `promise`.
+    pub fn new(promise: Promise, message: impl Into<String>) -> Self {
+        Self { promise, message: message.into() }
+    }
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:?}: {}", self.promise, self.message)
+    }
+}
