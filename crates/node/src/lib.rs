@@ -2,5 +2,6 @@
 
 pub mod client;
 pub mod config;
+pub mod import;
 pub mod store;
 pub mod table;

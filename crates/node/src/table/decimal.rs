@@ -4,7 +4,8 @@ use serde::{Deserialize, Serialize};
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::amount::ParseAmountError;
 
-const CURRENCY_SYMBOLS: [char; 4] = ['$', '€', '£', '¥'];
+/// The symbols that may stand beside an amount.
+pub const CURRENCY_SYMBOLS: [char; 4] = ['$', '€', '£', '¥'];
 const MINUS_SIGNS: [char; 2] = ['-', '\u{2212}'];
 
 /// The character between the units and the fraction. The other one may separate thousands.

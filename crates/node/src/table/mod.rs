@@ -21,7 +21,7 @@ use std::borrow::Cow;
 use std::fmt::Display;
 use std::io::Read;
 
-pub use decimal::{DecimalError, DecimalSeparator, parse_decimal};
+pub use decimal::{CURRENCY_SYMBOLS, DecimalError, DecimalSeparator, parse_decimal};
 use encoding_rs::{Encoding, UTF_8};
 use sinbrook_protocol::Amount;
 
