@@ -1,0 +1,185 @@
+//! Who trades with whom in each [`Shape`].
+
+use std::collections::HashSet;
+use std::ops::Range;
+
+use rand::RngExt;
+
+use super::{Random, Shape};
+
+/// The number of firms on each loop of [`Shape::Ring`].
+pub(super) const RING_LENGTH: usize = 12;
+const MAX_HUB_DEGREE: usize = 10_000;
+const MIN_HUB_DEGREE: usize = 15;
+const TIER_COUNT: usize = 6;
+const LONG_LOOP_LENGTH: usize = 16;
+const MAX_LAYER_COUNT: usize = 40;
+const BACKWARD_EDGE_COUNT: usize = 20;
+const CLUSTER_SIZE: usize = 250;
+
+/// Returns about `edge_count` (debtor, creditor) pairs, at most one for any two firms.
+pub(super) fn generate_edges(
+    shape: Shape,
+    firm_count: usize,
+    edge_count: usize,
+    random: &mut Random,
+) -> Vec<(usize, usize)> {
+    let mut graph = Graph { firm_count, edge_count, random, edges: Vec::new(), pairs: HashSet::new() };
+    match shape {
+        Shape::Uniform => graph.fill(|random| draw_pair(random, 0..firm_count)),
+        Shape::Hubs => graph.add_hubs(|random, pair| Some(reverse_randomly(random, pair, 0.5))),
+        Shape::Tiers => graph.add_hubs(orient_by_tier),
+        Shape::Regions => graph.add_regions(),
+        Shape::Bridges => graph.add_bridged_clusters(),
+        Shape::LongLoops => graph.add_layered_ring(false),
+        Shape::Deep => graph.add_layers(0),
+        Shape::DeepBackward => graph.add_layers(BACKWARD_EDGE_COUNT.min(firm_count / 10)),
+        Shape::ProbeStorm => graph.add_layered_ring(true),
+        Shape::HubContention => graph.add_single_hub(),
+        Shape::Ring => (0..firm_count / RING_LENGTH * RING_LENGTH)
+            .for_each(|firm| graph.add_edge((firm, firm - firm % RING_LENGTH + (firm + 1) % RING_LENGTH))),
+    }
+    graph.edges
+}
+
+struct Graph<'a> {
+    firm_count: usize,
+    edge_count: usize,
+    random: &'a mut Random,
+    edges: Vec<(usize, usize)>,
+    pairs: HashSet<(usize, usize)>,
+}
+
+impl Graph<'_> {
+    fn add_edge(&mut self, (debtor, creditor): (usize, usize)) {
+        if debtor != creditor && self.pairs.insert((debtor.min(creditor), debtor.max(creditor))) {
+            self.edges.push((debtor, creditor));
+        }
+    }
+
+    /// Adds `count` new edges from `draw_edge`, or fewer if a small graph has no room for them.
+    fn add_edges(&mut self, count: usize, mut draw_edge: impl FnMut(&mut Random) -> Option<(usize, usize)>) {
+        let target_count = self.edges.len() + count;
+        for _ in 0..50 * count {
+            if let Some(edge) = draw_edge(self.random) {
+                self.add_edge(edge);
+            }
+            if self.edges.len() == target_count {
+                return;
+            }
+        }
+    }
+
+    fn fill(&mut self, draw_edge: impl FnMut(&mut Random) -> Option<(usize, usize)>) {
+        self.add_edges(self.edge_count.saturating_sub(self.edges.len()), draw_edge);
+    }
+
+    /// Gives the firm at index k about 1 / (k + 1) of the largest degree, and the others a mildly uneven degree.
+    fn add_hubs(&mut self, orient: fn(&mut Random, (usize, usize)) -> Option<(usize, usize)>) {
+        let firm_count = self.firm_count;
+        let max_degree = (firm_count / 4).min(MAX_HUB_DEGREE);
+        let hub_count = (max_degree / MIN_HUB_DEGREE).max(1);
+        for hub in 0..hub_count {
+            self.add_edges(max_degree / (hub + 1), |random| {
+                let peer = random.random_range(hub + 1..firm_count);
+                orient(random, (hub, peer))
+            });
+        }
+        self.fill(|random| {
+            let [first, second] = [(); 2]
+                .map(|()| hub_count + (random.random::<f64>().powf(1.3) * (firm_count - hub_count) as f64) as usize);
+            orient(random, (first, second))
+        });
+    }
+
+    fn add_regions(&mut self) {
+        let firm_count = self.firm_count;
+        let width = firm_count.isqrt();
+        self.fill(|random| {
+            if random.random_bool(0.02) {
+                return draw_pair(random, 0..firm_count);
+            }
+            let firm = random.random_range(0..firm_count);
+            let [row, column] = [firm / width, firm % width].map(|at| (at + random.random_range(0..7)).checked_sub(3));
+            let peer = row? * width + column.filter(|&column| column < width)?;
+            (peer < firm_count).then_some((firm, peer))
+        });
+    }
+
+    fn add_bridged_clusters(&mut self) {
+        let firm_count = self.firm_count;
+        let cluster_count = (firm_count / CLUSTER_SIZE).max(2);
+        self.add_edges(6 * cluster_count, |random| draw_pair(random, 0..firm_count));
+        self.fill(|random| {
+            let cluster = random.random_range(0..cluster_count);
+            draw_pair(random, get_layer(firm_count, cluster_count, cluster))
+        });
+    }
+
+    /// Each layer owes only the next, and the last owes the first.
+    fn add_layered_ring(&mut self, has_hubs: bool) {
+        let firm_count = self.firm_count;
+        let layer_count = LONG_LOOP_LENGTH.min(firm_count);
+        let get_ring_layer = |index| get_layer(firm_count, layer_count, index % layer_count);
+        for index in (0..layer_count).filter(|_| has_hubs) {
+            let (debtors, creditors) = (get_ring_layer(index), get_ring_layer(index + 1));
+            debtors.clone().take(MAX_HUB_DEGREE / 2).for_each(|firm| self.add_edge((firm, creditors.start)));
+            creditors.take(MAX_HUB_DEGREE / 2).for_each(|firm| self.add_edge((debtors.start, firm)));
+        }
+        self.fill(|random| {
+            let index = random.random_range(0..layer_count);
+            Some((random.random_range(get_ring_layer(index)), random.random_range(get_ring_layer(index + 1))))
+        });
+    }
+
+    /// Each layer owes the next two. The only cycles are in three cores and through the backward edges.
+    fn add_layers(&mut self, backward_edge_count: usize) {
+        let firm_count = self.firm_count;
+        let layer_count = (firm_count / 10).clamp(3, MAX_LAYER_COUNT);
+        for index in [0, layer_count / 2, layer_count - 1] {
+            let layer = get_layer(firm_count, layer_count, index);
+            let size = (firm_count / 200).max(8).min(layer.len());
+            let edge_count = (size * self.edge_count / firm_count).min(size * size / 3);
+            self.add_edges(edge_count, |random| draw_pair(random, layer.start..layer.start + size));
+        }
+        self.add_edges(backward_edge_count, |random| {
+            Some((random.random_range(get_layer(firm_count, 8, 7)), random.random_range(0..firm_count.div_ceil(8))))
+        });
+        self.fill(|random| {
+            let index = random.random_range(0..layer_count - 1);
+            let next_index = (index + random.random_range(1..=2)).min(layer_count - 1);
+            let [debtor, creditor] =
+                [index, next_index].map(|index| random.random_range(get_layer(firm_count, layer_count, index)));
+            Some((debtor, creditor))
+        });
+    }
+
+    /// Firm 0 owes suppliers, who owe customers, who owe firm 0.
+    fn add_single_hub(&mut self) {
+        let middle = self.firm_count.div_ceil(2);
+        let (suppliers, customers) = (1..middle, middle..self.firm_count);
+        suppliers.clone().take(MAX_HUB_DEGREE / 2).for_each(|firm| self.add_edge((0, firm)));
+        customers.clone().take(MAX_HUB_DEGREE / 2).for_each(|firm| self.add_edge((firm, 0)));
+        self.fill(|random| Some((random.random_range(suppliers.clone()), random.random_range(customers.clone()))));
+    }
+}
+
+/// Returns the firms in part `index` of `layer_count` equal parts.
+fn get_layer(firm_count: usize, layer_count: usize, index: usize) -> Range<usize> {
+    index * firm_count / layer_count..(index + 1) * firm_count / layer_count
+}
+
+fn draw_pair(random: &mut Random, firms: Range<usize>) -> Option<(usize, usize)> {
+    Some((random.random_range(firms.clone()), random.random_range(firms)))
+}
+
+fn reverse_randomly(random: &mut Random, pair: (usize, usize), probability: f64) -> (usize, usize) {
+    if random.random_bool(probability) { (pair.1, pair.0) } else { pair }
+}
+
+fn orient_by_tier(random: &mut Random, (first, second): (usize, usize)) -> Option<(usize, usize)> {
+    // The offset puts the largest hubs into the middle tiers.
+    let [first_tier, second_tier] = [first, second].map(|firm| (firm + 2) % TIER_COUNT);
+    let forward = if first_tier < second_tier { (first, second) } else { (second, first) };
+    (first_tier != second_tier).then(|| reverse_randomly(random, forward, 0.12))
+}

@@ -1,0 +1,210 @@
+//! The result of one run, on real processes or in the simulator.
+
+mod invoices;
+mod score;
+mod text;
+mod traffic;
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use anyhow::Context;
+use serde::{Deserialize, Serialize};
+
+use crate::checker::{HistoryReport, Promise, SplitFirm, Violation};
+use crate::workload::Workload;
+pub use invoices::{InvoiceOutcome, InvoiceReport, InvoiceResult, Latencies};
+pub use score::{Sample, ScorePoint, ScoreReport, compute_balances_at, compute_percent};
+pub use traffic::{NodeCounters, SilenceReport, TrafficReport};
+
+/// A report lists at most this many violations of each promise, and this many splits.
+const MAX_LISTED_COUNT: usize = 100;
+
+/// Everything that a run measured and checked. Its `Display` form is a summary for a terminal.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    /// The size of the workload.
+    pub workload: WorkloadSummary,
+    /// The promises that were checked.
+    pub promises: BTreeMap<Promise, PromiseResult>,
+    /// How much debt was cancelled, and when.
+    pub score: ScoreReport,
+    /// What the clients got back.
+    pub invoices: InvoiceReport,
+    /// The lifts in the logs.
+    pub lifts: LiftReport,
+    /// Messages and commits since clearing was switched on.
+    pub traffic: TrafficReport,
+    /// `None` if the run ended before the network fell silent.
+    pub silence: Option<SilenceReport>,
+    /// `None` in the simulator.
+    pub resources: Option<ResourceReport>,
+    /// The wall-clock duration of each phase, in order.
+    pub phase_seconds: Vec<(String, f64)>,
+    /// Failures other than broken promises, such as a node that exited or a missed target.
+    pub errors: Vec<String>,
+}
+
+/// The size of a [`Workload`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WorkloadSummary {
+    /// The number of firms.
+    pub firm_count: usize,
+    /// The number of trustlines.
+    pub trustline_count: usize,
+    /// The number of invoices without a send time.
+    pub backlog_invoice_count: usize,
+    /// The number of invoices with a send time.
+    pub live_invoice_count: usize,
+    /// The number of faults.
+    pub fault_count: usize,
+}
+
+/// The result of checking one promise.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PromiseResult {
+    /// The number of violations. The promise holds if it is zero.
+    pub violation_count: usize,
+    /// The first violations.
+    pub violations: Vec<String>,
+}
+
+/// The lifts of a run.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LiftReport {
+    /// Lifts that committed every edge.
+    pub committed_count: u64,
+    /// Lifts that aborted every edge that they reserved.
+    pub aborted_count: u64,
+    /// The mean hop count of the committed lifts.
+    pub mean_hop_count: f64,
+    /// The committed lifts by hop count.
+    pub counts_by_hop_count: BTreeMap<u8, u64>,
+    /// The longest time from a `reserve` entry to its `settle` entry.
+    pub oldest_reservation_seconds: f64,
+    /// The number of times that a lift changed a firm's net position, including those that P3 allows.
+    pub split_count: usize,
+    /// The first splits.
+    pub splits: Vec<SplitFirm>,
+}
+
+/// What the node processes used.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ResourceReport {
+    /// The CPU time of all nodes since clearing was switched on.
+    pub total_cpu_seconds: f64,
+    /// That CPU time for each node.
+    pub cpu_seconds: Distribution,
+    /// The private memory of each node that is not a hub, at the end of the run.
+    pub ordinary_private_megabytes: Distribution,
+    /// The same for each hub.
+    pub hub_private_megabytes: Distribution,
+}
+
+/// Exact percentiles of a list of values. All are zero for an empty list.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Distribution {
+    /// The number of values.
+    pub count: usize,
+    /// The median.
+    pub p50: f64,
+    /// The 99th percentile.
+    pub p99: f64,
+    /// The largest value.
+    pub max: f64,
+}
+
+impl FromIterator<f64> for Distribution {
+    fn from_iter<I: IntoIterator<Item = f64>>(values: I) -> Self {
+        let mut values: Vec<_> = values.into_iter().collect();
+        values.sort_unstable_by(f64::total_cmp);
+        let count = values.len();
+        let [p50, p99, max] = [50, 99, 100]
+            .map(|percent| (count * percent).div_ceil(100).checked_sub(1).map_or(0.0, |index| values[index]));
+        Self { count, p50, p99, max }
+    }
+}
+
+impl Report {
+    /// Starts a report with the workload's size, the lifts, and the results for P1 to P4.
+    pub fn new(workload: &Workload, history: &HistoryReport) -> Self {
+        let counts = &history.committed_lift_counts;
+        let committed_count = counts.values().sum::<u64>();
+        let edge_count = counts.iter().map(|(&hop_count, count)| u64::from(hop_count) * count).sum::<u64>();
+        let mut report = Self {
+            workload: WorkloadSummary {
+                firm_count: workload.firms.len(),
+                trustline_count: workload.trustlines.len(),
+                backlog_invoice_count: workload.get_backlog().len(),
+                live_invoice_count: workload.get_live_invoices().len(),
+                fault_count: workload.faults.len(),
+            },
+            promises: [Promise::P1, Promise::P2, Promise::P3, Promise::P4].map(|key| (key, Default::default())).into(),
+            lifts: LiftReport {
+                committed_count,
+                aborted_count: history.aborted_lift_count,
+                mean_hop_count: edge_count as f64 / committed_count.max(1) as f64,
+                counts_by_hop_count: counts.clone(),
+                oldest_reservation_seconds: history.longest_reservation.as_secs_f64(),
+                split_count: history.splits.len(),
+                splits: history.splits.iter().take(MAX_LISTED_COUNT).copied().collect(),
+            },
+            ..Self::default()
+        };
+        history.violations.iter().for_each(|violation| report.add_violation(violation.clone()));
+        report
+    }
+
+    /// Records a broken promise.
+    pub fn add_violation(&mut self, violation: Violation) {
+        let result = self.promises.entry(violation.promise).or_default();
+        result.violation_count += 1;
+        if result.violations.len() < MAX_LISTED_COUNT {
+            result.violations.push(violation.message);
+        }
+    }
+
+    /// Checks P5 against [`Report::score`].
+    pub fn check_progress(&mut self) {
+        self.promises.entry(Promise::P5).or_default();
+        let problem = match self.score.seconds_to_90_percent {
+            Some(seconds) if seconds <= 600.0 => return,
+            Some(seconds) => format!("cancelling 90% of the optimum took {seconds:.0} s, which is more than 600 s"),
+            None => format!("the run ended with {:.2}% of the optimum cancelled, below 90%", self.score.percent),
+        };
+        self.add_violation(Violation::new(Promise::P5, problem));
+    }
+
+    /// Returns whether every checked promise holds and there is no other failure.
+    pub fn is_success(&self) -> bool {
+        self.errors.is_empty() && self.promises.values().all(|result| result.violation_count == 0)
+    }
+
+    /// Writes the report to `path` as JSON.
+    pub fn write(&self, path: &Path) -> anyhow::Result<()> {
+        let json = serde_json::to_string_pretty(self)? + "\n";
+        std::fs::write(path, json).with_context(|| format!("cannot write the report to {}", path.display()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn percentiles_use_the_nearest_rank() {
+        let distribution: Distribution = (1..=200).rev().map(f64::from).collect();
+        assert_eq!(distribution, Distribution { count: 200, p50: 100.0, p99: 198.0, max: 200.0 });
+        assert_eq!(Distribution::from_iter([]), Distribution::default());
+    }
+
+    #[test]
+    fn slow_or_incomplete_clearing_breaks_p5() {
+        for (seconds_to_90_percent, is_success) in [(Some(600.0), true), (Some(601.0), false), (None, false)] {
+            let mut report = Report::default();
+            report.score.seconds_to_90_percent = seconds_to_90_percent;
+            report.check_progress();
+            assert_eq!(report.is_success(), is_success);
+        }
+    }
+}

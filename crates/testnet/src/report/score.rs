@@ -1,0 +1,136 @@
+//! The share of the optimum that a run cancelled.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use sinbrook_protocol::{Amount, Time};
+
+use crate::checker::LogSummary;
+use crate::workload::{Workload, compute_total_debt};
+
+/// The state of the whole network at one time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sample {
+    /// The time since the score's clock started: when clearing was switched on, or the last live invoice was saved.
+    pub elapsed: Duration,
+    /// The sum of |balance|, counting only entries that are durable at both ends.
+    pub total_debt: Amount,
+    /// The messages sent since clearing was switched on.
+    pub message_count: u64,
+}
+
+/// One point of [`ScoreReport::timeline`].
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ScorePoint {
+    /// See [`Sample::elapsed`].
+    pub seconds: f64,
+    /// The score.
+    pub percent: f64,
+    /// See [`Sample::message_count`].
+    pub message_count: u64,
+}
+
+/// How much debt was cancelled, and when.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ScoreReport {
+    /// The sum of |balance| when the clock started.
+    pub debt_before: Amount,
+    /// The maximum circulation of those balances.
+    pub optimum: Amount,
+    /// `debt_before` less the final sum of |balance|.
+    pub cancelled: Amount,
+    /// The score: `cancelled` as a share of `optimum`.
+    pub percent: f64,
+    /// The time after which the score stays at 90% or more.
+    pub seconds_to_90_percent: Option<f64>,
+    /// The time after which the score stays at 99% or more.
+    pub seconds_to_99_percent: Option<f64>,
+    /// For a live run: the score if "before" is the net of all saved invoices, as if no lift had run.
+    pub hindsight_percent: Option<f64>,
+    /// The score over time, without the samples that repeat the previous one.
+    pub timeline: Vec<ScorePoint>,
+}
+
+impl ScoreReport {
+    /// Scores `samples`, of which the last one is the final state, against the balances when the clock started.
+    pub fn new(workload: &Workload, balances_before: &[Amount], samples: &[Sample]) -> Self {
+        Self::from_optimum(compute_total_debt(balances_before), workload.compute_optimum(balances_before), samples)
+    }
+
+    /// Does the same as [`ScoreReport::new`] if the optimum is known.
+    pub fn from_optimum(debt_before: Amount, optimum: Amount, samples: &[Sample]) -> Self {
+        let mut timeline: Vec<_> = samples
+            .iter()
+            .map(|sample| ScorePoint {
+                seconds: sample.elapsed.as_secs_f64(),
+                percent: compute_percent(debt_before - sample.total_debt, optimum),
+                message_count: sample.message_count,
+            })
+            .collect();
+        timeline.dedup_by_key(|point| (point.percent, point.message_count));
+        let cancelled = samples.last().map_or(Amount::ZERO, |sample| debt_before - sample.total_debt);
+        let percent = compute_percent(cancelled, optimum);
+        let report = Self { debt_before, optimum, cancelled, percent, timeline, ..Self::default() };
+        let [seconds_to_90_percent, seconds_to_99_percent] =
+            [90.0, 99.0].map(|percent| report.find_point(percent).map(|point| point.seconds));
+        Self { seconds_to_90_percent, seconds_to_99_percent, ..report }
+    }
+
+    /// Sets the hindsight score from the balances that the saved invoices give without lifts.
+    pub fn set_hindsight(&mut self, workload: &Workload, invoiced_balances: &[Amount]) {
+        let cancelled = compute_total_debt(invoiced_balances) - (self.debt_before - self.cancelled);
+        self.hindsight_percent = Some(compute_percent(cancelled, workload.compute_optimum(invoiced_balances)));
+    }
+
+    /// Returns the point from which the score stays at `percent` or more.
+    pub fn find_point(&self, percent: f64) -> Option<&ScorePoint> {
+        self.timeline.iter().rev().take_while(|point| point.percent >= percent).last()
+    }
+}
+
+/// Returns `cancelled` as a percentage of `optimum`. With nothing to cancel, that is 100.
+pub fn compute_percent(cancelled: Amount, optimum: Amount) -> f64 {
+    if optimum == Amount::ZERO { 100.0 } else { 100.0 * (cancelled.0 as f64 / optimum.0 as f64) }
+}
+
+/// Returns the balances with every invoice, but without the lifts that settled their first edge after `time`.
+///
+/// A lift counts as a whole, because one that is half settled leaves a path whose cancellation no optimum includes.
+pub fn compute_balances_at(workload: &Workload, summaries: &[LogSummary], time: Time) -> Vec<Amount> {
+    let mut first_settle_times = HashMap::new();
+    for edge in summaries.iter().flat_map(|summary| &summary.lift_edges) {
+        if let Some(settlement) = edge.settlement {
+            let first_time = first_settle_times.entry(edge.lift).or_insert(settlement.settled_at);
+            *first_time = settlement.settled_at.min(*first_time);
+        }
+    }
+    let ends: HashMap<_, _> =
+        summaries.iter().map(|summary| ([summary.firm as usize, summary.peer as usize], summary)).collect();
+    let sum_later_lifts = |summary: &&LogSummary| {
+        let edges = summary.lift_edges.iter().filter(|edge| edge.is_committed());
+        edges.filter(|edge| first_settle_times[&edge.lift] > time).map(|edge| edge.amount).sum()
+    };
+    let balances = workload.trustlines.iter().map(|trustline| {
+        let [first, second] = trustline.firms;
+        let (first_end, second_end) = (ends.get(&[first, second]), ends.get(&[second, first]));
+        second_end.map_or(Amount::ZERO, |summary| summary.balance + sum_later_lifts(summary))
+            - first_end.map_or(Amount::ZERO, sum_later_lifts)
+    });
+    balances.collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn time_to_a_score_starts_after_the_last_sample_below_it() {
+        let samples = [(1, 900), (2, 810), (3, 830), (4, 820), (5, 820), (6, 803)].map(|(seconds, total_debt)| {
+            Sample { elapsed: Duration::from_secs(seconds), total_debt: Amount(total_debt), message_count: 0 }
+        });
+        let report = ScoreReport::from_optimum(Amount(1000), Amount(200), &samples);
+        assert_eq!((report.cancelled, report.percent), (Amount(197), 98.5));
+        assert_eq!((report.seconds_to_90_percent, report.seconds_to_99_percent), (Some(4.0), None));
+    }
+}

@@ -1,0 +1,144 @@
+//! The summary of a [`Report`] for a terminal.
+
+use std::fmt::{self, Display, Formatter};
+
+use super::{Distribution, InvoiceReport, LiftReport, Report, ResourceReport, ScoreReport, TrafficReport};
+
+const SHOWN_VIOLATION_COUNT: usize = 5;
+
+fn write_line(formatter: &mut Formatter<'_>, label: &str, value: impl Display) -> fmt::Result {
+    writeln!(formatter, "{label:<14}{value}")
+}
+
+fn format_optional(value: Option<f64>, unit: &str) -> String {
+    value.map_or("not reached".into(), |value| format!("{value:.1}{unit}"))
+}
+
+fn join_items(items: impl Iterator<Item = String>) -> String {
+    items.collect::<Vec<_>>().join(", ")
+}
+
+impl Display for Report {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        let workload = &self.workload;
+        let sizes = format_args!(
+            "{} firms, {} trustlines, {} backlog invoices, {} live invoices, {} faults",
+            workload.firm_count,
+            workload.trustline_count,
+            workload.backlog_invoice_count,
+            workload.live_invoice_count,
+            workload.fault_count
+        );
+        write_line(formatter, "Workload", sizes)?;
+        write!(formatter, "{}{}{}{}", self.score, self.invoices, self.lifts, self.traffic)?;
+        let silence = self.silence.map_or("not observed".into(), |silence| {
+            format!(
+                "after {:.1} s; then {} messages and {:.3} s of CPU in {:.1} s",
+                silence.seconds_to_silence, silence.message_count, silence.cpu_seconds, silence.observed_seconds
+            )
+        });
+        write_line(formatter, "Silence", silence)?;
+        self.resources.iter().try_for_each(|resources| resources.fmt(formatter))?;
+        if !self.phase_seconds.is_empty() {
+            let phases = self.phase_seconds.iter().map(|(phase, seconds)| format!("{phase} {seconds:.1} s"));
+            write_line(formatter, "Phases", join_items(phases))?;
+        }
+        let results = self.promises.iter().map(|(promise, result)| match result.violation_count {
+            0 => format!("{promise:?} holds"),
+            count => format!("{promise:?} BROKEN ({count})"),
+        });
+        write_line(formatter, "Promises", join_items(results))?;
+        for (promise, result) in &self.promises {
+            for violation in result.violations.iter().take(SHOWN_VIOLATION_COUNT) {
+                write_line(formatter, &format!("  {promise:?}"), violation)?;
+            }
+        }
+        self.errors.iter().take(SHOWN_VIOLATION_COUNT).try_for_each(|error| write_line(formatter, "Error", error))
+    }
+}
+
+impl Display for ScoreReport {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        write_line(formatter, "Debt before", self.debt_before)?;
+        write_line(formatter, "Optimum", self.optimum)?;
+        write_line(formatter, "Cancelled", format_args!("{} ({:.2}% of the optimum)", self.cancelled, self.percent))?;
+        if let Some(percent) = self.hindsight_percent {
+            write_line(formatter, "Hindsight", format_args!("{percent:.2}% of the optimum of all invoices"))?;
+        }
+        write_line(formatter, "Time to 90%", format_optional(self.seconds_to_90_percent, " s"))?;
+        write_line(formatter, "Time to 99%", format_optional(self.seconds_to_99_percent, " s"))
+    }
+}
+
+impl Display for InvoiceReport {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        let Self { backlog_refused_count, saved_count, refused_count, timeout_count, latency_ms } = self;
+        if *backlog_refused_count > 0 {
+            write_line(formatter, "Backlog", format_args!("{backlog_refused_count} invoices refused"))?;
+        }
+        if latency_ms.all.count == 0 {
+            return Ok(());
+        }
+        let counts = format_args!("{saved_count} saved, {refused_count} refused, {timeout_count} timeouts");
+        write_line(formatter, "Live invoices", counts)?;
+        write_line(formatter, "Latency (ms)", latency_ms.all)?;
+        let parts =
+            [("  hubs", latency_ms.hubs), ("  ordinary", latency_ms.ordinary), ("  unfaulted", latency_ms.unfaulted)];
+        let mut proper_parts = parts.into_iter().filter(|(_, part)| (1..latency_ms.all.count).contains(&part.count));
+        proper_parts.try_for_each(|(label, part)| write_line(formatter, label, part))
+    }
+}
+
+impl Display for LiftReport {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        let Self { committed_count, mean_hop_count, aborted_count, split_count, oldest_reservation_seconds, .. } = self;
+        let summary = format_args!(
+            "{committed_count} committed (mean {mean_hop_count:.1} hops), {aborted_count} aborted, {split_count} splits; \
+             oldest reservation {oldest_reservation_seconds:.2} s"
+        );
+        write_line(formatter, "Lifts", summary)
+    }
+}
+
+impl Display for TrafficReport {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        let Self { message_count, frame_count, commit_count, busiest_firm, busiest_node, .. } = self;
+        let totals = format_args!("{message_count} messages in {frame_count} frames, {commit_count} commits");
+        write_line(formatter, "Traffic", totals)?;
+        let kinds = self.messages_per_trustline.iter().map(|(kind, count)| format!("{kind} {count:.1}"));
+        write_line(formatter, "  by kind", format_args!("per trustline: {}", join_items(kinds)))?;
+        match self.messages_per_live_invoice {
+            Some(count) => write_line(formatter, "  live", format_args!("{count:.1} per invoice"))?,
+            None => write_line(
+                formatter,
+                "  until 90%",
+                format_optional(self.messages_per_trustline_to_90_percent, " per trustline"),
+            )?,
+        }
+        let busiest = format_args!(
+            "{busiest_firm}: {} sent, {} received, at most {:.0} per second",
+            busiest_node.get_sent_message_count(),
+            busiest_node.received_message_count,
+            busiest_node.peak_messages_per_second
+        );
+        write_line(formatter, "  busiest", busiest)
+    }
+}
+
+impl Display for ResourceReport {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        let cpu = format_args!("{:.1} in all; per node {}", self.total_cpu_seconds, self.cpu_seconds);
+        write_line(formatter, "CPU (s)", cpu)?;
+        write_line(formatter, "Memory (MB)", self.ordinary_private_megabytes)?;
+        if self.hub_private_megabytes.count > 0 {
+            write_line(formatter, "  hubs", self.hub_private_megabytes)?;
+        }
+        Ok(())
+    }
+}
+
+impl Display for Distribution {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        write!(formatter, "p50 {:.2}, p99 {:.2}, max {:.2}", self.p50, self.p99, self.max)
+    }
+}

@@ -1,0 +1,169 @@
+//! A workload: the firms, trustlines, invoices and faults of one test run.
+
+mod files;
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use sinbrook_protocol::Amount;
+
+use crate::optimum::{Debt, compute_max_circulation};
+pub use files::WorkloadError;
+
+/// A firm with at least this many trustlines is a hub.
+const MIN_HUB_DEGREE: usize = 100;
+
+/// The contents of a workload directory. Firms and trustlines are referred to by their index.
+///
+/// A list of *balances* has one amount for each trustline, which is positive if the trustline's `firms[0]` owes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Workload {
+    /// The firms.
+    pub firms: Vec<Firm>,
+    /// The trustlines. A pair of firms has at most one.
+    pub trustlines: Vec<Trustline>,
+    /// The backlog in file order, then the live invoices by time.
+    pub invoices: Vec<Invoice>,
+    /// The faults by time.
+    pub faults: Vec<Fault>,
+}
+
+/// One firm, which runs one node.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Firm {
+    /// A short ASCII identifier, which is also the name of the node and of its data directory.
+    pub id: String,
+    /// The display name.
+    pub name: String,
+}
+
+/// The trustline between two firms. An *end* is an index into its arrays.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Trustline {
+    /// The firm at each end. The lower index comes first.
+    pub firms: [usize; 2],
+    /// The most that the firm at each end may owe.
+    pub limits: [Amount; 2],
+}
+
+/// An invoice that the creditor posts.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Invoice {
+    /// The send time from the start of the live phase, or `None` for the backlog.
+    pub time_ms: Option<u64>,
+    /// The invoice number.
+    pub id: String,
+    /// The index of the trustline.
+    pub trustline: usize,
+    /// The debtor's end of the trustline.
+    pub debtor_end: usize,
+    /// The amount.
+    pub amount: Amount,
+}
+
+/// A failure of one node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Fault {
+    /// The start, from the start of the live phase.
+    pub time_ms: u64,
+    /// What happens.
+    pub action: FaultAction,
+    /// The index of the firm.
+    pub firm: usize,
+    /// The time until the node is back.
+    pub duration_ms: u64,
+}
+
+/// The kind of a [`Fault`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum FaultAction {
+    /// Suspend the process, then resume it.
+    Pause,
+    /// Kill the process, then start it again.
+    Kill,
+    /// Block the node's traffic with its peers, then restore it.
+    Isolate,
+    /// Kill the process and delete its ledger, then start it again.
+    Wipe,
+}
+
+impl fmt::Display for FaultAction {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+impl Invoice {
+    /// Returns what the invoice adds to the balance of its trustline.
+    pub fn get_balance_change(&self) -> Amount {
+        if self.debtor_end == 0 { self.amount } else { -self.amount }
+    }
+}
+
+impl Workload {
+    /// Returns the invoices that are posted with clearing off.
+    pub fn get_backlog(&self) -> &[Invoice] {
+        &self.invoices[..self.invoices.partition_point(|invoice| invoice.time_ms.is_none())]
+    }
+
+    /// Returns the invoices that have a send time.
+    pub fn get_live_invoices(&self) -> &[Invoice] {
+        &self.invoices[self.get_backlog().len()..]
+    }
+
+    /// Returns the index of the firm that posts `invoice`.
+    pub fn get_creditor(&self, invoice: &Invoice) -> usize {
+        self.trustlines[invoice.trustline].firms[1 - invoice.debtor_end]
+    }
+
+    /// Returns the index of the firm that owes `invoice`.
+    pub fn get_debtor(&self, invoice: &Invoice) -> usize {
+        self.trustlines[invoice.trustline].firms[invoice.debtor_end]
+    }
+
+    /// Returns the trustline indexes of each firm, in ascending order.
+    pub fn list_trustlines_by_firm(&self) -> Vec<Vec<usize>> {
+        let mut lists = vec![Vec::new(); self.firms.len()];
+        for (index, trustline) in self.trustlines.iter().enumerate() {
+            trustline.firms.iter().for_each(|&firm| lists[firm].push(index));
+        }
+        lists
+    }
+
+    /// Returns the indexes of the firms with at least 100 trustlines.
+    pub fn find_hubs(&self) -> BTreeSet<usize> {
+        let lists = self.list_trustlines_by_firm();
+        (0..lists.len()).filter(|&firm| lists[firm].len() >= MIN_HUB_DEGREE).collect()
+    }
+
+    /// Returns the balances after `invoices` if no lift runs.
+    pub fn compute_balances<'a>(&self, invoices: impl IntoIterator<Item = &'a Invoice>) -> Vec<Amount> {
+        let mut balances = vec![Amount::ZERO; self.trustlines.len()];
+        invoices.into_iter().for_each(|invoice| balances[invoice.trustline] += invoice.get_balance_change());
+        balances
+    }
+
+    /// Returns the net debt of each trustline whose balance is not zero.
+    pub fn list_debts(&self, balances: &[Amount]) -> Vec<Debt> {
+        let nonzero_balances = self.trustlines.iter().zip(balances).filter(|(_, balance)| **balance != Amount::ZERO);
+        nonzero_balances
+            .map(|(trustline, &balance)| {
+                let debtor_end = usize::from(balance < Amount::ZERO);
+                let (debtor, creditor) = (trustline.firms[debtor_end], trustline.firms[1 - debtor_end]);
+                Debt { debtor, creditor, amount: balance.abs() }
+            })
+            .collect()
+    }
+
+    /// Returns the most debt that lifts can cancel, starting from `balances`.
+    pub fn compute_optimum(&self, balances: &[Amount]) -> Amount {
+        compute_max_circulation(self.firms.len(), &self.list_debts(balances))
+    }
+}
+
+/// Returns the sum of the absolute `balances`.
+pub fn compute_total_debt(balances: &[Amount]) -> Amount {
+    balances.iter().map(|balance| balance.abs()).sum()
+}
