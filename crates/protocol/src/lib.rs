@@ -9,7 +9,9 @@
 //! - [`wire`] and [`storage`]: what a node sends and what it writes.
 
 pub mod amount;
+mod connection;
 pub mod discovery;
+mod effects;
 pub mod identity;
 pub mod lift;
 pub mod node;

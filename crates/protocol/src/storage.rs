@@ -8,7 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::identity::LiftId;
 use crate::lift::{LiftRecord, Split};
-use crate::trustline::{Document, DocumentKey, DocumentRecord, Entry, Rejection, SignedHead, TrustlineState};
+use crate::trustline::{
+    Document, DocumentKey, DocumentRecord, Entry, Head, Operation, Rejection, SignedHead, TrustlineState,
+};
 use crate::{Digest, LinkId, PublicKey, Signature, Time};
 
 /// An entry as a store keeps it.
@@ -24,6 +26,23 @@ pub struct StoredEntry {
     pub is_held: bool,
     /// The sequencer's signature of this head. The follower keeps one with the last entry of each batch.
     pub sequencer_signature: Option<Signature>,
+}
+
+impl StoredEntry {
+    /// Returns the head of the log that ends with this entry.
+    pub fn get_head(&self) -> Head {
+        Head { entry_count: self.sequence, hash: self.hash }
+    }
+
+    /// Returns what [`Archive::find_document`] yields for this entry, under each of its keys.
+    pub fn get_index_items(&self) -> impl Iterator<Item = (DocumentKey, DocumentRecord)> {
+        let document = if let Operation::Document(document) = &self.entry.operation { Some(document) } else { None };
+        document.into_iter().flat_map(|document| {
+            let build_record =
+                || DocumentRecord { sequence: self.sequence, document: document.clone(), is_held: self.is_held };
+            document.get_index_keys(self.entry.get_author()).map(move |key| (key, build_record()))
+        })
+    }
 }
 
 /// A trustline as a store keeps it.

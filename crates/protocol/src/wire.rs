@@ -91,6 +91,48 @@ pub enum Message {
     Pong,
 }
 
+impl Message {
+    /// Returns the name under which statistics count this message.
+    pub fn get_kind(&self) -> &'static str {
+        match self {
+            Self::Hello { .. } | Self::Fetch { .. } | Self::Synced(_) => "sync",
+            Self::Entries { .. } => "entries",
+            Self::Acknowledge(_) => "acknowledge",
+            Self::Propose { .. } => "propose",
+            Self::Reject { .. } => "reject",
+            Self::Lift(..) => "lift",
+            Self::Clearing { .. } => "clearing",
+            Self::Discovery(message) => message.get_kind(),
+            Self::Ping | Self::Pong => "ping",
+        }
+    }
+
+    /// Returns whether the sender waits for a reaction, so that a silent peer must be noticed.
+    pub(crate) fn needs_acknowledgement(&self) -> bool {
+        match self {
+            Self::Discovery(message) => message.needs_acknowledgement(),
+            Self::Acknowledge(_) | Self::Reject { .. } | Self::Clearing { .. } | Self::Pong => false,
+            _ => true,
+        }
+    }
+
+    /// Returns an upper bound of the encoded size.
+    pub(crate) fn get_size_bound(&self) -> usize {
+        const FIXED_BYTES: usize = 2048;
+        let get_operation_bound = |operation: &Operation| match operation {
+            Operation::Document(document) => {
+                FIXED_BYTES + document.get_named_invoices().iter().map(|number| number.len() + 2).sum::<usize>()
+            }
+            _ => FIXED_BYTES,
+        };
+        match self {
+            Self::Entries { entries, .. } => entries.iter().map(|entry| get_operation_bound(&entry.operation)).sum(),
+            Self::Propose { operation, .. } => get_operation_bound(operation),
+            _ => FIXED_BYTES,
+        }
+    }
+}
+
 /// What a node tells a neighbour about a lift. It is state, and is repeated on every new connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Signal {

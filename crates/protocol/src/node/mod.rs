@@ -6,20 +6,53 @@
 //!
 //! The node withholds every frame and reply until the writes that it depends on are durable.
 
-#![allow(unused_variables, dead_code)]
-
+mod clearing;
+mod lifts;
+mod link;
+mod monitor;
+mod peers;
 mod types;
+mod writes;
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+use std::time::Duration;
 
 pub use types::*;
 
 use crate::discovery::Discovery;
-use crate::storage::{Archive, Snapshot, WriteBatch};
-use crate::trustline::{Document, SignedHead};
-use crate::wire::Frame;
-use crate::{LinkId, PublicKey, Signer, Time, TrustlineId};
+use crate::effects::{ConnectionId, Effect, Effects};
+use crate::lift::LiftTable;
+use crate::storage::{Archive, Snapshot, TrustlineRecord};
+use crate::trustline::{Document, Replica, SignedHead, TrustlineState};
+use crate::{Digest, LinkId, PublicKey, Signer, Time, TrustlineId};
+use link::Link;
+use monitor::Monitor;
+use writes::WriteState;
+
+/// A document that is not saved after this long is answered as queued.
+const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// One firm's node, without IO.
-pub struct Node {}
+pub struct Node {
+    seed: [u8; 32],
+    wall_clock_offset: i64,
+    /// How often clearing was switched in this run. It is on if the count is odd.
+    switch_count: u32,
+    links: Vec<Link>,
+    link_ids: BTreeMap<TrustlineId, LinkId>,
+    active_links: Vec<LinkId>,
+    link_timers: BinaryHeap<Reverse<(Time, LinkId)>>,
+    /// The timeout, link and outbox position of each submission, oldest first.
+    reply_timers: VecDeque<(Time, LinkId, u64)>,
+    discovery: Discovery,
+    lifts: LiftTable,
+    monitor: Monitor,
+    effects: Effects,
+    write_state: WriteState,
+    outputs: VecDeque<Output>,
+    statistics: Statistics,
+}
 
 impl Node {
     /// Restores a node from `snapshot`. Every trustline starts disconnected and stale.
@@ -30,102 +63,229 @@ impl Node {
         archive: Box<dyn Archive>,
         snapshot: Snapshot,
     ) -> Self {
-        unimplemented!()
+        let discovery_seed = Digest::compute(&[b"discovery", &options.seed]).0;
+        let mut node = Self {
+            seed: options.seed,
+            wall_clock_offset: 0,
+            switch_count: u32::from(options.is_clearing_enabled),
+            links: Vec::with_capacity(snapshot.trustlines.len()),
+            link_ids: BTreeMap::new(),
+            active_links: Vec::new(),
+            link_timers: BinaryHeap::new(),
+            reply_timers: VecDeque::new(),
+            discovery: Discovery::new(u64::from_be_bytes(std::array::from_fn(|index| discovery_seed[index]))),
+            lifts: LiftTable::default(),
+            monitor: Monitor::new(now),
+            effects: Effects::new(signer, archive),
+            write_state: WriteState::default(),
+            outputs: VecDeque::new(),
+            statistics: Statistics::default(),
+        };
+        for record in snapshot.trustlines {
+            node.insert_link(record);
+        }
+        for (link, position, document) in snapshot.outbox {
+            node.links[link.get_index()].replica.restore_document(position, document);
+        }
+        for (lift_id, record) in snapshot.lifts {
+            node.lifts.restore(now, lift_id, record);
+        }
+        node.advance(now);
+        node
+    }
+
+    fn insert_link(&mut self, record: TrustlineRecord) -> LinkId {
+        let link = LinkId(self.links.len() as u32);
+        let replica = Replica::new(link, record, &self.effects);
+        self.link_ids.insert(replica.id, link);
+        self.links.push(Link::new(replica));
+        link
     }
 
     /// Sets the wall clock minus the protocol clock, in microseconds. Only booking times use it.
-    pub fn set_wall_clock_offset(&mut self, microseconds: i64) {}
-
-    /// Switches this node's part in clearing. Lifts that have started still finish.
-    pub fn set_clearing(&mut self, now: Time, is_enabled: bool) {}
+    pub fn set_wall_clock_offset(&mut self, microseconds: i64) {
+        self.wall_clock_offset = microseconds;
+    }
 
     /// Returns the trustline with `peer_key`, which it creates with an empty log if there is none. A `dial_address`
-    /// replaces the stored one. The caller then submits an `Open` document.
+    /// replaces the stored one. The caller then submits an `Open` document. `peer_key` must not be the node's own.
     pub fn add_trustline(&mut self, peer_key: PublicKey, dial_address: Option<String>) -> LinkId {
-        unimplemented!()
+        let id = TrustlineId::from_keys(self.effects.signer.get_public_key(), peer_key);
+        let link = self.find_link(id).unwrap_or_else(|| {
+            self.insert_link(TrustlineRecord {
+                peer_key,
+                dial_address: None,
+                state: TrustlineState::new(id),
+                peer_head: None,
+            })
+        });
+        let replica = &mut self.links[link.get_index()].replica;
+        replica.record.dial_address = dial_address.or(replica.record.dial_address.take());
+        replica.is_dirty = true;
+        self.effects.require_sync();
+        self.activate_link(link);
+        link
     }
 
     /// Returns the trustline with an authenticated `peer_key`. If there is none, but `credential` is this node's own
     /// signature on that trustline, the disk has lost it and it is created again. `None` means a stranger.
     ///
-    /// A peer's credential is the `peer_head` of its own [`TrustlineRecord`](crate::storage::TrustlineRecord).
+    /// A peer's credential is the `peer_head` of its own [`TrustlineRecord`].
     pub fn admit_peer(&mut self, peer_key: PublicKey, credential: Option<&SignedHead>) -> Option<LinkId> {
-        unimplemented!()
+        let own_key = self.effects.signer.get_public_key();
+        let id = TrustlineId::from_keys(own_key, peer_key);
+        self.find_link(id).or_else(|| {
+            let SignedHead { head, signature } = credential?;
+            let is_valid = self.effects.signer.verify(&own_key, &head.get_signed_message(id), signature);
+            is_valid.then(|| self.add_trustline(peer_key, None))
+        })
     }
 
-    /// Starts a new connection on `link`, which fences the previous one: the driver passes no more of its frames.
-    ///
-    /// Outputs for `link` that were not polled yet are discarded. `is_remote` means that the peer is on another host.
-    pub fn handle_connected(&mut self, now: Time, link: LinkId, is_remote: bool) {}
-
-    /// Ends the current connection of `link`, if there is one.
-    pub fn handle_disconnected(&mut self, now: Time, link: LinkId) {}
-
-    /// Takes the next frame of the current connection of `link`.
-    pub fn handle_frame(&mut self, now: Time, link: LinkId, frame: Frame) {}
-
     /// Issues `document` on `link`. Exactly one [`Output::Reply`] with `request` follows, within about 2 s.
-    pub fn submit_document(&mut self, now: Time, request: RequestId, link: LinkId, document: Document) {}
-
-    /// Asks for an [`Output::Barrier`] once everything that the getters show now is durable at this end.
-    ///
-    /// A driver shows a getter's result to a user only after it. With `is_flush`, the barrier also waits until the
-    /// store's trustline records show it.
-    pub fn submit_barrier(&mut self, request: RequestId, is_flush: bool) {}
-
-    /// Takes the news that the batch from [`Node::poll_write`] is durable.
-    pub fn handle_write_done(&mut self, now: Time) {}
+    pub fn submit_document(&mut self, now: Time, request: RequestId, link: LinkId, document: Document) {
+        let state = &mut self.links[link.get_index()];
+        let clocks = state.get_clocks(now, self.wall_clock_offset);
+        if let Some(position) = state.replica.submit_document(request, document, clocks, &mut self.effects) {
+            self.reply_timers.push_back((now + REPLY_TIMEOUT, link, position));
+        }
+        self.activate_link(link);
+    }
 
     /// Does the work that inputs and timers have made due, and assembles one frame for each link.
-    pub fn advance(&mut self, now: Time) {}
+    pub fn advance(&mut self, now: Time) {
+        self.expire_connection_timers(now);
+        self.run_monitor(now);
+        for index in 0..self.active_links.len() {
+            let link = self.active_links[index];
+            let state = &mut self.links[link.get_index()];
+            let clocks = state.get_clocks(now, self.wall_clock_offset);
+            state.replica.send_documents(clocks, &mut self.effects);
+            self.activate_link(link);
+        }
+        self.expire_reply_timers(now);
+        self.process_effects(now);
+        self.discovery.advance(now);
+        self.drain_discovery(now);
+        while self.lifts.has_changed() {
+            self.process_effects(now);
+            self.evaluate_lifts(now);
+            self.process_effects(now);
+        }
+        self.schedule_monitor(now);
+        self.schedule_deferred_writes(now);
+        self.assemble_frames(now);
+    }
+
+    fn expire_reply_timers(&mut self, now: Time) {
+        while let Some(&(time, link, position)) = self.reply_timers.front() {
+            let state = &mut self.links[link.get_index()];
+            if state.replica.has_requests(position) {
+                if time > now {
+                    return;
+                }
+                let clocks = state.get_clocks(now, self.wall_clock_offset);
+                state.replica.queue_document(position, clocks, &mut self.effects);
+            }
+            self.reply_timers.pop_front();
+        }
+        self.reply_timers.shrink_to(16);
+    }
+
+    fn process_effects(&mut self, now: Time) {
+        while let Some(effect) = self.effects.poll_effect() {
+            match effect {
+                Effect::Output(output) => self.outputs.push_back(output),
+                Effect::Reserved(link, reservation) => self.handle_reserved(now, link, reservation),
+                Effect::Settled(link, reservation, sequence, outcome) => {
+                    self.handle_settled(link, reservation, sequence, outcome)
+                }
+                Effect::ReserveRefused(link, lift_id) => self.handle_reserve_refused(now, link, lift_id),
+                Effect::Send(id, _)
+                | Effect::SendHello(id)
+                | Effect::Synced(id)
+                | Effect::AnnounceClearing(id)
+                | Effect::Debts(id, ..)
+                    if id != self.links[id.link.get_index()].replica.get_connection_id() => {}
+                Effect::Send(id, message) => self.send_message(id.link, message),
+                Effect::SendHello(id) => self.links[id.link.get_index()].replica.send_hello(&mut self.effects),
+                Effect::Synced(id) => self.handle_synced(now, id),
+                Effect::AnnounceClearing(id) => self.update_epoch(now, id.link),
+                Effect::Debts(id, debts, change) => self.handle_debts(now, id.link, debts, change),
+            }
+        }
+    }
+
+    fn handle_synced(&mut self, now: Time, id: ConnectionId) {
+        let state = &mut self.links[id.link.get_index()];
+        state.replica.finish_sync(&mut self.effects);
+        state.violation = None;
+        state.clearing.synced_count = state.replica.record.state.head.entry_count;
+        state.clearing.debts = state.replica.get_debts();
+        self.resume_lifts(now, id.link);
+        self.effects.emit_when_durable(Effect::AnnounceClearing(id));
+        self.activate_link(id.link);
+    }
 
     /// Returns the next output.
     pub fn poll_output(&mut self) -> Option<Output> {
-        None
-    }
-
-    /// Returns the next transaction. It is `None` while one is in flight, during which the next one fills.
-    pub fn poll_write(&mut self) -> Option<WriteBatch> {
-        None
+        let output = self.outputs.pop_front();
+        if output.is_none() {
+            self.outputs.shrink_to(64);
+        }
+        output
     }
 
     /// Returns when [`Node::advance`] is due without further input. It is `None` for an idle node.
     pub fn poll_timeout(&self) -> Option<Time> {
-        None
+        let link_timeout = self.link_timers.peek().map(|Reverse((time, _))| *time);
+        let reply_timeout = self.reply_timers.front().map(|(time, ..)| *time);
+        let timeouts = [
+            link_timeout,
+            reply_timeout,
+            self.get_lift_timeout(),
+            self.write_state.flush_at,
+            self.discovery.poll_timeout(),
+        ];
+        timeouts.into_iter().flatten().min()
     }
 
     /// Returns the number of trustlines. Every [`LinkId`] below it is valid.
     pub fn get_link_count(&self) -> usize {
-        0
+        self.links.len()
     }
 
     /// Returns the link of a trustline.
     pub fn find_link(&self, trustline: TrustlineId) -> Option<LinkId> {
-        None
+        self.link_ids.get(&trustline).copied()
     }
 
     /// Returns the current view of a trustline.
     pub fn get_trustline(&self, link: LinkId) -> TrustlineView<'_> {
-        unimplemented!()
+        let Link { replica, connection, violation, .. } = &self.links[link.get_index()];
+        TrustlineView {
+            id: replica.id,
+            side: replica.side,
+            record: &replica.record,
+            is_connected: connection.is_some(),
+            is_synced: replica.is_synced(),
+            has_caught_up: replica.has_caught_up,
+            pending_count: replica.get_pending_documents().len(),
+            violation: violation.as_deref(),
+        }
     }
 
     /// Returns the documents of `link` that are not saved yet, in order.
     pub fn get_pending_documents(&self, link: LinkId) -> impl Iterator<Item = &Document> {
-        std::iter::empty()
-    }
-
-    /// Returns whether clearing is on at this node.
-    pub fn is_clearing_enabled(&self) -> bool {
-        false
+        self.links[link.get_index()].replica.get_pending_documents()
     }
 
     /// Returns the counters of this run.
     pub fn get_statistics(&self) -> &Statistics {
-        unimplemented!()
+        &self.statistics
     }
 
     /// Returns the state of loop detection, for inspection.
     pub fn get_discovery(&self) -> &Discovery {
-        unimplemented!()
+        &self.discovery
     }
 }

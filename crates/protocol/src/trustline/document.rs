@@ -174,6 +174,15 @@ impl Document {
         [Some(self.get_key(issuer)), self.get_implied_release_key(issuer)].into_iter().flatten()
     }
 
+    /// Returns the numbers of the invoices that this document names.
+    pub fn get_named_invoices(&self) -> &[String] {
+        match &self.body {
+            DocumentBody::CreditNote { invoice, .. } => invoice.as_slice(),
+            DocumentBody::Payment { invoices, .. } | DocumentBody::Hold { invoices, .. } => invoices,
+            _ => &[],
+        }
+    }
+
     /// Checks the ranges of all fields, which needs no trustline state.
     pub fn validate(&self) -> Result<(), Rejection> {
         validate_text("number", &self.number)?;

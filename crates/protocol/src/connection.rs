@@ -1,0 +1,180 @@
+//! One connection to a neighbour: framing, acknowledgements, pings and the offset between the two clocks.
+
+use std::time::Duration;
+
+use crate::Time;
+use crate::wire::{Frame, MAX_FRAME_BYTES, Message};
+
+/// A frame that needs an acknowledgement gets an empty one after this long, unless another frame carries it first.
+const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_secs(1);
+/// A peer that has not acknowledged a frame for this long is pinged.
+const PING_DELAY: Duration = Duration::from_secs(2);
+/// A peer that has acknowledged nothing for this long after that ping is disconnected.
+const PING_TIMEOUT: Duration = Duration::from_secs(3);
+/// A receiver acknowledges at once after this many frames.
+const ACKNOWLEDGEMENT_FRAME_COUNT: u64 = 128;
+/// Droppable messages are dropped while this many frames are unacknowledged.
+const CONGESTION_FRAME_COUNT: u64 = 8 * ACKNOWLEDGEMENT_FRAME_COUNT;
+/// Two clocks drift apart by at most one part in this many.
+const DRIFT_DIVISOR: i64 = 10_000;
+
+/// The lowest difference between the receiver's and the sender's clock at the two ends of a transit, in microseconds.
+#[derive(Clone, Copy, Debug)]
+struct MinTransit {
+    microseconds: i64,
+    measured_at: Time,
+}
+
+impl MinTransit {
+    /// Returns the value, raised by what the clocks can have drifted since.
+    fn get_bound(self, now: Time) -> i64 {
+        self.microseconds.saturating_add((now - self.measured_at).as_micros() as i64 / DRIFT_DIVISOR)
+    }
+}
+
+/// The peer's protocol clock relative to this node's.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct ClockOffset {
+    /// The peer's clock minus this node's. Its error is at most half of `round_trip`.
+    pub microseconds: i64,
+    pub round_trip: Duration,
+}
+
+/// Whether the peer keeps up with the frames that need an acknowledgement.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Liveness {
+    Idle,
+    /// The peer has acknowledged no further frame since this time.
+    Waiting(Time),
+    /// It was pinged at this time because of that.
+    Pinged(Time),
+}
+
+#[derive(Debug)]
+pub(crate) struct Connection {
+    outgoing: Vec<Message>,
+    sent_count: u64,
+    /// The last sent frame that needs an acknowledgement, and the last one that has one.
+    awaited_count: u64,
+    acknowledged_count: u64,
+    liveness: Liveness,
+    received_count: u64,
+    /// `received_count` in the last sent frame.
+    reported_count: u64,
+    acknowledge_at: Option<Time>,
+    inbound_transit: Option<MinTransit>,
+    outbound_transit: Option<MinTransit>,
+    /// When the unanswered ping was sent.
+    pub ping_sent_at: Option<Time>,
+}
+
+impl Connection {
+    pub fn new() -> Self {
+        Self {
+            outgoing: Vec::new(),
+            sent_count: 0,
+            awaited_count: 0,
+            acknowledged_count: 0,
+            liveness: Liveness::Idle,
+            received_count: 0,
+            reported_count: 0,
+            acknowledge_at: None,
+            inbound_transit: None,
+            outbound_transit: None,
+            ping_sent_at: None,
+        }
+    }
+
+    pub fn send(&mut self, message: Message) {
+        let is_congested = self.sent_count - self.acknowledged_count >= CONGESTION_FRAME_COUNT;
+        if !(is_congested && matches!(&message, Message::Discovery(message) if message.is_droppable())) {
+            self.outgoing.push(message);
+        }
+    }
+
+    /// Sends a ping, unless one is unanswered.
+    pub fn send_ping(&mut self, now: Time) {
+        if self.ping_sent_at.is_none() {
+            self.ping_sent_at = Some(now);
+            self.outgoing.push(Message::Ping);
+        }
+    }
+
+    /// Takes the header of a received frame. Returns the frame's queueing delay.
+    pub fn handle_header(&mut self, now: Time, frame: &Frame) -> Duration {
+        self.received_count += 1;
+        if self.received_count - self.reported_count >= ACKNOWLEDGEMENT_FRAME_COUNT {
+            self.acknowledge_at = Some(now);
+        } else if frame.needs_acknowledgement {
+            self.acknowledge_at.get_or_insert(now + ACKNOWLEDGEMENT_DELAY);
+        }
+        if (self.acknowledged_count + 1..=self.sent_count).contains(&frame.received_count) {
+            self.acknowledged_count = frame.received_count;
+            self.liveness =
+                if self.acknowledged_count >= self.awaited_count { Liveness::Idle } else { Liveness::Waiting(now) };
+        }
+        if let Some(microseconds) = frame.min_transit {
+            self.outbound_transit = Some(MinTransit { microseconds, measured_at: now });
+        }
+        let transit = now.0.saturating_sub(frame.sent_at.0);
+        let microseconds = self.inbound_transit.map_or(transit, |minimum| minimum.get_bound(now).min(transit));
+        if microseconds == transit {
+            self.inbound_transit = Some(MinTransit { microseconds, measured_at: now });
+        }
+        Time(transit) - Time(microseconds)
+    }
+
+    /// Returns the offset once a frame has passed in each direction.
+    pub fn get_clock_offset(&self, now: Time) -> Option<ClockOffset> {
+        let (inbound, outbound) = (self.inbound_transit?.get_bound(now), self.outbound_transit?.get_bound(now));
+        let round_trip = Duration::from_micros(inbound.saturating_add(outbound).max(0) as u64);
+        Some(ClockOffset { microseconds: outbound / 2 - inbound / 2, round_trip })
+    }
+
+    /// Returns whether the peer has stopped answering. It pings the peer first.
+    pub fn check_timeout(&mut self, now: Time) -> bool {
+        match self.liveness {
+            Liveness::Waiting(since) if now >= since + PING_DELAY => {
+                self.liveness = Liveness::Pinged(now);
+                self.send_ping(now);
+                false
+            }
+            Liveness::Pinged(since) => now >= since + PING_TIMEOUT,
+            _ => false,
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        let liveness_timeout = match self.liveness {
+            Liveness::Idle => None,
+            Liveness::Waiting(since) => Some(since + PING_DELAY),
+            Liveness::Pinged(since) => Some(since + PING_TIMEOUT),
+        };
+        liveness_timeout.into_iter().chain(self.acknowledge_at).min()
+    }
+
+    /// Returns the next frame, if there are messages or an acknowledgement is due.
+    pub fn poll_frame(&mut self, now: Time) -> Option<Frame> {
+        if self.outgoing.is_empty() && self.acknowledge_at.is_none_or(|time| now < time) {
+            return None;
+        }
+        let mut size_bound = 0;
+        let fitting_count = self.outgoing.iter().position(|message| {
+            size_bound += message.get_size_bound();
+            size_bound > MAX_FRAME_BYTES
+        });
+        let rest = fitting_count.map_or_else(Vec::new, |count| self.outgoing.split_off(count.max(1)));
+        let messages = std::mem::replace(&mut self.outgoing, rest);
+        self.sent_count += 1;
+        let needs_acknowledgement = messages.iter().any(Message::needs_acknowledgement);
+        if needs_acknowledgement {
+            self.awaited_count = self.sent_count;
+            if self.liveness == Liveness::Idle {
+                self.liveness = Liveness::Waiting(now);
+            }
+        }
+        (self.reported_count, self.acknowledge_at) = (self.received_count, None);
+        let min_transit = self.inbound_transit.map(|minimum| minimum.get_bound(now));
+        Some(Frame { sent_at: now, min_transit, received_count: self.received_count, needs_acknowledgement, messages })
+    }
+}

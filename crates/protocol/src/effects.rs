@@ -1,0 +1,167 @@
+//! The queue between the protocols and the outside: writes, and the effects that must wait for them.
+//!
+//! State in memory runs ahead of the disk. That is safe because whatever depends on a write goes through
+//! [`Effects::emit_when_durable`], which holds it until every required write before it is durable.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use crate::LinkId;
+use crate::discovery::{Debts, ReservationStage};
+use crate::identity::{LiftId, Signer};
+use crate::node::Output;
+use crate::storage::{Archive, StoredEntry, Write, WriteBatch};
+use crate::trustline::{DocumentKey, DocumentRecord, Outcome, Reservation};
+use crate::wire::Message;
+
+/// One connection of a link. An effect for an earlier connection is dropped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct ConnectionId {
+    pub link: LinkId,
+    pub generation: u32,
+}
+
+/// Something that one part of the node asks of another.
+#[derive(Debug)]
+pub(crate) enum Effect {
+    /// Hand an output to the driver.
+    Output(Output),
+    /// Send a message.
+    Send(ConnectionId, Message),
+    /// The follower's log is durable, so it can announce its head.
+    SendHello(ConnectionId),
+    /// Both ends have the same log.
+    Synced(ConnectionId),
+    /// The repeated lift signals have left, so the clearing switch can follow.
+    AnnounceClearing(ConnectionId),
+    /// The peer sees an entry before any later message from this node, so loop detection may act on it.
+    Debts(ConnectionId, Debts, Option<(Reservation, ReservationStage)>),
+    /// Both ends have a `reserve` entry.
+    Reserved(LinkId, Reservation),
+    /// Both ends have a `settle` entry with this sequence number.
+    Settled(LinkId, Reservation, u64, Outcome),
+    /// The sequencer refused this node's reservation.
+    ReserveRefused(LinkId, LiftId),
+}
+
+pub(crate) struct Effects {
+    pub signer: Box<dyn Signer>,
+    archive: Box<dyn Archive>,
+    writes: Vec<Write>,
+    /// Batches are numbered from 1. This one collects `writes`.
+    filling_batch: u64,
+    /// The last batch that an effect has to wait for.
+    required_batch: u64,
+    durable_batch: u64,
+    /// Index changes that the archive may not show yet, with their batch. `None` hides a dropped document.
+    recent_documents: BTreeMap<(LinkId, DocumentKey), (u64, Option<DocumentRecord>)>,
+    waiting: VecDeque<(u64, Effect)>,
+    ready: VecDeque<Effect>,
+}
+
+impl Effects {
+    pub fn new(signer: Box<dyn Signer>, archive: Box<dyn Archive>) -> Self {
+        Self {
+            signer,
+            archive,
+            writes: Vec::new(),
+            filling_batch: 1,
+            required_batch: 0,
+            durable_batch: 0,
+            recent_documents: BTreeMap::new(),
+            waiting: VecDeque::new(),
+            ready: VecDeque::new(),
+        }
+    }
+
+    pub fn emit(&mut self, effect: Effect) {
+        self.ready.push_back(effect);
+    }
+
+    pub fn emit_when_durable(&mut self, effect: Effect) {
+        if self.required_batch <= self.durable_batch {
+            self.ready.push_back(effect);
+        } else {
+            self.waiting.push_back((self.required_batch, effect));
+        }
+    }
+
+    pub fn poll_effect(&mut self) -> Option<Effect> {
+        self.ready.pop_front()
+    }
+
+    /// Adds a write that later effects wait for.
+    pub fn write(&mut self, write: Write) {
+        self.writes.push(write);
+        self.require_sync();
+    }
+
+    /// Adds a write that a crash may lose without harm. It leaves with the next batch.
+    pub fn write_deferred(&mut self, write: Write) {
+        self.writes.push(write);
+    }
+
+    /// Makes the filling batch due, and makes later effects wait for it.
+    pub fn require_sync(&mut self) {
+        self.required_batch = self.filling_batch;
+    }
+
+    pub fn write_entry(&mut self, link: LinkId, stored: StoredEntry) {
+        for (key, record) in stored.get_index_items() {
+            self.recent_documents.insert((link, key), (self.filling_batch, Some(record)));
+        }
+        self.write(Write::Entry(link, Box::new(stored)));
+    }
+
+    /// Deletes `dropped`, which are all entries of `link` after the first `entry_count`.
+    pub fn truncate_log<'a>(&mut self, link: LinkId, entry_count: u64, dropped: impl Iterator<Item = &'a StoredEntry>) {
+        for (key, _) in dropped.flat_map(StoredEntry::get_index_items) {
+            self.recent_documents.insert((link, key), (self.filling_batch, None));
+        }
+        self.write(Write::Truncate { link, entry_count });
+    }
+
+    /// Looks up a document among all entries that were written, durable or not.
+    pub fn find_document(&self, link: LinkId, key: &DocumentKey) -> Option<DocumentRecord> {
+        match self.recent_documents.get(&(link, key.clone())) {
+            Some((_, record)) => record.clone(),
+            None => self.archive.find_document(link, key),
+        }
+    }
+
+    /// Reads durable entries.
+    pub fn read_entries(&self, link: LinkId, first_sequence: u64, limit: usize) -> Vec<StoredEntry> {
+        self.archive.read_entries(link, first_sequence, limit)
+    }
+
+    pub fn has_writes(&self) -> bool {
+        !self.writes.is_empty()
+    }
+
+    pub fn is_sync_required(&self) -> bool {
+        self.required_batch == self.filling_batch
+    }
+
+    pub fn is_write_in_flight(&self) -> bool {
+        self.durable_batch + 1 < self.filling_batch
+    }
+
+    pub fn take_batch(&mut self) -> WriteBatch {
+        self.filling_batch += 1;
+        WriteBatch { writes: std::mem::take(&mut self.writes) }
+    }
+
+    /// Releases the effects that waited for the batch in flight.
+    pub fn handle_batch_durable(&mut self) {
+        self.durable_batch = self.filling_batch - 1;
+        self.recent_documents.retain(|_, (batch, _)| *batch > self.durable_batch);
+        while let Some((_, effect)) = self.waiting.pop_front_if(|(batch, _)| *batch <= self.durable_batch) {
+            self.ready.push_back(effect);
+        }
+    }
+
+    /// Returns the memory that a burst left in the queues.
+    pub fn shrink_queues(&mut self) {
+        self.waiting.shrink_to(16);
+        self.ready.shrink_to(16);
+    }
+}

@@ -1,0 +1,119 @@
+//! The two rule tables: which verdict a node reaches, and what it signals until then.
+
+use super::schedule::CANCEL_GRACE;
+use super::{Direction, EdgeStage, Lift, Verdict};
+use crate::Time;
+use crate::trustline::Outcome;
+use crate::wire::Signal;
+
+/// What a node knows of itself and of its two neighbours on a loop.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Observations {
+    pub now: Time,
+    /// Both trustlines have delivered the neighbour's log and signals in this run.
+    pub has_caught_up: bool,
+    /// One of the trustlines is delivering them now.
+    pub is_catching_up: bool,
+    /// The downstream neighbour has had no chance to leave a ping unanswered before this time.
+    pub downstream_silent_since: Time,
+    /// The upstream neighbour has answered pings for the upstream grace. Without one, this node has run that long.
+    pub is_upstream_responsive: bool,
+    /// The end of this node's last pause or isolation.
+    pub gap_end: Option<Time>,
+}
+
+impl Lift {
+    /// Returns the neighbour's signal. A settled edge counts as its verdict, and so does a refused reservation.
+    fn get_peer_signal(&self, direction: Direction) -> Option<Signal> {
+        let verdict = match self.get_edge(direction)?.stage {
+            EdgeStage::Offered | EdgeStage::Reserved => return self.received_signals[direction as usize],
+            EdgeStage::Settled { outcome: Outcome::Committed(secret), .. } => Verdict::Commit(secret),
+            EdgeStage::Settled { outcome: Outcome::Aborted, .. } | EdgeStage::Refused => Verdict::Abort,
+        };
+        Some(Signal::Decided(verdict, None))
+    }
+
+    /// Records what the first table depends on: the initiator's reveal, and the time of the first cancel.
+    pub(crate) fn update_progress(&mut self, now: Time) {
+        if matches!(self.get_peer_signal(Direction::Upstream), Some(Signal::Cancel))
+            || self.has_peer_aborted(Direction::Upstream)
+        {
+            self.cancelled_at.get_or_insert(now);
+        }
+        let has_returned = self.get_edge(Direction::Upstream).is_some_and(|edge| edge.stage == EdgeStage::Reserved);
+        if has_returned && self.cancelled_at.is_none() && now < self.record.schedule.get_reveal_deadline() {
+            self.is_revealed |= self.secret.is_some() && !self.has_peer_aborted(Direction::Downstream);
+        }
+    }
+
+    fn has_peer_aborted(&self, direction: Direction) -> bool {
+        matches!(self.get_peer_signal(direction), Some(Signal::Decided(Verdict::Abort | Verdict::PunctualAbort, _)))
+    }
+
+    /// The first table. Commit takes precedence.
+    pub(crate) fn choose_verdict(&self, observations: &Observations) -> Option<Verdict> {
+        self.find_commit(observations.now)
+            .or_else(|| self.must_abort(observations).then(|| self.build_abort(observations)))
+    }
+
+    fn find_commit(&self, now: Time) -> Option<Verdict> {
+        let schedule = &self.record.schedule;
+        let accepts_reveal = now < schedule.get_reveal_cutoff();
+        let secret = match (self.get_peer_signal(Direction::Upstream), self.get_peer_signal(Direction::Downstream)) {
+            (_, Some(Signal::Decided(Verdict::Commit(secret), _))) => secret,
+            (Some(Signal::Decided(Verdict::Commit(secret), _)), _) if now < schedule.get_forward_cutoff() => secret,
+            (_, Some(Signal::Reveal(secret))) if accepts_reveal && schedule.is_last() => secret,
+            (Some(Signal::Reveal(secret)), _) if accepts_reveal && schedule.position == 1 => secret,
+            _ => return None,
+        };
+        Some(Verdict::Commit(secret))
+    }
+
+    fn must_abort(&self, observations: &Observations) -> bool {
+        // A log that is only partly replayed may still show the reservation of a lift that committed long ago.
+        if self.is_inherited && observations.is_catching_up {
+            return false;
+        }
+        let (now, schedule) = (observations.now, &self.record.schedule);
+        let has_refused = !self.is_inherited && self.get_edge(Direction::Downstream).is_none();
+        let has_missed_reveal = self.secret.is_some() && !self.is_revealed && now >= schedule.get_reveal_deadline();
+        let is_downstream_silent = self
+            .cancelled_at
+            .is_some_and(|since| now >= since.max(observations.downstream_silent_since) + CANCEL_GRACE);
+        let has_poll_ended = schedule.is_last()
+            && self.get_peer_signal(Direction::Upstream) == Some(Signal::Poll)
+            && now >= schedule.get_reveal_cutoff()
+            && observations.has_caught_up;
+        let has_expired = now >= schedule.get_deadline() && observations.is_upstream_responsive;
+        self.has_peer_aborted(Direction::Downstream)
+            || has_refused
+            || has_missed_reveal
+            || is_downstream_silent
+            || has_poll_ended
+            || has_expired
+    }
+
+    fn build_abort(&self, observations: &Observations) -> Verdict {
+        let punctuality_start = self.record.schedule.get_punctuality_start();
+        let is_whole_lift = self.record.schedule.is_last() || observations.now < punctuality_start;
+        let window_start = if is_whole_lift { self.created_at } else { punctuality_start };
+        let has_gap = self.is_inherited || observations.gap_end.is_some_and(|end| end >= window_start);
+        if has_gap { Verdict::Abort } else { Verdict::PunctualAbort }
+    }
+
+    /// The second table.
+    pub(crate) fn choose_signal(&self, direction: Direction, observations: &Observations) -> Option<Signal> {
+        let schedule = &self.record.schedule;
+        let starts_poll = schedule.position == 1 && observations.now >= schedule.get_reveal_cutoff();
+        let polls = (starts_poll || self.get_peer_signal(Direction::Upstream) == Some(Signal::Poll))
+            && schedule.position != 0
+            && observations.has_caught_up;
+        match (self.record.verdict, self.secret) {
+            (Some(verdict), _) => Some(Signal::Decided(verdict, None)),
+            (None, Some(secret)) if self.is_revealed => Some(Signal::Reveal(secret)),
+            _ if direction == Direction::Upstream => None,
+            _ if self.cancelled_at.is_some() => Some(Signal::Cancel),
+            _ => polls.then_some(Signal::Poll),
+        }
+    }
+}

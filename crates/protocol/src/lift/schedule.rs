@@ -1,0 +1,74 @@
+//! The staggered deadlines of a lift. They are network constants, which an initiator cannot shorten.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Time;
+
+/// The time between the deadlines of neighbours: a signal that one accepts last still reaches the next in time.
+pub const STAGGER: Duration = Duration::from_secs(1);
+/// Any number of failures that end within this time never split a lift.
+pub const RECOVERY_PERIOD: Duration = Duration::from_secs(120);
+const REVEAL_BASE: Duration = Duration::from_secs(5);
+const REVEAL_PER_HOP: Duration = Duration::from_millis(100);
+/// After a cancel, a node aborts once its downstream neighbour has left pings unanswered for this long.
+pub(crate) const CANCEL_GRACE: Duration = Duration::from_secs(2);
+/// At its deadline, a node aborts only after its upstream neighbour has answered pings for this long.
+pub(crate) const UPSTREAM_GRACE: Duration = Duration::from_secs(4);
+
+// One failed node on a 12-hop loop releases the other edges within 10 s, with a stagger left for the signals.
+const _: () = assert!(
+    REVEAL_BASE.as_millis() + 12 * REVEAL_PER_HOP.as_millis() + CANCEL_GRACE.as_millis() + STAGGER.as_millis()
+        <= 10_000
+);
+// On the shortest loop, pings start 5 staggers before the base, which covers the grace before every deadline.
+const _: () = assert!(UPSTREAM_GRACE.as_millis() <= 5 * STAGGER.as_millis());
+
+/// One node's times in one lift, on its own protocol clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Schedule {
+    /// When the initiator started the lift.
+    pub start: Time,
+    /// The node's position, below `hop_count`. The initiator is at 0.
+    pub position: u8,
+    /// The number of edges on the loop.
+    pub hop_count: u8,
+}
+
+impl Schedule {
+    /// Returns whether the node is the initiator's upstream neighbour.
+    pub fn is_last(&self) -> bool {
+        self.position == self.hop_count - 1
+    }
+
+    /// No reservation is forwarded, and no secret is first revealed, from this time on.
+    pub fn get_reveal_deadline(&self) -> Time {
+        self.start + REVEAL_BASE + REVEAL_PER_HOP * u32::from(self.hop_count)
+    }
+
+    /// The initiator's neighbours accept a reveal only before this time.
+    pub fn get_reveal_cutoff(&self) -> Time {
+        self.get_reveal_deadline() + STAGGER
+    }
+
+    fn get_base(&self) -> Time {
+        self.get_reveal_cutoff() + RECOVERY_PERIOD + STAGGER * (u32::from(self.hop_count) + 1)
+    }
+
+    /// A gap from this time on makes a later abort unpunctual. It precedes every forward cutoff of the loop.
+    pub fn get_punctuality_start(&self) -> Time {
+        self.get_base() - STAGGER * (u32::from(self.hop_count) + 2)
+    }
+
+    /// A commit from upstream counts only before this time.
+    pub fn get_forward_cutoff(&self) -> Time {
+        let remaining_hops = (self.hop_count - self.position) % self.hop_count;
+        self.get_base() - STAGGER * (u32::from(remaining_hops) + 1)
+    }
+
+    /// The node's own deadline.
+    pub fn get_deadline(&self) -> Time {
+        self.get_base() + STAGGER * u32::from(self.hop_count - self.position)
+    }
+}

@@ -1,0 +1,148 @@
+//! A node's unfinished lifts, and which of them need evaluation or a write.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{Lift, LiftRecord};
+use crate::Time;
+use crate::effects::Effects;
+use crate::identity::LiftId;
+use crate::storage::Write;
+
+#[derive(Debug, Default)]
+pub(crate) struct LiftTable {
+    active: BTreeMap<LiftId, Box<Lift>>,
+    /// Inherited lifts with one settled edge, whose other edge may be on a trustline that has not caught up.
+    dormant: BTreeMap<LiftId, Box<Lift>>,
+    changed: BTreeSet<LiftId>,
+    /// Lifts whose record differs from the stored one, and whether there is a stored one.
+    dirty: BTreeMap<LiftId, bool>,
+    /// The reveal deadlines of undecided lifts that have not reached them.
+    deadlines: BTreeSet<(Time, LiftId)>,
+    /// Undecided lifts that are overdue or cancelled. Only these need the monitor.
+    watched: BTreeSet<LiftId>,
+}
+
+impl LiftTable {
+    pub fn restore(&mut self, now: Time, lift_id: LiftId, record: LiftRecord) {
+        let mut lift = Lift::new(now, record, true);
+        lift.record.schedule.start = lift.record.schedule.start.min(now);
+        lift.is_stored = true;
+        self.changed.insert(lift_id);
+        // Without a committed edge, a lift that stayed dormant for a whole run has nothing left to protect.
+        if lift.has_open_edge() || lift.has_committed_edge() {
+            self.active.insert(lift_id, Box::new(lift));
+        } else {
+            self.dirty.insert(lift_id, true);
+        }
+    }
+
+    pub fn get_active_count(&self) -> usize {
+        self.active.len()
+    }
+
+    pub fn get(&self, lift_id: LiftId) -> Option<&Lift> {
+        self.active.get(&lift_id).or_else(|| self.dormant.get(&lift_id)).map(Box::as_ref)
+    }
+
+    pub fn iter_active(&self) -> impl Iterator<Item = (LiftId, &Lift)> {
+        self.active.iter().map(|(&lift_id, lift)| (lift_id, lift.as_ref()))
+    }
+
+    pub fn iter_watched(&self) -> impl Iterator<Item = &Lift> {
+        self.watched.iter().filter_map(|&lift_id| self.get(lift_id))
+    }
+
+    pub fn insert(&mut self, lift_id: LiftId, lift: Lift) {
+        self.active.insert(lift_id, Box::new(lift));
+        self.changed.insert(lift_id);
+    }
+
+    /// Returns a lift for a change, after which it is evaluated.
+    pub fn modify(&mut self, lift_id: LiftId) -> Option<&mut Lift> {
+        self.active.extend(self.dormant.remove_entry(&lift_id));
+        let lift = self.active.get_mut(&lift_id)?;
+        self.changed.insert(lift_id);
+        Some(lift)
+    }
+
+    /// Takes a changed lift out for evaluation. [`LiftTable::put_back`] or [`LiftTable::finish`] must follow.
+    pub fn pop_changed(&mut self) -> Option<(LiftId, Box<Lift>)> {
+        while let Some(lift_id) = self.changed.pop_first() {
+            if let Some(mut lift) = self.active.remove(&lift_id) {
+                if let Some(deadline) = lift.scheduled_at.take() {
+                    self.deadlines.remove(&(deadline, lift_id));
+                }
+                self.watched.remove(&lift_id);
+                return Some((lift_id, lift));
+            }
+        }
+        None
+    }
+
+    pub fn put_back(&mut self, now: Time, lift_id: LiftId, mut lift: Box<Lift>) {
+        if std::mem::take(&mut lift.is_dirty) {
+            self.dirty.insert(lift_id, lift.is_stored);
+        }
+        if !lift.has_open_edge() {
+            self.dormant.insert(lift_id, lift);
+            return;
+        }
+        let deadline = lift.record.schedule.get_reveal_deadline();
+        match lift.record.verdict {
+            Some(_) => {}
+            None if now >= deadline || lift.cancelled_at.is_some() => {
+                self.watched.insert(lift_id);
+            }
+            None => {
+                lift.scheduled_at = Some(deadline);
+                self.deadlines.insert((deadline, lift_id));
+            }
+        }
+        self.active.insert(lift_id, lift);
+    }
+
+    pub fn finish(&mut self, lift_id: LiftId, lift: &Lift) {
+        self.dirty.insert(lift_id, lift.is_stored);
+    }
+
+    pub fn has_changed(&self) -> bool {
+        !self.changed.is_empty()
+    }
+
+    pub fn has_watched(&self) -> bool {
+        !self.watched.is_empty()
+    }
+
+    /// Marks the watched lifts for evaluation.
+    pub fn touch_watched(&mut self) {
+        self.changed.extend(&self.watched);
+    }
+
+    /// Marks the lifts that have become overdue for evaluation.
+    pub fn touch_overdue(&mut self, now: Time) {
+        self.changed
+            .extend(self.deadlines.iter().take_while(|(deadline, _)| *deadline <= now).map(|(_, lift_id)| lift_id));
+    }
+
+    pub fn get_next_deadline(&self) -> Option<Time> {
+        self.deadlines.first().map(|(deadline, _)| *deadline)
+    }
+
+    pub fn is_dirty(&self) -> bool {
+        !self.dirty.is_empty()
+    }
+
+    /// Adds the changed records to the filling batch, so that they match the trustline records in it.
+    pub fn write_records(&mut self, effects: &mut Effects) {
+        while let Some((lift_id, is_stored)) = self.dirty.pop_first() {
+            let lift = self.active.get_mut(&lift_id).or_else(|| self.dormant.get_mut(&lift_id));
+            let record = lift.map(|lift| {
+                lift.is_stored = true;
+                Box::new(lift.record.clone())
+            });
+            if record.is_some() || is_stored {
+                effects.write_deferred(Write::Lift(lift_id, record));
+            }
+        }
+    }
+}

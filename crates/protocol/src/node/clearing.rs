@@ -1,0 +1,132 @@
+//! Connects loop detection to the links.
+//!
+//! A link is in the plan while it is synced and both ends have clearing on. Each switch starts a new *epoch*. Both
+//! ends derive it from the two switch counts, and drop what the peer sent before it knew of a switch.
+
+use super::Node;
+use crate::discovery::{Debts, DiscoveryMessage, DiscoveryOutput, ReservationEvent, ReservationStage, Role};
+use crate::trustline::Reservation;
+use crate::wire::Message;
+use crate::{LinkId, Time};
+
+/// The clearing state of one connection.
+#[derive(Debug, Default)]
+pub(super) struct ClearingLink {
+    /// The epoch in which the link is in the plan.
+    pub epoch: Option<u32>,
+    /// The length of the log when the connection synced. Earlier reservations do not touch the plan.
+    pub synced_count: u64,
+    /// The debts after the entries that the peer sees before this node's next message.
+    pub debts: Debts,
+    /// The content of the last [`Message::Clearing`] in each direction.
+    sent_counts: Option<(u32, Option<u32>)>,
+    received_counts: Option<(u32, Option<u32>)>,
+}
+
+fn is_on(switch_count: u32) -> bool {
+    switch_count % 2 == 1
+}
+
+impl Node {
+    /// Returns whether clearing is on at this node.
+    pub fn is_clearing_enabled(&self) -> bool {
+        is_on(self.switch_count)
+    }
+
+    /// Switches this node's part in clearing. Lifts that have started still finish.
+    pub fn set_clearing(&mut self, now: Time, is_enabled: bool) {
+        if is_enabled == self.is_clearing_enabled() {
+            return;
+        }
+        self.switch_count = self.switch_count.wrapping_add(1);
+        for link in (0..self.links.len() as u32).map(LinkId) {
+            if self.links[link.get_index()].clearing.sent_counts.is_some() {
+                self.update_epoch(now, link);
+            }
+        }
+    }
+
+    pub(super) fn handle_peer_switch(&mut self, now: Time, link: LinkId, counts: (u32, Option<u32>)) {
+        let clearing = &mut self.links[link.get_index()].clearing;
+        clearing.received_counts = Some(counts);
+        if clearing.sent_counts.is_some() {
+            self.update_epoch(now, link);
+        }
+    }
+
+    /// Tells the peer what it does not know of the switch counts, and moves the link into the resulting epoch.
+    pub(super) fn update_epoch(&mut self, now: Time, link: LinkId) {
+        let switch_count = self.switch_count;
+        let peer_switch_count = self.links[link.get_index()].clearing.received_counts.map(|(count, _)| count);
+        let epoch = peer_switch_count
+            .filter(|&count| is_on(count) && is_on(switch_count))
+            .map(|count| count.wrapping_add(switch_count));
+        let is_new_epoch = epoch != self.links[link.get_index()].clearing.epoch;
+        if is_new_epoch {
+            self.leave_epoch(now, link);
+        }
+        let clearing = &mut self.links[link.get_index()].clearing;
+        if (is_new_epoch && epoch.is_some()) || clearing.sent_counts.is_none_or(|(count, _)| count != switch_count) {
+            clearing.sent_counts = Some((switch_count, peer_switch_count));
+            self.send_message(link, Message::Clearing { switch_count, peer_switch_count });
+        }
+        if is_new_epoch && epoch.is_some() {
+            let state = &mut self.links[link.get_index()];
+            state.clearing.epoch = epoch;
+            self.discovery.handle_link_up(now, link, state.clearing.debts, state.get_round_trip(now));
+        }
+    }
+
+    pub(super) fn leave_epoch(&mut self, now: Time, link: LinkId) {
+        if self.links[link.get_index()].clearing.epoch.take().is_some() {
+            self.discovery.handle_link_down(now, link);
+            // Messages of the old epoch must not leave in the next one.
+            self.drain_discovery(now);
+        }
+    }
+
+    pub(super) fn handle_discovery_message(&mut self, now: Time, link: LinkId, message: DiscoveryMessage) {
+        let clearing = &self.links[link.get_index()].clearing;
+        if clearing.epoch.is_some()
+            && clearing.received_counts.is_some_and(|(_, count)| count == Some(self.switch_count))
+        {
+            self.discovery.handle_message(now, link, message);
+        }
+    }
+
+    pub(super) fn handle_debts(
+        &mut self,
+        now: Time,
+        link: LinkId,
+        debts: Debts,
+        change: Option<(Reservation, ReservationStage)>,
+    ) {
+        let state = &mut self.links[link.get_index()];
+        state.clearing.debts = debts;
+        let Some(epoch) = state.clearing.epoch else { return };
+        let event = change
+            .filter(|(reservation, _)| {
+                reservation.sequence > state.clearing.synced_count && reservation.reserve.plan_epoch == epoch
+            })
+            .map(|(Reservation { debtor, reserve, .. }, stage)| {
+                let role = if debtor == state.replica.side { Role::Debtor } else { Role::Creditor };
+                ReservationEvent { claim_id: reserve.claim_id, role, amount: reserve.amount, stage }
+            });
+        self.discovery.handle_debts(now, link, debts, event);
+    }
+
+    pub(super) fn drain_discovery(&mut self, now: Time) {
+        while let Some(output) = self.discovery.poll_output() {
+            match output {
+                DiscoveryOutput::Send(link, message) => {
+                    if self.links[link.get_index()].clearing.epoch.is_some() {
+                        self.send_message(link, Message::Discovery(message));
+                    }
+                }
+                DiscoveryOutput::StartLift { claim_id, downstream, amount, hop_count } => {
+                    self.start_lift(now, claim_id, downstream, amount, hop_count);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,278 @@
+//! Connects the lift rules to the trustlines: reservations in, offers, signals and settlements out.
+//!
+//! A reservation that belongs to no edge of a lift, such as one with a repeated lift id, is a *stray*. The node
+//! forwards nothing for it, so its verdict there is always to abort.
+
+use super::Node;
+use crate::discovery::ClaimId;
+use crate::effects::Effect;
+use crate::identity::{LiftId, Secret};
+use crate::lift::{Direction, Edge, EdgeStage, Lift, LiftRecord, STAGGER, Schedule, Verdict};
+use crate::storage::Write;
+use crate::trustline::{Outcome, Reservation, Reserve, Side, Sides, Violation};
+use crate::wire::{Message, Signal};
+use crate::{Amount, Digest, LinkId, Time};
+
+const STRAY_SIGNAL: Signal = Signal::Decided(Verdict::PunctualAbort, None);
+
+impl Node {
+    pub(super) fn start_lift(
+        &mut self,
+        now: Time,
+        claim_id: ClaimId,
+        downstream: LinkId,
+        amount: Amount,
+        hop_count: u8,
+    ) {
+        self.statistics.started_lift_count += 1;
+        let secret =
+            Secret(Digest::compute(&[b"secret", &self.seed, &self.statistics.started_lift_count.to_be_bytes()]).0);
+        let schedule = Schedule { start: now, position: 0, hop_count };
+        let mut lift = Lift::new(now, LiftRecord { amount, schedule, verdict: None, edges: [None; 2] }, false);
+        lift.secret = Some(secret);
+        self.offer_downstream(now, secret.get_lift_id(), &mut lift, claim_id, downstream);
+        self.lifts.insert(secret.get_lift_id(), lift);
+    }
+
+    /// Offers the reservation, unless it is too late or the neighbour's deadlines cannot be placed safely.
+    fn offer_downstream(&mut self, now: Time, lift_id: LiftId, lift: &mut Lift, claim_id: ClaimId, link: LinkId) {
+        let state = &mut self.links[link.get_index()];
+        let Schedule { start, position, hop_count } = lift.record.schedule;
+        // The error of the offset is at most half the round trip, so half a stagger remains between the deadlines.
+        let offset = state.get_clock_offset(now).filter(|offset| offset.round_trip <= STAGGER);
+        let is_in_time = now < lift.record.schedule.get_reveal_deadline();
+        let (Some(offset), Some(plan_epoch), true) = (offset, state.clearing.epoch, is_in_time) else {
+            if offset.is_none() {
+                self.send_ping(now, link);
+            }
+            return self.discovery.handle_lift_refused(now, claim_id);
+        };
+        let mut start_times = Sides([start.shift(offset.microseconds); 2]);
+        start_times[state.replica.side] = start;
+        let reserve =
+            Reserve { lift_id, amount: lift.record.amount, position, hop_count, start_times, claim_id, plan_epoch };
+        lift.claim_id = Some(claim_id);
+        lift.set_edge(Direction::Downstream, link, EdgeStage::Offered);
+        let clocks = state.get_clocks(now, self.wall_clock_offset);
+        state.replica.offer_reserve(reserve, clocks, &mut self.effects);
+        self.activate_link(link);
+    }
+
+    pub(super) fn handle_reserved(&mut self, now: Time, link: LinkId, reservation: Reservation) {
+        let replica = &self.links[link.get_index()].replica;
+        let Reserve { lift_id, amount, position, hop_count, start_times, claim_id, .. } = reservation.reserve;
+        let (direction, position) = match reservation.debtor == replica.side {
+            true => (Direction::Upstream, (position + 1) % hop_count),
+            false => (Direction::Downstream, position),
+        };
+        let schedule = Schedule { start: start_times[replica.side], position, hop_count };
+        // Only the first catching up of a run can show a reservation that an earlier run acted on.
+        let is_inherited = !replica.has_caught_up;
+        match self.lifts.get(lift_id) {
+            Some(lift) if is_edge_of(lift, direction, link, amount, schedule) => {
+                if let Some(lift) = self.lifts.modify(lift_id) {
+                    lift.set_edge(direction, link, EdgeStage::Reserved);
+                }
+            }
+            None if is_inherited || direction == Direction::Upstream => {
+                let may_forward = !is_inherited && position != 0 && schedule.start <= now + STAGGER;
+                let start = if may_forward { schedule.start } else { self.estimate_start(now, link, &reservation) };
+                let record =
+                    LiftRecord { amount, schedule: Schedule { start, ..schedule }, verdict: None, edges: [None; 2] };
+                let mut lift = Lift::new(now, record, is_inherited);
+                lift.set_edge(direction, link, EdgeStage::Reserved);
+                if may_forward && let Some(downstream) = self.discovery.take_route(now, claim_id, link, amount) {
+                    self.offer_downstream(now, lift_id, &mut lift, claim_id, downstream);
+                }
+                self.lifts.insert(lift_id, lift);
+            }
+            _ => self.send_signal(now, link, lift_id, STRAY_SIGNAL, None),
+        }
+    }
+
+    /// Returns the start of a lift by the peer's clock, because this node's may have stepped over a restart.
+    fn estimate_start(&self, now: Time, link: LinkId, reservation: &Reservation) -> Time {
+        let state = &self.links[link.get_index()];
+        let (side, start_times) = (state.replica.side, reservation.reserve.start_times);
+        let offset = state.get_clock_offset(now);
+        offset.map_or(start_times[side], |offset| start_times[side.get_opposite()].shift(-offset.microseconds)).min(now)
+    }
+
+    pub(super) fn handle_settled(
+        &mut self,
+        link: LinkId,
+        reservation: Reservation,
+        settle_sequence: u64,
+        outcome: Outcome,
+    ) {
+        if outcome != Outcome::Aborted && reservation.debtor != self.links[link.get_index()].replica.side {
+            let cleared_amount = &mut self.statistics.cleared_amount;
+            cleared_amount.0 = cleared_amount.0.saturating_add(reservation.reserve.amount.0);
+        }
+        if let Some(lift) = self.lifts.modify(reservation.reserve.lift_id)
+            && let Some(direction) = lift.find_reserved_direction(link)
+        {
+            lift.set_edge(
+                direction,
+                link,
+                EdgeStage::Settled { reserve_sequence: reservation.sequence, settle_sequence, outcome },
+            );
+        }
+    }
+
+    pub(super) fn handle_reserve_refused(&mut self, now: Time, link: LinkId, lift_id: LiftId) {
+        if let Some(lift) = self.lifts.modify(lift_id)
+            && lift.get_edge(Direction::Downstream) == Some(Edge { link, stage: EdgeStage::Offered })
+        {
+            lift.set_edge(Direction::Downstream, link, EdgeStage::Refused);
+            if let Some(claim_id) = lift.claim_id {
+                self.discovery.handle_lift_refused(now, claim_id);
+            }
+        }
+    }
+
+    /// Restarts the signals on a trustline that has just synced. An offer that is not in its log now never will be.
+    pub(super) fn resume_lifts(&mut self, now: Time, link: LinkId) {
+        let offered = Some(Edge { link, stage: EdgeStage::Offered });
+        let offers = self.lifts.iter_active().filter(|(_, lift)| lift.get_edge(Direction::Downstream) == offered);
+        for lift_id in offers.map(|(lift_id, _)| lift_id).collect::<Vec<_>>() {
+            self.handle_reserve_refused(now, link, lift_id);
+        }
+        for reservation in self.links[link.get_index()].replica.record.state.reservations.clone() {
+            let (lift_id, start) = (reservation.reserve.lift_id, self.estimate_start(now, link, &reservation));
+            let Some((lift, direction)) = self.find_reserved_lift(lift_id, link) else {
+                self.send_signal(now, link, lift_id, STRAY_SIGNAL, None);
+                continue;
+            };
+            (lift.received_signals[direction as usize], lift.sent_signals[direction as usize]) = (None, None);
+            if lift.is_inherited {
+                lift.record.schedule.start = start;
+            }
+        }
+        self.evaluate_lifts(now);
+    }
+
+    fn find_reserved_lift(&mut self, lift_id: LiftId, link: LinkId) -> Option<(&mut Lift, Direction)> {
+        let lift = self.lifts.modify(lift_id)?;
+        let direction = lift.find_reserved_direction(link)?;
+        Some((lift, direction))
+    }
+
+    pub(super) fn handle_signal(
+        &mut self,
+        now: Time,
+        link: LinkId,
+        lift_id: LiftId,
+        signal: Signal,
+    ) -> Result<(), Violation> {
+        if let Signal::Reveal(secret) | Signal::Decided(Verdict::Commit(secret), _) = signal
+            && secret.get_lift_id() != lift_id
+        {
+            return Err("a lift signal carries the wrong secret".into());
+        }
+        match self.find_reserved_lift(lift_id, link) {
+            Some((lift, direction)) => lift.received_signals[direction as usize] = Some(signal),
+            None => {
+                self.settle_edge(now, link, lift_id, STRAY_SIGNAL, Some(signal));
+            }
+        }
+        Ok(())
+    }
+
+    /// Applies the rules to every lift that has changed.
+    pub(super) fn evaluate_lifts(&mut self, now: Time) {
+        while let Some((lift_id, mut lift)) = self.lifts.pop_changed() {
+            if lift.is_finished() {
+                if let Some(split) = lift.find_split(lift_id, now.shift(self.wall_clock_offset)) {
+                    self.statistics.split_lift_count += 1;
+                    self.effects.write(Write::Split(Box::new(split)));
+                }
+                self.lifts.finish(lift_id, &lift);
+            } else {
+                self.evaluate_lift(now, lift_id, &mut lift);
+                self.lifts.put_back(now, lift_id, lift);
+            }
+        }
+        self.statistics.open_lift_count = self.lifts.get_active_count() as u64;
+    }
+
+    fn evaluate_lift(&mut self, now: Time, lift_id: LiftId, lift: &mut Lift) {
+        let observations = self.observe_lift(now, lift);
+        if lift.record.verdict.is_none() {
+            lift.update_progress(now);
+            if let Some(verdict) = lift.choose_verdict(&observations) {
+                lift.set_verdict(verdict);
+                // The signals below wait for this write, so no neighbour hears of a verdict that a crash could undo.
+                self.effects.require_sync();
+                match verdict {
+                    Verdict::Commit(_) => self.statistics.committed_lift_count += 1,
+                    _ => self.statistics.aborted_lift_count += 1,
+                }
+            }
+        }
+        for direction in Direction::ALL {
+            let Some(Edge { link, stage: EdgeStage::Reserved }) = lift.get_edge(direction) else { continue };
+            let Some(signal) = lift.choose_signal(direction, &observations) else { continue };
+            let peer_signal = lift.received_signals[direction as usize];
+            if lift.sent_signals[direction as usize].replace(signal) != Some(signal) {
+                self.send_signal(now, link, lift_id, signal, peer_signal);
+            } else {
+                self.settle_edge(now, link, lift_id, signal, peer_signal);
+            }
+        }
+    }
+
+    /// Sends `signal` on a synced trustline, or the `settle` entry that makes it unnecessary.
+    fn send_signal(&mut self, now: Time, link: LinkId, lift_id: LiftId, signal: Signal, peer_signal: Option<Signal>) {
+        if self.settle_edge(now, link, lift_id, signal, peer_signal).is_some() {
+            return;
+        }
+        let replica = &self.links[link.get_index()].replica;
+        let Some(reservation) = replica.record.state.find_reservation(lift_id).filter(|_| replica.is_synced()) else {
+            return;
+        };
+        let signal = match signal {
+            Signal::Decided(verdict, _) if replica.side == Side::Follower => {
+                Signal::Decided(verdict, Some(replica.compute_consent(reservation, verdict, &self.effects)))
+            }
+            signal => signal,
+        };
+        self.effects.emit_when_durable(Effect::Send(replica.get_connection_id(), Message::Lift(lift_id, signal)));
+    }
+
+    /// Settles the reservation if this node is its synced sequencer and both signals are verdicts.
+    fn settle_edge(
+        &mut self,
+        now: Time,
+        link: LinkId,
+        lift_id: LiftId,
+        signal: Signal,
+        peer_signal: Option<Signal>,
+    ) -> Option<()> {
+        let state = &mut self.links[link.get_index()];
+        let (Signal::Decided(verdict, _), Signal::Decided(peer_verdict, Some(consent))) = (signal, peer_signal?) else {
+            return None;
+        };
+        // A reservation that is only in the tail has not reached the rules yet.
+        state.replica.record.state.find_reservation(lift_id)?;
+        if state.replica.side != Side::Sequencer || !state.replica.is_synced() {
+            return None;
+        }
+        let clocks = state.get_clocks(now, self.wall_clock_offset);
+        state.replica.settle_reservation(lift_id, verdict, (peer_verdict, consent), clocks, &mut self.effects);
+        self.activate_link(link);
+        Some(())
+    }
+}
+
+/// Returns whether a reservation on `link` with `amount` and `schedule` is the missing edge of `lift` in `direction`.
+fn is_edge_of(lift: &Lift, direction: Direction, link: LinkId, amount: Amount, schedule: Schedule) -> bool {
+    let own = lift.record.schedule;
+    let is_expected = match lift.get_edge(direction) {
+        Some(edge) => edge.link == link && matches!(edge.stage, EdgeStage::Offered | EdgeStage::Refused),
+        None if lift.is_inherited => true,
+        // The reservation that returns to the initiator has had its start converted on every link of the loop.
+        None => lift.secret.is_some() && (own.start - schedule.start).max(schedule.start - own.start) <= STAGGER / 2,
+    };
+    is_expected && (amount, schedule.position, schedule.hop_count) == (lift.record.amount, own.position, own.hop_count)
+}

@@ -1,0 +1,165 @@
+//! Connections: their start and end, incoming frames, outgoing frames and timers.
+
+use std::cmp::Reverse;
+
+use super::clearing::ClearingLink;
+use super::{DisconnectReason, Node, Output};
+use crate::connection::Connection;
+use crate::effects::Effect;
+use crate::trustline::Violation;
+use crate::wire::{Frame, Message};
+use crate::{LinkId, Time};
+
+/// Connection timers are rounded up to this many microseconds, so that those of many links share one wakeup.
+const TIMER_RESOLUTION: i64 = 250_000;
+
+impl Node {
+    /// Starts a new connection on `link`, which fences the previous one: the driver passes no more of its frames.
+    ///
+    /// Outputs for `link` that were not polled yet are discarded. `is_remote` means that the peer is on another host.
+    pub fn handle_connected(&mut self, now: Time, link: LinkId, is_remote: bool) {
+        self.handle_disconnected(now, link);
+        self.outputs.retain(
+            |output| !matches!(output, Output::Frame(other, _) | Output::Disconnect(other, _) if *other == link),
+        );
+        let state = &mut self.links[link.get_index()];
+        (state.connection, state.pings.is_remote) = (Some(Connection::new()), is_remote);
+        state.replica.handle_connected(&mut self.effects);
+        self.process_effects(now);
+    }
+
+    /// Ends the current connection of `link`, if there is one.
+    pub fn handle_disconnected(&mut self, now: Time, link: LinkId) {
+        let state = &mut self.links[link.get_index()];
+        if state.connection.take().is_none() {
+            return;
+        }
+        (state.is_resumed, state.pings.disconnected_at) = (false, Some(now));
+        let clocks = state.get_clocks(now, self.wall_clock_offset);
+        state.replica.handle_disconnected(clocks, &mut self.effects);
+        self.leave_epoch(now, link);
+        self.links[link.get_index()].clearing = ClearingLink::default();
+        self.process_effects(now);
+    }
+
+    /// Takes the next frame of the current connection of `link`.
+    pub fn handle_frame(&mut self, now: Time, link: LinkId, frame: Frame) {
+        let Some(connection) = &mut self.links[link.get_index()].connection else { return };
+        self.discovery.handle_queueing_delay(now, connection.handle_header(now, &frame));
+        self.statistics.received_message_count += frame.messages.len() as u64;
+        for message in frame.messages {
+            let result = self.handle_message(now, link, message);
+            self.process_effects(now);
+            if let Err(Violation(text)) = result {
+                self.links[link.get_index()].violation = Some(text.clone());
+                self.disconnect_link(now, link, DisconnectReason::Violation(text));
+                break;
+            }
+        }
+        self.activate_link(link);
+    }
+
+    fn handle_message(&mut self, now: Time, link: LinkId, message: Message) -> Result<(), Violation> {
+        let state = &mut self.links[link.get_index()];
+        match message {
+            Message::Discovery(message) => self.handle_discovery_message(now, link, message),
+            Message::Lift(lift_id, signal) if state.replica.is_synced() => {
+                self.handle_signal(now, link, lift_id, signal)?
+            }
+            Message::Clearing { switch_count, peer_switch_count } if state.replica.is_synced() => {
+                if !std::mem::replace(&mut state.is_resumed, true) {
+                    state.has_resumed = true;
+                    for reservation in &state.replica.record.state.reservations {
+                        self.lifts.modify(reservation.reserve.lift_id);
+                    }
+                }
+                self.handle_peer_switch(now, link, (switch_count, peer_switch_count));
+            }
+            // The answer waits for the disk, so that a node that cannot sync a verdict counts as unreachable.
+            Message::Ping => {
+                self.effects.emit_when_durable(Effect::Send(state.replica.get_connection_id(), Message::Pong))
+            }
+            Message::Pong => state.handle_pong(now),
+            message => {
+                let clocks = state.get_clocks(now, self.wall_clock_offset);
+                state.replica.handle_message(message, clocks, &mut self.effects)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn disconnect_link(&mut self, now: Time, link: LinkId, reason: DisconnectReason) {
+        self.handle_disconnected(now, link);
+        self.outputs.push_back(Output::Disconnect(link, reason));
+    }
+
+    pub(super) fn send_message(&mut self, link: LinkId, message: Message) {
+        if let Some(connection) = &mut self.links[link.get_index()].connection {
+            connection.send(message);
+            self.activate_link(link);
+        }
+    }
+
+    pub(super) fn send_ping(&mut self, now: Time, link: LinkId) {
+        if let Some(connection) = &mut self.links[link.get_index()].connection {
+            connection.send_ping(now);
+            self.activate_link(link);
+        }
+    }
+
+    /// Notes that `link` may have documents to send, a frame, a new timer or a changed record.
+    pub(super) fn activate_link(&mut self, link: LinkId) {
+        let state = &mut self.links[link.get_index()];
+        if !std::mem::replace(&mut state.is_active, true) {
+            self.active_links.push(link);
+        }
+        if state.replica.is_dirty && !std::mem::replace(&mut state.is_listed_dirty, true) {
+            self.write_state.dirty_links.push(link);
+        }
+    }
+
+    pub(super) fn expire_connection_timers(&mut self, now: Time) {
+        while let Some(&Reverse((time, link))) = self.link_timers.peek() {
+            let state = &mut self.links[link.get_index()];
+            let is_current = state.timer == Some(time);
+            let is_needed =
+                is_current && state.connection.as_ref().is_some_and(|connection| connection.poll_timeout().is_some());
+            if time > now && is_needed {
+                return;
+            }
+            self.link_timers.pop();
+            if is_current {
+                state.timer = None;
+            }
+            if !is_needed {
+                continue;
+            }
+            if state.connection.as_mut().is_some_and(|connection| connection.check_timeout(now)) {
+                self.statistics.timeout_count += 1;
+                self.disconnect_link(now, link, DisconnectReason::Timeout);
+            }
+            self.activate_link(link);
+        }
+    }
+
+    /// Turns the messages of each active link into frames, and arms its timer.
+    pub(super) fn assemble_frames(&mut self, now: Time) {
+        for link in self.active_links.drain(..) {
+            let state = &mut self.links[link.get_index()];
+            state.is_active = false;
+            let Some(connection) = &mut state.connection else { continue };
+            while let Some(frame) = connection.poll_frame(now) {
+                self.statistics.sent_frame_count += 1;
+                for message in &frame.messages {
+                    *self.statistics.sent_messages.entry(message.get_kind()).or_default() += 1;
+                }
+                self.outputs.push_back(Output::Frame(link, frame));
+            }
+            let timeout = connection.poll_timeout().map(|time| time.shift((-time.0).rem_euclid(TIMER_RESOLUTION)));
+            if let Some(time) = timeout.filter(|&time| state.timer.is_none_or(|armed| time < armed)) {
+                state.timer = Some(time);
+                self.link_timers.push(Reverse((time, link)));
+            }
+        }
+    }
+}

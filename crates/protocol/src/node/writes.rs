@@ -1,0 +1,77 @@
+//! Assembles the node's transactions.
+//!
+//! Entries, verdicts and queued documents make a transaction due at once. Trustline and lift records only describe
+//! what the logs imply, so they ride along with the next transaction, or follow after a delay.
+
+use std::time::Duration;
+
+use super::{Node, Output, RequestId};
+use crate::effects::Effect;
+use crate::storage::{Write, WriteBatch};
+use crate::trustline::Head;
+use crate::{LinkId, Time};
+
+const DEFERRED_WRITE_DELAY: Duration = Duration::from_secs(1);
+
+#[derive(Debug, Default)]
+pub(super) struct WriteState {
+    /// The links whose record has changed.
+    pub dirty_links: Vec<LinkId>,
+    /// The end of each changed log in the batch in flight.
+    in_flight_heads: Vec<(LinkId, Head)>,
+    /// When the deferred writes are due.
+    pub flush_at: Option<Time>,
+}
+
+impl Node {
+    /// Asks for an [`Output::Barrier`] once everything that the getters show now is durable at this end.
+    ///
+    /// A driver shows a getter's result to a user only after it. With `is_flush`, the barrier also waits until the
+    /// store's trustline records show it.
+    pub fn submit_barrier(&mut self, request: RequestId, is_flush: bool) {
+        if is_flush && (self.has_deferred_writes() || self.effects.is_write_in_flight()) {
+            self.effects.require_sync();
+        }
+        self.effects.emit_when_durable(Effect::Output(Output::Barrier(request)));
+    }
+
+    /// Returns the next transaction. It is `None` while one is in flight, during which the next one fills.
+    pub fn poll_write(&mut self) -> Option<WriteBatch> {
+        if self.effects.is_write_in_flight() || !self.effects.is_sync_required() {
+            return None;
+        }
+        for link in self.write_state.dirty_links.drain(..) {
+            let state = &mut self.links[link.get_index()];
+            (state.is_listed_dirty, state.replica.is_dirty) = (false, false);
+            self.write_state.in_flight_heads.push((link, state.replica.get_latest_state().head));
+            self.effects.write_deferred(Write::Trustline(link, Box::new(state.replica.record.clone())));
+        }
+        self.lifts.write_records(&mut self.effects);
+        self.write_state.flush_at = None;
+        self.statistics.commit_count += 1;
+        Some(self.effects.take_batch())
+    }
+
+    /// Takes the news that the batch from [`Node::poll_write`] is durable.
+    pub fn handle_write_done(&mut self, now: Time) {
+        // Entries and acknowledgements leave first, because the effects that waited may refer to them.
+        for (link, head) in self.write_state.in_flight_heads.drain(..) {
+            self.links[link.get_index()].replica.handle_durable(head, &mut self.effects);
+        }
+        self.effects.handle_batch_durable();
+        self.process_effects(now);
+    }
+
+    pub(super) fn schedule_deferred_writes(&mut self, now: Time) {
+        if self.write_state.flush_at.take_if(|time| *time <= now).is_some() {
+            self.effects.require_sync();
+            self.effects.shrink_queues();
+        } else if self.has_deferred_writes() && !self.effects.is_sync_required() {
+            self.write_state.flush_at.get_or_insert(now + DEFERRED_WRITE_DELAY);
+        }
+    }
+
+    fn has_deferred_writes(&self) -> bool {
+        !self.write_state.dirty_links.is_empty() || self.lifts.is_dirty() || self.effects.has_writes()
+    }
+}

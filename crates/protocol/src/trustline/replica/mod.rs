@@ -1,0 +1,292 @@
+//! One end's copy of a trustline's log, and the protocol that keeps both copies equal.
+//!
+//! An entry is *confirmed* at an end once that end may count on both ends having it: at the follower when it applies
+//! the entry, because every effect waits for its write, and at the sequencer when the follower acknowledges it.
+//!
+//! On a new connection the follower announces its head. The sequencer fetches what it lacks, sends what the follower
+//! lacks, and declares the trustline synced. Nothing is appended before that.
+
+mod documents;
+mod follower;
+mod outbox;
+mod sequencer;
+
+use std::collections::{BTreeMap, VecDeque};
+
+use super::{Applied, Document, Entry, Head, Operation, Outcome, Rejection, Reserve, Side, SignedHead, TrustlineState};
+use crate::discovery::{Debts, ReservationStage};
+use crate::effects::{ConnectionId, Effect, Effects};
+use crate::storage::{StoredEntry, TrustlineRecord};
+use crate::wire::{Message, PROTOCOL_VERSION};
+use crate::{LinkId, PublicKey, Signature, Time, TrustlineId};
+use follower::Proposal;
+use outbox::Outbox;
+use sequencer::TailEntry;
+
+/// The most entries in one [`Message::Entries`].
+const MAX_BATCH_ENTRIES: usize = 128;
+/// The most entries or proposals that an end sends ahead of the peer's answer.
+const WINDOW_ENTRIES: usize = 1024;
+
+/// A peer broke the protocol, or its log differs. The text is for the node's owner.
+#[derive(Debug)]
+pub(crate) struct Violation(pub String);
+
+impl From<&str> for Violation {
+    fn from(text: &str) -> Self {
+        Self(text.into())
+    }
+}
+
+impl From<Rejection> for Violation {
+    fn from(rejection: Rejection) -> Self {
+        Self(format!("invalid entry: {rejection}"))
+    }
+}
+
+/// The clocks that a replica needs.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Clocks {
+    /// This node's wall clock.
+    pub wall_time: Time,
+    /// The booking time for a new entry.
+    pub booking_time: Time,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Phase {
+    Disconnected,
+    /// The follower has not announced its head.
+    Connected,
+    /// The sequencer is behind this head of the follower.
+    Fetching(Head),
+    /// The sequencer sends what the follower lacks.
+    CatchingUp,
+    /// The logs are equal, and [`Effect::Synced`] waits for the disk.
+    Finishing,
+    Synced,
+}
+
+#[derive(Debug)]
+pub(crate) struct Replica {
+    pub id: TrustlineId,
+    pub side: Side,
+    /// The confirmed state.
+    pub record: TrustlineRecord,
+    /// `record` differs from the stored one.
+    pub is_dirty: bool,
+    /// The trustline has been synced in this run.
+    pub has_caught_up: bool,
+    connection: ConnectionId,
+    phase: Phase,
+    /// The end of this node's durable log, including the tail.
+    durable_head: Head,
+    outbox: Outbox,
+    /// The sequencer's unconfirmed entries, and the state after them if there are any.
+    tail: VecDeque<TailEntry>,
+    tail_state: Option<Box<TrustlineState>>,
+    /// On this connection: the last entry sent by the sequencer, and the last one acknowledged by the follower.
+    sent_count: u64,
+    acknowledged_count: u64,
+    /// The follower's unanswered proposals by nonce, and the last nonce that it used.
+    proposals: BTreeMap<u64, Proposal>,
+    last_nonce: u64,
+}
+
+impl Replica {
+    pub fn new(link: LinkId, record: TrustlineRecord, effects: &Effects) -> Self {
+        let own_key = effects.signer.get_public_key();
+        let mut replica = Self {
+            id: TrustlineId::from_keys(own_key, record.peer_key),
+            side: Side::from_keys(own_key, record.peer_key),
+            is_dirty: false,
+            has_caught_up: false,
+            connection: ConnectionId { link, generation: 0 },
+            phase: Phase::Disconnected,
+            durable_head: record.state.head,
+            outbox: Outbox::default(),
+            tail: VecDeque::new(),
+            tail_state: None,
+            sent_count: 0,
+            acknowledged_count: 0,
+            proposals: BTreeMap::new(),
+            last_nonce: 0,
+            record,
+        };
+        if replica.side == Side::Sequencer {
+            replica.load_tail(effects);
+        }
+        replica
+    }
+
+    pub fn get_connection_id(&self) -> ConnectionId {
+        self.connection
+    }
+
+    pub fn is_synced(&self) -> bool {
+        self.phase == Phase::Synced
+    }
+
+    /// Returns the state after every entry of this end, confirmed or not.
+    pub fn get_latest_state(&self) -> &TrustlineState {
+        self.tail_state.as_deref().unwrap_or(&self.record.state)
+    }
+
+    pub fn get_debts(&self) -> Debts {
+        let state = self.get_latest_state();
+        Debts {
+            payable: state.get_liftable_amount(self.side),
+            receivable: state.get_liftable_amount(self.side.get_opposite()),
+        }
+    }
+
+    /// Starts a connection. The previous one must have ended.
+    pub fn handle_connected(&mut self, effects: &mut Effects) {
+        self.phase = Phase::Connected;
+        match self.side {
+            Side::Sequencer => self.send(Message::Hello { version: PROTOCOL_VERSION, follower_head: None }, effects),
+            Side::Follower => effects.emit_when_durable(Effect::SendHello(self.connection)),
+        }
+    }
+
+    pub fn handle_disconnected(&mut self, clocks: Clocks, effects: &mut Effects) {
+        self.connection.generation = self.connection.generation.wrapping_add(1);
+        self.phase = Phase::Disconnected;
+        self.proposals = BTreeMap::new();
+        self.requeue_documents(clocks, effects);
+    }
+
+    /// Handles a message of the log protocol.
+    pub fn handle_message(&mut self, message: Message, clocks: Clocks, effects: &mut Effects) -> Result<(), Violation> {
+        use Side::{Follower, Sequencer};
+        match (self.side, self.phase, message) {
+            (_, _, Message::Hello { version, .. }) if version != PROTOCOL_VERSION => {
+                Err(Violation(format!("the peer has protocol version {version}; this node has {PROTOCOL_VERSION}")))
+            }
+            (Sequencer, Phase::Connected, Message::Hello { follower_head: Some(head), .. }) => {
+                self.handle_follower_head(head, effects)
+            }
+            (Sequencer, Phase::Fetching(target), Message::Entries { first_sequence, entries, signature }) => {
+                self.verify_batch(first_sequence, &entries, &signature, effects)?;
+                self.adopt_entries(entries, target, clocks, effects)
+            }
+            (Sequencer, Phase::CatchingUp | Phase::Synced, Message::Acknowledge(head)) => {
+                self.handle_acknowledgement(head, clocks, effects)
+            }
+            (Sequencer, Phase::Synced, Message::Propose { nonce, authenticator, operation }) => {
+                self.handle_proposal(nonce, authenticator, operation, clocks, effects)
+            }
+            (Follower, Phase::Connected | Phase::CatchingUp, Message::Hello { .. }) => Ok(()),
+            (Follower, Phase::CatchingUp, Message::Fetch { first_sequence }) => {
+                self.answer_fetch(first_sequence, effects)
+            }
+            (Follower, Phase::CatchingUp | Phase::Synced, Message::Entries { first_sequence, entries, signature }) => {
+                self.verify_batch(first_sequence, &entries, &signature, effects)?;
+                self.follow_entries(entries, signature, clocks, effects)
+            }
+            (Follower, Phase::CatchingUp, Message::Synced(head)) => self.handle_sequencer_head(head, effects),
+            (Follower, Phase::Synced, Message::Reject { nonce, rejection }) => {
+                self.handle_rejection(nonce, rejection, clocks, effects)
+            }
+            (_, phase, message) => {
+                Err(Violation(format!("unexpected {} message in phase {phase:?}", message.get_kind())))
+            }
+        }
+    }
+
+    /// Completes [`Effect::Synced`].
+    pub fn finish_sync(&mut self, effects: &mut Effects) {
+        (self.phase, self.has_caught_up) = (Phase::Synced, true);
+        if self.side == Side::Sequencer {
+            self.send(Message::Synced(self.record.state.head), effects);
+        }
+    }
+
+    /// Takes the news that this end's log is durable up to `head`, and tells the peer.
+    pub fn handle_durable(&mut self, head: Head, effects: &mut Effects) {
+        let has_grown = std::mem::replace(&mut self.durable_head, head) != head;
+        if !has_grown || !matches!(self.phase, Phase::CatchingUp | Phase::Synced) {
+            return;
+        }
+        match self.side {
+            Side::Sequencer => self.send_entries(effects),
+            Side::Follower => self.send(Message::Acknowledge(self.sign_head(head, effects)), effects),
+        }
+    }
+
+    /// Proposes a reservation on a synced trustline. [`Effect::Reserved`] or [`Effect::ReserveRefused`] follows,
+    /// unless the connection ends first.
+    pub fn offer_reserve(&mut self, reserve: Reserve, clocks: Clocks, effects: &mut Effects) {
+        let operation = Operation::Reserve(reserve);
+        if self.side == Side::Follower {
+            self.send_proposal(operation, Proposal::Reserve(reserve.lift_id), effects);
+        } else if self.append_own_entry(operation, clocks, effects).is_err() {
+            effects.emit(Effect::ReserveRefused(self.connection.link, reserve.lift_id));
+        }
+    }
+
+    fn send(&self, message: Message, effects: &mut Effects) {
+        effects.emit(Effect::Send(self.connection, message));
+    }
+
+    fn sign_head(&self, head: Head, effects: &Effects) -> SignedHead {
+        SignedHead { head, signature: effects.signer.sign(&head.get_signed_message(self.id)) }
+    }
+
+    fn verify_head(&self, key: PublicKey, signed: &SignedHead, effects: &Effects) -> Result<(), Violation> {
+        if effects.signer.verify(&key, &signed.head.get_signed_message(self.id), &signed.signature) {
+            return Ok(());
+        }
+        Err(Violation(format!("the signature of entry {} does not match this log", signed.head.entry_count)))
+    }
+
+    /// Checks that `entries` continue the confirmed log, and that the sequencer signed the head after them.
+    fn verify_batch(
+        &self,
+        first_sequence: u64,
+        entries: &[Entry],
+        signature: &Signature,
+        effects: &Effects,
+    ) -> Result<(), Violation> {
+        let head = self.record.state.head;
+        if first_sequence != head.entry_count + 1 || !(1..=MAX_BATCH_ENTRIES).contains(&entries.len()) {
+            let entry_count = head.entry_count;
+            return Err(Violation(format!(
+                "{} entries from {first_sequence} after entry {entry_count}",
+                entries.len()
+            )));
+        }
+        let key = if self.side == Side::Sequencer { effects.signer.get_public_key() } else { self.record.peer_key };
+        let head = entries.iter().fold(head, |head, entry| head.chain_entry(entry));
+        self.verify_head(key, &SignedHead { head, signature: *signature }, effects)
+    }
+
+    /// Returns the effect that tells loop detection of `entry`, which was just applied to the latest state.
+    fn build_debts_effect(&self, entry: &Entry, applied: Applied) -> Effect {
+        let stage = match &entry.operation {
+            Operation::Settle(settle) if settle.outcome == Outcome::Aborted => ReservationStage::Aborted,
+            Operation::Settle(_) => ReservationStage::Committed,
+            _ => ReservationStage::Reserved,
+        };
+        Effect::Debts(self.connection, self.get_debts(), applied.reservation.map(|reservation| (reservation, stage)))
+    }
+
+    /// Acts on an entry that was just applied to the confirmed state.
+    fn handle_confirmed(&mut self, stored: &StoredEntry, applied: Applied, clocks: Clocks, effects: &mut Effects) {
+        self.is_dirty = true;
+        let link = self.connection.link;
+        match (&stored.entry.operation, applied.reservation) {
+            (Operation::Settle(settle), Some(reservation)) => {
+                effects.emit(Effect::Settled(link, reservation, stored.sequence, settle.outcome));
+                self.outbox.unblock();
+            }
+            (_, Some(reservation)) => effects.emit(Effect::Reserved(link, reservation)),
+            (Operation::Document(document), _) => self.handle_confirmed_document(stored, document, clocks, effects),
+            _ => {}
+        }
+    }
+
+    pub fn get_pending_documents(&self) -> impl ExactSizeIterator<Item = &Document> {
+        self.outbox.get_documents()
+    }
+}
