@@ -2,6 +2,7 @@
 
 pub mod connection;
 mod init;
+mod simulate;
 
 use std::process::ExitCode;
 
@@ -19,6 +20,8 @@ struct Arguments {
 enum Command {
     /// Create a firm's data directory
     Init(init::Arguments),
+    /// Run a workload in the deterministic simulator
+    Simulate(simulate::Arguments),
     /// Print a shell completion script
     Completion {
         /// The shell that reads the script
@@ -29,6 +32,7 @@ enum Command {
 fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Init(arguments) => init::run_command(arguments),
+        Command::Simulate(arguments) => simulate::run_command(arguments),
         Command::Completion { shell } => print_completion(shell),
     }
 }

@@ -4,4 +4,5 @@ pub mod checker;
 pub mod generate;
 pub mod optimum;
 pub mod report;
+pub mod simulator;
 pub mod workload;

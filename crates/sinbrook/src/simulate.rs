@@ -1,0 +1,65 @@
+//! `sinbrook simulate`: runs a workload in the deterministic simulator.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::ensure;
+use indicatif::ProgressBar;
+use sinbrook_testnet::simulator::{Options, run_workload};
+use sinbrook_testnet::workload::Workload;
+
+/// The arguments of `sinbrook simulate`.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The workload directory
+    workload: PathBuf,
+    /// Determines every random choice, so that the same seed gives the same run
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// Where to write the report as JSON
+    #[arg(long, value_name = "FILE")]
+    report: Option<PathBuf>,
+    /// The one-way delay of every link; packets take up to a tenth longer
+    #[arg(long = "link-delay-ms", value_name = "MS", default_value = "10", value_parser = parse_milliseconds)]
+    link_delay: Duration,
+    /// The mean time of one durable write
+    #[arg(long = "sync-ms", value_name = "MS", default_value = "2", value_parser = parse_milliseconds)]
+    sync_time: Duration,
+    /// The time that a node computes for each frame that it sends or receives
+    #[arg(long = "frame-ms", value_name = "MS", default_value = "0.01", value_parser = parse_milliseconds)]
+    frame_time: Duration,
+    /// The simulated time after the last invoice or fault at which to stop, if the network is not silent before
+    #[arg(long, value_name = "T", default_value_t = 600)]
+    timeout_seconds: u32,
+    /// The number of threads, which does not change the result [default: one for 500 firms, up to all cores]
+    #[arg(long = "threads", value_name = "N", value_parser = clap::value_parser!(u8).range(1..))]
+    thread_count: Option<u8>,
+}
+
+fn parse_milliseconds(text: &str) -> anyhow::Result<Duration> {
+    let milliseconds: f64 = text.parse()?;
+    ensure!((0.001..=60_000.0).contains(&milliseconds), "the value is not between 0.001 and 60000");
+    Ok(Duration::from_secs_f64(milliseconds / 1000.0))
+}
+
+/// Runs the workload, and fails if a promise is broken.
+pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    let Arguments { seed, link_delay, sync_time, frame_time, .. } = arguments;
+    let workload = Workload::read(&arguments.workload)?;
+    let default_thread_count = workload.firms.len().div_ceil(500).min(std::thread::available_parallelism()?.get());
+    let thread_count = arguments.thread_count.map_or(default_thread_count, usize::from);
+    let link_jitter = link_delay / 10;
+    let options = Options { seed, link_delay, link_jitter, sync_time, frame_time, thread_count, ..Options::default() };
+
+    let progress = ProgressBar::new_spinner().with_message("posting the backlog");
+    progress.enable_steady_tick(Duration::from_millis(100));
+    let report = run_workload(&workload, options, Duration::from_secs(arguments.timeout_seconds.into()), |sample| {
+        let (seconds, debt, count) = (sample.elapsed.as_secs_f64(), sample.total_debt, sample.message_count);
+        progress.set_message(format!("{seconds:.1} s simulated, debt {debt}, {count} messages"));
+    })?;
+    progress.finish_and_clear();
+    print!("{report}");
+    arguments.report.iter().try_for_each(|path| report.write(path))?;
+    ensure!(report.is_success(), "the run broke a promise");
+    Ok(())
+}

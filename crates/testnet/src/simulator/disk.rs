@@ -1,0 +1,139 @@
+//! A node's durable store, in memory.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use sinbrook_protocol::identity::LiftId;
+use sinbrook_protocol::lift::{LiftRecord, Split};
+use sinbrook_protocol::storage::{Archive, Refusal, Snapshot, StoredEntry, TrustlineRecord, Write};
+use sinbrook_protocol::trustline::{Document, DocumentKey, DocumentRecord, Operation};
+use sinbrook_protocol::{LinkId, wire};
+
+/// The writes of one node that have been synced.
+#[derive(Clone, Debug, Default)]
+pub struct Disk {
+    logs: Vec<Log>,
+    document_sequences: HashMap<(LinkId, DocumentKey), u64>,
+    outbox: BTreeMap<(LinkId, u64), Document>,
+    lifts: BTreeMap<LiftId, LiftRecord>,
+    refusals: Vec<Refusal>,
+    splits: BTreeMap<LiftId, Split>,
+}
+
+/// One trustline. Its entries are kept in their binary form, which takes a fraction of the memory.
+#[derive(Clone, Debug, Default)]
+struct Log {
+    record: Option<Box<TrustlineRecord>>,
+    entries: Vec<Box<[u8]>>,
+}
+
+impl Disk {
+    /// Returns the stored record of `link`.
+    pub fn get_record(&self, link: LinkId) -> Option<&TrustlineRecord> {
+        self.logs.get(link.get_index())?.record.as_deref()
+    }
+
+    /// Returns the entries of `link` from `first_sequence` on, including an unacknowledged tail.
+    pub fn read_entries(&self, link: LinkId, first_sequence: u64) -> impl Iterator<Item = StoredEntry> {
+        let entries = self.logs.get(link.get_index()).map_or(&[][..], |log| &log.entries);
+        let entries = entries.get(first_sequence as usize - 1..).unwrap_or_default();
+        entries.iter().map(|bytes| wire::decode(bytes).expect("the disk holds encoded entries"))
+    }
+
+    /// Returns the document that is indexed under `key` on `link`.
+    pub fn find_document(&self, link: LinkId, key: &DocumentKey) -> Option<DocumentRecord> {
+        let sequence = *self.document_sequences.get(&(link, key.clone()))?;
+        let stored = self.read_entries(link, sequence).next()?;
+        let Operation::Document(document) = stored.entry.operation else { return None };
+        Some(DocumentRecord { sequence, document, is_held: stored.is_held })
+    }
+
+    /// Returns the queued documents that were refused later.
+    pub fn get_refusals(&self) -> &[Refusal] {
+        &self.refusals
+    }
+
+    /// Returns the splits that the node has reported to its owner.
+    pub fn get_splits(&self) -> impl Iterator<Item = &Split> {
+        self.splits.values()
+    }
+
+    /// Returns the documents in the outbox.
+    pub fn get_outbox(&self) -> impl Iterator<Item = (LinkId, &Document)> {
+        self.outbox.iter().map(|(&(link, _), document)| (link, document))
+    }
+
+    /// Returns the number of unfinished lifts.
+    pub fn get_lift_count(&self) -> usize {
+        self.lifts.len()
+    }
+
+    pub(super) fn load_snapshot(&self) -> Snapshot {
+        let load_record = |log: &Log| *log.record.clone().expect("a batch writes the record of each link that it uses");
+        Snapshot {
+            trustlines: self.logs.iter().map(load_record).collect(),
+            outbox: self
+                .outbox
+                .iter()
+                .map(|(&(link, position), document)| (link, position, document.clone()))
+                .collect(),
+            lifts: self.lifts.iter().map(|(lift_id, record)| (*lift_id, record.clone())).collect(),
+        }
+    }
+
+    pub(super) fn apply_write(&mut self, write: Write) {
+        match write {
+            Write::Trustline(link, record) => self.get_log_mut(link).record = Some(record),
+            Write::Entry(link, stored) => self.append_entry(link, &stored),
+            Write::Truncate { link, entry_count } => {
+                self.get_log_mut(link).entries.truncate(entry_count as usize);
+                self.document_sequences.retain(|(other, _), sequence| *other != link || *sequence <= entry_count);
+            }
+            Write::Outbox { link, position, document: Some(document) } => {
+                self.outbox.insert((link, position), *document);
+            }
+            Write::Outbox { link, position, document: None } => drop(self.outbox.remove(&(link, position))),
+            Write::Lift(lift_id, Some(record)) => drop(self.lifts.insert(lift_id, *record)),
+            Write::Lift(lift_id, None) => drop(self.lifts.remove(&lift_id)),
+            Write::Refusal(refusal) => self.refusals.push(*refusal),
+            Write::Split(split) => drop(self.splits.insert(split.lift_id, *split)),
+        }
+    }
+
+    fn append_entry(&mut self, link: LinkId, stored: &StoredEntry) {
+        let entries = &mut self.get_log_mut(link).entries;
+        assert_eq!(stored.sequence, entries.len() as u64 + 1, "an entry must be written at the end of its log");
+        entries.push(wire::encode(stored).as_slice().into());
+        if let Operation::Document(document) = &stored.entry.operation {
+            let keys = document.get_index_keys(stored.entry.get_author());
+            self.document_sequences.extend(keys.map(|key| ((link, key), stored.sequence)));
+        }
+    }
+
+    fn get_log_mut(&mut self, link: LinkId) -> &mut Log {
+        if self.logs.len() <= link.get_index() {
+            self.logs.resize_with(link.get_index() + 1, Log::default);
+        }
+        &mut self.logs[link.get_index()]
+    }
+}
+
+/// A [`Disk`] that its host writes and its node reads.
+#[derive(Clone, Debug, Default)]
+pub(super) struct SharedDisk(Arc<Mutex<Disk>>);
+
+impl SharedDisk {
+    pub fn lock(&self) -> MutexGuard<'_, Disk> {
+        self.0.lock().expect("a panic ends the simulation")
+    }
+}
+
+impl Archive for SharedDisk {
+    fn find_document(&self, link: LinkId, key: &DocumentKey) -> Option<DocumentRecord> {
+        self.lock().find_document(link, key)
+    }
+
+    fn read_entries(&self, link: LinkId, first_sequence: u64, limit: usize) -> Vec<StoredEntry> {
+        self.lock().read_entries(link, first_sequence).take(limit).collect()
+    }
+}

@@ -1,0 +1,75 @@
+//! What happens at a host, and in which order.
+
+use std::cmp::Ordering;
+use std::time::Duration;
+
+use sinbrook_protocol::Time;
+use sinbrook_protocol::trustline::SignedHead;
+use sinbrook_protocol::wire::Frame;
+
+use super::fault::CrashKind;
+
+/// An input of one host. Events are ordered by values that do not depend on the number of threads.
+pub(super) struct Event {
+    pub time: Time,
+    /// The firm that created the event.
+    pub source: u32,
+    /// The number of events that `source` had created before.
+    pub sequence: u64,
+    pub input: Input,
+}
+
+pub(super) enum Input {
+    /// A packet arrives from the neighbour in `slot`.
+    Packet {
+        slot: u32,
+        connection: ConnectionId,
+        payload: Payload,
+    },
+    /// It is time to dial the neighbour in this slot again.
+    Redial(u32),
+    /// The connection with the neighbour in this slot breaks.
+    Reset(u32),
+    /// A client sends the submission with this index.
+    Submit(usize),
+    /// The write with this number is durable.
+    WriteDone(u64),
+    SetClearing(bool),
+    SetSyncTime(Duration),
+    StepWallClock(i64),
+    Pause(Duration),
+    Crash(CrashKind, Duration),
+    Restart,
+}
+
+/// The time of a dial and the firm that dialled. Both ends keep the connection with the highest value.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct ConnectionId(pub Time, pub u32);
+
+pub(super) enum Payload {
+    Dial(Option<Box<SignedHead>>),
+    Accept,
+    Frame(Frame),
+    Close,
+}
+
+impl Ord for Event {
+    /// The earliest event is the greatest, so that a `BinaryHeap` yields it first.
+    fn cmp(&self, other: &Self) -> Ordering {
+        (other.time, other.source, other.sequence).cmp(&(self.time, self.source, self.sequence))
+    }
+}
+
+impl PartialOrd for Event {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Event {
+    fn eq(&self, other: &Self) -> bool {
+        self.cmp(other).is_eq()
+    }
+}
+
+impl Eq for Event {}

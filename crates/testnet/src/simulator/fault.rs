@@ -1,0 +1,118 @@
+//! The failures that a simulation can inject.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use sinbrook_protocol::Time;
+
+use super::Simulation;
+use super::event::Input;
+
+/// A failure from `start` until `start + duration`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Fault {
+    /// When it begins, on the true clock.
+    pub start: Time,
+    /// How long it lasts.
+    pub duration: Duration,
+    /// What fails.
+    pub kind: FaultKind,
+}
+
+/// What fails. Numbers are the indexes of firms.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum FaultKind {
+    /// The process stops, while its clock and its connections go on.
+    Pause(u32),
+    /// The process ends, and starts again when the fault ends.
+    Crash(u32, CrashKind),
+    /// No packet passes between these firms and the others. Connections that outlast it deliver their frames late.
+    Partition(BTreeSet<u32>),
+    /// No packet passes between the two firms.
+    CutLink(u32, u32),
+    /// No packet passes from the first firm to the second.
+    CutOneWay(u32, u32),
+    /// The connection between the two firms breaks, and they dial again at once.
+    ResetConnection(u32, u32),
+    /// Each sync takes this long.
+    SlowDisk(u32, Duration),
+    /// The wall clock steps by this many microseconds. The protocol clock follows at the next restart.
+    ClockStep(u32, i64),
+}
+
+/// How a process ends. A write that is in flight is lost or complete, at random.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CrashKind {
+    /// Its connections close.
+    Kill,
+    /// Its connections stay open at the peers until they time out.
+    PowerLoss,
+    /// It is killed, and restarts with the disk from this result of [`Simulation::take_backup`].
+    OldDisk(usize),
+    /// It is killed, and restarts with only its key.
+    EmptyDisk,
+}
+
+impl Fault {
+    /// Returns when the fault ends.
+    pub fn get_end(&self) -> Time {
+        self.start + self.duration
+    }
+}
+
+impl CrashKind {
+    /// Returns whether synced writes are lost.
+    pub fn loses_disk(self) -> bool {
+        matches!(self, Self::OldDisk(_) | Self::EmptyDisk)
+    }
+}
+
+impl Simulation {
+    /// Schedules `fault`. It must not start in the past.
+    pub fn add_fault(&mut self, fault: Fault) {
+        let (start, end) = (fault.start, fault.get_end());
+        match fault.kind {
+            FaultKind::Pause(firm) => self.schedule(firm, start, Input::Pause(fault.duration)),
+            FaultKind::Crash(firm, kind) => self.schedule(firm, start, Input::Crash(kind, fault.duration)),
+            FaultKind::Partition(ref firms) => {
+                for &firm in firms {
+                    for peer in self.get_peers(firm).into_iter().filter(|peer| !firms.contains(peer)) {
+                        self.block_packets(firm, peer, &fault);
+                        self.block_packets(peer, firm, &fault);
+                    }
+                }
+            }
+            FaultKind::CutLink(first, second) => {
+                self.block_packets(first, second, &fault);
+                self.block_packets(second, first, &fault);
+            }
+            FaultKind::CutOneWay(sender, receiver) => self.block_packets(sender, receiver, &fault),
+            FaultKind::ResetConnection(firm, peer) => {
+                self.schedule(firm, start, Input::Reset(self.get_slot(firm, peer)));
+            }
+            FaultKind::SlowDisk(firm, sync_time) => {
+                self.schedule(firm, start, Input::SetSyncTime(sync_time));
+                self.schedule(firm, end, Input::SetSyncTime(self.options.sync_time));
+            }
+            FaultKind::ClockStep(firm, step) => self.schedule(firm, start, Input::StepWallClock(step)),
+        }
+        self.faults.push(fault);
+    }
+
+    /// Copies the disk of `firm`, and returns the index of the copy for [`CrashKind::OldDisk`].
+    pub fn take_backup(&mut self, firm: u32) -> usize {
+        let host = self.scheduler.get_host_mut(firm);
+        host.backups.push(host.disk.lock().clone());
+        host.backups.len() - 1
+    }
+
+    /// Returns every fault that was added.
+    pub fn get_faults(&self) -> &[Fault] {
+        &self.faults
+    }
+
+    fn block_packets(&mut self, sender: u32, receiver: u32, fault: &Fault) {
+        let slot = self.get_slot(receiver, sender) as usize;
+        self.scheduler.get_host_mut(receiver).neighbours[slot].outages.push(fault.start..fault.get_end());
+    }
+}

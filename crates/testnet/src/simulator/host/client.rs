@@ -1,0 +1,102 @@
+//! A firm's clients. They repeat a request until it is answered, and record the answers.
+
+use std::time::Duration;
+
+use sinbrook_protocol::Time;
+use sinbrook_protocol::node::{DocumentState, RequestId, SubmitError};
+use sinbrook_protocol::trustline::Document;
+
+use super::Host;
+use crate::simulator::event::Input;
+use crate::simulator::fault::CrashKind;
+
+/// The time from a failed request to its repetition.
+const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+
+/// A document that a client sends to its node.
+#[derive(Clone, Debug)]
+pub struct Submission {
+    /// The index of the firm at the other end of the trustline.
+    pub peer: u32,
+    /// The document.
+    pub document: Document,
+    /// When it was first sent.
+    pub sent_at: Time,
+    /// When it was first answered as saved or refused.
+    pub answered_at: Option<Time>,
+    /// The last answer.
+    pub reply: Reply,
+    /// Some answer said that it is saved.
+    pub was_saved: bool,
+    pub(in crate::simulator) slot: u32,
+}
+
+/// The last answer to a [`Submission`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Reply {
+    /// No request has reached the node, or the node crashed before it answered.
+    Unsent,
+    /// The node has the request.
+    Pending,
+    /// The node's answer.
+    Answered(Result<DocumentState, SubmitError>),
+    /// The answer depended on the outbox, and the disk was lost afterwards.
+    Voided,
+}
+
+impl Host {
+    /// Schedules the first request for `document`, and returns the index of its submission.
+    pub fn add_submission(&mut self, sent_at: Time, slot: u32, document: Document) -> usize {
+        let (index, peer) = (self.submissions.len(), self.neighbours[slot as usize].firm);
+        let reply = Reply::Unsent;
+        self.submissions.push(Submission { peer, document, sent_at, answered_at: None, reply, was_saved: false, slot });
+        self.schedule(sent_at, Input::Submit(index));
+        index
+    }
+
+    pub(super) fn submit(&mut self, index: usize) {
+        let submission = &mut self.submissions[index];
+        if matches!(submission.reply, Reply::Pending | Reply::Answered(Err(_))) {
+            return;
+        }
+        match (&mut self.node, self.neighbours[submission.slot as usize].link) {
+            (Some(node), Some(link)) => {
+                submission.reply = Reply::Pending;
+                let now = self.now.shift(self.clock_offset);
+                node.submit_document(now, RequestId(index as u64), link, submission.document.clone());
+            }
+            _ => self.schedule(self.down_until.max(self.now) + RETRY_INTERVAL, Input::Submit(index)),
+        }
+    }
+
+    pub(super) fn handle_reply(&mut self, request: RequestId, result: Result<DocumentState, SubmitError>) {
+        let submission = &mut self.submissions[request.0 as usize];
+        assert_eq!(submission.reply, Reply::Pending, "firm {} answers {submission:?} twice", self.firm);
+        submission.was_saved |= matches!(result, Ok(DocumentState::Saved | DocumentState::AlreadySaved));
+        let is_queued = result == Ok(DocumentState::Queued);
+        submission.reply = Reply::Answered(result);
+        if !is_queued {
+            submission.answered_at.get_or_insert(self.now);
+        } else if self.options.repeats_queued_documents {
+            self.schedule(self.now + RETRY_INTERVAL, Input::Submit(request.0 as usize));
+        }
+    }
+
+    /// Repeats the requests that a crash left unanswered. The disk is already the one that the node restarts with.
+    pub(super) fn fail_requests(&mut self, kind: CrashKind) {
+        let restored_outbox: Vec<Document> = self.disk.lock().get_outbox().map(|(_, queued)| queued.clone()).collect();
+        for index in 0..self.submissions.len() {
+            let submission = &mut self.submissions[index];
+            let is_queued_again = || restored_outbox.contains(&submission.document);
+            match submission.reply {
+                Reply::Pending => {
+                    submission.reply = Reply::Unsent;
+                    self.schedule(self.now + RETRY_INTERVAL, Input::Submit(index));
+                }
+                Reply::Answered(Ok(DocumentState::Queued)) if kind.loses_disk() => submission.reply = Reply::Voided,
+                Reply::Answered(Err(_)) if kind.loses_disk() && is_queued_again() => submission.reply = Reply::Voided,
+                _ => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,246 @@
+//! One firm's machine: it drives a [`Node`] as the real process does, with a simulated clock, disk and network.
+
+mod client;
+mod network;
+
+use std::collections::BinaryHeap;
+use std::time::Duration;
+
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
+use sinbrook_protocol::node::{NodeOptions, Output, Statistics};
+use sinbrook_protocol::storage::{Write, WriteBatch};
+use sinbrook_protocol::trustline::Side;
+use sinbrook_protocol::{Amount, Digest, Node, PublicKey, Time};
+
+pub use client::{Reply, Submission};
+pub use network::{Direction, Interceptor};
+pub(super) use network::{Neighbour, Traffic};
+
+use super::disk::{Disk, SharedDisk};
+use super::event::{Event, Input};
+use super::fault::CrashKind;
+use super::scheduler::{NEVER, Packets};
+use super::signer::CheapSigner;
+use super::{Options, START_TIME};
+
+pub(super) struct Host {
+    pub firm: u32,
+    pub key: PublicKey,
+    pub events: BinaryHeap<Event>,
+    /// `None` while the process is down.
+    pub node: Option<Box<Node>>,
+    pub disk: SharedDisk,
+    /// One for each trustline. An index in it is a *slot*, which unlike a `LinkId` survives the loss of the disk.
+    pub neighbours: Vec<Neighbour>,
+    pub backups: Vec<Disk>,
+    pub submissions: Vec<Submission>,
+    pub interceptor: Option<Interceptor>,
+    /// The counters of the runs of the node that have ended.
+    pub earlier_statistics: Vec<Statistics>,
+    /// The sum of |balance| over the trustlines on which this firm is the follower, which writes each entry last.
+    pub followed_debt: Amount,
+    pub traffic: Traffic,
+    options: Options,
+    random: Xoshiro256PlusPlus,
+    now: Time,
+    event_count: u64,
+    /// The packets of the current turn.
+    packets: Packets,
+    slots_by_link: Vec<u32>,
+    /// The node's timer, on the true clock.
+    timer: Time,
+    /// The host takes no turn before this, because it is computing or paused.
+    busy_until: Time,
+    down_until: Time,
+    /// The wall clock less the true clock, in microseconds.
+    wall_clock_offset: i64,
+    /// The protocol clock less the true clock: the value of `wall_clock_offset` when the process started.
+    clock_offset: i64,
+    is_clearing_enabled: bool,
+    write_count: u64,
+    write_in_flight: Option<WriteBatch>,
+}
+
+impl Host {
+    pub fn new(firm: u32, options: Options) -> Self {
+        let seed = Digest::compute(&[&options.seed.to_le_bytes(), &firm.to_le_bytes()]);
+        let mut random = Xoshiro256PlusPlus::from_seed(seed.0);
+        let max_offset = options.max_clock_offset.as_micros() as i64;
+        let mut host = Self {
+            firm,
+            key: PublicKey(random.random()),
+            events: BinaryHeap::new(),
+            node: None,
+            disk: SharedDisk::default(),
+            neighbours: Vec::new(),
+            submissions: Vec::new(),
+            interceptor: None,
+            earlier_statistics: Vec::new(),
+            followed_debt: Amount::ZERO,
+            traffic: Traffic::default(),
+            options,
+            now: START_TIME,
+            event_count: 0,
+            packets: Packets::new(),
+            slots_by_link: Vec::new(),
+            timer: NEVER,
+            busy_until: START_TIME,
+            down_until: START_TIME,
+            wall_clock_offset: random.random_range(-max_offset..=max_offset),
+            clock_offset: 0,
+            is_clearing_enabled: false,
+            write_count: 0,
+            write_in_flight: None,
+            backups: Vec::new(),
+            random,
+        };
+        host.start_node();
+        host
+    }
+
+    pub fn get_due_time(&self) -> Time {
+        self.events.peek().map_or(NEVER, |event| event.time).min(self.timer).max(self.busy_until)
+    }
+
+    /// Takes every turn that begins before `end`, and appends the packets that they send.
+    pub fn run_until(&mut self, end: Time, packets: &mut Packets) {
+        std::mem::swap(&mut self.packets, packets);
+        while let now = self.get_due_time()
+            && now < end
+        {
+            (self.now, self.busy_until) = (now, now.shift(1));
+            self.run_turn();
+        }
+        std::mem::swap(&mut self.packets, packets);
+    }
+
+    pub fn schedule(&mut self, time: Time, input: Input) {
+        let event = self.create_event(time, input);
+        self.events.push(event);
+    }
+
+    fn create_event(&mut self, time: Time, input: Input) -> Event {
+        self.event_count += 1;
+        Event { time, source: self.firm, sequence: self.event_count, input }
+    }
+
+    /// Returns the running node with its protocol clock.
+    fn get_node(&mut self) -> Option<(&mut Node, Time)> {
+        self.node.as_deref_mut().map(|node| (node, self.now.shift(self.clock_offset)))
+    }
+
+    fn draw_duration(&mut self, max_duration: Duration) -> Duration {
+        Duration::from_micros(self.random.random_range(0..=max_duration.as_micros() as u64))
+    }
+
+    fn run_turn(&mut self) {
+        // A process that wakes late may find its timer before or after the inputs that have piled up.
+        let is_timer_first = self.timer < self.now && self.random.random();
+        if is_timer_first && self.now - self.timer > self.options.link_delay {
+            self.advance_node();
+        }
+        while self.events.peek().is_some_and(|event| event.time <= self.now) {
+            let event = self.events.pop().expect("the event was just seen");
+            if let Input::Pause(duration) = event.input {
+                self.busy_until = self.busy_until.max(event.time + duration);
+                self.timer = self.timer.min(self.busy_until);
+                return;
+            }
+            self.handle_event(event);
+        }
+        self.advance_node();
+    }
+
+    fn handle_event(&mut self, event: Event) {
+        match event.input {
+            Input::Packet { .. } => self.handle_packet(event),
+            Input::Redial(slot) => self.dial(slot),
+            Input::Reset(slot) => self.close_connection(slot, true),
+            Input::Submit(index) => self.submit(index),
+            Input::WriteDone(number) if number == self.write_count && self.write_in_flight.is_some() => {
+                self.complete_write();
+                self.get_node().into_iter().for_each(|(node, now)| node.handle_write_done(now));
+            }
+            Input::SetClearing(is_enabled) => {
+                self.is_clearing_enabled = is_enabled;
+                self.get_node().into_iter().for_each(|(node, now)| node.set_clearing(now, is_enabled));
+            }
+            Input::SetSyncTime(sync_time) => self.options.sync_time = sync_time,
+            Input::StepWallClock(step) => {
+                self.wall_clock_offset += step;
+                let offset = self.wall_clock_offset - self.clock_offset;
+                self.node.iter_mut().for_each(|node| node.set_wall_clock_offset(offset));
+            }
+            Input::Crash(kind, duration) => self.crash(kind, event.time + duration),
+            Input::Restart if self.node.is_none() && self.now >= self.down_until => self.start_node(),
+            Input::WriteDone(_) | Input::Restart | Input::Pause(_) => {}
+        }
+    }
+
+    fn advance_node(&mut self) {
+        self.timer = NEVER;
+        let Some((node, now)) = self.get_node() else { return };
+        node.advance(now);
+        while let Some(output) = self.node.as_mut().and_then(|node| node.poll_output()) {
+            match output {
+                Output::Frame(link, frame) => self.send_frame(self.slots_by_link[link.get_index()], frame),
+                Output::Disconnect(link, reason) => self.handle_disconnect(link, reason),
+                Output::Reply(request, result) => self.handle_reply(request, result),
+                Output::Barrier(_) => {}
+            }
+        }
+        let Some(node) = &mut self.node else { return };
+        let batch = node.poll_write();
+        self.timer = node.poll_timeout().map_or(NEVER, |timeout| timeout.shift(-self.clock_offset).max(self.now));
+        if batch.is_some() {
+            (self.write_in_flight, self.write_count) = (batch, self.write_count + 1);
+            let sync_time = self.options.sync_time / 2 + self.draw_duration(self.options.sync_time);
+            self.schedule(self.busy_until + sync_time, Input::WriteDone(self.write_count));
+        }
+    }
+
+    fn complete_write(&mut self) {
+        let mut disk = self.disk.lock();
+        for write in self.write_in_flight.take().into_iter().flat_map(|batch| batch.writes) {
+            if let Write::Trustline(link, record) = &write {
+                let neighbour = &mut self.neighbours[self.slots_by_link[link.get_index()] as usize];
+                if record.state.head.entry_count > neighbour.shown_head.entry_count {
+                    let debt = record.state.get_debt(neighbour.side);
+                    if neighbour.side == Side::Follower {
+                        self.followed_debt += debt.abs() - neighbour.shown_debt.abs();
+                    }
+                    (neighbour.shown_head, neighbour.shown_debt) = (record.state.head, debt);
+                }
+            }
+            disk.apply_write(write);
+        }
+    }
+
+    fn crash(&mut self, kind: CrashKind, restart_time: Time) {
+        if self.random.random() {
+            self.complete_write();
+        }
+        self.write_in_flight = None;
+        self.earlier_statistics.extend(self.node.take().map(|node| node.get_statistics().clone()));
+        self.down_until = self.down_until.max(restart_time);
+        self.schedule(restart_time.max(self.now), Input::Restart);
+        self.drop_connections(kind);
+        match kind {
+            CrashKind::Kill | CrashKind::PowerLoss => {}
+            CrashKind::OldDisk(index) => *self.disk.lock() = self.backups[index].clone(),
+            CrashKind::EmptyDisk => *self.disk.lock() = Disk::default(),
+        }
+        self.fail_requests(kind);
+    }
+
+    fn start_node(&mut self) {
+        self.clock_offset = self.wall_clock_offset;
+        let snapshot = self.disk.lock().load_snapshot();
+        let peer_keys: Vec<PublicKey> = snapshot.trustlines.iter().map(|record| record.peer_key).collect();
+        let options = NodeOptions { seed: self.random.random(), is_clearing_enabled: self.is_clearing_enabled };
+        let (signer, archive) = (Box::new(CheapSigner(self.key)), Box::new(self.disk.clone()));
+        self.node = Some(Box::new(Node::new(self.now.shift(self.clock_offset), options, signer, archive, snapshot)));
+        self.restore_links(&peer_keys);
+    }
+}

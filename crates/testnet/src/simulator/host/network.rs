@@ -1,0 +1,265 @@
+//! A host's connections. Like TCP, one delivers its frames in order until it breaks, and both ends dial again.
+
+use std::collections::HashMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use sinbrook_protocol::node::DisconnectReason;
+use sinbrook_protocol::trustline::{Head, Side, SignedHead};
+use sinbrook_protocol::wire::Frame;
+use sinbrook_protocol::{Amount, LinkId, PublicKey, Time, TrustlineId};
+
+use super::Host;
+use crate::simulator::START_TIME;
+use crate::simulator::event::{ConnectionId, Event, Input, Payload};
+use crate::simulator::fault::CrashKind;
+
+/// The longest wait before the first dial after a connection has ended.
+const FIRST_REDIAL_DELAY: Duration = Duration::from_millis(200);
+/// The time from an unanswered dial to the next one.
+const REDIAL_INTERVAL: Duration = Duration::from_secs(2);
+/// The time after a restart in which TCP keepalives end the connections that a power loss left open.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(15);
+
+/// Sees, and may change, each frame of one firm. It also gets the true time and the peer's firm index.
+pub type Interceptor = Box<dyn FnMut(Time, Direction, u32, &mut Frame) + Send>;
+
+/// The way that a frame travels, as seen from the firm that has the [`Interceptor`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Direction {
+    /// To the firm's node.
+    Incoming,
+    /// From the firm's node.
+    Outgoing,
+}
+
+/// What a host measures at its sockets.
+#[derive(Default)]
+pub(in crate::simulator) struct Traffic {
+    pub last_sent_at: Time,
+    pub sent_message_count: u64,
+    /// The most messages that were sent and received in one second.
+    pub peak_message_rate: u64,
+    second_end: Time,
+    second_message_count: u64,
+}
+
+/// One end of a trustline, with what must outlast its node's crashes.
+pub(in crate::simulator) struct Neighbour {
+    pub firm: u32,
+    pub trustline: TrustlineId,
+    pub side: Side,
+    /// `None` while the node does not know the trustline.
+    pub link: Option<LinkId>,
+    /// The times in which no packet from this neighbour arrives.
+    pub outages: Vec<Range<Time>>,
+    /// The longest head that this end has stored as durable at both ends.
+    pub shown_head: Head,
+    /// This firm's debt at `shown_head`.
+    pub shown_debt: Amount,
+    /// The values of `shown_head` at earlier crashes.
+    pub earlier_heads: Vec<Head>,
+    /// The first protocol violation of which the node accused this neighbour.
+    pub accusation: Option<String>,
+    key: PublicKey,
+    /// The slot of this host at the neighbour.
+    peer_slot: u32,
+    /// The newest connection. Older ones are refused.
+    connection: ConnectionId,
+    is_connected: bool,
+    /// Only the `Redial` event of this time is current.
+    redial_time: Time,
+    /// The arrival time of the last packet, which the next one may not pass.
+    last_arrival: Time,
+}
+
+impl Host {
+    /// Adds a trustline to the node, and returns its slot.
+    pub fn add_neighbour(&mut self, now: Time, firm: u32, key: PublicKey, peer_slot: u32) -> u32 {
+        let (slot, trustline) = (self.neighbours.len() as u32, TrustlineId::from_keys(self.key, key));
+        let side = Side::from_keys(self.key, key);
+        self.neighbours.push(Neighbour {
+            firm,
+            trustline,
+            side,
+            link: self.node.as_mut().map(|node| node.add_trustline(key, None)),
+            outages: Vec::new(),
+            shown_head: Head::from_trustline(trustline),
+            shown_debt: Amount::ZERO,
+            earlier_heads: Vec::new(),
+            accusation: None,
+            key,
+            peer_slot,
+            connection: ConnectionId::default(),
+            is_connected: false,
+            redial_time: START_TIME,
+            last_arrival: START_TIME,
+        });
+        self.slots_by_link.push(slot);
+        if side == Side::Sequencer {
+            self.schedule_redial(slot, now);
+        }
+        slot
+    }
+
+    /// Maps the links of a node that has just started, whose disk holds `peer_keys`, and dials them.
+    pub(super) fn restore_links(&mut self, peer_keys: &[PublicKey]) {
+        let slots: HashMap<PublicKey, u32> = self.neighbours.iter().map(|neighbour| neighbour.key).zip(0..).collect();
+        self.slots_by_link = peer_keys.iter().map(|key| slots[key]).collect();
+        self.neighbours.iter_mut().for_each(|neighbour| neighbour.link = None);
+        for (link, slot) in (0..).zip(self.slots_by_link.clone()) {
+            self.neighbours[slot as usize].link = Some(LinkId(link));
+            let delay = self.draw_duration(FIRST_REDIAL_DELAY);
+            self.schedule_redial(slot, self.now + delay);
+        }
+    }
+
+    /// Ends every connection of a process that has crashed.
+    pub(super) fn drop_connections(&mut self, kind: CrashKind) {
+        for slot in 0..self.neighbours.len() as u32 {
+            let neighbour = &mut self.neighbours[slot as usize];
+            neighbour.earlier_heads.push(neighbour.shown_head);
+            let (connection, was_connected) = (neighbour.connection, std::mem::take(&mut neighbour.is_connected));
+            if was_connected && kind == CrashKind::PowerLoss {
+                let delay = self.options.link_delay + self.draw_duration(KEEPALIVE_INTERVAL);
+                self.send_packet_at(slot, self.down_until.max(self.now) + delay, connection, Payload::Close);
+            } else if was_connected {
+                self.send_packet(slot, connection, Payload::Close);
+            }
+        }
+    }
+
+    pub(super) fn dial(&mut self, slot: u32) {
+        let neighbour = &self.neighbours[slot as usize];
+        let (Some(node), Some(link)) = (&self.node, neighbour.link) else { return };
+        if !neighbour.is_connected && neighbour.redial_time <= self.now {
+            let credential = node.get_trustline(link).record.peer_head.map(Box::new);
+            self.send_packet(slot, ConnectionId(self.now, self.firm), Payload::Dial(credential));
+            self.schedule_redial(slot, self.now + REDIAL_INTERVAL + 2 * self.options.link_delay);
+        }
+    }
+
+    pub(super) fn handle_disconnect(&mut self, link: LinkId, reason: DisconnectReason) {
+        let slot = self.slots_by_link[link.get_index()];
+        if let DisconnectReason::Violation(accusation) = reason {
+            self.neighbours[slot as usize].accusation.get_or_insert(accusation);
+        }
+        self.close_connection(slot, false);
+    }
+
+    /// Ends the connection in `slot` at both ends. The node is told if `is_news`.
+    pub(super) fn close_connection(&mut self, slot: u32, is_news: bool) {
+        let Neighbour { connection, is_connected, .. } = self.neighbours[slot as usize];
+        if is_connected {
+            self.send_packet(slot, connection, Payload::Close);
+            self.end_connection(slot, is_news);
+        }
+    }
+
+    pub(super) fn send_frame(&mut self, slot: u32, mut frame: Frame) {
+        let Neighbour { firm, connection, is_connected, .. } = self.neighbours[slot as usize];
+        assert!(is_connected, "firm {} sends a frame to firm {firm} without a connection", self.firm);
+        if let Some(interceptor) = &mut self.interceptor {
+            interceptor(self.now, Direction::Outgoing, firm, &mut frame);
+        }
+        self.traffic.last_sent_at = self.now;
+        self.traffic.sent_message_count += frame.messages.len() as u64;
+        self.spend_time_on(&frame);
+        self.send_packet(slot, connection, Payload::Frame(frame));
+    }
+
+    pub(super) fn handle_packet(&mut self, mut event: Event) {
+        let Input::Packet { slot, connection, ref payload } = event.input else { return };
+        let neighbour = &self.neighbours[slot as usize];
+        if let Some(outage) = neighbour.outages.iter().find(|outage| outage.contains(&event.time)) {
+            if !matches!(payload, Payload::Dial(_)) {
+                event.time = outage.end;
+                self.events.push(event);
+            }
+            return;
+        }
+        let is_new = connection > neighbour.connection && self.node.is_some();
+        let is_current = connection == neighbour.connection && neighbour.is_connected;
+        let Input::Packet { payload, .. } = event.input else { return };
+        match payload {
+            Payload::Dial(credential) if is_new => self.accept_dial(slot, connection, credential.as_deref()),
+            Payload::Accept if is_new && neighbour.link.is_some() && connection.0 >= self.down_until => {
+                self.start_connection(slot, connection)
+            }
+            Payload::Accept => self.send_packet(slot, connection, Payload::Close),
+            Payload::Frame(frame) if is_current => self.receive_frame(slot, frame),
+            Payload::Frame(_) if self.node.is_some() => self.send_packet(slot, connection, Payload::Close),
+            Payload::Close if is_current => self.end_connection(slot, true),
+            Payload::Dial(_) | Payload::Frame(_) | Payload::Close => {}
+        }
+    }
+
+    fn accept_dial(&mut self, slot: u32, connection: ConnectionId, credential: Option<&SignedHead>) {
+        let neighbour = &mut self.neighbours[slot as usize];
+        let Some(link) = self.node.as_mut().and_then(|node| node.admit_peer(neighbour.key, credential)) else { return };
+        if neighbour.link.replace(link).is_none() {
+            self.slots_by_link.push(slot);
+        }
+        self.send_packet(slot, connection, Payload::Accept);
+        self.start_connection(slot, connection);
+    }
+
+    fn start_connection(&mut self, slot: u32, connection: ConnectionId) {
+        let neighbour = &mut self.neighbours[slot as usize];
+        (neighbour.connection, neighbour.is_connected) = (connection, true);
+        let is_remote = self.options.get_machine(neighbour.firm) != self.options.get_machine(self.firm);
+        if let (Some(link), Some((node, now))) = (neighbour.link, self.get_node()) {
+            node.handle_connected(now, link, is_remote);
+        }
+    }
+
+    fn end_connection(&mut self, slot: u32, is_news: bool) {
+        let neighbour = &mut self.neighbours[slot as usize];
+        neighbour.is_connected = false;
+        if let (true, Some(link), Some((node, now))) = (is_news, neighbour.link, self.get_node()) {
+            node.handle_disconnected(now, link);
+        }
+        let delay = self.draw_duration(FIRST_REDIAL_DELAY);
+        self.schedule_redial(slot, self.now + delay);
+    }
+
+    fn receive_frame(&mut self, slot: u32, mut frame: Frame) {
+        let Neighbour { firm, link, .. } = self.neighbours[slot as usize];
+        if let Some(interceptor) = &mut self.interceptor {
+            interceptor(self.now, Direction::Incoming, firm, &mut frame);
+        }
+        self.spend_time_on(&frame);
+        if let (Some(link), Some((node, now))) = (link, self.get_node()) {
+            node.handle_frame(now, link, frame);
+        }
+    }
+
+    fn spend_time_on(&mut self, frame: &Frame) {
+        self.busy_until = self.busy_until + self.options.frame_time;
+        let traffic = &mut self.traffic;
+        if self.now >= traffic.second_end {
+            (traffic.second_end, traffic.second_message_count) = (self.now + Duration::from_secs(1), 0);
+        }
+        traffic.second_message_count += frame.messages.len() as u64;
+        traffic.peak_message_rate = traffic.peak_message_rate.max(traffic.second_message_count);
+    }
+
+    fn schedule_redial(&mut self, slot: u32, time: Time) {
+        self.neighbours[slot as usize].redial_time = time;
+        self.schedule(time, Input::Redial(slot));
+    }
+
+    fn send_packet(&mut self, slot: u32, connection: ConnectionId, payload: Payload) {
+        let delay = self.options.link_delay + self.draw_duration(self.options.link_jitter);
+        let last_arrival = &mut self.neighbours[slot as usize].last_arrival;
+        *last_arrival = (*last_arrival).max(self.busy_until + delay);
+        let arrival = *last_arrival;
+        self.send_packet_at(slot, arrival, connection, payload);
+    }
+
+    fn send_packet_at(&mut self, slot: u32, arrival: Time, connection: ConnectionId, payload: Payload) {
+        let Neighbour { firm, peer_slot, .. } = self.neighbours[slot as usize];
+        let event = self.create_event(arrival, Input::Packet { slot: peer_slot, connection, payload });
+        self.packets.push((firm, event));
+    }
+}

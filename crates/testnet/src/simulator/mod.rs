@@ -1,0 +1,260 @@
+//! Runs the real [`Node`] of every firm under a seeded network, disk and clock.
+//!
+//! A seed replays exactly, on any number of threads. [`Simulation`] is the network, and firms are named by index.
+
+mod audit;
+mod disk;
+mod event;
+mod fault;
+mod host;
+mod run;
+mod scheduler;
+mod signer;
+
+use std::collections::HashMap;
+use std::ops::Deref;
+use std::time::Duration;
+
+use sinbrook_protocol::node::Statistics;
+use sinbrook_protocol::trustline::{Document, DocumentBody, Profile, Terms};
+use sinbrook_protocol::{Amount, LinkId, Node, Time};
+
+pub use disk::Disk;
+use event::Input;
+pub use fault::{CrashKind, Fault, FaultKind};
+use host::Host;
+pub use host::{Direction, Interceptor, Reply, Submission};
+pub use run::{load_workload, run_workload};
+use scheduler::{NEVER, Scheduler};
+pub use signer::CheapSigner;
+
+/// The true clock at the start of every simulation: 2030-01-01 00:00 UTC.
+pub const START_TIME: Time = Time(1_893_456_000_000_000);
+/// The step in which [`Simulation::run_until_idle`] advances.
+const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The properties of the simulated hardware.
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    /// Determines every random choice.
+    pub seed: u64,
+    /// The least time that a packet takes, at least 1 µs.
+    pub link_delay: Duration,
+    /// The most that a packet takes beyond `link_delay`.
+    pub link_jitter: Duration,
+    /// The mean time of one durable write.
+    pub sync_time: Duration,
+    /// The time that a node computes for each frame that it sends or receives.
+    pub frame_time: Duration,
+    /// The most that a firm's clock differs from the true clock at the start.
+    pub max_clock_offset: Duration,
+    /// The number of consecutive firms that count as being on one host.
+    pub firms_per_machine: u32,
+    /// Whether clients repeat a queued document until it is saved or refused, or rely on the outbox.
+    pub repeats_queued_documents: bool,
+    /// The number of threads, which does not change the result.
+    pub thread_count: usize,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            seed: 0,
+            link_delay: Duration::from_millis(10),
+            link_jitter: Duration::from_millis(1),
+            sync_time: Duration::from_millis(2),
+            frame_time: Duration::from_micros(10),
+            max_clock_offset: Duration::ZERO,
+            firms_per_machine: 1,
+            repeats_queued_documents: true,
+            thread_count: 1,
+        }
+    }
+}
+
+impl Options {
+    fn get_machine(&self, firm: u32) -> u32 {
+        firm / self.firms_per_machine
+    }
+}
+
+/// A simulated network. Clearing is off at first.
+pub struct Simulation {
+    options: Options,
+    firm_count: u32,
+    now: Time,
+    scheduler: Scheduler,
+    /// For a firm and a peer, the slot of their trustline at the firm.
+    slots: HashMap<(u32, u32), u32>,
+    faults: Vec<Fault>,
+}
+
+/// Returns an invoice without dates.
+pub fn build_invoice(number: impl ToString, amount: Amount) -> Document {
+    Document { number: number.to_string(), body: DocumentBody::Invoice { amount, issue_date: None, due_date: None } }
+}
+
+impl Simulation {
+    /// Starts the nodes of `firm_count` firms without trustlines.
+    pub fn new(firm_count: u32, options: Options) -> Self {
+        let hosts = (0..firm_count).map(|firm| Host::new(firm, options)).collect();
+        let scheduler = Scheduler::new(hosts, options.link_delay, options.thread_count);
+        Self { options, firm_count, now: START_TIME, scheduler, slots: HashMap::new(), faults: Vec::new() }
+    }
+
+    /// Makes both `firms` open a trustline. `limits[i]` is the most that `firms[i]` lends to the other.
+    pub fn open_trustline(&mut self, firms: [u32; 2], limits: [Amount; 2]) {
+        let keys = firms.map(|firm| self.scheduler.get_host(firm).key);
+        let slots = firms.map(|firm| self.scheduler.get_host(firm).neighbours.len() as u32);
+        for (own, other) in [(0, 1), (1, 0)] {
+            let (firm, peer, now) = (firms[own], firms[other], self.now);
+            let slot =
+                self.scheduler.update_host(firm, |host| host.add_neighbour(now, peer, keys[other], slots[other]));
+            self.slots.insert((firm, peer), slot);
+            let profile = Box::new(Profile { name: firm.to_string(), address: None, currency: "EUR".into() });
+            let daily_approval_limit = Some(Amount::MAX);
+            let terms = Terms { granted_limit: limits[own], accepted_limit: limits[other], daily_approval_limit };
+            self.submit(
+                now,
+                firm,
+                peer,
+                Document { number: "open".into(), body: DocumentBody::Open { profile, terms } },
+            );
+        }
+    }
+
+    /// Makes a client of `firm` send `document` at `time`. Returns its index in [`Simulation::get_submissions`].
+    pub fn submit(&mut self, time: Time, firm: u32, peer: u32, document: Document) -> usize {
+        let (time, slot) = (time.max(self.now), self.get_slot(firm, peer));
+        self.scheduler.update_host(firm, |host| host.add_submission(time, slot, document))
+    }
+
+    /// Makes the client send the submission with `index` again at `time`, unless it is pending or was refused.
+    pub fn repeat_submission(&mut self, time: Time, firm: u32, index: usize) {
+        self.schedule(firm, time, Input::Submit(index));
+    }
+
+    /// Switches clearing at `firm` at `time`.
+    pub fn set_clearing(&mut self, time: Time, firm: u32, is_enabled: bool) {
+        self.schedule(firm, time, Input::SetClearing(is_enabled));
+    }
+
+    /// Switches clearing on at every firm.
+    pub fn enable_clearing(&mut self) {
+        (0..self.firm_count).for_each(|firm| self.set_clearing(self.now, firm, true));
+    }
+
+    /// Passes every frame of `firm` through `interceptor`, or stops doing so.
+    pub fn set_interceptor(&mut self, firm: u32, interceptor: Option<Interceptor>) {
+        self.scheduler.get_host_mut(firm).interceptor = interceptor;
+    }
+
+    /// Runs everything that happens before `end`.
+    pub fn run_until(&mut self, end: Time) {
+        self.scheduler.run_until(end);
+        self.now = self.now.max(end);
+    }
+
+    /// Runs for `duration`.
+    pub fn run_for(&mut self, duration: Duration) {
+        self.run_until(self.now + duration);
+    }
+
+    /// Runs until the network is idle, but at most for `timeout`. Returns whether it is idle.
+    pub fn run_until_idle(&mut self, timeout: Duration) -> bool {
+        let deadline = self.now + timeout;
+        while !self.is_idle() && self.now < deadline {
+            self.run_until(deadline.min(self.scheduler.get_next_time() + IDLE_POLL_INTERVAL));
+        }
+        self.is_idle()
+    }
+
+    /// Returns whether nothing will ever happen again: no packet, write, fault or timer is pending.
+    pub fn is_idle(&self) -> bool {
+        self.scheduler.get_next_time() == NEVER
+    }
+
+    /// Returns the true clock.
+    pub fn get_time(&self) -> Time {
+        self.now
+    }
+
+    /// Returns the number of firms.
+    pub fn get_firm_count(&self) -> u32 {
+        self.firm_count
+    }
+
+    /// Returns the firms with which `firm` has a trustline.
+    pub fn get_peers(&self, firm: u32) -> Vec<u32> {
+        self.scheduler.get_host(firm).neighbours.iter().map(|neighbour| neighbour.firm).collect()
+    }
+
+    /// Returns the node of `firm`, unless it is down.
+    pub fn get_node(&self, firm: u32) -> Option<&Node> {
+        self.scheduler.get_host(firm).node.as_deref()
+    }
+
+    /// Returns the link of `peer` at the node of `firm`, unless that node has lost it with its disk.
+    pub fn get_link(&self, firm: u32, peer: u32) -> Option<LinkId> {
+        self.get_neighbour(firm, peer).link
+    }
+
+    /// Returns the disk of `firm`.
+    pub fn get_disk(&self, firm: u32) -> impl Deref<Target = Disk> {
+        self.scheduler.get_host(firm).disk.lock()
+    }
+
+    /// Returns the signer of `firm`.
+    pub fn get_signer(&self, firm: u32) -> CheapSigner {
+        CheapSigner(self.scheduler.get_host(firm).key)
+    }
+
+    /// Returns what the clients of `firm` have sent and got back.
+    pub fn get_submissions(&self, firm: u32) -> &[Submission] {
+        &self.scheduler.get_host(firm).submissions
+    }
+
+    /// Returns the counters of each run of the node of `firm`.
+    pub fn get_statistics(&self, firm: u32) -> impl Iterator<Item = &Statistics> {
+        let host = self.scheduler.get_host(firm);
+        host.earlier_statistics.iter().chain(host.node.as_ref().map(|node| node.get_statistics()))
+    }
+
+    /// Returns what `debtor` owes `creditor` in the entries that both have. It is negative if `debtor` is owed.
+    pub fn get_debt(&self, debtor: u32, creditor: u32) -> Amount {
+        let (own, other) = (self.get_neighbour(debtor, creditor), self.get_neighbour(creditor, debtor));
+        if own.shown_head.entry_count >= other.shown_head.entry_count { own.shown_debt } else { -other.shown_debt }
+    }
+
+    /// Returns the sum of |balance| over all trustlines, in the entries that both ends have.
+    pub fn get_total_debt(&self) -> Amount {
+        self.get_hosts().map(|host| host.followed_debt).sum()
+    }
+
+    /// Returns when a node last sent a frame.
+    pub fn get_last_frame_time(&self) -> Time {
+        self.get_hosts().map(|host| host.traffic.last_sent_at).max().unwrap_or(START_TIME)
+    }
+
+    /// Returns the first protocol violation of which the node of `firm` accused `peer`.
+    pub fn get_accusation(&self, firm: u32, peer: u32) -> Option<&str> {
+        self.get_neighbour(firm, peer).accusation.as_deref()
+    }
+
+    fn get_hosts(&self) -> impl Iterator<Item = &Host> {
+        (0..self.firm_count).map(|firm| self.scheduler.get_host(firm))
+    }
+
+    fn get_slot(&self, firm: u32, peer: u32) -> u32 {
+        *self.slots.get(&(firm, peer)).unwrap_or_else(|| panic!("firms {firm} and {peer} have no trustline"))
+    }
+
+    fn get_neighbour(&self, firm: u32, peer: u32) -> &host::Neighbour {
+        &self.scheduler.get_host(firm).neighbours[self.get_slot(firm, peer) as usize]
+    }
+
+    fn schedule(&mut self, firm: u32, time: Time, input: Input) {
+        assert!(time >= self.now, "an event at {time:?} is scheduled at {:?}", self.now);
+        self.scheduler.update_host(firm, |host| host.schedule(time, input));
+    }
+}

@@ -1,0 +1,209 @@
+//! Runs a [`Workload`] in the simulator, with the phases and the report of a run on real processes.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use anyhow::ensure;
+use sinbrook_protocol::Time;
+use sinbrook_protocol::node::Statistics;
+
+use super::host::Traffic;
+use super::{CrashKind, Fault, FaultKind, Options, Simulation, Submission, build_invoice};
+use crate::checker::{FaultHistory, check_history};
+use crate::report::{
+    InvoiceOutcome, InvoiceReport, InvoiceResult, NodeCounters, Report, Sample, ScoreReport, SilenceReport,
+    TrafficReport, compute_balances_at,
+};
+use crate::workload::{self, FaultAction, Invoice, Workload};
+
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
+/// The longest that opening the trustlines, or one round of the backlog, may take.
+const SETUP_TIMEOUT: Duration = Duration::from_secs(600);
+/// The most backlog invoices that one trustline gets in one round, as in a request to the batch API.
+const MAX_ROUND_LENGTH: usize = 1000;
+/// Faults that end within this time never split a lift.
+const MAX_HARMLESS_OUTAGE: Duration = Duration::from_secs(120);
+
+/// Opens the trustlines of `workload` and posts its backlog, with clearing off.
+pub fn load_workload(workload: &Workload, options: Options) -> anyhow::Result<Simulation> {
+    let mut simulation = Simulation::new(workload.firms.len() as u32, options);
+    for trustline in &workload.trustlines {
+        let [first_limit, second_limit] = trustline.limits;
+        simulation.open_trustline(trustline.firms.map(|firm| firm as u32), [second_limit, first_limit]);
+    }
+    // The two ends of a trustline take turns, so that its invoices keep their order.
+    let mut backlog: Vec<&Invoice> = workload.get_backlog().iter().collect();
+    backlog.sort_by_key(|invoice| invoice.trustline);
+    let mut rounds: Vec<Vec<&Invoice>> = vec![Vec::new()];
+    for invoices in backlog.chunk_by(|first, second| first.trustline == second.trustline) {
+        let turns = invoices.chunk_by(|first, second| first.debtor_end == second.debtor_end);
+        for (round, turn) in (1..).zip(turns.flat_map(|turn| turn.chunks(MAX_ROUND_LENGTH))) {
+            rounds.resize_with(rounds.len().max(round + 1), Vec::new);
+            rounds[round].extend(turn);
+        }
+    }
+    for invoices in rounds {
+        for invoice in invoices {
+            submit_invoice(&mut simulation, workload, invoice);
+        }
+        ensure!(simulation.run_until_idle(SETUP_TIMEOUT), "the backlog is not saved after {SETUP_TIMEOUT:?}");
+    }
+    Ok(simulation)
+}
+
+/// Runs all of `workload`, until the network is silent or `timeout` has passed since its last invoice or fault.
+///
+/// `show_progress` gets the state of the network, with the time since clearing was switched on.
+pub fn run_workload(
+    workload: &Workload,
+    options: Options,
+    timeout: Duration,
+    mut show_progress: impl FnMut(&Sample),
+) -> anyhow::Result<Report> {
+    let setup_start = Instant::now();
+    let mut run = Run::start(workload, load_workload(workload, options)?);
+    let clearing_start = Instant::now();
+    let last_send_time = run.get_live_submissions().map(|submission| submission.sent_at).max();
+    let deadline = last_send_time.unwrap_or(run.start_time).max(run.get_heal_time()) + timeout;
+    while run.samples.is_empty() || (!run.simulation.is_idle() && run.simulation.now < deadline) {
+        show_progress(run.take_next_sample(deadline));
+    }
+    let check_start = Instant::now();
+    let mut report = run.build_report();
+    let phases = [
+        ("setup", clearing_start - setup_start),
+        ("clearing", check_start - clearing_start),
+        ("check", check_start.elapsed()),
+    ];
+    report.phase_seconds = phases.map(|(name, duration)| (name.into(), duration.as_secs_f64())).into();
+    Ok(report)
+}
+
+/// The live phase of a workload.
+struct Run<'a> {
+    workload: &'a Workload,
+    simulation: Simulation,
+    /// When clearing was switched on.
+    start_time: Time,
+    /// The counters of each firm at `start_time`.
+    setup_statistics: Vec<Statistics>,
+    /// The firm and submission index of each live invoice.
+    live_submissions: Vec<(u32, usize)>,
+    /// Their times count from `start_time`.
+    samples: Vec<Sample>,
+}
+
+impl<'a> Run<'a> {
+    fn start(workload: &'a Workload, mut simulation: Simulation) -> Self {
+        let (start_time, firms) = (simulation.now, 0..simulation.firm_count);
+        let setup_statistics = firms.clone().flat_map(|firm| simulation.get_statistics(firm)).cloned().collect();
+        firms.for_each(|firm| simulation.scheduler.get_host_mut(firm).traffic = Traffic::default());
+        simulation.enable_clearing();
+        workload.faults.iter().for_each(|fault| simulation.add_fault(convert_fault(fault, start_time)));
+        let live_invoices = workload.get_live_invoices().iter();
+        let live_submissions =
+            live_invoices.map(|invoice| submit_invoice(&mut simulation, workload, invoice)).collect();
+        Self { workload, simulation, start_time, setup_statistics, live_submissions, samples: Vec::new() }
+    }
+
+    fn get_live_submissions(&self) -> impl Iterator<Item = &Submission> {
+        self.live_submissions.iter().map(|&(firm, index)| &self.simulation.get_submissions(firm)[index])
+    }
+
+    fn get_heal_time(&self) -> Time {
+        self.simulation.faults.iter().map(Fault::get_end).max().unwrap_or_default()
+    }
+
+    fn take_next_sample(&mut self, deadline: Time) -> &Sample {
+        let simulation = &mut self.simulation;
+        simulation.run_until(deadline.min(simulation.scheduler.get_next_time() + SAMPLE_INTERVAL));
+        let message_count = simulation.get_hosts().map(|host| host.traffic.sent_message_count).sum();
+        let (elapsed, total_debt) = (simulation.now - self.start_time, simulation.get_total_debt());
+        self.samples.push_mut(Sample { elapsed, total_debt, message_count })
+    }
+
+    fn build_report(&mut self) -> Report {
+        let (workload, summaries) = (self.workload, self.simulation.summarize_logs());
+        let long_faults =
+            workload.faults.iter().filter(|fault| Duration::from_millis(fault.duration_ms) > MAX_HARMLESS_OUTAGE);
+        let unreachable_firms = long_faults.map(|fault| fault.firm as u32).collect();
+        let faults = FaultHistory { unreachable_firms, healed_at: self.get_heal_time() };
+        let mut report = Report::new(workload, &check_history(&summaries, &faults));
+
+        let answer_times = self.get_live_submissions().filter_map(|submission| submission.answered_at);
+        let score_start = answer_times.max().unwrap_or(self.start_time);
+        let balances = compute_balances_at(workload, &summaries, score_start);
+        report.score = ScoreReport::new(workload, &balances, &self.get_samples_from(score_start));
+        if !self.live_submissions.is_empty() {
+            report.score.set_hindsight(workload, &compute_balances_at(workload, &summaries, Time::default()));
+        }
+        report.check_progress();
+        report.invoices = self.build_invoice_report();
+        let counters: Vec<_> = (0..self.simulation.firm_count).map(|firm| self.count_traffic(firm)).collect();
+        report.traffic = TrafficReport::new(workload, &counters, &report.score);
+        let seconds_to_silence = (self.simulation.get_last_frame_time() - score_start).as_secs_f64();
+        report.silence =
+            self.simulation.is_idle().then(|| SilenceReport { seconds_to_silence, ..SilenceReport::default() });
+        report
+    }
+
+    fn get_samples_from(&self, score_start: Time) -> Vec<Sample> {
+        let offset = score_start - self.start_time;
+        let shift = |sample: &Sample| Some(Sample { elapsed: sample.elapsed.checked_sub(offset)?, ..*sample });
+        self.samples.iter().filter_map(shift).collect()
+    }
+
+    fn build_invoice_report(&self) -> InvoiceReport {
+        let build_result = |(index, submission): (usize, &Submission)| {
+            let outcome = match submission.answered_at {
+                Some(_) if submission.was_saved => InvoiceOutcome::Saved,
+                Some(_) => InvoiceOutcome::Refused,
+                None => InvoiceOutcome::Unanswered,
+            };
+            let latency = submission.answered_at.unwrap_or(self.simulation.now) - submission.sent_at;
+            InvoiceResult { index, outcome, latency }
+        };
+        let indexes = self.workload.get_backlog().len()..;
+        let results: Vec<_> = indexes.zip(self.get_live_submissions()).map(build_result).collect();
+        let faulted_firms: BTreeSet<usize> = self.workload.faults.iter().map(|fault| fault.firm).collect();
+        let submissions = self.simulation.get_hosts().flat_map(|host| &host.submissions);
+        let backlog_refused_count =
+            submissions.filter(|submission| submission.sent_at < self.start_time && !submission.was_saved).count();
+        InvoiceReport { backlog_refused_count, ..InvoiceReport::new(self.workload, &results, &faulted_firms) }
+    }
+
+    fn count_traffic(&self, firm: u32) -> NodeCounters {
+        let setup = &self.setup_statistics[firm as usize];
+        let count = |get_count: &dyn Fn(&Statistics) -> u64| {
+            self.simulation.get_statistics(firm).map(get_count).sum::<u64>() - get_count(setup)
+        };
+        let kinds = self.simulation.get_statistics(firm).flat_map(|statistics| statistics.sent_messages.keys());
+        let count_kind = |kind: &str| count(&|statistics| statistics.sent_messages.get(kind).copied().unwrap_or(0));
+        NodeCounters {
+            sent_messages: kinds.map(|&kind| (kind.into(), count_kind(kind))).filter(|&(_, sum)| sum > 0).collect(),
+            received_message_count: count(&|statistics| statistics.received_message_count),
+            sent_frame_count: count(&|statistics| statistics.sent_frame_count),
+            commit_count: count(&|statistics| statistics.commit_count),
+            peak_messages_per_second: self.simulation.scheduler.get_host(firm).traffic.peak_message_rate as f64,
+        }
+    }
+}
+
+/// Schedules `invoice` at its send time from now. Returns its firm and submission index.
+fn submit_invoice(simulation: &mut Simulation, workload: &Workload, invoice: &Invoice) -> (u32, usize) {
+    let (creditor, debtor) = (workload.get_creditor(invoice) as u32, workload.get_debtor(invoice) as u32);
+    let time = simulation.now + Duration::from_millis(invoice.time_ms.unwrap_or(0));
+    (creditor, simulation.submit(time, creditor, debtor, build_invoice(&invoice.id, invoice.amount)))
+}
+
+fn convert_fault(fault: &workload::Fault, start_time: Time) -> Fault {
+    let firm = fault.firm as u32;
+    let kind = match fault.action {
+        FaultAction::Pause => FaultKind::Pause(firm),
+        FaultAction::Kill => FaultKind::Crash(firm, CrashKind::Kill),
+        FaultAction::Isolate => FaultKind::Partition([firm].into()),
+        FaultAction::Wipe => FaultKind::Crash(firm, CrashKind::EmptyDisk),
+    };
+    let (start, duration) = (Duration::from_millis(fault.time_ms), Duration::from_millis(fault.duration_ms));
+    Fault { start: start_time + start, duration, kind }
+}
