@@ -117,3 +117,6 @@ impl Lift {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -369,3 +369,6 @@ fn find_held_amount(
         _ => Err(Rejection::Invalid(format!("number {number:?} names no hold and no invoice that awaits approval"))),
     }
 }
+
+#[cfg(test)]
+mod tests;
