@@ -14,6 +14,11 @@ use super::{Reader, StoreError};
 pub struct Store {
     connection: Connection,
     data_directory: PathBuf,
+    wal: Option<std::fs::File>,
+    log: Option<(std::fs::File, u64, Vec<Write>)>,
+}
+fn knob(n: &str, d: u64) -> u64 {
+    std::env::var(n).map_or(d, |v| v.parse().unwrap())
 }
 
 impl Store {
@@ -21,12 +26,33 @@ impl Store {
     pub fn open(data_directory: &Path) -> Result<Self, StoreError> {
         let path = data_directory.join(LEDGER_FILE_NAME);
         let connection = Connection::open(&path)?;
-        connection.execute_batch("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA cache_size = -256;")?;
+        let page = knob("PAGE", 4096);
+        let kb = knob("WALKB", 4000);
+        connection.execute_batch(&format!("PRAGMA page_size={page}; PRAGMA journal_mode = WAL; PRAGMA synchronous = {}; PRAGMA cache_size = -{}; PRAGMA wal_autocheckpoint={}",2-knob("DS",0),knob("CACHE",256),kb*1024/(page+24)-8))?;
         if schema::is_empty(&connection)? {
             schema::create_tables(&connection)?;
         }
         schema::check_format(&connection, &path)?;
-        Ok(Self { connection, data_directory: data_directory.into() })
+        use std::os::unix::fs::FileExt;
+        let wal = std::fs::File::options().write(true).open(data_directory.join("ledger.sqlite-wal"))?;
+        if knob("PRE", 0) == 1 {
+            let l = wal.metadata()?.len();
+            for o in (l..kb * 1024).step_by(16384) {
+                wal.write_all_at(&[0; 16384], o)?;
+            }
+            wal.sync_all()?;
+        }
+        let log = if knob("LOG", 0) > 0 {
+            let f = std::fs::File::create(data_directory.join("ledger.sqlite-log"))?;
+            for o in 0..knob("LOG", 0) / 4 {
+                f.write_all_at(&[0; 4096], o * 4096)?;
+            }
+            f.sync_all()?;
+            Some((f, 0, vec![]))
+        } else {
+            None
+        };
+        Ok(Self { connection, data_directory: data_directory.into(), wal: (knob("DS", 0) == 1).then_some(wal), log })
     }
 
     /// Reads what the core needs at start.
@@ -41,9 +67,29 @@ impl Store {
 
     /// Writes `batch` as one transaction, and returns when it is durable. After an error the process must stop.
     pub fn commit(&mut self, batch: WriteBatch) -> Result<(), StoreError> {
+        let mut batch = batch;
+        if let Some((f, o, p)) = &mut self.log {
+            use std::os::unix::fs::FileExt;
+            let mut b = wire::encode(&batch);
+            let h = sinbrook_protocol::Digest::compute(&[&b]);
+            b.extend(h.0);
+            p.append(&mut batch.writes);
+            if *o + (b.len() as u64) < knob("LOG", 0) * 1024 {
+                f.write_all_at(&b, *o)?;
+                *o += b.len() as u64;
+                f.sync_data()?;
+                return Ok(());
+            }
+            *o = 0;
+            batch.writes = std::mem::take(p);
+        }
         self.execute("BEGIN IMMEDIATE", [])?;
         batch.writes.iter().try_for_each(|write| self.apply_write(write))?;
-        Ok(self.execute("COMMIT", [])?)
+        self.execute("COMMIT", [])?;
+        if let Some(w) = &self.wal {
+            w.sync_data()?;
+        }
+        Ok(())
     }
 
     fn execute(&self, sql: &str, parameters: impl Params) -> rusqlite::Result<()> {
@@ -52,9 +98,10 @@ impl Store {
 
     fn apply_write(&self, write: &Write) -> rusqlite::Result<()> {
         match write {
-            Write::Trustline(link, record) => {
-                self.execute("REPLACE INTO trustlines VALUES (?, ?)", params![link.0, wire::encode(record)])
-            }
+            Write::Trustline(link, record) => self.execute(
+                "INSERT INTO trustlines VALUES (?, ?) ON CONFLICT DO UPDATE SET record = excluded.record",
+                params![link.0, wire::encode(record)],
+            ),
             Write::Entry(link, stored) => self.insert_entry(*link, stored),
             Write::Truncate { link, entry_count } => {
                 let keys = [get_entry_key(*link, *entry_count), get_entry_key(*link, MAX_SEQUENCE)];
