@@ -2,6 +2,9 @@
 
 mod reader;
 mod schema;
+#[cfg(test)]
+mod tests;
+mod wal;
 mod writer;
 
 use std::path::PathBuf;
@@ -19,6 +22,9 @@ pub enum StoreError {
     /// A file operation failed.
     #[error("ledger file: {0}")]
     Io(#[from] std::io::Error),
+    /// Another process writes to the data directory.
+    #[error("a node is already running in {0}")]
+    InUse(PathBuf),
     /// The file is not a ledger.
     #[error("{0} is not a Sinbrook ledger")]
     NotLedger(PathBuf),

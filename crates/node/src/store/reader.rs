@@ -1,6 +1,7 @@
 //! Read-only access to a ledger.
 
-use std::path::Path;
+use std::cell::Cell;
+use std::path::{Path, PathBuf};
 
 use rusqlite::{Connection, OpenFlags, Params, Row, params};
 use serde::de::DeserializeOwned;
@@ -12,6 +13,7 @@ use sinbrook_protocol::trustline::{DocumentKey, DocumentKind, DocumentRecord, Op
 
 use super::StoreError;
 use super::schema::{self, LEDGER_FILE_NAME, MAX_SEQUENCE, decode_record, get_entry_key, get_namespace};
+use super::wal::Wal;
 
 /// A read-only connection, which works beside a running node, in its process or in another, and never delays it.
 ///
@@ -19,6 +21,9 @@ use super::schema::{self, LEDGER_FILE_NAME, MAX_SEQUENCE, decode_record, get_ent
 /// change: read a record once, and then any number of pages up to its `entry_count`, for a consistent view.
 pub struct Reader {
     connection: Connection,
+    data_directory: PathBuf,
+    /// SQLite's `data_version` at the last sync.
+    synced_version: Cell<Option<i64>>,
 }
 
 impl Reader {
@@ -29,23 +34,27 @@ impl Reader {
         let connection = Connection::open_with_flags(&path, flags)?;
         connection.execute_batch("PRAGMA cache_size = -128")?;
         schema::check_format(&connection, &path)?;
-        Ok(Self { connection })
+        Ok(Self { connection, data_directory: data_directory.into(), synced_version: Cell::new(None) })
     }
 
     /// Returns every trustline, indexed by [`LinkId`].
     pub fn read_trustlines(&self) -> Result<Vec<TrustlineRecord>, StoreError> {
         let mut expected_links = 0..;
-        self.query_rows("SELECT link, record FROM trustlines ORDER BY link", [], |row| {
+        let records = self.query_rows("SELECT link, record FROM trustlines ORDER BY link", [], |row| {
             match (row.get::<_, u32>(0)?, expected_links.next()) {
                 (link, expected) if Some(link) == expected => decode_record(row, 1),
                 (link, _) => Err(StoreError::Corrupt(format!("the trustline before link {link} is missing"))),
             }
-        })
+        })?;
+        self.sync_visible_commits()?;
+        Ok(records)
     }
 
     /// Returns one trustline.
     pub fn read_trustline(&self, link: LinkId) -> Result<Option<TrustlineRecord>, StoreError> {
-        Ok(self.query_records("SELECT record FROM trustlines WHERE link = ?", [link.0])?.pop())
+        let record = self.query_records("SELECT record FROM trustlines WHERE link = ?", [link.0])?.pop();
+        self.sync_visible_commits()?;
+        Ok(record)
     }
 
     /// Returns up to `limit` consecutive confirmed entries of `link`, starting at `first_sequence`.
@@ -108,6 +117,16 @@ impl Reader {
             outbox: self.query_rows("SELECT * FROM outbox ORDER BY link, position", [], decode_queued)?,
             lifts: self.query_rows("SELECT * FROM lifts ORDER BY lift_id", [], decode_lift)?,
         })
+    }
+
+    /// A commit is visible just before the writer has synced it, but a record may be shown only once it is durable.
+    fn sync_visible_commits(&self) -> Result<(), StoreError> {
+        let version = self.connection.prepare_cached("PRAGMA data_version")?.query_row([], |row| row.get(0))?;
+        if self.synced_version.get() != Some(version) {
+            Wal::open(&self.data_directory)?.sync()?;
+            self.synced_version.set(Some(version));
+        }
+        Ok(())
     }
 
     fn read_confirmed_count(&self, link: LinkId) -> Result<u64, StoreError> {

@@ -1,58 +1,71 @@
 //! Durable writes.
 
+use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 
+use rusqlite::config::DbConfig;
 use rusqlite::{Connection, Params, params};
 use sinbrook_protocol::storage::{Archive, Snapshot, StoredEntry, Write, WriteBatch};
 use sinbrook_protocol::trustline::Operation;
 use sinbrook_protocol::{LinkId, wire};
 
 use super::schema::{self, LEDGER_FILE_NAME, MAX_SEQUENCE, get_entry_key, get_namespace};
+use super::wal::Wal;
 use super::{Reader, StoreError};
+
+/// Small pages make a commit of three or four pages cover one or two filesystem blocks. With `synchronous = NORMAL`,
+/// SQLite syncs around checkpoints, and [`Wal::sync`] adds the sync per commit that `FULL` would make. The automatic
+/// checkpoint only bounds the WAL under very large batches. `journal/storage.md` has the measurements.
+const SETTINGS: &str = "
+    PRAGMA page_size = 1024;
+    PRAGMA journal_mode = WAL;
+    PRAGMA synchronous = NORMAL;
+    PRAGMA cache_size = -256;
+    PRAGMA wal_autocheckpoint = 32768;
+    PRAGMA journal_size_limit = 67108864;";
+
+/// A checkpoint is due after this many writes, whose pages about fill the preallocated WAL.
+const WRITES_PER_CHECKPOINT: usize = 600;
+
+/// Large batches share a checkpoint, which writes a page once however many commits changed it.
+const MIN_COMMITS_PER_CHECKPOINT: usize = 16;
 
 /// The only writer of a ledger. The storage thread owns it.
 pub struct Store {
     connection: Connection,
+    wal: Wal,
     data_directory: PathBuf,
-    wal: Option<std::fs::File>,
-    log: Option<(std::fs::File, u64, Vec<Write>)>,
-}
-fn knob(n: &str, d: u64) -> u64 {
-    std::env::var(n).map_or(d, |v| v.parse().unwrap())
+    /// The writes since the last checkpoint.
+    write_count: usize,
+    /// The commits since the last checkpoint.
+    commit_count: usize,
+    _directory_lock: File,
 }
 
 impl Store {
-    /// Opens or creates `ledger.sqlite` in `data_directory`.
+    /// Opens or creates `ledger.sqlite` in `data_directory`, which it locks against other writers.
     pub fn open(data_directory: &Path) -> Result<Self, StoreError> {
+        let directory_lock = lock_directory(data_directory)?;
         let path = data_directory.join(LEDGER_FILE_NAME);
         let connection = Connection::open(&path)?;
-        let page = knob("PAGE", 4096);
-        let kb = knob("WALKB", 4000);
-        connection.execute_batch(&format!("PRAGMA page_size={page}; PRAGMA journal_mode = WAL; PRAGMA synchronous = {}; PRAGMA cache_size = -{}; PRAGMA wal_autocheckpoint={}",2-knob("DS",0),knob("CACHE",256),kb*1024/(page+24)-8))?;
-        if schema::is_empty(&connection)? {
+        // The WAL then exists in every copy of the files, so an older copy never meets a newer WAL.
+        connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
+        let is_new = schema::is_empty(&connection)?;
+        if !is_new {
+            schema::check_format(&connection, &path)?;
+        }
+        connection.execute_batch(SETTINGS)?;
+        if is_new {
             schema::create_tables(&connection)?;
         }
-        schema::check_format(&connection, &path)?;
-        use std::os::unix::fs::FileExt;
-        let wal = std::fs::File::options().write(true).open(data_directory.join("ledger.sqlite-wal"))?;
-        if knob("PRE", 0) == 1 {
-            let l = wal.metadata()?.len();
-            for o in (l..kb * 1024).step_by(16384) {
-                wal.write_all_at(&[0; 16384], o)?;
-            }
-            wal.sync_all()?;
-        }
-        let log = if knob("LOG", 0) > 0 {
-            let f = std::fs::File::create(data_directory.join("ledger.sqlite-log"))?;
-            for o in 0..knob("LOG", 0) / 4 {
-                f.write_all_at(&[0; 4096], o * 4096)?;
-            }
-            f.sync_all()?;
-            Some((f, 0, vec![]))
-        } else {
-            None
-        };
-        Ok(Self { connection, data_directory: data_directory.into(), wal: (knob("DS", 0) == 1).then_some(wal), log })
+        // A writer opens the WAL at its first transaction.
+        connection.execute_batch("BEGIN IMMEDIATE; COMMIT")?;
+        let wal = Wal::open_preallocated(data_directory)?;
+        // A killed process may have left a commit unsynced, and the node is about to rely on it.
+        wal.sync()?;
+        directory_lock.sync_all()?;
+        let data_directory = data_directory.into();
+        Ok(Self { connection, wal, data_directory, write_count: 0, commit_count: 0, _directory_lock: directory_lock })
     }
 
     /// Reads what the core needs at start.
@@ -67,29 +80,21 @@ impl Store {
 
     /// Writes `batch` as one transaction, and returns when it is durable. After an error the process must stop.
     pub fn commit(&mut self, batch: WriteBatch) -> Result<(), StoreError> {
-        let mut batch = batch;
-        if let Some((f, o, p)) = &mut self.log {
-            use std::os::unix::fs::FileExt;
-            let mut b = wire::encode(&batch);
-            let h = sinbrook_protocol::Digest::compute(&[&b]);
-            b.extend(h.0);
-            p.append(&mut batch.writes);
-            if *o + (b.len() as u64) < knob("LOG", 0) * 1024 {
-                f.write_all_at(&b, *o)?;
-                *o += b.len() as u64;
-                f.sync_data()?;
-                return Ok(());
-            }
-            *o = 0;
-            batch.writes = std::mem::take(p);
+        if self.write_count >= WRITES_PER_CHECKPOINT && self.commit_count >= MIN_COMMITS_PER_CHECKPOINT {
+            self.run_checkpoint()?;
         }
+        self.write_count += batch.writes.len();
+        self.commit_count += 1;
         self.execute("BEGIN IMMEDIATE", [])?;
         batch.writes.iter().try_for_each(|write| self.apply_write(write))?;
         self.execute("COMMIT", [])?;
-        if let Some(w) = &self.wal {
-            w.sync_data()?;
-        }
-        Ok(())
+        Ok(self.wal.sync()?)
+    }
+
+    /// Copies the WAL into the database, as far as readers allow without waiting for them.
+    fn run_checkpoint(&mut self) -> rusqlite::Result<()> {
+        (self.write_count, self.commit_count) = (0, 0);
+        self.connection.query_row("PRAGMA wal_checkpoint(PASSIVE)", [], |_| Ok(()))
     }
 
     fn execute(&self, sql: &str, parameters: impl Params) -> rusqlite::Result<()> {
@@ -98,10 +103,11 @@ impl Store {
 
     fn apply_write(&self, write: &Write) -> rusqlite::Result<()> {
         match write {
-            Write::Trustline(link, record) => self.execute(
-                "INSERT INTO trustlines VALUES (?, ?) ON CONFLICT DO UPDATE SET record = excluded.record",
-                params![link.0, wire::encode(record)],
-            ),
+            Write::Trustline(link, record) => {
+                // Unlike REPLACE, an update rewrites a row of unchanged size in place, which dirties one page.
+                let sql = "INSERT INTO trustlines VALUES (?, ?) ON CONFLICT DO UPDATE SET record = excluded.record";
+                self.execute(sql, params![link.0, wire::encode(record)])
+            }
             Write::Entry(link, stored) => self.insert_entry(*link, stored),
             Write::Truncate { link, entry_count } => {
                 let keys = [get_entry_key(*link, *entry_count), get_entry_key(*link, MAX_SEQUENCE)];
@@ -135,5 +141,24 @@ impl Store {
             let parameters = params![link.0, get_namespace(key.issuer, key.kind), key.number, stored.sequence as i64];
             self.execute("INSERT INTO documents VALUES (?, ?, ?, ?)", parameters)
         })
+    }
+}
+
+impl Drop for Store {
+    /// Leaves the main file of a stopped node complete.
+    fn drop(&mut self) {
+        if let Err(error) = self.run_checkpoint() {
+            tracing::warn!("the final checkpoint failed, so the latest commits remain in the WAL: {error}");
+        }
+    }
+}
+
+/// Takes the exclusive lock on `data_directory`, which lasts until the returned file is closed.
+pub(crate) fn lock_directory(data_directory: &Path) -> Result<File, StoreError> {
+    let directory = File::open(data_directory)?;
+    match directory.try_lock() {
+        Ok(()) => Ok(directory),
+        Err(TryLockError::WouldBlock) => Err(StoreError::InUse(data_directory.into())),
+        Err(TryLockError::Error(error)) => Err(error.into()),
     }
 }

@@ -1,0 +1,149 @@
+use std::fs;
+use std::ops::RangeInclusive;
+use std::path::Path;
+
+use sinbrook_protocol::storage::{Refusal, StoredEntry, TrustlineRecord, Write, WriteBatch};
+use sinbrook_protocol::trustline::{
+    Document, DocumentBody, DocumentKind, Entry, Operation, Origin, Rejection, Side, TrustlineState,
+};
+use sinbrook_protocol::{Amount, Digest, LinkId, PublicKey, Time, TrustlineId};
+use tempfile::tempdir;
+
+use super::*;
+
+const LINK: LinkId = LinkId(0);
+
+fn create_invoice(sequence: u64) -> Document {
+    let body = DocumentBody::Invoice { amount: Amount(100), issue_date: None, due_date: None };
+    Document { number: format!("INV-{sequence}"), body }
+}
+
+fn create_record(link: LinkId, entry_count: u64) -> Write {
+    let mut state = TrustlineState::new(TrustlineId([1; 16]));
+    state.head.entry_count = entry_count;
+    Write::Trustline(
+        link,
+        Box::new(TrustlineRecord { peer_key: PublicKey([2; 32]), dial_address: None, state, peer_head: None }),
+    )
+}
+
+fn commit_invoices(store: &mut Store, link: LinkId, sequences: RangeInclusive<u64>, confirmed_count: u64) {
+    let entries = sequences.map(|sequence| {
+        let operation = Operation::Document(create_invoice(sequence));
+        let entry = Entry { booked_at: Time(1), origin: Origin::Sequencer, operation };
+        let stored = StoredEntry { sequence, hash: Digest([3; 32]), entry, is_held: false, sequencer_signature: None };
+        Write::Entry(link, Box::new(stored))
+    });
+    store.commit(WriteBatch { writes: entries.chain([create_record(link, confirmed_count)]).collect() }).unwrap();
+}
+
+fn get_sequences(entries: Vec<StoredEntry>) -> Vec<u64> {
+    entries.iter().map(|stored| stored.sequence).collect()
+}
+
+fn copy_files(source_directory: &Path, target_directory: &Path) {
+    for file in fs::read_dir(source_directory).unwrap().map(Result::unwrap) {
+        fs::copy(file.path(), target_directory.join(file.file_name())).unwrap();
+    }
+}
+
+#[test]
+fn reader_hides_the_unacknowledged_tail_that_the_archive_returns() {
+    let directory = tempdir().unwrap();
+    let mut store = Store::open(directory.path()).unwrap();
+    let (reader, archive) = (Reader::open(directory.path()).unwrap(), store.open_archive().unwrap());
+    commit_invoices(&mut store, LINK, 1..=5, 3);
+    commit_invoices(&mut store, LinkId(1), 1..=2, 2);
+
+    assert_eq!(get_sequences(reader.read_confirmed_entries(LINK, 2, 10).unwrap()), [2, 3]);
+    assert_eq!(get_sequences(archive.read_entries(LINK, 2, 10)), [2, 3, 4, 5]);
+    assert_eq!(get_sequences(archive.read_entries(LINK, 2, 1)), [2]);
+    let invoices = reader.read_confirmed_documents(LINK, Side::Sequencer, DocumentKind::Invoice).unwrap();
+    assert_eq!(get_sequences(invoices), [1, 2, 3]);
+    let key = create_invoice(4).get_key(Side::Sequencer);
+    assert_eq!(reader.find_confirmed_entry(LINK, &key).unwrap(), None);
+    assert_eq!(archive.find_document(LINK, &key).unwrap().document, create_invoice(4));
+    assert_eq!(archive.find_document(LINK, &create_invoice(4).get_key(Side::Follower)), None);
+}
+
+#[test]
+fn truncate_frees_sequences_and_numbers_of_one_trustline() {
+    let directory = tempdir().unwrap();
+    let mut store = Store::open(directory.path()).unwrap();
+    let archive = store.open_archive().unwrap();
+    commit_invoices(&mut store, LINK, 1..=4, 2);
+    commit_invoices(&mut store, LinkId(1), 1..=4, 4);
+    store.commit(WriteBatch { writes: vec![Write::Truncate { link: LINK, entry_count: 2 }] }).unwrap();
+
+    assert_eq!(get_sequences(archive.read_entries(LINK, 1, 10)), [1, 2]);
+    assert_eq!(archive.read_entries(LinkId(1), 1, 10).len(), 4);
+    commit_invoices(&mut store, LINK, 3..=3, 3);
+    assert_eq!(archive.find_document(LINK, &create_invoice(3).get_key(Side::Sequencer)).unwrap().sequence, 3);
+}
+
+#[test]
+fn outbox_and_refusals_survive_a_restart() {
+    let directory = tempdir().unwrap();
+    let queue = |position| Write::Outbox { link: LINK, position, document: Some(Box::new(create_invoice(position))) };
+    let refuse = |number| {
+        let document = create_invoice(number);
+        Write::Refusal(Box::new(Refusal { link: LINK, document, rejection: Rejection::NotOpen, refused_at: Time(1) }))
+    };
+    let dequeue = Write::Outbox { link: LINK, position: 7, document: None };
+    let writes = vec![create_record(LINK, 0), queue(9), queue(7), queue(8), dequeue, refuse(1), refuse(2), refuse(3)];
+    Store::open(directory.path()).unwrap().commit(WriteBatch { writes }).unwrap();
+
+    let snapshot = Store::open(directory.path()).unwrap().load_snapshot().unwrap();
+    assert_eq!(snapshot.outbox, [(LINK, 8, create_invoice(8)), (LINK, 9, create_invoice(9))]);
+    let reader = Reader::open(directory.path()).unwrap();
+    let (newest_id, newest) = reader.read_refusals(None, 1).unwrap().remove(0);
+    assert_eq!(newest.document.number, "INV-3");
+    assert_eq!(reader.read_refusals(Some(newest_id), 10).unwrap().len(), 2);
+}
+
+#[test]
+fn files_of_a_running_store_hold_every_commit_while_the_wal_is_reused() {
+    let directory = tempdir().unwrap();
+    let mut store = Store::open(directory.path()).unwrap();
+    for sequence in 1..=1_000 {
+        commit_invoices(&mut store, LINK, sequence..=sequence, sequence);
+        if sequence % 125 == 1 {
+            let copy = tempdir().unwrap();
+            copy_files(directory.path(), copy.path());
+            let archive = Store::open(copy.path()).unwrap().open_archive().unwrap();
+            assert_eq!(archive.read_entries(LINK, 1, 2_000).len() as u64, sequence);
+        }
+    }
+    assert!(fs::metadata(directory.path().join("ledger.sqlite-wal")).unwrap().len() < 2 << 20);
+}
+
+#[test]
+fn older_files_of_a_stopped_store_replace_newer_ones() {
+    let (directory, copy) = (tempdir().unwrap(), tempdir().unwrap());
+    commit_invoices(&mut Store::open(directory.path()).unwrap(), LINK, 1..=2, 2);
+    copy_files(directory.path(), copy.path());
+    commit_invoices(&mut Store::open(directory.path()).unwrap(), LINK, 3..=500, 500);
+    copy_files(copy.path(), directory.path());
+
+    let archive = Store::open(directory.path()).unwrap().open_archive().unwrap();
+    assert_eq!(get_sequences(archive.read_entries(LINK, 1, 1_000)), [1, 2]);
+}
+
+#[test]
+fn second_writer_is_refused() {
+    let directory = tempdir().unwrap();
+    let _store = Store::open(directory.path()).unwrap();
+    assert!(matches!(Store::open(directory.path()), Err(StoreError::InUse(_))));
+}
+
+#[test]
+fn newer_format_and_foreign_database_are_refused() {
+    let directory = tempdir().unwrap();
+    drop(Store::open(directory.path()).unwrap());
+    let connection = rusqlite::Connection::open(directory.path().join(LEDGER_FILE_NAME)).unwrap();
+    connection.pragma_update(None, "user_version", FORMAT_VERSION + 1).unwrap();
+    assert!(matches!(Store::open(directory.path()), Err(StoreError::NewerFormat(_))));
+    assert!(matches!(Reader::open(directory.path()), Err(StoreError::NewerFormat(_))));
+    connection.pragma_update(None, "application_id", 0).unwrap();
+    assert!(matches!(Store::open(directory.path()), Err(StoreError::NotLedger(_))));
+}

@@ -1,0 +1,47 @@
+//! Direct access to SQLite's write-ahead log, to make a commit's sync cheap.
+//!
+//! The bundled SQLite calls `fsync`, which also commits the file's modification time to the filesystem's journal.
+//! `fdatasync` on blocks that are already written needs no such commit. SQLite takes no POSIX lock on the WAL, so
+//! closing a second descriptor of it releases none. That does not hold for the database and its `-shm` file.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use super::LEDGER_FILE_NAME;
+
+const PREALLOCATED_BYTES: u64 = 1 << 20;
+
+/// The page cache sizes its units by the write that creates them, and small units are cheaper to write back.
+const ZEROS: [u8; 16_384] = [0; 16_384];
+
+/// A descriptor of the WAL beside SQLite's own.
+pub(super) struct Wal(File);
+
+impl Wal {
+    /// Opens the WAL of the ledger in `data_directory`.
+    pub(super) fn open(data_directory: &Path) -> io::Result<Self> {
+        File::open(get_path(data_directory)).map(Self)
+    }
+
+    /// Opens the WAL and appends zeros up to its usual size. Only the writer may call it, between transactions.
+    ///
+    /// Recovery stops at the first invalid frame, so it ignores the zeros. `fallocate` would not do: the first write to
+    /// each of its blocks still changes metadata.
+    pub(super) fn open_preallocated(data_directory: &Path) -> io::Result<Self> {
+        let mut file = File::options().append(true).open(get_path(data_directory))?;
+        for _ in (file.metadata()?.len()..PREALLOCATED_BYTES).step_by(ZEROS.len()) {
+            file.write_all(&ZEROS)?;
+        }
+        Ok(Self(file))
+    }
+
+    /// Makes every finished commit durable.
+    pub(super) fn sync(&self) -> io::Result<()> {
+        self.0.sync_data()
+    }
+}
+
+fn get_path(data_directory: &Path) -> PathBuf {
+    data_directory.join(format!("{LEDGER_FILE_NAME}-wal"))
+}

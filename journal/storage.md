@@ -1,0 +1,91 @@
+# Storage: the cost of a commit
+
+## Problem
+A lift commits a few times at every hop, and each commit is tiny: one entry, one trustline record, one lift record.
+Test networks run thousands of nodes on one disk, so the disk's commit rate bounds the clearing rate. A hub has the
+opposite load: batches of 1,000 invoices over 3,000 trustlines, at 10,000 a second or more.
+
+All figures come from a 32-core virtual machine with one virtio disk and ext4 without a journal. **Others were compiling
+on it throughout**, so only figures from the same table compare, and differences under 15% are noise. The benchmark is
+`cargo run --profile profiling -p sinbrook-node --example commit_benchmark -- DIRECTORY 200 15 1 200`, and
+`1 3000 1000 100` for the hub. The commit "Add switches that compare storage designs" has every variant.
+
+## Roofline
+200 processes of a C loop that writes and syncs, two runs each:
+
+| Pattern | Syncs/s | CPU per sync | Disk requests per sync |
+|---|---|---|---|
+| Append 600 B, `fdatasync` | 18,400; 13,600 | 440; 600 µs | 2.55 |
+| Overwrite 600 B, `fdatasync` | 22,900; 22,000 | 300; 330 µs | 2.2 |
+| Overwrite 600 B, `fsync` | 23,200; 17,900 | 300; 390 µs | 2.2 |
+| Overwrite 512 B, `O_DIRECT` and `O_DSYNC` | 25,000; 24,000 | 270; 290 µs | 2.2 |
+| Overwrite 16 KiB, `fdatasync` | 23,600; 21,500 | 280; 290 µs | 2.2 |
+
+The limit is about 23,000 commits/s, and it counts requests, not bytes. The first guess, that writing one block in place
+of five would decide the result, was wrong: growing the file and scattered checkpoint writes are what cost. The sync
+alone takes 300 µs of CPU under this contention, so SQLite's own work (about 50 µs, 11 `pwrite` and 6 `fcntl` calls) is
+not worth a custom VFS.
+
+## Small commits, 200 processes
+Each row adds to the one above, unless it says "only". Requests include creating the ledgers.
+
+| Variant | Commits/s | CPU per commit | Requests per commit |
+|---|---|---|---|
+| SQLite's defaults: 4 KiB pages, 4 MB WAL, `synchronous=FULL` | 9,200; 8,800 | 690; 640 µs | 3.5 |
+| Only 1 KiB pages | 9,200; 10,200 | 820; 540 µs | 3.6 |
+| Only `fdatasync` | 8,400; 10,600 | 760; 490 µs | 3.4 |
+| WAL reused after 512 KiB | 11,100; 10,200 | 540; 550 µs | 3.2 |
+| + WAL filled with zeros at creation | 11,800; 12,700 | 490; 470 µs | 2.9 |
+| + 1 KiB pages | 13,800; 16,300 | 520; 440 µs | 2.6 |
+| + `fdatasync` | 13,000; 17,000 | 580; 410 µs | 2.6 |
+| + 1 MiB WAL (**chosen**) | 14,700; 17,400 | 480; 380 µs | 2.5 |
+| Only a 64 KiB log in front of SQLite | 16,400; 19,200 | 400; 330 µs | 2.5 |
+
+The final code against the defaults, alternately: 13,800, 17,200 and 18,000 against 10,000, 11,200 and 9,000 commits/s.
+Creating a ledger takes 1 to 2 ms of the machine's time in place of 0.6, and 1.1 MB of disk.
+
+On ext4 *with* a journal (a loop device), as users have it:
+
+| Variant | 200 processes | 4 processes |
+|---|---|---|
+| Defaults | 5,800; 9,200 | 3,000; 2,700 |
+| 1 KiB pages, 1 MiB WAL | 10,000; 10,600 | 3,200; 3,700 |
+| + zeros | 12,900; 11,200 | 4,300; 3,800 |
+| + `fdatasync` (**chosen**) | 10,600; 11,100 | 5,100; 5,900 |
+| Log in front | 13,800; 13,100 | 6,800; 6,800 |
+
+`fdatasync` gains nothing on a saturated disk, where processes share each journal commit, and 20 to 50% on a quiet one.
+
+## The log in front lost, although it is faster
+The prototype appended each batch with a checksum to a preallocated file, synced it, and moved the batches to SQLite
+when the file was full. Only this write path was built, so its figures are an upper bound: 10% more commits than tuned
+SQLite on the saturated disk, 15 to 30% with a journal, and nothing for a hub, whose batches exceed the log. The rest
+would be a second format with its own recovery, and an overlay of unapplied writes in every reader, also in other
+processes. That is too much new code under real money for 10%. One commit fewer per hop gains more.
+
+## The hub
+One process, 1,000 invoices per commit with a duplicate check each, 60,000 to 100,000 invoices:
+
+| Variant | Invoices/s |
+|---|---|
+| Defaults | 15,000 to 23,100 |
+| 1 KiB pages, checkpoint at 1 MiB (after every commit) | 13,100 |
+| The same without cache spills | 13,300 |
+| 1 KiB pages, checkpoint at 32 MB | 24,700 |
+| The same with an 8 MB cache | 29,400 |
+| Checkpoint after 600 writes *and* 16 commits, or at 32 MB (**chosen**) | 18,700; 22,600; 20,500 (defaults in turn: 15,000; 18,900; 16,900) |
+
+The chosen rule keeps checkpoints short under ordinary traffic, which protects latency, and shares them under batches.
+Over 600,000 invoices it averages 14,200 a second. The cache stays at 256 KiB, so memory is flat.
+
+## Durability, checked in the source of SQLite 3.55.0
+- `libsqlite3-sys` does not define `HAVE_FDATASYNC`, so SQLite calls `fsync`. Only the variable `LIBSQLITE3_FLAGS` changes
+  that, which a package cannot set for `cargo install`. So the store uses `synchronous=NORMAL` and calls `fdatasync` on
+  the WAL after each commit. In `walFrames`, `FULL` adds that one sync and nothing else (its padding is off under the
+  default "powersafe overwrite"). `NORMAL` still syncs a restarted WAL's header, and `walCheckpoint` syncs both files.
+- Unlike `FULL`, this makes a commit visible just before it is durable. The core's archive allows that. A `Reader` syncs
+  the WAL itself before it returns a trustline record that is new to it.
+- `walIndexRecover` accepts every frame with a valid checksum, also one that a killed process never synced. That holds
+  under `FULL` too, so the store syncs at start. It stops at the first invalid frame, so trailing zeros are harmless.
+- A clean close deletes the WAL by default. A copy taken then, put back beside the WAL of a later crash, would be
+  corrupt. The store keeps the WAL, so every copy of `ledger.sqlite*` replaces all three files.
