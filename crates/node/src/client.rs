@@ -99,6 +99,17 @@ impl Client {
         self.send_json(self.agent.post(self.url.clone() + path), body)
     }
 
+    /// Sends a `POST` request with `query` and a body of raw bytes, and parses the response.
+    pub fn post_bytes<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        query: &[(&str, &str)],
+        body: &[u8],
+    ) -> Result<T, ClientError> {
+        let request = self.authorize(self.agent.post(self.url.clone() + path)).query_pairs(query.iter().copied());
+        parse_body(self.check_response(request.send(body))?)
+    }
+
     /// Sends a `PUT` request with a JSON body, and parses the response.
     pub fn put<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T, ClientError> {
         self.send_json(self.agent.put(self.url.clone() + path), body)

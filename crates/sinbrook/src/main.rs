@@ -2,6 +2,7 @@
 
 pub mod connection;
 mod init;
+mod run;
 mod simulate;
 
 use std::process::ExitCode;
@@ -20,6 +21,8 @@ struct Arguments {
 enum Command {
     /// Create a firm's data directory
     Init(init::Arguments),
+    /// Run a firm's node until it is stopped
+    Run(run::Arguments),
     /// Run a workload in the deterministic simulator
     Simulate(simulate::Arguments),
     /// Print a shell completion script
@@ -32,6 +35,7 @@ enum Command {
 fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Init(arguments) => init::run_command(arguments),
+        Command::Run(arguments) => run::run_command(arguments),
         Command::Simulate(arguments) => simulate::run_command(arguments),
         Command::Completion { shell } => print_completion(shell),
     }

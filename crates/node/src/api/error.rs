@@ -1,0 +1,91 @@
+//! The one shape of every error response.
+
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use serde::{Deserialize, Serialize};
+use sinbrook_protocol::node::SubmitError;
+use sinbrook_protocol::trustline::Rejection;
+use utoipa::ToSchema;
+
+use super::Json;
+use crate::store::StoreError;
+
+/// The cause of a failed request or batch item.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ErrorDetail {
+    /// A stable identifier, such as `over_limit`.
+    pub code: String,
+    /// The cause, for people.
+    pub message: String,
+}
+
+/// The body of an error response.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ErrorBody {
+    /// The cause.
+    pub error: ErrorDetail,
+}
+
+/// A failed request.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ApiError {
+    /// The HTTP status code.
+    pub status: StatusCode,
+    /// The cause.
+    pub detail: ErrorDetail,
+}
+
+impl ApiError {
+    /// Returns an error with any status.
+    pub fn new(status: StatusCode, code: &str, message: impl ToString) -> Self {
+        Self { status, detail: ErrorDetail { code: code.into(), message: message.to_string() } }
+    }
+
+    /// 400: the URL or the body cannot be parsed.
+    pub fn bad_request(message: impl ToString) -> Self {
+        Self::new(StatusCode::BAD_REQUEST, "bad_request", message)
+    }
+
+    /// 404: the URL names nothing.
+    pub fn not_found(message: impl ToString) -> Self {
+        Self::new(StatusCode::NOT_FOUND, "not_found", message)
+    }
+
+    /// 422: the body is JSON, but a field is missing, unknown or out of range.
+    pub fn invalid(message: impl ToString) -> Self {
+        Self::new(StatusCode::UNPROCESSABLE_ENTITY, "invalid", message)
+    }
+
+    /// 500: the node failed. The cause also goes to its log.
+    pub fn internal(message: impl ToString) -> Self {
+        let error = Self::new(StatusCode::INTERNAL_SERVER_ERROR, "internal", message);
+        tracing::error!("a request failed: {}", error.detail.message);
+        error
+    }
+}
+
+impl From<SubmitError> for ApiError {
+    fn from(error: SubmitError) -> Self {
+        let (status, code) = match &error {
+            SubmitError::Rejected(Rejection::Conflict) => (StatusCode::CONFLICT, "conflict"),
+            SubmitError::Rejected(Rejection::OverLimit { .. }) => (StatusCode::UNPROCESSABLE_ENTITY, "over_limit"),
+            SubmitError::Rejected(Rejection::NotOpen) => (StatusCode::UNPROCESSABLE_ENTITY, "not_open"),
+            SubmitError::Rejected(_) => return Self::invalid(error),
+            SubmitError::OutboxFull(_) => (StatusCode::SERVICE_UNAVAILABLE, "outbox_full"),
+        };
+        Self::new(status, code, error)
+    }
+}
+
+impl From<StoreError> for ApiError {
+    fn from(error: StoreError) -> Self {
+        Self::internal(error)
+    }
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        let challenge = (self.status == StatusCode::UNAUTHORIZED).then_some([(header::WWW_AUTHENTICATE, "Bearer")]);
+        (self.status, challenge, Json(ErrorBody { error: self.detail })).into_response()
+    }
+}

@@ -1,0 +1,72 @@
+//! Issuing invoices.
+
+use axum::extract::State;
+use serde::{Deserialize, Serialize};
+use sinbrook_protocol::trustline::{Document, DocumentBody};
+use sinbrook_protocol::{Amount, LinkId, Node, TrustlineId};
+use utoipa::ToSchema;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::{ApiError, AppState, Batch, BatchResult, Json, Receipt, UnparsedBatch, find_body_link};
+use crate::calendar::to_protocol_date;
+
+/// An invoice that this firm issues as the creditor.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct InvoiceRequest {
+    /// The trustline with the debtor.
+    #[schema(value_type = String)]
+    pub trustline_id: TrustlineId,
+    /// Identifies the invoice on this trustline, so a repeat is harmless.
+    pub number: String,
+    /// The amount due.
+    #[schema(value_type = String, example = "1240.50")]
+    pub amount: Amount,
+    /// The date on the invoice.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, format = Date)]
+    pub issue_date: Option<jiff::civil::Date>,
+    /// The date by which it is to be paid.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, format = Date)]
+    pub due_date: Option<jiff::civil::Date>,
+}
+
+impl InvoiceRequest {
+    fn resolve(self, node: &Node) -> Result<(LinkId, Document), ApiError> {
+        let (issue_date, due_date) = (self.issue_date.map(to_protocol_date), self.due_date.map(to_protocol_date));
+        let body = DocumentBody::Invoice { amount: self.amount, issue_date, due_date };
+        Ok((find_body_link(node, self.trustline_id)?, Document { number: self.number, body }))
+    }
+}
+
+pub(super) fn build_router() -> OpenApiRouter<AppState> {
+    OpenApiRouter::new().routes(routes!(post_invoice)).routes(routes!(post_invoices))
+}
+
+/// Issue an invoice
+#[utoipa::path(post, path = "/v1/invoices", tag = "documents", request_body = InvoiceRequest, responses(
+    (status = 201, description = "Both ends have saved it", body = Receipt),
+    (status = 200, description = "An earlier request saved it", body = Receipt),
+    (status = 202, description = "It waits in the durable outbox", body = Receipt),
+    (status = 409, description = "The number is used with other content", body = super::ErrorBody),
+    (status = 422, description = "It is over the limit, or invalid", body = super::ErrorBody)))]
+async fn post_invoice(State(state): State<AppState>, Json(invoice): Json<InvoiceRequest>) -> Result<Receipt, ApiError> {
+    let (link, document) = state.engine.look_up(|node| invoice.resolve(node)).await?;
+    Ok(state.engine.submit(link, document).await?.into())
+}
+
+/// Issue up to 1,000 invoices
+///
+/// They are applied in order on each trustline. One that is refused does not affect the others.
+#[utoipa::path(post, path = "/v1/invoices/batch", tag = "documents", request_body = Batch<InvoiceRequest>,
+    responses((status = 200, body = Batch<BatchResult<Receipt>>)))]
+async fn post_invoices(
+    State(state): State<AppState>,
+    Json(batch): Json<UnparsedBatch>,
+) -> Result<Json<Batch<BatchResult<Receipt>>>, ApiError> {
+    let invoices = batch.parse_items::<InvoiceRequest>()?;
+    let items = state.engine.look_up(|node| invoices.into_iter().map(|invoice| invoice?.resolve(node)).collect()).await;
+    Ok(Json(state.submit_items(items).await.into_iter().collect()))
+}

@@ -1,0 +1,126 @@
+//! The HTTP API. Each route module registers its handlers once, which also describes them in OpenAPI.
+
+mod auth;
+mod batch;
+mod clearing;
+pub mod entries;
+mod error;
+mod extract;
+pub mod invoices;
+mod metrics;
+mod openapi;
+pub mod opening;
+mod page;
+pub mod status;
+pub mod trustlines;
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::extract::DefaultBodyLimit;
+use axum::http::{Method, StatusCode, Uri};
+pub use batch::{Batch, BatchResult, MAX_BATCH_ITEMS, Receipt, SaveState, UnparsedBatch};
+pub use error::{ApiError, ErrorBody, ErrorDetail};
+pub use extract::{Json, Path, Query};
+pub use page::{Page, PageQuery};
+use sinbrook_protocol::{Identity, LinkId, Node, TrustlineId};
+use utoipa_axum::router::OpenApiRouter;
+
+use crate::config::Config;
+use crate::engine::EngineHandle;
+use crate::store::Reader;
+
+const MAX_BODY_BYTES: usize = 2 << 20;
+
+/// What every handler can use.
+#[derive(Clone)]
+pub struct AppState {
+    /// The running node.
+    pub engine: EngineHandle,
+    /// The settings at start.
+    pub config: Arc<Config>,
+    /// The node's data directory.
+    pub data_directory: Arc<std::path::Path>,
+    /// The node's key pair.
+    pub identity: Arc<Identity>,
+    /// Held while `config.toml` is rewritten.
+    config_lock: Arc<tokio::sync::Mutex<()>>,
+}
+
+impl AppState {
+    pub(crate) fn new(
+        engine: EngineHandle,
+        config: Config,
+        data_directory: &std::path::Path,
+        identity: Identity,
+    ) -> Self {
+        Self {
+            engine,
+            config: config.into(),
+            data_directory: data_directory.into(),
+            identity: identity.into(),
+            config_lock: Arc::default(),
+        }
+    }
+
+    /// Runs `query` on another thread, against a ledger that has everything that the node shows now.
+    pub async fn read_ledger<T: Send + 'static>(
+        &self,
+        query: impl FnOnce(&Reader) -> Result<T, ApiError> + Send + 'static,
+    ) -> Result<T, ApiError> {
+        self.engine.flush().await;
+        let data_directory = self.data_directory.clone();
+        tokio::task::spawn_blocking(move || query(&Reader::open(&data_directory)?)).await.map_err(ApiError::internal)?
+    }
+}
+
+/// Returns the link of the trustline that a URL names.
+pub fn find_link(node: &Node, id: TrustlineId) -> Result<LinkId, ApiError> {
+    node.find_link(id).ok_or_else(|| ApiError::not_found(format!("there is no trustline {id}")))
+}
+
+/// Returns the link of the trustline that a request body names.
+pub fn find_body_link(node: &Node, id: TrustlineId) -> Result<LinkId, ApiError> {
+    find_link(node, id)
+        .map_err(|error| ApiError::new(StatusCode::UNPROCESSABLE_ENTITY, "unknown_trustline", error.detail.message))
+}
+
+/// Returns the link of the trustline that a URL names, unless its log may still be that of an old disk.
+pub fn find_caught_up_link(node: &Node, id: TrustlineId) -> Result<LinkId, ApiError> {
+    let link = find_link(node, id)?;
+    if node.get_trustline(link).has_caught_up {
+        return Ok(link);
+    }
+    let message = format!("trustline {id} has not compared its log with the peer's since this node started");
+    Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "catching_up", message))
+}
+
+/// Returns the routes that need a token.
+fn build_protected_router() -> OpenApiRouter<AppState> {
+    OpenApiRouter::new()
+        .merge(clearing::build_router())
+        .merge(entries::build_router())
+        .merge(invoices::build_router())
+        .merge(metrics::build_router())
+        .merge(opening::build_router())
+        .merge(status::build_router())
+        .merge(trustlines::build_router())
+}
+
+/// Returns the routes that show nothing about the firm.
+fn build_public_router() -> OpenApiRouter<AppState> {
+    OpenApiRouter::new().merge(openapi::build_router()).merge(status::build_health_router())
+}
+
+/// Returns the whole API.
+pub(crate) fn build_application(state: AppState) -> Router {
+    let token_layer = axum::middleware::from_fn_with_state(state.clone(), auth::check_token);
+    Router::from(build_protected_router().route_layer(token_layer).merge(build_public_router()))
+        .fallback(async |uri: Uri| ApiError::not_found(format!("there is no route {}", uri.path())))
+        .method_not_allowed_fallback(async |method: Method, uri: Uri| {
+            let message = format!("{} does not support {method}", uri.path());
+            ApiError::new(StatusCode::METHOD_NOT_ALLOWED, "method_not_allowed", message)
+        })
+        .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+        .with_state(state)
+}

@@ -1,0 +1,48 @@
+//! Pagination of lists.
+
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::ApiError;
+
+const DEFAULT_LIMIT: usize = 100;
+const MAX_LIMIT: usize = 1000;
+
+/// The parameters of every list.
+#[derive(Clone, Debug, Default, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct PageQuery {
+    /// The most items to return, from 1 to 1,000. The default is 100.
+    pub limit: Option<usize>,
+    /// The `next_cursor` of the previous page.
+    pub cursor: Option<String>,
+}
+
+impl PageQuery {
+    /// Returns the validated `limit`.
+    pub fn get_limit(&self) -> Result<usize, ApiError> {
+        match self.limit.unwrap_or(DEFAULT_LIMIT) {
+            limit @ 1..=MAX_LIMIT => Ok(limit),
+            limit => Err(ApiError::bad_request(format!("limit {limit} is not in 1 to {MAX_LIMIT}"))),
+        }
+    }
+
+    /// Returns the parsed `cursor`, or `None` for the first page.
+    pub fn parse_cursor<T: FromStr>(&self) -> Result<Option<T>, ApiError> {
+        let parse = |cursor: &str| {
+            cursor.parse().map_err(|_| ApiError::bad_request(format!("cursor {cursor:?} is not one of this list")))
+        };
+        self.cursor.as_deref().filter(|cursor| !cursor.is_empty()).map(parse).transpose()
+    }
+}
+
+/// One page of a list.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Page<T> {
+    /// The items.
+    pub items: Vec<T>,
+    /// The `cursor` of the next page, or null on the last page.
+    pub next_cursor: Option<String>,
+}

@@ -1,0 +1,173 @@
+//! The state of the node as a whole.
+
+use std::collections::BTreeMap;
+
+use axum::extract::State;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use sinbrook_protocol::node::{self, TrustlineView};
+use sinbrook_protocol::{Amount, LinkId, Node, PublicKey, Signer, Time};
+use utoipa::ToSchema;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::{AppState, Json};
+
+/// The node's identity, totals and counters.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Status {
+    /// The firm's name.
+    pub name: String,
+    /// The ISO 4217 code of every amount.
+    pub currency: String,
+    /// The firm's identity.
+    #[schema(value_type = String)]
+    pub public_key: PublicKey,
+    /// The id of the node's process.
+    pub process_id: u32,
+    /// Whether the node takes part in clearing.
+    pub clearing: bool,
+    /// The number of trustlines.
+    pub trustline_count: u64,
+    /// Trustlines with a connection.
+    pub connected_count: u64,
+    /// Trustlines whose connection has found both logs equal.
+    pub synced_count: u64,
+    /// Trustlines that have been synced at some time since the process started.
+    pub caught_up_count: u64,
+    /// Trustlines that are open on both sides.
+    pub open_count: u64,
+    /// This node's documents that are not saved yet.
+    pub pending_count: u64,
+    /// Reservations of unfinished lifts.
+    pub reservation_count: u64,
+    /// The time since the start of the lift with the oldest open reservation.
+    pub oldest_reservation_ms: Option<u64>,
+    /// What peers owe this firm.
+    #[schema(value_type = String)]
+    pub receivable: Amount,
+    /// What this firm owes its peers.
+    #[schema(value_type = String)]
+    pub payable: Amount,
+    /// The sum of all committed lifts on all trustlines, receivables and payables alike.
+    #[schema(value_type = String)]
+    pub lifted_amount: Amount,
+    /// The counters since the process started.
+    pub statistics: Statistics,
+}
+
+/// The counters of one run of a node.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct Statistics {
+    /// Messages sent, by kind.
+    pub sent_messages: BTreeMap<String, u64>,
+    /// Messages received.
+    pub received_message_count: u64,
+    /// Frames sent.
+    pub sent_frame_count: u64,
+    /// Transactions written.
+    pub commit_count: u64,
+    /// Lifts that this node initiated.
+    pub started_lift_count: u64,
+    /// Lifts for which this node's verdict was to commit.
+    pub committed_lift_count: u64,
+    /// Lifts for which this node's verdict was to abort.
+    pub aborted_lift_count: u64,
+    /// Lifts that changed only one of this node's edges.
+    pub split_lift_count: u64,
+    /// Unfinished lifts.
+    pub open_lift_count: u64,
+    /// The receivables that lifts cancelled.
+    #[schema(value_type = String)]
+    pub cleared_amount: Amount,
+    /// Connections that this node closed after an unanswered ping.
+    pub timeout_count: u64,
+}
+
+impl From<&node::Statistics> for Statistics {
+    fn from(statistics: &node::Statistics) -> Self {
+        Self {
+            sent_messages: statistics.sent_messages.iter().map(|(kind, count)| (kind.to_string(), *count)).collect(),
+            received_message_count: statistics.received_message_count,
+            sent_frame_count: statistics.sent_frame_count,
+            commit_count: statistics.commit_count,
+            started_lift_count: statistics.started_lift_count,
+            committed_lift_count: statistics.committed_lift_count,
+            aborted_lift_count: statistics.aborted_lift_count,
+            split_lift_count: statistics.split_lift_count,
+            open_lift_count: statistics.open_lift_count,
+            cleared_amount: statistics.cleared_amount,
+            timeout_count: statistics.timeout_count,
+        }
+    }
+}
+
+impl Status {
+    fn new(state: &AppState, node: &Node) -> Self {
+        let mut status = Self {
+            name: state.config.name.clone(),
+            currency: state.config.currency.clone(),
+            public_key: state.identity.get_public_key(),
+            process_id: std::process::id(),
+            clearing: node.is_clearing_enabled(),
+            trustline_count: node.get_link_count() as u64,
+            connected_count: 0,
+            synced_count: 0,
+            caught_up_count: 0,
+            open_count: 0,
+            pending_count: 0,
+            reservation_count: 0,
+            oldest_reservation_ms: None,
+            receivable: Amount::ZERO,
+            payable: Amount::ZERO,
+            lifted_amount: Amount::ZERO,
+            statistics: node.get_statistics().into(),
+        };
+        let now = state.engine.read_time();
+        (0..node.get_link_count() as u32)
+            .for_each(|index| status.add_trustline(&node.get_trustline(LinkId(index)), now));
+        status
+    }
+
+    fn add_trustline(&mut self, trustline: &TrustlineView<'_>, now: Time) {
+        let state = &trustline.record.state;
+        self.connected_count += u64::from(trustline.is_connected);
+        self.synced_count += u64::from(trustline.is_synced);
+        self.caught_up_count += u64::from(trustline.has_caught_up);
+        self.lifted_amount += state.lifted_amount;
+        self.open_count += u64::from(state.is_open());
+        self.pending_count += trustline.pending_count as u64;
+        self.reservation_count += state.reservations.len() as u64;
+        for reservation in &state.reservations {
+            let age = now - reservation.reserve.start_times[trustline.side];
+            self.oldest_reservation_ms = self.oldest_reservation_ms.max(Some(age.as_millis() as u64));
+        }
+        let debt = state.get_debt(trustline.side);
+        self.payable += debt.max(Amount::ZERO);
+        self.receivable -= debt.min(Amount::ZERO);
+    }
+}
+
+pub(super) fn build_router() -> OpenApiRouter<AppState> {
+    OpenApiRouter::new().routes(routes!(get_status))
+}
+
+pub(super) fn build_health_router() -> OpenApiRouter<AppState> {
+    OpenApiRouter::new().routes(routes!(check_health))
+}
+
+/// Show the node's totals and counters
+#[utoipa::path(get, path = "/v1/status", tag = "node", responses((status = 200, body = Status)))]
+pub(super) async fn get_status(State(state): State<AppState>) -> Json<Status> {
+    Json(state.engine.clone().read(move |node| Status::new(&state, node)).await)
+}
+
+/// Check that the node runs
+///
+/// It answers after a turn of the engine, and after the write in progress.
+#[utoipa::path(get, path = "/health", tag = "node", security(()),
+    responses((status = 200, description = "The node runs", content_type = "application/json")))]
+async fn check_health(State(state): State<AppState>) -> Json<Value> {
+    state.engine.read(|_| ()).await;
+    Json(json!({"status": "ok"}))
+}

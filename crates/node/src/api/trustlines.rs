@@ -1,0 +1,180 @@
+//! The list of trustlines.
+
+use axum::extract::State;
+use serde::{Deserialize, Serialize};
+use sinbrook_protocol::node::TrustlineView;
+use sinbrook_protocol::trustline::{Party, Terms};
+use sinbrook_protocol::{Amount, Digest, LinkId, Node, PublicKey, TrustlineId};
+use utoipa::{IntoParams, ToSchema};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::{ApiError, AppState, Json, Page, PageQuery, Path, Query, find_link};
+
+/// A trustline after the entries that both ends have.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Trustline {
+    /// The identifier, which is equal at both ends.
+    #[schema(value_type = String)]
+    pub id: TrustlineId,
+    /// The name that the peer gave. It is empty until the peer has opened its side.
+    pub peer_name: String,
+    /// The peer's identity.
+    #[schema(value_type = String)]
+    pub peer_key: PublicKey,
+    /// The `host:port` at which this node dials the peer.
+    pub peer_address: Option<String>,
+    /// Positive if the peer owes this firm.
+    #[schema(value_type = String)]
+    pub balance: Amount,
+    /// The sum of the reservations of unfinished lifts.
+    #[schema(value_type = String)]
+    pub reserved: Amount,
+    /// The sum of all committed lifts.
+    #[schema(value_type = String)]
+    pub cleared: Amount,
+    /// The most that the peer may owe.
+    #[schema(value_type = String)]
+    pub receivable_limit: Amount,
+    /// The most that this firm may owe.
+    #[schema(value_type = String)]
+    pub payable_limit: Amount,
+    /// This firm's terms and holds.
+    pub own: TrustlineSide,
+    /// The peer's terms and holds.
+    pub peer: TrustlineSide,
+    /// The length of the log.
+    pub entry_count: u64,
+    /// The chain hash of the last entry.
+    #[schema(value_type = String)]
+    pub head_hash: Digest,
+    /// This node's documents that are not saved yet.
+    pub pending_count: usize,
+    /// Both sides are open, so invoices are accepted.
+    pub open: bool,
+    /// There is a connection.
+    pub connected: bool,
+    /// The connection has found both logs equal. Otherwise the other fields may be out of date.
+    pub synced: bool,
+    /// The peer's protocol violation that ended a connection since the trustline was last synced.
+    pub violation: Option<String>,
+}
+
+/// What one firm has set on a trustline.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct TrustlineSide {
+    /// The firm has opened its side, and has not closed it.
+    pub open: bool,
+    /// The most that the firm lets the other owe.
+    #[schema(value_type = String)]
+    pub granted_limit: Amount,
+    /// The most that the firm is willing to owe.
+    #[schema(value_type = String)]
+    pub accepted_limit: Amount,
+    /// The sum of received invoices that the firm approves automatically per day. Null means `accepted_limit`.
+    #[schema(value_type = Option<String>)]
+    pub daily_approval_limit: Option<Amount>,
+    /// The part of the firm's debt that is out of clearing.
+    #[schema(value_type = String)]
+    pub held: Amount,
+}
+
+impl From<&Party> for TrustlineSide {
+    fn from(party: &Party) -> Self {
+        let Terms { granted_limit, accepted_limit, daily_approval_limit } = party.terms;
+        Self { open: party.is_open, granted_limit, accepted_limit, daily_approval_limit, held: party.held_amount }
+    }
+}
+
+impl From<TrustlineView<'_>> for Trustline {
+    fn from(view: TrustlineView<'_>) -> Self {
+        let state = &view.record.state;
+        let (own, peer) = (view.side, view.side.get_opposite());
+        Self {
+            id: view.id,
+            peer_name: get_peer_name(&view).into(),
+            peer_key: view.record.peer_key,
+            peer_address: view.get_dial_address().map(Into::into),
+            balance: state.get_debt(peer),
+            reserved: state.get_reserved_amount(own) + state.get_reserved_amount(peer),
+            cleared: state.lifted_amount,
+            receivable_limit: state.get_limit(peer),
+            payable_limit: state.get_limit(own),
+            own: (&state.parties[own]).into(),
+            peer: (&state.parties[peer]).into(),
+            entry_count: state.head.entry_count,
+            head_hash: state.head.hash,
+            pending_count: view.pending_count,
+            open: state.is_open(),
+            connected: view.is_connected,
+            synced: view.is_synced,
+            violation: view.violation.map(Into::into),
+        }
+    }
+}
+
+/// Returns the name in the peer's profile.
+pub fn get_peer_name<'a>(view: &TrustlineView<'a>) -> &'a str {
+    &view.record.state.parties[view.side.get_opposite()].profile.name
+}
+
+#[derive(Clone, Copy, Default, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum Order {
+    /// As added at this node, so no item moves between pages.
+    #[default]
+    Added,
+    /// The largest absolute balance first.
+    Exposure,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct SearchQuery {
+    /// Lists only the trustlines whose `peer_name` contains this text, in any letter case.
+    search: Option<String>,
+    /// The order of the items.
+    #[serde(default)]
+    #[param(inline)]
+    order: Order,
+}
+
+pub(super) fn build_router() -> OpenApiRouter<AppState> {
+    OpenApiRouter::new().routes(routes!(list_trustlines)).routes(routes!(get_trustline))
+}
+
+/// List the trustlines
+#[utoipa::path(get, path = "/v1/trustlines", tag = "trustlines", params(PageQuery, SearchQuery),
+    responses((status = 200, body = Page<Trustline>)))]
+async fn list_trustlines(
+    State(state): State<AppState>,
+    Query(page): Query<PageQuery>,
+    Query(query): Query<SearchQuery>,
+) -> Result<Json<Page<Trustline>>, ApiError> {
+    let (offset, limit) = (page.parse_cursor()?.unwrap_or(0), page.get_limit()?);
+    let search = query.search.unwrap_or_default().to_lowercase();
+    Ok(Json(state.engine.read(move |node| read_page(node, &search, query.order, offset, limit)).await))
+}
+
+fn read_page(node: &Node, search: &str, order: Order, offset: usize, limit: usize) -> Page<Trustline> {
+    let mut views: Vec<_> = (0..node.get_link_count() as u32)
+        .map(|index| node.get_trustline(LinkId(index)))
+        .filter(|view| search.is_empty() || get_peer_name(view).to_lowercase().contains(search))
+        .collect();
+    if let Order::Exposure = order {
+        views.sort_by_cached_key(|view| -view.record.state.get_debt(view.side).abs());
+    }
+    let end = offset.saturating_add(limit);
+    let next_cursor = (end < views.len()).then(|| end.to_string());
+    Page { items: views.into_iter().skip(offset).take(limit).map(Into::into).collect(), next_cursor }
+}
+
+/// Show one trustline
+#[utoipa::path(get, path = "/v1/trustlines/{id}", tag = "trustlines", params(("id" = String, Path)),
+    responses((status = 200, body = Trustline)))]
+async fn get_trustline(
+    State(state): State<AppState>,
+    Path(id): Path<TrustlineId>,
+) -> Result<Json<Trustline>, ApiError> {
+    state.engine.read(move |node| Ok(Json(node.get_trustline(find_link(node, id)?).into()))).await
+}

@@ -1,0 +1,157 @@
+//! How other threads use the engine.
+
+use std::sync::Arc;
+use std::sync::mpsc::Sender;
+
+use mio::Waker;
+use sinbrook_protocol::node::{DocumentState, SubmitError};
+use sinbrook_protocol::trustline::Document;
+use sinbrook_protocol::{LinkId, Node, Time};
+use tokio::sync::{oneshot, watch};
+
+use super::{Clock, Command, Engine};
+use crate::peer::{Connection, DialTarget};
+
+/// The core's answer to one document.
+pub type SubmitResult = Result<DocumentState, SubmitError>;
+
+/// Runs calls on the engine thread, in order. A closure delays every link while it runs, so it must not block.
+///
+/// Once the engine has stopped, calls never complete: the process is about to exit.
+#[derive(Clone)]
+pub struct EngineHandle {
+    pub(super) commands: Sender<Command>,
+    pub(super) waker: Arc<Waker>,
+    pub(super) clock: Clock,
+    pub(super) commit_signal: watch::Sender<()>,
+}
+
+impl EngineHandle {
+    /// Returns the result of `inspect`, once everything that it could see is durable at this end.
+    pub async fn read<T: Send + 'static>(&self, inspect: impl FnOnce(&Node) -> T + Send + 'static) -> T {
+        self.call_before_barrier(false, |engine| inspect(&engine.node)).await
+    }
+
+    /// Returns the result of `inspect` at once. It may rest on unwritten state, so users must not see it.
+    pub async fn look_up<T: Send + 'static>(&self, inspect: impl FnOnce(&Node) -> T + Send + 'static) -> T {
+        self.call(|engine| inspect(&engine.node)).await
+    }
+
+    /// Runs `change`, dials the trustlines that it added, and returns its result once the change is durable.
+    pub async fn update<T: Send + 'static>(&self, change: impl FnOnce(&mut Node) -> T + Send + 'static) -> T {
+        self.call_before_barrier(false, |engine| {
+            let result = change(&mut engine.node);
+            engine.dial_idle_links();
+            result
+        })
+        .await
+    }
+
+    /// Returns once a [`Reader`](crate::store::Reader) sees everything that the node shows now.
+    pub async fn flush(&self) {
+        self.call_before_barrier(true, |_| ()).await;
+    }
+
+    /// Issues `document` on `link`.
+    pub async fn submit(&self, link: LinkId, document: Document) -> SubmitResult {
+        self.submit_all(vec![(link, document)]).await.pop().expect("each document has a result")
+    }
+
+    /// Issues `documents` in order, and returns one result for each.
+    pub async fn submit_all(&self, documents: Vec<(LinkId, Document)>) -> Vec<SubmitResult> {
+        if documents.is_empty() {
+            return Vec::new();
+        }
+        let (sender, results) = oneshot::channel();
+        self.send(|engine| {
+            let now = engine.clock.read_time();
+            let requests = engine.requests.add_submission(documents.len(), sender);
+            for (request, (link, document)) in requests.zip(documents) {
+                engine.node.submit_document(now, request, link, document);
+            }
+        });
+        receive(results).await
+    }
+
+    /// Switches clearing for this run.
+    pub async fn set_clearing(&self, is_enabled: bool) {
+        self.call(move |engine| engine.node.set_clearing(engine.clock.read_time(), is_enabled)).await;
+    }
+
+    /// Returns a receiver that changes after each commit.
+    pub fn watch_commits(&self) -> watch::Receiver<()> {
+        self.commit_signal.subscribe()
+    }
+
+    /// Returns the protocol clock.
+    pub fn read_time(&self) -> Time {
+        self.clock.read_time()
+    }
+
+    /// Returns the trustline that `admit` finds or creates for an inbound connection.
+    pub(crate) async fn admit_peer(
+        &self,
+        admit: impl FnOnce(&mut Node) -> Option<LinkId> + Send + 'static,
+    ) -> Option<LinkId> {
+        self.call(|engine| admit(&mut engine.node)).await
+    }
+
+    /// Hands over an admitted connection.
+    pub(crate) fn attach(&self, link: LinkId, connection: Box<Connection>) {
+        self.send(move |engine| engine.attach(link, connection));
+    }
+
+    /// Returns where to dial `link`. After `None` the caller must stop dialing: the engine asks again when needed.
+    pub(crate) async fn get_dial_target(&self, link: LinkId) -> Option<DialTarget> {
+        self.call(move |engine| {
+            let target = DialTarget::from_trustline(&engine.node.get_trustline(link));
+            engine.links.set_dialing(link, target.is_some());
+            target
+        })
+        .await
+    }
+
+    /// Stops or resumes all reads and writes of established connections.
+    pub(crate) fn set_isolated(&self, is_isolated: bool) {
+        self.send(move |engine| engine.links.set_isolated(is_isolated));
+    }
+
+    /// Makes the engine stop after its current turn.
+    pub(crate) fn stop(&self) {
+        self.send(|engine| engine.is_stopping = true);
+    }
+
+    fn send(&self, command: impl FnOnce(&mut Engine) + Send + 'static) {
+        if self.commands.send(Box::new(command)).is_ok() {
+            self.waker.wake().expect("an eventfd accepts a write");
+        }
+    }
+
+    async fn call<T: Send + 'static>(&self, function: impl FnOnce(&mut Engine) -> T + Send + 'static) -> T {
+        let (sender, result) = oneshot::channel();
+        self.send(|engine| drop(sender.send(function(engine))));
+        receive(result).await
+    }
+
+    async fn call_before_barrier<T: Send + 'static>(
+        &self,
+        is_flush: bool,
+        function: impl FnOnce(&mut Engine) -> T + Send + 'static,
+    ) -> T {
+        let (result_sender, result) = oneshot::channel();
+        let (barrier_sender, barrier) = oneshot::channel();
+        self.send(move |engine| {
+            result_sender.send(function(engine)).ok();
+            engine.node.submit_barrier(engine.requests.add_barrier(barrier_sender), is_flush);
+        });
+        receive(barrier).await;
+        receive(result).await
+    }
+}
+
+async fn receive<T>(receiver: oneshot::Receiver<T>) -> T {
+    match receiver.await {
+        Ok(value) => value,
+        Err(_) => std::future::pending().await,
+    }
+}

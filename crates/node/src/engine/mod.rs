@@ -1,0 +1,228 @@
+//! The thread that drives the protocol core.
+//!
+//! It owns the [`Node`] and every established connection, and sleeps in one `epoll_wait`. A turn reads every ready
+//! socket, advances the node once, and writes each link once. Handshakes and HTTP run on another thread, which
+//! reaches the engine through an [`EngineHandle`], so neither delays a frame.
+
+mod clock;
+mod handle;
+mod links;
+mod requests;
+mod storage;
+
+use std::fmt::Display;
+use std::io;
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver};
+use std::time::Duration;
+
+use clock::Clock;
+pub use handle::{EngineHandle, SubmitResult};
+use links::Links;
+use mio::{Events, Poll, Token, Waker};
+use requests::Requests;
+use sinbrook_protocol::node::{DisconnectReason, NodeOptions, Output};
+use sinbrook_protocol::{Identity, LinkId, Node};
+use storage::Storage;
+use tokio::sync::mpsc::UnboundedSender;
+use tokio::sync::watch;
+
+use crate::config::generate_random_bytes;
+use crate::peer::{Connection, DialRequest};
+use crate::store::{Store, StoreError};
+
+const WAKER_TOKEN: Token = Token(usize::MAX);
+/// Enough for every socket of the largest hub. Only the used part is resident.
+const MAX_EVENTS_PER_TURN: usize = 32_768;
+/// The most that one turn reads from one link, so that a bulk transfer cannot starve the others.
+const READ_BUFFER_BYTES: usize = 256 << 10;
+
+type Command = Box<dyn FnOnce(&mut Engine) + Send>;
+
+/// Why the engine cannot run.
+#[derive(Debug, thiserror::Error)]
+pub enum EngineError {
+    /// The ledger cannot be loaded.
+    #[error(transparent)]
+    Load(#[from] StoreError),
+    /// A transaction failed, so the disk's content is unknown.
+    #[error("cannot write the ledger, so the node stops; nothing that it reported as saved is lost")]
+    Commit(#[source] StoreError),
+    /// A thread or the event queue failed.
+    #[error("the event loop failed")]
+    Io(#[from] io::Error),
+}
+
+/// The core with its sockets, disk and clock.
+pub(crate) struct Engine {
+    node: Node,
+    clock: Clock,
+    poll: Poll,
+    links: Links,
+    storage: Storage,
+    requests: Requests,
+    commands: Receiver<Command>,
+    dial_requests: UnboundedSender<DialRequest>,
+    commit_signal: watch::Sender<()>,
+    read_buffer: Vec<u8>,
+    encode_buffer: Vec<u8>,
+    /// The node has had input since its last `advance`.
+    has_late_input: bool,
+    is_stopping: bool,
+}
+
+impl Engine {
+    /// Restores the node from `store`. The engine reports each link that needs a connection to `dial_requests`.
+    pub(crate) fn new(
+        store: Store,
+        identity: Identity,
+        is_clearing_enabled: bool,
+        dial_requests: UnboundedSender<DialRequest>,
+    ) -> Result<(Self, EngineHandle), EngineError> {
+        let clock = Clock::start();
+        let options = NodeOptions { seed: generate_random_bytes(), is_clearing_enabled };
+        let (archive, snapshot) = (store.open_archive()?, store.load_snapshot()?);
+        let poll = Poll::new()?;
+        let waker = Arc::new(Waker::new(poll.registry(), WAKER_TOKEN)?);
+        let (command_sender, commands) = mpsc::channel();
+        let commit_signal = watch::Sender::new(());
+        let engine = Self {
+            node: Node::new(clock.read_time(), options, Box::new(identity), archive, snapshot),
+            clock,
+            links: Links::new(poll.registry().try_clone()?),
+            poll,
+            storage: Storage::start(store, waker.clone())?,
+            requests: Requests::default(),
+            commands,
+            dial_requests,
+            commit_signal: commit_signal.clone(),
+            read_buffer: vec![0; READ_BUFFER_BYTES],
+            encode_buffer: Vec::new(),
+            has_late_input: true,
+            is_stopping: false,
+        };
+        Ok((engine, EngineHandle { commands: command_sender, waker, clock, commit_signal }))
+    }
+
+    /// Runs turns until [`EngineHandle::stop`] or a failed commit.
+    pub(crate) fn run(mut self) -> Result<(), EngineError> {
+        let mut events = Events::with_capacity(MAX_EVENTS_PER_TURN);
+        self.dial_idle_links();
+        while !self.is_stopping {
+            match self.poll.poll(&mut events, self.get_timeout()) {
+                // A pause interrupts the wait. The input that arrived meanwhile must precede the expired timers.
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
+                result => result?,
+            }
+            self.handle_inputs(&events)?;
+            self.node.advance(self.clock.read_time());
+            self.handle_outputs();
+        }
+        self.storage.close();
+        Ok(())
+    }
+
+    fn get_timeout(&self) -> Option<Duration> {
+        if self.has_late_input || self.links.has_readable() {
+            return Some(Duration::ZERO);
+        }
+        self.node.poll_timeout().map(|time| time - self.clock.read_time())
+    }
+
+    fn handle_inputs(&mut self, events: &Events) -> Result<(), EngineError> {
+        self.node.set_wall_clock_offset(self.clock.read_wall_clock_offset());
+        events.iter().filter(|event| event.token() != WAKER_TOKEN).for_each(|event| self.links.handle_event(event));
+        if let Some(result) = self.storage.poll_result() {
+            result.map_err(EngineError::Commit)?;
+            self.node.handle_write_done(self.clock.read_time());
+            self.commit_signal.send(()).ok();
+        }
+        while let Ok(command) = self.commands.try_recv() {
+            command(self);
+        }
+        for link in self.links.take_readable() {
+            if let Err(error) = self.read_link(link) {
+                self.fail_link(link, &error);
+            }
+        }
+        self.has_late_input = false;
+        Ok(())
+    }
+
+    fn read_link(&mut self, link: LinkId) -> io::Result<()> {
+        let Some(connection) = self.links.get_connection(link) else { return Ok(()) };
+        let has_more = connection.read_socket(&mut self.read_buffer)?;
+        let now = self.clock.read_time();
+        connection.drain_frames(|frame| self.node.handle_frame(now, link, frame))?;
+        if has_more {
+            self.links.mark_readable(link);
+        }
+        Ok(())
+    }
+
+    fn handle_outputs(&mut self) {
+        while let Some(output) = self.node.poll_output() {
+            match output {
+                Output::Frame(link, frame) => {
+                    if let Err(error) = self.links.queue_frame(link, &frame, &mut self.encode_buffer) {
+                        self.fail_link(link, &error);
+                    }
+                }
+                Output::Disconnect(link, reason) => {
+                    if let DisconnectReason::Violation(_) = reason {
+                        tracing::warn!(trustline = %self.node.get_trustline(link).id, "{reason}");
+                    }
+                    self.close_link(link, &reason);
+                }
+                Output::Reply(request, result) => self.requests.handle_reply(request, result),
+                Output::Barrier(request) => self.requests.handle_barrier(request),
+            }
+        }
+        for (link, error) in self.links.flush() {
+            self.fail_link(link, &error);
+        }
+        if let Some(batch) = self.node.poll_write() {
+            self.storage.start_commit(batch);
+        }
+    }
+
+    fn attach(&mut self, link: LinkId, connection: Box<Connection>) {
+        let is_remote = connection.is_remote();
+        match self.links.attach(link, connection) {
+            Ok(true) => {
+                tracing::debug!(trustline = %self.node.get_trustline(link).id, "connected");
+                self.node.handle_connected(self.clock.read_time(), link, is_remote);
+            }
+            Ok(false) => {}
+            Err(error) => self.fail_link(link, &error),
+        }
+    }
+
+    fn fail_link(&mut self, link: LinkId, error: &io::Error) {
+        self.node.handle_disconnected(self.clock.read_time(), link);
+        self.has_late_input = true;
+        self.close_link(link, error);
+    }
+
+    fn close_link(&mut self, link: LinkId, cause: &dyn Display) {
+        tracing::debug!(trustline = %self.node.get_trustline(link).id, "disconnected: {cause}");
+        self.links.detach(link);
+        self.dial_if_idle(link, true);
+    }
+
+    fn dial_idle_links(&mut self) {
+        (0..self.node.get_link_count() as u32).for_each(|index| self.dial_if_idle(LinkId(index), false));
+    }
+
+    fn dial_if_idle(&mut self, link: LinkId, is_redial: bool) {
+        if !self.links.is_idle(link) {
+            return;
+        }
+        let trustline = self.node.get_trustline(link);
+        if trustline.get_dial_address().is_some() {
+            self.links.set_dialing(link, true);
+            // The dialer stops first at shutdown.
+            self.dial_requests.send(DialRequest { link, side: trustline.side, is_redial }).ok();
+        }
+    }
+}

@@ -1,0 +1,157 @@
+//! An admitted connection, which the engine reads and writes without blocking.
+
+use std::io::{self, ErrorKind, Read, Write};
+
+use mio::net::TcpStream;
+use serde::Serialize;
+use sinbrook_protocol::wire::{self, Frame, MAX_FRAME_BYTES};
+
+use super::Selection;
+
+/// The size of the length that precedes each message.
+pub(super) const LENGTH_BYTES: usize = 4;
+/// A peer that leaves more output than this unread is disconnected.
+const MAX_UNSENT_BYTES: usize = 4 * MAX_FRAME_BYTES;
+
+/// A TLS connection whose socket is polled edge-triggered.
+pub struct Connection {
+    socket: TcpStream,
+    tls: rustls::Connection,
+    /// Received bytes that do not form a whole frame yet.
+    plaintext: Vec<u8>,
+    /// `None` until this node, as sequencer, selects the connection.
+    selection: Option<Selection>,
+    is_closing: bool,
+}
+
+impl Connection {
+    pub(super) fn new(socket: TcpStream, mut tls: rustls::Connection, selection: Option<Selection>) -> Self {
+        tls.set_buffer_limit(Some(MAX_UNSENT_BYTES));
+        Self { socket, tls, plaintext: Vec::new(), selection, is_closing: false }
+    }
+
+    /// Returns the socket, for registration.
+    pub fn get_socket(&mut self) -> &mut TcpStream {
+        &mut self.socket
+    }
+
+    /// Returns whether the peer is on another host.
+    pub fn is_remote(&self) -> bool {
+        let addresses = self.socket.local_addr().ok().zip(self.socket.peer_addr().ok());
+        addresses.is_some_and(|(local, peer)| local.ip() != peer.ip() && !peer.ip().to_canonical().is_loopback())
+    }
+
+    /// Returns whether this new connection replaces `current`.
+    ///
+    /// The follower obeys the order of the sequencer's selections. The sequencer always takes an inbound connection,
+    /// because the follower dials only when it has none, so `current` may be half-open. It drops one that it dialed
+    /// itself, because `current` then arrived during the dial.
+    pub fn supersedes(&self, current: &Self) -> bool {
+        match self.selection.zip(current.selection) {
+            Some((selection, current_selection)) => selection.supersedes(current_selection),
+            None => matches!(self.tls, rustls::Connection::Server(_)),
+        }
+    }
+
+    /// Returns whether the sequencer has selected this connection.
+    pub fn is_selected(&self) -> bool {
+        self.selection.is_some()
+    }
+
+    /// Tells the follower that this connection is the current one.
+    pub fn select(&mut self, selection: Selection) -> io::Result<()> {
+        self.selection = Some(selection);
+        self.queue_message(&selection, &mut Vec::new())
+    }
+
+    /// Encrypts `message` for the next [`Connection::flush`]. `buffer` is scratch space.
+    pub fn queue_message(&mut self, message: &impl Serialize, buffer: &mut Vec<u8>) -> io::Result<()> {
+        encode_message(message, buffer);
+        let result = self.tls.writer().write_all(buffer);
+        result.map_err(|_| io::Error::other(format!("the peer left {MAX_UNSENT_BYTES} bytes unread")))
+    }
+
+    /// Returns whether [`Connection::flush`] has work.
+    pub fn has_unsent_bytes(&self) -> bool {
+        self.tls.wants_write()
+    }
+
+    /// Writes as much as the socket takes.
+    pub fn flush(&mut self) -> io::Result<()> {
+        while self.tls.wants_write() {
+            match self.tls.write_tls(&mut self.socket) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => break,
+                result => result?,
+            };
+        }
+        Ok(())
+    }
+
+    /// Notes that the end of the stream follows the unread input, so that no further event will announce it.
+    pub fn expect_end_of_stream(&mut self) {
+        self.is_closing = true;
+    }
+
+    /// Reads once through `buffer` and decrypts the input. Returns whether the socket may have more.
+    pub fn read_socket(&mut self, buffer: &mut [u8]) -> io::Result<bool> {
+        let byte_count = match self.socket.read(buffer) {
+            Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
+            Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
+            result => result?,
+        };
+        let mut ciphertext = &buffer[..byte_count];
+        if ciphertext.is_empty() || !self.tls.wants_read() {
+            self.decrypt_records()?;
+        }
+        while !ciphertext.is_empty() {
+            if self.tls.read_tls(&mut ciphertext)? == 0 {
+                return Err(ErrorKind::UnexpectedEof.into());
+            }
+            self.decrypt_records()?;
+        }
+        // A short read has emptied the socket, which saves the read that would return `WouldBlock`.
+        Ok(byte_count == buffer.len() || (byte_count > 0 && self.is_closing))
+    }
+
+    fn decrypt_records(&mut self) -> io::Result<()> {
+        let state = self.tls.process_new_packets().map_err(io::Error::other)?;
+        let start = self.plaintext.len();
+        self.plaintext.resize(start + state.plaintext_bytes_to_read(), 0);
+        self.tls.reader().read_exact(&mut self.plaintext[start..])
+    }
+
+    /// Passes every whole frame that has been read to `handle_frame`.
+    pub fn drain_frames(&mut self, mut handle_frame: impl FnMut(Frame)) -> io::Result<()> {
+        let mut unparsed = self.plaintext.as_slice();
+        while let Some((prefix, rest)) = unparsed.split_first_chunk()
+            && let Some((body, rest)) = rest.split_at_checked(decode_length(*prefix, MAX_FRAME_BYTES)?)
+        {
+            handle_frame(wire::decode(body).map_err(io::Error::other)?);
+            unparsed = rest;
+        }
+        if unparsed.len() < self.plaintext.len() {
+            // A copy frees the capacity, so that an idle link holds no buffer.
+            self.plaintext = unparsed.to_vec();
+        }
+        Ok(())
+    }
+}
+
+/// Replaces the content of `buffer` with the length and the encoding of `message`.
+pub(super) fn encode_message(message: &impl Serialize, buffer: &mut Vec<u8>) {
+    buffer.clear();
+    buffer.extend([0; LENGTH_BYTES]);
+    postcard::to_extend(message, buffer).expect("messages serialize without error");
+    let length = (buffer.len() - LENGTH_BYTES) as u32;
+    buffer[..LENGTH_BYTES].copy_from_slice(&length.to_be_bytes());
+}
+
+/// Returns the length of the message that follows `prefix`.
+pub(super) fn decode_length(prefix: [u8; LENGTH_BYTES], max_bytes: usize) -> io::Result<usize> {
+    match u32::from_be_bytes(prefix) as usize {
+        length if length > max_bytes => {
+            Err(io::Error::other(format!("a message has {length} bytes; the maximum is {max_bytes}")))
+        }
+        length => Ok(length),
+    }
+}

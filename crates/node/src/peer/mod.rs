@@ -1,0 +1,24 @@
+//! Connections to other nodes.
+//!
+//! A connection is TLS 1.3 with both ends' Ed25519 keys as raw public keys. Every message on it is a big-endian
+//! 32-bit length and a postcard value. It starts with:
+//!
+//! 1. an [`Admission`] from the end that dialed;
+//! 2. the other end's acceptance or refusal;
+//! 3. a [`Selection`] from the trustline's sequencer, which makes this connection the current one.
+//!
+//! All later messages are frames of the protocol core.
+
+mod connection;
+mod dialer;
+mod handshake;
+mod listener;
+mod socket;
+mod tls;
+
+pub(crate) use connection::Connection;
+pub(crate) use dialer::{DialRequest, DialTarget, run_dialer};
+use handshake::Admission;
+pub(crate) use handshake::{Endpoint, Selection};
+pub(crate) use listener::run_listener;
+pub(crate) use socket::bind_listener;

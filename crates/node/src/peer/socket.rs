@@ -1,0 +1,53 @@
+//! TCP options.
+
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use rustix::net::sockopt;
+use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+
+/// The kernel lowers it to `net.core.somaxconn`.
+const LISTEN_BACKLOG: u32 = 16_384;
+/// Shorter than the kernel's later SYN retransmissions, so that a healed network is noticed soon.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// Bounds how long an idle node keeps a connection to a peer that lost power and cannot dial back.
+const KEEPALIVE_IDLE: Duration = Duration::from_secs(30);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
+const KEEPALIVE_PROBE_COUNT: u32 = 6;
+
+fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    // On an outbound socket, this lets a node on the same host still listen on the port that the kernel picks.
+    socket.set_reuseaddr(true)?;
+    Ok(socket)
+}
+
+/// Listens on `address`, also while connections of an earlier run are closing.
+pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = create_socket(address)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
+}
+
+/// Connects to the first address of `host_and_port` that answers.
+pub async fn connect(host_and_port: &str) -> io::Result<TcpStream> {
+    let mut result = Err(io::Error::other("the host name has no address"));
+    for address in lookup_host(host_and_port).await? {
+        let attempt = tokio::time::timeout(CONNECT_TIMEOUT, create_socket(address)?.connect(address));
+        result = attempt.await.unwrap_or_else(|elapsed| Err(elapsed.into()));
+        if result.is_ok() {
+            break;
+        }
+    }
+    result
+}
+
+/// Sets the options of a peer connection.
+pub fn configure_stream(stream: &TcpStream) -> io::Result<()> {
+    stream.set_nodelay(true)?;
+    sockopt::set_tcp_keepidle(stream, KEEPALIVE_IDLE)?;
+    sockopt::set_tcp_keepintvl(stream, KEEPALIVE_INTERVAL)?;
+    sockopt::set_tcp_keepcnt(stream, KEEPALIVE_PROBE_COUNT)?;
+    Ok(sockopt::set_socket_keepalive(stream, true)?)
+}

@@ -1,0 +1,185 @@
+//! The life of a node process: start, serve, and stop.
+
+use std::fs::{File, TryLockError};
+use std::io;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use axum::serve::ListenerExt;
+use rustix::process::{Resource, Rlimit, Signal, getrlimit, set_parent_process_death_signal, setrlimit};
+use sinbrook_protocol::Signer;
+use tokio::net::TcpListener;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::{mpsc, oneshot};
+
+use crate::api::{self, AppState};
+use crate::config::{Config, ConfigError, load_identity};
+use crate::engine::{Engine, EngineError};
+use crate::peer::{self, Endpoint};
+use crate::store::{Store, StoreError};
+
+/// How long a new process waits for a killed one to release the data directory and the ports.
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
+const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// How long requests in progress may take after a stop signal. Documents are answered within about 2 s.
+const REQUEST_DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
+const BLOCKING_THREAD_IDLE_TIMEOUT: Duration = Duration::from_millis(200);
+
+/// Why a node cannot start, or has stopped.
+#[derive(Debug, thiserror::Error)]
+pub enum RunError {
+    /// The settings or the key cannot be read.
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    /// Another process holds the lock of the data directory.
+    #[error("another sinbrook process is using {}", .0.display())]
+    Locked(PathBuf),
+    /// A port cannot be opened.
+    #[error("cannot listen on {setting} {address}: {cause}")]
+    Bind {
+        /// The key in `config.toml`.
+        setting: &'static str,
+        /// Its value.
+        address: SocketAddr,
+        /// The error.
+        cause: io::Error,
+    },
+    /// The ledger cannot be opened.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    /// The engine failed.
+    #[error(transparent)]
+    Engine(#[from] EngineError),
+    /// The operating system refused a resource.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// The settings of one run that are not in `config.toml`.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RunOptions {
+    /// The process dies with its parent, SIGUSR1 cuts it off from its peers, and SIGUSR2 reconnects it.
+    ///
+    /// Test networks use this to leave no process behind, and to isolate a node without privileges. It is off by
+    /// default because a firm's node must outlive its shell. See `journal/runtime.md`, "Isolation".
+    pub is_supervised: bool,
+}
+
+/// Runs the node in `data_directory` until SIGTERM or SIGINT, or until it cannot write its ledger.
+pub fn run_node(data_directory: &Path, options: RunOptions) -> Result<(), RunError> {
+    if options.is_supervised {
+        set_parent_process_death_signal(Some(Signal::KILL)).map_err(io::Error::from)?;
+    }
+    let config = Config::load(data_directory)?;
+    let _lock = lock_data_directory(data_directory)?;
+    raise_open_file_limit()?;
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .thread_keep_alive(BLOCKING_THREAD_IDLE_TIMEOUT)
+        .build()?;
+    let result = runtime.block_on(serve(data_directory, config, options));
+    runtime.shutdown_background();
+    result
+}
+
+/// Takes the exclusive right to write the ledger in `data_directory`, which lasts until the result is dropped.
+pub fn lock_data_directory(data_directory: &Path) -> Result<File, RunError> {
+    let directory = File::open(data_directory)?;
+    match retry_until_released(|| directory.try_lock(), |error| matches!(error, TryLockError::WouldBlock)) {
+        Ok(()) => Ok(directory),
+        Err(TryLockError::WouldBlock) => Err(RunError::Locked(data_directory.into())),
+        Err(TryLockError::Error(error)) => Err(error.into()),
+    }
+}
+
+/// Raises the limit of open files to the highest value that needs no privilege. Each connection takes one.
+pub fn raise_open_file_limit() -> io::Result<()> {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    Ok(setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?)
+}
+
+async fn serve(data_directory: &Path, config: Config, options: RunOptions) -> Result<(), RunError> {
+    let stop_signal = watch_stop_signals()?;
+    let identity = load_identity(data_directory)?;
+    let peer_listener = config.listen_address.map(|address| bind("listen_address", address)).transpose()?;
+    let api_listener = bind("api_address", config.api_address)?;
+
+    let (dial_sender, dial_requests) = mpsc::unbounded_channel();
+    let (engine, handle) = Engine::new(Store::open(data_directory)?, identity.clone(), config.clearing, dial_sender)?;
+    let (result_sender, engine_result) = oneshot::channel();
+    thread::Builder::new().name("engine".into()).spawn(move || result_sender.send(engine.run()))?;
+
+    let endpoint = Arc::new(Endpoint::new(&identity, handle.clone()));
+    tokio::spawn(peer::run_dialer(dial_requests, endpoint.clone()));
+    if options.is_supervised {
+        tokio::spawn(watch_isolation_signals(endpoint.clone())?);
+    }
+    if let Some(listener) = peer_listener {
+        tokio::spawn(peer::run_listener(listener, endpoint));
+    }
+    let public_key = identity.get_public_key();
+    tracing::info!(name = config.name, %public_key, api_url = config.get_api_url(), "the node is running");
+    let state = AppState::new(handle.clone(), config, data_directory, identity);
+    tokio::spawn(async move {
+        serve_api(api_listener, state, stop_signal).await;
+        handle.flush().await;
+        handle.stop();
+    });
+    engine_result.await.map_err(|_| io::Error::other("the engine thread panicked"))??;
+    tracing::info!("the node has stopped");
+    Ok(())
+}
+
+/// Serves requests until `stop_signal`, and then lets those in progress finish.
+async fn serve_api(listener: TcpListener, state: AppState, stop_signal: impl Future<Output = ()>) {
+    let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
+    let (drain_sender, drain_request) = oneshot::channel::<()>();
+    let server = axum::serve(listener, api::build_application(state))
+        .with_graceful_shutdown(async { drain_request.await.unwrap_or_default() });
+    let server = tokio::spawn(server.into_future());
+    stop_signal.await;
+    drop(drain_sender);
+    tokio::time::timeout(REQUEST_DRAIN_TIMEOUT, server).await.ok();
+}
+
+fn watch_stop_signals() -> io::Result<impl Future<Output = ()>> {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    Ok(async move {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    })
+}
+
+fn watch_isolation_signals(endpoint: Arc<Endpoint>) -> io::Result<impl Future<Output = ()>> {
+    let (mut isolate, mut reconnect) = (signal(SignalKind::user_defined1())?, signal(SignalKind::user_defined2())?);
+    Ok(async move {
+        loop {
+            // Two signals that arrive together leave the node connected.
+            tokio::select! {
+                biased;
+                _ = isolate.recv() => endpoint.set_isolated(true),
+                _ = reconnect.recv() => endpoint.set_isolated(false),
+            }
+        }
+    })
+}
+
+fn bind(setting: &'static str, address: SocketAddr) -> Result<TcpListener, RunError> {
+    retry_until_released(|| peer::bind_listener(address), |error| error.kind() == io::ErrorKind::AddrInUse)
+        .map_err(|cause| RunError::Bind { setting, address, cause })
+}
+
+fn retry_until_released<T, E>(acquire: impl Fn() -> Result<T, E>, is_busy: impl Fn(&E) -> bool) -> Result<T, E> {
+    let deadline = Instant::now() + RELEASE_TIMEOUT;
+    loop {
+        match acquire() {
+            Err(error) if is_busy(&error) && Instant::now() < deadline => thread::sleep(RELEASE_POLL_INTERVAL),
+            result => return result,
+        }
+    }
+}

@@ -1,0 +1,25 @@
+//! `sinbrook run`.
+
+use std::path::PathBuf;
+
+use sinbrook_node::process::{RunOptions, run_node};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The directory that `sinbrook init` created
+    #[arg(long, env = "SINBROOK_DATA_DIRECTORY", value_name = "DIR")]
+    data_directory: PathBuf,
+    /// The least severe level to log on standard error: error, warn, info or debug
+    #[arg(long, env = "SINBROOK_LOG_LEVEL", value_name = "LEVEL", default_value = "info")]
+    log_level: tracing::Level,
+    /// Run as the child of a test network: see `RunOptions::is_supervised`
+    #[arg(long, hide = true)]
+    supervised: bool,
+}
+
+pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    // An unwritable log must not stop the node.
+    let logger = tracing_subscriber::fmt().with_writer(std::io::stderr).log_internal_errors(false);
+    logger.with_target(false).with_max_level(arguments.log_level).init();
+    Ok(run_node(&arguments.data_directory, RunOptions { is_supervised: arguments.supervised })?)
+}
