@@ -1,9 +1,8 @@
 //! The life of a node process: start, serve, and stop.
 
-use std::fs::{File, TryLockError};
 use std::io;
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -34,9 +33,6 @@ pub enum RunError {
     /// The settings or the key cannot be read.
     #[error(transparent)]
     Config(#[from] ConfigError),
-    /// Another process holds the lock of the data directory.
-    #[error("another sinbrook process is using {}", .0.display())]
-    Locked(PathBuf),
     /// A port cannot be opened.
     #[error("cannot listen on {setting} {address}: {cause}")]
     Bind {
@@ -74,7 +70,6 @@ pub fn run_node(data_directory: &Path, options: RunOptions) -> Result<(), RunErr
         set_parent_process_death_signal(Some(Signal::KILL)).map_err(io::Error::from)?;
     }
     let config = Config::load(data_directory)?;
-    let _lock = lock_data_directory(data_directory)?;
     raise_open_file_limit()?;
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
@@ -83,16 +78,6 @@ pub fn run_node(data_directory: &Path, options: RunOptions) -> Result<(), RunErr
     let result = runtime.block_on(serve(data_directory, config, options));
     runtime.shutdown_background();
     result
-}
-
-/// Takes the exclusive right to write the ledger in `data_directory`, which lasts until the result is dropped.
-pub fn lock_data_directory(data_directory: &Path) -> Result<File, RunError> {
-    let directory = File::open(data_directory)?;
-    match retry_until_released(|| directory.try_lock(), |error| matches!(error, TryLockError::WouldBlock)) {
-        Ok(()) => Ok(directory),
-        Err(TryLockError::WouldBlock) => Err(RunError::Locked(data_directory.into())),
-        Err(TryLockError::Error(error)) => Err(error.into()),
-    }
 }
 
 /// Raises the limit of open files to the highest value that needs no privilege. Each connection takes one.
@@ -104,11 +89,12 @@ pub fn raise_open_file_limit() -> io::Result<()> {
 async fn serve(data_directory: &Path, config: Config, options: RunOptions) -> Result<(), RunError> {
     let stop_signal = watch_stop_signals()?;
     let identity = load_identity(data_directory)?;
+    let store = retry_until_released(|| Store::open(data_directory), |error| matches!(error, StoreError::InUse(_)))?;
     let peer_listener = config.listen_address.map(|address| bind("listen_address", address)).transpose()?;
     let api_listener = bind("api_address", config.api_address)?;
 
     let (dial_sender, dial_requests) = mpsc::unbounded_channel();
-    let (engine, handle) = Engine::new(Store::open(data_directory)?, identity.clone(), config.clearing, dial_sender)?;
+    let (engine, handle) = Engine::new(store, identity.clone(), config.clearing, dial_sender)?;
     let (result_sender, engine_result) = oneshot::channel();
     thread::Builder::new().name("engine".into()).spawn(move || result_sender.send(engine.run()))?;
 

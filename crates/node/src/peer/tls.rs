@@ -24,6 +24,7 @@ const KEY_INFO_PREFIX: [u8; 12] = [0x30, 0x2a, 0x30, 0x05, 0x06, 0x03, 0x2b, 0x6
 
 /// Returns the settings for outbound and inbound connections. Sessions are never resumed.
 pub fn build_configs(identity: &Identity) -> (ClientConfig, ServerConfig) {
+    #[expect(deprecated, reason = "ring has no post-quantum key exchange, but aws-lc-rs costs 50 ms at each start")]
     let provider = Arc::new(CryptoProvider {
         cipher_suites: vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256],
         kx_groups: vec![ring::kx_group::X25519],
