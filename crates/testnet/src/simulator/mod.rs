@@ -162,11 +162,23 @@ impl Simulation {
 
     /// Runs until the network is idle, but at most for `timeout`. Returns whether it is idle.
     pub fn run_until_idle(&mut self, timeout: Duration) -> bool {
+        self.run_in_steps(IDLE_POLL_INTERVAL, timeout, Self::is_idle)
+    }
+
+    /// Runs until the first turn of a node after which `is_met`, but at most for `timeout`. Returns whether it is met.
+    pub fn run_until_condition(&mut self, timeout: Duration, is_met: impl FnMut(&Self) -> bool) -> bool {
+        self.run_in_steps(Duration::from_micros(1), timeout, is_met)
+    }
+
+    fn run_in_steps(&mut self, step: Duration, timeout: Duration, mut is_met: impl FnMut(&Self) -> bool) -> bool {
         let deadline = self.now + timeout;
-        while !self.is_idle() && self.now < deadline {
-            self.run_until(deadline.min(self.scheduler.get_next_time() + IDLE_POLL_INTERVAL));
+        while !is_met(self) {
+            if self.now >= deadline {
+                return false;
+            }
+            self.run_until(deadline.min(self.scheduler.get_next_time() + step));
         }
-        self.is_idle()
+        true
     }
 
     /// Returns whether nothing will ever happen again: no packet, write, fault or timer is pending.

@@ -1,0 +1,115 @@
+//! Draws faults, aimed at the firms that are in the middle of a lift.
+
+use std::time::Duration;
+
+use rand::RngExt;
+use sinbrook_protocol::Time;
+use sinbrook_testnet::simulator::{CrashKind, Fault, FaultKind, Simulation};
+
+use super::recorder::is_tracing;
+use super::{Random, choose, count_open_lifts, draw_duration};
+
+/// How much fails in one run. Each level is the condition of a different promise.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Severity {
+    /// One node or link, for any length of time.
+    Single,
+    /// Any number of faults, for at most a minute each.
+    Short,
+    /// Any number of faults, many of which outlast a deadline or end near one.
+    Long,
+}
+
+pub struct FaultInjector {
+    pub severity: Severity,
+    /// The firms that may lose their disks, no two of which share a trustline, with their latest backup index.
+    backups: Vec<(u32, usize)>,
+}
+
+impl FaultInjector {
+    pub fn new(random: &mut Random, simulation: &mut Simulation) -> Self {
+        let mut backups: Vec<(u32, usize)> = Vec::new();
+        for _ in 0..simulation.get_firm_count() {
+            let firm = random.random_range(0..simulation.get_firm_count());
+            if backups.iter().all(|(other, _)| *other != firm && !simulation.get_peers(firm).contains(other)) {
+                backups.push((firm, simulation.take_backup(firm)));
+            }
+        }
+        Self { severity: choose(random, &[Severity::Single, Severity::Short, Severity::Long, Severity::Long]), backups }
+    }
+
+    pub fn take_backups(&mut self, random: &mut Random, simulation: &mut Simulation) {
+        for (firm, index) in self.backups.iter_mut().filter(|_| random.random_bool(0.5)) {
+            *index = simulation.take_backup(*firm);
+        }
+    }
+
+    /// Adds a burst of faults, most of which start within `spread` from now.
+    pub fn inject_faults(&mut self, random: &mut Random, simulation: &mut Simulation, spread: Duration) {
+        let fault_count = match self.severity {
+            Severity::Single => usize::from(simulation.get_faults().is_empty()),
+            Severity::Short | Severity::Long => random.random_range(1..=4),
+        };
+        for _ in 0..fault_count {
+            let (start, duration) = self.draw_period(random, simulation.get_time(), spread);
+            let kind = self.draw_kind(random, simulation);
+            let is_instant = matches!(kind, FaultKind::ResetConnection(..) | FaultKind::ClockStep(..));
+            let fault = Fault { start, duration: if is_instant { Duration::ZERO } else { duration }, kind };
+            if is_tracing() {
+                println!("{:.6} {fault:?}", (start - sinbrook_testnet::simulator::START_TIME).as_secs_f64());
+            }
+            simulation.add_fault(fault);
+        }
+    }
+
+    fn draw_period(&self, random: &mut Random, now: Time, spread: Duration) -> (Time, Duration) {
+        let mut draw_seconds = |ranges: &[(f64, f64)]| {
+            let (low, high) = choose(random, ranges);
+            Duration::from_secs_f64(random.random_range(low..=high))
+        };
+        // The reveal deadline is about 6 s after the start of a lift, and the other deadlines 125 to 155 s.
+        let (at_once, near_reveal, near_deadline) = ((0.0, spread.as_secs_f64()), (4.0, 10.0), (120.0, 160.0));
+        let (instant, brief) = ((0.0, 0.5), (0.0, 10.0));
+        let (delay, duration) = match self.severity {
+            Severity::Single => {
+                (draw_seconds(&[at_once]), draw_seconds(&[instant, brief, near_reveal, near_deadline, (0.0, 400.0)]))
+            }
+            Severity::Short => (
+                draw_seconds(&[at_once, at_once, at_once, brief]),
+                draw_seconds(&[instant, brief, near_reveal, (0.0, 60.0)]),
+            ),
+            Severity::Long => (
+                draw_seconds(&[at_once, at_once, at_once, at_once, brief, near_deadline]),
+                draw_seconds(&[instant, brief, near_deadline, near_deadline, (160.0, 300.0)]),
+            ),
+        };
+        (now + delay, duration)
+    }
+
+    fn draw_kind(&self, random: &mut Random, simulation: &Simulation) -> FaultKind {
+        let firms: Vec<u32> = (0..simulation.get_firm_count()).collect();
+        let mut targets = firms.clone();
+        targets.retain(|&firm| count_open_lifts(simulation, firm) > 0);
+        let is_aimed = !targets.is_empty() && random.random_bool(0.7);
+        let firm = choose(random, if is_aimed { &targets } else { &firms });
+        let peer = choose(random, &simulation.get_peers(firm));
+        let (backed_up_firm, latest_backup) = choose(random, &self.backups);
+        match random.random_range(0..14) {
+            0 => FaultKind::Crash(firm, CrashKind::Kill),
+            1 => FaultKind::Crash(firm, CrashKind::PowerLoss),
+            2 => FaultKind::Crash(backed_up_firm, CrashKind::OldDisk(latest_backup)),
+            3 => FaultKind::Crash(backed_up_firm, CrashKind::OldDisk(random.random_range(0..=latest_backup))),
+            4 => FaultKind::Crash(backed_up_firm, CrashKind::EmptyDisk),
+            5 => FaultKind::Partition([firm].into()),
+            6 if self.severity != Severity::Single => FaultKind::Partition(
+                firms.into_iter().filter(|&other| other == firm || random.random_bool(0.4)).collect(),
+            ),
+            7 => FaultKind::CutLink(firm, peer),
+            8 => FaultKind::CutOneWay(firm, peer),
+            9 => FaultKind::ResetConnection(firm, peer),
+            10 => FaultKind::SlowDisk(firm, draw_duration(random, Duration::from_secs(4))),
+            11 => FaultKind::ClockStep(firm, random.random_range(-600_000_000..=600_000_000)),
+            _ => FaultKind::Pause(firm),
+        }
+    }
+}

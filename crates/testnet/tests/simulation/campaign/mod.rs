@@ -1,0 +1,201 @@
+//! Random small networks that trade and clear while they fail, then heal, and must keep every promise.
+//!
+//! `FIRST_SEED` and `SEED_COUNT` select the seeds. With `TRACE=1`, every fault and frame is printed.
+
+mod faults;
+mod recorder;
+mod splits;
+mod trade;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::ensure;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rayon::prelude::*;
+use sinbrook_protocol::Time;
+use sinbrook_protocol::node::Statistics;
+use sinbrook_testnet::checker::{FaultHistory, HistoryReport, LogSummary, check_history};
+use sinbrook_testnet::report::compute_percent;
+use sinbrook_testnet::simulator::{Fault, Options, Simulation};
+
+use crate::invariants::{REST_TIMEOUT, check_at_rest, compute_optimum, has_answered_all};
+use faults::{FaultInjector, Severity};
+use recorder::Recorder;
+use trade::Trade;
+
+type Random = rand::rngs::Xoshiro256PlusPlus;
+/// How often each kind of thing happened.
+type Counts = BTreeMap<String, u64>;
+
+const DEFAULT_SEED_COUNT: u64 = 300;
+
+fn draw_duration(random: &mut Random, max_duration: Duration) -> Duration {
+    max_duration.mul_f64(random.random())
+}
+
+fn choose<T: Copy>(random: &mut Random, values: &[T]) -> T {
+    *values.choose(random).expect("values is not empty")
+}
+
+fn draw_options(random: &mut Random) -> Options {
+    let link_delay = Duration::from_micros(choose(random, &[200, 2_000, 10_000, 10_000, 30_000]));
+    Options {
+        seed: random.random(),
+        link_delay,
+        link_jitter: link_delay / choose(random, &[1, 10]),
+        sync_time: Duration::from_micros(choose(random, &[100, 2_000, 2_000, 15_000])),
+        max_clock_offset: Duration::from_secs(choose(random, &[0, 1, 300])),
+        firms_per_machine: choose(random, &[1, 1, 3, 100]),
+        repeats_queued_documents: random.random_bool(0.3),
+        ..Options::default()
+    }
+}
+
+fn count_open_lifts(simulation: &Simulation, firm: u32) -> u64 {
+    simulation.get_node(firm).map_or(0, |node| node.get_statistics().open_lift_count)
+}
+
+/// Runs until a counter of any node increases, or for 8 s.
+fn run_until_increase(simulation: &mut Simulation, get_count: fn(&Statistics) -> u64) {
+    let sum_counts = |simulation: &Simulation| -> u64 {
+        (0..simulation.get_firm_count()).flat_map(|firm| simulation.get_statistics(firm)).map(get_count).sum()
+    };
+    let earlier_count = sum_counts(simulation);
+    simulation.run_until_condition(Duration::from_secs(8), |simulation| sum_counts(simulation) > earlier_count);
+}
+
+struct Scenario {
+    random: Random,
+    options: Options,
+    simulation: Simulation,
+    trade: Trade,
+    injector: FaultInjector,
+    recorder: Recorder,
+}
+
+impl Scenario {
+    fn new(seed: u64, thread_count: usize) -> Self {
+        let mut random = Random::seed_from_u64(seed);
+        let options = Options { thread_count, ..draw_options(&mut random) };
+        let mut simulation = Simulation::new(random.random_range(3..=12), options);
+        let recorder = Recorder::install(&mut simulation);
+        let trade = Trade::open(&mut random, &mut simulation);
+        assert!(simulation.run_until_idle(REST_TIMEOUT), "silence: opening the trustlines does not end");
+        simulation.enable_clearing();
+        let injector = FaultInjector::new(&mut random, &mut simulation);
+        Self { random, options, simulation, trade, injector, recorder }
+    }
+
+    /// Creates cyclic debt in waves, and strikes while each wave's lifts are on their way around.
+    fn run_fault_phase(&mut self) {
+        let Self { random, simulation, trade, injector, .. } = self;
+        let hop_time = 2 * (self.options.link_delay + self.options.sync_time);
+        let lift_time = hop_time * simulation.get_firm_count();
+        for _ in 0..random.random_range(1..=4) {
+            trade.post_cycles(random, simulation);
+            trade.post_documents(random, simulation, Duration::from_secs(4));
+            run_until_increase(simulation, |statistics| statistics.started_lift_count);
+            trade.post_documents(random, simulation, 2 * lift_time);
+            injector.take_backups(random, simulation);
+            if random.random() {
+                simulation.run_for(draw_duration(random, lift_time));
+            } else {
+                // Only faults between the first and the last verdict can split a lift.
+                run_until_increase(simulation, |statistics| statistics.committed_lift_count);
+            }
+            injector.take_backups(random, simulation);
+            let spread = hop_time * choose(random, &[0, 1, 3]);
+            injector.inject_faults(random, simulation, spread);
+            simulation.run_for(draw_duration(random, Duration::from_secs(6)));
+            injector.take_backups(random, simulation);
+        }
+    }
+
+    fn get_heal_time(&self) -> Time {
+        self.simulation.get_faults().iter().map(Fault::get_end).max().unwrap_or_default()
+    }
+
+    /// Waits for the faults to end and the network to fall silent, and checks everything that happened.
+    fn check_healing_phase(&mut self, counts: &mut Counts) -> anyhow::Result<(Vec<LogSummary>, HistoryReport)> {
+        let healed_at = self.get_heal_time();
+        self.simulation.run_until(healed_at);
+        self.simulation.run_until_idle(REST_TIMEOUT);
+        let mut summaries = self.simulation.summarize_logs();
+        self.recorder.set_true_times(&mut summaries);
+        // Which firms may be split depends on the lift, so `check_splits` decides that.
+        let faults = FaultHistory { unreachable_firms: (0..self.simulation.get_firm_count()).collect(), healed_at };
+        let history = check_history(&summaries, &faults);
+        check_at_rest(&self.simulation, &history)?;
+        splits::check_splits(&self.simulation, &summaries, &history, counts)?;
+        if self.injector.severity == Severity::Single {
+            splits::check_release_times(&self.simulation, &summaries)?;
+        }
+        Ok((summaries, history))
+    }
+
+    /// Checks that the healed network has left no cycle behind, and that it keeps P5 on new debt.
+    fn check_progress(&mut self) -> anyhow::Result<()> {
+        let leftover = compute_optimum(&self.simulation);
+        ensure!(leftover.0 == 0, "leftover: the silent network could still cancel {leftover}");
+        self.trade.post_cycles(&mut self.random, &mut self.simulation);
+        self.simulation.run_until_condition(REST_TIMEOUT, has_answered_all);
+        let (debt_before, optimum) = (self.simulation.get_total_debt(), compute_optimum(&self.simulation));
+        self.simulation.run_until_idle(REST_TIMEOUT);
+        let percent = compute_percent(debt_before - self.simulation.get_total_debt(), optimum);
+        ensure!(percent >= 90.0, "P5: {percent:.1}% of {optimum} is cancelled");
+        Ok(())
+    }
+
+    fn run(&mut self) -> anyhow::Result<(Vec<LogSummary>, Counts)> {
+        self.run_fault_phase();
+        let mut counts = Counts::new();
+        self.check_healing_phase(&mut counts)?;
+        self.check_progress()?;
+        let (summaries, history) = self.check_healing_phase(&mut Counts::new())?;
+        let totals = [
+            ("committed lifts", history.committed_lift_counts.values().sum()),
+            ("aborted lifts", history.aborted_lift_count),
+            ("invoices", history.invoice_count),
+            ("faults", self.simulation.get_faults().len() as u64),
+        ];
+        counts.extend(totals.map(|(name, count)| (name.into(), count)));
+        Ok((summaries, counts))
+    }
+}
+
+fn run_seed(seed: u64) -> Counts {
+    let result = std::panic::catch_unwind(|| Scenario::new(seed, 1).run());
+    let problem = match result {
+        Ok(Ok((_, counts))) => return counts,
+        Ok(Err(error)) => error.to_string(),
+        Err(_) => "panic".into(),
+    };
+    println!("seed {seed}: {problem}");
+    [(format!("FAILED {}", problem.split(':').next().unwrap_or_default()), 1)].into()
+}
+
+fn read_variable(name: &str, default: u64) -> u64 {
+    std::env::var(name).map_or(default, |text| text.parse().unwrap_or_else(|_| panic!("{name} is not an integer")))
+}
+
+#[test]
+fn random_faults_break_no_promise() {
+    let first_seed = read_variable("FIRST_SEED", 0);
+    let seeds = first_seed..first_seed + read_variable("SEED_COUNT", DEFAULT_SEED_COUNT);
+    let totals = seeds.into_par_iter().map(run_seed).reduce(Counts::new, |mut totals, counts| {
+        counts.into_iter().for_each(|(name, count)| *totals.entry(name).or_default() += count);
+        totals
+    });
+    println!("{totals:#?}");
+    assert!(!totals.keys().any(|name| name.starts_with("FAILED")));
+    assert!(totals["committed lifts"] > 0);
+}
+
+#[test]
+fn a_seed_replays_exactly_on_any_number_of_threads() {
+    for seed in 0..10 {
+        assert_eq!(Scenario::new(seed, 1).run().unwrap(), Scenario::new(seed, 2).run().unwrap());
+    }
+}

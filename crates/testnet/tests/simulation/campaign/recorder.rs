@@ -1,0 +1,69 @@
+//! Watches every frame: it must survive the wire format, and it dates the lift entries on the true clock.
+
+use std::collections::HashMap;
+use std::sync::{Arc, LazyLock, Mutex};
+
+use sinbrook_protocol::Time;
+use sinbrook_protocol::trustline::Operation;
+use sinbrook_protocol::wire::{self, Frame, Message};
+use sinbrook_testnet::checker::{LiftKey, LogSummary};
+use sinbrook_testnet::simulator::{Direction, START_TIME, Simulation};
+
+/// A lift, the lower and the higher firm of one of its edges, and whether the entry is the settlement.
+type EntryKey = (LiftKey, u32, u32, bool);
+
+pub struct Recorder {
+    first_arrivals: Arc<Mutex<HashMap<EntryKey, Time>>>,
+}
+
+pub fn is_tracing() -> bool {
+    static IS_TRACING: LazyLock<bool> = LazyLock::new(|| super::read_variable("TRACE", 0) != 0);
+    *IS_TRACING
+}
+
+impl Recorder {
+    pub fn install(simulation: &mut Simulation) -> Self {
+        let first_arrivals = Arc::new(Mutex::new(HashMap::new()));
+        for firm in 0..simulation.get_firm_count() {
+            let first_arrivals = Arc::clone(&first_arrivals);
+            let intercept = move |time: Time, direction, peer: u32, frame: &mut Frame| {
+                if direction == Direction::Outgoing {
+                    return;
+                }
+                if is_tracing() {
+                    println!("{:.6} {peer} -> {firm} {:?}", (time - START_TIME).as_secs_f64(), frame.messages);
+                }
+                assert_eq!(wire::decode::<Frame>(&wire::encode(frame)).as_ref(), Ok(&*frame));
+                for (lift, is_settlement) in frame.messages.iter().flat_map(list_lift_entries) {
+                    let key = (lift, firm.min(peer), firm.max(peer), is_settlement);
+                    first_arrivals.lock().unwrap().entry(key).or_insert(time);
+                }
+            };
+            simulation.set_interceptor(firm, Some(Box::new(intercept)));
+        }
+        Self { first_arrivals }
+    }
+
+    /// Replaces booking times, which come from skewed clocks, by the times at which the entries reached the follower.
+    pub fn set_true_times(&self, summaries: &mut [LogSummary]) {
+        let first_arrivals = self.first_arrivals.lock().unwrap();
+        for LogSummary { firm, peer, lift_edges, .. } in summaries {
+            let (low, high) = (*firm.min(peer), *firm.max(peer));
+            for edge in lift_edges {
+                edge.reserved_at = first_arrivals[&(edge.lift, low, high, false)];
+                if let Some(settlement) = &mut edge.settlement {
+                    settlement.settled_at = first_arrivals[&(edge.lift, low, high, true)];
+                }
+            }
+        }
+    }
+}
+
+fn list_lift_entries(message: &Message) -> impl Iterator<Item = (LiftKey, bool)> {
+    let entries = if let Message::Entries { entries, .. } = message { entries.as_slice() } else { &[] };
+    entries.iter().filter_map(|entry| match entry.operation {
+        Operation::Reserve(reserve) => Some((reserve.lift_id.into(), false)),
+        Operation::Settle(settle) => Some((settle.lift_id.into(), true)),
+        Operation::Document(_) => None,
+    })
+}

@@ -1,0 +1,78 @@
+//! What must hold in every network of honest nodes once it has come to rest.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use sinbrook_protocol::Amount;
+use sinbrook_protocol::discovery::Role;
+use sinbrook_testnet::checker::{HistoryReport, LiftKey};
+use sinbrook_testnet::optimum::{Debt, compute_max_circulation};
+use sinbrook_testnet::simulator::{Reply, Simulation};
+
+/// The time that P5 allows, after which the network must also be silent.
+pub const REST_TIMEOUT: Duration = Duration::from_secs(600);
+
+/// Returns both ends of every trustline, each as a firm and its peer.
+pub fn list_ends(simulation: &Simulation) -> Vec<(u32, u32)> {
+    let list_firm_ends = |firm| simulation.get_peers(firm).into_iter().map(move |peer| (firm, peer));
+    (0..simulation.get_firm_count()).flat_map(list_firm_ends).collect()
+}
+
+/// Returns whether every client has an answer.
+pub fn has_answered_all(simulation: &Simulation) -> bool {
+    let mut submissions = (0..simulation.get_firm_count()).flat_map(|firm| simulation.get_submissions(firm));
+    submissions.all(|submission| !matches!(submission.reply, Reply::Unsent | Reply::Pending))
+}
+
+/// Returns the most debt that lifts can cancel, which excludes held amounts. Every node must be running.
+pub fn compute_optimum(simulation: &Simulation) -> Amount {
+    let find_debt = |(firm, peer): (u32, u32)| {
+        let view = simulation.get_node(firm)?.get_trustline(simulation.get_link(firm, peer)?);
+        let amount = view.record.state.get_liftable_amount(view.side);
+        Some(Debt { debtor: firm as usize, creditor: peer as usize, amount })
+    };
+    let debts: Vec<Debt> = list_ends(simulation).into_iter().filter_map(find_debt).collect();
+    compute_max_circulation(simulation.get_firm_count() as usize, &debts)
+}
+
+/// Checks the `history` of a silent network, and the state of its nodes.
+pub fn check_at_rest(simulation: &Simulation, history: &HistoryReport) -> anyhow::Result<()> {
+    if let Some(violation) = history.violations.first() {
+        bail!("{violation}");
+    }
+    ensure!(simulation.is_idle(), "silence: a node still has a timer or sends frames");
+    for (firm, peer) in list_ends(simulation) {
+        check_end(simulation, firm, peer)?;
+    }
+    check_split_reports(simulation, history)
+}
+
+fn check_end(simulation: &Simulation, firm: u32, peer: u32) -> anyhow::Result<()> {
+    let find_end = |firm, peer| simulation.get_node(firm).zip(simulation.get_link(firm, peer));
+    let ((node, link), (peer_node, peer_link)) =
+        find_end(firm, peer).zip(find_end(peer, firm)).context("recovery: a node or a trustline is missing")?;
+    if let Some(accusation) = simulation.get_accusation(firm, peer) {
+        bail!("accusation: firm {firm} accused the honest firm {peer}: {accusation}");
+    }
+    let view = node.get_trustline(link);
+    ensure!(view.is_synced, "recovery: firm {firm} is not synced with firm {peer}");
+    ensure!(view.pending_count == 0, "recovery: firm {firm} has unsaved documents for firm {peer}");
+    ensure!(node.get_statistics().open_lift_count == 0, "recovery: firm {firm} has an open lift");
+    let plan = node.get_discovery().get_plan(link, Role::Debtor);
+    let peer_plan = peer_node.get_discovery().get_plan(peer_link, Role::Creditor);
+    ensure!(plan == peer_plan, "plan: the debtor {firm} has {plan}, and its creditor {peer} has {peer_plan}");
+    Ok(())
+}
+
+/// Checks that the splits that nodes report to their owners are exactly those in the logs.
+fn check_split_reports(simulation: &Simulation, history: &HistoryReport) -> anyhow::Result<()> {
+    let expected: BTreeSet<_> = history.splits.iter().map(|split| (split.firm, split.lift, split.gain.abs())).collect();
+    let mut reported = BTreeSet::new();
+    for firm in 0..simulation.get_firm_count() {
+        let disk = simulation.get_disk(firm);
+        reported.extend(disk.get_splits().map(|split| (firm, LiftKey::from(split.lift_id), split.amount)));
+    }
+    ensure!(reported == expected, "split report: nodes report {reported:?}, and the logs have {expected:?}");
+    Ok(())
+}
