@@ -88,6 +88,8 @@ pub fn raise_open_file_limit() -> io::Result<()> {
 
 async fn serve(data_directory: &Path, config: Config, options: RunOptions) -> Result<(), RunError> {
     let stop_signal = watch_stop_signals()?;
+    // With a handler, a write beyond the file size limit fails with an error instead of killing the process.
+    drop(signal(SignalKind::from_raw(Signal::XFSZ.as_raw()))?);
     let identity = load_identity(data_directory)?;
     let store = retry_until_released(|| Store::open(data_directory), |error| matches!(error, StoreError::InUse(_)))?;
     let peer_listener = config.listen_address.map(|address| bind("listen_address", address)).transpose()?;

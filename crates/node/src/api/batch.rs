@@ -81,8 +81,8 @@ impl From<DocumentState> for SaveState {
 pub struct Receipt {
     /// How far the document has come.
     pub state: SaveState,
-    /// An earlier request had saved the same document. The field is absent otherwise.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    /// An earlier request had saved the same document. Only the HTTP status code shows this.
+    #[serde(skip)]
     pub repeat: bool,
 }
 

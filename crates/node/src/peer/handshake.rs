@@ -91,6 +91,7 @@ impl Endpoint {
     pub fn set_isolated(&self, is_isolated: bool) {
         self.is_isolated.send_replace(is_isolated);
         self.engine.set_isolated(is_isolated);
+        tracing::info!(is_isolated, "the supervisor switched the network");
     }
 
     pub(super) async fn wait_until_reachable(&self) {

@@ -1,0 +1,6 @@
+//! Tests of real node processes, through the command line and the HTTP API.
+
+mod api;
+mod peers;
+mod recovery;
+mod support;

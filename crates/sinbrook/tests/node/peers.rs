@@ -1,0 +1,115 @@
+//! Admission and reconnection.
+
+use std::io::{self, Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::sync::mpsc::{self, Receiver};
+
+use rustix::process::Signal;
+
+use crate::support::{TestNode, connect, create_pair, launch_pair, wait_for_agreement, wait_until};
+
+/// Forwards connections to `target`, but never closes one towards it. The receiver keeps those sockets open.
+fn start_half_open_relay(target: SocketAddr) -> (String, Receiver<TcpStream>) {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let (sender, sockets) = mpsc::channel();
+    std::thread::spawn(move || {
+        for inbound in listener.incoming().map(Result::unwrap) {
+            let outbound = TcpStream::connect(target).unwrap();
+            for (source, sink) in [(&inbound, &outbound), (&outbound, &inbound)] {
+                let (mut source, mut sink) = (source.try_clone().unwrap(), sink.try_clone().unwrap());
+                std::thread::spawn(move || io::copy(&mut source, &mut sink));
+            }
+            sender.send(outbound).unwrap();
+        }
+    });
+    (address, sockets)
+}
+
+#[test]
+fn refuses_a_stranger() {
+    let [node, stranger] = ["Bakery", "Stranger"].map(TestNode::launch);
+    stranger.open_side(&node, node.config.advertised_address.as_deref());
+    wait_until("the stranger is refused", || stranger.read_log().contains("the peer refused: no trustline"));
+    assert_eq!(node.get_status().trustline_count, 0);
+    assert_eq!(stranger.get_status().connected_count, 0);
+}
+
+#[test]
+fn does_not_connect_to_another_key_at_the_peer_address() {
+    let [node, other] = ["Bakery", "Other"].map(TestNode::launch);
+    other.open_side(&node, None);
+    node.open_side(&TestNode::create("Mill"), other.config.advertised_address.as_deref());
+    wait_until("the key is checked", || node.read_log().contains("has another key"));
+    assert_eq!([&node, &other].map(|node| node.get_status().connected_count), [0, 0]);
+}
+
+#[test]
+fn admits_a_peer_beside_silent_and_malformed_connections() {
+    let [node, peer] = ["Bakery", "Mill"].map(TestNode::launch);
+    let open_stream = || TcpStream::connect(node.config.listen_address.unwrap()).unwrap();
+    let mut malformed = open_stream();
+    malformed.write_all(b"GET / HTTP/1.1\r\n\r\n").unwrap();
+    let mut response = Vec::new();
+    malformed.read_to_end(&mut response).unwrap();
+    assert!(!response.starts_with(b"HTTP"));
+
+    let mut silent: Vec<_> = (0..300).map(|_| open_stream()).collect();
+    let trustline = connect(&node, &peer);
+    assert_eq!(node.post_invoice(trustline, "1", "1.00").unwrap(), "saved");
+    assert_eq!(silent[0].read(&mut [0]).unwrap(), 0, "the oldest silent connection is closed");
+}
+
+#[test]
+fn replaces_a_half_open_connection_of_a_node_without_an_inbound_address() {
+    for is_sequencer_dialing in [true, false] {
+        let mut nodes = create_pair();
+        nodes.rotate_left(usize::from(is_sequencer_dialing));
+        let [mut listener, mut dialer] = nodes;
+        let (relay_address, relayed_sockets) = start_half_open_relay(listener.config.listen_address.unwrap());
+        listener.config.advertised_address = Some(relay_address);
+        (dialer.config.listen_address, dialer.config.advertised_address) = (None, None);
+        for node in [&mut listener, &mut dialer] {
+            node.config.save(&node.data_directory).unwrap();
+            node.start();
+        }
+        let trustline = connect(&listener, &dialer);
+
+        dialer.stop(Signal::KILL);
+        dialer.start();
+        wait_for_agreement(&listener, &dialer, trustline);
+        assert_eq!(listener.post_invoice(trustline, "1", "1.00").unwrap(), "saved");
+        assert_eq!(relayed_sockets.try_iter().count(), 2, "the first dial after the restart is accepted");
+    }
+}
+
+#[test]
+fn agrees_on_one_connection_when_both_ends_dial_at_once() {
+    let (mut nodes, trustline) = launch_pair();
+    for round in 0..5 {
+        for node in &mut nodes {
+            node.stop(Signal::KILL);
+        }
+        // The first node's dial waits in the backlog of the paused second one, whose own dial is due on resuming.
+        let (first, second) = (round % 2, 1 - round % 2);
+        nodes[second].start();
+        nodes[second].send_signal(Signal::STOP);
+        nodes[first].start();
+        std::thread::sleep(std::time::Duration::from_millis(if round < 2 { 1500 } else { 0 }));
+        nodes[second].send_signal(Signal::CONT);
+        wait_for_agreement(&nodes[0], &nodes[1], trustline);
+        nodes[first].post_invoice(trustline, &round.to_string(), "1.00").unwrap();
+    }
+    assert_eq!(wait_for_agreement(&nodes[0], &nodes[1], trustline).len(), 2 + 5);
+}
+
+#[test]
+fn queues_invoices_while_either_end_is_isolated() {
+    let ([sequencer, follower], trustline) = launch_pair();
+    follower.send_signal(Signal::USR1);
+    wait_until("the follower is isolated", || follower.read_log().contains("is_isolated=true"));
+    assert_eq!(sequencer.post_invoice(trustline, "1", "1.00").unwrap(), "queued");
+    assert_eq!(follower.post_invoice(trustline, "1", "1.00").unwrap(), "queued");
+    follower.send_signal(Signal::USR2);
+    assert_eq!(wait_for_agreement(&sequencer, &follower, trustline).len(), 2 + 2);
+}

@@ -1,0 +1,152 @@
+//! Restarts, crashes and lost disks.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::PathBuf;
+
+use rustix::process::{Resource, Rlimit, Signal, prlimit};
+use serde_json::{Value, json};
+use sinbrook_node::api::entries::{EntryContent, LogEntry};
+use sinbrook_node::store::LEDGER_FILE_NAME;
+
+use crate::support::{TestNode, get_error, launch_pair, wait_for_agreement, wait_until};
+
+fn list_invoice_numbers(entries: &[LogEntry]) -> Vec<String> {
+    let get_number = |entry: &LogEntry| match &entry.content {
+        EntryContent::Invoice { number, .. } => Some(number.clone()),
+        _ => None,
+    };
+    entries.iter().filter_map(get_number).collect()
+}
+
+/// Removes the ledger's files, and returns their contents.
+fn take_ledger(node: &TestNode) -> Vec<(PathBuf, Vec<u8>)> {
+    let files = fs::read_dir(&node.data_directory).unwrap().map(Result::unwrap);
+    let ledger_files = files.filter(|file| file.file_name().to_str().unwrap().starts_with(LEDGER_FILE_NAME));
+    let ledger: Vec<_> = ledger_files.map(|file| (file.path(), fs::read(file.path()).unwrap())).collect();
+    ledger.iter().for_each(|(path, _)| fs::remove_file(path).unwrap());
+    ledger
+}
+
+fn put_ledger(ledger: &[(PathBuf, Vec<u8>)]) {
+    ledger.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+}
+
+#[test]
+fn queues_invoices_across_restarts_while_the_peer_is_stopped() {
+    let ([mut sequencer, mut follower], trustline) = launch_pair();
+    assert!(follower.stop(Signal::TERM).success());
+    assert_eq!(sequencer.post_invoice(trustline, "S1", "10.00").unwrap(), "queued");
+    sequencer.stop(Signal::KILL);
+
+    follower.start();
+    assert_eq!(get_error(follower.list_entries(trustline)), (503, "catching_up".into()));
+    assert!(!follower.get_trustline(trustline).unwrap().synced);
+    assert_eq!(follower.post_invoice(trustline, "F1", "4.00").unwrap(), "queued");
+    follower.stop(Signal::KILL);
+
+    follower.start();
+    sequencer.start();
+    assert_eq!(list_invoice_numbers(&wait_for_agreement(&sequencer, &follower, trustline)).len(), 2);
+    assert_eq!(sequencer.get_trustline(trustline).unwrap().balance.to_string(), "6.00");
+}
+
+#[test]
+fn keeps_every_accepted_invoice_when_killed_under_load() {
+    let (mut nodes, trustline) = launch_pair();
+    let mut accepted = BTreeSet::new();
+    for round in 0..4 {
+        let entry_count = nodes[0].get_trustline(trustline).unwrap().entry_count;
+        let victim = &nodes[round % 2];
+        std::thread::scope(|scope| {
+            let posters = [0, 1, 2, 3].map(|poster| {
+                let node = &nodes[poster % 2];
+                scope.spawn(move || {
+                    let mut numbers = Vec::new();
+                    for number in (0..).map(|index| format!("{round}-{poster}-{index}")) {
+                        let state = node.post_invoice(trustline, &number, "1.00").ok();
+                        numbers.extend(state.is_some().then_some(number));
+                        if state.as_deref() != Some("saved") {
+                            break;
+                        }
+                    }
+                    numbers
+                })
+            });
+            wait_until("invoices flow", || victim.get_trustline(trustline).unwrap().entry_count > entry_count + 40);
+            victim.send_signal(Signal::KILL);
+            accepted.extend(posters.into_iter().flat_map(|poster| poster.join().unwrap()));
+        });
+        nodes[round % 2].wait_for_exit();
+        nodes[round % 2].start();
+        let numbers = list_invoice_numbers(&wait_for_agreement(&nodes[0], &nodes[1], trustline));
+        let saved: BTreeSet<_> = numbers.iter().cloned().collect();
+        assert_eq!(saved.len(), numbers.len(), "an invoice is in the log twice");
+        assert_eq!(accepted.difference(&saved).next(), None);
+    }
+}
+
+#[test]
+fn catches_up_from_an_old_or_empty_disk_on_either_side() {
+    let (mut nodes, trustline) = launch_pair();
+    for (index, is_empty) in [(0, false), (1, false), (0, true), (1, true)] {
+        nodes[index].stop(Signal::KILL);
+        let old_ledger = take_ledger(&nodes[index]);
+        put_ledger(&old_ledger);
+        nodes[index].start();
+        wait_for_agreement(&nodes[0], &nodes[1], trustline);
+        let number = format!("{index}-{is_empty}");
+        for node in &nodes {
+            node.post_invoice(trustline, &number, "3.00").unwrap();
+        }
+        let expected = wait_for_agreement(&nodes[0], &nodes[1], trustline);
+
+        nodes[index].stop(Signal::KILL);
+        take_ledger(&nodes[index]);
+        if !is_empty {
+            put_ledger(&old_ledger);
+        }
+        nodes[index].start();
+        assert_eq!(wait_for_agreement(&nodes[0], &nodes[1], trustline), expected);
+        assert_eq!(get_error(nodes[index].post_invoice(trustline, &number, "4.00")), (409, "conflict".into()));
+    }
+}
+
+#[test]
+fn keeps_the_clearing_switch_across_an_empty_disk() {
+    let mut node = TestNode::launch("Bakery");
+    for is_enabled in [false, true] {
+        node.client.put::<Value>("/v1/clearing", &json!({"enabled": is_enabled})).unwrap();
+        assert_eq!(node.get_status().clearing, is_enabled);
+        node.stop(Signal::KILL);
+        take_ledger(&node);
+        node.start();
+        assert_eq!(node.get_status().clearing, is_enabled);
+    }
+}
+
+#[test]
+fn refuses_a_second_process_on_one_directory() {
+    let node = TestNode::launch("Bakery");
+    let output = node.build_command(&["run"]).output().unwrap();
+    assert!(!output.status.success());
+    assert!(String::from_utf8_lossy(&output.stderr).contains("already running"), "{output:?}");
+    assert_eq!(node.get_status().name, "Bakery");
+}
+
+#[test]
+fn stops_without_an_answer_when_the_ledger_cannot_be_written() {
+    let (mut nodes, trustline) = launch_pair();
+    for index in 0..2 {
+        let limit = Rlimit { current: Some(4096), maximum: Some(4096) };
+        prlimit(Some(nodes[index].get_pid()), Resource::Fsize, limit).unwrap();
+        let result = nodes[index].post_invoice(trustline, "1", "5.00");
+        assert!(result.is_err(), "{result:?}");
+        assert_eq!(nodes[index].wait_for_exit().code(), Some(1));
+        assert!(nodes[index].read_log().contains("cannot write the ledger"));
+
+        nodes[index].start();
+        nodes[index].post_invoice(trustline, "1", "5.00").unwrap();
+        assert_eq!(list_invoice_numbers(&wait_for_agreement(&nodes[0], &nodes[1], trustline)).len(), index + 1);
+    }
+}

@@ -1,0 +1,202 @@
+//! Starts node processes in temporary directories.
+
+use std::fs::{self, File};
+use std::path::PathBuf;
+use std::process::{Child, Command, ExitStatus};
+use std::sync::atomic::{AtomicU8, Ordering};
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::{Value, json};
+use sinbrook_node::api::entries::LogEntry;
+use sinbrook_node::api::status::Status;
+use sinbrook_node::api::trustlines::Trustline;
+use sinbrook_node::client::{Client, ClientError};
+use sinbrook_node::config::{Config, load_identity};
+use sinbrook_protocol::{PublicKey, Signer, TrustlineId};
+use tempfile::TempDir;
+
+/// Only bounds a failing test.
+const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Polls `condition` until it holds.
+#[track_caller]
+pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
+    let deadline = Instant::now() + WAIT_TIMEOUT;
+    while !condition() {
+        assert!(Instant::now() < deadline, "timeout while waiting until {description}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+/// Returns a `sinbrook` command with `arguments`.
+pub fn build_command(arguments: &[&str]) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_sinbrook"));
+    command.args(arguments);
+    command
+}
+
+/// Returns the HTTP status and the error code of a failed request.
+#[track_caller]
+pub fn get_error<T: std::fmt::Debug>(result: Result<T, ClientError>) -> (u16, String) {
+    match result {
+        Err(ClientError::Api { status, code, .. }) => (status, code),
+        other => panic!("expected an API error, got {other:?}"),
+    }
+}
+
+/// A node with its own loopback address, so that no other test takes its ports while it is stopped.
+pub struct TestNode {
+    pub data_directory: PathBuf,
+    pub config: Config,
+    pub public_key: PublicKey,
+    pub client: Client,
+    process: Option<Child>,
+    root: TempDir,
+}
+
+impl TestNode {
+    /// Runs `sinbrook init`.
+    pub fn create(name: &str) -> Self {
+        static NODE_COUNT: AtomicU8 = AtomicU8::new(1);
+        let [low, high, ..] = std::process::id().to_le_bytes();
+        let address = format!("127.{high}.{low}.{}:0", NODE_COUNT.fetch_add(1, Ordering::Relaxed));
+        let root = tempfile::tempdir().unwrap();
+        let data_directory = root.path().join("node");
+        let mut command = build_command(&["init", "--name", name, "--currency", "EUR"]);
+        command.args(["--listen-address", &address, "--api-address", &address]);
+        let output = command.arg("--data-directory").arg(&data_directory).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        Self {
+            config: Config::load(&data_directory).unwrap(),
+            public_key: load_identity(&data_directory).unwrap().get_public_key(),
+            client: Client::from_data_directory(&data_directory).unwrap(),
+            data_directory,
+            process: None,
+            root,
+        }
+    }
+
+    /// Creates and starts a node.
+    pub fn launch(name: &str) -> Self {
+        let mut node = Self::create(name);
+        node.start();
+        node
+    }
+
+    /// Returns a command that names this node's data directory.
+    pub fn build_command(&self, arguments: &[&str]) -> Command {
+        let mut command = build_command(arguments);
+        command.arg("--data-directory").arg(&self.data_directory);
+        command
+    }
+
+    /// Runs `sinbrook run`, and waits for the API.
+    pub fn start(&mut self) {
+        let log = File::create(self.root.path().join("log")).unwrap();
+        let mut command = self.build_command(&["run", "--log-level", "debug", "--supervised"]);
+        let process = self.process.insert(command.stderr(log).spawn().unwrap());
+        wait_until("the API answers", || {
+            assert_eq!(process.try_wait().unwrap(), None, "the node exited");
+            self.client.get::<Value>("/health", &[]).is_ok()
+        });
+    }
+
+    pub fn get_pid(&self) -> Pid {
+        Pid::from_child(self.process.as_ref().unwrap())
+    }
+
+    pub fn send_signal(&self, signal: Signal) {
+        kill_process(self.get_pid(), signal).unwrap();
+    }
+
+    pub fn stop(&mut self, signal: Signal) -> ExitStatus {
+        self.send_signal(signal);
+        self.wait_for_exit()
+    }
+
+    pub fn wait_for_exit(&mut self) -> ExitStatus {
+        let process = self.process.as_mut().unwrap();
+        wait_until("the node exits", || process.try_wait().unwrap().is_some());
+        self.process.take().unwrap().wait().unwrap()
+    }
+
+    /// Returns the standard error of the latest run.
+    pub fn read_log(&self) -> String {
+        fs::read_to_string(self.root.path().join("log")).unwrap_or_default()
+    }
+
+    /// Opens this node's side with limits of 1,000,000 in both directions.
+    pub fn open_side(&self, peer: &TestNode, address: Option<&str>) -> TrustlineId {
+        let item = json!({
+            "peer_key": peer.public_key, "address": address, "granted_limit": "1000000", "accepted_limit": "1000000"
+        });
+        let response: Value = self.client.post("/v1/trustlines/batch", &json!({"items": [item]})).unwrap();
+        response["items"][0]["trustline_id"].as_str().unwrap_or_else(|| panic!("{response}")).parse().unwrap()
+    }
+
+    /// Returns the `state` of the invoice.
+    pub fn post_invoice(&self, trustline: TrustlineId, number: &str, amount: &str) -> Result<String, ClientError> {
+        let invoice = json!({"trustline_id": trustline, "number": number, "amount": amount});
+        Ok(self.client.post::<Value>("/v1/invoices", &invoice)?["state"].as_str().unwrap().into())
+    }
+
+    pub fn get_status(&self) -> Status {
+        self.client.get("/v1/status", &[]).unwrap()
+    }
+
+    pub fn get_trustline(&self, trustline: TrustlineId) -> Result<Trustline, ClientError> {
+        self.client.get(&format!("/v1/trustlines/{trustline}"), &[])
+    }
+
+    pub fn list_entries(&self, trustline: TrustlineId) -> Result<Vec<LogEntry>, ClientError> {
+        self.client.list_all(&format!("/v1/trustlines/{trustline}/entries"), &[])
+    }
+}
+
+impl Drop for TestNode {
+    fn drop(&mut self) {
+        if self.process.is_some() {
+            self.stop(Signal::KILL);
+        }
+        if std::thread::panicking() {
+            eprintln!("log of {}:\n{}", self.config.name, self.read_log());
+        }
+    }
+}
+
+/// Opens a trustline at both ends, and waits until it accepts invoices.
+pub fn connect(first: &TestNode, second: &TestNode) -> TrustlineId {
+    first.open_side(second, None);
+    let trustline = second.open_side(first, first.config.advertised_address.as_deref());
+    wait_for_agreement(first, second, trustline);
+    trustline
+}
+
+/// Waits until both ends have saved all of their documents, and returns the log, which must be equal at both.
+#[track_caller]
+pub fn wait_for_agreement(first: &TestNode, second: &TestNode, trustline: TrustlineId) -> Vec<LogEntry> {
+    let get_head = |node: &TestNode| {
+        let view = node.get_trustline(trustline).ok()?;
+        (view.synced && view.open && view.pending_count == 0).then_some(view.head_hash)
+    };
+    wait_until("both ends agree", || get_head(first).is_some_and(|head| get_head(second) == Some(head)));
+    let entries = first.list_entries(trustline).unwrap();
+    assert_eq!(entries, second.list_entries(trustline).unwrap());
+    entries
+}
+
+/// Returns two stopped nodes: the sequencer of their trustline, and its follower.
+pub fn create_pair() -> [TestNode; 2] {
+    let mut nodes = ["Bakery", "Mill"].map(TestNode::create);
+    nodes.sort_by_key(|node| node.public_key);
+    nodes
+}
+
+/// Returns a running sequencer and follower with their open trustline.
+pub fn launch_pair() -> ([TestNode; 2], TrustlineId) {
+    let mut nodes = create_pair();
+    nodes.iter_mut().for_each(TestNode::start);
+    let trustline = connect(&nodes[0], &nodes[1]);
+    (nodes, trustline)
+}
