@@ -8,5 +8,6 @@ pub mod engine;
 pub mod import;
 mod peer;
 pub mod process;
+pub mod report;
 pub mod store;
 pub mod table;

@@ -2,6 +2,8 @@
 
 pub mod connection;
 mod init;
+mod listing;
+mod report;
 mod run;
 mod simulate;
 
@@ -25,6 +27,8 @@ enum Command {
     Run(run::Arguments),
     /// Run a workload in the deterministic simulator
     Simulate(simulate::Arguments),
+    #[command(flatten)]
+    Report(report::Command),
     /// Print a shell completion script
     Completion {
         /// The shell that reads the script
@@ -37,6 +41,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Init(arguments) => init::run_command(arguments),
         Command::Run(arguments) => run::run_command(arguments),
         Command::Simulate(arguments) => simulate::run_command(arguments),
+        Command::Report(command) => report::run_command(command),
         Command::Completion { shell } => print_completion(shell),
     }
 }

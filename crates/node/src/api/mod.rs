@@ -23,11 +23,12 @@ pub use batch::{Batch, BatchResult, MAX_BATCH_ITEMS, Receipt, SaveState, Unparse
 pub use error::{ApiError, ErrorBody, ErrorDetail};
 pub use extract::{Json, Path, Query};
 pub use page::{Page, PageQuery};
-use sinbrook_protocol::{Identity, LinkId, Node, TrustlineId};
+use sinbrook_protocol::{Identity, LinkId, Node, Signer, TrustlineId};
 use utoipa_axum::router::OpenApiRouter;
 
 use crate::config::Config;
 use crate::engine::EngineHandle;
+use crate::report::{self, Books};
 use crate::store::Reader;
 
 const MAX_BODY_BYTES: usize = 2 << 20;
@@ -43,6 +44,8 @@ pub struct AppState {
     pub data_directory: Arc<std::path::Path>,
     /// The node's key pair.
     pub identity: Arc<Identity>,
+    /// The derived database of invoices and allocations.
+    pub(crate) books: Arc<Books>,
     /// Held while `config.toml` is rewritten.
     config_lock: Arc<tokio::sync::Mutex<()>>,
 }
@@ -55,6 +58,7 @@ impl AppState {
         identity: Identity,
     ) -> Self {
         Self {
+            books: Books::new(data_directory, identity.get_public_key(), engine.clone()),
             engine,
             config: config.into(),
             data_directory: data_directory.into(),
@@ -103,6 +107,7 @@ fn build_protected_router() -> OpenApiRouter<AppState> {
         .merge(invoices::build_router())
         .merge(metrics::build_router())
         .merge(opening::build_router())
+        .merge(report::build_router())
         .merge(status::build_router())
         .merge(trustlines::build_router())
 }

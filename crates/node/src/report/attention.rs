@@ -1,0 +1,279 @@
+//! What needs a bookkeeper's attention. It follows from the ledger and the connections, without the books.
+
+use std::time::Duration;
+
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use sinbrook_protocol::lift::{Split, SplitEdge};
+use sinbrook_protocol::node::TrustlineView;
+use sinbrook_protocol::storage::Refusal;
+use sinbrook_protocol::trustline::{DocumentBody, Outcome, Rejection, Reservation, Side};
+use sinbrook_protocol::{Amount, Time, TrustlineId};
+use utoipa::{IntoParams, ToSchema};
+
+use super::ReportError;
+use super::cursor::{Cursor, build_page};
+use super::projection::Trustline;
+use crate::api::Page;
+use crate::calendar::to_timestamp;
+use crate::store::Reader;
+
+/// A lift of 255 hops reveals its secret within about this time, so an older reservation waits for a failed node.
+const OLD_RESERVATION_AGE: Duration = Duration::from_secs(30);
+
+const DEFAULT_MAX_AGE_DAYS: u16 = 30;
+
+/// The number of refusals that are read from the ledger at a time.
+const REFUSAL_BATCH_SIZE: usize = 256;
+
+#[derive(Default, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct AttentionFilter {
+    /// Only items of this kind.
+    #[param(inline)]
+    pub kind: Option<AttentionKind>,
+    /// Only this trustline.
+    #[param(value_type = Option<String>)]
+    pub trustline_id: Option<TrustlineId>,
+    /// A part of the message, in either letter case.
+    pub search: Option<String>,
+    /// How long split lifts and refused documents stay in the list. The default is 30.
+    pub max_age_days: Option<u16>,
+}
+
+/// The kinds, most urgent first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum AttentionKind {
+    SplitLift,
+    RefusedDocument,
+    OverLimit,
+    OldReservation,
+    Held,
+    PeerOffline,
+    NotCaughtUp,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct AttentionItem {
+    kind: AttentionKind,
+    #[schema(value_type = String)]
+    trustline_id: TrustlineId,
+    peer_name: String,
+    #[schema(value_type = Option<String>)]
+    amount: Option<Amount>,
+    #[schema(value_type = Option<String>, format = DateTime)]
+    since: Option<Timestamp>,
+    /// What is wrong, in full sentences.
+    message: String,
+}
+
+/// What the running node knows about a trustline and the ledger does not.
+#[derive(Clone, Default)]
+pub(super) struct LinkStatus {
+    /// The peer is not connected, although the trustline is open, has a balance or has queued documents.
+    pub is_offline: bool,
+    /// The trustline is in use, and its log may still be that of an old disk.
+    pub is_stale: bool,
+    pub pending_count: usize,
+    pub violation: Option<String>,
+}
+
+impl From<TrustlineView<'_>> for LinkStatus {
+    fn from(view: TrustlineView<'_>) -> Self {
+        let TrustlineView { is_connected, has_caught_up, pending_count, record, .. } = view;
+        let is_in_use = record.state.is_open() || record.state.get_debt(view.side) != Amount::ZERO;
+        Self {
+            is_offline: !is_connected && (is_in_use || pending_count > 0),
+            is_stale: !has_caught_up && (is_in_use || is_connected),
+            pending_count,
+            violation: view.violation.map(Into::into),
+        }
+    }
+}
+
+/// Collects the items that pass the filter and follow the cursor, each with its sort key.
+struct Collector<'a> {
+    filter: &'a AttentionFilter,
+    search: String,
+    cursor: Option<Cursor>,
+    rows: Vec<(Cursor, AttentionItem)>,
+}
+
+/// `statuses` is indexed by link, like `trustlines`.
+pub(super) fn list_attention(
+    ledger: &Reader,
+    trustlines: &[Trustline],
+    statuses: &[LinkStatus],
+    now: Time,
+    filter: &AttentionFilter,
+    cursor: Option<Cursor>,
+    limit: usize,
+) -> Result<Page<AttentionItem>, ReportError> {
+    let search = filter.search.as_deref().unwrap_or_default().trim().to_lowercase();
+    let mut collector = Collector { filter, search, cursor, rows: Vec::new() };
+    let oldest_time = now - Duration::from_hours(24) * filter.max_age_days.unwrap_or(DEFAULT_MAX_AGE_DAYS).into();
+    collector.add_refusals(ledger, trustlines, oldest_time, limit)?;
+    for (split, index) in ledger.read_splits()?.iter().zip(0..).filter(|(split, _)| split.detected_at >= oldest_time) {
+        collector.add_split(trustlines, split, index);
+    }
+    for (trustline, status) in trustlines.iter().zip(statuses) {
+        collector.add_connection(trustline, status);
+        Side::ALL.into_iter().for_each(|debtor| collector.add_debt(trustline, debtor, now));
+    }
+    collector.rows.sort_by_key(|(key, _)| *key);
+    Ok(build_page(collector.rows, limit))
+}
+
+impl Collector<'_> {
+    /// `order` sorts the items of one kind.
+    fn add_item(&mut self, order: i64, item: AttentionItem) {
+        let key = Cursor(item.kind as i64, order);
+        if Some(key) > self.cursor
+            && self.filter.kind.is_none_or(|kind| kind == item.kind)
+            && self.filter.trustline_id.is_none_or(|id| id == item.trustline_id)
+            && item.message.to_lowercase().contains(&self.search)
+        {
+            self.rows.push((key, item));
+        }
+    }
+
+    /// Adds the refusals, newest first, whose document has not been saved since, until the page is full.
+    fn add_refusals(
+        &mut self,
+        ledger: &Reader,
+        trustlines: &[Trustline],
+        oldest_time: Time,
+        limit: usize,
+    ) -> Result<(), ReportError> {
+        let kind = AttentionKind::RefusedDocument;
+        let mut before_id = match self.cursor {
+            _ if self.filter.kind.is_some_and(|other| other != kind) => return Ok(()),
+            Some(Cursor(rank, _)) if rank > kind as i64 => return Ok(()),
+            Some(Cursor(rank, order)) if rank == kind as i64 => Some(order.saturating_neg()),
+            _ => None,
+        };
+        while self.rows.len() <= limit {
+            let refusals = ledger.read_refusals(before_id, REFUSAL_BATCH_SIZE)?;
+            for (id, refusal) in refusals.iter().filter(|(_, refusal)| refusal.refused_at >= oldest_time) {
+                let Some(trustline) = trustlines.get(refusal.link.get_index()) else { continue };
+                // After a conflict the log has other content under the same key, from the start.
+                let saved = ledger.find_confirmed_entry(refusal.link, &refusal.document.get_key(trustline.side))?;
+                if saved.is_none() || refusal.rejection == Rejection::Conflict {
+                    self.add_item(-id, describe_refusal(trustline, refusal));
+                }
+            }
+            match refusals.last() {
+                Some((id, refusal)) if refusal.refused_at >= oldest_time => before_id = Some(*id),
+                _ => break,
+            }
+        }
+        Ok(())
+    }
+
+    fn add_split(&mut self, trustlines: &[Trustline], split: &Split, index: i64) {
+        let find_edge = |edge: Option<SplitEdge>| Some((edge?, trustlines.get(edge?.link.get_index())?));
+        let edges = [("receivable from", find_edge(split.downstream)), ("payable to", find_edge(split.upstream))];
+        let Some((_, trustline)) = edges.iter().find_map(|(_, edge)| *edge) else { return };
+        let mut message = format!("Set-off {} of {} changed only one of your debts.", split.lift_id, split.amount);
+        for (debt, (edge, trustline)) in edges.into_iter().filter_map(|(debt, edge)| Some((debt, edge?))) {
+            let outcome = if edge.outcome == Outcome::Aborted { "was not cancelled" } else { "was cancelled" };
+            let (name, SplitEdge { reserve_sequence, settle_sequence, .. }) = (get_label(trustline), edge);
+            message += &format!(" The {debt} {name} {outcome} (entries {reserve_sequence} and {settle_sequence}).");
+        }
+        let item = AttentionItem::new(AttentionKind::SplitLift, trustline, Some(split.amount), message);
+        self.add_item(-index, item.with_since(split.detected_at));
+    }
+
+    fn add_connection(&mut self, trustline: &Trustline, status: &LinkStatus) {
+        let (kind, problem) = match status {
+            LinkStatus { is_offline: true, .. } => (AttentionKind::PeerOffline, "is offline"),
+            LinkStatus { is_stale: true, .. } => (AttentionKind::NotCaughtUp, "is catching up"),
+            _ => return,
+        };
+        let mut message = format!("The trustline with {} {problem}.", get_label(trustline));
+        if status.pending_count > 0 {
+            message += &format!(" Queued documents: {}.", status.pending_count);
+        }
+        if status.is_stale {
+            message += " Its figures have not been compared with the peer's since this node started.";
+        }
+        if let Some(violation) = &status.violation {
+            message += &format!(" The last connection ended with a protocol violation: {violation}.");
+        }
+        self.add_item(trustline.link.0.into(), AttentionItem::new(kind, trustline, None, message));
+    }
+
+    fn add_debt(&mut self, trustline: &Trustline, debtor: Side, now: Time) {
+        let state = &trustline.record.state;
+        let order = i64::from(trustline.link.0) * 2 + debtor as i64;
+        let describe_debt = || match debtor == trustline.side {
+            true => format!("your debt to {}", get_label(trustline)),
+            false => format!("the debt of {} to you", get_label(trustline)),
+        };
+        let build_item = |kind, amount, message| AttentionItem::new(kind, trustline, Some(amount), message);
+        let (debt, limit, held_amount) =
+            (state.get_debt(debtor), state.get_limit(debtor), state.parties[debtor].held_amount);
+        if debt > limit {
+            let message = format!("At {debt}, {} exceeds its limit of {limit}. New debt is refused.", describe_debt());
+            self.add_item(order, build_item(AttentionKind::OverLimit, debt - limit, message));
+        }
+        if held_amount > Amount::ZERO {
+            let message = format!(
+                "{held_amount} of {} is out of clearing: it is disputed, awaits approval, or awaits the confirmation \
+                 of a payment.",
+                describe_debt()
+            );
+            self.add_item(order, build_item(AttentionKind::Held, held_amount, message));
+        }
+        let is_old = |reservation: &&Reservation| {
+            reservation.debtor == debtor && now - reservation.booked_at > OLD_RESERVATION_AGE
+        };
+        if let Some(oldest) = state.reservations.iter().find(is_old) {
+            let amount = state.reservations.iter().filter(is_old).map(|reservation| reservation.reserve.amount).sum();
+            let message = format!("{amount} of {} is reserved for a set-off that has not finished.", describe_debt());
+            self.add_item(
+                order,
+                build_item(AttentionKind::OldReservation, amount, message).with_since(oldest.booked_at),
+            );
+        }
+    }
+}
+
+impl AttentionItem {
+    fn new(kind: AttentionKind, trustline: &Trustline, amount: Option<Amount>, message: String) -> Self {
+        Self {
+            kind,
+            trustline_id: trustline.id,
+            peer_name: trustline.get_peer_name().into(),
+            amount,
+            since: None,
+            message,
+        }
+    }
+
+    fn with_since(self, time: Time) -> Self {
+        Self { since: Some(to_timestamp(time)), ..self }
+    }
+}
+
+/// Returns the peer's name, which is unknown until the peer has opened its side, or else its key.
+fn get_label(trustline: &Trustline) -> String {
+    match trustline.get_peer_name() {
+        "" => format!("the firm with key {}", trustline.record.peer_key),
+        name => name.into(),
+    }
+}
+
+fn describe_refusal(trustline: &Trustline, refusal: &Refusal) -> AttentionItem {
+    let (kind, amount) = match refusal.document.body {
+        DocumentBody::Invoice { amount, .. } => ("invoice", Some(amount)),
+        DocumentBody::CreditNote { amount, .. } => ("credit note", Some(amount)),
+        DocumentBody::Payment { amount, .. } => ("payment", Some(amount)),
+        DocumentBody::Hold { amount, .. } => ("hold", Some(amount)),
+        _ => ("document", None),
+    };
+    let (number, name, cause) = (&refusal.document.number, get_label(trustline), &refusal.rejection);
+    let message = format!("The queued {kind} {number} for {name} was not saved: {cause}.");
+    AttentionItem::new(AttentionKind::RefusedDocument, trustline, amount, message).with_since(refusal.refused_at)
+}

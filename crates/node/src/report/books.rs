@@ -1,0 +1,84 @@
+//! When the books catch up: before each read, and in the background on a node whose books someone has read.
+
+use std::path::Path;
+use std::sync::{Arc, Once};
+use std::time::Duration;
+
+use sinbrook_protocol::PublicKey;
+
+use super::ReportError;
+use super::projection::{Projection, Snapshot};
+use crate::engine::EngineHandle;
+use crate::store::Reader;
+
+/// How long commits accumulate before the background task applies them.
+const CATCH_UP_DELAY: Duration = Duration::from_secs(1);
+
+/// With more lifts than this within [`CATCH_UP_DELAY`] the node is in a clearing burst, and the background task waits.
+const BURST_LIFT_COUNT: u64 = 10;
+
+/// The books of a running node.
+pub(crate) struct Books {
+    projection: Projection,
+    data_directory: Box<Path>,
+    engine: EngineHandle,
+    background_start: Once,
+}
+
+impl Books {
+    /// Must be called on the runtime.
+    pub fn new(data_directory: &Path, own_key: PublicKey, engine: EngineHandle) -> Arc<Self> {
+        let projection = Projection::new(data_directory, own_key);
+        let books =
+            Arc::new(Self { projection, data_directory: data_directory.into(), engine, background_start: Once::new() });
+        if books.projection.has_file() {
+            books.start_following();
+        }
+        books
+    }
+
+    /// Runs `query` on books that have everything in `ledger`. It blocks.
+    pub(super) fn run_query<T>(
+        self: &Arc<Self>,
+        ledger: &Reader,
+        query: impl FnOnce(&Snapshot) -> Result<T, ReportError>,
+    ) -> Result<T, ReportError> {
+        self.start_following();
+        let snapshot = self.projection.catch_up(ledger)?;
+        query(&snapshot).inspect_err(|error| self.projection.discard_if_damaged(error))
+    }
+
+    fn start_following(self: &Arc<Self>) {
+        self.background_start.call_once(|| drop(tokio::spawn(self.clone().follow_commits())));
+    }
+
+    /// Keeps the books close to the ledger, so that a read has little to apply. It sleeps while nothing is committed.
+    async fn follow_commits(self: Arc<Self>) {
+        let mut commits = self.engine.watch_commits();
+        while commits.changed().await.is_ok() {
+            self.wait_until_burst_ends().await;
+            commits.mark_unchanged();
+            let books = self.clone();
+            let catch_up = move || books.projection.catch_up(&Reader::open(&books.data_directory)?).map(drop);
+            if let Ok(Err(error)) = tokio::task::spawn_blocking(catch_up).await {
+                tracing::warn!("the books cannot catch up: {error}");
+            }
+        }
+    }
+
+    async fn wait_until_burst_ends(&self) {
+        loop {
+            let lift_count = self.count_finished_lifts().await;
+            tokio::time::sleep(CATCH_UP_DELAY).await;
+            if self.count_finished_lifts().await - lift_count <= BURST_LIFT_COUNT {
+                return;
+            }
+        }
+    }
+
+    async fn count_finished_lifts(&self) -> u64 {
+        self.engine
+            .look_up(|node| node.get_statistics().committed_lift_count + node.get_statistics().aborted_lift_count)
+            .await
+    }
+}

@@ -1,0 +1,117 @@
+//! Cleared debt over time.
+
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use sinbrook_protocol::{Amount, Time};
+use utoipa::{IntoParams, ToSchema};
+
+use super::cursor::{Cursor, build_page};
+use super::period::{MICROSECONDS_PER_DAY, Period};
+use super::projection::Snapshot;
+use super::{ReportError, add_amounts};
+use crate::api::Page;
+use crate::calendar::{to_civil_date, to_timestamp};
+
+const MICROSECONDS_PER_MINUTE: i64 = 60_000_000;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct ClearedQuery {
+    /// The length of an interval, in UTC. The default is `day`.
+    #[serde(default)]
+    #[param(inline)]
+    pub interval: Interval,
+}
+
+#[derive(Clone, Copy, Default, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Interval {
+    Minute,
+    Hour,
+    #[default]
+    Day,
+    Month,
+}
+
+#[derive(Default, Serialize, ToSchema)]
+pub(super) struct ClearedAmounts {
+    /// The peers' debt to this firm that lifts cancelled.
+    #[schema(value_type = String)]
+    receivable: Amount,
+    /// This firm's debt that lifts cancelled, which is the credit that they freed.
+    #[schema(value_type = String)]
+    payable: Amount,
+    /// What bilateral set-offs paid in each direction.
+    #[schema(value_type = String)]
+    bilateral: Amount,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct ClearedInterval {
+    #[schema(value_type = String, format = DateTime)]
+    start: Timestamp,
+    #[serde(flatten)]
+    amounts: ClearedAmounts,
+}
+
+/// The latest intervals that have a set-off, oldest first. The next page has earlier ones.
+#[derive(Serialize, ToSchema)]
+pub(super) struct ClearedPage {
+    #[serde(flatten)]
+    page: Page<ClearedInterval>,
+    /// The sums over the whole period.
+    total: ClearedAmounts,
+}
+
+impl Interval {
+    pub fn get_start(self, time: Time) -> Time {
+        let round_down = |length| time.shift(-time.0.rem_euclid(length));
+        match self {
+            Self::Minute => round_down(MICROSECONDS_PER_MINUTE),
+            Self::Hour => round_down(60 * MICROSECONDS_PER_MINUTE),
+            Self::Day => round_down(MICROSECONDS_PER_DAY),
+            Self::Month => {
+                let elapsed_day_count = i64::from(to_civil_date(time.get_date()).day() - 1);
+                round_down(MICROSECONDS_PER_DAY).shift(-elapsed_day_count * MICROSECONDS_PER_DAY)
+            }
+        }
+    }
+}
+
+impl ClearedAmounts {
+    fn add_row(&mut self, row: &rusqlite::Row<'_>) -> Result<(), ReportError> {
+        for (total, index) in [&mut self.receivable, &mut self.payable, &mut self.bilateral].into_iter().zip(1..) {
+            *total = add_amounts(*total, Amount(row.get(index)?))?;
+        }
+        Ok(())
+    }
+}
+
+pub(super) fn list_cleared(
+    snapshot: &Snapshot,
+    interval: Interval,
+    period: Period,
+    cursor: Option<Cursor>,
+    limit: usize,
+) -> Result<ClearedPage, ReportError> {
+    let (first_time, last_time) = period.get_bounds();
+    let sql = "SELECT * FROM cleared WHERE minute BETWEEN ? AND ? ORDER BY minute DESC";
+    let mut query = snapshot.connection.prepare(sql)?;
+    let mut rows = query.query([first_time.0, last_time.0])?;
+    let (mut intervals, mut total) = (Vec::<(Cursor, ClearedInterval)>::new(), ClearedAmounts::default());
+    while let Some(row) = rows.next()? {
+        total.add_row(row)?;
+        let start = interval.get_start(Time(row.get(0)?));
+        let key = Cursor(start.0, 0);
+        if key >= cursor.unwrap_or(Cursor::MAX) || intervals.len() > limit {
+            continue;
+        }
+        if intervals.last().is_none_or(|(last_key, _)| *last_key != key) {
+            intervals.push((key, ClearedInterval { start: to_timestamp(start), amounts: Default::default() }));
+        }
+        intervals.last_mut().map_or(Ok(()), |(_, interval)| interval.amounts.add_row(row))?;
+    }
+    let mut page = build_page(intervals, limit);
+    page.items.reverse();
+    Ok(ClearedPage { page, total })
+}

@@ -1,0 +1,236 @@
+//! The tables of the books, and the types of their rows.
+
+use rusqlite::types::{Assign, FromSql, FromSqlError, FromSqlResult, ValueRef};
+use rusqlite::{Connection, OptionalExtension, Params, Row, ToSql};
+use serde::{Deserialize, Serialize};
+use sinbrook_protocol::{Amount, Date, LinkId, Time};
+use utoipa::ToSchema;
+
+/// Books of any other version are rebuilt. Raise it with every change of the tables or of the allocation rule.
+pub(super) const FORMAT_VERSION: i32 = 1;
+
+/// The integer literals are discriminants of [`ItemKind`]. `invoices_by_time` covers every filter of the invoice list.
+pub(super) const TABLES: &str = "
+    CREATE TABLE heads (link INTEGER PRIMARY KEY, is_sequencer, entry_count, hash);
+    CREATE TABLE changes (position INTEGER PRIMARY KEY, entry_id, checksum);
+    CREATE TABLE items (id INTEGER PRIMARY KEY, booked_at, kind, direction, number TEXT, amount, issue_date, due_date,
+        remainder, held_amount, is_unapproved, status, queue, priority);
+    CREATE INDEX free_items ON items (queue, priority) WHERE queue IS NOT NULL;
+    CREATE INDEX invoices_by_number ON items (id >> 40, number, direction) WHERE kind = 0;
+    CREATE INDEX invoices_by_time ON items (booked_at, id, direction, status, number, kind) WHERE kind = 0;
+    CREATE TABLE allocations (entry_id, source_id, item_id, booked_at, amount, remainder,
+        PRIMARY KEY (entry_id, source_id, item_id)) WITHOUT ROWID;
+    CREATE TABLE holds (id INTEGER PRIMARY KEY, booked_at, direction, number TEXT, is_payment, amount);
+    CREATE INDEX holds_by_number ON holds (id >> 40, number, direction);
+    CREATE INDEX holds_by_time ON holds (booked_at);
+    CREATE TABLE held_items (hold_id, item_id, amount, PRIMARY KEY (hold_id, item_id)) WITHOUT ROWID;
+    CREATE TABLE reservations (link, lift_id, direction, amount, PRIMARY KEY (link, lift_id)) WITHOUT ROWID;
+    CREATE TABLE cleared (minute INTEGER PRIMARY KEY, receivable, payable, bilateral);";
+
+/// A link and a sequence number in one row id, which keeps each log contiguous. In SQL, `id >> 40` is the link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct EntryId(pub i64);
+
+impl EntryId {
+    /// The `source_id` of the allocations of a bilateral set-off, which has no item of its own.
+    pub const BILATERAL: Self = Self(0);
+    const SEQUENCE_BITS: u32 = 40;
+    const MAX_SEQUENCE: u64 = (1 << Self::SEQUENCE_BITS) - 1;
+
+    pub fn new(link: LinkId, sequence: u64) -> Self {
+        Self(i64::from(link.0) << Self::SEQUENCE_BITS | sequence as i64)
+    }
+
+    /// Returns the lowest and the highest id of `link`, or of all links.
+    pub fn get_range(link: Option<LinkId>) -> (i64, i64) {
+        link.map_or((0, i64::MAX), |link| (Self::new(link, 0).0, Self::new(link, Self::MAX_SEQUENCE).0))
+    }
+
+    pub fn get_link(self) -> LinkId {
+        LinkId((self.0 >> Self::SEQUENCE_BITS) as u32)
+    }
+
+    pub fn get_sequence(self) -> u64 {
+        self.0 as u64 & Self::MAX_SEQUENCE
+    }
+}
+
+/// Defines an enumeration that is its discriminant in SQL and its name in JSON.
+macro_rules! define_column_enum {
+    ($(#[$attribute:meta])* $name:ident { $($(#[$variant_attribute:meta])* $variant:ident = $value:literal,)* }) => {
+        $(#[$attribute])*
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+        #[serde(rename_all = "snake_case")]
+        pub(super) enum $name {
+            $($(#[$variant_attribute])* $variant = $value,)*
+        }
+
+        impl ToSql for $name {
+            fn to_sql(&self, assign: Assign) -> rusqlite::Result<()> {
+                (*self as i64).to_sql(assign)
+            }
+        }
+
+        impl FromSql for $name {
+            fn column_result(value: ValueRef<'_>) -> FromSqlResult<Self> {
+                match value.as_i64()? {
+                    $($value => Ok(Self::$variant),)*
+                    other => Err(FromSqlError::OutOfRange(other)),
+                }
+            }
+        }
+    };
+}
+
+define_column_enum! {
+    /// Whose debt a document concerns.
+    Direction {
+        /// The peer's debt to this firm.
+        Receivable = 0,
+        /// This firm's debt to the peer.
+        Payable = 1,
+    }
+}
+
+define_column_enum! {
+    /// An entry that changes the balance. All kinds but the invoice are *credits*, which lower a debt.
+    ItemKind {
+        Invoice = 0,
+        CreditNote = 1,
+        Payment = 2,
+        Lift = 3,
+    }
+}
+
+define_column_enum! {
+    /// How far an invoice is settled.
+    InvoiceStatus {
+        Open = 0,
+        PartlyPaid = 1,
+        /// A dispute or an announced payment covers all or part of the remainder.
+        Held = 2,
+        /// It exceeded the debtor's daily approval limit.
+        AwaitingApproval = 3,
+        Paid = 4,
+    }
+}
+
+impl Direction {
+    pub fn get_opposite(self) -> Self {
+        match self {
+            Self::Receivable => Self::Payable,
+            Self::Payable => Self::Receivable,
+        }
+    }
+}
+
+/// An invoice or a credit, with the part of it that is still open.
+#[derive(Clone, Debug)]
+pub(super) struct Item {
+    pub id: EntryId,
+    pub booked_at: Time,
+    pub kind: ItemKind,
+    /// The debt that it raises or lowers.
+    pub direction: Direction,
+    /// The document's number, or the lift's id.
+    pub number: String,
+    pub amount: Amount,
+    pub issue_date: Option<Date>,
+    pub due_date: Option<Date>,
+    pub remainder: Amount,
+    /// The sum over the open holds that cover it. It exceeds `remainder` after a credit that named the invoice.
+    pub held_amount: Amount,
+    pub is_unapproved: bool,
+}
+
+impl Item {
+    /// Decodes a row of `SELECT * FROM items`.
+    pub fn from_row(row: &Row<'_>) -> rusqlite::Result<Self> {
+        Ok(Self {
+            id: EntryId(row.get(0)?),
+            booked_at: Time(row.get(1)?),
+            kind: row.get(2)?,
+            direction: row.get(3)?,
+            number: row.get(4)?,
+            amount: Amount(row.get(5)?),
+            issue_date: row.get::<_, Option<i32>>(6)?.map(Date),
+            due_date: row.get::<_, Option<i32>>(7)?.map(Date),
+            remainder: Amount(row.get(8)?),
+            held_amount: Amount(row.get(9)?),
+            is_unapproved: row.get(10)?,
+        })
+    }
+
+    pub fn read(connection: &Connection, id: EntryId) -> rusqlite::Result<Self> {
+        query_row(connection, "SELECT * FROM items WHERE id = ?", [id.0], Self::from_row)
+    }
+
+    /// Returns the debt that its remainder adds to: a credit is a claim of the debtor.
+    pub fn get_claim_direction(&self) -> Direction {
+        if self.kind == ItemKind::Invoice { self.direction } else { self.direction.get_opposite() }
+    }
+
+    /// Returns its effect on the balance, which is positive if the peer owes this firm.
+    pub fn get_balance_change(&self) -> Amount {
+        if self.get_claim_direction() == Direction::Receivable { self.amount } else { -self.amount }
+    }
+
+    /// Returns the part of the remainder that no hold covers.
+    pub fn get_unheld_amount(&self) -> Amount {
+        (self.remainder - self.held_amount).max(Amount::ZERO)
+    }
+
+    /// Returns the part of the remainder that is neither held nor awaits approval.
+    pub fn get_free_amount(&self) -> Amount {
+        if self.is_unapproved { Amount::ZERO } else { self.get_unheld_amount() }
+    }
+
+    pub fn get_status(&self) -> InvoiceStatus {
+        if self.remainder == Amount::ZERO {
+            InvoiceStatus::Paid
+        } else if self.is_unapproved {
+            InvoiceStatus::AwaitingApproval
+        } else if self.held_amount > Amount::ZERO {
+            InvoiceStatus::Held
+        } else if self.remainder < self.amount {
+            InvoiceStatus::PartlyPaid
+        } else {
+            InvoiceStatus::Open
+        }
+    }
+}
+
+/// Runs a cached statement.
+pub(super) fn execute(connection: &Connection, sql: &str, parameters: impl Params) -> rusqlite::Result<()> {
+    connection.prepare_cached(sql)?.execute(parameters).map(drop)
+}
+
+/// Returns the first row of a cached query, which must have one.
+pub(super) fn query_row<T>(
+    connection: &Connection,
+    sql: &str,
+    parameters: impl Params,
+    decode_row: impl FnOnce(&Row<'_>) -> rusqlite::Result<T>,
+) -> rusqlite::Result<T> {
+    connection.prepare_cached(sql)?.query_row(parameters, decode_row)
+}
+
+/// Returns the first row of a cached query, if it has one.
+pub(super) fn find_row<T>(
+    connection: &Connection,
+    sql: &str,
+    parameters: impl Params,
+    decode_row: impl FnOnce(&Row<'_>) -> rusqlite::Result<T>,
+) -> rusqlite::Result<Option<T>> {
+    query_row(connection, sql, parameters, decode_row).optional()
+}
+
+/// Returns all rows of a cached query.
+pub(super) fn query_rows<T>(
+    connection: &Connection,
+    sql: &str,
+    parameters: impl Params,
+    decode_row: impl FnMut(&Row<'_>) -> rusqlite::Result<T>,
+) -> rusqlite::Result<Vec<T>> {
+    connection.prepare_cached(sql)?.query_map(parameters, decode_row)?.collect()
+}

@@ -1,0 +1,95 @@
+//! The change feed: every confirmed entry once, in log order within each trustline.
+//!
+//! The order across trustlines is that in which the books applied the entries, so a rebuild may change it. A cursor
+//! therefore has a checksum of all entries before it, and is accepted only if exactly those still precede it.
+
+use rusqlite::Connection;
+use serde::Serialize;
+use sinbrook_protocol::storage::StoredEntry;
+use sinbrook_protocol::trustline::{Side, Sides};
+use sinbrook_protocol::{Digest, LinkId, TrustlineId};
+use utoipa::ToSchema;
+
+use super::ReportError;
+use super::cursor::Cursor;
+use super::database::{EntryId, execute, find_row, query_rows};
+use super::projection::Snapshot;
+use super::statement::{Movement, read_entry_movements};
+use crate::api::entries::LogEntry;
+use crate::store::Reader;
+
+/// One entry and its effects.
+#[derive(Serialize, ToSchema)]
+pub(super) struct Change {
+    #[schema(value_type = String)]
+    trustline_id: TrustlineId,
+    peer_name: String,
+    entry: LogEntry,
+    /// What the entry booked and which invoices that paid, as in a statement.
+    movements: Vec<Movement>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct ChangePage {
+    items: Vec<Change>,
+    /// Never null: keep it, and ask again later for what is new.
+    next_cursor: String,
+    /// Whether more changes are ready now.
+    has_more: bool,
+}
+
+/// Adds entries to the end of the feed.
+pub(super) struct Appender<'a> {
+    connection: &'a Connection,
+    checksum: i64,
+}
+
+impl<'a> Appender<'a> {
+    pub fn open(connection: &'a Connection) -> rusqlite::Result<Self> {
+        let sql = "SELECT checksum FROM changes ORDER BY position DESC LIMIT 1";
+        Ok(Self { connection, checksum: find_row(connection, sql, [], |row| row.get(0))?.unwrap_or(0) })
+    }
+
+    pub fn append_entry(&mut self, link: LinkId, stored: &StoredEntry) -> rusqlite::Result<()> {
+        let digest = Digest::compute(&[&self.checksum.to_be_bytes(), &stored.hash.0]);
+        self.checksum = i64::from_be_bytes(std::array::from_fn(|index| digest.0[index]));
+        let row = [EntryId::new(link, stored.sequence).0, self.checksum];
+        execute(self.connection, "INSERT INTO changes (entry_id, checksum) VALUES (?, ?)", row)
+    }
+}
+
+pub(super) fn list_changes(
+    snapshot: &Snapshot,
+    ledger: &Reader,
+    cursor: Option<Cursor>,
+    limit: usize,
+) -> Result<ChangePage, ReportError> {
+    let cursor @ Cursor(position, checksum) = cursor.unwrap_or_default();
+    let sql = "SELECT checksum FROM changes WHERE position = ?";
+    if cursor != Cursor::default()
+        && find_row(&snapshot.connection, sql, [position], |row| row.get(0))? != Some(checksum)
+    {
+        return Err(ReportError::CursorExpired);
+    }
+    let sql = "SELECT position, checksum, entry_id FROM changes WHERE position > ? ORDER BY position LIMIT ?";
+    let mut rows = query_rows(&snapshot.connection, sql, [position, limit as i64 + 1], |row| {
+        Ok((Cursor(row.get(0)?, row.get(1)?), EntryId(row.get(2)?)))
+    })?;
+    let has_more = rows.len() > limit;
+    rows.truncate(limit);
+    let next_cursor = rows.last().map_or(cursor, |(cursor, _)| *cursor).to_string();
+    let items = rows.iter().map(|&(_, id)| read_change(snapshot, ledger, id)).collect::<Result<_, _>>()?;
+    Ok(ChangePage { items, next_cursor, has_more })
+}
+
+fn read_change(snapshot: &Snapshot, ledger: &Reader, id: EntryId) -> Result<Change, ReportError> {
+    let trustline = snapshot.get_trustline(id);
+    let stored = ledger.read_confirmed_entries(trustline.link, id.get_sequence(), 1)?.pop();
+    let names = Sides(Side::ALL.map(|side| trustline.get_profile(side).name.clone()));
+    Ok(Change {
+        trustline_id: trustline.id,
+        peer_name: trustline.get_peer_name().into(),
+        entry: LogEntry::new(stored.ok_or(ReportError::Diverged)?, &names),
+        movements: read_entry_movements(snapshot, id)?,
+    })
+}

@@ -1,0 +1,52 @@
+//! Reporting periods.
+
+use jiff::civil;
+use serde::{Deserialize, Serialize};
+use sinbrook_protocol::Time;
+use utoipa::{IntoParams, ToSchema};
+
+use super::ReportError;
+use crate::calendar::to_protocol_date;
+
+pub(super) const MICROSECONDS_PER_DAY: i64 = 86_400_000_000;
+
+/// A range of UTC booking dates. Both ends are inclusive, and a missing end is unbounded.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams, ToSchema)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Period {
+    /// The first booking date, in UTC.
+    #[param(value_type = Option<String>, format = Date)]
+    #[schema(value_type = Option<String>, format = Date)]
+    pub from: Option<civil::Date>,
+    /// The last booking date, in UTC.
+    #[param(value_type = Option<String>, format = Date)]
+    #[schema(value_type = Option<String>, format = Date)]
+    pub to: Option<civil::Date>,
+}
+
+impl Period {
+    pub fn validate(self) -> Result<(), ReportError> {
+        match self.from.zip(self.to) {
+            Some((from, to)) if from > to => Err(ReportError::Invalid(format!("from {from} is after to {to}"))),
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns the first and the last booking time.
+    pub fn get_bounds(self) -> (Time, Time) {
+        let get_start = |date| i64::from(to_protocol_date(date).0) * MICROSECONDS_PER_DAY;
+        let last_time = self.to.map_or(i64::MAX, |to| get_start(to) + MICROSECONDS_PER_DAY - 1);
+        (Time(self.from.map_or(i64::MIN, get_start)), Time(last_time))
+    }
+}
+
+impl std::fmt::Display for Period {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match (self.from, self.to) {
+            (Some(from), Some(to)) => write!(formatter, "{from} to {to}"),
+            (Some(from), None) => write!(formatter, "since {from}"),
+            (None, Some(to)) => write!(formatter, "until {to}"),
+            (None, None) => write!(formatter, "all dates"),
+        }
+    }
+}

@@ -1,0 +1,268 @@
+//! Keeps the books in step with the ledger's confirmed entries.
+
+use std::path::{Path, PathBuf};
+use std::sync::{Mutex, PoisonError};
+use std::{fs, io};
+
+use rusqlite::{Connection, ErrorCode, OpenFlags, params};
+use sinbrook_protocol::storage::{StoredEntry, TrustlineRecord};
+use sinbrook_protocol::trustline::{Head, Profile, Side};
+use sinbrook_protocol::{Digest, LinkId, PublicKey, TrustlineId};
+
+use super::allocation::allocate_entry;
+use super::database::{Direction, EntryId, FORMAT_VERSION, TABLES, execute, query_rows};
+use super::{ReportError, feed};
+use crate::store::{LEDGER_FILE_NAME, Reader};
+
+/// The number of entries that are read from the ledger at a time.
+const READ_BATCH_SIZE: usize = 1_000;
+
+/// A transaction ends with the first trustline that takes it above this number of entries.
+const TRANSACTION_SIZE: u64 = 50_000;
+
+/// The derived database of one node. Nothing is opened or created before the first read.
+pub(super) struct Projection {
+    data_directory: PathBuf,
+    own_key: PublicKey,
+    writer: Mutex<Option<Connection>>,
+}
+
+/// A trustline from this firm's side.
+pub(super) struct Trustline {
+    pub link: LinkId,
+    pub id: TrustlineId,
+    pub side: Side,
+    pub record: TrustlineRecord,
+}
+
+/// The books at one moment, with the trustlines that they cover exactly.
+pub(super) struct Snapshot {
+    pub connection: Connection,
+    pub own_key: PublicKey,
+    /// Indexed by link.
+    pub trustlines: Vec<Trustline>,
+}
+
+impl Trustline {
+    pub fn from_records(own_key: PublicKey, records: Vec<TrustlineRecord>) -> Vec<Self> {
+        let build_trustline = |(record, index): (TrustlineRecord, u32)| Self {
+            link: LinkId(index),
+            id: TrustlineId::from_keys(own_key, record.peer_key),
+            side: Side::from_keys(own_key, record.peer_key),
+            record,
+        };
+        records.into_iter().zip(0..).map(build_trustline).collect()
+    }
+
+    pub fn get_profile(&self, side: Side) -> &Profile {
+        &self.record.state.parties[side].profile
+    }
+
+    pub fn get_peer_name(&self) -> &str {
+        &self.get_profile(self.side.get_opposite()).name
+    }
+
+    pub fn get_currency(&self) -> &str {
+        // The two are equal, or one side has not opened yet and has an empty one.
+        Side::ALL.map(|side| self.get_profile(side).currency.as_str()).into_iter().max().unwrap_or_default()
+    }
+
+    /// Returns the direction of the debt to `creditor`.
+    pub fn get_direction(&self, creditor: Side) -> Direction {
+        if creditor == self.side { Direction::Receivable } else { Direction::Payable }
+    }
+
+    pub fn get_creditor_side(&self, direction: Direction) -> Side {
+        if direction == Direction::Receivable { self.side } else { self.side.get_opposite() }
+    }
+
+    pub fn get_creditor_name(&self, direction: Direction) -> &str {
+        &self.get_profile(self.get_creditor_side(direction)).name
+    }
+
+    /// Passes the entries from `first_sequence` to the record's head to `visit`, in bounded memory.
+    pub fn visit_entries(
+        &self,
+        ledger: &Reader,
+        mut first_sequence: u64,
+        mut visit: impl FnMut(&StoredEntry) -> Result<(), ReportError>,
+    ) -> Result<(), ReportError> {
+        let entry_count = self.record.state.head.entry_count;
+        while first_sequence <= entry_count {
+            let limit = READ_BATCH_SIZE.min((entry_count + 1 - first_sequence) as usize);
+            let entries = ledger.read_confirmed_entries(self.link, first_sequence, limit)?;
+            if entries.is_empty() {
+                return Err(ReportError::Diverged);
+            }
+            entries.iter().try_for_each(&mut visit)?;
+            first_sequence += entries.len() as u64;
+        }
+        Ok(())
+    }
+}
+
+impl Snapshot {
+    pub fn get_trustline(&self, entry: EntryId) -> &Trustline {
+        &self.trustlines[entry.get_link().get_index()]
+    }
+
+    /// Returns the link of `id`, or `None` if no trustline is asked for.
+    pub fn find_link(&self, id: Option<TrustlineId>) -> Result<Option<LinkId>, ReportError> {
+        let find_trustline = |id| self.trustlines.iter().find(|trustline| trustline.id == id);
+        id.map(|id| find_trustline(id).map(|trustline| trustline.link).ok_or(ReportError::UnknownTrustline(id)))
+            .transpose()
+    }
+}
+
+impl Projection {
+    pub fn new(data_directory: &Path, own_key: PublicKey) -> Self {
+        Self { data_directory: data_directory.into(), own_key, writer: Mutex::new(None) }
+    }
+
+    /// Returns whether anyone has read this node's books.
+    pub fn has_file(&self) -> bool {
+        self.get_path("").exists()
+    }
+
+    /// Applies the entries that are new in `ledger`, and returns the result. Books that are corrupt, of another
+    /// version or not a prefix of `ledger` are rebuilt.
+    pub fn catch_up(&self, ledger: &Reader) -> Result<Snapshot, ReportError> {
+        let mut writer = self.writer.lock().unwrap_or_else(PoisonError::into_inner);
+        let trustlines = Trustline::from_records(self.own_key, ledger.read_trustlines()?);
+        // After an error the connection is dropped, which rolls its transaction back.
+        *writer = Some(match self.apply_new_entries(writer.take(), ledger, &trustlines) {
+            Err(error) if needs_rebuild(&error) => {
+                tracing::warn!("rebuilding the books: {error}");
+                self.remove_files()?;
+                self.apply_new_entries(None, ledger, &trustlines)?
+            }
+            result => result?,
+        });
+        let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_NO_MUTEX;
+        let connection = Connection::open_with_flags(self.get_path(""), flags)?;
+        // The first read fixes the snapshot, so it must happen under the lock.
+        connection.execute_batch("BEGIN")?;
+        read_version(&connection)?;
+        Ok(Snapshot { connection, own_key: self.own_key, trustlines })
+    }
+
+    /// Deletes the books if `error` shows that they are damaged, so that the next read rebuilds them.
+    pub fn discard_if_damaged(&self, error: &ReportError) {
+        if needs_rebuild(error) {
+            let mut writer = self.writer.lock().unwrap_or_else(PoisonError::into_inner);
+            *writer = None;
+            self.remove_files().unwrap_or_else(|error| tracing::error!("cannot delete the damaged books: {error}"));
+        }
+    }
+
+    fn get_path(&self, suffix: &str) -> PathBuf {
+        self.data_directory.join(format!("{LEDGER_FILE_NAME}-books{suffix}"))
+    }
+
+    fn remove_files(&self) -> io::Result<()> {
+        ["-wal", "-shm", ""].into_iter().try_for_each(|suffix| match fs::remove_file(self.get_path(suffix)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result,
+        })
+    }
+
+    fn open_writer(&self) -> Result<Connection, ReportError> {
+        let connection = Connection::open(self.get_path(""))?;
+        // With NORMAL a commit does not sync. A power loss may undo the last ones, but cannot corrupt the file.
+        connection.execute_batch(
+            "PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL; PRAGMA journal_size_limit = 4194304;
+             PRAGMA cache_size = -32768;",
+        )?;
+        match read_version(&connection)? {
+            0 => create_tables(&connection)?,
+            FORMAT_VERSION => {}
+            _ => return Err(ReportError::Diverged),
+        }
+        Ok(connection)
+    }
+
+    fn apply_new_entries(
+        &self,
+        writer: Option<Connection>,
+        ledger: &Reader,
+        trustlines: &[Trustline],
+    ) -> Result<Connection, ReportError> {
+        let connection = writer.map_or_else(|| self.open_writer(), Ok)?;
+        let heads = read_heads(&connection, trustlines)?;
+        let mut uncommitted_count = 0;
+        connection.execute_batch("BEGIN")?;
+        for (trustline, head) in trustlines.iter().zip(heads) {
+            if head != trustline.record.state.head {
+                uncommitted_count += apply_trustline(&connection, ledger, trustline, head)?;
+            }
+            if uncommitted_count > TRANSACTION_SIZE {
+                connection.execute_batch("COMMIT; BEGIN")?;
+                uncommitted_count = 0;
+            }
+        }
+        connection.execute_batch("COMMIT; PRAGMA shrink_memory")?;
+        Ok(connection)
+    }
+}
+
+/// Prepares an empty database for [`allocate_entry`].
+pub(super) fn create_tables(connection: &Connection) -> rusqlite::Result<()> {
+    connection.execute_batch(&format!("BEGIN; {TABLES} PRAGMA user_version = {FORMAT_VERSION}; COMMIT"))
+}
+
+fn read_version(connection: &Connection) -> rusqlite::Result<i32> {
+    connection.pragma_query_value(None, "user_version", |row| row.get(0))
+}
+
+fn needs_rebuild(error: &ReportError) -> bool {
+    match error {
+        ReportError::Database(error) => {
+            matches!(error.sqlite_error_code(), Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase))
+        }
+        error => matches!(error, ReportError::Diverged),
+    }
+}
+
+/// Returns the head up to which the books cover each of `trustlines`.
+fn read_heads(connection: &Connection, trustlines: &[Trustline]) -> Result<Vec<Head>, ReportError> {
+    let rows = query_rows(connection, "SELECT * FROM heads", [], |row| {
+        let head = Head { entry_count: row.get::<_, i64>(2)? as u64, hash: Digest(row.get(3)?) };
+        Ok((LinkId(row.get(0)?), row.get::<_, bool>(1)?, head))
+    })?;
+    let mut heads = vec![None; trustlines.len()];
+    for (link, is_sequencer, head) in rows {
+        match trustlines.get(link.get_index()) {
+            Some(trustline) if is_sequencer == (trustline.side == Side::Sequencer) => {
+                heads[link.get_index()] = Some(head);
+            }
+            _ => return Err(ReportError::Diverged),
+        }
+    }
+    let heads = heads.into_iter().zip(trustlines);
+    Ok(heads.map(|(head, trustline)| head.unwrap_or_else(|| Head::from_trustline(trustline.id))).collect())
+}
+
+/// Applies the entries after `head`, and returns their number. The hash chain shows whether they continue it.
+fn apply_trustline(
+    connection: &Connection,
+    ledger: &Reader,
+    trustline: &Trustline,
+    mut head: Head,
+) -> Result<u64, ReportError> {
+    let applied_count = head.entry_count;
+    let mut feed = feed::Appender::open(connection)?;
+    trustline.visit_entries(ledger, applied_count + 1, |stored| {
+        head = head.chain_entry(&stored.entry);
+        if head.hash != stored.hash {
+            return Err(ReportError::Diverged);
+        }
+        allocate_entry(connection, trustline.link, trustline.side, stored)?;
+        Ok(feed.append_entry(trustline.link, stored)?)
+    })?;
+    if head != trustline.record.state.head {
+        return Err(ReportError::Diverged);
+    }
+    let row = params![trustline.link.0, trustline.side == Side::Sequencer, head.entry_count as i64, head.hash.0];
+    execute(connection, "REPLACE INTO heads VALUES (?, ?, ?, ?)", row)?;
+    Ok(head.entry_count - applied_count)
+}

@@ -1,0 +1,134 @@
+//! The routes that return a page.
+
+use axum::extract::State;
+use serde::Serialize;
+use sinbrook_protocol::{Signer, TrustlineId};
+use utoipa::ToSchema;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::{find_stale_links, read_link_statuses};
+use crate::api::{ApiError, AppState, ErrorBody, Json, Page, PageQuery, Query};
+use crate::report::ReportError;
+use crate::report::attention::{self, AttentionFilter, AttentionItem};
+use crate::report::cleared::{self, ClearedPage, ClearedQuery};
+use crate::report::cursor::Cursor;
+use crate::report::feed::{self, ChangePage};
+use crate::report::lists::{self, Filter, HoldFilter, InvoiceFilter, ListedHold, ListedInvoice};
+use crate::report::period::Period;
+use crate::report::projection::{Snapshot, Trustline};
+use crate::store::Reader;
+
+/// A page that says whether it may be incomplete.
+#[derive(Serialize, ToSchema)]
+struct CheckedPage<T> {
+    #[serde(flatten)]
+    page: T,
+    /// The number of covered trustlines that have not compared their log with the peer's since this node started.
+    /// After a restore from an old backup they may lack entries.
+    stale_trustline_count: usize,
+}
+
+pub(super) fn build_router() -> OpenApiRouter<AppState> {
+    OpenApiRouter::new()
+        .routes(routes!(list_invoices))
+        .routes(routes!(list_holds))
+        .routes(routes!(list_cleared))
+        .routes(routes!(list_changes))
+        .routes(routes!(list_attention))
+}
+
+/// Runs `list` with the cursor and the limit of `page`. The page covers `trustline_id`, or all trustlines.
+async fn read_page<T: Send + 'static>(
+    state: AppState,
+    page: PageQuery,
+    trustline_id: Option<TrustlineId>,
+    list: impl FnOnce(&Snapshot, &Reader, Option<Cursor>, usize) -> Result<T, ReportError> + Send + 'static,
+) -> Result<Json<CheckedPage<T>>, ApiError> {
+    let (cursor, limit) = (page.parse_cursor()?, page.get_limit()?);
+    let (books, statuses) = (state.books.clone(), read_link_statuses(&state).await);
+    let query = move |ledger: &Reader| {
+        Ok(books.run_query(ledger, |snapshot| {
+            let stale_trustline_count = find_stale_links(&statuses, snapshot.find_link(trustline_id)?).len();
+            Ok(Json(CheckedPage { page: list(snapshot, ledger, cursor, limit)?, stale_trustline_count }))
+        })?)
+    };
+    state.read_ledger(query).await
+}
+
+/// List saved invoices with their remainders, newest first
+#[utoipa::path(get, path = "/v1/invoices", tag = "books", params(Filter, InvoiceFilter, PageQuery),
+    responses((status = 200, body = CheckedPage<Page<ListedInvoice>>)))]
+async fn list_invoices(
+    State(state): State<AppState>,
+    Query(filter): Query<Filter>,
+    Query(invoice_filter): Query<InvoiceFilter>,
+    Query(page): Query<PageQuery>,
+) -> Result<Json<CheckedPage<Page<ListedInvoice>>>, ApiError> {
+    read_page(state, page, filter.trustline_id, move |snapshot, _, cursor, limit| {
+        lists::list_invoices(snapshot, &filter, &invoice_filter, cursor, limit)
+    })
+    .await
+}
+
+/// List open disputes and announced payments, newest first
+#[utoipa::path(get, path = "/v1/holds", tag = "books", params(Filter, HoldFilter, PageQuery),
+    responses((status = 200, body = CheckedPage<Page<ListedHold>>)))]
+async fn list_holds(
+    State(state): State<AppState>,
+    Query(filter): Query<Filter>,
+    Query(hold_filter): Query<HoldFilter>,
+    Query(page): Query<PageQuery>,
+) -> Result<Json<CheckedPage<Page<ListedHold>>>, ApiError> {
+    read_page(state, page, filter.trustline_id, move |snapshot, _, cursor, limit| {
+        lists::list_holds(snapshot, &filter, &hold_filter, cursor, limit)
+    })
+    .await
+}
+
+/// List the debt that set-offs cleared over time
+#[utoipa::path(get, path = "/v1/cleared", tag = "books", params(ClearedQuery, Period, PageQuery),
+    responses((status = 200, body = CheckedPage<ClearedPage>)))]
+async fn list_cleared(
+    State(state): State<AppState>,
+    Query(query): Query<ClearedQuery>,
+    Query(period): Query<Period>,
+    Query(page): Query<PageQuery>,
+) -> Result<Json<CheckedPage<ClearedPage>>, ApiError> {
+    period.validate()?;
+    read_page(state, page, None, move |snapshot, _, cursor, limit| {
+        cleared::list_cleared(snapshot, query.interval, period, cursor, limit)
+    })
+    .await
+}
+
+/// Read the change feed
+///
+/// It has every entry that both ends have saved, once, and in log order within each trustline.
+#[utoipa::path(get, path = "/v1/changes", tag = "books", params(PageQuery), responses(
+    (status = 200, body = CheckedPage<ChangePage>),
+    (status = 410, description = "A rebuild changed the entries before the cursor", body = ErrorBody)))]
+async fn list_changes(
+    State(state): State<AppState>,
+    Query(page): Query<PageQuery>,
+) -> Result<Json<CheckedPage<ChangePage>>, ApiError> {
+    read_page(state, page, None, feed::list_changes).await
+}
+
+/// List what needs attention, most urgent first
+#[utoipa::path(get, path = "/v1/attention", tag = "books", params(AttentionFilter, PageQuery),
+    responses((status = 200, body = Page<AttentionItem>)))]
+async fn list_attention(
+    State(state): State<AppState>,
+    Query(filter): Query<AttentionFilter>,
+    Query(page): Query<PageQuery>,
+) -> Result<Json<Page<AttentionItem>>, ApiError> {
+    let (cursor, limit) = (page.parse_cursor()?, page.get_limit()?);
+    let (own_key, statuses) = (state.identity.get_public_key(), read_link_statuses(&state).await);
+    let now = sinbrook_protocol::Time(jiff::Timestamp::now().as_microsecond());
+    let query = move |ledger: &Reader| {
+        let trustlines = Trustline::from_records(own_key, ledger.read_trustlines()?);
+        Ok(Json(attention::list_attention(ledger, &trustlines, &statuses, now, &filter, cursor, limit)?))
+    };
+    state.read_ledger(query).await
+}

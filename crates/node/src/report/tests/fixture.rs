@@ -1,0 +1,208 @@
+//! Firms with real ledgers, to which a test appends entries directly.
+
+use std::collections::BTreeMap;
+
+use serde_json::Value;
+use sinbrook_protocol::discovery::ClaimId;
+use sinbrook_protocol::identity::{Authenticator, Secret};
+use sinbrook_protocol::lift::Verdict;
+use sinbrook_protocol::storage::{StoredEntry, TrustlineRecord, Write, WriteBatch};
+use sinbrook_protocol::trustline::*;
+use sinbrook_protocol::{Amount, Date, Identity, LinkId, Signer, Time, TrustlineId};
+use tempfile::TempDir;
+
+use crate::report::lists::{Filter, InvoiceFilter, list_invoices};
+use crate::report::period::{MICROSECONDS_PER_DAY, Period};
+use crate::report::projection::{Projection, Snapshot};
+use crate::report::statement::{Evidence, Format, Statement, StatementKind};
+use crate::store::{Reader, Store};
+
+/// 2027-01-01.
+const FIRST_DATE: i32 = 20_819;
+
+pub struct Firm {
+    pub identity: Identity,
+    pub profile: Profile,
+    pub directory: TempDir,
+    pub projection: Projection,
+}
+
+/// A trustline between two firms, which are named by their index.
+struct Log {
+    firms: [usize; 2],
+    state: TrustlineState,
+    entries: Vec<StoredEntry>,
+    documents: BTreeMap<DocumentKey, DocumentRecord>,
+}
+
+pub struct Network {
+    pub firms: Vec<Firm>,
+    logs: Vec<Log>,
+    now: Time,
+}
+
+impl Network {
+    /// Opens a trustline between the first firm and each other one.
+    pub fn new(names: &[&str]) -> Self {
+        let create_firm = |(name, seed): (&&str, u8)| {
+            let (identity, directory) = (Identity::from_seed([seed; 32]), TempDir::new().unwrap());
+            let projection = Projection::new(directory.path(), identity.get_public_key());
+            let profile = Profile { name: (*name).into(), address: None, currency: "EUR".into() };
+            Firm { identity, profile, directory, projection }
+        };
+        let firms = names.iter().zip(1..).map(create_firm).collect();
+        let mut network = Self { firms, logs: Vec::new(), now: Time(i64::from(FIRST_DATE) * MICROSECONDS_PER_DAY) };
+        for peer in 1..names.len() {
+            let state = TrustlineState::new(network.get_trustline_id(peer));
+            network.logs.push(Log { firms: [0, peer], state, entries: Vec::new(), documents: BTreeMap::new() });
+            for (issuer, other) in [(0, peer), (peer, 0)] {
+                let profile = Box::new(network.firms[issuer].profile.clone());
+                network.issue(issuer, other, "open", DocumentBody::Open { profile, terms: build_terms(None) });
+            }
+        }
+        network
+    }
+
+    pub fn get_trustline_id(&self, peer: usize) -> TrustlineId {
+        TrustlineId::from_keys(self.firms[0].identity.get_public_key(), self.firms[peer].identity.get_public_key())
+    }
+
+    pub fn advance_days(&mut self, day_count: i64) {
+        self.now = self.now.shift(day_count * MICROSECONDS_PER_DAY);
+    }
+
+    pub fn get_debt(&self, debtor: usize, creditor: usize) -> Amount {
+        self.logs[debtor.max(creditor) - 1].state.get_debt(self.get_side(debtor, creditor))
+    }
+
+    fn get_side(&self, firm: usize, peer: usize) -> Side {
+        Side::from_keys(self.firms[firm].identity.get_public_key(), self.firms[peer].identity.get_public_key())
+    }
+
+    pub fn append_entry(&mut self, author: usize, peer: usize, operation: Operation) -> Result<(), Rejection> {
+        let side = self.get_side(author, peer);
+        let log = &mut self.logs[author.max(peer) - 1];
+        let sequence = log.state.head.entry_count + 1;
+        let origin = match side {
+            Side::Sequencer => Origin::Sequencer,
+            Side::Follower => Origin::Follower { nonce: sequence, authenticator: Authenticator([0; 16]) },
+        };
+        self.now = self.now.shift(1);
+        let entry = Entry { booked_at: self.now, origin, operation };
+        let is_held = log.state.apply(&entry, &mut |key| log.documents.get(key).cloned())?.is_held;
+        let stored = StoredEntry { sequence, hash: log.state.head.hash, entry, is_held, sequencer_signature: None };
+        log.documents.extend(stored.get_index_items());
+        log.entries.push(stored);
+        Ok(())
+    }
+
+    pub fn issue(&mut self, issuer: usize, peer: usize, number: &str, body: DocumentBody) {
+        self.append_entry(issuer, peer, Operation::Document(Document { number: number.into(), body })).unwrap();
+    }
+
+    pub fn lift(&mut self, creditor: usize, debtor: usize, lift_index: u8, units: i64) {
+        self.append_entry(creditor, debtor, build_reserve(lift_index, units)).unwrap();
+        self.append_entry(creditor, debtor, build_settle(lift_index, true)).unwrap();
+    }
+
+    /// Replaces the ledger of `firm` with its current logs, and leaves its books alone.
+    pub fn write_ledger(&self, firm: usize) -> Reader {
+        let directory = self.firms[firm].directory.path();
+        for suffix in ["", "-wal", "-shm"] {
+            std::fs::remove_file(directory.join(format!("ledger.sqlite{suffix}"))).ok();
+        }
+        let mut writes = Vec::new();
+        for (log, index) in self.logs.iter().filter(|log| log.firms.contains(&firm)).zip(0..) {
+            let (peer, head) = (&self.firms[log.firms[0] + log.firms[1] - firm].identity, log.state.head);
+            let signature = peer.sign(&head.get_signed_message(self.get_trustline_id(log.firms[1])));
+            let (peer_key, peer_head) = (peer.get_public_key(), Some(SignedHead { head, signature }));
+            let record = TrustlineRecord { peer_key, dial_address: None, state: log.state.clone(), peer_head };
+            writes.push(Write::Trustline(LinkId(index), Box::new(record)));
+            writes.extend(log.entries.iter().map(|stored| Write::Entry(LinkId(index), Box::new(stored.clone()))));
+        }
+        Store::open(directory).unwrap().commit(WriteBatch { writes }).unwrap();
+        Reader::open(directory).unwrap()
+    }
+
+    pub fn read_books(&self, firm: usize) -> (Reader, Snapshot) {
+        let ledger = self.write_ledger(firm);
+        let snapshot = self.firms[firm].projection.catch_up(&ledger).unwrap();
+        (ledger, snapshot)
+    }
+
+    /// Returns `number remainder held_amount status` for each invoice, oldest first.
+    pub fn describe_invoices(&self, firm: usize) -> Vec<String> {
+        let page = list_invoices(&self.read_books(firm).1, &Filter::default(), &InvoiceFilter::default(), None, 1_000);
+        let items = serde_json::to_value(page.unwrap().items).unwrap();
+        let describe = |item| join_fields(item, &["number", "remainder", "held_amount", "status"]);
+        items.as_array().unwrap().iter().rev().map(describe).collect()
+    }
+
+    /// Returns the statement that `firm` makes of its first trustline, or of all.
+    pub fn write_statement(&self, firm: usize, scope: Scope, period: Period, format: Format) -> String {
+        let ((ledger, snapshot), firm) = (self.read_books(firm), &self.firms[firm]);
+        let statement = Statement::prepare(&snapshot, &firm.profile, scope.0, scope.1, period).unwrap();
+        let evidence = Evidence::collect(&statement, &ledger, &firm.identity).unwrap();
+        let mut output = Vec::new();
+        statement.write(format, Some(&evidence), &mut output).unwrap();
+        String::from_utf8(output).unwrap()
+    }
+}
+
+pub type Scope = (StatementKind, Option<LinkId>);
+pub const COUNTERPARTY: Scope = (StatementKind::Counterparty, Some(LinkId(0)));
+pub const TRUSTLINE_SET_OFFS: Scope = (StatementKind::SetOffs, Some(LinkId(0)));
+pub const ALL_SET_OFFS: Scope = (StatementKind::SetOffs, None);
+
+pub fn join_fields(object: &Value, names: &[&str]) -> String {
+    names.iter().map(|name| object[name].as_str().unwrap()).collect::<Vec<_>>().join(" ")
+}
+
+/// Returns the days from `first_day` to `last_day` of January 2027.
+pub fn build_period(first_day: i8, last_day: i8) -> Period {
+    let [from, to] = [first_day, last_day].map(|day| Some(jiff::civil::date(2027, 1, day)));
+    Period { from, to }
+}
+
+pub fn build_terms(approval_units: Option<i64>) -> Terms {
+    let daily_approval_limit = approval_units.map(|units| Amount(units * 100));
+    Terms { granted_limit: Amount::MAX, accepted_limit: Amount::MAX, daily_approval_limit }
+}
+
+pub fn build_invoice(units: i64, due_day: i32) -> DocumentBody {
+    DocumentBody::Invoice { amount: Amount(units * 100), issue_date: None, due_date: Some(Date(FIRST_DATE + due_day)) }
+}
+
+pub fn build_credit_note(units: i64, invoice: Option<&str>) -> DocumentBody {
+    DocumentBody::CreditNote { amount: Amount(units * 100), invoice: invoice.map(Into::into), issue_date: None }
+}
+
+pub fn build_payment(units: i64, invoices: &[&str], announcement: Option<&str>) -> DocumentBody {
+    let (invoices, announcement) =
+        (invoices.iter().map(|&number| number.into()).collect(), announcement.map(Into::into));
+    DocumentBody::Payment { amount: Amount(units * 100), invoices, announcement }
+}
+
+pub fn build_hold(units: i64, reason: HoldReason, invoices: &[&str]) -> DocumentBody {
+    let invoices = invoices.iter().map(|&number| number.into()).collect();
+    DocumentBody::Hold { amount: Amount(units * 100), reason, invoices }
+}
+
+pub fn build_reserve(lift_index: u8, units: i64) -> Operation {
+    Operation::Reserve(Reserve {
+        lift_id: Secret([lift_index; 32]).get_lift_id(),
+        amount: Amount(units * 100),
+        position: 0,
+        hop_count: 3,
+        start_times: Sides::default(),
+        claim_id: ClaimId(0),
+        plan_epoch: 0,
+    })
+}
+
+pub fn build_settle(lift_index: u8, is_committed: bool) -> Operation {
+    let secret = Secret([lift_index; 32]);
+    let outcome = if is_committed { Outcome::Committed(secret) } else { Outcome::Aborted };
+    let (follower_verdict, consent) = (Verdict::Abort, Authenticator([0; 16]));
+    Operation::Settle(Settle { lift_id: secret.get_lift_id(), outcome, follower_verdict, consent })
+}

@@ -1,0 +1,193 @@
+//! Lists, the feed, and catching up with a ledger that was replaced. Firm 0 trades with firms 1 and 2.
+
+use std::time::Duration;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+use sinbrook_protocol::identity::Secret;
+use sinbrook_protocol::lift::{Split, SplitEdge};
+use sinbrook_protocol::storage::{Refusal, Write, WriteBatch};
+use sinbrook_protocol::trustline::{Document, DocumentBody, HoldReason, Outcome, Rejection, Terms};
+use sinbrook_protocol::{Amount, LinkId};
+
+use super::fixture::*;
+use crate::report::ReportError;
+use crate::report::attention::{LinkStatus, list_attention};
+use crate::report::cleared::{Interval, list_cleared};
+use crate::report::cursor::Cursor;
+use crate::report::feed::list_changes;
+use crate::report::lists::{list_holds, list_invoices};
+use crate::report::period::Period;
+use crate::store::Store;
+
+fn create_network() -> Network {
+    let mut network = Network::new(&["Mill", "Bäckerei", "Farm"]);
+    network.issue(0, 1, "S_1", build_invoice(100, 10));
+    network.issue(2, 0, "F-1", build_invoice(500, 10));
+    network.issue(0, 1, "S-2", build_invoice(200, 20));
+    network.lift(0, 1, 1, 100);
+    network.lift(2, 0, 1, 100);
+    network
+}
+
+fn parse_query<T: DeserializeOwned>(query: &str) -> T {
+    axum::extract::Query::try_from_uri(&format!("/?{query}").parse().unwrap()).unwrap().0
+}
+
+/// Reads a list in pages of one item, and returns `fields` of each item.
+fn read_all<T: Serialize>(fields: &[&str], list: impl Fn(Option<Cursor>) -> Result<T, ReportError>) -> Vec<String> {
+    let (mut items, mut cursor) = (Vec::new(), None);
+    loop {
+        let page = json!(list(cursor).unwrap());
+        items.extend(page["items"].as_array().unwrap().iter().map(|item| join_fields(item, fields)));
+        cursor = page["next_cursor"].as_str().map(|cursor| cursor.parse().unwrap());
+        if cursor.is_none() {
+            return items;
+        }
+    }
+}
+
+#[test]
+fn filters_and_pages_invoices() {
+    let network = create_network();
+    let snapshot = network.read_books(0).1;
+    for (query, expected) in [
+        ("", "S-2 F-1 S_1"),
+        ("direction=payable", "F-1"),
+        ("status=unpaid", "S-2 F-1"),
+        ("status=paid&direction=receivable", "S_1"),
+        ("search=s_", "S_1"),
+        ("search=%25", ""),
+        ("search=B%C3%84CK", "S-2 S_1"),
+        (&format!("trustline_id={}", network.get_trustline_id(1)), "S-2 S_1"),
+    ] {
+        let list = |cursor| list_invoices(&snapshot, &parse_query(query), &parse_query(query), cursor, 1);
+        assert_eq!(read_all(&["number"], list).join(" "), expected, "{query}");
+    }
+}
+
+#[test]
+fn lists_only_open_holds() {
+    let mut network = create_network();
+    network.issue(1, 0, "T1", build_hold(50, HoldReason::Payment, &[]));
+    network.issue(1, 0, "T2", build_hold(60, HoldReason::Payment, &[]));
+    network.issue(0, 2, "D1", build_hold(70, HoldReason::Dispute, &["F-1"]));
+    network.issue(0, 1, "P1", build_payment(50, &[], Some("T1")));
+    let snapshot = network.read_books(0).1;
+    let list = |query, cursor| list_holds(&snapshot, &parse_query(query), &parse_query(query), cursor, 1);
+    let fields = ["number", "reason", "direction", "amount"];
+    assert_eq!(
+        read_all(&fields, |cursor| list("", cursor)),
+        ["D1 dispute payable 70.00", "T2 payment receivable 60.00"]
+    );
+    assert_eq!(json!(list("reason=payment", None).unwrap())["items"][0]["invoices"], json!(["S-2"]));
+}
+
+#[test]
+fn sums_cleared_debt_by_interval() {
+    let mut network = create_network();
+    network.advance_days(1);
+    network.lift(0, 1, 2, 7);
+    network.advance_days(30);
+    network.issue(1, 0, "B-1", build_invoice(3, 0));
+    let snapshot = network.read_books(0).1;
+    let list = |cursor| list_cleared(&snapshot, Interval::Month, Period::default(), cursor, 1);
+    let expected = ["2027-02-01T00:00:00Z 0.00 0.00 3.00", "2027-01-01T00:00:00Z 107.00 100.00 0.00"];
+    assert_eq!(read_all(&["start", "receivable", "payable", "bilateral"], list), expected);
+    let page = json!(list_cleared(&snapshot, Interval::Day, build_period(2, 31), None, 1).unwrap());
+    assert_eq!(page["total"], json!({"receivable": "7.00", "payable": "0.00", "bilateral": "0.00"}));
+}
+
+fn read_feed(network: &Network, previous_page: &Value) -> Result<Value, ReportError> {
+    let (ledger, snapshot) = network.read_books(0);
+    let cursor = previous_page["next_cursor"].as_str().map(|cursor| cursor.parse().unwrap());
+    list_changes(&snapshot, &ledger, cursor, 1_000).map(|page| json!(page))
+}
+
+#[test]
+fn the_feed_continues_after_its_cursor_or_refuses_it() {
+    let mut network = create_network();
+    let first_page = read_feed(&network, &Value::Null).unwrap();
+    assert_eq!(first_page["items"].as_array().unwrap().len(), 11);
+    network.firms[0].projection.discard_if_damaged(&ReportError::Diverged);
+    let empty_page = read_feed(&network, &first_page).unwrap();
+    assert_eq!((&empty_page["items"], &empty_page["next_cursor"]), (&json!([]), &first_page["next_cursor"]));
+
+    network.issue(0, 1, "P1", build_payment(50, &[], None));
+    let second_page = read_feed(&network, &first_page).unwrap();
+    assert_eq!(second_page["items"].as_array().unwrap().len(), 1);
+    assert_eq!(second_page["items"][0]["movements"][0]["allocations"][0]["remainder"], "150.00");
+    // This rebuild puts the payment before the entries of the second trustline, where the cursor would skip it.
+    network.firms[0].projection.discard_if_damaged(&ReportError::Diverged);
+    assert!(matches!(read_feed(&network, &first_page), Err(ReportError::CursorExpired)));
+}
+
+#[test]
+fn the_books_follow_a_ledger_that_was_replaced() {
+    let mut network = create_network();
+    let all_invoices = network.describe_invoices(0);
+    let mut replace_logs = |mut other: Network, expected: &[String]| {
+        std::mem::swap(&mut network.firms[0], &mut other.firms[0]);
+        assert_eq!(other.describe_invoices(0), expected);
+        network = other;
+    };
+    replace_logs(Network::new(&["Mill", "Bäckerei", "Farm"]), &[]);
+    replace_logs(create_network(), &all_invoices);
+    replace_logs(Network::new(&["Mill"]), &[]);
+    for numbers in [&["A"][..], &["B"], &["C", "D"]] {
+        let mut other = Network::new(&["Mill", "Bäckerei"]);
+        numbers.iter().for_each(|number| other.issue(0, 1, number, build_invoice(1, 0)));
+        replace_logs(other, &numbers.iter().map(|number| format!("{number} 1.00 0.00 open")).collect::<Vec<_>>());
+    }
+}
+
+#[test]
+fn corrupt_books_are_rebuilt() {
+    let network = create_network();
+    std::fs::write(network.firms[0].directory.path().join("ledger.sqlite-books"), [7; 8192]).unwrap();
+    assert_eq!(network.describe_invoices(0).len(), 3);
+}
+
+#[test]
+fn lists_what_needs_attention() {
+    let mut network = create_network();
+    network.append_entry(0, 1, build_reserve(2, 20)).unwrap();
+    network.issue(0, 2, "D1", build_hold(70, HoldReason::Dispute, &[]));
+    network.issue(0, 1, "terms", DocumentBody::Limit(Terms { granted_limit: Amount(15_000), ..build_terms(None) }));
+    let (ledger, snapshot) = network.read_books(0);
+    let now = snapshot.trustlines[0].record.state.booked_at + Duration::from_secs(60);
+    let build_refusal = |number: &str, age_days: u32| {
+        let document = Document { number: number.into(), body: build_invoice(9, 0) };
+        let refused_at = now - Duration::from_hours(24) * age_days;
+        Write::Refusal(Box::new(Refusal { link: LinkId(0), document, rejection: Rejection::NotOpen, refused_at }))
+    };
+    let build_edge =
+        |link, outcome| Some(SplitEdge { link: LinkId(link), reserve_sequence: 5, settle_sequence: 6, outcome });
+    let (secret, amount) = (Secret([1; 32]), Amount(100));
+    let (upstream, downstream) = (build_edge(1, Outcome::Aborted), build_edge(0, Outcome::Committed(secret)));
+    let split = Split { lift_id: secret.get_lift_id(), amount, detected_at: now, upstream, downstream };
+    let refusals =
+        [("expired", 31), ("S-2", 0), ("S-3", 0), ("S-4", 0)].map(|(number, age)| build_refusal(number, age));
+    let writes = refusals.into_iter().chain([Write::Split(Box::new(split))]).collect();
+    Store::open(network.firms[0].directory.path()).unwrap().commit(WriteBatch { writes }).unwrap();
+
+    let statuses = [LinkStatus::default(), LinkStatus { is_offline: true, ..LinkStatus::default() }];
+    let read_list = |query, fields| {
+        read_all(fields, |cursor| {
+            list_attention(&ledger, &snapshot.trustlines, &statuses, now, &parse_query(query), cursor, 1)
+        })
+    };
+    let expected = [
+        "split_lift Bäckerei",
+        "refused_document Bäckerei",
+        "refused_document Bäckerei",
+        "over_limit Bäckerei",
+        "old_reservation Bäckerei",
+        "held Farm",
+        "peer_offline Farm",
+    ];
+    assert_eq!(read_list("", &["kind", "peer_name"]), expected);
+    assert_eq!(read_list("kind=over_limit", &["amount"]), ["50.00"]);
+    assert_eq!(read_list("search=farm+was+not+cancelled", &["amount"]), ["1.00"]);
+}

@@ -1,0 +1,85 @@
+//! Prints a list of the API as a table or as JSON.
+
+use std::io::{self, Write};
+
+use serde::Serialize;
+use serde_json::Value;
+
+use crate::connection::ConnectionArguments;
+
+/// The arguments of every command that prints one page of a list.
+#[derive(clap::Args, Serialize)]
+pub struct ListArguments {
+    /// The most items to print, up to 1000
+    #[arg(long, default_value_t = 100)]
+    limit: usize,
+    /// Continue after an earlier page
+    #[arg(long)]
+    cursor: Option<String>,
+    /// Print the API's JSON
+    #[arg(long)]
+    #[serde(skip)]
+    json: bool,
+    #[command(flatten)]
+    #[serde(skip)]
+    pub connection: ConnectionArguments,
+}
+
+impl ListArguments {
+    /// Prints the page of `path` for the fields of `filter`. A column is a field of the items, or a path such as
+    /// `entry/kind`.
+    pub fn print_list(&self, path: &str, filter: &impl Serialize, columns: &[&str]) -> anyhow::Result<()> {
+        let query = [build_query(self)?, build_query(filter)?].concat();
+        let page: Value = self.connection.connect()?.get(path, &borrow_query(&query))?;
+        if self.json {
+            return Ok(writeln!(io::stdout(), "{page:#}")?);
+        }
+        print_table(page["items"].as_array().map_or(&[], Vec::as_slice), columns)?;
+        if let Some(cursor) = page["next_cursor"].as_str() {
+            eprintln!("To continue: --cursor {cursor}");
+        }
+        if let Some(count @ 1..) = page["stale_trustline_count"].as_u64() {
+            eprintln!("warning: trustlines that have not caught up since the node started: {count}");
+        }
+        Ok(())
+    }
+}
+
+/// Returns the fields of `arguments` that have a value.
+pub fn build_query(arguments: &impl Serialize) -> serde_json::Result<Vec<(String, String)>> {
+    let Value::Object(fields) = serde_json::to_value(arguments)? else { return Ok(Vec::new()) };
+    Ok(fields
+        .into_iter()
+        .filter(|(_, value)| !value.is_null())
+        .map(|(name, value)| (name, format_cell(&value)))
+        .collect())
+}
+
+/// Returns `query` in the form that the client takes.
+pub fn borrow_query(query: &[(String, String)]) -> Vec<(&str, &str)> {
+    query.iter().map(|(name, value)| (name.as_str(), value.as_str())).collect()
+}
+
+fn print_table(items: &[Value], columns: &[&str]) -> io::Result<()> {
+    let headings = columns.iter().map(|column| column.rsplit('/').next().unwrap_or(column).to_uppercase()).collect();
+    let format_row = |item: &Value| -> Vec<String> {
+        columns.iter().map(|column| item.pointer(&format!("/{column}")).map(format_cell).unwrap_or_default()).collect()
+    };
+    let rows: Vec<_> = std::iter::once(headings).chain(items.iter().map(format_row)).collect();
+    let get_width = |index: usize| rows.iter().map(|row| row[index].chars().count()).max().unwrap_or(0);
+    let widths: Vec<_> = (0..columns.len()).map(get_width).collect();
+    for row in &rows {
+        let line: String = row.iter().zip(&widths).map(|(cell, width)| format!("{cell:width$}  ")).collect();
+        writeln!(io::stdout(), "{}", line.trim_end())?;
+    }
+    Ok(())
+}
+
+fn format_cell(value: &Value) -> String {
+    match value {
+        Value::Null => String::new(),
+        Value::String(text) => text.clone(),
+        Value::Array(items) => items.iter().map(format_cell).collect::<Vec<_>>().join(", "),
+        other => other.to_string(),
+    }
+}

@@ -1,0 +1,218 @@
+//! The commands that read the books: lists, statements, the journal, and offline verification.
+
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use clap::{Args, Subcommand, ValueEnum};
+use serde::Serialize;
+use serde_json::json;
+use sinbrook_node::report::verify_statement;
+
+use crate::connection::ConnectionArguments;
+use crate::listing::{ListArguments, borrow_query, build_query};
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// List invoices with their remainders, newest first
+    Invoices {
+        /// Only invoices with this status
+        #[arg(long, value_parser = ["unpaid", "open", "partly_paid", "held", "awaiting_approval", "paid"])]
+        status: Option<String>,
+        #[command(flatten)]
+        filter: Filter,
+        #[command(flatten)]
+        list: ListArguments,
+    },
+    /// List open disputes and announced payments, newest first
+    Holds {
+        /// Only disputes, or only announced payments
+        #[arg(long, value_parser = ["dispute", "payment"])]
+        reason: Option<String>,
+        #[command(flatten)]
+        filter: Filter,
+        #[command(flatten)]
+        list: ListArguments,
+    },
+    /// List the debt that set-offs cleared over time
+    Cleared {
+        /// The length of an interval
+        #[arg(long, default_value = "day", value_parser = ["minute", "hour", "day", "month"])]
+        interval: String,
+        #[command(flatten)]
+        period: Period,
+        #[command(flatten)]
+        list: ListArguments,
+    },
+    /// List what needs attention, most urgent first
+    Attention(ListArguments),
+    /// Read the feed of saved entries
+    Changes(ListArguments),
+    /// Write a set-off or counterparty statement
+    Statement(StatementArguments),
+    /// Write a period as an hledger journal
+    Journal(ExportArguments),
+    /// Check a JSON statement against the signed entries in it, without a node
+    Verify {
+        /// The statement
+        file: PathBuf,
+        /// Print the result as JSON
+        #[arg(long)]
+        json: bool,
+    },
+}
+
+#[derive(Args)]
+pub struct Filter {
+    /// Only this trustline
+    #[arg(long)]
+    trustline: Option<String>,
+    /// Only the peers' debts, or only this firm's
+    #[arg(long, value_parser = ["receivable", "payable"])]
+    direction: Option<String>,
+    /// A part of the number or of the peer's name
+    #[arg(long)]
+    search: Option<String>,
+}
+
+#[derive(Args, Serialize)]
+pub struct Period {
+    /// The first booking date, in UTC
+    #[arg(long, value_name = "YYYY-MM-DD")]
+    from: Option<String>,
+    /// The last booking date, in UTC
+    #[arg(long, value_name = "YYYY-MM-DD")]
+    to: Option<String>,
+}
+
+#[derive(Args, Serialize)]
+pub struct ExportArguments {
+    #[command(flatten)]
+    #[serde(flatten)]
+    period: Period,
+    /// Go ahead even if a trustline has not caught up since the node started
+    #[arg(long)]
+    allow_stale: bool,
+    /// The file to write, in place of the standard output
+    #[arg(long, value_name = "FILE")]
+    #[serde(skip)]
+    output: Option<PathBuf>,
+    #[command(flatten)]
+    #[serde(skip)]
+    connection: ConnectionArguments,
+}
+
+#[derive(Args)]
+pub struct StatementArguments {
+    /// What the statement lists
+    kind: StatementKind,
+    /// Only this trustline
+    #[arg(long, required_if_eq("kind", "counterparty"))]
+    trustline: Option<String>,
+    /// The default follows the extension of --output, or else is json
+    #[arg(long, value_parser = FORMATS)]
+    format: Option<String>,
+    /// The same as --format json
+    #[arg(long, conflicts_with = "format")]
+    json: bool,
+    /// Leave the signed logs out of the JSON form, which then cannot be verified
+    #[arg(long)]
+    no_evidence: bool,
+    #[command(flatten)]
+    export: ExportArguments,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum StatementKind {
+    /// Each set-off with the invoices that it paid
+    SetOffs,
+    /// Everything on one trustline, from the opening to the closing balance
+    Counterparty,
+}
+
+const FORMATS: [&str; 3] = ["json", "csv", "html"];
+
+pub fn run_command(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Invoices { status, filter, list } => {
+            let columns = ["peer_name", "direction", "number", "due_date", "amount", "remainder", "status"];
+            filter.print_list(&list, "/v1/invoices", ("status", status), &columns)
+        }
+        Command::Holds { reason, filter, list } => {
+            let columns = ["peer_name", "direction", "number", "reason", "amount", "invoices"];
+            filter.print_list(&list, "/v1/holds", ("reason", reason), &columns)
+        }
+        Command::Cleared { interval, period: Period { from, to }, list } => {
+            let filter = json!({"interval": interval, "from": from, "to": to});
+            list.print_list("/v1/cleared", &filter, &["start", "receivable", "payable", "bilateral"])
+        }
+        Command::Attention(list) => list.print_list("/v1/attention", &(), &["kind", "message"]),
+        Command::Changes(list) => {
+            let columns =
+                ["peer_name", "entry/sequence", "entry/booked_at", "entry/kind", "entry/number", "entry/amount"];
+            list.print_list("/v1/changes", &(), &columns)
+        }
+        Command::Statement(arguments) => write_statement(arguments),
+        Command::Journal(export) => export.download_file("/v1/journal", &()),
+        Command::Verify { file, json } => verify_file(&file, json),
+    }
+}
+
+impl Filter {
+    fn print_list(
+        self,
+        list: &ListArguments,
+        path: &str,
+        (name, value): (&str, Option<String>),
+        columns: &[&str],
+    ) -> anyhow::Result<()> {
+        let filter =
+            json!({"trustline_id": self.trustline, "direction": self.direction, "search": self.search, name: value});
+        list.print_list(path, &filter, columns)
+    }
+}
+
+impl ExportArguments {
+    /// Streams `path`. The output file appears only once it is complete.
+    fn download_file(&self, path: &str, parameters: &impl Serialize) -> anyhow::Result<()> {
+        let query = [build_query(self)?, build_query(parameters)?].concat();
+        let mut body = self.connection.connect()?.get_stream(path, &borrow_query(&query))?;
+        let Some(output) = &self.output else {
+            return io::copy(&mut body, &mut io::stdout().lock()).map(drop).context("the export is incomplete");
+        };
+        let mut write_file = || -> io::Result<()> {
+            let mut file = tempfile::NamedTempFile::new_in(output.parent().unwrap_or(output))?;
+            io::copy(&mut body, &mut file)?;
+            Ok(file.persist(output).map(drop)?)
+        };
+        write_file().with_context(|| format!("cannot export to {}", output.display()))
+    }
+}
+
+fn write_statement(arguments: StatementArguments) -> anyhow::Result<()> {
+    let StatementArguments { kind, trustline, format, json, no_evidence, export } = arguments;
+    let extension = export.output.as_deref().and_then(Path::extension).filter(|_| !json).unwrap_or_default();
+    let format = format.as_deref().or(FORMATS.into_iter().find(|format| extension.eq_ignore_ascii_case(format)));
+    let path = match kind {
+        StatementKind::SetOffs => "/v1/statements/set-offs",
+        StatementKind::Counterparty => "/v1/statements/counterparty",
+    };
+    export.download_file(path, &json!({"trustline_id": trustline, "format": format, "evidence": !no_evidence}))
+}
+
+fn verify_file(file: &Path, is_json: bool) -> anyhow::Result<()> {
+    let bytes = std::fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
+    let verification = verify_statement(&bytes)?;
+    let mut output = io::stdout().lock();
+    if is_json {
+        return Ok(writeln!(output, "{:#}", json!(verification))?);
+    }
+    writeln!(
+        output,
+        "Verified: all {} movements follow from entries that both firms signed.",
+        verification.movement_count
+    )?;
+    writeln!(output, "Totals: {}", verification.totals)?;
+    verification.agreements.iter().try_for_each(|agreement| writeln!(output, "{agreement}"))?;
+    Ok(writeln!(output, "Check that these keys are those of the firms.")?)
+}
