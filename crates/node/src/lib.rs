@@ -8,6 +8,7 @@ pub mod engine;
 pub mod import;
 mod peer;
 pub mod process;
+pub mod profile;
 pub mod report;
 pub mod store;
 pub mod table;

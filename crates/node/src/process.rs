@@ -18,6 +18,7 @@ use crate::api::{self, AppState};
 use crate::config::{Config, ConfigError, load_identity};
 use crate::engine::{Engine, EngineError};
 use crate::peer::{self, Endpoint};
+use crate::profile::announce_profile;
 use crate::store::{Store, StoreError};
 
 /// How long a new process waits for a killed one to release the data directory and the ports.
@@ -108,6 +109,7 @@ async fn serve(data_directory: &Path, config: Config, options: RunOptions) -> Re
     if let Some(listener) = peer_listener {
         tokio::spawn(peer::run_listener(listener, endpoint));
     }
+    tokio::spawn(announce_profile(handle.clone(), config.get_profile()));
     let public_key = identity.get_public_key();
     tracing::info!(name = config.name, %public_key, api_url = config.get_api_url(), "the node is running");
     let state = AppState::new(handle.clone(), config, data_directory, identity);

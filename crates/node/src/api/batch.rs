@@ -109,10 +109,6 @@ impl AppState {
         &self,
         items: Vec<Result<(LinkId, Document), ApiError>>,
     ) -> Vec<Result<Receipt, ApiError>> {
-        let mut documents = Vec::with_capacity(items.len());
-        let checks: Vec<_> = items.into_iter().map(|item| item.map(|document| documents.push(document))).collect();
-        let mut results = self.engine.submit_all(documents).await.into_iter();
-        let mut take_result = || Ok(results.next().expect("each document has a result")?.into());
-        checks.into_iter().map(|check| check.and_then(|()| take_result())).collect()
+        self.engine.submit_with(|_| items).await.into_iter().map(|result| result.map(Into::into)).collect()
     }
 }

@@ -53,8 +53,8 @@ pub(super) fn build_router() -> OpenApiRouter<AppState> {
     (status = 409, description = "The number is used with other content", body = super::ErrorBody),
     (status = 422, description = "It is over the limit, or invalid", body = super::ErrorBody)))]
 async fn post_invoice(State(state): State<AppState>, Json(invoice): Json<InvoiceRequest>) -> Result<Receipt, ApiError> {
-    let (link, document) = state.engine.look_up(|node| invoice.resolve(node)).await?;
-    Ok(state.engine.submit(link, document).await?.into())
+    let mut results = state.engine.submit_with(|node| vec![invoice.resolve(node)]).await;
+    results.remove(0).map(Into::into)
 }
 
 /// Issue up to 1,000 invoices
@@ -67,6 +67,7 @@ async fn post_invoices(
     Json(batch): Json<UnparsedBatch>,
 ) -> Result<Json<Batch<BatchResult<Receipt>>>, ApiError> {
     let invoices = batch.parse_items::<InvoiceRequest>()?;
-    let items = state.engine.look_up(|node| invoices.into_iter().map(|invoice| invoice?.resolve(node)).collect()).await;
-    Ok(Json(state.submit_items(items).await.into_iter().collect()))
+    let resolve_all = |node: &Node| invoices.into_iter().map(|invoice| invoice?.resolve(node)).collect();
+    let results = state.engine.submit_with(resolve_all).await;
+    Ok(Json(results.into_iter().map(|result| result.map(Into::into)).collect()))
 }

@@ -2,14 +2,15 @@
 
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
-use sinbrook_protocol::trustline::{Document, DocumentBody, Profile, Terms};
+use sinbrook_protocol::trustline::{Document, Profile, Terms};
 use sinbrook_protocol::{Amount, LinkId, Node, PublicKey, Signer, TrustlineId};
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::{ApiError, AppState, Batch, BatchResult, Json, SaveState, UnparsedBatch};
-use crate::config::{generate_random_bytes, validate_dial_address};
+use crate::config::validate_dial_address;
+use crate::profile::{build_open_document, find_pending_change};
 
 /// This firm's side of a trustline.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -89,17 +90,13 @@ fn add_trustline(
     }
     address.as_deref().map_or(Ok(()), validate_dial_address).map_err(ApiError::invalid)?;
     let terms = Terms { granted_limit, accepted_limit, daily_approval_limit };
-    let body = DocumentBody::Open { profile: Box::new(profile.clone()), terms };
-    let document = Document { number: hex::encode(generate_random_bytes::<8>()), body };
+    let document = build_open_document(profile, terms);
     document.validate().map_err(ApiError::invalid)?;
 
     let link = node.add_trustline(peer_key, address);
     let trustline = node.get_trustline(link);
     let party = &trustline.record.state.parties[trustline.side];
-    let is_change = |pending: &&Document| {
-        matches!(pending.body, DocumentBody::Open { .. } | DocumentBody::Limit(_) | DocumentBody::Close)
-    };
-    let document = match node.get_pending_documents(link).filter(is_change).last() {
+    let document = match find_pending_change(node, link) {
         Some(pending) if pending.body == document.body => Some(pending.clone()),
         None if trustline.has_caught_up && party.is_open && party.terms == terms && party.profile == *profile => None,
         _ => Some(document),

@@ -59,18 +59,31 @@ impl EngineHandle {
 
     /// Issues `documents` in order, and returns one result for each.
     pub async fn submit_all(&self, documents: Vec<(LinkId, Document)>) -> Vec<SubmitResult> {
-        if documents.is_empty() {
-            return Vec::new();
-        }
-        let (sender, results) = oneshot::channel();
+        self.submit_with(|_| documents.into_iter().map(Ok).collect()).await
+    }
+
+    /// Issues the documents that `build` derives from the node, before anything else changes it. Returns one result
+    /// for each item of `build`.
+    pub async fn submit_with<E: From<SubmitError> + Send + 'static>(
+        &self,
+        build: impl FnOnce(&Node) -> Vec<Result<(LinkId, Document), E>> + Send + 'static,
+    ) -> Vec<Result<DocumentState, E>> {
+        let (check_sender, checks) = oneshot::channel::<Vec<_>>();
+        let (result_sender, results) = oneshot::channel();
         self.send(|engine| {
+            let mut documents = Vec::new();
+            let items = build(&engine.node).into_iter();
+            check_sender.send(items.map(|item| item.map(|document| documents.push(document))).collect()).ok();
             let now = engine.clock.read_time();
-            let requests = engine.requests.add_submission(documents.len(), sender);
+            let requests = engine.requests.add_submission(documents.len(), result_sender);
             for (request, (link, document)) in requests.zip(documents) {
                 engine.node.submit_document(now, request, link, document);
             }
         });
-        receive(results).await
+        // Waiting for the later message first saves a wakeup.
+        let mut results = receive(results).await.into_iter();
+        let mut take_result = || results.next().expect("each document has a result").map_err(E::from);
+        receive(checks).await.into_iter().map(|check| check.and_then(|()| take_result())).collect()
     }
 
     /// Switches clearing for this run.

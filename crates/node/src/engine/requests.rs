@@ -24,7 +24,7 @@ pub struct Requests {
 }
 
 impl Requests {
-    /// Returns `count` ids, which must be at least one. `sender` gets their results together.
+    /// Returns `count` ids. `sender` gets their results together.
     pub fn add_submission(
         &mut self,
         count: usize,
@@ -32,7 +32,11 @@ impl Requests {
     ) -> impl Iterator<Item = RequestId> + use<> {
         let first_id = self.next_id;
         self.next_id += count as u64;
-        self.submissions.insert(first_id, Submission { results: vec![None; count], missing_count: count, sender });
+        if count == 0 {
+            sender.send(Vec::new()).ok();
+        } else {
+            self.submissions.insert(first_id, Submission { results: vec![None; count], missing_count: count, sender });
+        }
         (first_id..self.next_id).map(RequestId)
     }
 

@@ -113,3 +113,20 @@ fn queues_invoices_while_either_end_is_isolated() {
     follower.send_signal(Signal::USR2);
     assert_eq!(wait_for_agreement(&sequencer, &follower, trustline).len(), 2 + 2);
 }
+
+#[test]
+fn announces_a_new_name_and_address_and_keeps_the_terms() {
+    let ([mut node, peer], trustline) = launch_pair();
+    node.stop(Signal::TERM);
+    let moved = TestNode::create("Moved");
+    node.config.name = moved.config.name.clone();
+    node.config.listen_address = moved.config.listen_address;
+    node.config.advertised_address = moved.config.advertised_address.clone();
+    node.config.save(&node.data_directory).unwrap();
+    node.start();
+
+    wait_until("the peer has the new name", || peer.get_trustline(trustline).unwrap().peer_name == "Moved");
+    let view = peer.get_trustline(trustline).unwrap();
+    assert_eq!(view.peer_address, moved.config.advertised_address);
+    assert_eq!(view.payable_limit.to_string(), "1000000.00");
+}

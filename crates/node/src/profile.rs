@@ -1,0 +1,58 @@
+//! Tells peers when the firm's name or address in `config.toml` has changed.
+
+use std::time::Duration;
+
+use sinbrook_protocol::node::SubmitError;
+use sinbrook_protocol::trustline::{Document, DocumentBody, Profile, Terms};
+use sinbrook_protocol::{LinkId, Node};
+
+use crate::config::generate_random_bytes;
+use crate::engine::EngineHandle;
+
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// Returns a document that opens this firm's side of a trustline, or replaces its profile and terms.
+pub fn build_open_document(profile: &Profile, terms: Terms) -> Document {
+    let body = DocumentBody::Open { profile: Box::new(profile.clone()), terms };
+    Document { number: hex::encode(generate_random_bytes::<8>()), body }
+}
+
+/// Returns the last pending document of `link` that changes this firm's terms or opens or closes its side.
+pub fn find_pending_change(node: &Node, link: LinkId) -> Option<&Document> {
+    let is_change = |document: &&Document| {
+        matches!(document.body, DocumentBody::Open { .. } | DocumentBody::Limit(_) | DocumentBody::Close)
+    };
+    node.get_pending_documents(link).filter(is_change).last()
+}
+
+/// Enters `profile` into the log of every open trustline that has another name or address.
+pub async fn announce_profile(engine: EngineHandle, profile: Profile) {
+    loop {
+        let (counted_profile, new_profile) = (profile.clone(), profile.clone());
+        if engine.look_up(move |node| list_outdated_links(node, &counted_profile).next().is_none()).await {
+            return;
+        }
+        tokio::time::sleep(RETRY_DELAY).await;
+        let results = engine.submit_with::<SubmitError>(move |node| build_updates(node, &new_profile)).await;
+        if let Some(Err(error)) = results.into_iter().find(Result::is_err) {
+            return tracing::warn!("cannot announce the name and address in config.toml: {error}");
+        }
+    }
+}
+
+/// Returns each link whose log has another profile of this firm, with the firm's terms.
+fn list_outdated_links(node: &Node, profile: &Profile) -> impl Iterator<Item = (LinkId, Terms)> {
+    (0..node.get_link_count() as u32).map(LinkId).filter_map(move |link| {
+        let trustline = node.get_trustline(link);
+        let party = &trustline.record.state.parties[trustline.side];
+        (party.is_open && party.profile != *profile).then_some((link, party.terms))
+    })
+}
+
+fn build_updates(node: &Node, profile: &Profile) -> Vec<Result<(LinkId, Document), SubmitError>> {
+    // The document repeats the terms, so they must not be those of an old disk, nor be about to change.
+    list_outdated_links(node, profile)
+        .filter(|&(link, _)| node.get_trustline(link).has_caught_up && find_pending_change(node, link).is_none())
+        .map(|(link, terms)| Ok((link, build_open_document(profile, terms))))
+        .collect()
+}
