@@ -21,6 +21,11 @@ pub struct ConnectionArguments {
 }
 
 impl ConnectionArguments {
+    /// Returns whether any argument names a node.
+    pub fn is_given(&self) -> bool {
+        self.data_directory.is_some() || self.api_url.is_some()
+    }
+
     /// Returns a client of the node.
     pub fn connect(&self) -> anyhow::Result<Client> {
         match (&self.data_directory, &self.api_url, &self.api_token) {

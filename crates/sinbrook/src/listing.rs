@@ -60,7 +60,8 @@ pub fn borrow_query(query: &[(String, String)]) -> Vec<(&str, &str)> {
     query.iter().map(|(name, value)| (name.as_str(), value.as_str())).collect()
 }
 
-fn print_table(items: &[Value], columns: &[&str]) -> io::Result<()> {
+/// Prints `items` with one aligned column for each of `columns`.
+pub fn print_table(items: &[Value], columns: &[&str]) -> io::Result<()> {
     let headings = columns.iter().map(|column| column.rsplit('/').next().unwrap_or(column).to_uppercase()).collect();
     let format_row = |item: &Value| -> Vec<String> {
         columns.iter().map(|column| item.pointer(&format!("/{column}")).map(format_cell).unwrap_or_default()).collect()

@@ -1,8 +1,10 @@
 //! The `sinbrook` command line. Each module holds one command or group of commands.
 
 pub mod connection;
+mod import;
 mod init;
 mod listing;
+mod page;
 mod report;
 mod run;
 mod simulate;
@@ -25,6 +27,10 @@ enum Command {
     Init(init::Arguments),
     /// Run a firm's node until it is stopped
     Run(run::Arguments),
+    /// Print a link that opens the node's web page
+    Page(page::Arguments),
+    /// Post the invoices and credit notes of CSV, UBL or CII files
+    Import(import::Arguments),
     /// Run a workload in the deterministic simulator
     Simulate(simulate::Arguments),
     #[command(flatten)]
@@ -39,6 +45,8 @@ enum Command {
 fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Init(arguments) => init::run_command(arguments),
+        Command::Page(arguments) => page::run_command(arguments),
+        Command::Import(arguments) => import::run_command(arguments),
         Command::Run(arguments) => run::run_command(arguments),
         Command::Simulate(arguments) => simulate::run_command(arguments),
         Command::Report(command) => report::run_command(command),

@@ -6,6 +6,7 @@ mod clearing;
 pub mod entries;
 mod error;
 mod extract;
+pub mod imports;
 pub mod invoices;
 mod metrics;
 mod openapi;
@@ -13,6 +14,7 @@ pub mod opening;
 mod page;
 pub mod status;
 pub mod trustlines;
+pub mod web;
 
 use std::sync::Arc;
 
@@ -104,6 +106,7 @@ fn build_protected_router() -> OpenApiRouter<AppState> {
     OpenApiRouter::new()
         .merge(clearing::build_router())
         .merge(entries::build_router())
+        .merge(imports::build_router())
         .merge(invoices::build_router())
         .merge(metrics::build_router())
         .merge(opening::build_router())
@@ -114,7 +117,7 @@ fn build_protected_router() -> OpenApiRouter<AppState> {
 
 /// Returns the routes that show nothing about the firm.
 fn build_public_router() -> OpenApiRouter<AppState> {
-    OpenApiRouter::new().merge(openapi::build_router()).merge(status::build_health_router())
+    OpenApiRouter::new().merge(openapi::build_router()).merge(status::build_health_router()).merge(web::build_router())
 }
 
 /// Returns the whole API.

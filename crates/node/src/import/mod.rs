@@ -4,6 +4,7 @@
 
 mod dates;
 mod layouts;
+mod matching;
 mod rows;
 #[cfg(test)]
 mod tests;
@@ -12,10 +13,13 @@ mod xml;
 pub use dates::DateOrder;
 use encoding_rs::{Encoding, UTF_8};
 use jiff::civil::Date;
+pub use matching::{CounterpartyIndex, MatchError};
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::Amount;
+use sinbrook_protocol::trustline::{Document, DocumentBody};
 use utoipa::{IntoParams, ToSchema};
 
+use crate::calendar::to_protocol_date;
 use crate::table::{DecimalSeparator, TableError, decode_text};
 
 /// The largest file that is read.
@@ -163,6 +167,20 @@ pub fn parse_file(bytes: &[u8], options: &ImportOptions) -> Result<ParsedFile, I
     };
     let text = decode_text(bytes, encoding).map_err(ImportError::Encoding)?;
     if text.trim_start().starts_with('<') { xml::parse_xml(text.trim_start()) } else { rows::parse_csv(text, options) }
+}
+
+impl ImportItem {
+    /// Returns the document that this firm issues for the item.
+    pub fn to_document(&self) -> Document {
+        let (amount, issue_date) = (self.amount, self.issue_date.map(to_protocol_date));
+        let body = match self.kind {
+            ItemKind::Invoice => {
+                DocumentBody::Invoice { amount, issue_date, due_date: self.due_date.map(to_protocol_date) }
+            }
+            ItemKind::CreditNote => DocumentBody::CreditNote { amount, invoice: self.invoice.clone(), issue_date },
+        };
+        Document { number: self.number.clone(), body }
+    }
 }
 
 impl ParsedFile {

@@ -1,0 +1,122 @@
+// Tables with search, filters and pages.
+
+import { getJson } from "../api.js";
+import { createBox, createButton, createElement } from "../dom.js";
+import { formatKeyword } from "../format.js";
+import { createLiveRegion, refreshRegions } from "./live-region.js";
+
+/**
+ * @template T
+ * @typedef {object} Column
+ * @property {string} title
+ * @property {(item: T) => import("../dom.js").Child} render
+ * @property {"number" | "date" | "prose" | "actions"} [style]
+ */
+
+/**
+ * @template T
+ * @typedef {object} ListOptions
+ * @property {(query: import("../api.js").Query) => Promise<import("../types.js").Page<T>>} load
+ * @property {Column<T>[]} columns
+ * @property {string} [emptyText] Without it, the card of an empty list is hidden.
+ * @property {Record<string, Record<string, string>>} [filters] For each query parameter, its values with their labels.
+ */
+
+const PAGE_SIZE = 20;
+
+/**
+ * Returns a loader of the pages of an API list.
+ * @param {string} path
+ * @param {import("../api.js").Query} fixedQuery
+ */
+export function createApiLoader(path, fixedQuery = {}) {
+  return (/** @type {import("../api.js").Query} */ query) => getJson(path, { ...query, ...fixedQuery });
+}
+
+/**
+ * Returns a loader that searches and pages `items` in the browser.
+ * @template T
+ * @param {T[]} items
+ * @param {(item: T) => string} getSearchText
+ */
+export function createArrayLoader(items, getSearchText) {
+  return async (/** @type {import("../api.js").Query} */ { search, cursor, limit }) => {
+    const matches = items.filter((item) => getSearchText(item).toLowerCase().includes(String(search).toLowerCase()));
+    const start = Number(cursor ?? 0);
+    const end = start + Number(limit);
+    return { items: matches.slice(start, end), next_cursor: end < matches.length ? String(end) : null };
+  };
+}
+
+/** @param {string} keyword A state, whose style is in the style sheet. */
+export function createBadge(keyword) {
+  return createElement("span", { class: `badge ${keyword}` }, formatKeyword(keyword));
+}
+
+/** @param {{trustline_id: string, peer_name: string}} item */
+export function createTrustlineLink({ trustline_id, peer_name }) {
+  return createElement("a", { href: `#/trustlines/${trustline_id}` }, peer_name || "(not connected yet)");
+}
+
+/**
+ * @template T
+ * @param {Column<T>[]} columns
+ * @param {T[]} items
+ */
+function createTable(columns, items) {
+  const headers = columns.map(({ title, style }) => createElement("th", { class: style }, title));
+  const createRow = (/** @type {T} */ item) =>
+    createElement(
+      "tr",
+      {},
+      ...columns.map(({ title, style, render }) =>
+        createElement("td", { class: style, "data-title": title }, render(item)),
+      ),
+    );
+  const head = createElement("thead", {}, createElement("tr", {}, ...headers));
+  return createElement("table", {}, head, createElement("tbody", {}, ...items.map(createRow)));
+}
+
+/**
+ * @template T
+ * @param {ListOptions<T>} options
+ */
+export function createList({ load, columns, emptyText, filters = {} }) {
+  /** The cursor of each page after the first, up to the shown one. @type {string[]} */
+  let cursors = [];
+  /** @param {string[]} newCursors */
+  const showPage = (newCursors) => {
+    cursors = newCursors;
+    refreshRegions([region]);
+  };
+  const toolbar = createElement(
+    "form",
+    { class: "toolbar", input: () => showPage([]), submit: (event) => event.preventDefault() },
+    createElement("input", { type: "search", name: "search", placeholder: "Search", "aria-label": "Search" }),
+    ...Object.entries(filters).map(([name, labels]) =>
+      createElement(
+        "select",
+        { name, "aria-label": formatKeyword(name) },
+        ...Object.entries(labels).map(([value, label]) => new Option(label, value)),
+      ),
+    ),
+  );
+  const region = createLiveRegion(
+    async () => {
+      const query = /** @type {Record<string, string>} */ (Object.fromEntries(new FormData(toolbar)));
+      const pageCursors = cursors;
+      const page = await load({ ...query, limit: PAGE_SIZE, cursor: pageCursors.at(-1) });
+      return { ...page, pageCursors, isSearch: query.search !== "" };
+    },
+    ({ items, next_cursor, pageCursors, isSearch }) => [
+      items.length > 0 ? createTable(columns, items) : createBox("empty", isSearch ? "Nothing matches." : emptyText),
+      createBox(
+        "pager",
+        pageCursors.length > 0 && createButton("Previous", () => showPage(pageCursors.slice(0, -1))),
+        (pageCursors.length > 0 || next_cursor) && `Page ${pageCursors.length + 1}`,
+        next_cursor && createButton("Next", () => showPage([...pageCursors, next_cursor])),
+      ),
+    ],
+  );
+  return createBox(emptyText ? "list" : "list optional", toolbar, region);
+}
