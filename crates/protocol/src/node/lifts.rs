@@ -181,6 +181,7 @@ impl Node {
 
     /// Applies the rules to every lift that has changed.
     pub(super) fn evaluate_lifts(&mut self, now: Time) {
+        self.detect_pause(now);
         while let Some((lift_id, mut lift)) = self.lifts.pop_changed() {
             if lift.is_finished() {
                 if let Some(split) = lift.find_split(lift_id, now.shift(self.wall_clock_offset)) {
@@ -193,6 +194,7 @@ impl Node {
                 self.lifts.put_back(now, lift_id, lift);
             }
         }
+        self.schedule_monitor(now);
         self.statistics.open_lift_count = self.lifts.get_active_count() as u64;
     }
 

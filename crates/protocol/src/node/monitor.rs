@@ -68,11 +68,16 @@ impl Node {
         self.lifts.get_next_deadline().into_iter().chain(self.monitor.next_tick).min()
     }
 
-    /// Notices gaps, pings the neighbours that the rules ask about, and marks the lifts that time has changed.
-    pub(super) fn run_monitor(&mut self, now: Time) {
+    /// Infers a pause from a late timer. It must precede everything that evaluates a lift, which clears its timer.
+    pub(super) fn detect_pause(&mut self, now: Time) {
         if self.get_lift_timeout().is_some_and(|due| now - due >= GAP - TICK_INTERVAL) {
             (self.monitor.pause_end, self.monitor.gap_end) = (now, Some(now));
         }
+    }
+
+    /// Notices gaps, pings the neighbours that the rules ask about, and marks the lifts that time has changed.
+    pub(super) fn run_monitor(&mut self, now: Time) {
+        self.detect_pause(now);
         self.lifts.touch_overdue(now);
         if self.monitor.next_tick.take_if(|tick| *tick <= now).is_none() {
             return;
