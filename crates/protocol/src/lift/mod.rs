@@ -21,7 +21,9 @@ pub(crate) use schedule::UPSTREAM_GRACE;
 pub use schedule::{RECOVERY_PERIOD, STAGGER, Schedule};
 pub(crate) use table::LiftTable;
 
-/// A node's decision for both of its edges of a lift.
+/// A node's decision for both of its edges of a lift, with how reachable it was around the deadlines.
+///
+/// Where a commit meets an abort, one of the two nodes is split. It is the one that was more certainly away.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Verdict {
@@ -31,14 +33,35 @@ pub enum Verdict {
     Abort,
     /// Keep the debt. The node was reachable throughout, so this overrides the neighbour's commit.
     PunctualAbort,
+    /// Keep the debt. The node was running around the deadlines, but cannot confirm that it was reachable, so this
+    /// overrides only a [`Verdict::LateCommit`].
+    UnconfirmedAbort,
+    /// Cancel the debt. The node was paused or down when the neighbour had to hear of it.
+    LateCommit(Secret),
 }
 
 impl Verdict {
+    /// Returns the secret of a commit, or `None` for an abort.
+    pub fn get_secret(self) -> Option<Secret> {
+        match self {
+            Self::Commit(secret) | Self::LateCommit(secret) => Some(secret),
+            Self::Abort | Self::UnconfirmedAbort | Self::PunctualAbort => None,
+        }
+    }
+
     /// Returns the outcome of an edge whose other end has the verdict `other`.
     pub fn get_outcome(self, other: Self) -> Outcome {
-        match (self, other) {
-            (Self::PunctualAbort, _) | (_, Self::PunctualAbort) | (Self::Abort, Self::Abort) => Outcome::Aborted,
-            (Self::Commit(secret), _) | (_, Self::Commit(secret)) => Outcome::Committed(secret),
+        let prevailing = std::cmp::max_by_key(self, other, |verdict| verdict.get_precedence());
+        prevailing.get_secret().map_or(Outcome::Aborted, Outcome::Committed)
+    }
+
+    fn get_precedence(self) -> u8 {
+        match self {
+            Self::Abort => 0,
+            Self::LateCommit(_) => 1,
+            Self::UnconfirmedAbort => 2,
+            Self::Commit(_) => 3,
+            Self::PunctualAbort => 4,
         }
     }
 }
@@ -83,8 +106,16 @@ pub struct LiftRecord {
     pub(crate) amount: Amount,
     pub(crate) schedule: Schedule,
     pub(crate) verdict: Option<Verdict>,
+    /// The node held its commit verdict in the punctuality window before it was ever paused or down in it.
+    pub(crate) is_commit_timely: bool,
     /// Indexed by [`Direction`].
     pub(crate) edges: [Option<Edge>; 2],
+}
+
+impl LiftRecord {
+    pub(crate) fn new(amount: Amount, schedule: Schedule) -> Self {
+        Self { amount, schedule, verdict: None, is_commit_timely: false, edges: [None; 2] }
+    }
 }
 
 /// An unfinished lift at one node.

@@ -18,6 +18,8 @@ pub(crate) struct Observations {
     pub downstream_silent_since: Time,
     /// The upstream neighbour has answered pings for the upstream grace. Without one, this node has run that long.
     pub is_upstream_responsive: bool,
+    /// The end of this node's last pause, or its start.
+    pub running_since: Time,
     /// The end of this node's last pause or isolation.
     pub gap_end: Option<Time>,
 }
@@ -47,7 +49,25 @@ impl Lift {
     }
 
     fn has_peer_aborted(&self, direction: Direction) -> bool {
-        matches!(self.get_peer_signal(direction), Some(Signal::Decided(Verdict::Abort | Verdict::PunctualAbort, _)))
+        self.get_peer_verdict(direction).is_some_and(|verdict| verdict.get_secret().is_none())
+    }
+
+    fn get_peer_verdict(&self, direction: Direction) -> Option<Verdict> {
+        let Signal::Decided(verdict, _) = self.get_peer_signal(direction)? else { return None };
+        Some(verdict)
+    }
+
+    /// Records that the node holds its commit in the punctuality window without having been away in it.
+    pub(crate) fn update_timeliness(&mut self, observations: &Observations) {
+        let is_committed = matches!(self.record.verdict, Some(Verdict::Commit(_)));
+        if is_committed && !self.record.is_commit_timely && self.has_run_since_window_start(observations) {
+            (self.record.is_commit_timely, self.is_dirty) = (true, true);
+        }
+    }
+
+    fn has_run_since_window_start(&self, observations: &Observations) -> bool {
+        let window_start = self.record.schedule.get_punctuality_start();
+        observations.running_since < window_start && window_start <= observations.now
     }
 
     /// The first table. Commit takes precedence.
@@ -59,14 +79,14 @@ impl Lift {
     fn find_commit(&self, now: Time) -> Option<Verdict> {
         let schedule = &self.record.schedule;
         let accepts_reveal = now < schedule.get_reveal_cutoff();
-        let secret = match (self.get_peer_signal(Direction::Upstream), self.get_peer_signal(Direction::Downstream)) {
-            (_, Some(Signal::Decided(Verdict::Commit(secret), _))) => secret,
-            (Some(Signal::Decided(Verdict::Commit(secret), _)), _) if now < schedule.get_forward_cutoff() => secret,
-            (_, Some(Signal::Reveal(secret))) if accepts_reveal && schedule.is_last() => secret,
-            (Some(Signal::Reveal(secret)), _) if accepts_reveal && schedule.position == 1 => secret,
-            _ => return None,
+        let find_secret = |direction, accepts_commit: bool, is_initiator: bool| match self.get_peer_signal(direction)? {
+            Signal::Decided(verdict, _) if accepts_commit => verdict.get_secret(),
+            Signal::Reveal(secret) if accepts_reveal && is_initiator => Some(secret),
+            _ => None,
         };
-        Some(Verdict::Commit(secret))
+        find_secret(Direction::Downstream, true, schedule.is_last())
+            .or_else(|| find_secret(Direction::Upstream, now < schedule.get_forward_cutoff(), schedule.position == 1))
+            .map(Verdict::Commit)
     }
 
     fn must_abort(&self, observations: &Observations) -> bool {
@@ -98,7 +118,12 @@ impl Lift {
         let is_whole_lift = self.record.schedule.is_last() || observations.now < punctuality_start;
         let window_start = if is_whole_lift { self.created_at } else { punctuality_start };
         let has_gap = self.is_inherited || observations.gap_end.is_some_and(|end| end >= window_start);
-        if has_gap { Verdict::Abort } else { Verdict::PunctualAbort }
+        let was_running = self.has_run_since_window_start(observations);
+        match (has_gap, was_running) {
+            (false, _) => Verdict::PunctualAbort,
+            (true, true) => Verdict::UnconfirmedAbort,
+            (true, false) => Verdict::Abort,
+        }
     }
 
     /// The second table.
@@ -108,7 +133,9 @@ impl Lift {
         let polls = (starts_poll || self.get_peer_signal(Direction::Upstream) == Some(Signal::Poll))
             && schedule.position != 0
             && observations.has_caught_up;
+        let is_late = observations.now >= schedule.get_punctuality_start() && !self.record.is_commit_timely;
         match (self.record.verdict, self.secret) {
+            (Some(Verdict::Commit(secret)), _) if is_late => Some(Signal::Decided(Verdict::LateCommit(secret), None)),
             (Some(verdict), _) => Some(Signal::Decided(verdict, None)),
             (None, Some(secret)) if self.is_revealed => Some(Signal::Reveal(secret)),
             _ if direction == Direction::Upstream => None,

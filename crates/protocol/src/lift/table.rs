@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Lift, LiftRecord};
+use super::{Lift, LiftRecord, Verdict};
 use crate::Time;
 use crate::effects::Effects;
 use crate::identity::LiftId;
@@ -16,7 +16,7 @@ pub(crate) struct LiftTable {
     changed: BTreeSet<LiftId>,
     /// Lifts whose record differs from the stored one, and whether there is a stored one.
     dirty: BTreeMap<LiftId, bool>,
-    /// The reveal deadlines of undecided lifts that have not reached them.
+    /// Timers: the reveal deadline of an undecided lift, or the start of the punctuality window of a committed one.
     deadlines: BTreeSet<(Time, LiftId)>,
     /// Undecided lifts that are overdue or cancelled. Only these need the monitor.
     watched: BTreeSet<LiftId>,
@@ -87,16 +87,16 @@ impl LiftTable {
             self.dormant.insert(lift_id, lift);
             return;
         }
-        let deadline = lift.record.schedule.get_reveal_deadline();
-        match lift.record.verdict {
-            Some(_) => {}
-            None if now >= deadline || lift.cancelled_at.is_some() => {
-                self.watched.insert(lift_id);
-            }
-            None => {
-                lift.scheduled_at = Some(deadline);
-                self.deadlines.insert((deadline, lift_id));
-            }
+        let deadline = match lift.record.verdict {
+            None if lift.cancelled_at.is_none() => Some(lift.record.schedule.get_reveal_deadline()),
+            Some(Verdict::Commit(_)) => Some(lift.record.schedule.get_punctuality_start()),
+            _ => None,
+        };
+        lift.scheduled_at = deadline.filter(|&deadline| now < deadline);
+        if let Some(deadline) = lift.scheduled_at {
+            self.deadlines.insert((deadline, lift_id));
+        } else if lift.record.verdict.is_none() {
+            self.watched.insert(lift_id);
         }
         self.active.insert(lift_id, lift);
     }

@@ -28,7 +28,7 @@ impl Node {
         let secret =
             Secret(Digest::compute(&[b"secret", &self.seed, &self.statistics.started_lift_count.to_be_bytes()]).0);
         let schedule = Schedule { start: now, position: 0, hop_count };
-        let mut lift = Lift::new(now, LiftRecord { amount, schedule, verdict: None, edges: [None; 2] }, false);
+        let mut lift = Lift::new(now, LiftRecord::new(amount, schedule), false);
         lift.secret = Some(secret);
         self.offer_downstream(now, secret.get_lift_id(), &mut lift, claim_id, downstream);
         self.lifts.insert(secret.get_lift_id(), lift);
@@ -77,8 +77,7 @@ impl Node {
             None if is_inherited || direction == Direction::Upstream => {
                 let may_forward = !is_inherited && position != 0 && schedule.start <= now + STAGGER;
                 let start = if may_forward { schedule.start } else { self.estimate_start(now, link, &reservation) };
-                let record =
-                    LiftRecord { amount, schedule: Schedule { start, ..schedule }, verdict: None, edges: [None; 2] };
+                let record = LiftRecord::new(amount, Schedule { start, ..schedule });
                 let mut lift = Lift::new(now, record, is_inherited);
                 lift.set_edge(direction, link, EdgeStage::Reserved);
                 if may_forward && let Some(downstream) = self.discovery.take_route(now, claim_id, link, amount) {
@@ -165,7 +164,8 @@ impl Node {
         lift_id: LiftId,
         signal: Signal,
     ) -> Result<(), Violation> {
-        if let Signal::Reveal(secret) | Signal::Decided(Verdict::Commit(secret), _) = signal
+        if let Signal::Reveal(secret) | Signal::Decided(Verdict::Commit(secret) | Verdict::LateCommit(secret), _) =
+            signal
             && secret.get_lift_id() != lift_id
         {
             return Err("a lift signal carries the wrong secret".into());
@@ -212,6 +212,7 @@ impl Node {
                 }
             }
         }
+        lift.update_timeliness(&observations);
         for direction in Direction::ALL {
             let Some(Edge { link, stage: EdgeStage::Reserved }) = lift.get_edge(direction) else { continue };
             let Some(signal) = lift.choose_signal(direction, &observations) else { continue };

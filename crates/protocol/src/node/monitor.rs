@@ -147,6 +147,7 @@ impl Node {
             is_catching_up: links.iter().flatten().any(|link| link.connection.is_some() && !link.is_resumed),
             downstream_silent_since: last_pong_at.max(self.monitor.pause_end),
             is_upstream_responsive: responsive_since.is_some_and(|since| now - since >= UPSTREAM_GRACE),
+            running_since: self.monitor.pause_end,
             gap_end: self.monitor.gap_end,
         }
     }

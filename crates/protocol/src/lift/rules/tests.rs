@@ -12,8 +12,7 @@ const MICROSECOND: Duration = Duration::from_micros(1);
 /// Returns a 5-hop lift that is reserved on both edges, with the neighbours' signals.
 fn build_lift(position: u8, upstream: Option<Signal>, downstream: Option<Signal>) -> Lift {
     let schedule = Schedule { start: Time(0), position, hop_count: 5 };
-    let mut lift =
-        Lift::new(Time(0), LiftRecord { amount: Amount(1), schedule, verdict: None, edges: [None; 2] }, false);
+    let mut lift = Lift::new(Time(0), LiftRecord::new(Amount(1), schedule), false);
     lift.set_edge(Direction::Upstream, LinkId(0), EdgeStage::Reserved);
     lift.set_edge(Direction::Downstream, LinkId(1), EdgeStage::Reserved);
     lift.received_signals = [upstream, downstream];
@@ -28,6 +27,7 @@ fn observe_at(now: Time) -> Observations {
         is_catching_up: false,
         downstream_silent_since: now,
         is_upstream_responsive: true,
+        running_since: Time(0),
         gap_end: None,
     }
 }
@@ -70,13 +70,31 @@ fn deadline_waits_for_a_responsive_upstream_neighbour() {
 
 #[test]
 fn gap_forfeits_punctuality_only_within_the_window() {
-    let choose = |position, gap_end| {
-        build_lift(position, None, None)
-            .choose_verdict(&Observations { gap_end: Some(Time(gap_end)), ..observe_at(Time(140_000_000)) })
+    let choose = |position, gap_end, is_pause| {
+        let (running_since, gap_end) = (Time(if is_pause { gap_end } else { 0 }), Some(Time(gap_end)));
+        build_lift(position, None, None).choose_verdict(&Observations {
+            running_since,
+            gap_end,
+            ..observe_at(Time(140_000_000))
+        })
     };
-    assert_eq!(choose(2, 125_499_999), Some(Verdict::PunctualAbort));
-    assert_eq!(choose(2, 125_500_000), Some(Verdict::Abort));
-    assert_eq!(choose(4, 1), Some(Verdict::Abort));
+    assert_eq!(choose(2, 125_499_999, true), Some(Verdict::PunctualAbort));
+    assert_eq!(choose(2, 125_500_000, true), Some(Verdict::Abort));
+    assert_eq!(choose(2, 125_500_000, false), Some(Verdict::UnconfirmedAbort));
+    assert_eq!(choose(4, 1, true), Some(Verdict::UnconfirmedAbort));
+}
+
+#[test]
+fn commit_is_late_only_if_the_node_was_away_when_the_window_started() {
+    for (first_running_since, verdict) in [(0, Verdict::Commit(SECRET)), (126_000_000, Verdict::LateCommit(SECRET))] {
+        let mut lift = build_lift(2, None, None);
+        lift.set_verdict(Verdict::Commit(SECRET));
+        for running_since in [first_running_since, 200_000_000].map(Time) {
+            let observations = Observations { running_since, ..observe_at(running_since.max(Time(126_000_000))) };
+            lift.update_timeliness(&observations);
+            assert_eq!(lift.choose_signal(Direction::Upstream, &observations), Some(Signal::Decided(verdict, None)));
+        }
+    }
 }
 
 #[test]
@@ -125,5 +143,5 @@ fn inherited_lift_neither_refuses_nor_aborts_while_catching_up() {
     assert_eq!(lift.choose_verdict(&observe_at(Time(0))), None);
     let expired = observe_at(Time(200_000_000));
     assert_eq!(lift.choose_verdict(&Observations { is_catching_up: true, ..expired }), None);
-    assert_eq!(lift.choose_verdict(&expired), Some(Verdict::Abort));
+    assert_eq!(lift.choose_verdict(&expired), Some(Verdict::UnconfirmedAbort));
 }

@@ -82,10 +82,16 @@ pub fn check_splits(
 /// Checks that the only fault of a run held no reservation between two other nodes for long.
 pub fn check_release_times(simulation: &Simulation, summaries: &[LogSummary]) -> anyhow::Result<()> {
     let [fault] = simulation.get_faults() else { bail!("the run does not have exactly one fault") };
+    // A node with a slow disk still answers pings, so it has not failed, and the loop waits for its verdict.
+    let slowness = if let FaultKind::SlowDisk(_, sync_time) = fault.kind { 2 * sync_time } else { Duration::ZERO };
     for LogSummary { firm, peer, lift_edges, .. } in summaries {
         for edge in lift_edges.iter().filter(|_| !is_separating(fault, *firm, *peer)) {
             let duration = edge.settlement.map_or(Duration::MAX, |settlement| settlement.settled_at - edge.reserved_at);
-            ensure!(duration <= MAX_RELEASE_TIME, "release: lift {} held {firm}-{peer} for {duration:?}", edge.lift);
+            ensure!(
+                duration <= MAX_RELEASE_TIME + slowness,
+                "release: lift {} held {firm}-{peer} for {duration:?}",
+                edge.lift
+            );
         }
     }
     Ok(())
