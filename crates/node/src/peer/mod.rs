@@ -14,6 +14,8 @@ mod dialer;
 mod handshake;
 mod listener;
 mod socket;
+#[cfg(test)]
+mod tests;
 mod tls;
 
 pub(crate) use connection::Connection;

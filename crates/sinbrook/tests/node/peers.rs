@@ -86,25 +86,19 @@ fn replaces_a_half_open_connection_of_a_node_without_an_inbound_address() {
 #[test]
 fn agrees_on_one_connection_when_both_ends_dial_at_once() {
     let (mut nodes, trustline) = launch_pair();
-    for round in 0..5 {
+    for round in 0..6 {
         for node in &mut nodes {
             node.stop(Signal::KILL);
         }
-        // The first node's dial waits in the backlog of the paused second one, whose own dial is due on resuming.
-        let (first, second) = (round % 2, 1 - round % 2);
-        nodes[second].start();
-        nodes[second].send_signal(Signal::STOP);
-        nodes[first].start();
-        std::thread::sleep(std::time::Duration::from_millis(if round < 2 { 1500 } else { 0 }));
-        nodes[second].send_signal(Signal::CONT);
+        nodes.iter_mut().for_each(TestNode::spawn);
         wait_for_agreement(&nodes[0], &nodes[1], trustline);
-        nodes[first].post_invoice(trustline, &round.to_string(), "1.00").unwrap();
+        nodes[round % 2].post_invoice(trustline, &round.to_string(), "1.00").unwrap();
+        assert_eq!(wait_for_agreement(&nodes[0], &nodes[1], trustline).len(), 3 + round);
     }
-    assert_eq!(wait_for_agreement(&nodes[0], &nodes[1], trustline).len(), 2 + 5);
 }
 
 #[test]
-fn queues_invoices_while_either_end_is_isolated() {
+fn queues_invoices_while_one_end_is_isolated() {
     let ([sequencer, follower], trustline) = launch_pair();
     follower.send_signal(Signal::USR1);
     wait_until("the follower is isolated", || follower.read_log().contains("is_isolated=true"));

@@ -91,11 +91,17 @@ impl TestNode {
         command
     }
 
-    /// Runs `sinbrook run`, and waits for the API.
-    pub fn start(&mut self) {
+    /// Runs `sinbrook run`.
+    pub fn spawn(&mut self) {
         let log = File::create(self.root.path().join("log")).unwrap();
         let mut command = self.build_command(&["run", "--log-level", "debug", "--supervised"]);
-        let process = self.process.insert(command.stderr(log).spawn().unwrap());
+        self.process = Some(command.stderr(log).spawn().unwrap());
+    }
+
+    /// Runs `sinbrook run`, and waits for the API.
+    pub fn start(&mut self) {
+        self.spawn();
+        let process = self.process.as_mut().unwrap();
         wait_until("the API answers", || {
             assert_eq!(process.try_wait().unwrap(), None, "the node exited");
             self.client.get::<Value>("/health", &[]).is_ok()

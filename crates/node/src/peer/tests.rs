@@ -1,0 +1,94 @@
+//! Tests of a connection's framing, limits and precedence over a loopback socket.
+
+use std::net::{TcpListener, TcpStream};
+use std::sync::Arc;
+
+use rustls::{ClientConnection, ServerConnection};
+use sinbrook_protocol::trustline::Rejection;
+use sinbrook_protocol::wire::{Frame, MAX_FRAME_BYTES, Message};
+use sinbrook_protocol::{Identity, Signer, Time};
+
+use super::{Connection, Selection, tls};
+
+/// Returns the dialing and the listening end after their TLS handshake.
+fn connect_pair(selection: Option<Selection>) -> [Connection; 2] {
+    let [dialer, listener] = [[1; 32], [2; 32]].map(Identity::from_seed);
+    let socket = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut outbound = TcpStream::connect(socket.local_addr().unwrap()).unwrap();
+    let (mut inbound, address) = socket.accept().unwrap();
+    let mut client = ClientConnection::new(Arc::new(tls::build_configs(&dialer).0), address.ip().into()).unwrap();
+    let mut server = ServerConnection::new(Arc::new(tls::build_configs(&listener).1)).unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(|| client.complete_io(&mut outbound).unwrap());
+        server.complete_io(&mut inbound).unwrap();
+    });
+    assert_eq!(tls::get_peer_key(&client), Ok(listener.get_public_key()));
+    assert_eq!(tls::get_peer_key(&server), Ok(dialer.get_public_key()));
+    [(outbound, client.into()), (inbound, server.into())].map(|(socket, tls)| {
+        socket.set_nonblocking(true).unwrap();
+        Connection::new(mio::net::TcpStream::from_std(socket), tls, selection)
+    })
+}
+
+fn build_frame(byte_count: usize) -> Frame {
+    let messages = vec![Message::Reject { nonce: 1, rejection: Rejection::Invalid("x".repeat(byte_count)) }];
+    Frame { sent_at: Time(1), min_transit: None, received_count: 0, needs_acknowledgement: false, messages }
+}
+
+/// Sends `frames`, and reads them in pieces of at most `read_bytes`.
+fn transfer_frames(frames: &[Frame], read_bytes: usize) -> std::io::Result<Vec<Frame>> {
+    let [mut sender, mut receiver] = connect_pair(None);
+    frames.iter().for_each(|frame| sender.queue_message(frame, &mut Vec::new()).unwrap());
+    let (mut received, mut buffer) = (Vec::new(), vec![0; read_bytes]);
+    while received.len() < frames.len() {
+        sender.flush()?;
+        receiver.read_socket(&mut buffer)?;
+        receiver.drain_frames(|frame| received.push(frame))?;
+    }
+    Ok(received)
+}
+
+#[test]
+fn reassembles_frames_from_reads_of_any_size() {
+    let frames = [0, 20_000, 3, 100].map(build_frame);
+    for read_bytes in [1, 7, 4096, 1 << 18] {
+        assert!(transfer_frames(&frames, read_bytes).unwrap() == frames, "read_bytes = {read_bytes}");
+    }
+    let large_frames = [MAX_FRAME_BYTES - 100, 5, MAX_FRAME_BYTES - 100].map(build_frame);
+    assert!(transfer_frames(&large_frames, 1 << 18).unwrap() == large_frames);
+}
+
+#[test]
+fn refuses_an_oversized_frame() {
+    let error = transfer_frames(&[build_frame(MAX_FRAME_BYTES)], 4096).map(drop).unwrap_err();
+    assert!(error.to_string().contains("the maximum is"), "{error}");
+}
+
+#[test]
+fn bounds_the_output_to_a_peer_that_does_not_read() {
+    let [mut sender, _receiver] = connect_pair(None);
+    let frame = build_frame(1 << 20);
+    let result = (0..64).try_for_each(|_| sender.queue_message(&frame, &mut Vec::new()).and_then(|()| sender.flush()));
+    assert!(result.unwrap_err().to_string().contains("unread"));
+}
+
+#[test]
+fn follower_keeps_the_later_selection_in_either_order_of_arrival() {
+    let first = Selection::start_run().get_next();
+    let [earlier, later, restarted] =
+        [first, first.get_next(), Selection::start_run()].map(|selection| connect_pair(Some(selection)));
+    for (earlier_index, later_index) in [(0, 1), (1, 0)] {
+        assert!(later[later_index].supersedes(&earlier[earlier_index]));
+        assert!(!earlier[earlier_index].supersedes(&later[later_index]));
+    }
+    assert!(restarted[1].supersedes(&later[0]));
+}
+
+#[test]
+fn sequencer_replaces_its_connection_only_with_an_inbound_one() {
+    let [outbound, inbound] = connect_pair(None);
+    for current in connect_pair(Some(Selection::start_run())) {
+        assert!(inbound.supersedes(&current));
+        assert!(!outbound.supersedes(&current));
+    }
+}
