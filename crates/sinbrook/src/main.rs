@@ -1,6 +1,7 @@
 //! The `sinbrook` command line. Each module holds one command or group of commands.
 
 pub mod connection;
+mod demo;
 mod import;
 mod init;
 mod listing;
@@ -8,6 +9,7 @@ mod page;
 mod report;
 mod run;
 mod simulate;
+mod testnet;
 
 use std::process::ExitCode;
 
@@ -23,6 +25,8 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Start a small network, clear its debt, and leave it running to explore
+    Demo(demo::Arguments),
     /// Create a firm's data directory
     Init(init::Arguments),
     /// Run a firm's node until it is stopped
@@ -31,6 +35,9 @@ enum Command {
     Page(page::Arguments),
     /// Post the invoices and credit notes of CSV, UBL or CII files
     Import(import::Arguments),
+    /// Generate workloads and run them on real node processes
+    #[command(subcommand)]
+    Testnet(testnet::Command),
     /// Run a workload in the deterministic simulator
     Simulate(simulate::Arguments),
     #[command(flatten)]
@@ -44,6 +51,8 @@ enum Command {
 
 fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
+        Command::Demo(arguments) => demo::run_command(arguments),
+        Command::Testnet(command) => testnet::run_command(command),
         Command::Init(arguments) => init::run_command(arguments),
         Command::Page(arguments) => page::run_command(arguments),
         Command::Import(arguments) => import::run_command(arguments),

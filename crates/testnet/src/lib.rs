@@ -2,7 +2,10 @@
 
 pub mod checker;
 pub mod generate;
+pub mod network;
 pub mod optimum;
+mod progress;
 pub mod report;
+pub mod run;
 pub mod simulator;
 pub mod workload;

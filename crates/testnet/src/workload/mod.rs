@@ -95,6 +95,13 @@ impl fmt::Display for FaultAction {
     }
 }
 
+impl Trustline {
+    /// Returns the end of `firm`, which is one of `firms`.
+    pub fn get_end(&self, firm: usize) -> usize {
+        usize::from(firm == self.firms[1])
+    }
+}
+
 impl Invoice {
     /// Returns what the invoice adds to the balance of its trustline.
     pub fn get_balance_change(&self) -> Amount {

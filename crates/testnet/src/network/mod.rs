@@ -1,0 +1,305 @@
+//! A network of real node processes, one for each firm, on one or more Linux hosts.
+
+mod client;
+pub(crate) mod exchange;
+mod hosts;
+mod node;
+pub(crate) mod process;
+mod shutdown;
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, HashMap};
+use std::fs;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::net::SocketAddr;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, bail, ensure};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use rayon::prelude::*;
+use rustix::process::Signal;
+use serde::{Deserialize, Serialize};
+use sinbrook_node::api::opening::{OpenReceipt, OpenRequest};
+use sinbrook_node::api::{BatchResult, MAX_BATCH_ITEMS};
+use sinbrook_node::config::{Config, ConfigError, initialize_data_directory, load_identity};
+use sinbrook_node::process::raise_open_file_limit;
+use sinbrook_protocol::{Amount, PublicKey, Signer, TrustlineId};
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::progress::Progress;
+use crate::workload::Workload;
+use client::ApiClient;
+use exchange::Exchange;
+pub(crate) use hosts::Hosts;
+
+pub use node::Node;
+use process::NodeProcess;
+pub use shutdown::stop_network;
+
+/// The first port unless the user names another.
+pub const DEFAULT_BASE_PORT: u16 = 2000;
+pub(crate) const NODES_DIRECTORY_NAME: &str = "nodes";
+pub(crate) const LOGS_DIRECTORY_NAME: &str = "logs";
+const CURRENCY: &str = "EUR";
+/// The number of nodes that the harness sets up or reads at a time.
+const NODE_CONCURRENCY: usize = 256;
+
+/// Where a network runs.
+#[derive(Clone, Debug, clap::Args)]
+pub struct NetworkOptions {
+    /// The directory for this host's nodes, logs and nodes.csv
+    #[arg(long, value_name = "DIR")]
+    pub directory: PathBuf,
+    /// The first port; each node takes the next two that are free
+    #[arg(long, value_name = "PORT", default_value_t = DEFAULT_BASE_PORT, value_parser = clap::value_parser!(u16).range(1..))]
+    pub base_port: u16,
+    /// A file with one host name a line; run the same command on each of those hosts
+    #[arg(long = "hosts", value_name = "FILE", requires = "host_index")]
+    pub hosts_file: Option<PathBuf>,
+    /// This host's index in the hosts file, from 0
+    #[arg(long, value_name = "INDEX", requires = "hosts_file")]
+    pub host_index: Option<usize>,
+}
+
+/// How a firm's peers reach it.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Contact {
+    public_key: PublicKey,
+    port: u16,
+    trustline_count: usize,
+}
+
+/// This host's share of a network. Dropping it kills the nodes.
+pub struct Network {
+    /// The local nodes, ordered by firm.
+    pub nodes: Vec<Node>,
+    pub(crate) workload: Arc<Workload>,
+    pub(crate) hosts: Hosts,
+    /// The identifier of each trustline that has a local end, by index.
+    pub(crate) trustline_ids: HashMap<usize, TrustlineId>,
+}
+
+/// Starts this host's nodes, which outlive the call, and returns their number once every trustline is synced.
+pub async fn start_network(
+    workload: Workload,
+    options: &NetworkOptions,
+    is_clearing_enabled: bool,
+) -> anyhow::Result<usize> {
+    let (exchange, progress) = (options.open_exchange(&workload).await?, Progress::new());
+    let work = async {
+        progress.start_phase("start");
+        let mut network = Network::start(Arc::new(workload), options, &exchange.hosts, false).await?;
+        progress.start_phase("connect");
+        network.open_trustlines(&exchange).await?;
+        network.for_each_node(async |node| node.set_clearing(is_clearing_enabled).await).await?;
+        exchange.wait_at_barrier("up").await?;
+        Ok(network)
+    };
+    let network = exchange.supervise(work).await?;
+    network.nodes.iter().for_each(|node| node.process.borrow_mut().detach());
+    Ok(network.nodes.len())
+}
+
+/// Waits for SIGINT, SIGTERM or SIGHUP.
+pub async fn wait_for_signal() -> anyhow::Result<()> {
+    let [interrupt, terminate, hangup] =
+        [SignalKind::interrupt(), SignalKind::terminate(), SignalKind::hangup()].map(signal);
+    let (mut interrupt, mut terminate, mut hangup) = (interrupt?, terminate?, hangup?);
+    tokio::select! { _ = interrupt.recv() => {}, _ = terminate.recv() => {}, _ = hangup.recv() => {} }
+    Ok(())
+}
+
+/// Runs `work` on another thread, so that signals and the other hosts are still served.
+pub(crate) async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> anyhow::Result<T> {
+    Ok(tokio::task::spawn_blocking(work).await?)
+}
+
+impl NetworkOptions {
+    pub(crate) async fn open_exchange(&self, workload: &Workload) -> anyhow::Result<Exchange> {
+        let hosts = Hosts::load(self.hosts_file.as_deref(), self.host_index.unwrap_or(0))?;
+        let mut hasher = DefaultHasher::new();
+        (workload, hosts.get_count()).hash(&mut hasher);
+        Exchange::open(hosts, self.base_port, hasher.finish()).await
+    }
+
+    pub(crate) fn check_no_node_runs(&self) -> anyhow::Result<()> {
+        let (directory, count) = (self.directory.display(), shutdown::find_node_processes(&self.directory)?.len());
+        ensure!(
+            count == 0,
+            "{count} nodes run in {directory}; stop them with `sinbrook testnet down --directory {directory}`"
+        );
+        Ok(())
+    }
+}
+
+impl Network {
+    /// Starts this host's nodes, and waits until each answers. Existing data directories are used as they are.
+    pub(crate) async fn start(
+        workload: Arc<Workload>,
+        options: &NetworkOptions,
+        hosts: &Hosts,
+        is_supervised: bool,
+    ) -> anyhow::Result<Self> {
+        options.check_no_node_runs()?;
+        raise_open_file_limit()?;
+        for name in [NODES_DIRECTORY_NAME, LOGS_DIRECTORY_NAME] {
+            let path = options.directory.join(name);
+            fs::create_dir_all(&path).with_context(|| format!("cannot create {}", path.display()))?;
+        }
+        let (directory, program) = (options.directory.canonicalize()?, std::env::current_exe()?);
+        let mut addresses = hosts.list_free_addresses(options.base_port, workload.firms.len());
+        let mut new_configs = Vec::new();
+        for firm in hosts.list_firms(hosts.index, workload.firms.len()) {
+            let (Some(listen_address), Some(api_address)) = (addresses.next(), addresses.next()) else {
+                bail!("--base-port {} leaves fewer than two free ports for each node", options.base_port);
+            };
+            let id = &workload.firms[firm].id;
+            let config = build_config(id, hosts.get_name(hosts.index), listen_address, api_address);
+            new_configs.push((firm, directory.join(NODES_DIRECTORY_NAME).join(id), config));
+        }
+        let prepare_all = || new_configs.into_par_iter().map(prepare_data_directory).collect::<Result<Vec<_>, _>>();
+        let mut trustlines_by_firm = workload.list_trustlines_by_firm();
+        let mut network = Self { nodes: Vec::new(), workload, hosts: hosts.clone(), trustline_ids: HashMap::new() };
+        for (firm, data_directory, config, public_key) in run_blocking(prepare_all).await?? {
+            let log_path = directory.join(LOGS_DIRECTORY_NAME).join(format!("{}.log", config.name));
+            let mut process = NodeProcess::new(&program, &data_directory, log_path, is_supervised);
+            process.start()?;
+            let (trustlines, api) = (std::mem::take(&mut trustlines_by_firm[firm]), ApiClient::new(&config));
+            network.nodes.push(Node {
+                firm,
+                trustlines,
+                data_directory,
+                config,
+                public_key,
+                api,
+                process: RefCell::new(process),
+            });
+            tokio::task::yield_now().await;
+        }
+        let path = directory.join("nodes.csv");
+        network.write_node_list(&path).with_context(|| format!("cannot write {}", path.display()))?;
+        network.for_each_node(Node::wait_until_started).await?;
+        Ok(network)
+    }
+
+    /// Returns the node of `firm` if it is on this host.
+    pub fn find_node(&self, firm: usize) -> Option<&Node> {
+        self.nodes.get(firm / self.hosts.get_count()).filter(|node| node.firm == firm)
+    }
+
+    /// Calls `action` for each local node, many at a time. Returns the results in the order of the nodes.
+    pub async fn for_each_node<T>(&self, action: impl AsyncFn(&Node) -> anyhow::Result<T>) -> anyhow::Result<Vec<T>> {
+        let results = stream::iter(&self.nodes).map(async |node| anyhow::Ok((node.firm, action(node).await?)));
+        let results: BTreeMap<_, _> = results.buffer_unordered(NODE_CONCURRENCY).try_collect().await?;
+        Ok(results.into_values().collect())
+    }
+
+    /// Returns the index of each local trustline by its identifier.
+    pub(crate) fn index_trustlines(&self) -> HashMap<TrustlineId, usize> {
+        self.trustline_ids.iter().map(|(&index, &id)| (id, index)).collect()
+    }
+
+    /// Opens every trustline at its local ends, and waits until they are synced.
+    pub(crate) async fn open_trustlines(&mut self, exchange: &Exchange) -> anyhow::Result<()> {
+        let contacts = self.exchange_contacts(exchange).await?;
+        for &index in self.nodes.iter().flat_map(|node| &node.trustlines) {
+            let [first, second] = self.workload.trustlines[index].firms.map(|firm| contacts[&firm].public_key);
+            self.trustline_ids.insert(index, TrustlineId::from_keys(first, second));
+        }
+        // The end that accepts goes first, because a node refuses a key that it does not know.
+        self.for_each_node(async |node| self.open_ends(node, &contacts, false).await).await?;
+        exchange.wait_at_barrier("accept").await?;
+        self.for_each_node(async |node| self.open_ends(node, &contacts, true).await).await?;
+        self.for_each_node(Node::wait_until_synced).await.map(drop)
+    }
+
+    /// Returns the contacts of both ends of each local trustline, by firm.
+    async fn exchange_contacts(&self, exchange: &Exchange) -> anyhow::Result<HashMap<usize, Contact>> {
+        let own_contacts = self.nodes.iter().map(|node| {
+            let port = node.config.listen_address.map_or(0, |address| address.port());
+            (node.firm, Contact { public_key: node.public_key, port, trustline_count: node.trustlines.len() })
+        });
+        if let Some(lists) = exchange.gather("contacts", &own_contacts.collect::<Vec<_>>()).await? {
+            let contacts: HashMap<_, _> = lists.into_iter().flatten().collect();
+            let mut replies = vec![HashMap::new(); self.hosts.get_count()];
+            for trustline in &self.workload.trustlines {
+                for host in trustline.firms.map(|firm| self.hosts.find_host(firm)) {
+                    replies[host].extend(trustline.firms.map(|firm| (firm, contacts[&firm])));
+                }
+            }
+            exchange.publish("contacts", &replies);
+        }
+        exchange.receive("contacts").await
+    }
+
+    /// Opens the ends at which `node` dials, or those at which it accepts. The firm with fewer trustlines dials.
+    async fn open_ends(&self, node: &Node, contacts: &HashMap<usize, Contact>, is_dialing: bool) -> anyhow::Result<()> {
+        let ends = node.trustlines.iter().filter_map(|&index| {
+            let trustline = &self.workload.trustlines[index];
+            let end = trustline.get_end(node.firm);
+            let peer = trustline.firms[1 - end];
+            let Contact { public_key, port, trustline_count } = contacts[&peer];
+            let item = OpenRequest {
+                peer_key: public_key,
+                address: is_dialing.then(|| format!("{}:{port}", self.hosts.get_name(self.hosts.find_host(peer)))),
+                granted_limit: trustline.limits[1 - end],
+                accepted_limit: trustline.limits[end],
+                daily_approval_limit: Some(Amount::MAX),
+            };
+            (is_dialing == ((node.trustlines.len(), node.firm) < (trustline_count, peer))).then_some(item)
+        });
+        for items in ends.collect::<Vec<_>>().chunks(MAX_BATCH_ITEMS) {
+            for result in node.post_batch::<OpenReceipt>("/v1/trustlines/batch", items.to_vec()).await? {
+                if let BatchResult::Refused { error } = result {
+                    bail!("firm {} cannot open a trustline: {}", node.config.name, error.message);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the URL of the API and web page of `node`.
+    pub fn get_api_url(&self, node: &Node) -> String {
+        format!("http://{}:{}", self.hosts.get_name(self.hosts.index), node.config.api_address.port())
+    }
+
+    fn write_node_list(&self, path: &Path) -> anyhow::Result<()> {
+        let file = fs::File::options().write(true).create(true).truncate(true).mode(0o600).open(path)?;
+        let mut writer = csv::Writer::from_writer(file);
+        writer.write_record(["firm", "api_url", "api_token", "data_directory", "pid"])?;
+        for node @ Node { config, data_directory, process, .. } in &self.nodes {
+            let process_id = process.borrow().get_id();
+            writer.serialize((&config.name, self.get_api_url(node), &config.api_token, data_directory, process_id))?;
+        }
+        Ok(writer.flush()?)
+    }
+}
+
+impl Drop for Network {
+    /// Signals every node before any is awaited, so that they exit in parallel.
+    fn drop(&mut self) {
+        self.nodes.iter().for_each(|node| node.process.borrow_mut().send_signal(Signal::KILL));
+    }
+}
+
+fn build_config(name: &str, host_name: &str, listen_address: SocketAddr, api_address: SocketAddr) -> Config {
+    Config {
+        clearing: false,
+        listen_address: Some(listen_address),
+        advertised_address: Some(format!("{host_name}:{}", listen_address.port())),
+        ..Config::new(name, CURRENCY, api_address)
+    }
+}
+
+/// Loads the settings and key of a data directory, which it creates with `new_config` if there is none.
+fn prepare_data_directory(
+    (firm, path, new_config): (usize, PathBuf, Config),
+) -> Result<(usize, PathBuf, Config, PublicKey), ConfigError> {
+    let (config, public_key) = match Config::load(&path) {
+        Err(ConfigError::NotInitialized(_)) => (new_config.clone(), initialize_data_directory(&path, &new_config)?),
+        result => (result?, load_identity(&path)?.get_public_key()),
+    };
+    Ok((firm, path, config, public_key))
+}

@@ -1,0 +1,118 @@
+//! One local node of a test network, and the API calls that the harness makes.
+
+use std::cell::RefCell;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Context;
+use axum::http::Method;
+use serde::Serialize;
+use serde::de::{DeserializeOwned, IgnoredAny};
+use sinbrook_node::api::status::Status;
+use sinbrook_node::api::trustlines::Trustline;
+use sinbrook_node::api::{Batch, BatchResult, MAX_BATCH_ITEMS, Page};
+use sinbrook_node::config::Config;
+use sinbrook_protocol::PublicKey;
+use tokio::time::{Instant, sleep};
+
+use super::client::ApiClient;
+use super::process::NodeProcess;
+
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(320);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(300);
+
+/// A node on this host.
+pub struct Node {
+    /// The index of its firm.
+    pub firm: usize,
+    /// The indexes of its trustlines.
+    pub trustlines: Vec<usize>,
+    /// Its data directory.
+    pub data_directory: PathBuf,
+    /// Its settings when the network started.
+    pub config: Config,
+    /// Its identity.
+    pub public_key: PublicKey,
+    pub(crate) api: ApiClient,
+    pub(crate) process: RefCell<NodeProcess>,
+}
+
+impl Node {
+    /// Repeats `attempt` until it succeeds. Fails if the process exits by itself, or after `timeout`.
+    pub(crate) async fn retry<T>(
+        &self,
+        timeout: Duration,
+        mut attempt: impl AsyncFnMut() -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
+        let (start, mut delay) = (Instant::now(), MIN_RETRY_DELAY);
+        loop {
+            let result = attempt().await;
+            if result.is_ok() || start.elapsed() >= timeout {
+                return result.with_context(|| format!("the node of firm {}", self.config.name));
+            }
+            self.process.borrow_mut().check_running()?;
+            sleep(delay).await;
+            delay = MAX_RETRY_DELAY.min(2 * delay);
+        }
+    }
+
+    pub(crate) async fn fetch_status(&self) -> anyhow::Result<Status> {
+        self.api.get("/v1/status").await
+    }
+
+    /// Waits until the node answers.
+    pub(crate) async fn wait_until_started(&self) -> anyhow::Result<Status> {
+        self.retry(REQUEST_TIMEOUT, async || self.fetch_status().await).await
+    }
+
+    /// Returns whether every trustline is open and synced, and no document waits.
+    pub(crate) fn is_synced(&self, status: &Status) -> bool {
+        status.pending_count == 0 && status.synced_count.min(status.open_count) >= self.trustlines.len() as u64
+    }
+
+    /// Waits until [`Node::is_synced`].
+    pub(crate) async fn wait_until_synced(&self) -> anyhow::Result<()> {
+        let attempt = async || {
+            let status = self.fetch_status().await?;
+            let Status { open_count, synced_count, pending_count, .. } = status;
+            anyhow::ensure!(
+                self.is_synced(&status),
+                "of {} trustlines, {open_count} are open and {synced_count} synced; {pending_count} documents wait",
+                self.trustlines.len()
+            );
+            Ok(())
+        };
+        self.retry(REQUEST_TIMEOUT, attempt).await
+    }
+
+    /// Switches clearing, as soon as the node answers.
+    pub async fn set_clearing(&self, is_enabled: bool) -> anyhow::Result<()> {
+        let body = serde_json::json!({ "enabled": is_enabled });
+        let attempt = async || self.api.call::<IgnoredAny>(Method::PUT, "/v1/clearing", Some(&body)).await;
+        self.retry(Duration::MAX, attempt).await.map(drop)
+    }
+
+    /// Posts up to [`MAX_BATCH_ITEMS`] `items` to a batch endpoint.
+    pub(crate) async fn post_batch<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        items: Vec<impl Serialize>,
+    ) -> anyhow::Result<Vec<BatchResult<T>>> {
+        let batch = Batch { items };
+        let response: Batch<_> = self.api.call(Method::POST, path, Some(&batch)).await?;
+        anyhow::ensure!(response.items.len() == batch.items.len(), "{path} did not answer each item");
+        Ok(response.items)
+    }
+
+    pub(crate) async fn list_trustlines(&self) -> anyhow::Result<Vec<Trustline>> {
+        let (mut items, mut cursor) = (Vec::new(), Some(String::new()));
+        while let Some(parameter) = cursor {
+            let path = format!("/v1/trustlines?limit={MAX_BATCH_ITEMS}{parameter}");
+            let page: Page<_> = self.retry(REQUEST_TIMEOUT, async || self.api.get(&path).await).await?;
+            items.extend(page.items);
+            cursor = page.next_cursor.map(|cursor| format!("&cursor={cursor}"));
+        }
+        Ok(items)
+    }
+}

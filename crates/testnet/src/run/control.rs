@@ -1,0 +1,190 @@
+//! The heartbeats of the measured phase, and the coordinator's decision when to end it.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use sinbrook_protocol::{Amount, Time};
+use tokio::sync::watch;
+use tokio::time::sleep;
+
+use super::journal::{HostSample, Record};
+use super::snapshot::{Snapshot, StartingPoint};
+use super::{Run, faults, get_now};
+use crate::network::exchange::Delivery;
+use crate::report::compute_percent;
+
+const HEARTBEAT_STEP: &str = "heartbeat";
+const SNAPSHOT_STEP: &str = "live-snapshot";
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
+/// Limits the coordinator to 500 heartbeats a second.
+const HEARTBEAT_INTERVAL_PER_HOST: Duration = Duration::from_millis(2);
+/// A host whose heartbeat is this late counts as faulted.
+const MIN_OUTAGE: Duration = Duration::from_secs(5);
+/// A network that has reached 99% is silent after this long without a message.
+const SHORT_SILENCE: Duration = Duration::from_secs(3);
+/// Any other network gets this long to retry.
+const LONG_SILENCE: Duration = Duration::from_secs(10);
+
+/// What a host tells the coordinator.
+#[derive(Serialize, Deserialize)]
+struct Heartbeat {
+    /// The latest sample, with the time at which it last changed.
+    sample: HostSample,
+    /// See [`Monitor::get_rest_time`](super::monitor::Monitor::get_rest_time).
+    rest_time: Option<Time>,
+    answer_count: usize,
+    /// Every local invoice is answered and every local fault has ended.
+    is_done: bool,
+}
+
+/// What the coordinator tells the hosts.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+enum Directive {
+    Continue,
+    /// Send a [`Snapshot`], because the last live invoice is saved.
+    SendSnapshot,
+    Stop {
+        is_silent: bool,
+    },
+}
+
+impl Run<'_> {
+    /// Samples and reports this host's progress until the coordinator ends the phase. Returns whether it was silent.
+    pub(super) async fn wait_for_end(
+        &self,
+        is_done: &Cell<bool>,
+        backlog: Option<&StartingPoint>,
+    ) -> anyhow::Result<bool> {
+        let directive = watch::Sender::new(Directive::Continue);
+        let send_snapshot = async {
+            directive.subscribe().wait_for(|directive| *directive == Directive::SendSnapshot).await?;
+            self.exchange.send(SNAPSHOT_STEP, &Snapshot::take(self.network).await?.0).await
+        };
+        let coordinate = async { if self.exchange.hosts.index == 0 { self.coordinate(backlog).await } else { Ok(()) } };
+        tokio::select! {
+            is_silent = self.send_heartbeats(is_done, &directive) => is_silent,
+            Err(error) = async { tokio::try_join!(self.record_samples(), send_snapshot, coordinate) } => Err(error),
+        }
+    }
+
+    async fn record_samples(&self) -> anyhow::Result<()> {
+        loop {
+            let (sample, last_sample) = (self.monitor.get_sample(), self.get_last_sample());
+            if sample.lifted_amount >= last_sample.lifted_amount
+                && last_sample != (HostSample { time: last_sample.time, ..sample })
+            {
+                self.journal.append(Record::Sample(sample))?;
+            }
+            sleep(SAMPLE_INTERVAL).await;
+        }
+    }
+
+    pub(super) fn get_last_sample(&self) -> HostSample {
+        self.journal
+            .get_contents()
+            .samples
+            .last()
+            .copied()
+            .unwrap_or(HostSample { time: self.start, ..Default::default() })
+    }
+
+    async fn send_heartbeats(
+        &self,
+        is_done: &Cell<bool>,
+        directive: &watch::Sender<Directive>,
+    ) -> anyhow::Result<bool> {
+        let interval = SAMPLE_INTERVAL.max(HEARTBEAT_INTERVAL_PER_HOST * self.exchange.hosts.get_count() as u32);
+        let mut last_contact = get_now();
+        loop {
+            let heartbeat = Heartbeat {
+                sample: self.get_last_sample(),
+                rest_time: self.monitor.get_rest_time(),
+                answer_count: self.journal.get_contents().answers.len(),
+                is_done: is_done.get(),
+            };
+            let delivery = self.exchange.try_send(HEARTBEAT_STEP, &heartbeat).await?;
+            if !matches!(delivery, Delivery::Failed) {
+                if get_now() - last_contact > interval + MIN_OUTAGE {
+                    self.journal.append(Record::Outage([last_contact, get_now()]))?;
+                }
+                last_contact = get_now();
+            }
+            match delivery {
+                Delivery::Replied(Directive::Stop { is_silent }) => return Ok(is_silent),
+                Delivery::Replied(reply) => _ = directive.send_replace(reply),
+                Delivery::Pending | Delivery::Failed => {}
+            }
+            sleep(interval).await;
+        }
+    }
+
+    /// Shows the progress of all hosts, and stops them at silence, at the target or at the timeout.
+    async fn coordinate(&self, backlog: Option<&StartingPoint>) -> anyhow::Result<()> {
+        let (workload, options, host_count) = (&self.network.workload, self.options, self.exchange.hosts.get_count());
+        let live_count = workload.get_live_invoices().len();
+        let deadline = self.get_schedule_end() + Duration::from_secs(options.timeout_seconds.into());
+        let mut live = None;
+        loop {
+            sleep(SAMPLE_INTERVAL).await;
+            let heartbeats: Vec<Heartbeat> = self.exchange.read_messages(HEARTBEAT_STEP)?.into_values().collect();
+            let answer_count = heartbeats.iter().map(|heartbeat| heartbeat.answer_count).sum::<usize>();
+            if live_count > 0 && answer_count == live_count && live.is_none() && options.target_percent.is_some() {
+                self.exchange.publish(HEARTBEAT_STEP, &[Directive::SendSnapshot]);
+                let snapshots: Vec<_> = self.exchange.read_messages(SNAPSHOT_STEP)?.into_values().collect();
+                if snapshots.len() == host_count {
+                    live = Some(StartingPoint::from_snapshots(workload, snapshots, None).await?);
+                }
+            }
+            let lifted_amount =
+                Amount(heartbeats.iter().map(|heartbeat| heartbeat.sample.lifted_amount.0).sum::<i64>() / 2);
+            let starting_point = if live_count == 0 { backlog } else { live.as_ref() };
+            let percent =
+                starting_point.map(|point| compute_percent(lifted_amount - point.lifted_amount, point.optimum));
+            self.show_progress(&heartbeats, lifted_amount, percent);
+
+            let is_done = heartbeats.iter().filter(|heartbeat| heartbeat.is_done).count() == host_count;
+            let min_silence =
+                if percent >= Some(99.0) || !options.is_clearing_enabled { SHORT_SILENCE } else { LONG_SILENCE };
+            let is_silent = is_done && measure_silence(&heartbeats) >= min_silence;
+            // A live estimate starts from balances that were read while lifts ran, so it needs a margin.
+            let target =
+                options.target_percent.map(|target| if live_count == 0 { target } else { target.midpoint(100.0) });
+            if is_silent || (is_done && target.is_some() && percent >= target) || get_now() > deadline {
+                self.exchange.publish(HEARTBEAT_STEP, &[Directive::Stop { is_silent }]);
+                return Ok(());
+            }
+        }
+    }
+
+    /// Returns when the last live invoice is sent and the last fault has ended.
+    fn get_schedule_end(&self) -> Time {
+        let workload = &self.network.workload;
+        let last_send_time =
+            workload.invoices.last().map(|invoice| super::invoices::get_send_time(invoice, self.start));
+        let fault_ends = workload.faults.iter().map(|fault| faults::get_period(fault, self.start)[1]);
+        fault_ends.chain(last_send_time).max().unwrap_or(self.start)
+    }
+
+    fn show_progress(&self, heartbeats: &[Heartbeat], lifted_amount: Amount, percent: Option<f64>) {
+        let live_count = self.network.workload.get_live_invoices().len();
+        let answer_count = heartbeats.iter().map(|heartbeat| heartbeat.answer_count).sum::<usize>();
+        let message_count = heartbeats.iter().map(|heartbeat| heartbeat.sample.message_count).sum::<u64>();
+        let state = match percent {
+            Some(percent) => format!("{percent:.2}% of the optimum"),
+            None => format!("{answer_count} of {live_count} live invoices"),
+        };
+        let seconds = (get_now() - self.start).as_secs_f64();
+        self.progress.update(
+            percent.unwrap_or(100.0 * answer_count as f64 / live_count as f64),
+            format!("{seconds:.0} s: {state}, {lifted_amount} cancelled, {message_count} messages"),
+        );
+    }
+}
+
+/// Returns for how long every node is known to have been at rest without sending a message.
+fn measure_silence(heartbeats: &[Heartbeat]) -> Duration {
+    let rest_time = heartbeats.iter().map(|heartbeat| heartbeat.rest_time).min().flatten();
+    let last_change = heartbeats.iter().map(|heartbeat| heartbeat.sample.time).max();
+    rest_time.zip(last_change).map_or(Duration::ZERO, |(rest_time, last_change)| rest_time - last_change)
+}

@@ -1,0 +1,86 @@
+//! Executes the faults of a workload.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures_util::future::try_join_all;
+use rustix::process::Signal;
+use sinbrook_protocol::Time;
+
+use super::{get_now, sleep_until};
+use crate::network::{Network, Node};
+use crate::workload::{Fault, FaultAction};
+
+/// Returns the start and the end of `fault`.
+pub fn get_period(fault: &Fault, start: Time) -> [Time; 2] {
+    [fault.time_ms, fault.time_ms + fault.duration_ms].map(|time_ms| start + Duration::from_millis(time_ms))
+}
+
+/// Executes the faults of this host's firms that start at `earliest` or later, and returns when all have ended.
+pub async fn execute_faults(network: &Network, start: Time, earliest: Time) -> anyhow::Result<()> {
+    let mut events_by_firm = BTreeMap::<_, Vec<_>>::new();
+    for fault in &network.workload.faults {
+        let [fault_start, fault_end] = get_period(fault, start);
+        if fault_start >= earliest {
+            let events = [(fault_start, fault.action, true), (fault_end, fault.action, false)];
+            events_by_firm.entry(fault.firm).or_default().extend(events);
+        }
+    }
+    let local_events = events_by_firm.into_iter().filter_map(|(firm, events)| Some((network.find_node(firm)?, events)));
+    try_join_all(local_events.map(|(node, events)| execute_events(node, events))).await.map(drop)
+}
+
+/// Ends any fault that the end of the measured phase interrupted.
+pub async fn end_faults(network: &Network) -> anyhow::Result<()> {
+    for node in network.workload.faults.iter().filter_map(|fault| network.find_node(fault.firm)) {
+        apply_actions(node, &[]).await?;
+    }
+    Ok(())
+}
+
+/// Takes the (time, action, is_start) events of one node. Its faults may overlap.
+async fn execute_events(node: &Node, mut events: Vec<(Time, FaultAction, bool)>) -> anyhow::Result<()> {
+    events.sort_by_key(|&(time, ..)| time);
+    let mut active_actions = Vec::new();
+    for (time, action, is_start) in events {
+        if get_now() < time {
+            sleep_until(time).await;
+        }
+        if is_start {
+            active_actions.push(action);
+        } else if let Some(index) = active_actions.iter().position(|active| *active == action) {
+            active_actions.swap_remove(index);
+        }
+        apply_actions(node, &active_actions).await?;
+    }
+    Ok(())
+}
+
+/// Brings `node` into the state that `active_actions` demand.
+async fn apply_actions(node: &Node, active_actions: &[FaultAction]) -> anyhow::Result<()> {
+    let is_active = |action| active_actions.contains(&action);
+    node.process.borrow_mut().check_running()?;
+    if is_active(FaultAction::Kill) || is_active(FaultAction::Wipe) {
+        node.process.borrow_mut().kill();
+        return if is_active(FaultAction::Wipe) { delete_ledger(node) } else { Ok(()) };
+    }
+    if node.process.borrow().get_id().is_none() {
+        node.process.borrow_mut().start()?;
+        // Until then the node has no handler for the signals below.
+        node.wait_until_started().await?;
+    }
+    let mut process = node.process.borrow_mut();
+    process.set_isolated(is_active(FaultAction::Isolate));
+    process.send_signal(if is_active(FaultAction::Pause) { Signal::STOP } else { Signal::CONT });
+    Ok(())
+}
+
+fn delete_ledger(node: &Node) -> anyhow::Result<()> {
+    for entry in std::fs::read_dir(&node.data_directory)? {
+        let entry = entry?;
+        if entry.file_name().to_string_lossy().starts_with("ledger.sqlite") {
+            std::fs::remove_file(entry.path())?;
+        }
+    }
+    Ok(())
+}

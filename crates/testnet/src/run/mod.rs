@@ -1,0 +1,281 @@
+//! A whole run on real processes: start, backlog, clearing with live invoices and faults, and the checks.
+//!
+//! Every host goes through the same phases for its own firms. Host 0 also decides when the measured phase starts and
+//! ends, and builds the report. Nothing that the harness reads flows back into the nodes.
+
+mod control;
+mod digest;
+mod faults;
+mod invoices;
+mod journal;
+mod logs;
+mod monitor;
+mod snapshot;
+
+use std::cell::Cell;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, ensure};
+use futures_util::TryStreamExt;
+use futures_util::stream::FuturesUnordered;
+use sinbrook_protocol::Time;
+use tokio::time::Instant;
+
+use crate::checker::get_deadline_period;
+use crate::network::exchange::Exchange;
+use crate::network::process::raise_priority;
+use crate::network::{LOGS_DIRECTORY_NAME, NODES_DIRECTORY_NAME, Network, NetworkOptions, Node, run_blocking};
+use crate::progress::Progress;
+use crate::report::{InvoiceOutcome, InvoiceResult, Report};
+use crate::workload::Workload;
+use digest::HostDigest;
+use journal::{JOURNAL_FILE_NAME, Journal, Record, Setup};
+use monitor::Monitor;
+use snapshot::{Snapshot, StartingPoint};
+
+/// The time that P5 allows.
+pub const DEFAULT_TIMEOUT_SECONDS: u32 = 600;
+/// The time in which one more host learns the start time.
+const START_DELAY_PER_HOST: Duration = Duration::from_millis(20);
+
+/// When a run starts and ends.
+#[derive(Clone, Debug, clap::Args)]
+pub struct RunOptions {
+    /// The longest wait after the last live invoice and fault
+    #[arg(long, value_name = "SECONDS", default_value_t = DEFAULT_TIMEOUT_SECONDS)]
+    pub timeout_seconds: u32,
+    /// Stop at this score instead of at silence, and fail if it is not reached
+    #[arg(long, value_name = "PERCENT", value_parser = parse_percent)]
+    pub target_percent: Option<f64>,
+    /// With `off`, the run measures invoice latency without clearing, and does not check P5
+    #[arg(long = "clearing", value_name = "on|off", default_value = "on", action = clap::ArgAction::Set, value_parser = clap::builder::BoolishValueParser::new())]
+    pub is_clearing_enabled: bool,
+    /// Switch clearing on at this Unix time, or as soon as the set-up allows if that is later
+    #[arg(long = "start-at", value_name = "SECONDS")]
+    pub start_seconds: Option<u32>,
+    /// Restart this host's nodes and rejoin a run that lost this host after clearing started
+    #[arg(long = "resume")]
+    pub is_resumed: bool,
+}
+
+fn parse_percent(text: &str) -> Result<f64, &'static str> {
+    text.parse().ok().filter(|percent| (0.0..=100.0).contains(percent)).ok_or("expected a number from 0 to 100")
+}
+
+/// The end of a run on one host.
+pub struct RunOutcome {
+    /// The report, on host 0.
+    pub report: Option<Report>,
+    /// Whether the report has no broken promise and no other failure.
+    pub is_success: bool,
+    /// The nodes, which still run, with clearing off.
+    pub network: Network,
+}
+
+/// Runs `workload` on real processes. It needs a single-threaded runtime, because the nodes die with its thread.
+pub async fn run_workload(
+    workload: Workload,
+    network_options: &NetworkOptions,
+    options: &RunOptions,
+) -> anyhow::Result<RunOutcome> {
+    let (exchange, progress) = (network_options.open_exchange(&workload).await?, Progress::new());
+    let work = async {
+        let workload = &Arc::new(workload);
+        let journal = open_journal(network_options, options.is_resumed)?;
+        let predicted_backlog = predict_backlog(workload.clone(), exchange.hosts.index == 0);
+        progress.start_phase("start");
+        let mut network = Network::start(workload.clone(), network_options, &exchange.hosts, true).await?;
+        let (setup, backlog) = if options.is_resumed {
+            network.trustline_ids.clone_from(&journal.get_contents().setup.trustline_ids);
+            (None, predicted_backlog.await?)
+        } else {
+            let (setup, snapshots) = set_up(&mut network, &exchange, &progress).await?;
+            let backlog = match (snapshots, predicted_backlog.await?) {
+                (Some(snapshots), known @ Some(_)) => {
+                    Some(StartingPoint::from_snapshots(workload, snapshots, known).await?)
+                }
+                _ => None,
+            };
+            (Some(setup), backlog)
+        };
+        let earlier_message_count = journal.get_contents().samples.last().map_or(0, |sample| sample.message_count);
+        let monitor = Monitor::new(&network, earlier_message_count).await?;
+        if let Some(setup) = setup {
+            journal.append(Record::Setup(Setup { start: agree_on_start(&exchange, options).await?, ..setup }))?;
+        }
+        let start = journal.get_contents().setup.start;
+        let run = Run { network: &network, exchange: &exchange, options, progress: &progress, journal, monitor, start };
+        let digest = run.measure(backlog.as_ref()).await?;
+        let report = run.check(digest, backlog).await?;
+        Ok(RunOutcome { report, is_success: exchange.receive("digest").await?, network })
+    };
+    exchange.supervise(work).await
+}
+
+/// Returns the wall-clock time, which the hosts share.
+fn get_now() -> Time {
+    Time::default() + SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default()
+}
+
+async fn sleep_until(time: Time) {
+    tokio::time::sleep(time - get_now()).await;
+}
+
+/// Opens the journal to resume, or else replaces the nodes of an earlier run. Other nodes are never deleted.
+fn open_journal(options: &NetworkOptions, is_resumed: bool) -> anyhow::Result<Journal> {
+    options.check_no_node_runs()?;
+    let directory = &options.directory;
+    if is_resumed {
+        let journal = directory.join(JOURNAL_FILE_NAME).exists().then(|| Journal::open(directory)).transpose()?;
+        let journal = journal.filter(|journal| journal.get_contents().setup.start != Time::default());
+        return journal
+            .with_context(|| format!("--resume: {} holds no run in which clearing started", directory.display()));
+    }
+    let is_earlier_run = std::fs::remove_file(directory.join(JOURNAL_FILE_NAME)).is_ok();
+    for path in
+        [NODES_DIRECTORY_NAME, LOGS_DIRECTORY_NAME].map(|name| directory.join(name)).iter().filter(|path| path.exists())
+    {
+        ensure!(is_earlier_run, "{} exists and is not from an earlier run; choose another --directory", path.display());
+        std::fs::remove_dir_all(path).with_context(|| format!("cannot remove {}", path.display()))?;
+    }
+    std::fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
+    Journal::open(directory)
+}
+
+/// Computes the optimum of a backlog run during the set-up, on the assumption that no invoice is refused.
+fn predict_backlog(workload: Arc<Workload>, is_coordinator: bool) -> tokio::task::JoinHandle<Option<StartingPoint>> {
+    tokio::task::spawn_blocking(move || {
+        let is_needed = is_coordinator && workload.get_live_invoices().is_empty();
+        is_needed.then(|| StartingPoint::new(&workload, workload.compute_balances(&workload.invoices), None))
+    })
+}
+
+/// Opens the trustlines and posts the backlog. The coordinator also gets every host's balances.
+async fn set_up(
+    network: &mut Network,
+    exchange: &Exchange,
+    progress: &Progress,
+) -> anyhow::Result<(Setup, Option<Vec<Snapshot>>)> {
+    progress.start_phase("connect");
+    network.open_trustlines(exchange).await?;
+    progress.start_phase("backlog");
+    let refused_indexes = invoices::post_backlog(network, exchange, progress).await?;
+    progress.start_phase("optimum");
+    network.for_each_node(Node::wait_until_synced).await?;
+    let (snapshot, shown_heads) = Snapshot::take(network).await?;
+    let setup =
+        Setup { trustline_ids: network.trustline_ids.clone(), refused_indexes, shown_heads, ..Setup::default() };
+    Ok((setup, exchange.gather("snapshot", &snapshot).await?))
+}
+
+async fn agree_on_start(exchange: &Exchange, options: &RunOptions) -> anyhow::Result<Time> {
+    if exchange.gather("start", &()).await?.is_some() {
+        let earliest = get_now() + START_DELAY_PER_HOST * exchange.hosts.get_count() as u32;
+        let requested = Time::default() + Duration::from_secs(options.start_seconds.unwrap_or(0).into());
+        exchange.publish("start", &[earliest.max(requested)]);
+    }
+    exchange.receive("start").await
+}
+
+/// One host's part in the measured phase and the checks.
+struct Run<'a> {
+    network: &'a Network,
+    exchange: &'a Exchange,
+    options: &'a RunOptions,
+    progress: &'a Progress,
+    journal: Journal,
+    monitor: Monitor<'a>,
+    /// When clearing is switched on, and the times of invoices and faults start.
+    start: Time,
+}
+
+impl Run<'_> {
+    /// Switches clearing on, and drives invoices and faults until the coordinator ends the phase.
+    async fn measure(&self, backlog: Option<&StartingPoint>) -> anyhow::Result<HostDigest> {
+        self.progress.print_line(&format!("clearing starts at Unix time {:.3}", self.start.0 as f64 / 1e6));
+        let mut earliest_fault = self.start;
+        if self.options.is_resumed {
+            earliest_fault = get_now();
+            self.journal.append(Record::Outage([self.get_last_sample().time, get_now()]))?;
+        }
+        raise_priority();
+        sleep_until(self.start).await;
+        self.progress.start_phase("clear");
+        let is_done = Cell::new(false);
+        let drive = async {
+            let switches = self.network.nodes.iter().map(|node| node.set_clearing(self.options.is_clearing_enabled));
+            tokio::try_join!(
+                switches.collect::<FuturesUnordered<_>>().try_collect::<()>(),
+                invoices::post_live_invoices(self.network, self.start, &self.journal),
+                faults::execute_faults(self.network, self.start, earliest_fault),
+            )?;
+            is_done.set(true);
+            Ok(())
+        };
+        let is_silent = tokio::select! {
+            is_silent = self.wait_for_end(&is_done, backlog) => is_silent?,
+            Err(error) = async { tokio::try_join!(drive, self.monitor.poll_continuously()) } => return Err(error),
+        };
+        faults::end_faults(self.network).await?;
+        let (results, last_change) = (self.list_results(), self.get_last_sample().time);
+        let silence = if is_silent { Some(self.monitor.observe_silence().await?) } else { None };
+        // On a shared machine, no host may disturb the nodes that another still observes.
+        self.exchange.wait_at_barrier("measured").await?;
+        Ok(HostDigest { results, last_change, silence, usages: self.monitor.measure_usage(), ..HostDigest::default() })
+    }
+
+    /// Returns the result of each local live invoice.
+    fn list_results(&self) -> Vec<InvoiceResult> {
+        let contents = self.journal.get_contents();
+        let results = invoices::list_live_invoices(self.network).map(|(index, _)| {
+            let latency = get_now() - invoices::get_send_time(&self.network.workload.invoices[index], self.start);
+            contents.answers.get(&index).copied().unwrap_or(InvoiceResult {
+                index,
+                outcome: InvoiceOutcome::Unanswered,
+                latency,
+            })
+        });
+        results.collect()
+    }
+
+    /// Brings the network to rest and checks the logs. The coordinator returns the report.
+    async fn check(&self, mut digest: HostDigest, backlog: Option<StartingPoint>) -> anyhow::Result<Option<Report>> {
+        self.progress.start_phase("settle");
+        self.network.for_each_node(async |node| node.set_clearing(false).await).await?;
+        let deadline = Instant::now() + 2 * get_deadline_period(12);
+        // After the first wait every initiator has settled. After the second, so has every other node of its loop.
+        for step in ["stopped", "settled"] {
+            self.exchange.wait_at_barrier(step).await?;
+            self.monitor.wait_until_at_rest(deadline).await?;
+        }
+        self.journal.append(Record::Sample(self.monitor.get_sample()))?;
+
+        self.progress.start_phase("check");
+        digest.receivable = self.monitor.sum_receivables();
+        digest.summaries = logs::summarize_logs(self.network, &self.journal).await?;
+        digest.backlog_refused_count = self.journal.get_contents().setup.refused_indexes.len();
+        digest.samples.clone_from(&self.journal.get_contents().samples);
+        digest.outages.clone_from(&self.journal.get_contents().outages);
+        let Some(digests) = self.exchange.gather("digest", &digest).await? else {
+            return Ok(None);
+        };
+        let (workload, start) = (self.network.workload.clone(), self.start);
+        let mut report = run_blocking(move || digest::build_report(&workload, start, backlog, digests)).await?;
+        self.check_score(&mut report);
+        report.phase_seconds = self.progress.list_phase_seconds();
+        self.exchange.publish("digest", &[report.is_success()]);
+        Ok(Some(report))
+    }
+
+    /// Checks the target, and P5 unless clearing was off or the run stopped at a lower target.
+    fn check_score(&self, report: &mut Report) {
+        let (target, percent) = (self.options.target_percent, report.score.percent);
+        if let Some(target) = target.filter(|&target| percent < target) {
+            report.errors.push(format!("the score of {percent:.2}% is below --target-percent {target}"));
+        }
+        if self.options.is_clearing_enabled && (percent >= 90.0 || target.is_none_or(|target| percent < target)) {
+            report.check_progress();
+        }
+    }
+}

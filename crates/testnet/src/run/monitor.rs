@@ -1,0 +1,214 @@
+//! Polls the status of this host's nodes, and adds up their counters across restarts.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures_util::TryStreamExt;
+use futures_util::stream::FuturesUnordered;
+use serde::{Deserialize, Serialize};
+use sinbrook_node::api::status::Statistics;
+use sinbrook_protocol::{Amount, Time};
+use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
+
+use super::get_now;
+use super::journal::HostSample;
+
+use crate::network::{Network, Node};
+use crate::report::{NodeCounters, SilenceReport};
+
+/// The polls take about 1% of the CPU at this rate.
+const POLLS_PER_CORE_SECOND: f64 = 100.0;
+const MIN_POLL_SECONDS: f64 = 0.25;
+const MAX_POLL_SECONDS: f64 = 1.0;
+const RATE_WINDOW: Duration = Duration::from_millis(900);
+const SILENCE_OBSERVATION: Duration = Duration::from_secs(2);
+
+/// What one node did and used since clearing was switched on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeUsage {
+    pub firm: usize,
+    pub counters: NodeCounters,
+    pub cpu_time: Duration,
+    pub private_bytes: Option<u64>,
+}
+
+/// What the polls of one node have shown.
+#[derive(Default)]
+struct NodeState {
+    statistics: Statistics,
+    receivable: Amount,
+    /// The run of the process that gave `statistics`.
+    start_count: u32,
+    polled_at: Time,
+    is_at_rest: bool,
+    /// The highest value so far, because a node with an empty disk shows less until it has caught up.
+    lifted_amount: Amount,
+    counters: NodeCounters,
+    /// The start of the current rate window, and the messages sent and received until then.
+    window_start: (Time, u64),
+    initial_cpu_time: Duration,
+}
+
+impl NodeState {
+    fn update(&mut self, statistics: Statistics, lifted_amount: Amount, start_count: u32, now: Time) {
+        let previous = if start_count == self.start_count { &self.statistics } else { &Statistics::default() };
+        let (current, counters) = (&statistics, &mut self.counters);
+        for (kind, count) in &current.sent_messages {
+            let increase = count.saturating_sub(previous.sent_messages.get(kind).copied().unwrap_or(0));
+            if increase > 0 {
+                *counters.sent_messages.entry(kind.clone()).or_default() += increase;
+            }
+        }
+        counters.received_message_count +=
+            current.received_message_count.saturating_sub(previous.received_message_count);
+        counters.sent_frame_count += current.sent_frame_count.saturating_sub(previous.sent_frame_count);
+        counters.commit_count += current.commit_count.saturating_sub(previous.commit_count);
+        let (window_start, earlier_count) = self.window_start;
+        if now - window_start >= RATE_WINDOW {
+            let count = counters.get_sent_message_count() + counters.received_message_count;
+            let rate = (count - earlier_count) as f64 / (now - window_start).as_secs_f64();
+            counters.peak_messages_per_second = counters.peak_messages_per_second.max(rate);
+            self.window_start = (now, count);
+        }
+        self.lifted_amount = self.lifted_amount.max(lifted_amount);
+        (self.statistics, self.start_count, self.polled_at) = (statistics, start_count, now);
+    }
+}
+
+/// The latest known state of this host's nodes.
+pub struct Monitor<'a> {
+    network: &'a Network,
+    states: BTreeMap<usize, RefCell<NodeState>>,
+    /// The messages that this host's nodes sent before `--resume`.
+    earlier_message_count: u64,
+}
+
+impl<'a> Monitor<'a> {
+    /// Starts to count from the nodes' present counters.
+    pub async fn new(network: &'a Network, earlier_message_count: u64) -> anyhow::Result<Self> {
+        let create_state = async |node: &Node| {
+            let statistics = node.wait_until_started().await?.statistics;
+            let process = node.process.borrow();
+            let (start_count, initial_cpu_time) = (process.start_count, process.read_cpu_time());
+            let state = NodeState { statistics, start_count, initial_cpu_time, ..NodeState::default() };
+            Ok((node.firm, RefCell::new(state)))
+        };
+        let states = network.for_each_node(create_state).await?.into_iter().collect();
+        Ok(Self { network, states, earlier_message_count })
+    }
+
+    /// Polls each node at a fixed interval, spread evenly. It returns only if a node exits by itself.
+    pub async fn poll_continuously(&self) -> anyhow::Result<()> {
+        let node_count = self.network.nodes.len() as f64;
+        let poll_rate = POLLS_PER_CORE_SECOND * std::thread::available_parallelism()?.get() as f64;
+        let period = Duration::from_secs_f64((node_count / poll_rate).clamp(MIN_POLL_SECONDS, MAX_POLL_SECONDS));
+        let pollers = (0..).zip(&self.network.nodes).map(async |(index, node)| {
+            let mut interval = interval_at(Instant::now() + period.mul_f64(f64::from(index) / node_count), period);
+            interval.set_missed_tick_behavior(MissedTickBehavior::Skip);
+            while node.process.borrow_mut().check_running().is_ok() {
+                interval.tick().await;
+                _ = self.poll_node(node).await;
+            }
+            node.process.borrow_mut().check_running()
+        });
+        pollers.collect::<FuturesUnordered<_>>().try_collect::<()>().await?;
+        std::future::pending().await
+    }
+
+    /// Polls each node once.
+    pub async fn poll_all(&self) -> anyhow::Result<()> {
+        let poll = async |node: &Node| node.retry(Duration::from_secs(60), async || self.poll_node(node).await).await;
+        self.network.for_each_node(poll).await.map(drop)
+    }
+
+    /// Polls each node until it has no reservation or queued document, or until `deadline`.
+    pub async fn wait_until_at_rest(&self, deadline: Instant) -> anyhow::Result<()> {
+        let wait = async |node: &Node| {
+            let attempt = async || {
+                self.poll_node(node).await?;
+                anyhow::ensure!(
+                    self.states[&node.firm].borrow().is_at_rest || Instant::now() > deadline,
+                    "not at rest"
+                );
+                Ok(())
+            };
+            node.retry(deadline - Instant::now(), attempt).await
+        };
+        self.network.for_each_node(wait).await.map(drop)
+    }
+
+    async fn poll_node(&self, node: &Node) -> anyhow::Result<()> {
+        let start_count = node.process.borrow().start_count;
+        let status = node.fetch_status().await?;
+        anyhow::ensure!(start_count == node.process.borrow().start_count, "the node restarted during the request");
+        let mut state = self.states[&node.firm].borrow_mut();
+        state.is_at_rest = node.is_synced(&status) && status.reservation_count == 0;
+        state.receivable = status.receivable;
+        state.update(status.statistics, status.lifted_amount, start_count, get_now());
+        Ok(())
+    }
+
+    /// Returns the totals of the latest polls. They never overstate the progress at the present time.
+    pub fn get_sample(&self) -> HostSample {
+        let mut sample =
+            HostSample { time: get_now(), message_count: self.earlier_message_count, ..Default::default() };
+        for state in self.states.values().map(RefCell::borrow) {
+            sample.lifted_amount += state.lifted_amount;
+            sample.message_count += state.counters.get_sent_message_count();
+        }
+        sample
+    }
+
+    /// Returns the time of the oldest latest poll if those polls found every node at rest.
+    pub fn get_rest_time(&self) -> Option<Time> {
+        let mut states = self.states.values().map(RefCell::borrow);
+        states.try_fold(get_now(), |time, state| state.is_at_rest.then(|| time.min(state.polled_at)))
+    }
+
+    /// Returns the sum of the receivables in the latest polls.
+    pub fn sum_receivables(&self) -> Amount {
+        self.states.values().map(|state| state.borrow().receivable).sum()
+    }
+
+    /// Measures the nodes' messages and CPU time in a period without polls.
+    pub async fn observe_silence(&self) -> anyhow::Result<SilenceReport> {
+        let read_cpu_time =
+            || self.network.nodes.iter().map(|node| node.process.borrow().read_cpu_time()).sum::<Duration>();
+        self.poll_all().await?;
+        sleep(SILENCE_OBSERVATION / 10).await;
+        let (message_count, cpu_time) = (self.get_sample().message_count, read_cpu_time());
+        sleep(SILENCE_OBSERVATION).await;
+        let cpu_seconds = read_cpu_time().saturating_sub(cpu_time).as_secs_f64();
+        self.poll_all().await?;
+        let message_count = self.get_sample().message_count - message_count;
+        let observed_seconds = SILENCE_OBSERVATION.as_secs_f64();
+        Ok(SilenceReport { observed_seconds, message_count, cpu_seconds, ..SilenceReport::default() })
+    }
+
+    /// Returns each node's counters, and reads its CPU time and memory.
+    pub fn measure_usage(&self) -> Vec<NodeUsage> {
+        let usages = self.network.nodes.iter().map(|node| {
+            let (state, process) = (self.states[&node.firm].borrow(), node.process.borrow());
+            let cpu_time = process.read_cpu_time().saturating_sub(state.initial_cpu_time);
+            let private_bytes = process.read_private_bytes();
+            NodeUsage { firm: node.firm, counters: state.counters.clone(), cpu_time, private_bytes }
+        });
+        usages.collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn counters_and_lifted_amount_survive_a_restart_with_an_empty_disk() {
+        let mut state = NodeState::default();
+        for (start_count, probe_count, lifted_amount) in [(1, 5, 100), (1, 7, 300), (2, 9, 0), (2, 10, 200)] {
+            let statistics = Statistics { sent_messages: [("probe".into(), probe_count)].into(), ..Default::default() };
+            state.update(statistics, Amount(lifted_amount), start_count, Time(0));
+        }
+        assert_eq!((state.counters.get_sent_message_count(), state.lifted_amount), (17, Amount(300)));
+    }
+}

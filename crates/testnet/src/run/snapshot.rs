@@ -1,0 +1,74 @@
+//! The balances that the nodes show, from which the coordinator estimates the score during a run.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use sinbrook_protocol::trustline::Head;
+use sinbrook_protocol::{Amount, TrustlineId};
+
+use crate::network::{Network, Node, run_blocking};
+use crate::workload::Workload;
+
+/// The head that each local end shows, by firm and trustline.
+pub type ShownHeads = HashMap<(usize, TrustlineId), Head>;
+
+/// One host's share of the balances.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Snapshot {
+    /// The index and balance of each trustline whose second firm is local.
+    balances: Vec<(usize, Amount)>,
+    /// See [`HostSample::lifted_amount`](super::journal::HostSample::lifted_amount).
+    lifted_amount: Amount,
+}
+
+impl Snapshot {
+    /// Lists the trustlines of each local node.
+    pub async fn take(network: &Network) -> anyhow::Result<(Self, ShownHeads)> {
+        let read_node = async |node: &Node| Ok((node.list_trustlines().await?, node.wait_until_started().await?));
+        let (mut snapshot, mut shown_heads, indexes) = (Self::default(), ShownHeads::new(), network.index_trustlines());
+        for (node, (items, status)) in network.nodes.iter().zip(network.for_each_node(read_node).await?) {
+            snapshot.lifted_amount += status.lifted_amount;
+            for item in items {
+                shown_heads.insert((node.firm, item.id), Head { entry_count: item.entry_count, hash: item.head_hash });
+                let index =
+                    indexes.get(&item.id).filter(|&&index| network.workload.trustlines[index].firms[1] == node.firm);
+                snapshot.balances.extend(index.map(|&index| (index, item.balance)));
+            }
+        }
+        Ok((snapshot, shown_heads))
+    }
+}
+
+/// The state against which a score is measured.
+pub struct StartingPoint {
+    pub balances: Vec<Amount>,
+    pub optimum: Amount,
+    /// The sum of the lifts that had already committed.
+    pub lifted_amount: Amount,
+}
+
+impl StartingPoint {
+    /// Computes the optimum of `balances`, unless they are those of `known`.
+    pub fn new(workload: &Workload, balances: Vec<Amount>, known: Option<Self>) -> Self {
+        let optimum = known.filter(|known| known.balances == balances).map(|known| known.optimum);
+        let optimum = optimum.unwrap_or_else(|| workload.compute_optimum(&balances));
+        Self { balances, optimum, lifted_amount: Amount::ZERO }
+    }
+
+    /// Does the same for the balances in every host's snapshot.
+    pub async fn from_snapshots(
+        workload: &Arc<Workload>,
+        snapshots: Vec<Snapshot>,
+        known: Option<Self>,
+    ) -> anyhow::Result<Self> {
+        let mut balances = vec![Amount::ZERO; workload.trustlines.len()];
+        for &(index, balance) in snapshots.iter().flat_map(|snapshot| &snapshot.balances) {
+            anyhow::ensure!(index < balances.len(), "a host sent a balance for the unknown trustline {index}");
+            balances[index] = balance;
+        }
+        let lifted_amount = Amount(snapshots.iter().map(|snapshot| snapshot.lifted_amount.0).sum::<i64>() / 2);
+        let workload = workload.clone();
+        run_blocking(move || Self { lifted_amount, ..Self::new(&workload, balances, known) }).await
+    }
+}
