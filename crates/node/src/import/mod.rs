@@ -130,6 +130,9 @@ pub enum ImportError {
     /// The file exceeds a limit.
     #[error("the file has more than {MAX_FILE_BYTES} bytes or {MAX_DOCUMENT_COUNT} documents; split it")]
     TooLarge,
+    /// The file has no text.
+    #[error("the file is empty")]
+    Empty,
     /// An option has an invalid value.
     #[error("{0}")]
     Option(String),

@@ -35,7 +35,7 @@ struct RowReader<'a> {
 
 pub(super) fn parse_csv(text: Cow<str>, options: &ImportOptions) -> Result<ParsedFile, ImportError> {
     let mapping = ColumnMapping::parse(options.columns.as_deref().unwrap_or_default())?;
-    let table = mapping.find_table(text).ok_or(TableError::MissingColumns("counterparty, number, amount".into()))?;
+    let table = mapping.find_table(text).ok_or(ImportError::Empty)?;
     let (layout, columns) = mapping.find_columns(&table)?;
     let mut reader = RowReader { layout, columns, date_order: None, decimal_separator: None };
     reader.date_order = (options.date_order)
@@ -51,7 +51,7 @@ pub(super) fn parse_csv(text: Cow<str>, options: &ImportOptions) -> Result<Parse
         let row = row?;
         let skip_reason = match reader.read_row(&row)? {
             RowContent::Item(item) => {
-                match item_indexes.entry((item.kind, item.counterparty.clone(), item.number.clone())) {
+                match item_indexes.entry((item.kind, item.counterparty.to_lowercase(), item.number.clone())) {
                     Entry::Occupied(index) => merge_line(layout, &mut items[*index.get()], item, &row)?,
                     Entry::Vacant(index) => {
                         index.insert(items.len());
@@ -87,7 +87,7 @@ fn merge_line(
 ) -> Result<Option<String>, TableError> {
     let first_row = first.row.unwrap_or_default();
     let amount = if layout == Layout::Sage { first.amount } else { line.amount };
-    if *first != (ImportItem { row: first.row, amount, ..line }) {
+    if *first != (ImportItem { row: first.row, counterparty: first.counterparty.clone(), amount, ..line }) {
         let cause =
             format!("number {:?} is also in row {first_row}, with another amount, date or currency", first.number);
         return Err(row.create_error(cause));
@@ -154,12 +154,17 @@ impl RowReader<'_> {
     fn read_item(&self, row: &Row, kind: ItemKind) -> Result<ImportItem, TableError> {
         let get_optional = |field| Some(self.get_text(row, field)).filter(|text| !text.is_empty());
         let get_required = |field| get_optional(field).ok_or_else(|| self.create_error(row, field, "it is empty"));
+        let number = get_required(Field::Number)?;
+        if number.contains("E+") && number.replace(',', ".").parse::<f64>().is_ok() {
+            let cause = format!("a spreadsheet has rounded {number:?}; format the column as text and export again");
+            return Err(self.create_error(row, Field::Number, cause));
+        }
         let symbol = get_required(Field::Amount)?.matches(CURRENCY_SYMBOLS).next();
         let tax = get_optional(Field::Tax).map(|_| self.read_amount(row, Field::Tax)).transpose()?;
         Ok(ImportItem {
             row: Some(row.number),
             kind,
-            number: get_required(Field::Number)?.into(),
+            number: number.into(),
             amount: self.read_amount(row, Field::Amount)? + tax.unwrap_or_default(),
             currency: get_optional(Field::Currency).or(symbol).map(str::to_uppercase),
             counterparty: get_required(Field::Counterparty)?.into(),

@@ -76,7 +76,9 @@ fn sums_net_and_tax_over_sage_split_rows() {
         "CreditNote 501 to NORD01: 12.00 2027-02-03",
         "row 6: its type is \"PI\"",
     ];
-    assert_content(include_str!("fixtures/sage.csv"), Layout::Sage, &expected);
+    let text = include_str!("fixtures/sage.csv");
+    assert_content(text, Layout::Sage, &expected);
+    assert_content(&text.replace("SI,NORD01,4001", "ｓｉ,Nord01,4001"), Layout::Sage, &expected);
 }
 
 #[test]
@@ -123,6 +125,7 @@ fn names_the_row_and_cause_of_bad_values() {
     for (rows, expected) in [
         ("Nord,,5", "row 2: column \"number\": it is empty"),
         (",1,5", "row 2: column \"counterparty\": it is empty"),
+        ("Nord,1.23457E+11,5", "row 2: column \"number\": a spreadsheet has rounded"),
         ("Nord,1,", "row 2: column \"amount\": it is empty"),
         ("Nord,1,n/a", "row 2: column \"amount\": amount \"n/a\" is not a decimal number"),
         ("Nord,1,5,,receipt", "row 2: column \"kind\": \"receipt\" is not invoice or credit_note"),

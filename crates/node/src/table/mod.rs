@@ -24,6 +24,7 @@ use std::io::Read;
 pub use decimal::{CURRENCY_SYMBOLS, DecimalError, DecimalSeparator, parse_decimal};
 use encoding_rs::{Encoding, UTF_8};
 use sinbrook_protocol::Amount;
+use unicode_normalization::UnicodeNormalization;
 
 const SEPARATORS: [u8; 4] = *b",;\t|";
 /// The header must be among this many rows at the start of the file.
@@ -59,9 +60,9 @@ pub fn decode_text<'a>(bytes: &'a [u8], encoding: &'static Encoding) -> Result<C
     if has_errors || text.contains('\0') { Err(TableError::Encoding(encoding.name())) } else { Ok(text) }
 }
 
-/// Returns the form in which column names and keywords are compared: lowercase letters and digits.
+/// Returns the form in which column names and keywords are compared: lowercase letters and digits, in NFKC.
 pub fn normalize_keyword(text: &str) -> String {
-    text.chars().filter(|character| character.is_alphanumeric()).flat_map(char::to_lowercase).collect()
+    text.nfkc().filter(|character| character.is_alphanumeric()).flat_map(char::to_lowercase).collect()
 }
 
 /// A column of a [`Table`].

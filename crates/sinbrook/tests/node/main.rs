@@ -2,6 +2,7 @@
 
 mod api;
 mod books;
+mod import;
 mod peers;
 mod recovery;
 mod support;

@@ -1,0 +1,85 @@
+//! `sinbrook import` and `POST /v1/imports`.
+
+use std::process::Command;
+
+use rustix::process::Signal;
+use serde_json::Value;
+use sinbrook_node::api::entries::EntryContent;
+use sinbrook_node::api::imports::{ImportReport, ImportState};
+use sinbrook_node::import::MAX_FILE_BYTES;
+use sinbrook_protocol::Amount;
+
+use crate::support::{TestNode, build_command, connect, get_error, wait_for_agreement};
+
+/// Returns whether the command succeeded, and the error code or else the state of each item.
+fn run_import(mut command: Command, text: &str) -> (bool, Vec<String>) {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, text).unwrap();
+    let output = command.arg(file.path()).arg("--json").output().unwrap();
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap_or_else(|_| panic!("{output:?}"));
+    let get_result = |item: &Value| item["error"]["code"].as_str().or(item["state"].as_str()).unwrap().to_owned();
+    (output.status.success(), report["items"].as_array().unwrap().iter().map(get_result).collect())
+}
+
+#[test]
+fn reads_a_file_without_a_node() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, "counterparty,number,amount,currency,due_date\nMill,7,-12.5,EUR,01/02/2027\n").unwrap();
+    let mut command = build_command(&["import", "--dry-run", "--json", "--date-order", "day-first"]);
+    let report: Value = serde_json::from_slice(&command.arg(file.path()).output().unwrap().stdout).unwrap();
+    let fields = ["kind", "number", "amount", "currency", "due_date"].map(|name| report["items"][0][name].clone());
+    assert_eq!(fields, ["credit_note", "7", "12.50", "EUR", "2027-02-01"]);
+}
+
+#[test]
+fn previews_posts_and_repeats_a_file() {
+    let [bakery, mill] = ["Bakery", "Mill"].map(TestNode::launch);
+    let trustline = connect(&bakery, &mill);
+    let text =
+        "counterparty,number,amount,currency\nMILL,1,600000,\nMill,2,600000,\nMill,3,-100,EUR\nMill,4,5,SEK\nFarm,5,5,";
+    let expect = |state: &str| {
+        (false, [state, "over_limit", state, "wrong_currency", "unknown_counterparty"].map(String::from).to_vec())
+    };
+
+    assert_eq!(run_import(bakery.build_command(&["import", "--dry-run"]), text), expect("new"));
+    assert_eq!(bakery.get_trustline(trustline).unwrap().balance, Amount::ZERO);
+    assert_eq!(run_import(bakery.build_command(&["import"]), text), expect("saved"));
+    assert_eq!(run_import(bakery.build_command(&["import"]), text), expect("already_saved"));
+    let changed_text = "counterparty,number,amount\nMill,1,500000";
+    assert_eq!(run_import(bakery.build_command(&["import"]), changed_text), (false, vec!["conflict".into()]));
+    assert_eq!(mill.get_trustline(trustline).unwrap().balance.to_string(), "-599900.00");
+}
+
+#[test]
+fn keeps_the_order_of_a_long_file_and_queues_for_a_stopped_peer() {
+    let [bakery, mill, mut farm] = ["Bakery", "Mill", "Farm"].map(TestNode::launch);
+    let [mill_trustline, farm_trustline] = [&mill, &farm].map(|peer| connect(&bakery, peer));
+    farm.stop(Signal::TERM);
+    let numbers: Vec<String> = (0..600).map(|number| number.to_string()).collect();
+    let rows: String = numbers.iter().map(|number| format!("Farm,{number},1\nMill,{number},1\n")).collect();
+    let text = format!("counterparty,number,amount\n{rows}");
+
+    for dry_run in ["false", "true", "false"] {
+        let report: ImportReport =
+            bakery.client.post_bytes("/v1/imports", &[("dry_run", dry_run)], text.as_bytes()).unwrap();
+        assert!(report.items.iter().step_by(2).all(|item| item.state == ImportState::Queued));
+        assert!(report.items.iter().all(|item| item.error.is_none()));
+    }
+    farm.start();
+    for (peer, trustline) in [(&mill, mill_trustline), (&farm, farm_trustline)] {
+        let saved_numbers = wait_for_agreement(&bakery, peer, trustline).into_iter().filter_map(|entry| {
+            if let EntryContent::Invoice { number, .. } = entry.content { Some(number) } else { None }
+        });
+        assert_eq!(saved_numbers.collect::<Vec<_>>(), numbers);
+    }
+}
+
+#[test]
+fn posts_nothing_of_a_malformed_or_oversized_file() {
+    let [bakery, mill] = ["Bakery", "Mill"].map(TestNode::launch);
+    let trustline = connect(&bakery, &mill);
+    let upload = |bytes: &[u8]| get_error(bakery.client.post_bytes::<Value>("/v1/imports", &[], bytes));
+    assert_eq!(upload(b"counterparty,number,amount\nMill,1,5\nMill,2,five"), (422, "invalid".into()));
+    assert_eq!(upload(&vec![b' '; MAX_FILE_BYTES + 1]), (413, "too_large".into()));
+    assert_eq!(bakery.get_trustline(trustline).unwrap().balance, Amount::ZERO);
+}
