@@ -20,6 +20,11 @@ pub fn to_timestamp(time: Time) -> Timestamp {
     Timestamp::from_microsecond(time.0).unwrap_or(if time.0 < 0 { Timestamp::MIN } else { Timestamp::MAX })
 }
 
+/// Returns the wall clock.
+pub fn read_wall_clock() -> Time {
+    Time(Timestamp::now().as_microsecond())
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -115,6 +115,11 @@ impl Client {
         self.send_json(self.agent.put(self.url.clone() + path), body)
     }
 
+    /// Sends a `DELETE` request.
+    pub fn delete(&self, path: &str) -> Result<(), ClientError> {
+        self.check_response(self.authorize(self.agent.delete(self.url.clone() + path)).call()).map(drop)
+    }
+
     fn send_json<T: DeserializeOwned>(
         &self,
         request: RequestBuilder<ureq::typestate::WithBody>,

@@ -183,7 +183,7 @@ pub fn generate_random_bytes<const LENGTH: usize>() -> [u8; LENGTH] {
 }
 
 /// Replaces a file atomically and durably with one that only its owner can read.
-fn write_private_file(directory: &Path, file_name: &str, text: &str) -> Result<(), ConfigError> {
+pub(crate) fn write_private_file(directory: &Path, file_name: &str, text: &str) -> Result<(), ConfigError> {
     let path = directory.join(file_name);
     let temporary_path = path.with_added_extension("tmp");
     let write = || {

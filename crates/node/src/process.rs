@@ -16,7 +16,9 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::api::{self, AppState};
 use crate::config::{Config, ConfigError, load_identity};
+use crate::contacts::ContactBook;
 use crate::engine::{Engine, EngineError};
+use crate::invitation::Invitations;
 use crate::peer::{self, Endpoint};
 use crate::profile::announce_profile;
 use crate::store::{Store, StoreError};
@@ -93,6 +95,7 @@ async fn serve(data_directory: &Path, config: Config, options: RunOptions) -> Re
     drop(signal(SignalKind::from_raw(Signal::XFSZ.as_raw()))?);
     let identity = load_identity(data_directory)?;
     let store = retry_until_released(|| Store::open(data_directory), |error| matches!(error, StoreError::InUse(_)))?;
+    let contacts = ContactBook::open(data_directory)?;
     let peer_listener = config.listen_address.map(|address| bind("listen_address", address)).transpose()?;
     let api_listener = bind("api_address", config.api_address)?;
 
@@ -101,18 +104,21 @@ async fn serve(data_directory: &Path, config: Config, options: RunOptions) -> Re
     let (result_sender, engine_result) = oneshot::channel();
     thread::Builder::new().name("engine".into()).spawn(move || result_sender.send(engine.run()))?;
 
-    let endpoint = Arc::new(Endpoint::new(&identity, handle.clone()));
+    let public_key = identity.get_public_key();
+    let invitations =
+        Invitations { own_key: public_key, profile: config.get_profile(), contacts, engine: handle.clone() };
+    let endpoint = Arc::new(Endpoint::new(&identity, handle.clone(), invitations));
+    tokio::spawn(endpoint.clone().resume_invitations());
     tokio::spawn(peer::run_dialer(dial_requests, endpoint.clone()));
     if options.is_supervised {
         tokio::spawn(watch_isolation_signals(endpoint.clone())?);
     }
     if let Some(listener) = peer_listener {
-        tokio::spawn(peer::run_listener(listener, endpoint));
+        tokio::spawn(peer::run_listener(listener, endpoint.clone()));
     }
     tokio::spawn(announce_profile(handle.clone(), config.get_profile()));
-    let public_key = identity.get_public_key();
     tracing::info!(name = config.name, %public_key, api_url = config.get_api_url(), "the node is running");
-    let state = AppState::new(handle.clone(), config, data_directory, identity);
+    let state = AppState::new(handle.clone(), config, data_directory, identity, endpoint);
     tokio::spawn(async move {
         serve_api(api_listener, state, stop_signal).await;
         handle.flush().await;

@@ -76,7 +76,8 @@ pub fn print_table(items: &[Value], columns: &[&str]) -> io::Result<()> {
     Ok(())
 }
 
-fn format_cell(value: &Value) -> String {
+/// Returns a JSON value as plain text.
+pub fn format_cell(value: &Value) -> String {
     match value {
         Value::Null => String::new(),
         Value::String(text) => text.clone(),

@@ -1,15 +1,20 @@
 //! The `sinbrook` command line. Each module holds one command or group of commands.
 
+mod action;
+mod backup;
 pub mod connection;
 mod demo;
+mod documents;
 mod import;
 mod init;
+mod invitations;
 mod listing;
 mod page;
 mod report;
 mod run;
 mod simulate;
 mod testnet;
+mod trustlines;
 
 use std::process::ExitCode;
 
@@ -41,7 +46,15 @@ enum Command {
     /// Run a workload in the deterministic simulator
     Simulate(simulate::Arguments),
     #[command(flatten)]
+    Invitations(invitations::Command),
+    #[command(flatten)]
+    Trustlines(trustlines::Command),
+    #[command(flatten)]
+    Documents(documents::Command),
+    #[command(flatten)]
     Report(report::Command),
+    #[command(flatten)]
+    Backup(backup::Command),
     /// Print a shell completion script
     Completion {
         /// The shell that reads the script
@@ -58,6 +71,10 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Import(arguments) => import::run_command(arguments),
         Command::Run(arguments) => run::run_command(arguments),
         Command::Simulate(arguments) => simulate::run_command(arguments),
+        Command::Invitations(command) => invitations::run_command(command),
+        Command::Trustlines(command) => trustlines::run_command(command),
+        Command::Documents(command) => documents::run_command(command),
+        Command::Backup(command) => backup::run_command(command),
         Command::Report(command) => report::run_command(command),
         Command::Completion { shell } => print_completion(shell),
     }

@@ -8,6 +8,7 @@ use sinbrook_protocol::trustline::Rejection;
 use utoipa::ToSchema;
 
 use super::Json;
+use crate::config::ConfigError;
 use crate::store::StoreError;
 
 /// The cause of a failed request or batch item.
@@ -79,6 +80,12 @@ impl From<SubmitError> for ApiError {
 
 impl From<StoreError> for ApiError {
     fn from(error: StoreError) -> Self {
+        Self::internal(error)
+    }
+}
+
+impl From<ConfigError> for ApiError {
+    fn from(error: ConfigError) -> Self {
         Self::internal(error)
     }
 }

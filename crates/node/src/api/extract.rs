@@ -13,6 +13,9 @@ use super::ApiError;
 /// A JSON request or response body. A request's `Content-Type` is ignored.
 pub struct Json<T>(pub T);
 
+/// A request body as it was sent.
+pub struct RawBody(pub Bytes);
+
 /// The parameters of the query string.
 pub struct Query<T>(pub T);
 
@@ -23,11 +26,18 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Json<T> {
     type Rejection = ApiError;
 
     async fn from_request(request: Request, state: &S) -> Result<Self, ApiError> {
-        let body = Bytes::from_request(request, state).await.map_err(|rejection| match rejection.status() {
+        parse_json(&RawBody::from_request(request, state).await?.0).map(Self)
+    }
+}
+
+impl<S: Send + Sync> FromRequest<S> for RawBody {
+    type Rejection = ApiError;
+
+    async fn from_request(request: Request, state: &S) -> Result<Self, ApiError> {
+        Bytes::from_request(request, state).await.map(Self).map_err(|rejection| match rejection.status() {
             status @ StatusCode::PAYLOAD_TOO_LARGE => ApiError::new(status, "too_large", rejection.body_text()),
             _ => ApiError::bad_request(rejection.body_text()),
-        })?;
-        parse_json(&body).map(Self)
+        })
     }
 }
 

@@ -16,6 +16,7 @@ use utoipa_axum::routes;
 
 use super::trustlines::Trustline;
 use super::{ApiError, AppState, ErrorDetail, Json, Query, Receipt, SaveState};
+use crate::contacts::Contacts;
 use crate::import::{
     CounterpartyIndex, ImportError, ImportItem, ImportOptions, ItemKind, Layout, MAX_FILE_BYTES, MatchError,
     SkippedItem, parse_file,
@@ -109,7 +110,8 @@ async fn post_import(
         StatusCode::PAYLOAD_TOO_LARGE => ImportError::TooLarge.into(),
         _ => ApiError::bad_request(rejection.body_text()),
     })?;
-    let accounts = state.engine.read(move |node| list_accounts(node, dry_run)).await;
+    let contacts = state.contacts.get();
+    let accounts = state.engine.read(move |node| list_accounts(node, &contacts, dry_run)).await;
     let currency = state.config.currency.clone();
     let prepare = move |reader: &Reader| prepare_import(&body, &options, &currency, accounts, dry_run, reader);
     let (mut report, submissions) = state.read_ledger(prepare).await?;
@@ -131,12 +133,12 @@ async fn post_import(
     Ok(Json(report))
 }
 
-fn list_accounts(node: &Node, is_preview: bool) -> Vec<Account> {
+fn list_accounts(node: &Node, contacts: &Contacts, is_preview: bool) -> Vec<Account> {
     let create_account = |link: LinkId| {
         let view: TrustlineView = node.get_trustline(link);
         let queued = node.get_pending_documents(link).filter(|_| is_preview);
         let queued_keys = queued.map(|document| document.get_key(view.side)).collect();
-        Account { side: view.side, trustline: view.into(), queued_keys }
+        Account { side: view.side, trustline: Trustline::new(view, contacts), queued_keys }
     };
     (0..node.get_link_count() as u32).map(LinkId).map(create_account).collect()
 }
@@ -151,7 +153,9 @@ fn prepare_import(
     reader: &Reader,
 ) -> Result<(ImportReport, Vec<Submission>), ApiError> {
     let file = parse_file(bytes, options)?;
-    let names = accounts.iter().map(|Account { trustline, .. }| (trustline.peer_name.as_str(), None));
+    let names = accounts
+        .iter()
+        .map(|Account { trustline, .. }| (trustline.peer_name.as_str(), trustline.account_code.as_deref()));
     let counterparties = CounterpartyIndex::new(currency, names);
     let mut report = ImportReport { layout: file.layout, items: Vec::new(), skipped: file.skipped };
     let mut submissions = Vec::new();

@@ -34,7 +34,7 @@ pub struct InvoiceRequest {
 }
 
 impl InvoiceRequest {
-    fn resolve(self, node: &Node) -> Result<(LinkId, Document), ApiError> {
+    pub(super) fn resolve(self, node: &Node) -> Result<(LinkId, Document), ApiError> {
         let (issue_date, due_date) = (self.issue_date.map(to_protocol_date), self.due_date.map(to_protocol_date));
         let body = DocumentBody::Invoice { amount: self.amount, issue_date, due_date };
         Ok((find_body_link(node, self.trustline_id)?, Document { number: self.number, body }))

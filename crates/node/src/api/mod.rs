@@ -1,18 +1,25 @@
 //! The HTTP API. Each route module registers its handlers once, which also describes them in OpenAPI.
 
+mod accounts;
 mod auth;
+mod backup;
 mod batch;
 mod clearing;
+pub mod documents;
 pub mod entries;
 mod error;
 mod extract;
 pub mod imports;
+mod invitations;
 pub mod invoices;
 mod metrics;
 mod openapi;
 pub mod opening;
+mod outbox;
 mod page;
+mod splits;
 pub mod status;
+mod terms;
 pub mod trustlines;
 pub mod web;
 
@@ -23,13 +30,15 @@ use axum::extract::DefaultBodyLimit;
 use axum::http::{Method, StatusCode, Uri};
 pub use batch::{Batch, BatchResult, MAX_BATCH_ITEMS, Receipt, SaveState, UnparsedBatch};
 pub use error::{ApiError, ErrorBody, ErrorDetail};
-pub use extract::{Json, Path, Query};
+pub use extract::{Json, Path, Query, RawBody};
 pub use page::{Page, PageQuery};
 use sinbrook_protocol::{Identity, LinkId, Node, Signer, TrustlineId};
 use utoipa_axum::router::OpenApiRouter;
 
 use crate::config::Config;
+use crate::contacts::ContactBook;
 use crate::engine::EngineHandle;
+use crate::peer::Endpoint;
 use crate::report::{self, Books};
 use crate::store::Reader;
 
@@ -48,6 +57,10 @@ pub struct AppState {
     pub identity: Arc<Identity>,
     /// The derived database of invoices and allocations.
     pub(crate) books: Arc<Books>,
+    /// The account codes and invitations.
+    pub contacts: Arc<ContactBook>,
+    /// Dials other firms for invitations.
+    endpoint: Arc<Endpoint>,
     /// Held while `config.toml` is rewritten.
     config_lock: Arc<tokio::sync::Mutex<()>>,
 }
@@ -58,9 +71,12 @@ impl AppState {
         config: Config,
         data_directory: &std::path::Path,
         identity: Identity,
+        endpoint: Arc<Endpoint>,
     ) -> Self {
         Self {
             books: Books::new(data_directory, identity.get_public_key(), engine.clone()),
+            contacts: endpoint.invitations.contacts.clone(),
+            endpoint,
             engine,
             config: config.into(),
             data_directory: data_directory.into(),
@@ -104,14 +120,21 @@ pub fn find_caught_up_link(node: &Node, id: TrustlineId) -> Result<LinkId, ApiEr
 /// Returns the routes that need a token.
 fn build_protected_router() -> OpenApiRouter<AppState> {
     OpenApiRouter::new()
+        .merge(accounts::build_router())
+        .merge(backup::build_router())
         .merge(clearing::build_router())
+        .merge(documents::build_router())
         .merge(entries::build_router())
         .merge(imports::build_router())
+        .merge(invitations::build_router())
         .merge(invoices::build_router())
         .merge(metrics::build_router())
         .merge(opening::build_router())
+        .merge(outbox::build_router())
         .merge(report::build_router())
+        .merge(splits::build_router())
         .merge(status::build_router())
+        .merge(terms::build_router())
         .merge(trustlines::build_router())
 }
 

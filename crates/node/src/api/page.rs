@@ -36,6 +36,18 @@ impl PageQuery {
         };
         self.cursor.as_deref().filter(|cursor| !cursor.is_empty()).map(parse).transpose()
     }
+
+    /// Returns the requested page of `items`, for a list whose cursor is an offset.
+    pub fn select_page<T, U>(
+        &self,
+        items: impl Iterator<Item = T>,
+        convert: impl FnMut(T) -> U,
+    ) -> Result<Page<U>, ApiError> {
+        let (offset, limit): (usize, _) = (self.parse_cursor()?.unwrap_or(0), self.get_limit()?);
+        let mut rest = items.skip(offset);
+        let items = rest.by_ref().take(limit).map(convert).collect();
+        Ok(Page { items, next_cursor: rest.next().map(|_| (offset + limit).to_string()) })
+    }
 }
 
 /// One page of a list.

@@ -10,6 +10,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::{ApiError, AppState, Json, Page, PageQuery, Path, Query, find_link};
+use crate::contacts::Contacts;
 
 /// A trustline after the entries that both ends have.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -19,6 +20,8 @@ pub struct Trustline {
     pub id: TrustlineId,
     /// The name that the peer gave. It is empty until the peer has opened its side.
     pub peer_name: String,
+    /// The peer's code in this firm's accounting system.
+    pub account_code: Option<String>,
     /// The peer's identity.
     #[schema(value_type = String)]
     pub peer_key: PublicKey,
@@ -86,13 +89,14 @@ impl From<&Party> for TrustlineSide {
     }
 }
 
-impl From<TrustlineView<'_>> for Trustline {
-    fn from(view: TrustlineView<'_>) -> Self {
+impl Trustline {
+    pub(super) fn new(view: TrustlineView<'_>, contacts: &Contacts) -> Self {
         let state = &view.record.state;
         let (own, peer) = (view.side, view.side.get_opposite());
         Self {
             id: view.id,
             peer_name: get_peer_name(&view).into(),
+            account_code: contacts.account_codes.get(&view.id).cloned(),
             peer_key: view.record.peer_key,
             peer_address: view.get_dial_address().map(Into::into),
             balance: state.get_debt(peer),
@@ -131,7 +135,7 @@ enum Order {
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 struct SearchQuery {
-    /// Lists only the trustlines whose `peer_name` contains this text, in any letter case.
+    /// Lists only the trustlines whose `peer_name` or `account_code` contains this text, in any letter case.
     search: Option<String>,
     /// The order of the items.
     #[serde(default)]
@@ -151,22 +155,29 @@ async fn list_trustlines(
     Query(page): Query<PageQuery>,
     Query(query): Query<SearchQuery>,
 ) -> Result<Json<Page<Trustline>>, ApiError> {
-    let (offset, limit) = (page.parse_cursor()?.unwrap_or(0), page.get_limit()?);
-    let search = query.search.unwrap_or_default().to_lowercase();
-    Ok(Json(state.engine.read(move |node| read_page(node, &search, query.order, offset, limit)).await))
+    let contacts = state.contacts.get();
+    state.engine.read(move |node| read_page(node, &contacts, query, &page)).await.map(Json)
 }
 
-fn read_page(node: &Node, search: &str, order: Order, offset: usize, limit: usize) -> Page<Trustline> {
+fn read_page(
+    node: &Node,
+    contacts: &Contacts,
+    query: SearchQuery,
+    page: &PageQuery,
+) -> Result<Page<Trustline>, ApiError> {
+    let search = query.search.unwrap_or_default().to_lowercase();
+    let is_match = |view: &TrustlineView<'_>| {
+        let account_code = contacts.account_codes.get(&view.id).map_or("", String::as_str);
+        [get_peer_name(view), account_code].iter().any(|text| text.to_lowercase().contains(&search))
+    };
     let mut views: Vec<_> = (0..node.get_link_count() as u32)
         .map(|index| node.get_trustline(LinkId(index)))
-        .filter(|view| search.is_empty() || get_peer_name(view).to_lowercase().contains(search))
+        .filter(|view| search.is_empty() || is_match(view))
         .collect();
-    if let Order::Exposure = order {
+    if let Order::Exposure = query.order {
         views.sort_by_cached_key(|view| -view.record.state.get_debt(view.side).abs());
     }
-    let end = offset.saturating_add(limit);
-    let next_cursor = (end < views.len()).then(|| end.to_string());
-    Page { items: views.into_iter().skip(offset).take(limit).map(Into::into).collect(), next_cursor }
+    page.select_page(views.into_iter(), |view| Trustline::new(view, contacts))
 }
 
 /// Show one trustline
@@ -176,5 +187,6 @@ async fn get_trustline(
     State(state): State<AppState>,
     Path(id): Path<TrustlineId>,
 ) -> Result<Json<Trustline>, ApiError> {
-    state.engine.read(move |node| Ok(Json(node.get_trustline(find_link(node, id)?).into()))).await
+    let contacts = state.contacts.get();
+    state.engine.read(move |node| Ok(Json(Trustline::new(node.get_trustline(find_link(node, id)?), &contacts)))).await
 }

@@ -94,6 +94,6 @@ fn get_retry_delay(outage: Duration) -> Duration {
 }
 
 /// Returns 0.5 to 1.5 times `delay`.
-fn add_jitter(delay: Duration) -> Duration {
+pub(super) fn add_jitter(delay: Duration) -> Duration {
     delay.mul_f64(0.5 + f64::from(u16::from_le_bytes(generate_random_bytes())) / f64::from(u16::MAX))
 }

@@ -8,7 +8,7 @@ use rustls::pki_types::ServerName;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::trustline::{Side, SignedHead};
-use sinbrook_protocol::{Identity, LinkId, PublicKey, Signer, wire};
+use sinbrook_protocol::{Digest, Identity, LinkId, PublicKey, Signer, wire};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
@@ -19,11 +19,12 @@ use super::connection::{LENGTH_BYTES, decode_length, encode_message};
 use super::{Connection, DialTarget, socket, tls};
 use crate::config::generate_random_bytes;
 use crate::engine::EngineHandle;
+use crate::invitation::Invitations;
 
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_HANDSHAKE_MESSAGE_BYTES: usize = 4096;
 
-type Stream = TlsStream<TcpStream>;
+pub(super) type Stream = TlsStream<TcpStream>;
 
 /// Why the dialing node may connect.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -33,10 +34,20 @@ pub enum Admission {
         /// The listener's own signature on that trustline, which convinces it if its disk has lost the trustline.
         credential: Option<SignedHead>,
     },
+    /// The dialing node accepts an invitation of the listener.
+    Acceptance {
+        /// Shows that it has the invitation.
+        proof: Digest,
+    },
+    /// The dialing node asks whether the listener has accepted its invitation.
+    Offer {
+        /// The invitation.
+        id: String,
+    },
 }
 
 /// The listener's answer to an [`Admission`]. An error is the cause of a refusal.
-type AdmissionResult = Result<(), String>;
+pub(super) type AdmissionResult = Result<(), String>;
 
 /// The sequencer's choice of a connection.
 ///
@@ -68,6 +79,8 @@ impl Selection {
 /// This node's end of all handshakes.
 pub struct Endpoint {
     pub(super) engine: EngineHandle,
+    /// Admits firms that have no trustline yet.
+    pub invitations: Invitations,
     own_key: PublicKey,
     connector: TlsConnector,
     acceptor: TlsAcceptor,
@@ -76,10 +89,11 @@ pub struct Endpoint {
 
 impl Endpoint {
     /// Returns an endpoint that proves `identity`, and hands admitted connections to `engine`.
-    pub fn new(identity: &Identity, engine: EngineHandle) -> Self {
+    pub fn new(identity: &Identity, engine: EngineHandle, invitations: Invitations) -> Self {
         let (client_config, server_config) = tls::build_configs(identity);
         Self {
             engine,
+            invitations,
             own_key: identity.get_public_key(),
             connector: Arc::new(client_config).into(),
             acceptor: Arc::new(server_config).into(),
@@ -98,17 +112,27 @@ impl Endpoint {
         self.is_isolated.subscribe().wait_for(|is_isolated| !is_isolated).await.ok();
     }
 
+    /// Returns a TLS connection to `address` with the peer's key, which must be `expected_key` if that is given.
+    pub(super) async fn connect(
+        &self,
+        address: &str,
+        expected_key: Option<PublicKey>,
+    ) -> io::Result<(Stream, PublicKey)> {
+        let stream = socket::connect(address).await?;
+        socket::configure_stream(&stream)?;
+        let server_name = ServerName::from(stream.peer_addr()?.ip());
+        let stream = Stream::from(timeout(HANDSHAKE_TIMEOUT, self.connector.connect(server_name, stream)).await??);
+        let peer_key = get_peer_key(&stream)?;
+        if expected_key.is_some_and(|key| key != peer_key) {
+            return Err(io::Error::other(format!("the node at this address has another key, {peer_key}")));
+        }
+        Ok((stream, peer_key))
+    }
+
     /// Makes one attempt to connect `link`.
     pub(super) async fn dial(&self, link: LinkId, target: DialTarget) -> io::Result<()> {
-        let stream = socket::connect(&target.address).await?;
+        let (mut stream, peer_key) = self.connect(&target.address, Some(target.peer_key)).await?;
         let handshake = async {
-            socket::configure_stream(&stream)?;
-            let server_name = ServerName::from(stream.peer_addr()?.ip());
-            let mut stream = Stream::from(self.connector.connect(server_name, stream).await?);
-            let peer_key = get_peer_key(&stream)?;
-            if peer_key != target.peer_key {
-                return Err(io::Error::other(format!("the node at this address has another key, {peer_key}")));
-            }
             write_message(&mut stream, &target.admission).await?;
             let result: AdmissionResult = read_message(&mut stream).await?;
             result.map_err(|cause| io::Error::other(format!("the peer refused: {}", cause.escape_debug())))?;
@@ -124,20 +148,18 @@ impl Endpoint {
             socket::configure_stream(&stream)?;
             let mut stream = Stream::from(self.acceptor.accept(stream).await?);
             let peer_key = get_peer_key(&stream)?;
-            let result = self.admit(peer_key, read_message(&mut stream).await?).await;
+            let credential = match read_message(&mut stream).await? {
+                Admission::Trustline { credential } => credential,
+                Admission::Acceptance { proof } => return self.answer_acceptance(&mut stream, peer_key, proof).await,
+                Admission::Offer { id } => return self.answer_offer(&mut stream, peer_key, &id).await,
+            };
+            self.complete_waiting_acceptance(peer_key).await?;
+            let link = self.engine.admit_peer(move |node| node.admit_peer(peer_key, credential.as_ref())).await;
+            let result = link.ok_or_else(|| format!("no trustline with {peer_key}"));
             write_message(&mut stream, &result.as_ref().map(drop)).await?;
             self.attach(result.map_err(io::Error::other)?, peer_key, stream).await
         };
         timeout(HANDSHAKE_TIMEOUT, handshake).await?
-    }
-
-    async fn admit(&self, peer_key: PublicKey, admission: Admission) -> Result<LinkId, String> {
-        match admission {
-            Admission::Trustline { credential } => {
-                let link = self.engine.admit_peer(move |node| node.admit_peer(peer_key, credential.as_ref())).await;
-                link.ok_or_else(|| format!("no trustline with {peer_key}"))
-            }
-        }
     }
 
     async fn attach(&self, link: LinkId, peer_key: PublicKey, mut stream: Stream) -> io::Result<()> {
@@ -163,14 +185,14 @@ fn get_peer_key(stream: &Stream) -> io::Result<PublicKey> {
     tls::get_peer_key(stream.get_ref().1).map_err(io::Error::other)
 }
 
-async fn write_message(stream: &mut Stream, message: &impl Serialize) -> io::Result<()> {
+pub(super) async fn write_message(stream: &mut Stream, message: &impl Serialize) -> io::Result<()> {
     let mut buffer = Vec::new();
     encode_message(message, &mut buffer);
     stream.write_all(&buffer).await?;
     stream.flush().await
 }
 
-async fn read_message<T: DeserializeOwned>(stream: &mut Stream) -> io::Result<T> {
+pub(super) async fn read_message<T: DeserializeOwned>(stream: &mut Stream) -> io::Result<T> {
     let mut prefix = [0; LENGTH_BYTES];
     stream.read_exact(&mut prefix).await?;
     let mut body = vec![0; decode_length(prefix, MAX_HANDSHAKE_MESSAGE_BYTES)?];

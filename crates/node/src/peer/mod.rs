@@ -7,11 +7,12 @@
 //! 2. the other end's acceptance or refusal;
 //! 3. a [`Selection`] from the trustline's sequencer, which makes this connection the current one.
 //!
-//! All later messages are frames of the protocol core.
+//! All later messages are frames of the protocol core. An invitation is accepted on a connection of its own.
 
 mod connection;
 mod dialer;
 mod handshake;
+mod invitations;
 mod listener;
 mod socket;
 #[cfg(test)]

@@ -22,7 +22,7 @@ mod tests;
 pub(crate) use books::Books;
 pub(crate) use routes::build_router;
 use sinbrook_protocol::{Amount, TrustlineId};
-pub use statement::{Verification, VerifyError, verify_statement};
+pub use statement::{Verification, VerifyError, protect_cell, verify_statement};
 
 use crate::store::StoreError;
 

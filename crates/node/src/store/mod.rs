@@ -10,8 +10,10 @@ mod writer;
 use std::path::PathBuf;
 
 pub use reader::Reader;
+pub(crate) use schema::check_ledger;
 pub use schema::{FORMAT_VERSION, LEDGER_FILE_NAME};
 pub use writer::Store;
+pub(crate) use writer::lock_directory;
 
 /// Why the ledger cannot be read or written.
 #[derive(Debug, thiserror::Error)]
@@ -25,6 +27,9 @@ pub enum StoreError {
     /// Another process writes to the data directory.
     #[error("a node is already running in {0}")]
     InUse(PathBuf),
+    /// There is no ledger to read.
+    #[error("{0} does not exist; a node creates it at its first start")]
+    Missing(PathBuf),
     /// The file is not a ledger.
     #[error("{0} is not a Sinbrook ledger")]
     NotLedger(PathBuf),

@@ -30,6 +30,9 @@ impl Reader {
     /// Opens the ledger in `data_directory`.
     pub fn open(data_directory: &Path) -> Result<Self, StoreError> {
         let path = data_directory.join(LEDGER_FILE_NAME);
+        if !path.exists() {
+            return Err(StoreError::Missing(path));
+        }
         let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_NO_MUTEX;
         let connection = Connection::open_with_flags(&path, flags)?;
         connection.execute_batch("PRAGMA cache_size = -128")?;
@@ -119,11 +122,17 @@ impl Reader {
         })
     }
 
+    /// Writes the ledger of one moment to the empty or absent file `path`, as a database without a WAL.
+    pub fn copy_to(&self, path: &Path) -> Result<(), StoreError> {
+        self.connection.execute("VACUUM INTO CAST(? AS TEXT)", [path.as_os_str().as_encoded_bytes()])?;
+        self.sync_visible_commits()
+    }
+
     /// A commit is visible just before the writer has synced it, but a record may be shown only once it is durable.
     fn sync_visible_commits(&self) -> Result<(), StoreError> {
         let version = self.connection.prepare_cached("PRAGMA data_version")?.query_row([], |row| row.get(0))?;
         if self.synced_version.get() != Some(version) {
-            Wal::open(&self.data_directory)?.sync()?;
+            Wal::open(&self.data_directory)?.iter().try_for_each(Wal::sync)?;
             self.synced_version.set(Some(version));
         }
         Ok(())

@@ -59,6 +59,13 @@ pub(super) fn check_format(connection: &Connection, path: &Path) -> Result<(), S
     }
 }
 
+/// Reads the whole database, and refuses it unless it is an undamaged ledger of a known format.
+pub(crate) fn check_ledger(connection: &Connection, path: &Path) -> Result<(), StoreError> {
+    check_format(connection, path)?;
+    let result: String = connection.query_row("PRAGMA integrity_check(1)", [], |row| row.get(0))?;
+    if result == "ok" { Ok(()) } else { Err(StoreError::Corrupt(result)) }
+}
+
 /// Returns the row id of an entry, which keeps each log contiguous and in order.
 pub(super) fn get_entry_key(link: LinkId, sequence: u64) -> i64 {
     i64::from(link.0) << SEQUENCE_BITS | sequence.min(MAX_SEQUENCE) as i64

@@ -19,9 +19,10 @@ const ZEROS: [u8; 16_384] = [0; 16_384];
 pub(super) struct Wal(File);
 
 impl Wal {
-    /// Opens the WAL of the ledger in `data_directory`.
-    pub(super) fn open(data_directory: &Path) -> io::Result<Self> {
-        File::open(get_path(data_directory)).map(Self)
+    /// Opens the WAL of the ledger in `data_directory`. A restored ledger has none until its node starts.
+    pub(super) fn open(data_directory: &Path) -> io::Result<Option<Self>> {
+        let path = get_path(data_directory);
+        path.exists().then(|| File::open(path).map(Self)).transpose()
     }
 
     /// Opens the WAL and appends zeros up to its usual size. Only the writer may call it, between transactions.

@@ -14,10 +14,6 @@ fn get_stdout(mut command: Command) -> String {
     String::from_utf8(stdout).unwrap()
 }
 
-fn get_json(node: &TestNode, arguments: &[&str]) -> Value {
-    serde_json::from_str(&get_stdout(node.build_command(&[arguments, &["--json"]].concat()))).unwrap()
-}
-
 #[test]
 fn a_real_lift_appears_in_statements_that_verify() {
     let nodes = ["Mill", "Bakery", "Farm"].map(TestNode::launch);
@@ -27,14 +23,14 @@ fn a_real_lift_appears_in_statements_that_verify() {
     }
     let [mill, bakery, _] = &nodes;
     let expected_total = json!({"receivable": "60.00", "payable": "60.00", "bilateral": "0.00"});
-    wait_until("the loop is cleared", || get_json(mill, &["cleared"])["total"] == expected_total);
+    wait_until("the loop is cleared", || mill.run_json(&["cleared"])["total"] == expected_total);
     wait_for_agreement(mill, bakery, trustlines[0]);
     let table = get_stdout(mill.build_command(&["invoices", "--direction", "receivable"]));
     assert!(table.lines().nth(1).unwrap().ends_with("100.00  40.00      partly_paid"), "{table}");
 
     let trustline = trustlines[0].to_string();
     let [first, second] =
-        [mill, bakery].map(|node| get_json(node, &["statement", "counterparty", "--trustline", &trustline]));
+        [mill, bakery].map(|node| node.run_json(&["statement", "counterparty", "--trustline", &trustline]));
     assert_eq!((&first, &first["totals"]["closing"]), (&second, &json!("40.00")));
 
     let path = mill.data_directory.join("set-offs.json");
@@ -51,14 +47,14 @@ fn books_start_with_the_first_read_and_exports_wait_for_stale_trustlines() {
     let ([mut node, mut peer], trustline) = launch_pair();
     node.post_invoice(trustline, "INV-1", "10").unwrap();
     wait_for_agreement(&node, &peer, trustline);
-    assert_eq!(get_json(&node, &["changes"])["items"][2]["entry"]["number"], "INV-1");
+    assert_eq!(node.run_json(&["changes"])["items"][2]["entry"]["number"], "INV-1");
     assert_eq!([&node, &peer].map(|node| node.data_directory.join("ledger.sqlite-books").exists()), [true, false]);
 
     peer.stop(Signal::TERM);
     node.stop(Signal::KILL);
     node.start();
-    assert_eq!(get_json(&node, &["invoices"])["stale_trustline_count"], 1);
-    assert_eq!(get_json(&node, &["attention"])["items"][0]["kind"], "peer_offline");
+    assert_eq!(node.run_json(&["invoices"])["stale_trustline_count"], 1);
+    assert_eq!(node.run_json(&["attention"])["items"][0]["kind"], "peer_offline");
     assert_eq!(get_error(node.client.get::<Value>("/v1/journal", &[])), (503, "catching_up".into()));
     assert!(get_stdout(node.build_command(&["journal", "--allow-stale"])).contains("10.00 EUR  ; INV-1"));
 }

@@ -1,8 +1,11 @@
 //! Tests of real node processes, through the command line and the HTTP API.
 
 mod api;
+mod backup;
 mod books;
+mod documents;
 mod import;
+mod invitations;
 mod peers;
 mod recovery;
 mod support;

@@ -91,6 +91,22 @@ impl TestNode {
         command
     }
 
+    /// Runs a command that must succeed with `--json`, and returns its output.
+    #[track_caller]
+    pub fn run_json(&self, arguments: &[&str]) -> Value {
+        let output = self.build_command(arguments).arg("--json").output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        serde_json::from_slice(&output.stdout).unwrap()
+    }
+
+    /// Runs a command that must fail, and returns its standard error.
+    #[track_caller]
+    pub fn run_failing(&self, arguments: &[&str]) -> String {
+        let output = self.build_command(arguments).output().unwrap();
+        assert_eq!(output.status.code(), Some(1), "{output:?}");
+        String::from_utf8(output.stderr).unwrap()
+    }
+
     /// Runs `sinbrook run`.
     pub fn spawn(&mut self) {
         let log = File::create(self.root.path().join("log")).unwrap();

@@ -125,7 +125,7 @@ async fn list_attention(
 ) -> Result<Json<Page<AttentionItem>>, ApiError> {
     let (cursor, limit) = (page.parse_cursor()?, page.get_limit()?);
     let (own_key, statuses) = (state.identity.get_public_key(), read_link_statuses(&state).await);
-    let now = sinbrook_protocol::Time(jiff::Timestamp::now().as_microsecond());
+    let now = crate::calendar::read_wall_clock();
     let query = move |ledger: &Reader| {
         let trustlines = Trustline::from_records(own_key, ledger.read_trustlines()?);
         Ok(Json(attention::list_attention(ledger, &trustlines, &statuses, now, &filter, cursor, limit)?))

@@ -18,6 +18,7 @@ pub(super) use evidence::Evidence;
 pub use evidence::{Verification, VerifyError, verify_statement};
 pub(super) use movement::{Movement, read_entry_movements};
 pub(super) use render::Format;
+pub use render::protect_cell;
 
 use super::database::{Direction, EntryId, Item, ItemKind, find_row, query_rows};
 use super::period::Period;

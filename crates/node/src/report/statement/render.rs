@@ -174,7 +174,7 @@ fn get_total_label(name: &str) -> &str {
 }
 
 /// Prefixes an apostrophe to text that a spreadsheet would evaluate as a formula.
-fn protect_cell(text: &str) -> Cow<'_, str> {
+pub fn protect_cell(text: &str) -> Cow<'_, str> {
     if text.trim_start().starts_with(['=', '+', '-', '@']) { format!("'{text}").into() } else { text.into() }
 }
 

@@ -1,0 +1,40 @@
+//! Downloading a backup.
+
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::header;
+use axum::response::IntoResponse;
+use tokio_util::io::ReaderStream;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::{ApiError, AppState};
+use crate::backup::create_temporary_backup;
+
+const CHUNK_BYTES: usize = 256 << 10;
+
+pub(super) fn build_router() -> OpenApiRouter<AppState> {
+    OpenApiRouter::new().routes(routes!(download_backup))
+}
+
+/// Download a backup for `sinbrook restore`
+///
+/// It holds the private key and the API tokens, so it is a `POST`, which the read-only token cannot send.
+#[utoipa::path(post, path = "/v1/backup", tag = "node",
+    responses((status = 200, content_type = "application/vnd.sqlite3")))]
+async fn download_backup(State(state): State<AppState>) -> Result<impl IntoResponse, ApiError> {
+    state.engine.flush().await;
+    let create_file = move || {
+        let backup = create_temporary_backup(&state.data_directory, &state.data_directory);
+        // This unlinks the file, so nothing is left behind when the download ends.
+        backup.map(|backup| backup.into_file()).map_err(ApiError::internal)
+    };
+    let file = tokio::task::spawn_blocking(create_file).await.map_err(ApiError::internal)??;
+    let byte_count = file.metadata().map_err(ApiError::internal)?.len();
+    let headers = [
+        (header::CONTENT_TYPE, "application/vnd.sqlite3".into()),
+        (header::CONTENT_LENGTH, byte_count.to_string()),
+        (header::CACHE_CONTROL, "no-store".into()),
+    ];
+    Ok((headers, Body::from_stream(ReaderStream::with_capacity(tokio::fs::File::from_std(file), CHUNK_BYTES))))
+}

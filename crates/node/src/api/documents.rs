@@ -1,0 +1,276 @@
+//! Issuing documents of every kind that a bookkeeper enters.
+
+use axum::extract::State;
+use serde::{Deserialize, Serialize};
+use sinbrook_protocol::node::{SubmitError, TrustlineView};
+use sinbrook_protocol::trustline::{
+    Document, DocumentBody, DocumentKey, DocumentKind, HoldReason, Operation, Rejection, ReleaseTarget,
+};
+use sinbrook_protocol::{Amount, LinkId, Node, TrustlineId};
+use utoipa::{IntoParams, ToSchema};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::invoices::InvoiceRequest;
+use super::terms::LimitChange;
+use super::trustlines::get_peer_name;
+use super::{ApiError, AppState, Batch, BatchResult, Json, Query, Receipt, UnparsedBatch, find_body_link};
+use crate::calendar::to_protocol_date;
+
+/// The code of a refusal that this firm can end alone, by raising its `accepted_limit`.
+pub const OVER_OWN_LIMIT: &str = "over_own_limit";
+
+/// A document that this firm issues. Its kind and number identify it on a trustline, so a repeat is harmless.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum DocumentRequest {
+    /// Raises the peer's debt.
+    Invoice(InvoiceRequest),
+    /// Lowers the peer's debt.
+    CreditNote(CreditNoteRequest),
+    /// This firm has sent a bank payment. The amount leaves clearing until the peer confirms it.
+    Announcement(HoldRequest),
+    /// This firm has received a bank payment, which lowers the peer's debt.
+    Payment(PaymentRequest),
+    /// This firm disputes part of its debt, which stays in the balance and leaves clearing.
+    Dispute(HoldRequest),
+    /// Ends this firm's dispute or announcement with that number.
+    Release(ReleaseRequest),
+    /// Approves the peer's held invoice with that number.
+    Approval(ReleaseRequest),
+}
+
+/// A credit note of this firm.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CreditNoteRequest {
+    /// The trustline with the customer.
+    #[schema(value_type = String)]
+    pub trustline_id: TrustlineId,
+    /// The credit note's number.
+    pub number: String,
+    /// The amount credited, which is positive.
+    #[schema(value_type = String)]
+    pub amount: Amount,
+    /// The number of the invoice that it corrects.
+    pub invoice: Option<String>,
+    /// The date on the credit note.
+    #[schema(value_type = Option<String>, format = Date)]
+    pub issue_date: Option<jiff::civil::Date>,
+}
+
+/// A part of this firm's debt that leaves clearing. Disputes and announcements share one set of numbers.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct HoldRequest {
+    /// The trustline with the supplier.
+    #[schema(value_type = String)]
+    pub trustline_id: TrustlineId,
+    /// A reference, such as that of the bank transfer.
+    pub number: String,
+    /// The amount held.
+    #[schema(value_type = String)]
+    pub amount: Amount,
+    /// The numbers of the peer's invoices that it covers, at most 100.
+    #[serde(default)]
+    pub invoices: Vec<String>,
+}
+
+/// A bank payment that this firm has received.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct PaymentRequest {
+    /// The trustline with the payer.
+    #[schema(value_type = String)]
+    pub trustline_id: TrustlineId,
+    /// A reference, such as that of the bank transfer.
+    pub number: String,
+    /// The amount received. The default is the announced one.
+    #[schema(value_type = Option<String>)]
+    pub amount: Option<Amount>,
+    /// The numbers of this firm's invoices that it pays first, at most 100. The default is the announced ones.
+    #[serde(default)]
+    pub invoices: Vec<String>,
+    /// The number of the payer's announcement, whose hold ends.
+    pub announcement: Option<String>,
+}
+
+/// Names a hold to end.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ReleaseRequest {
+    /// The trustline with the supplier.
+    #[schema(value_type = String)]
+    pub trustline_id: TrustlineId,
+    /// The number of the dispute, announcement or invoice.
+    pub number: String,
+}
+
+impl PaymentRequest {
+    /// Takes the omitted fields from the announcement.
+    async fn fill_defaults(&mut self, state: &AppState) -> Result<(), ApiError> {
+        let is_complete = self.amount.is_some() && !self.invoices.is_empty();
+        let Some(number) = self.announcement.clone().filter(|_| !is_complete) else { return Ok(()) };
+        let id = self.trustline_id;
+        let find_payer = move |node: &Node| {
+            find_body_link(node, id).map(|link| (link, node.get_trustline(link).side.get_opposite()))
+        };
+        let (link, issuer) = state.engine.look_up(find_payer).await?;
+        let key = DocumentKey { issuer, kind: DocumentKind::Hold, number: number.clone() };
+        let stored = state.read_ledger(move |reader| Ok(reader.find_confirmed_entry(link, &key)?)).await?;
+        let Some(Operation::Document(Document { body: DocumentBody::Hold { amount, invoices, .. }, .. })) =
+            stored.map(|stored| stored.entry.operation)
+        else {
+            return Err(ApiError::invalid(format!("the peer has announced no payment {number:?} on this trustline")));
+        };
+        self.amount.get_or_insert(amount);
+        if self.invoices.is_empty() {
+            self.invoices = invoices;
+        }
+        Ok(())
+    }
+}
+
+impl DocumentRequest {
+    fn resolve(self, node: &Node) -> Result<(LinkId, Document), ApiError> {
+        let build_hold = |HoldRequest { trustline_id, number, amount, invoices }, reason| {
+            (trustline_id, number, DocumentBody::Hold { amount, reason, invoices })
+        };
+        let build_release =
+            |ReleaseRequest { trustline_id, number }, target| (trustline_id, number, DocumentBody::Release(target));
+        let (trustline_id, number, body) = match self {
+            Self::Invoice(invoice) => return invoice.resolve(node),
+            Self::CreditNote(CreditNoteRequest { trustline_id, number, amount, invoice, issue_date }) => {
+                let issue_date = issue_date.map(to_protocol_date);
+                (trustline_id, number, DocumentBody::CreditNote { amount, invoice, issue_date })
+            }
+            Self::Payment(PaymentRequest { trustline_id, number, amount, invoices, announcement }) => {
+                let amount = amount.ok_or_else(|| ApiError::invalid("a payment needs an amount or an announcement"))?;
+                (trustline_id, number, DocumentBody::Payment { amount, invoices, announcement })
+            }
+            Self::Announcement(hold) => build_hold(hold, HoldReason::Payment),
+            Self::Dispute(hold) => build_hold(hold, HoldReason::Dispute),
+            Self::Release(release) => build_release(release, ReleaseTarget::Hold),
+            Self::Approval(release) => build_release(release, ReleaseTarget::Invoice),
+        };
+        Ok((find_body_link(node, trustline_id)?, Document { number, body }))
+    }
+}
+
+/// Returns the error for a refusal on `trustline`. One that is over a limit says who must raise which.
+pub(super) fn explain_refusal(trustline: &TrustlineView<'_>, error: SubmitError) -> ApiError {
+    let SubmitError::Rejected(Rejection::OverLimit { debtor, exposure, .. }) = error else { return error.into() };
+    let mut error = ApiError::from(error);
+    let parties = &trustline.record.state.parties;
+    let get_name = |side| if side == trustline.side { "this firm" } else { get_peer_name(trustline) };
+    let creditor = debtor.get_opposite();
+    let limits = [
+        (debtor, "accepted_limit", parties[debtor].terms.accepted_limit),
+        (creditor, "granted_limit", parties[creditor].terms.granted_limit),
+    ];
+    let low_limits: Vec<_> = limits.into_iter().filter(|(_, _, limit)| *limit < exposure).collect();
+    for (side, field, limit) in &low_limits {
+        error.detail.message += &format!("; {} must raise its {field} from {limit} to {exposure}", get_name(*side));
+    }
+    if debtor == trustline.side && matches!(low_limits[..], [(side, ..)] if side == debtor) {
+        error.detail.code = OVER_OWN_LIMIT.into();
+    }
+    error
+}
+
+/// Issues `requests` in order on each trustline, and returns one result for each.
+///
+/// With `raise_limit`, a document that would make this firm owe more than its `accepted_limit` raises that limit, and
+/// is issued again after the rest.
+pub async fn issue_documents(
+    state: &AppState,
+    mut requests: Vec<Result<DocumentRequest, ApiError>>,
+    raise_limit: bool,
+) -> Vec<Result<Receipt, ApiError>> {
+    for request in &mut requests {
+        if let Ok(DocumentRequest::Payment(payment)) = request
+            && let Err(error) = payment.fill_defaults(state).await
+        {
+            *request = Err(error);
+        }
+    }
+    let resolve_all = |node: &Node| requests.into_iter().map(|request| request?.resolve(node)).collect();
+    let items: Vec<_> = state.engine.look_up(resolve_all).await;
+    let mut results = state.engine.submit_all(items.iter().flatten().cloned().collect()).await.into_iter();
+    let mut receipts = Vec::with_capacity(items.len());
+    for item in items {
+        receipts.push(match item.map(|item| (item, results.next().expect("each document has a result"))) {
+            Err(error) => Err(error),
+            Ok((_, Ok(document_state))) => Ok(document_state.into()),
+            Ok(((link, document), Err(_))) if raise_limit => submit_with_raised_limit(state, link, document).await,
+            Ok(((link, _), Err(error))) => Err(describe_refusal(state, link, error).await),
+        });
+    }
+    receipts
+}
+
+async fn describe_refusal(state: &AppState, link: LinkId, error: SubmitError) -> ApiError {
+    state.engine.look_up(move |node| explain_refusal(&node.get_trustline(link), error)).await
+}
+
+/// Starts with a new attempt, because the documents that were raised before this one have changed the exposure.
+async fn submit_with_raised_limit(state: &AppState, link: LinkId, document: Document) -> Result<Receipt, ApiError> {
+    let mut result = state.engine.submit(link, document.clone()).await;
+    if let Err(SubmitError::Rejected(Rejection::OverLimit { debtor, exposure, .. })) = result {
+        let build_limit = move |node: &Node| {
+            let trustline = node.get_trustline(link);
+            if debtor != trustline.side || exposure <= trustline.record.state.parties[debtor].terms.accepted_limit {
+                return Ok(None);
+            }
+            LimitChange { accepted_limit: Some(exposure), ..LimitChange::default() }.build_document(node, trustline.id)
+        };
+        if let Some((_, limit)) = state.engine.look_up(build_limit).await? {
+            state.engine.submit(link, limit).await?;
+            result = state.engine.submit(link, document).await;
+        }
+    }
+    match result {
+        Ok(document_state) => Ok(document_state.into()),
+        Err(error) => Err(describe_refusal(state, link, error).await),
+    }
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct IssueQuery {
+    /// Raises this firm's `accepted_limit` if a credit note or an overpayment makes it owe more than that.
+    #[serde(default)]
+    raise_limit: bool,
+}
+
+pub(super) fn build_router() -> OpenApiRouter<AppState> {
+    OpenApiRouter::new().routes(routes!(post_document)).routes(routes!(post_documents))
+}
+
+/// Issue a document of any kind
+#[utoipa::path(post, path = "/v1/documents", tag = "documents", params(IssueQuery), request_body = DocumentRequest,
+    responses(
+    (status = "2XX", description = "As for an invoice", body = Receipt),
+    (status = 409, description = "The number is used with other content", body = super::ErrorBody),
+    (status = 422, description = "`over_limit`, `over_own_limit` if `raise_limit` alone would help, or invalid",
+        body = super::ErrorBody)))]
+async fn post_document(
+    State(state): State<AppState>,
+    Query(query): Query<IssueQuery>,
+    Json(request): Json<DocumentRequest>,
+) -> Result<Receipt, ApiError> {
+    issue_documents(&state, vec![Ok(request)], query.raise_limit).await.remove(0)
+}
+
+/// Issue up to 1,000 documents of any kinds
+///
+/// They are applied in order on each trustline. One that is refused does not affect the others.
+#[utoipa::path(post, path = "/v1/documents/batch", tag = "documents", params(IssueQuery),
+    request_body = Batch<DocumentRequest>, responses((status = 200, body = Batch<BatchResult<Receipt>>)))]
+async fn post_documents(
+    State(state): State<AppState>,
+    Query(query): Query<IssueQuery>,
+    Json(batch): Json<UnparsedBatch>,
+) -> Result<Json<Batch<BatchResult<Receipt>>>, ApiError> {
+    Ok(Json(issue_documents(&state, batch.parse_items()?, query.raise_limit).await.into_iter().collect()))
+}

@@ -1,0 +1,287 @@
+//! Making, previewing and accepting invitations.
+
+use axum::extract::State;
+use axum::http::StatusCode;
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use sinbrook_protocol::trustline::Terms;
+use sinbrook_protocol::{Amount, PublicKey, Time, TrustlineId};
+use utoipa::ToSchema;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::{ApiError, AppState, Json, Page, PageQuery, Path, Query};
+use crate::calendar::{read_wall_clock, to_timestamp};
+use crate::contacts::Contacts;
+use crate::invitation::{Acceptance, Draft, Invitation, InvitationError, IssuedInvitation};
+
+/// The inviter's side of a future trustline.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct InvitationRequest {
+    /// The most that the invited firm may owe this firm. The default is zero.
+    #[schema(value_type = Option<String>)]
+    granted_limit: Option<Amount>,
+    /// The most that this firm is willing to owe the invited firm. The default is zero.
+    #[schema(value_type = Option<String>)]
+    accepted_limit: Option<Amount>,
+    /// The sum of its invoices that is approved automatically per day. The default is `accepted_limit`.
+    #[schema(value_type = Option<String>)]
+    daily_approval_limit: Option<Amount>,
+    /// The code that the trustline gets. The invitation replaces an unused one with the same code.
+    account_code: Option<String>,
+    /// A note of whom it is for, which the invited firm does not see.
+    label: Option<String>,
+    /// The invited firm's `host:port`, which this node dials. It is required if this node accepts no connections.
+    peer_address: Option<String>,
+    /// The default is 14 days from now.
+    #[schema(value_type = Option<String>, format = DateTime)]
+    expires_at: Option<Timestamp>,
+}
+
+#[derive(Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum InvitationState {
+    Open,
+    Accepted,
+    Expired,
+}
+
+/// An invitation that this firm made.
+#[derive(Serialize, ToSchema)]
+struct InvitationItem {
+    id: String,
+    /// The string to send. It is a secret, so the list omits it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    invitation: Option<String>,
+    state: InvitationState,
+    label: Option<String>,
+    account_code: Option<String>,
+    #[schema(value_type = String)]
+    granted_limit: Amount,
+    #[schema(value_type = String)]
+    accepted_limit: Amount,
+    peer_address: Option<String>,
+    #[schema(value_type = String, format = DateTime)]
+    expires_at: Timestamp,
+    /// The trustline that it opened.
+    #[schema(value_type = Option<String>)]
+    trustline_id: Option<TrustlineId>,
+}
+
+impl From<&IssuedInvitation> for InvitationItem {
+    fn from(issued: &IssuedInvitation) -> Self {
+        let invitation = &issued.invitation;
+        let state = match issued.accepted_by {
+            Some(_) => InvitationState::Accepted,
+            None if issued.is_open(read_wall_clock()) => InvitationState::Open,
+            None => InvitationState::Expired,
+        };
+        Self {
+            id: invitation.get_id(),
+            invitation: None,
+            state,
+            label: issued.label.clone(),
+            account_code: issued.account_code.clone(),
+            granted_limit: invitation.terms.granted_limit,
+            accepted_limit: invitation.terms.accepted_limit,
+            peer_address: invitation.peer_address.clone(),
+            expires_at: to_timestamp(invitation.expires_at),
+            trustline_id: issued.accepted_by.map(|peer_key| TrustlineId::from_keys(invitation.inviter_key, peer_key)),
+        }
+    }
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct PreviewRequest {
+    /// The string from the inviter.
+    invitation: String,
+}
+
+/// An invitation as the invited firm sees it.
+#[derive(Serialize, ToSchema)]
+struct InvitationPreview {
+    /// The name that the inviter gave. Only the way by which the invitation came vouches for it.
+    peer_name: String,
+    #[schema(value_type = String)]
+    peer_key: PublicKey,
+    currency: String,
+    /// The most that the inviter could owe this firm.
+    #[schema(value_type = String)]
+    granted_limit: Amount,
+    /// The most that this firm could owe the inviter.
+    #[schema(value_type = String)]
+    accepted_limit: Amount,
+    #[schema(value_type = String, format = DateTime)]
+    expires_at: Timestamp,
+    /// The two firms already have a trustline, whose terms the invitation would replace.
+    replaces_terms: bool,
+}
+
+/// The invited firm's side. The limits default to those of the preview.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct AcceptRequest {
+    /// The string from the inviter.
+    invitation: String,
+    /// The code that the trustline gets.
+    account_code: Option<String>,
+    #[schema(value_type = Option<String>)]
+    granted_limit: Option<Amount>,
+    #[schema(value_type = Option<String>)]
+    accepted_limit: Option<Amount>,
+    #[schema(value_type = Option<String>)]
+    daily_approval_limit: Option<Amount>,
+}
+
+#[derive(Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum AcceptanceState {
+    /// Both firms have the trustline.
+    Accepted,
+    /// The trustline appears when the inviter next dials this node, which it does about once a minute.
+    Waiting,
+}
+
+#[derive(Serialize, ToSchema)]
+struct AcceptReceipt {
+    #[schema(value_type = String)]
+    trustline_id: TrustlineId,
+    peer_name: String,
+    state: AcceptanceState,
+}
+
+impl From<InvitationError> for ApiError {
+    fn from(error: InvitationError) -> Self {
+        match error {
+            InvitationError::Invalid(_) => Self::invalid(error),
+            InvitationError::Refused(_) => Self::new(StatusCode::GONE, "invitation_refused", error),
+            InvitationError::Unreachable(_) => Self::new(StatusCode::UNPROCESSABLE_ENTITY, "unreachable", error),
+            InvitationError::Contacts(cause) => cause.into(),
+        }
+    }
+}
+
+pub(super) fn build_router() -> OpenApiRouter<AppState> {
+    OpenApiRouter::new()
+        .routes(routes!(create_invitation, list_invitations))
+        .routes(routes!(revoke_invitation))
+        .routes(routes!(preview_invitation))
+        .routes(routes!(accept_invitation))
+}
+
+/// Makes one invitation for each of `drafts` in a single write, and starts to offer the new ones.
+pub(super) async fn issue_invitations(
+    state: &AppState,
+    drafts: Vec<Draft>,
+) -> Result<Vec<Result<IssuedInvitation, InvitationError>>, ApiError> {
+    let (endpoint, started_at) = (state.endpoint.clone(), read_wall_clock());
+    let issue_all = move |contacts: &mut Contacts| {
+        Ok::<Vec<_>, ApiError>(drafts.into_iter().map(|draft| endpoint.invitations.issue(contacts, draft)).collect())
+    };
+    let results = state.contacts.update(issue_all).await?;
+    for issued in results.iter().flatten().filter(|issued| issued.created_at >= started_at) {
+        state.endpoint.start_offers(&issued.invitation);
+    }
+    Ok(results)
+}
+
+/// Make a single-use invitation
+#[utoipa::path(post, path = "/v1/invitations", tag = "invitations", request_body = InvitationRequest,
+    responses((status = 201, body = InvitationItem)))]
+async fn create_invitation(
+    State(state): State<AppState>,
+    Json(request): Json<InvitationRequest>,
+) -> Result<(StatusCode, Json<InvitationItem>), ApiError> {
+    let InvitationRequest { account_code, label, peer_address, daily_approval_limit, .. } = request;
+    let terms = Terms {
+        granted_limit: request.granted_limit.unwrap_or_default(),
+        accepted_limit: request.accepted_limit.unwrap_or_default(),
+        daily_approval_limit,
+    };
+    let expires_at = request.expires_at.map(|timestamp| Time(timestamp.as_microsecond()));
+    let draft = Draft { terms, account_code, label, peer_address, expires_at };
+    let issued = issue_invitations(&state, vec![draft]).await?.remove(0)?;
+    Ok((
+        StatusCode::CREATED,
+        Json(InvitationItem { invitation: Some(issued.invitation.to_string()), ..(&issued).into() }),
+    ))
+}
+
+/// List this firm's invitations, newest first
+#[utoipa::path(get, path = "/v1/invitations", tag = "invitations", params(PageQuery),
+    responses((status = 200, body = Page<InvitationItem>)))]
+async fn list_invitations(
+    State(state): State<AppState>,
+    Query(page): Query<PageQuery>,
+) -> Result<Json<Page<InvitationItem>>, ApiError> {
+    let contacts = state.contacts.get();
+    let mut invitations: Vec<_> = contacts.invitations.values().collect();
+    invitations.sort_by_key(|issued| std::cmp::Reverse(issued.created_at));
+    Ok(Json(page.select_page(invitations.into_iter(), Into::into)?))
+}
+
+/// Revoke an unused invitation
+#[utoipa::path(delete, path = "/v1/invitations/{id}", tag = "invitations", params(("id" = String, Path)),
+    responses((status = 204), (status = 409, description = "It has been accepted", body = super::ErrorBody)))]
+async fn revoke_invitation(State(state): State<AppState>, Path(id): Path<String>) -> Result<StatusCode, ApiError> {
+    let revoke = move |contacts: &mut Contacts| match contacts.invitations.remove(&id) {
+        Some(IssuedInvitation { accepted_by: None, .. }) => Ok(StatusCode::NO_CONTENT),
+        Some(_) => {
+            let message = format!("invitation {id} has been accepted; close its trustline instead");
+            Err(ApiError::new(StatusCode::CONFLICT, "conflict", message))
+        }
+        None => Err(ApiError::not_found(format!("there is no invitation {id:?}"))),
+    };
+    state.contacts.update(revoke).await
+}
+
+/// Show the name and terms of another firm's invitation
+///
+/// This changes nothing, and does not contact the inviter.
+#[utoipa::path(post, path = "/v1/invitations/preview", tag = "invitations", request_body = PreviewRequest,
+    responses((status = 200, body = InvitationPreview)))]
+async fn preview_invitation(
+    State(state): State<AppState>,
+    Json(request): Json<PreviewRequest>,
+) -> Result<Json<InvitationPreview>, ApiError> {
+    let (invitation, invitations) = (request.invitation.parse()?, &state.endpoint.invitations);
+    invitations.check_invitation(&invitation)?;
+    let Invitation { inviter_key, profile, terms, expires_at, .. } = invitation;
+    let id = TrustlineId::from_keys(invitations.own_key, inviter_key);
+    Ok(Json(InvitationPreview {
+        peer_name: profile.name,
+        peer_key: inviter_key,
+        currency: profile.currency,
+        granted_limit: terms.accepted_limit,
+        accepted_limit: terms.granted_limit,
+        expires_at: to_timestamp(expires_at),
+        replaces_terms: state.engine.read(move |node| node.find_link(id).is_some()).await,
+    }))
+}
+
+/// Accept another firm's invitation
+///
+/// A repeat is harmless.
+#[utoipa::path(post, path = "/v1/invitations/accept", tag = "invitations", request_body = AcceptRequest, responses(
+    (status = 200, body = AcceptReceipt),
+    (status = 410, description = "It is used, expired or revoked", body = super::ErrorBody),
+    (status = 422, description = "It is malformed, or neither firm can dial the other", body = super::ErrorBody)))]
+async fn accept_invitation(
+    State(state): State<AppState>,
+    Json(request): Json<AcceptRequest>,
+) -> Result<Json<AcceptReceipt>, ApiError> {
+    let invitation: Invitation = request.invitation.parse()?;
+    let trustline_id = TrustlineId::from_keys(state.endpoint.invitations.own_key, invitation.inviter_key);
+    let peer_name = invitation.profile.name.clone();
+    let terms = Terms {
+        granted_limit: request.granted_limit.unwrap_or(invitation.terms.accepted_limit),
+        accepted_limit: request.accepted_limit.unwrap_or(invitation.terms.granted_limit),
+        daily_approval_limit: request.daily_approval_limit,
+    };
+    let acceptance = Acceptance { invitation, terms, account_code: request.account_code };
+    let is_complete = state.endpoint.accept_invitation(acceptance).await?;
+    let state = if is_complete { AcceptanceState::Accepted } else { AcceptanceState::Waiting };
+    Ok(Json(AcceptReceipt { trustline_id, peer_name, state }))
+}

@@ -1,0 +1,122 @@
+//! Lifts that changed only one of this node's two edges.
+
+use axum::extract::State;
+use serde::Serialize;
+use sinbrook_protocol::identity::LiftId;
+use sinbrook_protocol::lift::{Split, SplitEdge};
+use sinbrook_protocol::trustline::{Outcome, Side, Sides};
+use sinbrook_protocol::{Amount, Digest, PublicKey, Signature, Signer, TrustlineId};
+use utoipa::ToSchema;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::entries::LogEntry;
+use super::{ApiError, AppState, Json, Page, PageQuery, Query};
+use crate::calendar::to_timestamp;
+use crate::store::{Reader, StoreError};
+
+/// A lift that finished differently on this firm's two trustlines, because the node was away past its deadline.
+#[derive(Serialize, ToSchema)]
+struct SplitItem {
+    #[schema(value_type = String)]
+    lift_id: LiftId,
+    #[schema(value_type = String)]
+    amount: Amount,
+    /// The change of this firm's net position. It is negative for a loss.
+    #[schema(value_type = String)]
+    net_change: Amount,
+    #[schema(value_type = String, format = DateTime)]
+    detected_at: jiff::Timestamp,
+    /// The firm on whose trustline the lift did not commit, with which the difference is to be settled.
+    counterparty: Option<String>,
+    edges: Vec<EdgeItem>,
+}
+
+/// One trustline's part in a split.
+#[derive(Serialize, ToSchema)]
+struct EdgeItem {
+    #[schema(value_type = String)]
+    trustline_id: TrustlineId,
+    peer_name: String,
+    #[schema(value_type = String)]
+    peer_key: PublicKey,
+    /// `receivable` if the lift was to cancel the peer's debt, else `payable`.
+    direction: &'static str,
+    /// `committed` or `aborted`.
+    outcome: &'static str,
+    /// The `reserve` and the `settle` entry.
+    entries: Vec<LogEntry>,
+    /// The peer's signature of a chain hash that covers both entries. A JSON counterparty statement has the chain.
+    peer_head: Option<PeerHead>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct PeerHead {
+    entry_count: u64,
+    #[schema(value_type = String)]
+    hash: Digest,
+    #[schema(value_type = String)]
+    signature: Signature,
+}
+
+pub(super) fn build_router() -> OpenApiRouter<AppState> {
+    OpenApiRouter::new().routes(routes!(list_splits))
+}
+
+/// List the split lifts, oldest first
+#[utoipa::path(get, path = "/v1/splits", tag = "clearing", params(PageQuery),
+    responses((status = 200, body = Page<SplitItem>)))]
+async fn list_splits(
+    State(state): State<AppState>,
+    Query(page): Query<PageQuery>,
+) -> Result<Json<Page<SplitItem>>, ApiError> {
+    let own_key = state.identity.get_public_key();
+    let read_page = move |reader: &Reader| {
+        let Page { items, next_cursor } =
+            page.select_page(reader.read_splits()?.into_iter(), |split| describe_split(reader, own_key, &split))?;
+        Ok(Page { items: items.into_iter().collect::<Result<_, _>>()?, next_cursor })
+    };
+    state.read_ledger(read_page).await.map(Json)
+}
+
+fn describe_split(reader: &Reader, own_key: PublicKey, split: &Split) -> Result<SplitItem, StoreError> {
+    let (mut net_change, mut edges) = (Amount::ZERO, Vec::new());
+    for (edge, direction, change) in
+        [(split.upstream, "payable", split.amount), (split.downstream, "receivable", -split.amount)]
+    {
+        let Some(edge) = edge else { continue };
+        if edge.outcome != Outcome::Aborted {
+            net_change += change;
+        }
+        edges.extend(describe_edge(reader, own_key, edge, direction)?);
+    }
+    let counterparty = edges.iter().find(|edge| edge.outcome == "aborted").map(|edge| edge.peer_name.clone());
+    let detected_at = to_timestamp(split.detected_at);
+    Ok(SplitItem { lift_id: split.lift_id, amount: split.amount, net_change, detected_at, counterparty, edges })
+}
+
+fn describe_edge(
+    reader: &Reader,
+    own_key: PublicKey,
+    edge: SplitEdge,
+    direction: &'static str,
+) -> Result<Option<EdgeItem>, StoreError> {
+    let Some(record) = reader.read_trustline(edge.link)? else { return Ok(None) };
+    let names = Sides(Side::ALL.map(|side| record.state.parties[side].profile.name.clone()));
+    let mut entries = reader.read_confirmed_entries(edge.link, edge.reserve_sequence, 1)?;
+    entries.extend(reader.read_confirmed_entries(edge.link, edge.settle_sequence, 1)?);
+    let signed_head = record.peer_head.filter(|signed| signed.head.entry_count >= edge.settle_sequence);
+    Ok(Some(EdgeItem {
+        trustline_id: TrustlineId::from_keys(own_key, record.peer_key),
+        peer_name: names[Side::from_keys(record.peer_key, own_key)].clone(),
+        peer_key: record.peer_key,
+        direction,
+        outcome: if edge.outcome == Outcome::Aborted { "aborted" } else { "committed" },
+        entries: entries.into_iter().map(|stored| LogEntry::new(stored, &names)).collect(),
+        peer_head: signed_head.map(|signed| PeerHead {
+            entry_count: signed.head.entry_count,
+            hash: signed.head.hash,
+            signature: signed.signature,
+        }),
+    }))
+}

@@ -1,0 +1,119 @@
+//! What a firm keeps about its peers outside the shared logs: account codes and invitations, in `contacts.json`.
+//!
+//! No peer can give this data back, so it is apart from the ledger, which may be lost or replaced by an older copy.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::{Arc, Mutex};
+use std::{fs, io};
+
+use serde::{Deserialize, Serialize};
+use sinbrook_protocol::{PublicKey, TrustlineId};
+use tokio::sync::watch;
+
+use crate::config::{ConfigError, write_private_file};
+use crate::invitation::{Acceptance, IssuedInvitation};
+
+/// The name of the file in a data directory. It is absent until there is something to keep.
+pub const CONTACTS_FILE_NAME: &str = "contacts.json";
+
+const MAX_LABEL_BYTES: usize = 200;
+
+/// The content of `contacts.json`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Contacts {
+    /// Each peer's code in the firm's accounting system. Codes are unique, ignoring letter case.
+    pub account_codes: BTreeMap<TrustlineId, String>,
+    /// The invitations that this firm made, by id.
+    pub invitations: BTreeMap<String, IssuedInvitation>,
+    /// The invitations that this firm accepted, and whose inviter has yet to dial, by the inviter's key.
+    pub acceptances: BTreeMap<PublicKey, Acceptance>,
+}
+
+impl Contacts {
+    /// Reads the contacts in `data_directory`.
+    pub fn load(data_directory: &Path) -> Result<Self, ConfigError> {
+        let path = data_directory.join(CONTACTS_FILE_NAME);
+        match fs::read(&path) {
+            Ok(bytes) => serde_json::from_slice(&bytes)
+                .map_err(|error| ConfigError::Invalid { path, message: error.to_string() }),
+            Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(Self::default()),
+            Err(cause) => Err(ConfigError::Io { path, cause }),
+        }
+    }
+
+    /// Returns the text of `contacts.json`.
+    pub fn to_json(&self) -> String {
+        serde_json::to_string_pretty(self).expect("every map key is a string")
+    }
+
+    /// Returns the trustline that has `account_code`.
+    pub fn find_account(&self, account_code: &str) -> Option<TrustlineId> {
+        self.account_codes.iter().find(|(_, code)| code.eq_ignore_ascii_case(account_code)).map(|(id, _)| *id)
+    }
+
+    /// Fails if `account_code` is malformed, or belongs to a trustline other than `owner`.
+    pub fn check_account_code(&self, account_code: &str, owner: Option<TrustlineId>) -> Result<(), String> {
+        validate_label("account_code", account_code)?;
+        match self.find_account(account_code).filter(|id| Some(*id) != owner) {
+            Some(id) => Err(format!("account_code {account_code:?} already belongs to trustline {id}")),
+            None => Ok(()),
+        }
+    }
+
+    /// Gives `account_code` to `trustline`, or removes its code.
+    pub fn set_account_code(&mut self, trustline: TrustlineId, account_code: Option<String>) -> Result<(), String> {
+        account_code.iter().try_for_each(|code| self.check_account_code(code, Some(trustline)))?;
+        self.account_codes.remove(&trustline);
+        self.account_codes.extend(account_code.map(|code| (trustline, code)));
+        Ok(())
+    }
+}
+
+/// Checks a short text that a user gave for `field`.
+pub fn validate_label(field: &str, text: &str) -> Result<(), String> {
+    if (1..=MAX_LABEL_BYTES).contains(&text.len()) && text.trim() == text && !text.chars().any(char::is_control) {
+        return Ok(());
+    }
+    Err(format!("{field} must have 1 to {MAX_LABEL_BYTES} bytes, no surrounding spaces and no control characters"))
+}
+
+/// The contacts of a running node.
+pub struct ContactBook {
+    /// Held during a change.
+    data_directory: Mutex<Box<Path>>,
+    current: watch::Sender<Arc<Contacts>>,
+}
+
+impl ContactBook {
+    /// Reads the contacts in `data_directory`.
+    pub fn open(data_directory: &Path) -> Result<Arc<Self>, ConfigError> {
+        let current = watch::Sender::new(Contacts::load(data_directory)?.into());
+        Ok(Arc::new(Self { data_directory: Mutex::new(data_directory.into()), current }))
+    }
+
+    /// Returns the durable contacts.
+    pub fn get(&self) -> Arc<Contacts> {
+        self.current.borrow().clone()
+    }
+
+    /// Applies `change` durably, or not at all if it fails. Changes run one at a time, and cannot be cancelled.
+    pub async fn update<T: Send + 'static, E: From<ConfigError> + Send + 'static>(
+        self: &Arc<Self>,
+        change: impl FnOnce(&mut Contacts) -> Result<T, E> + Send + 'static,
+    ) -> Result<T, E> {
+        let book = self.clone();
+        let apply_change = move || {
+            let data_directory = book.data_directory.lock().expect("no change panics");
+            let mut contacts = Contacts::clone(&book.get());
+            let result = change(&mut contacts)?;
+            if contacts != *book.get() {
+                write_private_file(&data_directory, CONTACTS_FILE_NAME, &contacts.to_json())?;
+                book.current.send_replace(contacts.into());
+            }
+            Ok(result)
+        };
+        tokio::task::spawn_blocking(apply_change).await.expect("no change panics")
+    }
+}

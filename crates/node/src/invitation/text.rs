@@ -1,0 +1,134 @@
+//! The invitation string that one firm sends to another.
+
+use std::fmt;
+use std::str::FromStr;
+
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use serde::{Deserialize, Serialize};
+use sinbrook_protocol::trustline::{Document, DocumentBody, Profile, Terms};
+use sinbrook_protocol::{Digest, PublicKey, Time, wire};
+
+use super::InvitationError;
+use crate::config::validate_dial_address;
+
+/// The digit is the version of the format.
+const PREFIX: &str = "sinbrook1:";
+const CHECKSUM_BYTES: usize = 4;
+
+/// An offer of a trustline. Whoever holds it can accept it, once.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Invitation {
+    /// The inviter's identity.
+    pub inviter_key: PublicKey,
+    /// The inviter's name, currency and address.
+    pub profile: Profile,
+    /// The terms with which the inviter opens its side.
+    pub terms: Terms,
+    /// The inviter's wall clock from which it refuses the invitation.
+    pub expires_at: Time,
+    /// The `host:port` of the invited firm, which the inviter dials until the invitation is accepted.
+    pub peer_address: Option<String>,
+    /// Makes the proof unguessable.
+    pub nonce: [u8; 16],
+}
+
+impl Invitation {
+    /// Returns the secret that shows possession. It covers every field, so the inviter refuses an altered invitation.
+    pub fn get_proof(&self) -> Digest {
+        Digest::compute(&[b"sinbrook invitation 1", &wire::encode(self)])
+    }
+
+    /// Returns the identifier, which is not secret.
+    pub fn get_id(&self) -> String {
+        get_invitation_id(self.get_proof())
+    }
+
+    /// Returns the document with which either firm opens its side. Its number makes a repeat harmless.
+    pub(super) fn build_open_document(&self, profile: Profile, terms: Terms) -> Document {
+        let body = DocumentBody::Open { profile: Box::new(profile), terms };
+        Document { number: format!("invitation-{}", self.get_id()), body }
+    }
+
+    /// Checks the ranges of all fields.
+    pub(super) fn validate(&self) -> Result<(), String> {
+        self.profile.address.iter().chain(&self.peer_address).try_for_each(|address| validate_dial_address(address))?;
+        self.build_open_document(self.profile.clone(), self.terms).validate().map_err(|error| error.to_string())
+    }
+}
+
+/// Returns the identifier of the invitation that has `proof`.
+pub(super) fn get_invitation_id(proof: Digest) -> String {
+    hex::encode(&Digest::compute(&[&proof.0]).0[..8])
+}
+
+fn compute_checksum(content: &[u8]) -> [u8; CHECKSUM_BYTES] {
+    let digest = Digest::compute(&[content]);
+    std::array::from_fn(|index| digest.0[index])
+}
+
+impl fmt::Display for Invitation {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut bytes = wire::encode(self);
+        bytes.extend(compute_checksum(&bytes));
+        write!(formatter, "{PREFIX}{}", URL_SAFE_NO_PAD.encode(bytes))
+    }
+}
+
+impl FromStr for Invitation {
+    type Err = InvitationError;
+
+    /// Ignores the line breaks and quotation marks that mail programs add.
+    fn from_str(text: &str) -> Result<Self, InvitationError> {
+        let text = text.replace(|character: char| character.is_whitespace() || "<>\"'".contains(character), "");
+        let Some(encoded) = text.strip_prefix(PREFIX) else {
+            return Err(InvitationError::Invalid(format!("an invitation starts with {PREFIX:?}")));
+        };
+        let bytes = URL_SAFE_NO_PAD.decode(encoded).unwrap_or_default();
+        let invitation: Self = (bytes.split_last_chunk())
+            .filter(|(content, checksum)| compute_checksum(content) == **checksum)
+            .and_then(|(content, _)| wire::decode(content).ok())
+            .ok_or_else(|| InvitationError::Invalid("the invitation is truncated or altered; copy all of it".into()))?;
+        invitation.validate().map_err(InvitationError::Invalid)?;
+        Ok(invitation)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_invitation(name: &str) -> Invitation {
+        Invitation {
+            inviter_key: PublicKey([1; 32]),
+            profile: Profile { name: name.into(), address: Some("127.0.0.1:2000".into()), currency: "EUR".into() },
+            terms: Terms::default(),
+            expires_at: Time(1),
+            peer_address: None,
+            nonce: [2; 16],
+        }
+    }
+
+    #[test]
+    fn parses_a_wrapped_and_quoted_invitation() {
+        let text = build_invitation("Mill").to_string();
+        let quoted_text = format!("> {}\r\n> {}\n", &text[..70], &text[70..]);
+        assert_eq!(quoted_text.parse::<Invitation>().unwrap(), build_invitation("Mill"));
+    }
+
+    #[test]
+    fn refuses_every_truncation_and_changed_character() {
+        let text = build_invitation("Mill").to_string();
+        for index in 0..text.len() {
+            let replacement = if text.as_bytes()[index] == b'A' { "B" } else { "A" };
+            assert!(text[..index].parse::<Invitation>().is_err());
+            assert!([&text[..index], replacement, &text[index + 1..]].concat().parse::<Invitation>().is_err());
+        }
+    }
+
+    #[test]
+    fn refuses_a_name_with_control_characters() {
+        let error = build_invitation("Mill\u{1b}[2J").to_string().parse::<Invitation>().unwrap_err();
+        assert!(error.to_string().contains("control characters"));
+    }
+}

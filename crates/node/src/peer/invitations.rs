@@ -1,0 +1,133 @@
+//! The short connections on which an invitation is accepted. The trustline's own connection follows as usual.
+//!
+//! | The invited firm dials | The inviter dials |
+//! |---|---|
+//! | | inviter: [`Admission::Offer`] |
+//! | invited firm: [`Admission::Acceptance`] with the proof | invited firm: the proof, or none |
+//! | inviter: the result | inviter: the result |
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use sinbrook_protocol::{Digest, PublicKey};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::dialer::add_jitter;
+use super::handshake::{AdmissionResult, HANDSHAKE_TIMEOUT, Stream, read_message, write_message};
+use super::{Admission, Endpoint};
+use crate::calendar::read_wall_clock;
+use crate::invitation::{Acceptance, Invitation, InvitationError};
+
+const MIN_OFFER_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_OFFER_INTERVAL: Duration = Duration::from_secs(45);
+/// The interval between offers is the time since the first one divided by this.
+const OFFER_AGE_DIVISOR: u32 = 5;
+
+impl Endpoint {
+    /// Finishes interrupted invitations, and offers the open ones again.
+    pub async fn resume_invitations(self: Arc<Self>) {
+        if let Err(error) = self.invitations.reopen_accepted().await {
+            tracing::warn!("cannot open the trustline of an accepted invitation: {error}");
+        }
+        self.invitations.contacts.get().invitations.values().for_each(|issued| self.start_offers(&issued.invitation));
+    }
+
+    /// Dials the `peer_address` of `invitation`, if it has one, for as long as the invitation is open.
+    pub fn start_offers(self: &Arc<Self>, invitation: &Invitation) {
+        let Some(address) = invitation.peer_address.clone() else { return };
+        let (endpoint, id, started_at) = (self.clone(), invitation.get_id(), Instant::now());
+        tokio::spawn(async move {
+            let contacts = &endpoint.invitations.contacts;
+            while contacts.get().invitations.get(&id).is_some_and(|issued| issued.is_open(read_wall_clock())) {
+                endpoint.wait_until_reachable().await;
+                if let Ok(Err(error)) = timeout(HANDSHAKE_TIMEOUT, Box::pin(endpoint.send_offer(&address, &id))).await {
+                    tracing::debug!(address, "cannot offer an invitation, retrying: {error}");
+                }
+                let interval = started_at.elapsed() / OFFER_AGE_DIVISOR;
+                sleep(add_jitter(interval.clamp(MIN_OFFER_INTERVAL, MAX_OFFER_INTERVAL))).await;
+            }
+        });
+    }
+
+    /// Accepts an invitation. Returns `false` if the trustline opens only once the inviter has dialed this node.
+    pub async fn accept_invitation(&self, acceptance: Acceptance) -> Result<bool, InvitationError> {
+        self.invitations.check_acceptance(&acceptance)?;
+        let invitation = &acceptance.invitation;
+        let name = &invitation.profile.name;
+        let dial_failure = match &invitation.profile.address {
+            None => format!("{name} accepts no inbound connections"),
+            Some(address) => match self.send_acceptance(address, invitation).await {
+                Ok(Ok(())) => return self.invitations.complete_acceptance(acceptance).await.map(|()| true),
+                Ok(Err(cause)) => {
+                    return Err(InvitationError::Refused(format!("{name} refused: {}", cause.escape_debug())));
+                }
+                Err(error) => format!("cannot reach {name} at {address} ({error})"),
+            },
+        };
+        let advice = match (&self.invitations.profile.address, &invitation.peer_address) {
+            (Some(_), Some(_)) => return self.invitations.store_acceptance(acceptance).await.map(|()| false),
+            (Some(address), None) => {
+                format!("try again later, or ask for an invitation with the peer address {address}")
+            }
+            (None, _) => "this node accepts no inbound connections, so one of the two must open a port".into(),
+        };
+        Err(InvitationError::Unreachable(format!("{dial_failure}; {advice}")))
+    }
+
+    async fn send_acceptance(&self, address: &str, invitation: &Invitation) -> io::Result<AdmissionResult> {
+        let exchange = async {
+            let (mut stream, _) = self.connect(address, Some(invitation.inviter_key)).await?;
+            write_message(&mut stream, &Admission::Acceptance { proof: invitation.get_proof() }).await?;
+            read_message(&mut stream).await
+        };
+        timeout(HANDSHAKE_TIMEOUT, exchange).await?
+    }
+
+    async fn send_offer(&self, address: &str, id: &str) -> io::Result<()> {
+        let (mut stream, peer_key) = self.connect(address, None).await?;
+        write_message(&mut stream, &Admission::Offer { id: id.into() }).await?;
+        match read_message(&mut stream).await? {
+            Some(proof) => self.answer_acceptance(&mut stream, peer_key, proof).await,
+            None => Ok(()),
+        }
+    }
+
+    /// As the inviter, redeems `proof` and sends the result.
+    pub(super) async fn answer_acceptance(
+        &self,
+        stream: &mut Stream,
+        peer_key: PublicKey,
+        proof: Digest,
+    ) -> io::Result<()> {
+        let result: AdmissionResult = self.invitations.redeem(peer_key, proof).await.map_err(|error| match error {
+            InvitationError::Contacts(cause) => {
+                tracing::error!("cannot redeem an invitation: {cause}");
+                "its node cannot write to its disk".into()
+            }
+            error => error.to_string(),
+        });
+        write_message(stream, &result).await
+    }
+
+    /// As the invited firm, shows the proof if it has accepted the invitation `id` of `peer_key`.
+    pub(super) async fn answer_offer(&self, stream: &mut Stream, peer_key: PublicKey, id: &str) -> io::Result<()> {
+        let acceptance = self.find_acceptance(peer_key).filter(|acceptance| acceptance.invitation.get_id() == id);
+        write_message(stream, &acceptance.as_ref().map(|acceptance| acceptance.invitation.get_proof())).await?;
+        let Some(acceptance) = acceptance else { return Ok(()) };
+        read_message::<AdmissionResult>(stream)
+            .await?
+            .map_err(|cause| io::Error::other(cause.escape_debug().to_string()))?;
+        self.invitations.complete_acceptance(acceptance).await.map_err(io::Error::other)
+    }
+
+    /// Opens the trustline with an inviter that dials it although the result of its offer never arrived.
+    pub(super) async fn complete_waiting_acceptance(&self, peer_key: PublicKey) -> io::Result<()> {
+        let Some(acceptance) = self.find_acceptance(peer_key) else { return Ok(()) };
+        self.invitations.complete_acceptance(acceptance).await.map_err(io::Error::other)
+    }
+
+    fn find_acceptance(&self, inviter_key: PublicKey) -> Option<Acceptance> {
+        self.invitations.contacts.get().acceptances.get(&inviter_key).cloned()
+    }
+}

@@ -1,0 +1,71 @@
+//! What the commands that change something have in common.
+
+use std::io::{self, Write};
+
+use anyhow::bail;
+use serde_json::Value;
+use sinbrook_node::api::trustlines::Trustline;
+use sinbrook_node::client::Client;
+use sinbrook_protocol::TrustlineId;
+
+use crate::connection::ConnectionArguments;
+
+/// Names the node and the form of the output.
+#[derive(clap::Args)]
+pub struct ActionArguments {
+    /// Print the API's JSON
+    #[arg(long)]
+    pub json: bool,
+    #[command(flatten)]
+    pub connection: ConnectionArguments,
+}
+
+impl ActionArguments {
+    /// Prints `response` with `--json`, or else `text`.
+    pub fn print_result(&self, response: &Value, text: &str) -> anyhow::Result<()> {
+        Ok(if self.json { writeln!(io::stdout(), "{response:#}") } else { writeln!(io::stdout(), "{text}") }?)
+    }
+
+    /// Prints how far a document has come.
+    pub fn print_receipt(&self, receipt: &Value) -> anyhow::Result<()> {
+        let text = match receipt["state"].as_str() {
+            Some("saved") => "Saved: both firms have it.",
+            _ => "Queued: it is sent when the peer answers, and may still be refused. See `sinbrook outbox`.",
+        };
+        self.print_result(receipt, text)
+    }
+}
+
+/// Names one trustline of a node.
+#[derive(clap::Args)]
+pub struct PeerArguments {
+    /// The other firm: its account code, its name, or the trustline's id
+    peer: String,
+    #[command(flatten)]
+    pub action: ActionArguments,
+}
+
+impl PeerArguments {
+    /// Returns a client of the node, and the trustline.
+    pub fn connect(&self) -> anyhow::Result<(Client, TrustlineId)> {
+        let client = self.action.connection.connect()?;
+        let trustline = find_trustline(&client, &self.peer)?;
+        Ok((client, trustline))
+    }
+}
+
+/// Returns the trustline that has `peer` as its id, account code or name. Peers choose their names, so a code wins.
+pub fn find_trustline(client: &Client, peer: &str) -> anyhow::Result<TrustlineId> {
+    if let Ok(id) = peer.parse() {
+        return Ok(id);
+    }
+    let similar: Vec<Trustline> = client.list_all("/v1/trustlines", &[("search", peer)])?;
+    let has_code = |trustline: &&Trustline| trustline.account_code.iter().any(|code| code.eq_ignore_ascii_case(peer));
+    let named: Vec<_> =
+        similar.iter().filter(|trustline| trustline.peer_name.to_lowercase() == peer.to_lowercase()).collect();
+    match (similar.iter().find(has_code), &named[..]) {
+        (Some(trustline), _) | (None, &[trustline]) => Ok(trustline.id),
+        (None, []) => bail!("no trustline has the account code, name or id {peer:?}; see `sinbrook trustlines`"),
+        (None, _) => bail!("{} trustlines have the name {peer:?}; use an account code or an id", named.len()),
+    }
+}

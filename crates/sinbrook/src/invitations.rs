@@ -1,0 +1,177 @@
+//! The commands that make, accept and list invitations.
+
+use std::io::{self, IsTerminal};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use clap::{Args, Subcommand};
+use serde::Serialize;
+use serde_json::{Value, json};
+use sinbrook_node::calendar::{read_wall_clock, to_timestamp};
+use sinbrook_node::report::protect_cell;
+
+use crate::action::ActionArguments;
+use crate::listing::{ListArguments, format_cell};
+use crate::trustlines::Limits;
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Print a single-use invitation to send to another firm. An omitted limit is zero
+    Invite(InviteArguments),
+    /// Show another firm's invitation, and accept it. An omitted limit is the one that it offers
+    Accept(AcceptArguments),
+    /// List this firm's invitations, newest first
+    Invitations(ListArguments),
+    /// Revoke an unused invitation
+    Revoke {
+        /// Its id in `sinbrook invitations`
+        id: String,
+        #[command(flatten)]
+        action: ActionArguments,
+    },
+    /// Invite firms and set limits from a CSV file, and print the results as CSV
+    Accounts {
+        /// Columns: account_code, granted_limit, accepted_limit, daily_approval_limit, name, peer_address
+        file: PathBuf,
+        #[command(flatten)]
+        action: ActionArguments,
+    },
+}
+
+/// This firm's side of a new trustline.
+#[derive(Args, Serialize)]
+struct SideArguments {
+    #[command(flatten)]
+    #[serde(flatten)]
+    limits: Limits,
+    /// The other firm's code in this firm's accounting system
+    #[arg(long, value_name = "CODE")]
+    account_code: Option<String>,
+}
+
+#[derive(Args)]
+pub struct InviteArguments {
+    #[command(flatten)]
+    side: SideArguments,
+    /// A note of whom it is for, which the other firm does not see
+    #[arg(long)]
+    label: Option<String>,
+    /// The other firm's address, which this node dials. It is required if this node accepts no connections
+    #[arg(long, value_name = "HOST:PORT")]
+    peer_address: Option<String>,
+    /// How long it can be accepted [default: 14]
+    #[arg(long, value_name = "DAYS", value_parser = clap::value_parser!(u64).range(1..=365))]
+    valid_days: Option<u64>,
+    #[command(flatten)]
+    action: ActionArguments,
+}
+
+#[derive(Args)]
+pub struct AcceptArguments {
+    /// The string from the other firm
+    invitation: String,
+    #[command(flatten)]
+    side: SideArguments,
+    /// Accept without asking
+    #[arg(long, short)]
+    yes: bool,
+    /// Only show the name and terms
+    #[arg(long, conflicts_with = "yes")]
+    dry_run: bool,
+    #[command(flatten)]
+    action: ActionArguments,
+}
+
+pub fn run_command(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Invite(arguments) => create_invitation(arguments),
+        Command::Accept(arguments) => accept_invitation(arguments),
+        Command::Invitations(list) => {
+            let columns = ["id", "state", "account_code", "label", "granted_limit", "accepted_limit", "expires_at"];
+            list.print_list("/v1/invitations", &(), &columns)
+        }
+        Command::Revoke { id, action } => {
+            ensure!(id.bytes().all(|byte| byte.is_ascii_hexdigit()), "id {id:?} is not one of `sinbrook invitations`");
+            action.connection.connect()?.delete(&format!("/v1/invitations/{id}"))?;
+            action.print_result(&json!({}), "The invitation is revoked.")
+        }
+        Command::Accounts { file, action } => import_accounts(&file, &action),
+    }
+}
+
+fn create_invitation(
+    InviteArguments { side, label, peer_address, valid_days, action }: InviteArguments,
+) -> anyhow::Result<()> {
+    let mut request = json!(side);
+    request["label"] = json!(label);
+    request["peer_address"] = json!(peer_address);
+    request["expires_at"] =
+        json!(valid_days.map(|days| to_timestamp(read_wall_clock() + Duration::from_hours(days * 24))));
+    let response: Value = action.connection.connect()?.post("/v1/invitations", &request)?;
+    action.print_result(&response, &format_cell(&response["invitation"]))?;
+    if !action.json {
+        let expires_at = format_cell(&response["expires_at"]);
+        eprintln!(
+            "Send this line to the other firm, for `sinbrook accept`. Whoever has it can use it once, until {expires_at}."
+        );
+    }
+    Ok(())
+}
+
+fn accept_invitation(
+    AcceptArguments { invitation, side, yes, dry_run, action }: AcceptArguments,
+) -> anyhow::Result<()> {
+    let client = action.connection.connect()?;
+    let preview: Value = client.post("/v1/invitations/preview", &json!({"invitation": invitation}))?;
+    if dry_run {
+        return action.print_result(&preview, &describe_preview(&preview));
+    }
+    eprintln!("{}", describe_preview(&preview));
+    if !yes {
+        ensure!(io::stdin().is_terminal(), "nothing was accepted; repeat the command with --yes");
+        eprint!("Accept? [y/N] ");
+        let answer = io::stdin().lines().next().transpose()?.unwrap_or_default();
+        ensure!(matches!(&*answer.trim().to_lowercase(), "y" | "yes"), "nothing was accepted");
+    }
+    let mut request = json!(side);
+    request["invitation"] = json!(invitation);
+    let receipt: Value = client.post("/v1/invitations/accept", &request)?;
+    let text = match receipt["state"].as_str() {
+        Some("accepted") => "Accepted: the trustline is open.",
+        _ => "Accepted: the trustline opens when the other firm's node dials this one, about once a minute.",
+    };
+    action.print_result(&receipt, text)
+}
+
+fn describe_preview(preview: &Value) -> String {
+    let [name, key, currency, granted_limit, accepted_limit] =
+        ["peer_name", "peer_key", "currency", "granted_limit", "accepted_limit"]
+            .map(|field| format_cell(&preview[field]));
+    let warning = if preview["replaces_terms"] == true {
+        "\nThis replaces the terms of your trustline with that key."
+    } else {
+        ""
+    };
+    format!(
+        "Invitation from {name}\n  Public key        {key}\n  You may owe them  {accepted_limit} {currency}\n  \
+         They may owe you  {granted_limit} {currency}{warning}"
+    )
+}
+
+fn import_accounts(file: &Path, action: &ActionArguments) -> anyhow::Result<()> {
+    let bytes = std::fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
+    let response: Value = action.connection.connect()?.post_bytes("/v1/accounts/import", &[], &bytes)?;
+    let rows = response["items"].as_array().map_or(&[][..], Vec::as_slice);
+    let columns = ["account_code", "name", "result", "invitation", "message"];
+    let mut table = csv::Writer::from_writer(Vec::new());
+    table.write_record(columns)?;
+    for row in rows {
+        table.write_record(columns.map(|column| protect_cell(&format_cell(&row[column])).into_owned()))?;
+    }
+    action.print_result(&response, String::from_utf8(table.into_inner()?)?.trim_end())?;
+    match rows.iter().filter(|row| row["result"] == "refused").count() {
+        0 => Ok(()),
+        refused_count => bail!("{refused_count} of {} rows were refused; see their message", rows.len()),
+    }
+}

@@ -1,0 +1,111 @@
+//! Backup, restore, and recovery from the key alone.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use rustix::process::Signal;
+use serde_json::Value;
+use sinbrook_node::client::Client;
+use sinbrook_node::config::IDENTITY_FILE_NAME;
+use tempfile::tempdir;
+
+use crate::support::{TestNode, get_error, launch_pair, wait_for_agreement};
+
+fn get_text(path: &Path) -> &str {
+    path.to_str().unwrap()
+}
+
+fn lose_disk(node: &mut TestNode) {
+    node.stop(Signal::KILL);
+    fs::remove_dir_all(&node.data_directory).unwrap();
+}
+
+#[test]
+fn old_backup_of_a_running_node_catches_up_on_either_side() {
+    let (mut nodes, trustline) = launch_pair();
+    let directory = tempdir().unwrap();
+    for round in 0..2 {
+        nodes.reverse();
+        let [node, peer] = &mut nodes;
+        let path = directory.path().join(format!("backup-{round}"));
+        node.run_json(&["account", &peer.config.name, "C-1"]);
+        node.post_invoice(trustline, "before", "1.00").unwrap();
+        node.run_json(&["backup", get_text(&path)]);
+        assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
+        node.post_invoice(trustline, "after", "2.00").unwrap();
+        let entries = wait_for_agreement(node, peer, trustline);
+
+        lose_disk(node);
+        node.run_json(&["restore", get_text(&path)]);
+        node.start();
+        assert_eq!(wait_for_agreement(node, peer, trustline), entries);
+        assert_eq!(get_error(node.post_invoice(trustline, "after", "3.00")), (409, "conflict".into()));
+        assert_eq!(node.get_trustline(trustline).unwrap().account_code.unwrap(), "C-1");
+    }
+}
+
+#[test]
+fn key_alone_recovers_the_trustline() {
+    let ([mut node, peer], trustline) = launch_pair();
+    node.post_invoice(trustline, "1", "10.00").unwrap();
+    let entries = wait_for_agreement(&node, &peer, trustline);
+    let key_path = node.data_directory.join(IDENTITY_FILE_NAME);
+    let key = fs::read(&key_path).unwrap();
+    lose_disk(&mut node);
+
+    fs::create_dir(&node.data_directory).unwrap();
+    fs::write(&key_path, key).unwrap();
+    let (listen_address, api_address) = (node.config.listen_address.unwrap(), node.config.api_address);
+    let mut init = node.build_command(&["init", "--name", &node.config.name, "--currency", "EUR"]);
+    init.args(["--listen-address", &listen_address.to_string(), "--api-address", &api_address.to_string()]);
+    assert!(init.output().unwrap().status.success());
+    node.client = Client::from_data_directory(&node.data_directory).unwrap();
+    node.start();
+    assert_eq!(wait_for_agreement(&node, &peer, trustline), entries);
+}
+
+#[test]
+fn backup_and_restore_replace_nothing() {
+    let (mut node, other_firm) = (TestNode::launch("Mill"), TestNode::create("Bakery"));
+    let directory = tempdir().unwrap();
+    let path = directory.path().join("backup");
+    node.run_json(&["backup", get_text(&path)]);
+    assert!(node.run_failing(&["backup", get_text(&path)]).contains("exists"));
+
+    let restore = ["restore", get_text(&path)];
+    assert!(node.run_failing(&restore).contains("already running"));
+    node.stop(Signal::TERM);
+    assert!(node.run_failing(&restore).contains("never replaces a ledger"));
+    assert!(other_firm.run_failing(&restore).contains("key of another firm"));
+
+    fs::remove_dir_all(&node.data_directory).unwrap();
+    let bytes = fs::read(&path).unwrap();
+    for damaged_bytes in [&bytes[..bytes.len() / 2], &bytes[..bytes.len() - 900], b"", b"counterparty,number,amount"] {
+        fs::write(&path, damaged_bytes).unwrap();
+        assert!(node.run_failing(&restore).contains("not an intact Sinbrook backup"));
+        assert_eq!(fs::read_dir(&node.data_directory).unwrap().count(), 0);
+    }
+}
+
+#[test]
+fn downloaded_backup_does_not_revive_an_invitation() {
+    let [mut mill, bakery, cafe] = ["Mill", "Bakery", "Cafe"].map(TestNode::launch);
+    let invitation = mill.run_json(&["invite"])["invitation"].as_str().unwrap().to_owned();
+    let read_only_client = Client::new(&mill.config.get_api_url(), &mill.config.read_only_api_token);
+    assert_eq!(get_error(read_only_client.post::<Value>("/v1/backup", &())), (403, "read_only".into()));
+    let request = ureq::post(mill.config.get_api_url() + "/v1/backup").config().proxy(None).build();
+    let response = request.header("authorization", format!("Bearer {}", mill.config.api_token)).send_empty();
+    let directory = tempdir().unwrap();
+    let path = directory.path().join("backup");
+    fs::write(&path, response.unwrap().into_body().read_to_vec().unwrap()).unwrap();
+    let trustline =
+        bakery.run_json(&["accept", &invitation, "--yes"])["trustline_id"].as_str().unwrap().parse().unwrap();
+    let entries = wait_for_agreement(&mill, &bakery, trustline);
+
+    lose_disk(&mut mill);
+    mill.run_json(&["restore", get_text(&path)]);
+    mill.start();
+    assert!(cafe.run_failing(&["accept", &invitation, "--yes"]).contains("revoked"));
+    assert_eq!(wait_for_agreement(&mill, &bakery, trustline), entries);
+}

@@ -1,0 +1,163 @@
+//! A bookkeeper's daily work: credit notes, payments, holds, limits and closing.
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use sinbrook_protocol::TrustlineId;
+
+use crate::support::{TestNode, connect, get_error, wait_for_agreement, wait_until};
+
+struct Firms {
+    mill: TestNode,
+    bakery: TestNode,
+    trustline: TrustlineId,
+}
+
+impl Firms {
+    /// The bakery owes the mill 100.00 for invoice A and 50.00 for invoice B.
+    fn launch() -> Self {
+        let [mill, bakery] = ["Mill", "Bakery"].map(TestNode::launch);
+        let trustline = connect(&mill, &bakery);
+        mill.run_json(&["invoice", "Bakery", "A", "100", "--due-date", "2030-01-31"]);
+        mill.run_json(&["invoice", "Bakery", "B", "50"]);
+        let firms = Self { mill, bakery, trustline };
+        assert_eq!(firms.get_debt_and_hold(), ["150.00", "0.00"]);
+        firms
+    }
+
+    /// Returns the bakery's debt and its held part, once both ends agree.
+    fn get_debt_and_hold(&self) -> [String; 2] {
+        wait_for_agreement(&self.mill, &self.bakery, self.trustline);
+        let view = self.mill.get_trustline(self.trustline).unwrap();
+        [view.balance.to_string(), view.peer.held.to_string()]
+    }
+}
+
+#[test]
+fn announced_payment_is_held_until_it_is_confirmed() {
+    let firms @ Firms { mill, bakery, .. } = &Firms::launch();
+    bakery.run_json(&["announce-payment", "Mill", "T1", "--invoice", "B"]);
+    assert_eq!(firms.get_debt_and_hold(), ["150.00", "50.00"]);
+    assert!(mill.run_failing(&["confirm-payment", "Bakery", "T9"]).contains("announced no payment \"T9\""));
+
+    for _repeat in 0..2 {
+        mill.run_json(&["confirm-payment", "Bakery", "T1"]);
+        assert_eq!(firms.get_debt_and_hold(), ["100.00", "0.00"]);
+    }
+    assert_eq!(mill.run_json(&["invoices", "--status", "paid"])["items"][0]["number"], "B");
+
+    bakery.run_json(&["announce-payment", "Mill", "T2", "--amount", "80"]);
+    assert_eq!(firms.get_debt_and_hold(), ["100.00", "80.00"]);
+    mill.run_json(&["confirm-payment", "Bakery", "T2", "--amount", "79"]);
+    mill.run_json(&["confirm-payment", "Bakery", "T3", "--unannounced", "--amount", "30"]);
+    assert_eq!(firms.get_debt_and_hold(), ["-9.00", "0.00"]);
+}
+
+#[test]
+fn disputes_and_unapproved_invoices_are_held_until_released() {
+    let firms @ Firms { mill, bakery, .. } = &Firms::launch();
+    bakery.run_json(&["dispute", "Mill", "D1", "--invoice", "A", "--amount", "40"]);
+    bakery.run_json(&["limit", "Mill", "--daily-approval-limit", "10"]);
+    assert_eq!(firms.get_debt_and_hold(), ["150.00", "40.00"]);
+    mill.run_json(&["invoice", "Bakery", "C", "25"]);
+    assert_eq!(firms.get_debt_and_hold(), ["175.00", "65.00"]);
+
+    bakery.run_json(&["approve", "Mill", "C"]);
+    assert_eq!(firms.get_debt_and_hold(), ["175.00", "40.00"]);
+    bakery.run_json(&["release", "Mill", "D1"]);
+    assert_eq!(firms.get_debt_and_hold(), ["175.00", "0.00"]);
+    assert!(bakery.run_failing(&["dispute", "Mill", "D2", "--invoice", "Z"]).contains("no unpaid invoice \"Z\""));
+}
+
+#[test]
+fn held_debt_stays_out_of_a_lift() {
+    let firms @ Firms { mill, bakery, .. } = &Firms::launch();
+    bakery.run_json(&["dispute", "Mill", "D1", "--invoice", "B"]);
+    assert_eq!(firms.get_debt_and_hold(), ["150.00", "50.00"]);
+    let farm = TestNode::launch("Farm");
+    farm.post_invoice(connect(&farm, mill), "F", "500").unwrap();
+    bakery.post_invoice(connect(bakery, &farm), "K", "500").unwrap();
+
+    wait_until("the loop is cleared", || firms.mill.get_status().receivable.0 <= 5_000);
+    assert_eq!(firms.get_debt_and_hold(), ["50.00", "50.00"]);
+    bakery.run_json(&["release", "Mill", "D1"]);
+    wait_until("the released debt is cleared", || firms.mill.get_status().receivable.0 == 0);
+}
+
+#[test]
+fn refused_credit_note_says_who_must_raise_which_limit() {
+    let firms @ Firms { mill, bakery, .. } = &Firms::launch();
+    mill.run_json(&["limit", "Bakery", "--accepted-limit", "0"]);
+    bakery.run_json(&["limit", "Mill", "--granted-limit", "5"]);
+    wait_for_agreement(mill, bakery, firms.trustline);
+    let credit_note = ["credit-note", "Bakery", "N1", "170", "--invoice", "A"];
+
+    let message = mill.run_failing(&credit_note);
+    assert!(message.contains("this firm must raise its accepted_limit from 0.00 to 20.00"), "{message}");
+    assert!(message.contains("Bakery must raise its granted_limit from 5.00 to 20.00"), "{message}");
+    bakery.run_json(&["limit", "Mill", "--granted-limit", "20"]);
+    wait_for_agreement(mill, bakery, firms.trustline);
+    assert!(mill.run_failing(&credit_note).contains("--raise-limit"));
+
+    mill.run_json(&[&credit_note[..], &["--raise-limit"]].concat());
+    assert_eq!(firms.get_debt_and_hold(), ["-20.00", "0.00"]);
+    let terms = mill.get_trustline(firms.trustline).unwrap().own;
+    assert_eq!([terms.accepted_limit.to_string(), terms.granted_limit.to_string()], ["20.00", "1000000.00"]);
+}
+
+#[test]
+fn batch_takes_mixed_kinds_and_refuses_items_singly() {
+    let firms @ Firms { mill, trustline, .. } = &Firms::launch();
+    let items = json!({"items": [
+        {"kind": "invoice", "trustline_id": trustline, "number": "C", "amount": "7"},
+        {"kind": "credit_note", "trustline_id": trustline, "number": "N1", "amount": "2", "invoice": "C"},
+        {"kind": "credit_note", "trustline_id": trustline, "number": "N2", "amount": "2", "invoice": "Z"},
+        {"kind": "invoice", "trustline_id": trustline, "number": "A", "amount": "1"},
+        {"kind": "payment", "trustline_id": trustline, "number": "T1"},
+        {"kind": "voucher"},
+    ]});
+    let results: Value = mill.client.post("/v1/documents/batch", &items).unwrap();
+    let codes: Vec<_> =
+        results["items"].as_array().unwrap().iter().map(|item| item["error"]["code"].as_str()).collect();
+    assert_eq!(codes, [None, None, Some("invalid"), Some("conflict"), Some("invalid"), Some("invalid")]);
+    assert_eq!(firms.get_debt_and_hold(), ["155.00", "0.00"]);
+}
+
+#[test]
+fn queued_document_that_is_refused_later_is_listed() {
+    let Firms { mill, bakery, trustline } = &mut Firms::launch();
+    bakery.stop(Signal::TERM);
+    mill.run_json(&["limit", "Bakery", "--granted-limit", "160"]);
+    assert_eq!(mill.run_json(&["invoice", "Bakery", "C", "30"])["state"], "queued");
+    let first_page = mill.run_json(&["outbox", "--limit", "1"]);
+    let second_page = mill.run_json(&["outbox", "--cursor", first_page["next_cursor"].as_str().unwrap()]);
+    assert_eq!([&first_page["items"][0]["kind"], &second_page["items"][0]["number"]], ["limit", "C"]);
+
+    bakery.start();
+    wait_for_agreement(mill, bakery, *trustline);
+    assert_eq!(mill.run_json(&["outbox"])["items"], json!([]));
+    let refusal = &mill.run_json(&["refusals"])["items"][0];
+    assert_eq!([&refusal["number"], &refusal["amount"], &refusal["error"]["code"]], ["C", "30.00", "over_limit"]);
+}
+
+#[test]
+fn partial_limit_change_waits_until_the_trustline_has_caught_up() {
+    let Firms { mill, bakery, trustline } = &mut Firms::launch();
+    bakery.stop(Signal::TERM);
+    mill.stop(Signal::TERM);
+    mill.start();
+    let path = format!("/v1/trustlines/{trustline}/limits");
+    assert_eq!(get_error(mill.client.put::<Value>(&path, &json!({"granted_limit": "0"}))), (503, "catching_up".into()));
+    let terms = json!({"granted_limit": "0", "accepted_limit": "0", "daily_approval_limit": null});
+    assert_eq!(mill.client.put::<Value>(&path, &terms).unwrap()["state"], "queued");
+}
+
+#[test]
+fn closed_trustline_takes_payments_but_no_invoices() {
+    let Firms { mill, bakery, trustline } = &Firms::launch();
+    bakery.run_json(&["close", "Mill"]);
+    wait_until("the mill sees the closing", || !mill.get_trustline(*trustline).unwrap().open);
+    assert_eq!(get_error(mill.post_invoice(*trustline, "C", "1")), (422, "not_open".into()));
+    mill.run_json(&["confirm-payment", "Bakery", "T1", "--unannounced", "--amount", "150"]);
+    wait_until("the balance is zero", || bakery.run_json(&["status"])["payable"] == "0.00");
+    assert_eq!(bakery.run_json(&["trustlines"])["items"][0]["open"], false);
+}
