@@ -7,15 +7,16 @@ use axum::extract::rejection::BytesRejection;
 use axum::extract::{DefaultBodyLimit, State};
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
-use sinbrook_protocol::node::{SubmitError, TrustlineView};
+use sinbrook_protocol::node::{DocumentState, SubmitError, TrustlineView};
 use sinbrook_protocol::trustline::{Document, DocumentBody, DocumentKey, Operation, Rejection, Side};
 use sinbrook_protocol::{Amount, LinkId, Node, TrustlineId};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use super::documents::explain_refusal;
 use super::trustlines::Trustline;
-use super::{ApiError, AppState, ErrorDetail, Json, Query, Receipt, SaveState};
+use super::{ApiError, AppState, ErrorDetail, Json, Query};
 use crate::contacts::Contacts;
 use crate::import::{
     CounterpartyIndex, ImportError, ImportItem, ImportOptions, ItemKind, Layout, MAX_FILE_BYTES, MatchError,
@@ -24,7 +25,7 @@ use crate::import::{
 use crate::store::Reader;
 
 /// The documents that enter the engine in one turn, which other invoices wait for. See `journal/import.md`.
-const CHUNK_DOCUMENT_COUNT: usize = 250;
+const CHUNK_DOCUMENT_COUNT: usize = 100;
 
 /// What has happened to a document of a file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -86,8 +87,12 @@ struct Account {
     queued_keys: HashSet<DocumentKey>,
 }
 
-/// A document to submit, with the index of its item in the report.
-type Submission = (usize, (LinkId, Document));
+/// An import in progress. The lists refer to the items of the report by index.
+struct Import {
+    report: ImportReport,
+    submissions: Vec<(usize, LinkId, Document)>,
+    refusals: Vec<(usize, LinkId, SubmitError)>,
+}
 
 pub(super) fn build_router() -> OpenApiRouter<AppState> {
     OpenApiRouter::new().routes(routes!(post_import)).layer(DefaultBodyLimit::max(MAX_FILE_BYTES))
@@ -114,23 +119,45 @@ async fn post_import(
     let accounts = state.engine.read(move |node| list_accounts(node, &contacts, dry_run)).await;
     let currency = state.config.currency.clone();
     let prepare = move |reader: &Reader| prepare_import(&body, &options, &currency, accounts, dry_run, reader);
-    let (mut report, submissions) = state.read_ledger(prepare).await?;
+    let mut import = state.read_ledger(prepare).await?;
+    import.submit_documents(&state).await?;
+    import.explain_refusals(&state).await;
+    Ok(Json(import.report))
+}
 
-    // No chunk waits for the peers' answers to an earlier one, so a silent peer delays no other.
-    let mut submissions = submissions.into_iter().peekable();
-    let mut chunks = Vec::new();
-    while submissions.peek().is_some() {
-        let (indexes, documents): (Vec<_>, Vec<_>) = submissions.by_ref().take(CHUNK_DOCUMENT_COUNT).unzip();
-        let engine = state.engine.clone();
-        chunks.push((indexes, tokio::spawn(async move { engine.submit_all(documents).await })));
-        state.engine.read(|_| ()).await;
+impl Import {
+    /// No chunk waits for the peers' answers to an earlier one, so a silent peer delays no other.
+    async fn submit_documents(&mut self, state: &AppState) -> Result<(), ApiError> {
+        let mut tasks = Vec::new();
+        for chunk in self.submissions.chunks(CHUNK_DOCUMENT_COUNT) {
+            let documents = chunk.iter().map(|(_, link, document)| (*link, document.clone())).collect();
+            let engine = state.engine.clone();
+            tasks.push((chunk, tokio::spawn(async move { engine.submit_all(documents).await })));
+            // The barrier paces the chunks, and lets the task send its chunk before the next one is spawned.
+            state.engine.read(|_| ()).await;
+        }
+        for (chunk, task) in tasks {
+            for (&(index, link, _), result) in chunk.iter().zip(task.await.map_err(ApiError::internal)?) {
+                match result {
+                    Ok(document_state) => self.report.items[index].state = document_state.into(),
+                    Err(error) => self.refusals.push((index, link, error)),
+                }
+            }
+        }
+        Ok(())
     }
-    for (indexes, results) in chunks {
-        for (index, result) in indexes.into_iter().zip(results.await.map_err(ApiError::internal)?) {
-            report.items[index].set_result(result.map(|state| Receipt::from(state).into()).map_err(Into::into));
+
+    async fn explain_refusals(&mut self, state: &AppState) {
+        for chunk in self.refusals.chunks(CHUNK_DOCUMENT_COUNT).map(<[_]>::to_vec) {
+            let explain_chunk = |node: &Node| -> Vec<_> {
+                let explain = |(index, link, error)| (index, explain_refusal(&node.get_trustline(link), error));
+                chunk.into_iter().map(explain).collect()
+            };
+            for (index, error) in state.engine.look_up(explain_chunk).await {
+                self.report.items[index].set_result(Err(error));
+            }
         }
     }
-    Ok(Json(report))
 }
 
 fn list_accounts(node: &Node, contacts: &Contacts, is_preview: bool) -> Vec<Account> {
@@ -151,14 +178,14 @@ fn prepare_import(
     mut accounts: Vec<Account>,
     is_preview: bool,
     reader: &Reader,
-) -> Result<(ImportReport, Vec<Submission>), ApiError> {
+) -> Result<Import, ApiError> {
     let file = parse_file(bytes, options)?;
     let names = accounts
         .iter()
         .map(|Account { trustline, .. }| (trustline.peer_name.as_str(), trustline.account_code.as_deref()));
     let counterparties = CounterpartyIndex::new(currency, names);
     let mut report = ImportReport { layout: file.layout, items: Vec::new(), skipped: file.skipped };
-    let mut submissions = Vec::new();
+    let (mut submissions, mut refusals) = (Vec::new(), Vec::new());
     for item in file.items {
         let mut result =
             ImportedItem { item, trustline_id: None, peer_name: None, state: ImportState::New, error: None };
@@ -171,14 +198,17 @@ fn prepare_import(
                 let entry = reader.find_confirmed_entry(link, &document.get_key(account.side))?;
                 match entry.map(|stored| stored.entry.operation) {
                     Some(Operation::Document(saved)) => result.set_result(compare_documents(&saved, &document)),
-                    _ if is_preview => result.set_result(account.predict_state(&result.item, &document)),
-                    _ => submissions.push((report.items.len(), (link, document))),
+                    _ if is_preview => match account.predict_state(&result.item, &document) {
+                        Ok(state) => result.state = state,
+                        Err(rejection) => refusals.push((report.items.len(), link, rejection.into())),
+                    },
+                    _ => submissions.push((report.items.len(), link, document)),
                 }
             }
         }
         report.items.push(result);
     }
-    Ok((report, submissions))
+    Ok(Import { report, submissions, refusals })
 }
 
 fn compare_documents(saved: &Document, document: &Document) -> Result<ImportState, ApiError> {
@@ -195,19 +225,19 @@ fn compare_documents(saved: &Document, document: &Document) -> Result<ImportStat
 }
 
 impl Account {
-    fn predict_state(&mut self, item: &ImportItem, document: &Document) -> Result<ImportState, ApiError> {
+    fn predict_state(&mut self, item: &ImportItem, document: &Document) -> Result<ImportState, Rejection> {
         if self.queued_keys.contains(&document.get_key(self.side)) {
             return Ok(ImportState::Queued);
         }
-        document.validate().map_err(SubmitError::Rejected)?;
+        document.validate()?;
         let Trustline { balance, receivable_limit, payable_limit, open, .. } = self.trustline;
         let (debtor, limit, exposure, change) = match item.kind {
-            ItemKind::Invoice if !open => return Err(SubmitError::Rejected(Rejection::NotOpen).into()),
+            ItemKind::Invoice if !open => return Err(Rejection::NotOpen),
             ItemKind::Invoice => (self.side.get_opposite(), receivable_limit, balance + item.amount, item.amount),
             ItemKind::CreditNote => (self.side, payable_limit, item.amount - balance, -item.amount),
         };
         if exposure > limit {
-            return Err(SubmitError::Rejected(Rejection::OverLimit { debtor, limit, exposure }).into());
+            return Err(Rejection::OverLimit { debtor, limit, exposure });
         }
         self.trustline.balance += change;
         Ok(ImportState::New)
@@ -223,12 +253,12 @@ impl ImportedItem {
     }
 }
 
-impl From<Receipt> for ImportState {
-    fn from(receipt: Receipt) -> Self {
-        match receipt.state {
-            SaveState::Saved if receipt.repeat => Self::AlreadySaved,
-            SaveState::Saved => Self::Saved,
-            SaveState::Queued => Self::Queued,
+impl From<DocumentState> for ImportState {
+    fn from(state: DocumentState) -> Self {
+        match state {
+            DocumentState::Saved => Self::Saved,
+            DocumentState::AlreadySaved => Self::AlreadySaved,
+            DocumentState::Queued => Self::Queued,
         }
     }
 }
