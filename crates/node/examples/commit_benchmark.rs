@@ -70,7 +70,7 @@ fn run_worker(directory: &Path, link_count: u32, entry_count: u32, commit_count:
             let hash = Digest::compute(&[&index.to_le_bytes()]);
             let link = LinkId(u32::from_le_bytes(hash.0[..4].try_into()?) % link_count);
             let operation = if entry_count == 1 {
-                create_settle(index, &mut writes)?
+                create_settle(index, &mut writes)
             } else {
                 create_invoice(index, link, &*archive)
             };
@@ -95,13 +95,15 @@ fn create_record() -> TrustlineRecord {
     TrustlineRecord { peer_key: PublicKey([1; 32]), dial_address: None, state, peer_head }
 }
 
-/// Also inserts or deletes a lift record, in turns.
-fn create_settle(index: u32, writes: &mut Vec<Write>) -> Result<Operation> {
-    let (lift_id, secret) = (LiftId([(index / 2) as u8; 32]), Secret([1; 32]));
-    let record = sinbrook_protocol::wire::decode(&sinbrook_protocol::wire::encode(&Some(Verdict::Commit(secret))))?;
-    writes.push(Write::Lift(lift_id, index.is_multiple_of(2).then_some(record)));
+/// Also inserts or deletes a lift record, in turns. Only the core can build one, so an outbox row of the same size, in
+/// a table of the same kind, stands in for it.
+fn create_settle(index: u32, writes: &mut Vec<Write>) -> Operation {
+    let (lift_id, secret) = (LiftId([1; 32]), Secret([1; 32]));
+    let document =
+        index.is_multiple_of(2).then(|| Document { number: "0".repeat(100), body: DocumentBody::Close }.into());
+    writes.push(Write::Outbox { link: LinkId(0), position: u64::from(index / 2), document });
     let (outcome, follower_verdict) = (Outcome::Committed(secret), Verdict::Commit(secret));
-    Ok(Operation::Settle(Settle { lift_id, outcome, follower_verdict, consent: Authenticator([1; 16]) }))
+    Operation::Settle(Settle { lift_id, outcome, follower_verdict, consent: Authenticator([1; 16]) })
 }
 
 fn create_invoice(index: u32, link: LinkId, archive: &dyn Archive) -> Operation {

@@ -13,7 +13,11 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// Returns a document that opens this firm's side of a trustline, or replaces its profile and terms.
 pub fn build_open_document(profile: &Profile, terms: Terms) -> Document {
-    let body = DocumentBody::Open { profile: Box::new(profile.clone()), terms };
+    build_unnumbered_document(DocumentBody::Open { profile: Box::new(profile.clone()), terms })
+}
+
+/// Returns a document of a kind whose number means nothing to users.
+pub fn build_unnumbered_document(body: DocumentBody) -> Document {
     Document { number: hex::encode(generate_random_bytes::<8>()), body }
 }
 

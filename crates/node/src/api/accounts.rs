@@ -12,11 +12,11 @@ use utoipa_axum::routes;
 
 use super::extract::RawBody;
 use super::invitations::issue_invitations;
-use super::terms::{LimitChange, UNCHANGED};
-use super::{ApiError, AppState, Batch, Json, Path, Receipt, SaveState, find_link};
+use super::terms::{LimitChange, submit_changes};
+use super::{ApiError, AppState, Batch, Json, Path, SaveState, find_link};
 use crate::contacts::{Contacts, validate_label};
 use crate::invitation::Draft;
-use crate::table::{Column, Table, TableError};
+use crate::table::{Column, Row, Table, TableError};
 
 const MAX_ROWS: usize = 10_000;
 
@@ -99,8 +99,9 @@ async fn import_accounts(
 
     let drafts = rows.iter().filter(|row| find_id(row).is_none()).map(AccountRow::build_draft).collect();
     let mut invitations = issue_invitations(&state, drafts).await?.into_iter();
-    let changes = rows.iter().filter_map(|row| Some((find_id(row)?, row.limits))).collect();
-    let mut receipts = change_limits(&state, changes).await.into_iter();
+    let changes: Vec<_> = rows.iter().filter_map(|row| Some((find_id(row)?, row.limits))).collect();
+    let build_all = |node: &Node| changes.into_iter().map(|(id, change)| change.build_document(node, id)).collect();
+    let mut receipts = submit_changes(&state, build_all).await.into_iter();
 
     let build_result = |row: AccountRow| {
         let outcome = match find_id(&row) {
@@ -116,16 +117,6 @@ async fn import_accounts(
         RowResult { account_code: row.account_code, name: row.name, result, invitation, message }
     };
     Ok(Json(Batch { items: rows.into_iter().map(build_result).collect() }))
-}
-
-async fn change_limits(state: &AppState, changes: Vec<(TrustlineId, LimitChange)>) -> Vec<Result<Receipt, ApiError>> {
-    let build_all = |node: &Node| changes.into_iter().map(|(id, change)| change.build_document(node, id)).collect();
-    let documents: Vec<_> = state.engine.read(build_all).await;
-    let mut results =
-        state.engine.submit_all(documents.iter().flatten().flatten().cloned().collect()).await.into_iter();
-    let mut take_receipt =
-        |document: Option<_>| Ok(document.and_then(|_| results.next()).transpose()?.map_or(UNCHANGED, Into::into));
-    documents.into_iter().map(|document| take_receipt(document?)).collect()
 }
 
 impl AccountRow {
@@ -151,7 +142,7 @@ fn parse_rows(bytes: &[u8]) -> Result<Vec<AccountRow>, TableError> {
         return Err(TableError::MissingColumns("granted_limit or accepted_limit".into()));
     }
     let mut row_numbers = BTreeMap::new();
-    let parse_row = |row: Result<crate::table::Row, TableError>| {
+    let parse_row = |row: Result<Row, TableError>| {
         let row = row?;
         let account_code = row.get_text(code);
         validate_label("account_code", account_code).map_err(|cause| row.create_error(cause))?;

@@ -5,13 +5,11 @@ use axum::response::{IntoResponse, Response};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
-use sinbrook_protocol::LinkId;
 use sinbrook_protocol::node::DocumentState;
-use sinbrook_protocol::trustline::Document;
 use utoipa::ToSchema;
 
 use super::extract::parse_json;
-use super::{ApiError, AppState, ErrorDetail, Json};
+use super::{ApiError, ErrorDetail, Json};
 
 /// The most items in one batch.
 pub const MAX_BATCH_ITEMS: usize = 1000;
@@ -100,15 +98,5 @@ impl IntoResponse for Receipt {
             SaveState::Queued => StatusCode::ACCEPTED,
         };
         (status, Json(self)).into_response()
-    }
-}
-
-impl AppState {
-    /// Issues the documents among `items` in order, and returns one result for each item.
-    pub async fn submit_items(
-        &self,
-        items: Vec<Result<(LinkId, Document), ApiError>>,
-    ) -> Vec<Result<Receipt, ApiError>> {
-        self.engine.submit_with(|_| items).await.into_iter().map(|result| result.map(Into::into)).collect()
     }
 }

@@ -12,7 +12,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::invoices::InvoiceRequest;
-use super::terms::LimitChange;
+use super::terms::{LimitChange, submit_changes};
 use super::trustlines::get_peer_name;
 use super::{ApiError, AppState, Batch, BatchResult, Json, Query, Receipt, UnparsedBatch, find_body_link};
 use crate::calendar::to_protocol_date;
@@ -213,7 +213,7 @@ async fn describe_refusal(state: &AppState, link: LinkId, error: SubmitError) ->
     state.engine.look_up(move |node| explain_refusal(&node.get_trustline(link), error)).await
 }
 
-/// Starts with a new attempt, because the documents that were raised before this one have changed the exposure.
+/// Starts with a new attempt, because the rest of the batch has changed the exposure since the first.
 async fn submit_with_raised_limit(state: &AppState, link: LinkId, document: Document) -> Result<Receipt, ApiError> {
     let mut result = state.engine.submit(link, document.clone()).await;
     if let Err(SubmitError::Rejected(Rejection::OverLimit { debtor, exposure, .. })) = result {
@@ -224,10 +224,8 @@ async fn submit_with_raised_limit(state: &AppState, link: LinkId, document: Docu
             }
             LimitChange { accepted_limit: Some(exposure), ..LimitChange::default() }.build_document(node, trustline.id)
         };
-        if let Some((_, limit)) = state.engine.look_up(build_limit).await? {
-            state.engine.submit(link, limit).await?;
-            result = state.engine.submit(link, document).await;
-        }
+        submit_changes(state, move |node| vec![build_limit(node)]).await.remove(0)?;
+        result = state.engine.submit(link, document).await;
     }
     match result {
         Ok(document_state) => Ok(document_state.into()),

@@ -2,17 +2,15 @@
 
 use axum::extract::State;
 use serde::{Deserialize, Deserializer};
+use sinbrook_protocol::node::{DocumentState, SubmitError};
 use sinbrook_protocol::trustline::{Document, DocumentBody, Terms};
 use sinbrook_protocol::{Amount, LinkId, Node, TrustlineId};
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::{ApiError, AppState, Json, Path, Receipt, SaveState, find_caught_up_link, find_link};
-use crate::config::generate_random_bytes;
-
-/// The answer to a request that asks for what is already saved.
-pub(super) const UNCHANGED: Receipt = Receipt { state: SaveState::Saved, repeat: true };
+use super::{ApiError, AppState, Json, Path, Receipt, find_caught_up_link, find_link};
+use crate::profile::{build_unnumbered_document, find_pending_change};
 
 /// New limits. An omitted field stays as it is.
 #[derive(Clone, Copy, Debug, Default, Deserialize, ToSchema)]
@@ -46,7 +44,7 @@ impl LimitChange {
     }
 
     /// Returns the document that makes this change on trustline `id`, or `None` if the saved terms already have it.
-    pub fn build_document(self, node: &Node, id: TrustlineId) -> Result<Option<(LinkId, Document)>, ApiError> {
+    pub fn build_document(self, node: &Node, id: TrustlineId) -> Change {
         let link = find_link(node, id)?;
         let trustline = node.get_trustline(link);
         let pending = node.get_pending_documents(link).filter_map(|document| match document.body {
@@ -71,14 +69,36 @@ impl LimitChange {
     }
 }
 
-/// Returns a document of a kind whose number means nothing to users.
-pub(super) fn build_unnumbered_document(body: DocumentBody) -> Document {
-    Document { number: hex::encode(generate_random_bytes::<8>()), body }
+/// The document that makes a change, or `None` if the saved state already has it.
+type Change = Result<Option<(LinkId, Document)>, ApiError>;
+
+/// Why a [`Change`] has no result from the engine.
+enum Skip {
+    Unchanged,
+    Failed(ApiError),
 }
 
-async fn submit_change(state: &AppState, change: Option<(LinkId, Document)>) -> Result<Receipt, ApiError> {
-    let Some((link, document)) = change else { return Ok(UNCHANGED) };
-    Ok(state.engine.submit(link, document).await?.into())
+impl From<SubmitError> for Skip {
+    fn from(error: SubmitError) -> Self {
+        Self::Failed(error.into())
+    }
+}
+
+/// Derives changes from the current terms and issues them in one step, so that concurrent requests lose none.
+pub(super) async fn submit_changes(
+    state: &AppState,
+    build_changes: impl FnOnce(&Node) -> Vec<Change> + Send + 'static,
+) -> Vec<Result<Receipt, ApiError>> {
+    let to_item = |change: Change| change.map_err(Skip::Failed)?.ok_or(Skip::Unchanged);
+    let results = state.engine.submit_with(move |node| build_changes(node).into_iter().map(to_item).collect()).await;
+    // An unchanged state counts as saved only once it is durable at this end.
+    state.engine.read(|_| ()).await;
+    let to_receipt = |result| match result {
+        Ok(document_state) => Ok(Receipt::from(document_state)),
+        Err(Skip::Unchanged) => Ok(DocumentState::AlreadySaved.into()),
+        Err(Skip::Failed(error)) => Err(error),
+    };
+    results.into_iter().map(to_receipt).collect()
 }
 
 pub(super) fn build_router() -> OpenApiRouter<AppState> {
@@ -95,7 +115,7 @@ async fn put_limits(
     Path(id): Path<TrustlineId>,
     Json(change): Json<LimitChange>,
 ) -> Result<Receipt, ApiError> {
-    submit_change(&state, state.engine.read(move |node| change.build_document(node, id)).await?).await
+    submit_changes(&state, move |node| vec![change.build_document(node, id)]).await.remove(0)
 }
 
 /// Close this firm's side
@@ -104,12 +124,15 @@ async fn put_limits(
 #[utoipa::path(post, path = "/v1/trustlines/{id}/close", tag = "trustlines", params(("id" = String, Path)),
     responses((status = "2XX", description = "As for an invoice", body = Receipt)))]
 async fn close_trustline(State(state): State<AppState>, Path(id): Path<TrustlineId>) -> Result<Receipt, ApiError> {
-    let build_document = move |node: &Node| {
-        let link = find_link(node, id)?;
-        let trustline = node.get_trustline(link);
-        let is_open = trustline.record.state.parties[trustline.side].is_open;
-        let is_closed = !is_open && trustline.has_caught_up && trustline.pending_count == 0;
-        Ok::<_, ApiError>((!is_closed).then(|| (link, build_unnumbered_document(DocumentBody::Close))))
-    };
-    submit_change(&state, state.engine.read(build_document).await?).await
+    submit_changes(&state, move |node| vec![build_close_document(node, id)]).await.remove(0)
+}
+
+fn build_close_document(node: &Node, id: TrustlineId) -> Change {
+    let link = find_link(node, id)?;
+    let trustline = node.get_trustline(link);
+    Ok(match find_pending_change(node, link) {
+        Some(pending) if pending.body == DocumentBody::Close => Some((link, pending.clone())),
+        None if trustline.has_caught_up && !trustline.record.state.parties[trustline.side].is_open => None,
+        _ => Some((link, build_unnumbered_document(DocumentBody::Close))),
+    })
 }

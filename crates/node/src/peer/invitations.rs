@@ -100,7 +100,10 @@ impl Endpoint {
         peer_key: PublicKey,
         proof: Digest,
     ) -> io::Result<()> {
-        let result: AdmissionResult = self.invitations.redeem(peer_key, proof).await.map_err(|error| match error {
+        // In a task of its own, a handshake timeout cannot stop it between its two writes.
+        let invitations = self.invitations.clone();
+        let redemption = tokio::spawn(async move { invitations.redeem(peer_key, proof).await });
+        let result: AdmissionResult = redemption.await?.map_err(|error| match error {
             InvitationError::Contacts(cause) => {
                 tracing::error!("cannot redeem an invitation: {cause}");
                 "its node cannot write to its disk".into()

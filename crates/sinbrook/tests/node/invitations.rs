@@ -70,6 +70,21 @@ fn inviter_without_a_listener_dials_the_invited_firm_across_restarts() {
 }
 
 #[test]
+fn new_invitation_recovers_the_log_of_a_firm_that_nobody_can_dial() {
+    let (mill, mut bakery) = (TestNode::launch("Mill"), launch_without_listener("Bakery"));
+    bakery.run_json(&["accept", &create_invitation(&mill, &[]), "--yes"]);
+    let trustline = check_trustline(&mill, &bakery);
+    let entries = wait_for_agreement(&mill, &bakery, trustline);
+    bakery.stop(Signal::KILL);
+    crate::recovery::take_ledger(&bakery);
+
+    bakery.start();
+    bakery.run_json(&["accept", &create_invitation(&mill, &[]), "--yes"]);
+    assert!(wait_for_agreement(&mill, &bakery, trustline).starts_with(&entries));
+    assert_eq!(bakery.get_trustline(trustline).unwrap().balance, Amount(-12_000));
+}
+
+#[test]
 fn says_so_when_neither_firm_can_dial() {
     let (mill, bakery) = (launch_without_listener("Mill"), launch_without_listener("Bakery"));
     assert!(mill.run_failing(&["invite"]).contains("peer_address"));

@@ -20,7 +20,7 @@ fn list_invoice_numbers(entries: &[LogEntry]) -> Vec<String> {
 }
 
 /// Removes the ledger's files, and returns their contents.
-fn take_ledger(node: &TestNode) -> Vec<(PathBuf, Vec<u8>)> {
+pub fn take_ledger(node: &TestNode) -> Vec<(PathBuf, Vec<u8>)> {
     let files = fs::read_dir(&node.data_directory).unwrap().map(Result::unwrap);
     let ledger_files = files.filter(|file| file.file_name().to_str().unwrap().starts_with(LEDGER_FILE_NAME));
     let ledger: Vec<_> = ledger_files.map(|file| (file.path(), fs::read(file.path()).unwrap())).collect();
