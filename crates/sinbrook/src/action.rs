@@ -3,8 +3,9 @@
 use std::io::{self, Write};
 
 use anyhow::bail;
-use serde_json::Value;
+use serde_json::{Value, json};
 use sinbrook_node::api::trustlines::Trustline;
+use sinbrook_node::api::{Receipt, SaveState};
 use sinbrook_node::client::Client;
 use sinbrook_protocol::TrustlineId;
 
@@ -27,12 +28,15 @@ impl ActionArguments {
     }
 
     /// Prints how far a document has come.
-    pub fn print_receipt(&self, receipt: &Value) -> anyhow::Result<()> {
-        let text = match receipt["state"].as_str() {
-            Some("saved") => "Saved: both firms have it.",
-            _ => "Queued: it is sent when the peer answers, and may still be refused. See `sinbrook outbox`.",
+    pub fn print_receipt(&self, receipt: Receipt) -> anyhow::Result<()> {
+        let text = match receipt.state {
+            SaveState::Saved if receipt.repeat => "Nothing changed: an earlier request saved this already.",
+            SaveState::Saved => "Saved: both firms have it.",
+            SaveState::Queued => {
+                "Queued: it is sent when the peer answers, and may still be refused. See `sinbrook outbox`."
+            }
         };
-        self.print_result(receipt, text)
+        self.print_result(&json!(receipt), text)
     }
 }
 

@@ -138,11 +138,11 @@ fn issue_document(
     for (name, value) in json!(arguments).as_object().into_iter().flatten() {
         request[name] = value.clone();
     }
-    match client.post(&format!("/v1/documents?raise_limit={}", limit.raise_limit), &request) {
+    match client.post_document(&format!("/v1/documents?raise_limit={}", limit.raise_limit), &request) {
         Err(ClientError::Api { code, message, .. }) if code == OVER_OWN_LIMIT => {
             Err(anyhow!("{message}; repeat the command with --raise-limit to do that"))
         }
-        result => peer.action.print_receipt(&result?),
+        result => peer.action.print_receipt(result?),
     }
 }
 

@@ -67,7 +67,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         }
         Command::Limit { peer, limits } => {
             let (client, id) = peer.connect()?;
-            peer.action.print_receipt(&client.put(&format!("/v1/trustlines/{id}/limits"), &limits)?)
+            peer.action.print_receipt(client.put(&format!("/v1/trustlines/{id}/limits"), &limits)?)
         }
         Command::Account { peer, account_code } => {
             let (client, id) = peer.connect()?;
@@ -78,7 +78,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         }
         Command::Close(peer) => {
             let (client, id) = peer.connect()?;
-            peer.action.print_receipt(&client.post(&format!("/v1/trustlines/{id}/close"), &())?)
+            peer.action.print_receipt(client.post_document(&format!("/v1/trustlines/{id}/close"), &())?)
         }
         Command::Splits(list) => {
             list.print_list("/v1/splits", &(), &["detected_at", "net_change", "counterparty", "lift_id"])

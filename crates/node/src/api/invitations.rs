@@ -6,10 +6,11 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::trustline::Terms;
 use sinbrook_protocol::{Amount, PublicKey, Time, TrustlineId};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use super::page::is_search_match;
 use super::{ApiError, AppState, Json, Page, PageQuery, Path, Query};
 use crate::calendar::{read_wall_clock, to_timestamp};
 use crate::contacts::Contacts;
@@ -90,6 +91,13 @@ impl From<&IssuedInvitation> for InvitationItem {
             trustline_id: issued.accepted_by.map(|peer_key| TrustlineId::from_keys(invitation.inviter_key, peer_key)),
         }
     }
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct InvitationFilter {
+    /// A part of the label or of the account code, in any letter case.
+    search: Option<String>,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -210,14 +218,19 @@ async fn create_invitation(
 }
 
 /// List this firm's invitations, newest first
-#[utoipa::path(get, path = "/v1/invitations", tag = "invitations", params(PageQuery),
+#[utoipa::path(get, path = "/v1/invitations", tag = "invitations", params(PageQuery, InvitationFilter),
     responses((status = 200, body = Page<InvitationItem>)))]
 async fn list_invitations(
     State(state): State<AppState>,
     Query(page): Query<PageQuery>,
+    Query(InvitationFilter { search }): Query<InvitationFilter>,
 ) -> Result<Json<Page<InvitationItem>>, ApiError> {
     let contacts = state.contacts.get();
-    let mut invitations: Vec<_> = contacts.invitations.values().collect();
+    let is_match = |issued: &&IssuedInvitation| {
+        let texts = [&issued.label, &issued.account_code].map(|text| text.as_deref().unwrap_or_default());
+        is_search_match(search.as_deref(), texts)
+    };
+    let mut invitations: Vec<_> = contacts.invitations.values().filter(is_match).collect();
     invitations.sort_by_key(|issued| std::cmp::Reverse(issued.created_at));
     Ok(Json(page.select_page(invitations.into_iter(), Into::into)?))
 }

@@ -11,9 +11,13 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::documents::explain_refusal;
+use super::page::is_search_match;
 use super::trustlines::get_peer_name;
-use super::{ApiError, AppState, ErrorDetail, Json, Page, PageQuery, Query, find_link};
+use super::{ApiError, AppState, ErrorDetail, Json, Page, PageQuery, Query};
 use crate::calendar::to_timestamp;
+
+/// The refusals that one turn of the engine filters.
+const REFUSAL_CHUNK_SIZE: usize = 1024;
 
 /// A document of this firm that is not in its trustline's log.
 #[derive(Serialize, ToSchema)]
@@ -58,12 +62,21 @@ struct RefusedDocument {
     error: ErrorDetail,
 }
 
-#[derive(Deserialize, IntoParams)]
+#[derive(Clone, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-struct OutboxQuery {
+struct DocumentFilter {
     /// Lists only the documents of this trustline.
     #[param(value_type = Option<String>)]
     trustline_id: Option<TrustlineId>,
+    /// A part of the number or of the peer's name, in any letter case.
+    search: Option<String>,
+}
+
+impl DocumentFilter {
+    fn is_match(&self, trustline: &TrustlineView<'_>, document: &Document) -> bool {
+        self.trustline_id.is_none_or(|id| id == trustline.id)
+            && is_search_match(self.search.as_deref(), [&document.number, get_peer_name(trustline)])
+    }
 }
 
 pub(super) fn build_router() -> OpenApiRouter<AppState> {
@@ -71,18 +84,19 @@ pub(super) fn build_router() -> OpenApiRouter<AppState> {
 }
 
 /// List the documents that are not saved yet, in order for each trustline
-#[utoipa::path(get, path = "/v1/outbox", tag = "documents", params(PageQuery, OutboxQuery),
+#[utoipa::path(get, path = "/v1/outbox", tag = "documents", params(PageQuery, DocumentFilter),
     responses((status = 200, body = Page<UnsavedDocument>)))]
 async fn list_outbox(
     State(state): State<AppState>,
     Query(page): Query<PageQuery>,
-    Query(query): Query<OutboxQuery>,
+    Query(filter): Query<DocumentFilter>,
 ) -> Result<Json<Page<UnsavedDocument>>, ApiError> {
     let read_page = move |node: &Node| {
-        let selected_link = query.trustline_id.map(|id| find_link(node, id)).transpose()?;
-        let links = selected_link.map_or(0..node.get_link_count() as u32, |link| link.0..link.0 + 1).map(LinkId);
-        let documents = links.flat_map(|link| node.get_pending_documents(link).map(move |document| (link, document)));
-        page.select_page(documents, |(link, document)| UnsavedDocument::new(&node.get_trustline(link), document))
+        let documents = (0..node.get_link_count() as u32)
+            .map(LinkId)
+            .flat_map(|link| node.get_pending_documents(link).map(move |document| (node.get_trustline(link), document)))
+            .filter(|(trustline, document)| filter.is_match(trustline, document));
+        page.select_page(documents, |(trustline, document)| UnsavedDocument::new(&trustline, document))
     };
     state.engine.read(read_page).await.map(Json)
 }
@@ -90,19 +104,30 @@ async fn list_outbox(
 /// List the queued documents that were refused, newest first
 ///
 /// They are not sent again. Remove the cause, and issue them again under the same number.
-#[utoipa::path(get, path = "/v1/refusals", tag = "documents", params(PageQuery),
+#[utoipa::path(get, path = "/v1/refusals", tag = "documents", params(PageQuery, DocumentFilter),
     responses((status = 200, body = Page<RefusedDocument>)))]
 async fn list_refusals(
     State(state): State<AppState>,
     Query(page): Query<PageQuery>,
+    Query(filter): Query<DocumentFilter>,
 ) -> Result<Json<Page<RefusedDocument>>, ApiError> {
-    let (before_id, limit) = (page.parse_cursor()?, page.get_limit()?);
-    let refusals = state.read_ledger(move |reader| Ok(reader.read_refusals(before_id, limit + 1)?)).await?;
-    let next_cursor = refusals.get(limit).map(|(id, _)| (id + 1).to_string());
-    let describe_all = move |node: &Node| {
-        refusals.into_iter().take(limit).map(|(_, refusal)| describe_refusal(node, refusal)).collect()
-    };
-    Ok(Json(Page { items: state.engine.read(describe_all).await, next_cursor }))
+    let (mut before_id, limit) = (page.parse_cursor()?, page.get_limit()?);
+    let mut matches: Vec<(i64, RefusedDocument)> = Vec::new();
+    while matches.len() <= limit {
+        let chunk = state.read_ledger(move |reader| Ok(reader.read_refusals(before_id, REFUSAL_CHUNK_SIZE)?)).await?;
+        let Some(&(last_id, _)) = chunk.last() else { break };
+        before_id = Some(last_id);
+        let filter = filter.clone();
+        let describe_matches = move |node: &Node| -> Vec<_> {
+            (chunk.into_iter())
+                .filter(|(_, refusal)| filter.is_match(&node.get_trustline(refusal.link), &refusal.document))
+                .map(|(id, refusal)| (id, describe_refusal(node, refusal)))
+                .collect()
+        };
+        matches.extend(state.engine.read(describe_matches).await);
+    }
+    let next_cursor = matches.get(limit).map(|(id, _)| (id + 1).to_string());
+    Ok(Json(Page { items: matches.into_iter().take(limit).map(|(_, item)| item).collect(), next_cursor }))
 }
 
 fn describe_refusal(node: &Node, refusal: Refusal) -> RefusedDocument {

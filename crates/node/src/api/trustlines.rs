@@ -9,6 +9,7 @@ use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use super::page::is_search_match;
 use super::{ApiError, AppState, Json, Page, PageQuery, Path, Query, find_link};
 use crate::contacts::Contacts;
 
@@ -165,15 +166,12 @@ fn read_page(
     query: SearchQuery,
     page: &PageQuery,
 ) -> Result<Page<Trustline>, ApiError> {
-    let search = query.search.unwrap_or_default().to_lowercase();
     let is_match = |view: &TrustlineView<'_>| {
         let account_code = contacts.account_codes.get(&view.id).map_or("", String::as_str);
-        [get_peer_name(view), account_code].iter().any(|text| text.to_lowercase().contains(&search))
+        is_search_match(query.search.as_deref(), [get_peer_name(view), account_code])
     };
-    let mut views: Vec<_> = (0..node.get_link_count() as u32)
-        .map(|index| node.get_trustline(LinkId(index)))
-        .filter(|view| search.is_empty() || is_match(view))
-        .collect();
+    let mut views: Vec<_> =
+        (0..node.get_link_count() as u32).map(|index| node.get_trustline(LinkId(index))).filter(is_match).collect();
     if let Order::Exposure = query.order {
         views.sort_by_cached_key(|view| -view.record.state.get_debt(view.side).abs());
     }

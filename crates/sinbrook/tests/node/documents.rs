@@ -65,6 +65,8 @@ fn disputes_and_unapproved_invoices_are_held_until_released() {
     assert_eq!(firms.get_debt_and_hold(), ["175.00", "40.00"]);
     bakery.run_json(&["release", "Mill", "D1"]);
     assert_eq!(firms.get_debt_and_hold(), ["175.00", "0.00"]);
+    let repeat = bakery.build_command(&["dispute", "Mill", "D1", "--invoice", "A", "--amount", "40"]).output().unwrap();
+    assert!(repeat.stdout.starts_with(b"Nothing changed"), "{repeat:?}");
     assert!(bakery.run_failing(&["dispute", "Mill", "D2", "--invoice", "Z"]).contains("no unpaid invoice \"Z\""));
 }
 
@@ -137,6 +139,9 @@ fn queued_document_that_is_refused_later_is_listed() {
     assert_eq!(mill.run_json(&["outbox"])["items"], json!([]));
     let refusal = &mill.run_json(&["refusals"])["items"][0];
     assert_eq!([&refusal["number"], &refusal["amount"], &refusal["error"]["code"]], ["C", "30.00", "over_limit"]);
+    let count_refusals = |query| mill.client.list_all::<Value>("/v1/refusals", &[query]).unwrap().len();
+    let other_id = TrustlineId([0; 16]).to_string();
+    assert_eq!([("search", "BAKE"), ("search", "Farm"), ("trustline_id", &other_id)].map(count_refusals), [1, 0, 0]);
 }
 
 #[test]
