@@ -1,6 +1,7 @@
 //! `sinbrook demo`: a small network that clears its debt and stays up.
 
 use anyhow::{Context, ensure};
+use sinbrook_node::api::web::format_page_link;
 use sinbrook_testnet::generate::{GenerateOptions, Shape, generate_workload};
 use sinbrook_testnet::network::{DEFAULT_BASE_PORT, Network, NetworkOptions, wait_for_signal};
 use sinbrook_testnet::run::{DEFAULT_TIMEOUT_SECONDS, RunOptions, run_workload};
@@ -45,6 +46,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         is_clearing_enabled: true,
         start_seconds: None,
         is_resumed: false,
+        are_faults_in_lifts: false,
     };
     println!(
         "Starting {} firms, each with its own node, to clear {} invoices.",
@@ -78,7 +80,7 @@ async fn invite_user(network: &Network) -> anyhow::Result<()> {
     nodes.sort_by_key(|node| node.trustlines.len());
     for (label, node) in [("A hub", nodes[nodes.len() - 1]), ("A small firm", nodes[nodes.len() / 2])] {
         println!("\n{label}: {} with {} trustlines", node.config.name, node.trustlines.len());
-        println!("  {}/#token={}", network.get_api_url(node), node.config.api_token);
+        println!("  {}", format_page_link(&network.get_api_url(node), &node.config.api_token));
         println!("  --data-directory {}", node.data_directory.display());
     }
     println!("\nPress Ctrl-C to stop the nodes and delete their data.");

@@ -9,3 +9,4 @@ mod invitations;
 mod peers;
 mod recovery;
 mod support;
+mod testnet;

@@ -42,6 +42,8 @@ pub use shutdown::stop_network;
 pub const DEFAULT_BASE_PORT: u16 = 2000;
 pub(crate) const NODES_DIRECTORY_NAME: &str = "nodes";
 pub(crate) const LOGS_DIRECTORY_NAME: &str = "logs";
+/// The journal of a run, which also marks the nodes beside it as disposable.
+pub(crate) const JOURNAL_FILE_NAME: &str = "run.journal";
 const CURRENCY: &str = "EUR";
 /// The number of nodes that the harness sets up or reads at a time.
 const NODE_CONCURRENCY: usize = 256;
@@ -91,6 +93,8 @@ pub async fn start_network(
     let work = async {
         progress.start_phase("start");
         let mut network = Network::start(Arc::new(workload), options, &exchange.hosts, false).await?;
+        // From now on the nodes hold what the user posts, which a later run must not replace.
+        _ = fs::remove_file(options.directory.join(JOURNAL_FILE_NAME));
         progress.start_phase("connect");
         network.open_trustlines(&exchange).await?;
         network.for_each_node(async |node| node.set_clearing(is_clearing_enabled).await).await?;

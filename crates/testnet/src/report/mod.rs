@@ -82,6 +82,8 @@ pub struct LiftReport {
     pub counts_by_hop_count: BTreeMap<u8, u64>,
     /// The longest time from a `reserve` entry to its `settle` entry.
     pub oldest_reservation_seconds: f64,
+    /// The same on the trustlines with no faulted firm at either end, if it was measured.
+    pub oldest_unfaulted_reservation_seconds: Option<f64>,
     /// The number of times that a lift changed a firm's net position, including those that P3 allows.
     pub split_count: usize,
     /// The first splits.
@@ -146,6 +148,7 @@ impl Report {
                 mean_hop_count: edge_count as f64 / committed_count.max(1) as f64,
                 counts_by_hop_count: counts.clone(),
                 oldest_reservation_seconds: history.longest_reservation.as_secs_f64(),
+                oldest_unfaulted_reservation_seconds: None,
                 split_count: history.splits.len(),
                 splits: history.splits.iter().take(MAX_LISTED_COUNT).copied().collect(),
             },

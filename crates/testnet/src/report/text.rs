@@ -96,7 +96,10 @@ impl Display for LiftReport {
             "{committed_count} committed (mean {mean_hop_count:.1} hops), {aborted_count} aborted, {split_count} splits; \
              oldest reservation {oldest_reservation_seconds:.2} s"
         );
-        write_line(formatter, "Lifts", summary)
+        write_line(formatter, "Lifts", summary)?;
+        self.oldest_unfaulted_reservation_seconds.iter().try_for_each(|seconds| {
+            write_line(formatter, "  unfaulted", format_args!("oldest reservation {seconds:.2} s"))
+        })
     }
 }
 

@@ -70,6 +70,7 @@ pub fn build_report(
     }
 
     let faulted_firms = outages.iter().map(|&(firm, _)| firm).collect();
+    report.lifts.oldest_unfaulted_reservation_seconds = measure_unfaulted_reservations(&summaries, &faulted_firms);
     let backlog_refused_count = digests.iter().map(|digest| digest.backlog_refused_count).sum();
     report.invoices = InvoiceReport { backlog_refused_count, ..InvoiceReport::new(workload, &results, &faulted_firms) };
     let counters: Vec<_> = usages.iter().map(|usage| usage.counters.clone()).collect();
@@ -102,6 +103,16 @@ fn summarize_outages(outages: &[(usize, [Time; 2])]) -> FaultHistory {
         unreachable_firms: late_outages.map(|&(firm, _)| firm as u32).collect(),
         healed_at: outages.iter().map(|(_, [_, end])| *end).max().unwrap_or_default(),
     }
+}
+
+/// Returns the seconds of the longest reservation between two firms that had no fault, in a run with faults.
+fn measure_unfaulted_reservations(summaries: &[LogSummary], faulted_firms: &BTreeSet<usize>) -> Option<f64> {
+    let is_unfaulted = |summary: &&LogSummary| {
+        [summary.firm, summary.peer].iter().all(|&firm| !faulted_firms.contains(&(firm as usize)))
+    };
+    let edges = summaries.iter().filter(is_unfaulted).flat_map(|summary| &summary.lift_edges);
+    let durations = edges.filter_map(|edge| Some(edge.settlement?.settled_at - edge.reserved_at));
+    durations.max().filter(|_| !faulted_firms.is_empty()).map(|duration| duration.as_secs_f64())
 }
 
 /// Adds up the hosts' samples. The debt at a time is the final debt in the logs plus what was lifted later.

@@ -6,10 +6,15 @@ use std::time::Duration;
 use futures_util::future::try_join_all;
 use rustix::process::Signal;
 use sinbrook_protocol::Time;
+use tokio::time::{sleep, timeout};
 
 use super::{get_now, sleep_until};
 use crate::network::{Network, Node};
 use crate::workload::{Fault, FaultAction};
+
+const RESERVATION_TIMEOUT: Duration = Duration::from_secs(10);
+/// A lift on one machine lasts some tens of milliseconds.
+const RESERVATION_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// Returns the start and the end of `fault`.
 pub fn get_period(fault: &Fault, start: Time) -> [Time; 2] {
@@ -17,7 +22,7 @@ pub fn get_period(fault: &Fault, start: Time) -> [Time; 2] {
 }
 
 /// Executes the faults of this host's firms that start at `earliest` or later, and returns when all have ended.
-pub async fn execute_faults(network: &Network, start: Time, earliest: Time) -> anyhow::Result<()> {
+pub async fn execute_faults(network: &Network, start: Time, earliest: Time, are_in_lifts: bool) -> anyhow::Result<()> {
     let mut events_by_firm = BTreeMap::<_, Vec<_>>::new();
     for fault in &network.workload.faults {
         let [fault_start, fault_end] = get_period(fault, start);
@@ -27,7 +32,7 @@ pub async fn execute_faults(network: &Network, start: Time, earliest: Time) -> a
         }
     }
     let local_events = events_by_firm.into_iter().filter_map(|(firm, events)| Some((network.find_node(firm)?, events)));
-    try_join_all(local_events.map(|(node, events)| execute_events(node, events))).await.map(drop)
+    try_join_all(local_events.map(|(node, events)| execute_events(node, events, are_in_lifts))).await.map(drop)
 }
 
 /// Ends any fault that the end of the measured phase interrupted.
@@ -39,12 +44,20 @@ pub async fn end_faults(network: &Network) -> anyhow::Result<()> {
 }
 
 /// Takes the (time, action, is_start) events of one node. Its faults may overlap.
-async fn execute_events(node: &Node, mut events: Vec<(Time, FaultAction, bool)>) -> anyhow::Result<()> {
+async fn execute_events(
+    node: &Node,
+    mut events: Vec<(Time, FaultAction, bool)>,
+    are_in_lifts: bool,
+) -> anyhow::Result<()> {
     events.sort_by_key(|&(time, ..)| time);
-    let mut active_actions = Vec::new();
+    let (mut active_actions, mut delay) = (Vec::new(), Duration::ZERO);
     for (time, action, is_start) in events {
-        if get_now() < time {
-            sleep_until(time).await;
+        if get_now() < time + delay {
+            sleep_until(time + delay).await;
+        }
+        if are_in_lifts && active_actions.is_empty() {
+            _ = timeout(RESERVATION_TIMEOUT, wait_for_reservation(node)).await;
+            delay = get_now() - time;
         }
         if is_start {
             active_actions.push(action);
@@ -54,6 +67,12 @@ async fn execute_events(node: &Node, mut events: Vec<(Time, FaultAction, bool)>)
         apply_actions(node, &active_actions).await?;
     }
     Ok(())
+}
+
+async fn wait_for_reservation(node: &Node) {
+    while !node.fetch_status().await.is_ok_and(|status| status.reservation_count > 0) {
+        sleep(RESERVATION_POLL_INTERVAL).await;
+    }
 }
 
 /// Brings `node` into the state that `active_actions` demand.

@@ -13,10 +13,8 @@ use sinbrook_protocol::wire::{decode, encode};
 use sinbrook_protocol::{Amount, Time, TrustlineId};
 
 use super::snapshot::ShownHeads;
+use crate::network::JOURNAL_FILE_NAME;
 use crate::report::InvoiceResult;
-
-/// The name of the journal in a network directory. It also marks the directory as that of a run.
-pub const JOURNAL_FILE_NAME: &str = "run.journal";
 
 /// What the phases before the measured one found.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -80,7 +78,9 @@ pub struct Journal {
 
 impl Journal {
     /// Opens or creates the journal in `directory`. An incomplete last line is dropped.
-    pub fn open(directory: &Path) -> anyhow::Result<Self> {
+    ///
+    /// Syncs compete with those of the nodes, so they happen only if `is_durable`.
+    pub fn open(directory: &Path, is_durable: bool) -> anyhow::Result<Self> {
         let path = directory.join(JOURNAL_FILE_NAME);
         let file = File::options().create(true).append(true).open(&path);
         let mut file = file.with_context(|| format!("cannot open {}", path.display()))?;
@@ -97,7 +97,7 @@ impl Journal {
         std::thread::spawn(move || {
             receiver.iter().try_for_each(|line| {
                 file.write_all(std::iter::once(line).chain(receiver.try_iter()).collect::<String>().as_bytes())?;
-                file.sync_data()
+                if is_durable { file.sync_data() } else { Ok(()) }
             })
         });
         Ok(Self { contents: RefCell::new(contents), lines })
@@ -128,7 +128,7 @@ mod tests {
         let path = directory.path().join(JOURNAL_FILE_NAME);
         let line = hex::encode(encode(&Record::Outage([Time(1), Time(2)]))) + "\n";
         std::fs::write(&path, format!("{line}{}", line.trim_end())).unwrap();
-        assert_eq!(Journal::open(directory.path()).unwrap().get_contents().outages, [[Time(1), Time(2)]]);
+        assert_eq!(Journal::open(directory.path(), true).unwrap().get_contents().outages, [[Time(1), Time(2)]]);
         assert_eq!(std::fs::read_to_string(&path).unwrap(), line);
     }
 }

@@ -25,12 +25,14 @@ use tokio::time::Instant;
 use crate::checker::get_deadline_period;
 use crate::network::exchange::Exchange;
 use crate::network::process::raise_priority;
-use crate::network::{LOGS_DIRECTORY_NAME, NODES_DIRECTORY_NAME, Network, NetworkOptions, Node, run_blocking};
+use crate::network::{
+    JOURNAL_FILE_NAME, LOGS_DIRECTORY_NAME, NODES_DIRECTORY_NAME, Network, NetworkOptions, Node, run_blocking,
+};
 use crate::progress::Progress;
 use crate::report::{InvoiceOutcome, InvoiceResult, Report};
 use crate::workload::Workload;
 use digest::HostDigest;
-use journal::{JOURNAL_FILE_NAME, Journal, Record, Setup};
+use journal::{Journal, Record, Setup};
 use monitor::Monitor;
 use snapshot::{Snapshot, StartingPoint};
 
@@ -54,6 +56,9 @@ pub struct RunOptions {
     /// Switch clearing on at this Unix time, or as soon as the set-up allows if that is later
     #[arg(long = "start-at", value_name = "SECONDS")]
     pub start_seconds: Option<u32>,
+    /// Delay each fault by up to 10 seconds, until its node holds a reservation
+    #[arg(long = "faults-in-lifts")]
+    pub are_faults_in_lifts: bool,
     /// Restart this host's nodes and rejoin a run that lost this host after clearing started
     #[arg(long = "resume")]
     pub is_resumed: bool,
@@ -79,38 +84,42 @@ pub async fn run_workload(
     network_options: &NetworkOptions,
     options: &RunOptions,
 ) -> anyhow::Result<RunOutcome> {
-    let (exchange, progress) = (network_options.open_exchange(&workload).await?, Progress::new());
-    let work = async {
-        let workload = &Arc::new(workload);
-        let journal = open_journal(network_options, options.is_resumed)?;
-        let predicted_backlog = predict_backlog(workload.clone(), exchange.hosts.index == 0);
-        progress.start_phase("start");
-        let mut network = Network::start(workload.clone(), network_options, &exchange.hosts, true).await?;
-        let (setup, backlog) = if options.is_resumed {
-            network.trustline_ids.clone_from(&journal.get_contents().setup.trustline_ids);
-            (None, predicted_backlog.await?)
-        } else {
-            let (setup, snapshots) = set_up(&mut network, &exchange, &progress).await?;
-            let backlog = match (snapshots, predicted_backlog.await?) {
-                (Some(snapshots), known @ Some(_)) => {
-                    Some(StartingPoint::from_snapshots(workload, snapshots, known).await?)
-                }
-                _ => None,
-            };
-            (Some(setup), backlog)
-        };
-        let earlier_message_count = journal.get_contents().samples.last().map_or(0, |sample| sample.message_count);
-        let monitor = Monitor::new(&network, earlier_message_count).await?;
-        if let Some(setup) = setup {
-            journal.append(Record::Setup(Setup { start: agree_on_start(&exchange, options).await?, ..setup }))?;
-        }
-        let start = journal.get_contents().setup.start;
-        let run = Run { network: &network, exchange: &exchange, options, progress: &progress, journal, monitor, start };
-        let digest = run.measure(backlog.as_ref()).await?;
-        let report = run.check(digest, backlog).await?;
-        Ok(RunOutcome { report, is_success: exchange.receive("digest").await?, network })
+    let exchange = network_options.open_exchange(&workload).await?;
+    exchange.supervise(run_phases(Arc::new(workload), network_options, options, &exchange)).await
+}
+
+async fn run_phases(
+    workload: Arc<Workload>,
+    network_options: &NetworkOptions,
+    options: &RunOptions,
+    exchange: &Exchange,
+) -> anyhow::Result<RunOutcome> {
+    let (progress, journal) = (Progress::new(), open_journal(network_options, options.is_resumed)?);
+    let prediction = predict_backlog(workload.clone(), exchange.hosts.index == 0);
+    progress.start_phase("start");
+    let mut network = Network::start(workload, network_options, &exchange.hosts, true).await?;
+    let (mut setup, snapshots) = if options.is_resumed {
+        network.trustline_ids.clone_from(&journal.get_contents().setup.trustline_ids);
+        (journal.get_contents().setup.clone(), None)
+    } else {
+        set_up(&mut network, exchange, &progress).await?
     };
-    exchange.supervise(work).await
+    let backlog = match (snapshots, prediction.await?) {
+        (Some(snapshots), known @ Some(_)) => {
+            Some(StartingPoint::from_snapshots(&network.workload, snapshots, known).await?)
+        }
+        (_, known) => known,
+    };
+    let earlier_message_count = journal.get_contents().samples.last().map_or(0, |sample| sample.message_count);
+    let monitor = Monitor::new(&network, earlier_message_count).await?;
+    if !options.is_resumed {
+        setup.start = agree_on_start(exchange, options).await?;
+        journal.append(Record::Setup(setup.clone()))?;
+    }
+    let run = Run { network: &network, exchange, options, progress, journal, monitor, start: setup.start };
+    let digest = run.measure(backlog.as_ref()).await?;
+    let report = run.check(digest, backlog).await?;
+    Ok(RunOutcome { report, is_success: exchange.receive("digest").await?, network })
 }
 
 /// Returns the wall-clock time, which the hosts share.
@@ -125,9 +134,10 @@ async fn sleep_until(time: Time) {
 /// Opens the journal to resume, or else replaces the nodes of an earlier run. Other nodes are never deleted.
 fn open_journal(options: &NetworkOptions, is_resumed: bool) -> anyhow::Result<Journal> {
     options.check_no_node_runs()?;
-    let directory = &options.directory;
+    let (directory, is_durable) = (&options.directory, options.hosts_file.is_some());
     if is_resumed {
-        let journal = directory.join(JOURNAL_FILE_NAME).exists().then(|| Journal::open(directory)).transpose()?;
+        let journal =
+            directory.join(JOURNAL_FILE_NAME).exists().then(|| Journal::open(directory, is_durable)).transpose()?;
         let journal = journal.filter(|journal| journal.get_contents().setup.start != Time::default());
         return journal
             .with_context(|| format!("--resume: {} holds no run in which clearing started", directory.display()));
@@ -140,7 +150,7 @@ fn open_journal(options: &NetworkOptions, is_resumed: bool) -> anyhow::Result<Jo
         std::fs::remove_dir_all(path).with_context(|| format!("cannot remove {}", path.display()))?;
     }
     std::fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
-    Journal::open(directory)
+    Journal::open(directory, is_durable)
 }
 
 /// Computes the optimum of a backlog run during the set-up, on the assumption that no invoice is refused.
@@ -183,7 +193,7 @@ struct Run<'a> {
     network: &'a Network,
     exchange: &'a Exchange,
     options: &'a RunOptions,
-    progress: &'a Progress,
+    progress: Progress,
     journal: Journal,
     monitor: Monitor<'a>,
     /// When clearing is switched on, and the times of invoices and faults start.
@@ -208,7 +218,7 @@ impl Run<'_> {
             tokio::try_join!(
                 switches.collect::<FuturesUnordered<_>>().try_collect::<()>(),
                 invoices::post_live_invoices(self.network, self.start, &self.journal),
-                faults::execute_faults(self.network, self.start, earliest_fault),
+                faults::execute_faults(self.network, self.start, earliest_fault, self.options.are_faults_in_lifts),
             )?;
             is_done.set(true);
             Ok(())

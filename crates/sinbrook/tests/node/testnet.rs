@@ -1,0 +1,230 @@
+//! `sinbrook testnet` and `sinbrook demo` on small networks.
+
+use std::fs;
+use std::io::{BufRead, BufReader, Read};
+use std::net::TcpStream;
+use std::path::PathBuf;
+use std::process::{Child, Command, Output, Stdio};
+use std::sync::atomic::{AtomicU32, Ordering};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::{Value, json};
+use sinbrook_node::api::status::Status;
+use sinbrook_node::api::trustlines::Trustline;
+use sinbrook_node::client::Client;
+use sinbrook_protocol::Amount;
+use sinbrook_testnet::checker::Promise;
+use sinbrook_testnet::report::Report;
+use tempfile::TempDir;
+
+use crate::support::{build_command, wait_until};
+
+/// The loop a, b, c, d, whose smallest net debt is 70.00, with a repeated and an over-limit invoice.
+const BACKLOG: &str =
+    ",1,b,a,100.00\n,2,c,b,80.00\n,2,c,b,80.00\n,3,d,c,90.00\n,4,a,d,95.00\n,5,b,c,10.00\n,6,d,c,999.00\n";
+
+/// Returns the start of a range of 50 ports that no other test is likely to use.
+fn allocate_ports() -> String {
+    static RANGE_COUNT: AtomicU32 = AtomicU32::new(0);
+    let index = 7 * std::process::id() + RANGE_COUNT.fetch_add(1, Ordering::Relaxed);
+    (23_000 + 50 * (index % 190)).to_string()
+}
+
+/// A temporary working directory with a workload of four firms.
+struct Fixture {
+    root: TempDir,
+    base_port: String,
+}
+
+impl Fixture {
+    fn new(live_invoices: &str, faults: &str) -> Self {
+        let root = tempfile::tempdir().unwrap();
+        for (name, text) in [
+            ("firms.csv", "firm,name\na,A\nb,B\nc,C\nd,D\n"),
+            ("trustlines.csv", "lender,borrower,limit\nb,a,500\nc,b,500\nd,c,500\na,d,500\n"),
+            ("invoices.csv", &format!("time_ms,invoice_id,creditor,debtor,amount\n{BACKLOG}{live_invoices}")),
+            ("faults.csv", &format!("time_ms,action,firm,duration_ms\n{faults}")),
+            ("hosts", "localhost\n127.0.0.1\n"),
+        ] {
+            fs::write(root.path().join(name), text).unwrap();
+        }
+        Self { root, base_port: allocate_ports() }
+    }
+
+    fn build_command(&self, arguments: &str) -> Command {
+        let mut command = build_command(&arguments.split_whitespace().collect::<Vec<_>>());
+        command.current_dir(self.root.path()).stdout(Stdio::piped()).stderr(Stdio::piped());
+        command
+    }
+
+    fn start_network(&self) {
+        let arguments = format!("testnet up . --directory net --clearing off --base-port {}", self.base_port);
+        assert_success(&self.build_command(&arguments).output().unwrap());
+    }
+
+    fn spawn_run(&self, directory: &str, options: &str) -> Child {
+        let arguments =
+            format!("testnet run . --directory {directory} --report report.json --base-port {}", self.base_port);
+        self.build_command(&format!("{arguments} {options}")).spawn().unwrap()
+    }
+
+    fn read_report(&self) -> Report {
+        serde_json::from_slice(&fs::read(self.root.path().join("report.json")).unwrap()).unwrap()
+    }
+
+    /// Returns the client and the process id of each row of `nodes.csv`.
+    fn list_nodes(&self, directory: &str) -> Vec<(Client, Pid)> {
+        let text = fs::read_to_string(self.root.path().join(directory).join("nodes.csv")).unwrap();
+        let rows = text.strip_prefix("firm,api_url,api_token,data_directory,pid\n").unwrap().lines();
+        let rows = rows.map(|row| row.split(',').collect::<Vec<_>>());
+        rows.map(|row| (Client::new(row[1], row[2]), Pid::from_raw(row[4].parse().unwrap()).unwrap())).collect()
+    }
+
+    fn count_running_nodes(&self, directory: &str) -> usize {
+        self.list_nodes(directory).iter().filter(|(client, _)| client.get::<Status>("/v1/status", &[]).is_ok()).count()
+    }
+}
+
+impl Drop for Fixture {
+    fn drop(&mut self) {
+        _ = self.build_command("testnet down --directory net").output();
+    }
+}
+
+#[track_caller]
+fn assert_success(output: &Output) {
+    assert!(
+        output.status.success(),
+        "{}{}",
+        String::from_utf8_lossy(&output.stdout),
+        String::from_utf8_lossy(&output.stderr)
+    );
+}
+
+/// Reads `stream` up to the first line that contains `text`, and returns that line.
+fn read_until(stream: &mut Option<impl Read>, text: &str) -> String {
+    let lines = BufReader::with_capacity(1, stream.as_mut().unwrap()).lines();
+    lines.map(Result::unwrap).find(|line| line.contains(text)).unwrap_or_else(|| panic!("no line contains {text:?}"))
+}
+
+#[test]
+fn run_cancels_the_optimum_of_a_backlog_and_falls_silent() {
+    let fixture = Fixture::new("", "");
+    assert_success(&fixture.spawn_run("net", "").wait_with_output().unwrap());
+    let report = fixture.read_report();
+    let score = &report.score;
+    assert_eq!((score.debt_before, score.optimum, score.cancelled), (Amount(35_500), Amount(28_000), Amount(28_000)));
+    assert_eq!((report.invoices.backlog_refused_count, report.promises.len()), (1, 5));
+    assert_eq!(report.silence.map(|silence| silence.message_count), Some(0));
+    assert_eq!(fixture.count_running_nodes("net"), 0);
+}
+
+#[test]
+fn run_saves_live_invoices_through_every_kind_of_fault() {
+    let live_invoices = "100,L1,b,a,5\n700,L2,c,b,5\n1300,L3,d,c,5\n1900,L4,a,d,5\n2000,L5,a,d,999\n";
+    let faults = "0,pause,a,500\n600,kill,b,500\n900,pause,b,400\n1200,isolate,c,500\n1800,wipe,d,500\n";
+    let fixture = Fixture::new(live_invoices, faults);
+    assert_success(&fixture.spawn_run("net", "--target-percent 100").wait_with_output().unwrap());
+    let report = fixture.read_report();
+    assert_eq!((report.invoices.saved_count, report.invoices.refused_count), (4, 1));
+    assert_eq!(report.score.hindsight_percent, Some(100.0));
+    let count_starts = |firm| {
+        let log = fs::read_to_string(fixture.root.path().join(format!("net/logs/{firm}.log"))).unwrap();
+        log.matches("the node is running").count()
+    };
+    assert_eq!(["a", "b", "c", "d"].map(count_starts), [1, 2, 1, 2]);
+}
+
+#[test]
+fn run_fails_on_an_invoice_that_its_clients_did_not_send() {
+    let fixture = Fixture::new("", "");
+    let mut run = fixture.spawn_run("net", "--clearing off");
+    read_until(&mut run.stderr, "clearing starts");
+    kill_process(Pid::from_child(&run), Signal::STOP).unwrap();
+    let (client, _) = &fixture.list_nodes("net")[1];
+    let trustlines: Vec<Trustline> = client.list_all("/v1/trustlines", &[]).unwrap();
+    let invoice = json!({"trustline_id": trustlines[0].id, "number": "extra", "amount": "1.00"});
+    client.post::<Value>("/v1/invoices", &invoice).unwrap();
+    kill_process(Pid::from_child(&run), Signal::CONT).unwrap();
+
+    assert!(!run.wait_with_output().unwrap().status.success());
+    assert!(
+        fixture.read_report().promises[&Promise::P1].violations[0]
+            .contains("\"extra\" is saved, but no client sent it")
+    );
+}
+
+#[test]
+fn two_hosts_give_one_report_after_one_is_killed_and_resumed() {
+    let fixture = Fixture::new("0,L1,c,b,5\n1500,L2,c,b,5\n1500,L3,d,c,5\n", "");
+    let spawn_host = |index, options| {
+        fixture.spawn_run(
+            &format!("host{index}"),
+            &format!("--hosts hosts --host-index {index} --target-percent 100 {options}"),
+        )
+    };
+    let (coordinator, mut worker) = (spawn_host(0, ""), spawn_host(1, ""));
+    let journal_path = fixture.root.path().join("host1/run.journal");
+    wait_until("an answer is recorded", || {
+        fs::read_to_string(&journal_path).is_ok_and(|text| text.lines().count() > 1)
+    });
+    worker.kill().unwrap();
+    worker.wait().unwrap();
+    wait_until("the nodes die with the harness", || fixture.count_running_nodes("host1") == 0);
+
+    assert_success(&spawn_host(1, "--resume").wait_with_output().unwrap());
+    assert_success(&coordinator.wait_with_output().unwrap());
+    let report = fixture.read_report();
+    assert_eq!((report.invoices.saved_count, report.score.hindsight_percent), (3, Some(100.0)));
+    assert_eq!(report.resources.unwrap().cpu_seconds.count, 4);
+}
+
+#[test]
+fn interrupting_one_host_stops_the_nodes_of_all() {
+    let fixture = Fixture::new("3600000,L1,b,a,5\n", "");
+    let mut runs =
+        [0, 1].map(|index| fixture.spawn_run(&format!("host{index}"), &format!("--hosts hosts --host-index {index}")));
+    read_until(&mut runs[1].stderr, "clearing starts");
+    kill_process(Pid::from_child(&runs[1]), Signal::INT).unwrap();
+    for (index, run) in runs.into_iter().enumerate() {
+        assert!(String::from_utf8(run.wait_with_output().unwrap().stderr).unwrap().contains("interrupted"));
+        assert_eq!(fixture.count_running_nodes(&format!("host{index}")), 0);
+    }
+}
+
+#[test]
+fn down_stops_nodes_restarted_by_hand_and_no_others() {
+    let [fixture, other] = [(); 2].map(|()| Fixture::new("", ""));
+    [&fixture, &other].into_iter().for_each(Fixture::start_network);
+    let nodes = fixture.list_nodes("net");
+    let status: Status = nodes[0].0.get("/v1/status", &[]).unwrap();
+    assert_eq!((status.name.as_str(), status.synced_count, status.clearing), ("a", 2, false));
+
+    nodes[..2].iter().for_each(|&(_, process)| kill_process(process, Signal::KILL).unwrap());
+    wait_until("two nodes have exited", || fixture.count_running_nodes("net") == 2);
+    let restarted = ["--data-directory net/nodes/a", "--data-directory=net/nodes/b"]
+        .map(|argument| fixture.build_command(&format!("run {argument}")).spawn().unwrap());
+    wait_until("they run again", || fixture.count_running_nodes("net") == 4);
+
+    assert_success(&fixture.build_command("testnet down --directory net").output().unwrap());
+    assert_eq!((fixture.count_running_nodes("net"), other.count_running_nodes("net")), (0, 4));
+    restarted.into_iter().for_each(|process| assert_success(&process.wait_with_output().unwrap()));
+    let refusal = fixture.spawn_run("net", "").wait_with_output().unwrap().stderr;
+    assert!(String::from_utf8(refusal).unwrap().contains("is not from an earlier run"));
+}
+
+#[test]
+fn demo_links_to_a_running_node_and_cleans_up() {
+    let mut command = build_command(&["demo", "--firms", "8", "--base-port", &allocate_ports()]);
+    let mut demo = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+    read_until(&mut demo.stdout, "P5 holds");
+    let link = read_until(&mut demo.stdout, "/#token=");
+    let data_directory = PathBuf::from(read_until(&mut demo.stdout, "--data-directory").rsplit(' ').next().unwrap());
+    let (url, token) = link.trim().split_once("/#token=").unwrap();
+    assert!(Client::new(url, token).get::<Status>("/v1/status", &[]).unwrap().clearing);
+    assert!(data_directory.is_dir());
+
+    kill_process(Pid::from_child(&demo), Signal::INT).unwrap();
+    assert_success(&demo.wait_with_output().unwrap());
+    assert!(TcpStream::connect(url.trim_start_matches("http://")).is_err() && !data_directory.exists());
+}
