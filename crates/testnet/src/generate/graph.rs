@@ -17,13 +17,11 @@ const MAX_LAYER_COUNT: usize = 40;
 const BACKWARD_EDGE_COUNT: usize = 20;
 const CLUSTER_SIZE: usize = 250;
 
-/// Returns about `edge_count` (debtor, creditor) pairs, at most one for any two firms.
-pub(super) fn generate_edges(
-    shape: Shape,
-    firm_count: usize,
-    edge_count: usize,
-    random: &mut Random,
-) -> Vec<(usize, usize)> {
+/// The indexes of a debtor and its creditor.
+type Edge = (usize, usize);
+
+/// Returns about `edge_count` edges, at most one for any two firms.
+pub(super) fn generate_edges(shape: Shape, firm_count: usize, edge_count: usize, random: &mut Random) -> Vec<Edge> {
     let mut graph = Graph { firm_count, edge_count, random, edges: Vec::new(), pairs: HashSet::new() };
     match shape {
         Shape::Uniform => graph.fill(|random| draw_pair(random, 0..firm_count)),
@@ -46,19 +44,19 @@ struct Graph<'a> {
     firm_count: usize,
     edge_count: usize,
     random: &'a mut Random,
-    edges: Vec<(usize, usize)>,
-    pairs: HashSet<(usize, usize)>,
+    edges: Vec<Edge>,
+    pairs: HashSet<Edge>,
 }
 
 impl Graph<'_> {
-    fn add_edge(&mut self, (debtor, creditor): (usize, usize)) {
+    fn add_edge(&mut self, (debtor, creditor): Edge) {
         if debtor != creditor && self.pairs.insert((debtor.min(creditor), debtor.max(creditor))) {
             self.edges.push((debtor, creditor));
         }
     }
 
     /// Adds `count` new edges from `draw_edge`, or fewer if a small graph has no room for them.
-    fn add_edges(&mut self, count: usize, mut draw_edge: impl FnMut(&mut Random) -> Option<(usize, usize)>) {
+    fn add_edges(&mut self, count: usize, mut draw_edge: impl FnMut(&mut Random) -> Option<Edge>) {
         let target_count = self.edges.len() + count;
         for _ in 0..50 * count {
             if let Some(edge) = draw_edge(self.random) {
@@ -70,12 +68,12 @@ impl Graph<'_> {
         }
     }
 
-    fn fill(&mut self, draw_edge: impl FnMut(&mut Random) -> Option<(usize, usize)>) {
+    fn fill(&mut self, draw_edge: impl FnMut(&mut Random) -> Option<Edge>) {
         self.add_edges(self.edge_count.saturating_sub(self.edges.len()), draw_edge);
     }
 
     /// Gives the firm at index k about 1 / (k + 1) of the largest degree, and the others a mildly uneven degree.
-    fn add_hubs(&mut self, orient: fn(&mut Random, (usize, usize)) -> Option<(usize, usize)>) {
+    fn add_hubs(&mut self, orient: fn(&mut Random, Edge) -> Option<Edge>) {
         let firm_count = self.firm_count;
         let max_degree = (firm_count / 4).min(MAX_HUB_DEGREE);
         let hub_count = (max_degree / MIN_HUB_DEGREE).max(1);
@@ -169,15 +167,15 @@ fn get_layer(firm_count: usize, layer_count: usize, index: usize) -> Range<usize
     index * firm_count / layer_count..(index + 1) * firm_count / layer_count
 }
 
-fn draw_pair(random: &mut Random, firms: Range<usize>) -> Option<(usize, usize)> {
+fn draw_pair(random: &mut Random, firms: Range<usize>) -> Option<Edge> {
     Some((random.random_range(firms.clone()), random.random_range(firms)))
 }
 
-fn reverse_randomly(random: &mut Random, pair: (usize, usize), probability: f64) -> (usize, usize) {
+fn reverse_randomly(random: &mut Random, pair: Edge, probability: f64) -> Edge {
     if random.random_bool(probability) { (pair.1, pair.0) } else { pair }
 }
 
-fn orient_by_tier(random: &mut Random, (first, second): (usize, usize)) -> Option<(usize, usize)> {
+fn orient_by_tier(random: &mut Random, (first, second): Edge) -> Option<Edge> {
     // The offset puts the largest hubs into the middle tiers.
     let [first_tier, second_tier] = [first, second].map(|firm| (firm + 2) % TIER_COUNT);
     let forward = if first_tier < second_tier { (first, second) } else { (second, first) };

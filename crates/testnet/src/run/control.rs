@@ -10,7 +10,7 @@ use tokio::time::sleep;
 
 use super::journal::{HostSample, Record};
 use super::snapshot::{Snapshot, StartingPoint};
-use super::{Run, faults, get_now};
+use super::{Run, faults, get_now, invoices};
 use crate::network::exchange::Delivery;
 use crate::report::compute_percent;
 
@@ -31,11 +31,30 @@ const LONG_SILENCE: Duration = Duration::from_secs(10);
 struct Heartbeat {
     /// The latest sample, with the time at which it last changed.
     sample: HostSample,
-    /// See [`Monitor::get_rest_time`](super::monitor::Monitor::get_rest_time).
-    rest_time: Option<Time>,
+    /// Every local node has been polled since then.
+    poll_time: Time,
+    busy_node_count: usize,
     answer_count: usize,
     /// Every local invoice is answered and every local fault has ended.
     is_done: bool,
+}
+
+impl Heartbeat {
+    /// Returns the heartbeat of two hosts as if they were one.
+    fn merge(self, other: Self) -> Self {
+        let sample = HostSample {
+            time: self.sample.time.max(other.sample.time),
+            lifted_amount: self.sample.lifted_amount + other.sample.lifted_amount,
+            message_count: self.sample.message_count + other.sample.message_count,
+        };
+        Self {
+            sample,
+            poll_time: self.poll_time.min(other.poll_time),
+            busy_node_count: self.busy_node_count + other.busy_node_count,
+            answer_count: self.answer_count + other.answer_count,
+            is_done: self.is_done && other.is_done,
+        }
+    }
 }
 
 /// What the coordinator tells the hosts.
@@ -99,7 +118,8 @@ impl Run<'_> {
         loop {
             let heartbeat = Heartbeat {
                 sample: self.get_last_sample(),
-                rest_time: self.monitor.get_rest_time(),
+                poll_time: self.monitor.get_poll_time(),
+                busy_node_count: self.monitor.count_busy_nodes(),
                 answer_count: self.journal.get_contents().answers.len(),
                 is_done: is_done.get(),
             };
@@ -121,35 +141,31 @@ impl Run<'_> {
 
     /// Shows the progress of all hosts, and stops them at silence, at the target or at the timeout.
     async fn coordinate(&self, backlog: Option<&StartingPoint>) -> anyhow::Result<()> {
-        let (workload, options, host_count) = (&self.network.workload, self.options, self.exchange.hosts.get_count());
+        let (workload, options) = (&self.network.workload, self.options);
         let live_count = workload.get_live_invoices().len();
         let deadline = self.get_schedule_end() + Duration::from_secs(options.timeout_seconds.into());
+        // A live estimate starts from balances that were read while lifts ran, so it needs a margin.
+        let target = options.target_percent.map(|target| if live_count == 0 { target } else { target.midpoint(100.0) });
         let mut live = None;
         loop {
             sleep(SAMPLE_INTERVAL).await;
-            let heartbeats: Vec<Heartbeat> = self.exchange.read_messages(HEARTBEAT_STEP)?.into_values().collect();
-            let answer_count = heartbeats.iter().map(|heartbeat| heartbeat.answer_count).sum::<usize>();
-            if live_count > 0 && answer_count == live_count && live.is_none() && options.target_percent.is_some() {
-                self.exchange.publish(HEARTBEAT_STEP, &[Directive::SendSnapshot]);
-                let snapshots: Vec<_> = self.exchange.read_messages(SNAPSHOT_STEP)?.into_values().collect();
-                if snapshots.len() == host_count {
-                    live = Some(StartingPoint::from_snapshots(workload, snapshots, None).await?);
-                }
+            let heartbeats: Vec<_> = self.exchange.read_messages(HEARTBEAT_STEP)?.into_values().collect();
+            let is_complete = heartbeats.len() == self.exchange.hosts.get_count();
+            let Some(total) = heartbeats.into_iter().reduce(Heartbeat::merge) else { continue };
+            if live_count > 0 && total.answer_count == live_count && live.is_none() && target.is_some() {
+                live = self.request_starting_point().await?;
             }
-            let lifted_amount =
-                Amount(heartbeats.iter().map(|heartbeat| heartbeat.sample.lifted_amount.0).sum::<i64>() / 2);
-            let starting_point = if live_count == 0 { backlog } else { live.as_ref() };
-            let percent =
-                starting_point.map(|point| compute_percent(lifted_amount - point.lifted_amount, point.optimum));
-            self.show_progress(&heartbeats, lifted_amount, percent);
+            let lifted_amount = Amount(total.sample.lifted_amount.0 / 2);
+            let percent = backlog
+                .or(live.as_ref())
+                .map(|point| compute_percent(lifted_amount - point.lifted_amount, point.optimum));
+            self.show_progress(&total, lifted_amount, percent);
 
-            let is_done = heartbeats.iter().filter(|heartbeat| heartbeat.is_done).count() == host_count;
-            let min_silence =
-                if percent >= Some(99.0) || !options.is_clearing_enabled { SHORT_SILENCE } else { LONG_SILENCE };
-            let is_silent = is_done && measure_silence(&heartbeats) >= min_silence;
-            // A live estimate starts from balances that were read while lifts ran, so it needs a margin.
-            let target =
-                options.target_percent.map(|target| if live_count == 0 { target } else { target.midpoint(100.0) });
+            let is_done = is_complete && total.is_done;
+            let expects_no_retry = percent >= Some(99.0) || !options.is_clearing_enabled;
+            let is_silent = is_done
+                && total.busy_node_count == 0
+                && total.poll_time - total.sample.time >= if expects_no_retry { SHORT_SILENCE } else { LONG_SILENCE };
             if is_silent || (is_done && target.is_some() && percent >= target) || get_now() > deadline {
                 self.exchange.publish(HEARTBEAT_STEP, &[Directive::Stop { is_silent }]);
                 return Ok(());
@@ -157,19 +173,27 @@ impl Run<'_> {
         }
     }
 
+    /// Asks the hosts for their balances, and returns them with their optimum once all have answered.
+    async fn request_starting_point(&self) -> anyhow::Result<Option<StartingPoint>> {
+        self.exchange.publish(HEARTBEAT_STEP, &[Directive::SendSnapshot]);
+        let snapshots: Vec<_> = self.exchange.read_messages(SNAPSHOT_STEP)?.into_values().collect();
+        if snapshots.len() < self.exchange.hosts.get_count() {
+            return Ok(None);
+        }
+        StartingPoint::from_snapshots(&self.network.workload, snapshots, None).await.map(Some)
+    }
+
     /// Returns when the last live invoice is sent and the last fault has ended.
     fn get_schedule_end(&self) -> Time {
         let workload = &self.network.workload;
-        let last_send_time =
-            workload.invoices.last().map(|invoice| super::invoices::get_send_time(invoice, self.start));
+        let last_send_time = workload.invoices.last().map(|invoice| invoices::get_send_time(invoice, self.start));
         let fault_ends = workload.faults.iter().map(|fault| faults::get_period(fault, self.start)[1]);
         fault_ends.chain(last_send_time).max().unwrap_or(self.start)
     }
 
-    fn show_progress(&self, heartbeats: &[Heartbeat], lifted_amount: Amount, percent: Option<f64>) {
+    fn show_progress(&self, total: &Heartbeat, lifted_amount: Amount, percent: Option<f64>) {
+        let Heartbeat { answer_count, busy_node_count, sample: HostSample { message_count, .. }, .. } = *total;
         let live_count = self.network.workload.get_live_invoices().len();
-        let answer_count = heartbeats.iter().map(|heartbeat| heartbeat.answer_count).sum::<usize>();
-        let message_count = heartbeats.iter().map(|heartbeat| heartbeat.sample.message_count).sum::<u64>();
         let state = match percent {
             Some(percent) => format!("{percent:.2}% of the optimum"),
             None => format!("{answer_count} of {live_count} live invoices"),
@@ -177,14 +201,7 @@ impl Run<'_> {
         let seconds = (get_now() - self.start).as_secs_f64();
         self.progress.update(
             percent.unwrap_or(100.0 * answer_count as f64 / live_count as f64),
-            format!("{seconds:.0} s: {state}, {lifted_amount} cancelled, {message_count} messages"),
+            format!("{seconds:.0} s: {state}, {lifted_amount} cancelled, {message_count} messages, {busy_node_count} nodes busy"),
         );
     }
-}
-
-/// Returns for how long every node is known to have been at rest without sending a message.
-fn measure_silence(heartbeats: &[Heartbeat]) -> Duration {
-    let rest_time = heartbeats.iter().map(|heartbeat| heartbeat.rest_time).min().flatten();
-    let last_change = heartbeats.iter().map(|heartbeat| heartbeat.sample.time).max();
-    rest_time.zip(last_change).map_or(Duration::ZERO, |(rest_time, last_change)| rest_time - last_change)
 }

@@ -160,10 +160,14 @@ impl<'a> Monitor<'a> {
         sample
     }
 
-    /// Returns the time of the oldest latest poll if those polls found every node at rest.
-    pub fn get_rest_time(&self) -> Option<Time> {
-        let mut states = self.states.values().map(RefCell::borrow);
-        states.try_fold(get_now(), |time, state| state.is_at_rest.then(|| time.min(state.polled_at)))
+    /// Returns the time since which every node has been polled.
+    pub fn get_poll_time(&self) -> Time {
+        self.states.values().map(|state| state.borrow().polled_at).min().unwrap_or_else(get_now)
+    }
+
+    /// Returns the number of nodes with a reservation, a queued document or a trustline that is not synced.
+    pub fn count_busy_nodes(&self) -> usize {
+        self.states.values().filter(|state| !state.borrow().is_at_rest).count()
     }
 
     /// Returns the sum of the receivables in the latest polls.
