@@ -66,19 +66,18 @@ impl Claims {
         self.claims.contains_key(&claim_id)
     }
 
-    /// Sets `amount` aside on an edge that the claim does not have yet.
+    /// Sets `amount` aside on the upstream and the downstream link, for a claim that is new to this node.
     pub fn hold(
         &mut self,
         now: Time,
         edges: &mut Edges,
         claim_id: ClaimId,
         hop_count: u8,
-        (link, role): (LinkId, Role),
+        links: [LinkId; 2],
         amount: Amount,
     ) {
-        let edge = &mut self.renew(now, claim_id, hop_count).edges[role as usize];
-        if edge.is_none() {
-            *edge = Some(ClaimedEdge { link, amount, stage: None });
+        self.renew(now, claim_id, hop_count).edges = links.map(|link| Some(ClaimedEdge { link, amount, stage: None }));
+        for (link, role) in links.into_iter().zip(ROLES) {
             edges.adjust_claimed(now, link, role, amount, 1);
         }
     }
@@ -94,7 +93,11 @@ impl Claims {
     pub fn handle_reservation(&mut self, now: Time, edges: &mut Edges, link: LinkId, event: ReservationEvent) {
         let ReservationEvent { claim_id, role, amount, stage } = event;
         if stage == ReservationStage::Reserved {
-            self.hold(now, edges, claim_id, 0, (link, role), Amount::ZERO);
+            // A reservation without a claim will be aborted soon, and must not disturb the plan until then either.
+            self.renew(now, claim_id, 0).edges[role as usize].get_or_insert_with(|| {
+                edges.adjust_claimed(now, link, role, Amount::ZERO, 1);
+                ClaimedEdge { link, amount: Amount::ZERO, stage: None }
+            });
         }
         let Some(claim) = self.claims.get_mut(&claim_id) else { return };
         let old_offset = claim.get_excess_offset();

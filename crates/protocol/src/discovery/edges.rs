@@ -9,6 +9,13 @@ use crate::{Amount, LinkId, Time};
 
 /// The most claims and unsettled lifts on one link. It keeps the link below its limit of open reservations.
 const MAX_CLAIMS_PER_LINK: u8 = 48;
+/// How much of a neighbour's quota a probe uses for each probe that it may cause, and for [`PROBE_OVERHEAD`] more.
+const QUOTA_PER_PROBE: Duration = Duration::from_micros(20);
+const PROBE_OVERHEAD: u32 = 16;
+/// How far a neighbour may run ahead of its quota.
+const QUOTA_BURST: Duration = Duration::from_millis(500);
+/// How many of the widest edges in each role count toward a node's capacity.
+const CAPACITY_EDGE_COUNT: usize = 8;
 
 /// The state of one link during an epoch.
 #[derive(Clone, Copy, Debug, Default)]
@@ -18,6 +25,8 @@ struct LinkState {
     /// What the creditor has claimed of this node's payable. The planner counts claims only at the creditor's end.
     claimed_payable: Amount,
     claim_count: u8,
+    /// The time until which the neighbour has used up its quota of probes.
+    quota_time: Time,
 }
 
 /// The planner, an index of its edges, and the queue of outputs.
@@ -28,12 +37,20 @@ pub struct Edges {
     links: Vec<Option<LinkState>>,
     /// By role: the edges with an available amount, in ascending order of it.
     sorted: [Vec<(Amount, LinkId)>; 2],
+    /// The largest recent increase of an available amount. See [`Edges::take_growth`].
+    growth: Amount,
     outputs: VecDeque<DiscoveryOutput>,
 }
 
 impl Edges {
     pub fn new(seed: u64) -> Self {
-        Self { planner: Planner::new(seed), links: Vec::new(), sorted: Default::default(), outputs: VecDeque::new() }
+        Self {
+            planner: Planner::new(seed),
+            links: Vec::new(),
+            sorted: Default::default(),
+            growth: Amount::ZERO,
+            outputs: VecDeque::new(),
+        }
     }
 
     pub fn handle_link_up(&mut self, now: Time, link: LinkId, debts: Debts, round_trip: Duration) {
@@ -65,10 +82,39 @@ impl Edges {
         &sorted[sorted.partition_point(|&(available, _)| available < floor)..]
     }
 
+    pub fn get_link_count(&self) -> usize {
+        self.links.len()
+    }
+
+    pub fn get_widest(&self, role: Role) -> Amount {
+        self.sorted[role as usize].last().map_or(Amount::ZERO, |edge| edge.0)
+    }
+
     /// Returns the most that one loop through this node can carry.
     pub fn get_width(&self) -> Amount {
-        let [payable, receivable] = self.sorted.each_ref().map(|sorted| sorted.last().map(|edge| edge.0));
-        payable.min(receivable).unwrap_or_default()
+        self.get_widest(Role::Debtor).min(self.get_widest(Role::Creditor))
+    }
+
+    /// Returns the most that the loops of one search from this node can carry.
+    pub fn get_capacity(&self) -> Amount {
+        let [payable, receivable]: [Amount; 2] =
+            self.sorted.each_ref().map(|sorted| sorted.iter().rev().take(CAPACITY_EDGE_COUNT).map(|edge| edge.0).sum());
+        payable.min(receivable)
+    }
+
+    /// Returns the largest amount that the planner has made available on one edge since the last call.
+    pub fn take_growth(&mut self) -> Amount {
+        std::mem::take(&mut self.growth)
+    }
+
+    /// Charges a probe with `budget` to the neighbour's quota. Returns `false` if that is used up.
+    pub fn admit_probe(&mut self, now: Time, link: LinkId, budget: u16) -> bool {
+        let Some(Some(state)) = self.links.get_mut(link.get_index()) else { return false };
+        let is_admitted = state.quota_time <= now + QUOTA_BURST;
+        if is_admitted {
+            state.quota_time = state.quota_time.max(now) + QUOTA_PER_PROBE * (u32::from(budget) + PROBE_OVERHEAD);
+        }
+        is_admitted
     }
 
     /// Changes the claimed amount of an edge, and the number of claims on its link.
@@ -82,15 +128,14 @@ impl Edges {
         self.refresh_link(link);
     }
 
-    /// Returns whether the neighbour has used up its quota of claims.
-    pub fn is_full(&self, link: LinkId) -> bool {
-        self.get_link(link).is_none_or(|state| state.claim_count >= MAX_CLAIMS_PER_LINK)
-    }
-
     /// Brings the index up to date with the planner.
     pub fn refresh(&mut self) {
         while let Some(link) = self.planner.poll_changed_link() {
+            let get_sum =
+                |edges: &Self| edges.get_available(link, Role::Debtor) + edges.get_available(link, Role::Creditor);
+            let previous = get_sum(self);
             self.refresh_link(link);
+            self.growth = self.growth.max(get_sum(self) - previous);
         }
     }
 
@@ -120,7 +165,8 @@ impl Edges {
         let Some(state) = self.get_link(link) else { return };
         let payable = self.planner.get_available(link, Role::Debtor) - state.claimed_payable;
         let receivable = self.planner.get_available(link, Role::Creditor);
-        let available = if self.is_full(link) { [Amount::ZERO; 2] } else { [payable, receivable] };
+        let available =
+            if state.claim_count >= MAX_CLAIMS_PER_LINK { [Amount::ZERO; 2] } else { [payable, receivable] };
         self.set_available(link, available.map(|amount| amount.max(Amount::ZERO)));
     }
 

@@ -3,7 +3,10 @@
 //! All of it is soft state. It is never written to disk, and an error in it can cost time but no money.
 
 mod claim;
+mod clock;
 mod edges;
+mod message;
+mod origin;
 mod plan;
 mod search;
 
@@ -13,9 +16,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Amount, LinkId, Time};
 use claim::Claims;
+use clock::Clock;
 use edges::Edges;
-use plan::PlanMessage;
-use search::{Search, SearchMessage};
+pub use message::{DiscoveryMessage, Loop, Probe, Terms};
+use search::Search;
 
 /// Identifies a claim around one loop. The reservations of the lift that follows carry it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -73,44 +77,6 @@ pub enum ReservationStage {
     Aborted,
 }
 
-/// A message between the [`Discovery`] of two neighbours.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum DiscoveryMessage {
-    /// Pruning and planning.
-    Plan(PlanMessage),
-    /// Searching and claiming.
-    Search(SearchMessage),
-    /// The sender has given up a claim.
-    Release(ClaimId),
-}
-
-impl DiscoveryMessage {
-    /// Returns the name under which statistics count this message.
-    pub fn get_kind(&self) -> &'static str {
-        match self {
-            Self::Plan(message) => message.get_kind(),
-            Self::Search(SearchMessage::Probe(_)) => "probe",
-            Self::Search(SearchMessage::Match(_)) => "match",
-            Self::Search(SearchMessage::Claim(_)) => "claim",
-            Self::Release(_) => "release",
-        }
-    }
-
-    /// Returns whether a neighbour that does not acknowledge this message must leave the plan.
-    pub fn needs_acknowledgement(&self) -> bool {
-        match self {
-            Self::Plan(message) => message.needs_acknowledgement(),
-            Self::Search(message) => matches!(message, SearchMessage::Claim(_)),
-            Self::Release(_) => false,
-        }
-    }
-
-    /// Returns whether the message may be dropped while its link is congested.
-    pub fn is_droppable(&self) -> bool {
-        matches!(self, Self::Search(SearchMessage::Probe(_)))
-    }
-}
-
 /// What [`Discovery`] asks its node to do.
 #[derive(Clone, Debug, PartialEq)]
 pub enum DiscoveryOutput {
@@ -136,6 +102,7 @@ pub enum DiscoveryOutput {
 /// end before any message that its peer sent after seeing that change.
 #[derive(Debug)]
 pub struct Discovery {
+    clock: Clock,
     edges: Edges,
     claims: Claims,
     search: Search,
@@ -144,13 +111,13 @@ pub struct Discovery {
 impl Discovery {
     /// Creates the state of a node without links.
     pub fn new(seed: u64) -> Self {
-        Self { edges: Edges::new(seed), claims: Claims::default(), search: Search::new(!seed) }
+        Self { clock: Clock::default(), edges: Edges::new(seed), claims: Claims::default(), search: Search::new(!seed) }
     }
 
     /// Starts an epoch: `link` is synced, and clearing is on at both ends.
     pub fn handle_link_up(&mut self, now: Time, link: LinkId, debts: Debts, round_trip: Duration) {
         self.edges.handle_link_up(now, link, debts, round_trip);
-        self.search.handle_round_trip(round_trip);
+        self.clock.handle_round_trip(round_trip);
     }
 
     /// Ends the epoch of `link`.
@@ -180,19 +147,22 @@ impl Discovery {
         if !self.edges.is_up(link) {
             return;
         }
+        if !matches!(message, DiscoveryMessage::Plan(_)) {
+            self.update_search(now);
+        }
+        let Self { edges, claims, search, .. } = self;
         match message {
-            DiscoveryMessage::Plan(message) => self.edges.planner.handle_message(now, link, message),
-            DiscoveryMessage::Search(message) => {
-                self.edges.refresh();
-                self.search.handle_message(now, &mut self.edges, &mut self.claims, link, message);
-            }
-            DiscoveryMessage::Release(claim_id) => self.claims.handle_release(now, &mut self.edges, link, claim_id),
+            DiscoveryMessage::Plan(message) => edges.planner.handle_message(now, link, message),
+            DiscoveryMessage::Probe(probe) => search.handle_probe(now, edges, claims, link, probe),
+            DiscoveryMessage::Match(found) => search.handle_match(now, edges, claims, link, found),
+            DiscoveryMessage::Claim(found) => search.handle_claim(now, edges, claims, link, found),
+            DiscoveryMessage::Release(claim_id) => claims.handle_release(now, edges, link, claim_id),
         }
     }
 
     /// Takes the queueing delay of a received frame: its transit time less the link's lowest recent one.
-    pub fn handle_queueing_delay(&mut self, _now: Time, delay: Duration) {
-        let smoothed_delay = self.search.handle_queueing_delay(delay);
+    pub fn handle_queueing_delay(&mut self, now: Time, delay: Duration) {
+        let smoothed_delay = self.clock.handle_queueing_delay(now, delay);
         self.edges.planner.set_queueing_delay(smoothed_delay);
     }
 
@@ -210,8 +180,8 @@ impl Discovery {
     pub fn advance(&mut self, now: Time) {
         self.claims.expire(now, &mut self.edges);
         self.edges.planner.advance(now);
-        self.edges.refresh();
-        self.search.advance(now, &mut self.edges, &mut self.claims);
+        self.update_search(now);
+        self.search.advance(&mut self.edges);
     }
 
     /// Returns the next output.
@@ -221,14 +191,17 @@ impl Discovery {
 
     /// Returns when [`Discovery::advance`] is due without further input. It is `None` once nothing is left to clear.
     pub fn poll_timeout(&self) -> Option<Time> {
-        [self.edges.planner.poll_timeout(), self.claims.poll_timeout(), self.search.poll_timeout()]
-            .into_iter()
-            .flatten()
-            .min()
+        let search_timeout = self.search.origin.get_due_tick().map(|tick| self.clock.get_timeout(tick));
+        [self.edges.planner.poll_timeout(), self.claims.poll_timeout(), search_timeout].into_iter().flatten().min()
     }
 
     /// Returns the sum of the plan on the edge of `link` in `role`, including its claimed part.
     pub fn get_plan(&self, link: LinkId, role: Role) -> Amount {
         self.edges.planner.get_plan(link, role)
+    }
+
+    fn update_search(&mut self, now: Time) {
+        self.edges.refresh();
+        self.search.update(self.clock.update(now), &self.edges);
     }
 }

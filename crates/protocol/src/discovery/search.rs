@@ -1,294 +1,259 @@
-//! Search: budgeted probes in both directions, matches back to the origin, and a claim around the loop.
+//! Search: two trees of probes, the matches where they meet, and the claim around each loop.
+//!
+//! A node joins only one tree of a search, so a loop along both trees visits no node twice.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
-use serde::{Deserialize, Serialize};
 
 use super::claim::Claims;
 use super::edges::Edges;
+use super::message::{Loop, Probe, Terms};
+use super::origin::Origin;
 use super::{ClaimId, DiscoveryMessage, DiscoveryOutput, Role};
 use crate::{Amount, LinkId, Time};
 
-const MIN_BUDGET: u16 = 32;
-const MAX_BUDGET: u16 = 1024;
-const MAX_FANOUT: usize = 2;
+/// The most edges on which a relay forwards a probe.
+const MAX_FANOUT: usize = 4;
+/// The most edges on which an origin sends a probe in each direction.
+const MAX_ORIGIN_FANOUT: usize = 8;
 /// Probes draw their edges from a sample of this size, so that a hub's work does not grow with its degree.
 const SAMPLE_SIZE: usize = 16;
-const MAX_TRAILS: usize = 4096;
-const MAX_ROUTES_PER_TRAIL: usize = 8;
-const MAX_CLAIMS_PER_SEARCH: usize = 3;
-const SEARCH_INTERVAL: Duration = Duration::from_secs(1);
-
-/// A message that finds or claims a loop.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub enum SearchMessage {
-    /// Extends a search by one edge.
-    Probe(Probe),
-    /// Reports a loop to the origin, against the direction of the claim.
-    Match(Loop),
-    /// Sets an amount aside on the next edge of a loop.
-    Claim(Loop),
-}
-
-/// One step of a search.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Probe {
-    search_id: u64,
-    /// The sender's role on the edge.
-    role: Role,
-    /// The probe follows a single path until that crosses itself.
-    is_walk: bool,
-    floor: Amount,
-    /// The least available amount on the path from the origin.
-    width: Amount,
-    /// How many further probes this one may cause.
-    budget: u16,
-    hop_count: u8,
-}
-
-/// A loop that a search has found.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Loop {
-    search_id: u64,
-    claim_id: ClaimId,
-    floor: Amount,
-    amount: Amount,
-    hop_count: u8,
-}
+/// A relay skips edges that are narrower than its widest by more than this factor.
+const MAX_WIDTH_RATIO: f64 = 4.0;
+/// A claim continues while its amount is at least this fraction of the floor.
+const MIN_CLAIM_RATIO: f64 = 0.7;
+/// The budget to learn from a loop, as a multiple of the least that would have found it.
+const BUDGET_MARGIN: f64 = 3.5;
+/// The most matches of one search that pass a node.
+const MAX_ROUTES: usize = 16;
+/// The ticks for which a node keeps a trail: twice what probe, match and claim take on the longest loop.
+const TRAIL_LIFETIME: f64 = 1000.0;
+/// A node keeps this many trails, and four more for each link.
+const BASE_TRAIL_COUNT: usize = 1024;
 
 /// What a node remembers of the first probe of a search.
 #[derive(Debug)]
 struct Trail {
     probe: Probe,
-    /// `None` at the origin.
+    /// The link toward the origin; `None` at the origin.
     parent: Option<LinkId>,
-    /// The downstream link of claims that have no route.
-    next: Option<LinkId>,
-    /// The downstream links of the matches that came through.
-    routes: Vec<(ClaimId, LinkId)>,
+    /// The links on which the node sent probes, by branch. At the origin the upstream ones come first.
+    children: Vec<LinkId>,
+    /// The matches that came through, which their claims have not yet followed.
+    routes: Vec<Route>,
+}
+
+impl Trail {
+    fn take_route(&mut self, claim_id: ClaimId) -> Option<LinkId> {
+        let index = self.routes.iter().position(|route| route.claim_id == claim_id)?;
+        Some(self.routes.swap_remove(index).downstream)
+    }
+
+    /// Returns whether a loop of `amount` is still worth a lift.
+    fn is_enough(&self, amount: Amount) -> bool {
+        amount.0 as f64 >= self.probe.terms.floor.0 as f64 * MIN_CLAIM_RATIO
+    }
+}
+
+#[derive(Debug)]
+struct Route {
+    claim_id: ClaimId,
+    downstream: LinkId,
+    amount: Amount,
 }
 
 /// A node's own searches, and its part in those of others.
 #[derive(Debug)]
 pub struct Search {
+    pub origin: Origin,
     random: Xoshiro256PlusPlus,
     trails: BTreeMap<u64, Trail>,
-    trail_order: VecDeque<u64>,
-    link_delay: Duration,
-    queueing_delay: Duration,
-    /// The search that this node is running.
-    search_id: Option<u64>,
-    matches: Vec<(Loop, LinkId)>,
-    timeout: Option<Time>,
-    budget: u16,
-    failure_count: u32,
+    /// The tick at which each trail expires, and its search. Trails expire lazily, without a timer.
+    expiries: VecDeque<(f64, u64)>,
+    tick: f64,
 }
 
 impl Search {
     pub fn new(seed: u64) -> Self {
-        Self {
-            random: Xoshiro256PlusPlus::seed_from_u64(seed),
-            trails: BTreeMap::new(),
-            trail_order: VecDeque::new(),
-            link_delay: Duration::from_millis(1),
-            queueing_delay: Duration::ZERO,
-            search_id: None,
-            matches: Vec::new(),
-            timeout: None,
-            budget: MIN_BUDGET,
-            failure_count: 0,
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
+        Self { origin: Origin::new(&mut random), random, trails: BTreeMap::new(), expiries: VecDeque::new(), tick: 0.0 }
+    }
+
+    /// Moves to `tick`, and drops the trails that have expired or are too many.
+    pub fn update(&mut self, tick: f64, edges: &Edges) {
+        self.tick = tick;
+        self.origin.update(tick);
+        let max_count = BASE_TRAIL_COUNT + 4 * edges.get_link_count();
+        while let Some((_, search_id)) =
+            self.expiries.pop_front_if(|expiry| expiry.0 <= tick || self.trails.len() > max_count)
+        {
+            self.trails.remove(&search_id);
         }
     }
 
-    pub fn handle_round_trip(&mut self, round_trip: Duration) {
-        self.link_delay = self.link_delay.max(round_trip.min(SEARCH_INTERVAL) / 2);
+    /// Starts a search if one is due.
+    pub fn advance(&mut self, edges: &mut Edges) {
+        let Some(terms) = self.origin.poll_search(edges, &mut self.random) else { return };
+        let Terms { budget, .. } = terms;
+        let probe = Probe { terms, role: Role::Creditor, width: Amount::MAX, budget, branch: 0, hop_count: 0 };
+        let mut children = self.forward_probe(edges, Probe { role: Role::Debtor, ..probe });
+        children.extend(self.forward_probe(edges, probe));
+        self.insert_trail(probe, None, children);
     }
 
-    /// Returns the smoothed queueing delay.
-    pub fn handle_queueing_delay(&mut self, delay: Duration) -> Duration {
-        self.queueing_delay = (self.queueing_delay * 7 + delay.min(SEARCH_INTERVAL)) / 8;
-        self.queueing_delay
+    /// Adds this node to the probe's tree, or reports a loop if it is in the other tree.
+    pub fn handle_probe(&mut self, now: Time, edges: &mut Edges, claims: &mut Claims, link: LinkId, probe: Probe) {
+        let width = probe.width.min(edges.get_available(link, probe.role.get_opposite()));
+        let probe = Probe { width, ..probe };
+        if !probe.is_valid() || probe.hop_count == 0 || !edges.admit_probe(now, link, probe.budget) {
+            return;
+        }
+        let Some(trail) = self.trails.get(&probe.terms.search_id) else {
+            if self.origin.handle_probe(&probe) && !edges.get_at_least(probe.role, probe.terms.floor).is_empty() {
+                let children = self.forward_probe(edges, probe);
+                self.insert_trail(probe, Some(link), children);
+            }
+            return;
+        };
+        let Some(parent) = trail.parent.filter(|_| trail.probe.role != probe.role) else { return };
+        let Some(mut found) = join_paths(&probe, &trail.probe, ClaimId(self.random.random())) else { return };
+        found.amount = found.amount.min(edges.get_available(parent, probe.role));
+        match probe.role {
+            Role::Debtor => self.forward_match(now, edges, claims, link, found),
+            // The probes have crossed on this link, and the creditor reports the loop.
+            Role::Creditor if trail.children.contains(&link) => {}
+            Role::Creditor if trail.is_enough(found.amount) => edges.send(link, DiscoveryMessage::Match(found)),
+            Role::Creditor => {}
+        }
     }
 
-    pub fn handle_message(
+    /// Takes a match from a node to which this one sent a probe.
+    pub fn handle_match(&mut self, now: Time, edges: &mut Edges, claims: &mut Claims, link: LinkId, found: Loop) {
+        let is_expected = |trail: &Trail| trail.probe.role == Role::Creditor && trail.children.contains(&link);
+        if found.is_valid() && self.trails.get(&found.search_id).is_some_and(is_expected) {
+            self.forward_match(now, edges, claims, link, found);
+        }
+    }
+
+    /// Passes a claim on, or starts the lift if it has returned to its origin. Otherwise releases it.
+    pub fn handle_claim(&mut self, now: Time, edges: &mut Edges, claims: &mut Claims, link: LinkId, found: Loop) {
+        if self.grant_claim(now, edges, claims, link, found).is_none() {
+            edges.send(link, DiscoveryMessage::Release(found.claim_id));
+        }
+    }
+
+    fn grant_claim(
         &mut self,
         now: Time,
         edges: &mut Edges,
         claims: &mut Claims,
         link: LinkId,
-        message: SearchMessage,
-    ) {
-        match message {
-            SearchMessage::Probe(probe) => self.handle_probe(now, edges, claims, link, probe),
-            SearchMessage::Match(found) => self.handle_match(now, edges, link, found),
-            SearchMessage::Claim(found) => self.handle_claim(now, edges, claims, link, found),
+        found: Loop,
+    ) -> Option<()> {
+        let Loop { claim_id, hop_count, .. } = found;
+        let trail = self.trails.get_mut(&found.search_id).filter(|_| found.is_valid())?;
+        let downstream = match trail.probe.role {
+            Role::Creditor => trail.take_route(claim_id)?,
+            Role::Debtor => trail.parent?,
+        };
+        if trail.parent.is_none() {
+            let (_, amount) = claims.get_held(claim_id, Role::Debtor).filter(|held| held.0 == link)?;
+            let amount = amount.min(found.amount);
+            edges.push_output(DiscoveryOutput::StartLift { claim_id, downstream, amount, hop_count });
+            self.origin.handle_lift();
+        } else {
+            send_claim(now, edges, claims, trail, [link, downstream], found)?;
         }
+        self.origin.handle_claim(found.needed_budget, hop_count);
+        Some(())
     }
 
-    pub fn advance(&mut self, now: Time, edges: &mut Edges, claims: &mut Claims) {
-        if self.timeout.take_if(|timeout| *timeout <= now).is_some() {
-            match self.search_id.take() {
-                Some(_) => self.finish_search(now, edges, claims),
-                None => self.start_search(now, edges),
-            }
-        }
-        if edges.get_width() == Amount::ZERO && self.search_id.is_none() {
-            (self.timeout, self.failure_count) = (None, 0);
-        } else if self.timeout.is_none() {
-            let backoff = SEARCH_INTERVAL / 4 * (1 << self.failure_count.min(6));
-            self.timeout = Some(now + backoff + SEARCH_INTERVAL.mul_f64(self.random.random()));
-        }
+    fn insert_trail(&mut self, probe: Probe, parent: Option<LinkId>, children: Vec<LinkId>) {
+        self.expiries.push_back((self.tick + TRAIL_LIFETIME, probe.terms.search_id));
+        self.trails.insert(probe.terms.search_id, Trail { probe, parent, children, routes: Vec::new() });
     }
 
-    pub fn poll_timeout(&self) -> Option<Time> {
-        self.timeout
-    }
-
-    fn start_search(&mut self, now: Time, edges: &mut Edges) {
-        let floor = Amount(((edges.get_width().0 / 3) >> (2 * self.failure_count).min(62)).max(1));
-        let (search_id, is_walk) = (self.random.random(), self.failure_count % 2 == 1);
-        let (role, width, budget) = (Role::Creditor, Amount::MAX, self.budget);
-        let probe = Probe { search_id, role, is_walk, floor, width, budget, hop_count: 0 };
-        let next = self.forward_probe(edges, probe).filter(|_| is_walk);
-        if !is_walk {
-            self.forward_probe(edges, Probe { role: Role::Debtor, ..probe });
-        }
-        self.insert_trail(Trail { probe, parent: None, next, routes: Vec::new() });
-        self.search_id = Some(search_id);
-        self.timeout = Some(now + (self.link_delay + self.queueing_delay) * u32::from(32 + budget / 16));
-    }
-
-    /// Claims the widest loops that start on different edges, or widens the next search after a miss.
-    fn finish_search(&mut self, now: Time, edges: &mut Edges, claims: &mut Claims) {
-        let mut matches = std::mem::take(&mut self.matches);
-        match matches.len() {
-            0 if self.budget < MAX_BUDGET => self.budget *= 2,
-            0 => self.failure_count += 1,
-            1..=8 => self.failure_count = 0,
-            _ => (self.failure_count, self.budget) = (0, (self.budget / 2).max(MIN_BUDGET)),
-        }
-        matches.sort_by_key(|(found, _)| -found.amount);
-        let mut used_links = Vec::new();
-        for (found, link) in matches {
-            if used_links.len() < MAX_CLAIMS_PER_SEARCH && !used_links.contains(&link) {
-                used_links.push(link);
-                forward_claim(now, edges, claims, link, found);
-            }
-        }
-    }
-
-    fn insert_trail(&mut self, trail: Trail) {
-        if self.trail_order.len() == MAX_TRAILS
-            && let Some(oldest) = self.trail_order.pop_front()
-        {
-            self.trails.remove(&oldest);
-        }
-        self.trail_order.push_back(trail.probe.search_id);
-        self.trails.insert(trail.probe.search_id, trail);
-    }
-
-    /// Draws edges in proportion to their amounts and divides the budget among them. Returns one of their links.
-    fn forward_probe(&mut self, edges: &mut Edges, probe: Probe) -> Option<LinkId> {
-        let hop_count = probe.hop_count.checked_add(1)?;
-        let fanout = usize::from(probe.budget).min(if probe.is_walk { 1 } else { MAX_FANOUT });
-        let mut chosen: Vec<_> = (edges.get_at_least(probe.role, probe.floor).sample(&mut self.random, SAMPLE_SIZE))
+    /// Draws edges in proportion to their amounts, divides the budget among them likewise, and returns their links.
+    fn forward_probe(&mut self, edges: &mut Edges, probe: Probe) -> Vec<LinkId> {
+        let Some(hop_count) = probe.hop_count.checked_add(1).filter(|_| probe.budget > 0) else { return Vec::new() };
+        let is_origin = probe.hop_count == 0;
+        let (max_fanout, floor) = if is_origin {
+            (MAX_ORIGIN_FANOUT, probe.terms.floor)
+        } else {
+            let widest = edges.get_widest(probe.role);
+            (MAX_FANOUT, probe.terms.floor.max(Amount((widest.0 as f64 / MAX_WIDTH_RATIO) as i64)))
+        };
+        let mut chosen: Vec<_> = (edges.get_at_least(probe.role, floor).sample(&mut self.random, SAMPLE_SIZE))
             .map(|&(available, link)| (-self.random.random::<f64>().ln() / available.0 as f64, available, link))
             .collect();
         chosen.sort_by(|left, right| left.0.total_cmp(&right.0));
-        chosen.truncate(fanout);
+        chosen.truncate(usize::from(probe.budget / (u16::from(probe.terms.branch_budget) + 1)).clamp(1, max_fanout));
         let total: Amount = chosen.iter().map(|edge| edge.1).sum();
         let spare_budget = i64::from(probe.budget) - chosen.len() as i64;
-        for &(_, available, link) in &chosen {
+        for (&(_, available, link), index) in chosen.iter().zip(0..) {
             let budget = (spare_budget * available.0 / total.0) as u16;
-            let probe = Probe { budget, hop_count, width: probe.width.min(available), ..probe };
-            edges.send(link, DiscoveryMessage::Search(SearchMessage::Probe(probe)));
+            let branch = if is_origin { index } else { probe.branch };
+            let width = probe.width.min(available);
+            edges.send(link, DiscoveryMessage::Probe(Probe { width, budget, branch, hop_count, ..probe }));
         }
-        chosen.first().map(|edge| edge.2)
+        chosen.iter().map(|edge| edge.2).collect()
     }
 
-    fn handle_probe(&mut self, now: Time, edges: &mut Edges, claims: &mut Claims, link: LinkId, probe: Probe) {
-        let is_valid = probe.floor.is_positive_in_range() && probe.width.is_positive_in_range();
-        if !is_valid || probe.budget > MAX_BUDGET || edges.get_available(link, probe.role.get_opposite()).0 == 0 {
-            return;
-        }
-        let Some(trail) = self.trails.get(&probe.search_id) else {
-            let child = self.forward_probe(edges, probe);
-            let next = if probe.role == Role::Debtor { Some(link) } else { child.filter(|_| probe.is_walk) };
-            return self.insert_trail(Trail { probe, parent: Some(link), next, routes: Vec::new() });
-        };
-        let (search_id, claim_id, floor) = (probe.search_id, ClaimId(self.random.random()), probe.floor);
-        if probe.is_walk {
-            if let Some((next, hop_count)) = trail.next.zip(probe.hop_count.checked_sub(trail.probe.hop_count)) {
-                let amount = edges.get_available(link, Role::Debtor);
-                forward_claim(now, edges, claims, next, Loop { search_id, claim_id, floor, amount, hop_count });
-            }
-        } else if trail.parent.is_some()
-            && trail.probe.role != probe.role
-            && let Some(hop_count) = probe.hop_count.checked_add(trail.probe.hop_count)
-        {
-            let found = Loop { search_id, claim_id, floor, amount: probe.width.min(trail.probe.width), hop_count };
-            match probe.role {
-                Role::Debtor => self.handle_match(now, edges, link, found),
-                Role::Creditor => edges.send(link, DiscoveryMessage::Search(SearchMessage::Match(found))),
-            }
-        }
-    }
-
-    fn handle_match(&mut self, now: Time, edges: &mut Edges, link: LinkId, found: Loop) {
+    /// Passes a match toward the origin, which claims the loop at once.
+    fn forward_match(&mut self, now: Time, edges: &mut Edges, claims: &mut Claims, downstream: LinkId, found: Loop) {
         let Some(trail) = self.trails.get_mut(&found.search_id) else { return };
-        if !found.amount.is_positive_in_range() || trail.probe.role != Role::Creditor {
+        let Some(upstream) = trail.parent.or(trail.children.get(usize::from(found.branch)).copied()) else { return };
+        let payable = edges.get_available(upstream, Role::Debtor);
+        let amount = found.amount.min(payable).min(edges.get_available(downstream, Role::Creditor));
+        // Wider matches that would use the upstream edge up twice over leave this one no chance.
+        let wider: Amount = trail.routes.iter().map(|route| route.amount).filter(|&other| other >= amount).sum();
+        if !trail.is_enough(amount) || trail.routes.len() == MAX_ROUTES {
             return;
         }
+        let found = Loop { amount, ..found };
         match trail.parent {
-            Some(parent) if trail.routes.len() < MAX_ROUTES_PER_TRAIL => {
-                trail.routes.push((found.claim_id, link));
-                edges.send(parent, DiscoveryMessage::Search(SearchMessage::Match(found)));
-            }
-            None if self.matches.len() < MAX_FANOUT * MAX_ROUTES_PER_TRAIL => {
-                if self.matches.is_empty() {
-                    self.search_id = Some(found.search_id);
-                    self.timeout = Some(now + (self.link_delay + self.queueing_delay) * 4);
-                }
-                self.matches.push((found, link));
-            }
-            _ => {}
+            Some(parent) if wider < payable + payable => edges.send(parent, DiscoveryMessage::Match(found)),
+            None if self.origin.accept_match(found.search_id, found.hop_count)
+                && send_claim(now, edges, claims, trail, [upstream, downstream], found).is_some() => {}
+            _ => return,
         }
-    }
-
-    fn handle_claim(&mut self, now: Time, edges: &mut Edges, claims: &mut Claims, link: LinkId, found: Loop) {
-        let Loop { claim_id, hop_count, .. } = found;
-        let amount = found.amount.min(edges.get_available(link, Role::Debtor));
-        let is_granted = amount > Amount::ZERO && claims.get_held(claim_id, Role::Debtor).is_none();
-        if is_granted && let Some((downstream, held)) = claims.get_held(claim_id, Role::Creditor) {
-            claims.hold(now, edges, claim_id, hop_count, (link, Role::Debtor), amount);
-            let amount = amount.min(held);
-            return edges.push_output(DiscoveryOutput::StartLift { claim_id, downstream, amount, hop_count });
-        }
-        let next = self.trails.get(&found.search_id).and_then(|trail| {
-            trail.routes.iter().find(|route| route.0 == claim_id).map(|route| route.1).or(trail.next)
-        });
-        if is_granted
-            && !claims.contains(claim_id)
-            && next.is_some_and(|next| forward_claim(now, edges, claims, next, Loop { amount, ..found }))
-        {
-            claims.hold(now, edges, claim_id, hop_count, (link, Role::Debtor), amount);
-        } else {
-            edges.send(link, DiscoveryMessage::Release(claim_id));
-        }
+        trail.routes.push(Route { claim_id: found.claim_id, downstream, amount });
     }
 }
 
-/// Claims what is left of the edge to the debtor at `link`. Returns `false` if that is too little.
-fn forward_claim(now: Time, edges: &mut Edges, claims: &mut Claims, link: LinkId, found: Loop) -> bool {
-    let amount = found.amount.min(edges.get_available(link, Role::Creditor));
-    let is_enough = amount.0 >= (found.floor.0 / 2).max(1) && found.hop_count >= 3;
-    if is_enough {
-        claims.hold(now, edges, found.claim_id, found.hop_count, (link, Role::Creditor), amount);
-        edges.send(link, DiscoveryMessage::Search(SearchMessage::Claim(Loop { amount, ..found })));
+/// Returns the loop of two probes that have reached the same node in opposite directions, if its length is valid.
+fn join_paths(probe: &Probe, other: &Probe, claim_id: ClaimId) -> Option<Loop> {
+    let spare_factor = ((f64::from(probe.budget) + 1.0) * (f64::from(other.budget) + 1.0)).sqrt();
+    let found = Loop {
+        search_id: probe.terms.search_id,
+        claim_id,
+        amount: probe.width.min(other.width),
+        needed_budget: (f64::from(probe.terms.budget) / spare_factor * BUDGET_MARGIN) as u16,
+        branch: if probe.role == Role::Debtor { probe.branch } else { other.branch },
+        hop_count: probe.hop_count.checked_add(other.hop_count)?,
+    };
+    found.is_valid().then_some(found)
+}
+
+/// Claims what is left of this node's upstream and downstream edge, and sends the claim on. Returns `None` if that is
+/// too little, or if the claim has been here before.
+fn send_claim(
+    now: Time,
+    edges: &mut Edges,
+    claims: &mut Claims,
+    trail: &Trail,
+    [upstream, downstream]: [LinkId; 2],
+    found: Loop,
+) -> Option<()> {
+    let available = edges.get_available(upstream, Role::Debtor).min(edges.get_available(downstream, Role::Creditor));
+    let found = Loop { amount: found.amount.min(available), ..found };
+    if !trail.is_enough(found.amount) || claims.contains(found.claim_id) {
+        return None;
     }
-    is_enough
+    claims.hold(now, edges, found.claim_id, found.hop_count, [upstream, downstream], found.amount);
+    edges.send(downstream, DiscoveryMessage::Claim(found));
+    Some(())
 }

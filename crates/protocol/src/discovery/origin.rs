@@ -1,0 +1,185 @@
+//! When a node starts a search, and with which floor and budget.
+//!
+//! Each hop of a lift costs the same whatever its amount, so the network should lift its widest loops first. No node
+//! knows which those are. Instead each keeps a *threshold* that halves at a fixed rate and follows the floors of the
+//! probes that pass, and searches at a rate that grows with the square of its capacity over that threshold.
+//! `journal/search.md` has the measurements behind the constants.
+
+use std::f64::consts::LN_2;
+
+use rand::RngExt;
+use rand::rngs::Xoshiro256PlusPlus;
+
+use super::edges::Edges;
+use super::message::{MAX_BUDGET, Probe, Terms};
+use crate::Amount;
+
+/// The ticks in which the threshold halves. About five halvings clear 90% of a backlog.
+const THRESHOLD_HALF_LIFE: f64 = 100.0;
+/// The halvings by which the threshold starts below newly available plan.
+const THRESHOLD_OFFSET: f64 = 1.0;
+/// How far one probe moves the threshold toward its floor.
+const PROBE_WEIGHT: f64 = 0.2;
+/// The mean ticks between two searches of a node whose capacity equals its threshold.
+const BASE_INTERVAL: f64 = 20000.0;
+/// The search rate stops growing when the capacity is this many halvings above the threshold.
+const MAX_HEADROOM: f64 = 6.0;
+/// How far one claim moves the learned budget and loop length toward its own.
+const CLAIM_WEIGHT: f64 = 0.3;
+const INITIAL_BUDGET: f64 = 256.0;
+const MIN_BUDGET: f64 = 32.0;
+/// The least budget of a branch, as a fraction of the learned loop length. It keeps a tree deep enough to close a loop.
+const BRANCH_BUDGET_RATIO: f64 = 0.4;
+const MIN_BRANCH_BUDGET: f64 = 6.0;
+/// The branch budget of every third attempt, which reaches halfway around the longest loop.
+const DEEP_BRANCH_BUDGET: u8 = 128;
+/// The ticks after which a search without a lift has failed. Each consecutive failure adds a longer pause.
+const SEARCH_TIMEOUT: f64 = 40.0;
+/// After this many consecutive failures, at least the last with the lowest floor, a node waits for its plan to change.
+const MAX_FAILURES: u32 = 10;
+/// A probe that has come this far is on a long chain, on which concurrent claims would block each other.
+const LONG_PATH_HOPS: u8 = 32;
+
+/// The schedule of a node's own searches.
+#[derive(Debug)]
+pub struct Origin {
+    /// The tick of the last update.
+    tick: f64,
+    /// The binary logarithm of the threshold in minor units. Below zero it still raises the search rate.
+    log_threshold: f64,
+    /// The binary logarithm of the budget that recent loops through this node needed.
+    log_budget: f64,
+    /// The mean length of those loops.
+    hop_count: f64,
+    /// The next search starts when the integral of the search rate has used this up.
+    credit: f64,
+    /// Searches per tick.
+    rate: f64,
+    /// No search starts before this tick.
+    resume_tick: f64,
+    /// The searches since the last progress. A search counts as failed until it starts a lift.
+    failure_count: u32,
+    /// The highest id of the searches that have passed on a long path, and the tick until which lower ids yield to it.
+    rival: (u64, f64),
+    is_exhausted: bool,
+}
+
+fn get_log(amount: Amount) -> f64 {
+    (amount.0 as f64).log2()
+}
+
+/// Draws from the exponential distribution with mean 1.
+fn draw_exponential(random: &mut Xoshiro256PlusPlus) -> f64 {
+    -(1.0 - random.random::<f64>()).ln()
+}
+
+impl Origin {
+    pub fn new(random: &mut Xoshiro256PlusPlus) -> Self {
+        Self {
+            tick: 0.0,
+            log_threshold: 0.0,
+            log_budget: INITIAL_BUDGET.log2(),
+            hop_count: 0.0,
+            credit: draw_exponential(random),
+            rate: 0.0,
+            resume_tick: 0.0,
+            failure_count: 0,
+            rival: (0, 0.0),
+            is_exhausted: false,
+        }
+    }
+
+    /// Lowers the threshold and uses up credit for the ticks that have passed.
+    pub fn update(&mut self, tick: f64) {
+        let halvings = (tick - self.tick) / THRESHOLD_HALF_LIFE;
+        let active_ticks = (tick - self.tick.max(self.resume_tick)).max(0.0);
+        let growth = 2.0 * LN_2 / THRESHOLD_HALF_LIFE;
+        self.credit -= self.rate * (active_ticks * growth).min(20.0).exp_m1() / growth;
+        self.rate *= (2.0 * halvings).min(20.0).exp2();
+        self.log_threshold = (self.log_threshold - halvings).max(-MAX_HEADROOM);
+        self.tick = tick;
+    }
+
+    /// Follows the first probe of a search. Returns `false` if that search yields to another on a long path.
+    pub fn handle_probe(&mut self, probe: &Probe) -> bool {
+        self.log_threshold += (get_log(probe.terms.floor) - self.log_threshold).clamp(-2.0, 2.0) * PROBE_WEIGHT;
+        if probe.hop_count < LONG_PATH_HOPS {
+            return true;
+        }
+        let is_winner = !self.yields(probe.terms.search_id);
+        if is_winner {
+            self.rival = (probe.terms.search_id, self.tick + 2.0 * f64::from(probe.hop_count));
+            self.pause(4.0 * f64::from(probe.hop_count));
+        }
+        is_winner
+    }
+
+    /// Learns from a claim that passes this node.
+    pub fn handle_claim(&mut self, needed_budget: u16, hop_count: u8) {
+        let log_budget = f64::from(needed_budget).clamp(MIN_BUDGET, MAX_BUDGET.into()).log2();
+        self.log_budget += (log_budget - self.log_budget) * CLAIM_WEIGHT;
+        self.hop_count += (f64::from(hop_count) - self.hop_count) * CLAIM_WEIGHT;
+        self.is_exhausted = false;
+    }
+
+    /// Returns whether this node claims a loop that its search `search_id` found, and if so waits for that claim.
+    pub fn accept_match(&mut self, search_id: u64, hop_count: u8) -> bool {
+        let is_accepted = !self.yields(search_id);
+        if is_accepted {
+            self.pause(1.5 * f64::from(hop_count));
+        }
+        is_accepted
+    }
+
+    /// Ends the backoff after a search of this node has started a lift.
+    pub fn handle_lift(&mut self) {
+        (self.failure_count, self.resume_tick, self.is_exhausted) = (0, self.tick, false);
+    }
+
+    /// Returns the terms and the budget in each direction of a search that is due.
+    pub fn poll_search(&mut self, edges: &mut Edges, random: &mut Xoshiro256PlusPlus) -> Option<Terms> {
+        let width = edges.get_width();
+        let growth = edges.take_growth().min(width);
+        if growth > Amount::ZERO {
+            self.log_threshold = self.log_threshold.max(get_log(growth) - THRESHOLD_OFFSET);
+            self.resume_tick = self.resume_tick.min(self.tick + SEARCH_TIMEOUT);
+            (self.failure_count, self.is_exhausted) = (0, false);
+        }
+        let headroom = get_log(edges.get_capacity()) - self.log_threshold;
+        self.rate = if self.is_exhausted { 0.0 } else { (2.0 * headroom.min(MAX_HEADROOM)).exp2() / BASE_INTERVAL };
+        if self.rate == 0.0 || self.credit > 0.0 || self.tick < self.resume_tick {
+            return None;
+        }
+        self.credit = draw_exponential(random);
+        Some(self.start_search(width, random))
+    }
+
+    /// Returns the tick at which the next search is due, if the plan does not change.
+    pub fn get_due_tick(&self) -> Option<f64> {
+        let growth = 2.0 * LN_2 / THRESHOLD_HALF_LIFE;
+        let wait = (self.credit.max(0.0) * growth / self.rate).ln_1p() / growth;
+        (self.rate > 0.0).then(|| self.tick.max(self.resume_tick) + wait)
+    }
+
+    fn start_search(&mut self, width: Amount, random: &mut Xoshiro256PlusPlus) -> Terms {
+        let failures = f64::from(self.failure_count.min(MAX_FAILURES));
+        let floor = Amount(self.log_threshold.exp2() as i64).clamp(Amount(1), width);
+        let budget = ((self.log_budget + failures / 2.0).exp2() as u16).min(MAX_BUDGET);
+        let branch_budget = match self.failure_count % 3 {
+            2 => DEEP_BRANCH_BUDGET,
+            _ => (self.hop_count * BRANCH_BUDGET_RATIO).max(MIN_BRANCH_BUDGET) as u8,
+        };
+        self.pause(SEARCH_TIMEOUT * (1.0 + random.random::<f64>() * (failures.min(6.0).exp2() - 1.0)));
+        self.failure_count += 1;
+        self.is_exhausted = self.failure_count > MAX_FAILURES && floor == Amount(1);
+        Terms { search_id: random.random(), floor, budget, branch_budget }
+    }
+
+    fn yields(&self, search_id: u64) -> bool {
+        search_id < self.rival.0 && self.tick < self.rival.1
+    }
+
+    fn pause(&mut self, ticks: f64) {
+        self.resume_tick = self.resume_tick.max(self.tick + ticks);
+    }
+}
