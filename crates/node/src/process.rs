@@ -100,7 +100,7 @@ async fn serve(data_directory: &Path, config: Config, options: RunOptions) -> Re
     let api_listener = bind("api_address", config.api_address)?;
 
     let (dial_sender, dial_requests) = mpsc::unbounded_channel();
-    let (engine, handle) = Engine::new(store, identity.clone(), config.clearing, dial_sender)?;
+    let (engine, handle) = Engine::new(data_directory, store, identity.clone(), config.clearing, dial_sender)?;
     let (result_sender, engine_result) = oneshot::channel();
     thread::Builder::new().name("engine".into()).spawn(move || result_sender.send(engine.run()))?;
 

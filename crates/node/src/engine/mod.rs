@@ -7,11 +7,13 @@
 mod clock;
 mod handle;
 mod links;
+mod peer_list;
 mod requests;
 mod storage;
 
 use std::fmt::Display;
 use std::io;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver};
 use std::time::Duration;
@@ -20,9 +22,10 @@ use clock::Clock;
 pub use handle::{EngineHandle, SubmitResult};
 use links::Links;
 use mio::{Events, Poll, Token, Waker};
+use peer_list::PeerList;
 use requests::Requests;
 use sinbrook_protocol::node::{DisconnectReason, NodeOptions, Output};
-use sinbrook_protocol::{Identity, LinkId, Node};
+use sinbrook_protocol::{Identity, LinkId, Node, Signer};
 use storage::Storage;
 use tokio::sync::mpsc::UnboundedSender;
 use tokio::sync::watch;
@@ -59,6 +62,7 @@ pub(crate) struct Engine {
     clock: Clock,
     poll: Poll,
     links: Links,
+    peer_list: PeerList,
     storage: Storage,
     requests: Requests,
     commands: Receiver<Command>,
@@ -74,6 +78,7 @@ pub(crate) struct Engine {
 impl Engine {
     /// Restores the node from `store`. The engine reports each link that needs a connection to `dial_requests`.
     pub(crate) fn new(
+        data_directory: &Path,
         store: Store,
         identity: Identity,
         is_clearing_enabled: bool,
@@ -86,8 +91,11 @@ impl Engine {
         let waker = Arc::new(Waker::new(poll.registry(), WAKER_TOKEN)?);
         let (command_sender, commands) = mpsc::channel();
         let commit_signal = watch::Sender::new(());
+        let own_key = identity.get_public_key();
+        let mut node = Node::new(clock.read_time(), options, Box::new(identity), archive, snapshot);
         let engine = Self {
-            node: Node::new(clock.read_time(), options, Box::new(identity), archive, snapshot),
+            peer_list: PeerList::restore(data_directory, &mut node, own_key),
+            node,
             clock,
             links: Links::new(poll.registry().try_clone()?),
             poll,
@@ -139,6 +147,7 @@ impl Engine {
         }
         while let Ok(command) = self.commands.try_recv() {
             command(self);
+            self.peer_list.append_new_peers(&self.node);
         }
         for link in self.links.take_readable() {
             if let Err(error) = self.read_link(link) {

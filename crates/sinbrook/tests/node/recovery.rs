@@ -103,13 +103,34 @@ fn catches_up_from_an_old_or_empty_disk_on_either_side() {
 
         nodes[index].stop(Signal::KILL);
         take_ledger(&nodes[index]);
-        if !is_empty {
+        if is_empty {
+            fs::remove_file(nodes[index].data_directory.join("peers.txt")).unwrap();
+        } else {
             put_ledger(&old_ledger);
         }
         nodes[index].start();
         assert_eq!(wait_for_agreement(&nodes[0], &nodes[1], trustline), expected);
         assert_eq!(get_error(nodes[index].post_invoice(trustline, &number, "4.00")), (409, "conflict".into()));
     }
+}
+
+#[test]
+fn knows_its_trustlines_after_losing_the_ledger_before_any_peer_dials() {
+    let ([mut peer, mut node], trustline) = launch_pair();
+    assert_eq!(node.post_invoice(trustline, "1", "5.00").unwrap(), "saved");
+    peer.stop(Signal::KILL);
+    node.stop(Signal::KILL);
+    take_ledger(&node);
+    node.config.listen_address = None;
+    node.config.save(&node.data_directory).unwrap();
+    node.start();
+
+    assert_eq!(get_error(node.list_entries(trustline)), (503, "catching_up".into()));
+    for number in ["1", "2"] {
+        assert_eq!(node.post_invoice(trustline, number, "5.00").unwrap(), "queued");
+    }
+    peer.start();
+    assert_eq!(list_invoice_numbers(&wait_for_agreement(&node, &peer, trustline)), ["1", "2"]);
 }
 
 #[test]
