@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use clap::{Args, Subcommand, ValueEnum};
 use serde::Serialize;
 use serde_json::json;
@@ -180,6 +180,9 @@ impl ExportArguments {
         let Some(output) = &self.output else {
             return io::copy(&mut body, &mut io::stdout().lock()).map(drop).context("the export is incomplete");
         };
+        // The rename would replace a device or a symbolic link.
+        let is_replaceable = output.symlink_metadata().map_or(true, |metadata| metadata.is_file());
+        ensure!(is_replaceable, "--output {} is not a regular file", output.display());
         let mut write_file = || -> io::Result<()> {
             let mut file = tempfile::NamedTempFile::new_in(output.parent().unwrap_or(output))?;
             io::copy(&mut body, &mut file)?;

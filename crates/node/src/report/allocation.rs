@@ -15,6 +15,7 @@ use sinbrook_protocol::{Amount, LinkId, Time};
 
 use super::cleared::Interval;
 use super::database::{Direction, EntryId, Item, ItemKind, execute, find_row, query_row, query_rows};
+use super::selection::index_number;
 
 /// Sorts an unapplied credit before every invoice, whose priority is its due date.
 const CREDIT_PRIORITY: i32 = i32::MIN;
@@ -54,7 +55,9 @@ impl Allocator<'_> {
         match &document.body {
             &DocumentBody::Invoice { amount, issue_date, due_date } => {
                 let item = self.build_item(ItemKind::Invoice, owed_to_issuer, number, amount);
-                self.insert_item(&Item { issue_date, due_date, is_unapproved, ..item })?;
+                let invoice = Item { issue_date, due_date, is_unapproved, ..item };
+                self.insert_item(&invoice)?;
+                index_number(self.connection, &invoice)?;
                 self.cancel_free_claims(owed_to_issuer)
             }
             DocumentBody::CreditNote { amount, invoice, .. } => {

@@ -14,6 +14,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::ReportError;
 use super::cursor::{Cursor, build_page};
 use super::projection::Trustline;
+use super::selection::{contains_search, normalize_search};
 use crate::api::Page;
 use crate::calendar::to_timestamp;
 use crate::store::Reader;
@@ -110,7 +111,7 @@ pub(super) fn list_attention(
     cursor: Option<Cursor>,
     limit: usize,
 ) -> Result<Page<AttentionItem>, ReportError> {
-    let search = filter.search.as_deref().unwrap_or_default().trim().to_lowercase();
+    let search = normalize_search(filter.search.as_deref());
     let mut collector = Collector { filter, search, cursor, rows: Vec::new() };
     let oldest_time = now - Duration::from_hours(24) * filter.max_age_days.unwrap_or(DEFAULT_MAX_AGE_DAYS).into();
     collector.add_refusals(ledger, trustlines, oldest_time, limit)?;
@@ -132,7 +133,7 @@ impl Collector<'_> {
         if Some(key) > self.cursor
             && self.filter.kind.is_none_or(|kind| kind == item.kind)
             && self.filter.trustline_id.is_none_or(|id| id == item.trustline_id)
-            && item.message.to_lowercase().contains(&self.search)
+            && contains_search(&item.message, &self.search)
         {
             self.rows.push((key, item));
         }

@@ -7,9 +7,9 @@ use sinbrook_protocol::{Amount, Date, LinkId, Time};
 use utoipa::ToSchema;
 
 /// Books of any other version are rebuilt. Raise it with every change of the tables or of the allocation rule.
-pub(super) const FORMAT_VERSION: i32 = 1;
+pub(super) const FORMAT_VERSION: i32 = 2;
 
-/// The integer literals are discriminants of [`ItemKind`]. `invoices_by_time` covers every filter of the invoice list.
+/// The integer literals are discriminants of [`ItemKind`].
 pub(super) const TABLES: &str = "
     CREATE TABLE heads (link INTEGER PRIMARY KEY, is_sequencer, entry_count, hash);
     CREATE TABLE changes (position INTEGER PRIMARY KEY, entry_id, checksum);
@@ -17,7 +17,8 @@ pub(super) const TABLES: &str = "
         remainder, held_amount, is_unapproved, status, queue, priority);
     CREATE INDEX free_items ON items (queue, priority) WHERE queue IS NOT NULL;
     CREATE INDEX invoices_by_number ON items (id >> 40, number, direction) WHERE kind = 0;
-    CREATE INDEX invoices_by_time ON items (booked_at, id, direction, status, number, kind) WHERE kind = 0;
+    CREATE INDEX invoices_by_status ON items (status, direction, booked_at) WHERE kind = 0;
+    CREATE TABLE number_blocks (id INTEGER PRIMARY KEY, booked_at, last_booked_at, numbers TEXT);
     CREATE TABLE allocations (entry_id, source_id, item_id, booked_at, amount, remainder,
         PRIMARY KEY (entry_id, source_id, item_id)) WITHOUT ROWID;
     CREATE TABLE holds (id INTEGER PRIMARY KEY, booked_at, direction, number TEXT, is_payment, amount);

@@ -1,8 +1,8 @@
 //! The lists of invoices and of open holds, newest first.
 
+use std::ops::RangeInclusive;
+
 use jiff::{Timestamp, civil};
-use rusqlite::Row;
-use rusqlite::types::Value;
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::trustline::HoldReason;
 use sinbrook_protocol::{Amount, Time, TrustlineId};
@@ -10,13 +10,11 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::ReportError;
 use super::cursor::{Cursor, build_page};
-use super::database::{Direction, EntryId, InvoiceStatus, Item, query_rows};
+use super::database::{Direction, EntryId, InvoiceStatus, Item, query_row, query_rows};
 use super::projection::Snapshot;
+use super::selection::{Criteria, Selection, normalize_search};
 use crate::api::Page;
 use crate::calendar::{to_civil_date, to_timestamp};
-
-/// The longest `search`, which is that of a number or a name.
-const MAX_SEARCH_BYTES: usize = 200;
 
 /// The filters that both lists have.
 #[derive(Default, Deserialize, IntoParams)]
@@ -126,6 +124,21 @@ impl ListedDocument {
     }
 }
 
+impl Filter {
+    /// Prepares to find a page and the first row of the next.
+    fn start_selection<'a>(
+        &self,
+        snapshot: &'a Snapshot,
+        states: RangeInclusive<i64>,
+        cursor: Option<Cursor>,
+        limit: usize,
+    ) -> Result<Selection<'a>, ReportError> {
+        let (link, search) = (snapshot.find_link(self.trustline_id)?, normalize_search(self.search.as_deref()));
+        let criteria = Criteria { link, direction: self.direction, states, search };
+        Ok(Selection::new(snapshot, criteria, cursor.unwrap_or(Cursor::MAX), limit + 1))
+    }
+}
+
 pub(super) fn list_invoices(
     snapshot: &Snapshot,
     filter: &Filter,
@@ -133,25 +146,26 @@ pub(super) fn list_invoices(
     cursor: Option<Cursor>,
     limit: usize,
 ) -> Result<Page<ListedInvoice>, ReportError> {
-    let (operator, status) = match invoice_filter.status {
-        None => ("<=", InvoiceStatus::Paid),
-        Some(StatusFilter::Unpaid) => ("!=", InvoiceStatus::Paid),
-        Some(StatusFilter::Open) => ("=", InvoiceStatus::Open),
-        Some(StatusFilter::PartlyPaid) => ("=", InvoiceStatus::PartlyPaid),
-        Some(StatusFilter::Held) => ("=", InvoiceStatus::Held),
-        Some(StatusFilter::AwaitingApproval) => ("=", InvoiceStatus::AwaitingApproval),
-        Some(StatusFilter::Paid) => ("=", InvoiceStatus::Paid),
+    use InvoiceStatus::{AwaitingApproval, Held, Open, Paid, PartlyPaid};
+    let (first_status, last_status) = match invoice_filter.status {
+        None => (Open, Paid),
+        Some(StatusFilter::Unpaid) => (Open, AwaitingApproval),
+        Some(StatusFilter::Open) => (Open, Open),
+        Some(StatusFilter::PartlyPaid) => (PartlyPaid, PartlyPaid),
+        Some(StatusFilter::Held) => (Held, Held),
+        Some(StatusFilter::AwaitingApproval) => (AwaitingApproval, AwaitingApproval),
+        Some(StatusFilter::Paid) => (Paid, Paid),
     };
-    let source = format!("items WHERE kind = 0 AND status {operator} {}", status as i64);
-    query_page(snapshot, &source, filter, cursor, limit, |row| {
-        let item = Item::from_row(row)?;
+    let selection = filter.start_selection(snapshot, first_status as i64..=last_status as i64, cursor, limit)?;
+    load_page(selection.find_invoices()?, limit, |id| {
+        let item = Item::read(&snapshot.connection, id)?;
         Ok(ListedInvoice {
             issue_date: item.issue_date.map(to_civil_date),
             due_date: item.due_date.map(to_civil_date),
             remainder: item.remainder,
             held_amount: item.remainder - item.get_free_amount(),
             status: item.get_status(),
-            document: ListedDocument::new(snapshot, item.id, item.booked_at, item.direction, item.number, item.amount),
+            document: ListedDocument::new(snapshot, id, item.booked_at, item.direction, item.number, item.amount),
         })
     })
 }
@@ -163,66 +177,27 @@ pub(super) fn list_holds(
     cursor: Option<Cursor>,
     limit: usize,
 ) -> Result<Page<ListedHold>, ReportError> {
-    let source = match hold_filter.reason {
-        None => "holds WHERE true",
-        Some(HoldReason::Payment) => "holds WHERE is_payment",
-        Some(HoldReason::Dispute) => "holds WHERE NOT is_payment",
-    };
-    query_page(snapshot, source, filter, cursor, limit, |row| {
-        let (id, booked_at, amount) =
-            (EntryId(row.get("id")?), Time(row.get("booked_at")?), Amount(row.get("amount")?));
+    let is_payment = hold_filter.reason.map(|reason| i64::from(reason == HoldReason::Payment));
+    let selection =
+        filter.start_selection(snapshot, is_payment.unwrap_or(0)..=is_payment.unwrap_or(1), cursor, limit)?;
+    load_page(selection.find_holds()?, limit, |id| {
         let sql = "SELECT number FROM held_items JOIN items ON id = item_id WHERE hold_id = ? ORDER BY item_id";
-        Ok(ListedHold {
-            document: ListedDocument::new(snapshot, id, booked_at, row.get("direction")?, row.get("number")?, amount),
-            reason: if row.get("is_payment")? { HoldReason::Payment } else { HoldReason::Dispute },
-            invoices: query_rows(&snapshot.connection, sql, [id.0], |row| row.get(0))?,
+        let invoices = query_rows(&snapshot.connection, sql, [id.0], |row| row.get(0))?;
+        let sql = "SELECT booked_at, direction, number, amount, is_payment FROM holds WHERE id = ?";
+        query_row(&snapshot.connection, sql, [id.0], |row| {
+            let (booked_at, amount) = (Time(row.get(0)?), Amount(row.get(3)?));
+            let document = ListedDocument::new(snapshot, id, booked_at, row.get(1)?, row.get(2)?, amount);
+            let reason = if row.get(4)? { HoldReason::Payment } else { HoldReason::Dispute };
+            Ok(ListedHold { document, reason, invoices })
         })
     })
 }
 
-/// Reads a page from `source`, which is a table with a condition. Its first columns are `id` and `booked_at`.
-fn query_page<T>(
-    snapshot: &Snapshot,
-    source: &str,
-    filter: &Filter,
-    cursor: Option<Cursor>,
+fn load_page<T>(
+    keys: Vec<Cursor>,
     limit: usize,
-    decode_row: impl Fn(&Row<'_>) -> rusqlite::Result<T>,
+    read_item: impl Fn(EntryId) -> rusqlite::Result<T>,
 ) -> Result<Page<T>, ReportError> {
-    let Cursor(booked_at, id) = cursor.unwrap_or(Cursor::MAX);
-    let (mut conditions, mut values) = (String::new(), Vec::<Value>::new());
-    if let Some(direction) = filter.direction {
-        conditions += " AND direction = ?";
-        values.push((direction as i64).into());
-    }
-    if let Some(search) = filter.search.as_deref().map(str::trim).filter(|search| !search.is_empty()) {
-        conditions += &build_search_condition(snapshot, search)?;
-        values.push(format!("%{}%", search.replace('!', "!!").replace('%', "!%").replace('_', "!_")).into());
-    }
-    // Within one trustline the order of the ids is that of the booking times.
-    let (order, bounds) = match snapshot.find_link(filter.trustline_id)? {
-        Some(link) => {
-            let (first_id, last_id) = EntryId::get_range(Some(link));
-            ("id > ? AND id < ? ORDER BY id DESC", [first_id, last_id.min(id)])
-        }
-        None => ("(booked_at, id) < (?, ?) ORDER BY booked_at DESC, id DESC", [booked_at, id]),
-    };
-    let sql = format!("SELECT * FROM {source}{conditions} AND {order} LIMIT {}", limit + 1);
-    values.extend(bounds.map(Value::from));
-    let rows = query_rows(&snapshot.connection, &sql, rusqlite::params_from_iter(values), |row| {
-        Ok((Cursor(row.get(1)?, row.get(0)?), decode_row(row)?))
-    })?;
-    Ok(build_page(rows, limit))
-}
-
-/// Returns a condition whose one parameter is the pattern for the number.
-fn build_search_condition(snapshot: &Snapshot, search: &str) -> Result<String, ReportError> {
-    if search.len() > MAX_SEARCH_BYTES {
-        return Err(ReportError::Invalid(format!("search has more than {MAX_SEARCH_BYTES} bytes")));
-    }
-    let search = search.to_lowercase();
-    let matches =
-        snapshot.trustlines.iter().filter(|trustline| trustline.get_peer_name().to_lowercase().contains(&search));
-    let links: Vec<_> = matches.map(|trustline| trustline.link.0.to_string()).collect();
-    Ok(format!(" AND (id >> 40 IN ({}) OR number LIKE ? ESCAPE '!')", links.join(",")))
+    let rows = keys.into_iter().map(|key| Ok((key, read_item(EntryId(key.1))?)));
+    Ok(build_page(rows.collect::<rusqlite::Result<_>>()?, limit))
 }

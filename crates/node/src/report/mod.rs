@@ -15,6 +15,7 @@ mod lists;
 mod period;
 mod projection;
 mod routes;
+mod selection;
 mod statement;
 #[cfg(test)]
 mod tests;

@@ -35,7 +35,7 @@ fn parse_query<T: DeserializeOwned>(query: &str) -> T {
     axum::extract::Query::try_from_uri(&format!("/?{query}").parse().unwrap()).unwrap().0
 }
 
-/// Reads a list in pages of one item, and returns `fields` of each item.
+/// Reads every page of a list, and returns `fields` of each item.
 fn read_all<T: Serialize>(fields: &[&str], list: impl Fn(Option<Cursor>) -> Result<T, ReportError>) -> Vec<String> {
     let (mut items, mut cursor) = (Vec::new(), None);
     loop {
@@ -64,6 +64,23 @@ fn filters_and_pages_invoices() {
     ] {
         let list = |cursor| list_invoices(&snapshot, &parse_query(query), &parse_query(query), cursor, 1);
         assert_eq!(read_all(&["number"], list).join(" "), expected, "{query}");
+    }
+}
+
+#[test]
+fn merges_pages_across_statuses_and_search_blocks() {
+    let mut network = Network::new(&["Mill", "Bakery", "Farm"]);
+    for index in 0..400 {
+        network.issue(0, 1 + usize::from(index % 3 == 0), &format!("N{index}"), build_invoice(1, index * 7 % 11));
+    }
+    network.lift(0, 1, 1, 100);
+    let snapshot = network.read_books(0).1;
+    for search in ["", "n", "1", "37"] {
+        let filter = parse_query(&format!("search={search}"));
+        let list = |cursor| list_invoices(&snapshot, &filter, &Default::default(), cursor, 7);
+        let numbers = (0..400).rev().map(|index| format!("N{index}"));
+        let expected: Vec<_> = numbers.filter(|number| number.to_lowercase().contains(search)).collect();
+        assert_eq!(read_all(&["number"], list), expected, "{search}");
     }
 }
 
