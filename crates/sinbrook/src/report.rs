@@ -8,7 +8,9 @@ use clap::{Args, Subcommand, ValueEnum};
 use serde::Serialize;
 use serde_json::json;
 use sinbrook_node::report::verify_statement;
+use sinbrook_protocol::TrustlineId;
 
+use crate::action::find_trustline;
 use crate::connection::ConnectionArguments;
 use crate::listing::{ListArguments, borrow_query, build_query};
 
@@ -64,8 +66,8 @@ pub enum Command {
 
 #[derive(Args)]
 pub struct Filter {
-    /// Only this trustline
-    #[arg(long)]
+    /// Only this trustline: the peer's account code or name, or the id
+    #[arg(value_name = "PEER", long)]
     trustline: Option<String>,
     /// Only the peers' debts, or only this firm's
     #[arg(long, value_parser = ["receivable", "payable"])]
@@ -106,8 +108,8 @@ pub struct ExportArguments {
 pub struct StatementArguments {
     /// What the statement lists
     kind: StatementKind,
-    /// Only this trustline
-    #[arg(long, required_if_eq("kind", "counterparty"))]
+    /// Only this trustline: the peer's account code or name, or the id
+    #[arg(value_name = "PEER", long, required_if_eq("kind", "counterparty"))]
     trustline: Option<String>,
     /// The default follows the extension of --output, or else is json
     #[arg(long, value_parser = FORMATS)]
@@ -166,8 +168,9 @@ impl Filter {
         (name, value): (&str, Option<String>),
         columns: &[&str],
     ) -> anyhow::Result<()> {
+        let trustline = resolve_trustline(&list.connection, self.trustline)?;
         let filter =
-            json!({"trustline_id": self.trustline, "direction": self.direction, "search": self.search, name: value});
+            json!({"trustline_id": trustline, "direction": self.direction, "search": self.search, name: value});
         list.print_list(path, &filter, columns)
     }
 }
@@ -200,7 +203,12 @@ fn write_statement(arguments: StatementArguments) -> anyhow::Result<()> {
         StatementKind::SetOffs => "/v1/statements/set-offs",
         StatementKind::Counterparty => "/v1/statements/counterparty",
     };
+    let trustline = resolve_trustline(&export.connection, trustline)?;
     export.download_file(path, &json!({"trustline_id": trustline, "format": format, "evidence": !no_evidence}))
+}
+
+fn resolve_trustline(connection: &ConnectionArguments, peer: Option<String>) -> anyhow::Result<Option<TrustlineId>> {
+    peer.map(|peer| find_trustline(&connection.connect()?, &peer)).transpose()
 }
 
 fn verify_file(file: &Path, is_json: bool) -> anyhow::Result<()> {

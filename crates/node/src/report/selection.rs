@@ -12,7 +12,7 @@ use rusqlite::{Connection, Params, Result, params};
 use sinbrook_protocol::LinkId;
 
 use super::cursor::Cursor;
-use super::database::{Direction, EntryId, Item, execute};
+use super::database::{Direction, EntryId, Item, execute, query_row};
 use super::projection::Snapshot;
 
 const BLOCK_SIZE: i64 = 64;
@@ -65,14 +65,23 @@ impl<'a> Selection<'a> {
 
     pub fn find_invoices(mut self) -> Result<Vec<Cursor>> {
         let (first_id, last_id) = EntryId::get_range(self.criteria.link);
-        if !self.criteria.search.is_empty() {
-            self.scan_blocks(first_id, last_id)?;
-        } else if self.criteria.link.is_some() {
-            self.scan_ids(first_id, last_id.min(self.cursor.1))?;
-        } else {
+        let has_search = !self.criteria.search.is_empty();
+        if !has_search && self.criteria.link.is_none() || self.is_status_rare()? {
             self.scan_statuses()?;
+        } else if has_search {
+            self.scan_blocks(first_id, last_id)?;
+        } else {
+            self.scan_ids(first_id, last_id.min(self.cursor.1))?;
         }
         Ok(self.keys)
+    }
+
+    /// Returns whether fewer invoices have the status than there are blocks, so that it is cheaper to read them all.
+    fn is_status_rare(&self) -> Result<bool> {
+        let sql = "SELECT NOT EXISTS (SELECT 1 FROM items WHERE kind = 0 AND status BETWEEN ? AND ?
+                   LIMIT 1 OFFSET (SELECT ifnull(max(position), 0) / ? FROM changes))";
+        let states = &self.criteria.states;
+        query_row(self.connection, sql, [*states.start(), *states.end(), BLOCK_SIZE], |row| row.get(0))
     }
 
     fn scan_statuses(&mut self) -> Result<()> {
@@ -128,6 +137,7 @@ impl<'a> Selection<'a> {
             let direction = row.get(2)?;
             if key < self.cursor
                 && self.criteria.direction.is_none_or(|expected| expected == direction)
+                && self.criteria.link.is_none_or(|link| link == EntryId(key.1).get_link())
                 && self.criteria.states.contains(&row.get(3)?)
                 && (self.matches_name(key.1) || contains_search(row.get_ref(4)?.as_str()?, &self.criteria.search))
             {

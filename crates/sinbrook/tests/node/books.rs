@@ -28,9 +28,8 @@ fn a_real_lift_appears_in_statements_that_verify() {
     let table = get_stdout(mill.build_command(&["invoices", "--direction", "receivable"]));
     assert!(table.lines().nth(1).unwrap().ends_with("100.00  40.00      partly_paid"), "{table}");
 
-    let trustline = trustlines[0].to_string();
-    let [first, second] =
-        [mill, bakery].map(|node| node.run_json(&["statement", "counterparty", "--trustline", &trustline]));
+    let [first, second] = [(mill, "Bakery"), (bakery, "Mill")]
+        .map(|(node, peer)| node.run_json(&["statement", "counterparty", "--trustline", peer]));
     assert_eq!((&first, &first["totals"]["closing"]), (&second, &json!("40.00")));
 
     let path = mill.data_directory.join("set-offs.json");

@@ -82,6 +82,12 @@ fn merges_pages_across_statuses_and_search_blocks() {
         let expected: Vec<_> = numbers.filter(|number| number.to_lowercase().contains(search)).collect();
         assert_eq!(read_all(&["number"], list), expected, "{search}");
     }
+    network.issue(1, 0, "D1", build_hold(1, HoldReason::Dispute, &["N14"]));
+    network.issue(2, 0, "D1", build_hold(2, HoldReason::Dispute, &["N15", "N33"]));
+    let snapshot = network.read_books(0).1;
+    let query = format!("status=held&search=n1&trustline_id={}", network.get_trustline_id(2));
+    let list = |cursor| list_invoices(&snapshot, &parse_query(&query), &parse_query(&query), cursor, 7);
+    assert_eq!(read_all(&["number"], list), ["N15"]);
 }
 
 #[test]
