@@ -11,8 +11,9 @@ const ROLES: [Role; 2] = [Role::Debtor, Role::Creditor];
 
 /// Returns how long a claim lasts without progress: until no reservation can follow it. Failures release a claim
 /// explicitly, so it expires only if a node on the loop misbehaves or stalls.
-fn get_lifetime(hop_count: u8) -> Duration {
-    Duration::from_secs(6) + Duration::from_millis(100) * u32::from(hop_count)
+fn get_lifetime(hop_count: u8, round_trip: Duration) -> Duration {
+    let hop_time = round_trip.saturating_mul(3).clamp(Duration::from_millis(100), Duration::from_secs(3));
+    Duration::from_secs(6) + hop_time * u32::from(hop_count)
 }
 
 /// One of a node's two edges on a loop.
@@ -29,7 +30,7 @@ struct ClaimedEdge {
 struct Claim {
     /// By role.
     edges: [Option<ClaimedEdge>; 2],
-    hop_count: u8,
+    lifetime: Duration,
     expires_at: Time,
 }
 
@@ -76,7 +77,8 @@ impl Claims {
         links: [LinkId; 2],
         amount: Amount,
     ) {
-        self.renew(now, claim_id, hop_count).edges = links.map(|link| Some(ClaimedEdge { link, amount, stage: None }));
+        let lifetime = get_lifetime(hop_count, edges.get_round_trip(links[0]).max(edges.get_round_trip(links[1])));
+        self.renew(now, claim_id, lifetime).edges = links.map(|link| Some(ClaimedEdge { link, amount, stage: None }));
         for (link, role) in links.into_iter().zip(ROLES) {
             edges.adjust_claimed(now, link, role, amount, 1);
         }
@@ -94,7 +96,7 @@ impl Claims {
         let ReservationEvent { claim_id, role, amount, stage } = event;
         if stage == ReservationStage::Reserved {
             // A reservation without a claim will be aborted soon, and must not disturb the plan until then either.
-            self.renew(now, claim_id, 0).edges[role as usize].get_or_insert_with(|| {
+            self.renew(now, claim_id, get_lifetime(0, Duration::ZERO)).edges[role as usize].get_or_insert_with(|| {
                 edges.adjust_claimed(now, link, role, Amount::ZERO, 1);
                 ClaimedEdge { link, amount: Amount::ZERO, stage: None }
             });
@@ -144,10 +146,10 @@ impl Claims {
     }
 
     /// Returns the claim, which it creates if needed, with a full lifetime.
-    fn renew(&mut self, now: Time, claim_id: ClaimId, hop_count: u8) -> &mut Claim {
-        let claim = self.claims.entry(claim_id).or_insert(Claim { edges: [None; 2], hop_count, expires_at: now });
+    fn renew(&mut self, now: Time, claim_id: ClaimId, lifetime: Duration) -> &mut Claim {
+        let claim = self.claims.entry(claim_id).or_insert(Claim { edges: [None; 2], lifetime, expires_at: now });
         self.expiries.remove(&(claim.expires_at, claim_id));
-        claim.expires_at = now + get_lifetime(claim.hop_count);
+        claim.expires_at = now + claim.lifetime;
         self.expiries.insert((claim.expires_at, claim_id));
         claim
     }

@@ -25,6 +25,9 @@ struct LinkState {
     /// What the creditor has claimed of this node's payable. The planner counts claims only at the creditor's end.
     claimed_payable: Amount,
     claim_count: u8,
+    /// The part of the plan that has been available.
+    known_plan: Amount,
+    round_trip: Duration,
     /// The time until which the neighbour has used up its quota of probes.
     quota_time: Time,
 }
@@ -37,8 +40,8 @@ pub struct Edges {
     links: Vec<Option<LinkState>>,
     /// By role: the edges with an available amount, in ascending order of it.
     sorted: [Vec<(Amount, LinkId)>; 2],
-    /// The largest recent increase of an available amount. See [`Edges::take_growth`].
-    growth: Amount,
+    /// See [`Edges::take_growth`].
+    growth: Option<Amount>,
     outputs: VecDeque<DiscoveryOutput>,
 }
 
@@ -48,14 +51,14 @@ impl Edges {
             planner: Planner::new(seed),
             links: Vec::new(),
             sorted: Default::default(),
-            growth: Amount::ZERO,
+            growth: None,
             outputs: VecDeque::new(),
         }
     }
 
     pub fn handle_link_up(&mut self, now: Time, link: LinkId, debts: Debts, round_trip: Duration) {
         self.links.resize(self.links.len().max(link.get_index() + 1), None);
-        self.links[link.get_index()].get_or_insert_default();
+        self.links[link.get_index()].get_or_insert_default().round_trip = round_trip;
         self.planner.handle_link_up(now, link, debts, round_trip);
     }
 
@@ -82,6 +85,10 @@ impl Edges {
         &sorted[sorted.partition_point(|&(available, _)| available < floor)..]
     }
 
+    pub fn get_round_trip(&self, link: LinkId) -> Duration {
+        self.get_link(link).map_or(Duration::ZERO, |state| state.round_trip)
+    }
+
     pub fn get_link_count(&self) -> usize {
         self.links.len()
     }
@@ -102,9 +109,10 @@ impl Edges {
         payable.min(receivable)
     }
 
-    /// Returns the largest amount that the planner has made available on one edge since the last call.
-    pub fn take_growth(&mut self) -> Amount {
-        std::mem::take(&mut self.growth)
+    /// If the planner has made more available since the last call, returns the most new plan on one edge. Plan that was
+    /// available before and was withheld for a while is not new.
+    pub fn take_growth(&mut self) -> Option<Amount> {
+        self.growth.take()
     }
 
     /// Charges a probe with `budget` to the neighbour's quota. Returns `false` if that is used up.
@@ -131,11 +139,17 @@ impl Edges {
     /// Brings the index up to date with the planner.
     pub fn refresh(&mut self) {
         while let Some(link) = self.planner.poll_changed_link() {
-            let get_sum =
-                |edges: &Self| edges.get_available(link, Role::Debtor) + edges.get_available(link, Role::Creditor);
-            let previous = get_sum(self);
+            let previous = self.get_link(link).map(|state| state.available);
             self.refresh_link(link);
-            self.growth = self.growth.max(get_sum(self) - previous);
+            let Some(Some(state)) = self.links.get_mut(link.get_index()) else { continue };
+            let plan = self.planner.get_plan(link, Role::Debtor) + self.planner.get_plan(link, Role::Creditor);
+            if previous
+                .is_some_and(|[payable, receivable]| state.available[0] > payable || state.available[1] > receivable)
+            {
+                self.growth = self.growth.max(Some((plan - state.known_plan).max(Amount::ZERO)));
+                state.known_plan = plan;
+            }
+            state.known_plan = state.known_plan.min(plan);
         }
     }
 

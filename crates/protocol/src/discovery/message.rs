@@ -8,6 +8,8 @@ use crate::Amount;
 
 /// The most probes that a search may cause in each direction.
 pub const MAX_BUDGET: u16 = 4096;
+/// The branch budget of every third attempt of a failing origin. It reaches halfway around the longest loop.
+pub const DEEP_BRANCH_BUDGET: u8 = 128;
 /// The fewest edges on a loop. Two firms share one trustline, which nets their debts by itself.
 const MIN_HOP_COUNT: u8 = 3;
 
@@ -43,7 +45,9 @@ impl DiscoveryMessage {
         match self {
             Self::Plan(message) => message.needs_acknowledgement(),
             Self::Claim(_) => true,
-            Self::Probe(_) | Self::Match(_) | Self::Release(_) => false,
+            // Otherwise origins would give up on a loop through a paused node without its links leaving the plan.
+            Self::Probe(probe) => probe.terms.branch_budget == DEEP_BRANCH_BUDGET,
+            Self::Match(_) | Self::Release(_) => false,
         }
     }
 

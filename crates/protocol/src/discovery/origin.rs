@@ -11,7 +11,7 @@ use rand::RngExt;
 use rand::rngs::Xoshiro256PlusPlus;
 
 use super::edges::Edges;
-use super::message::{MAX_BUDGET, Probe, Terms};
+use super::message::{DEEP_BRANCH_BUDGET, MAX_BUDGET, Probe, Terms};
 use crate::Amount;
 
 /// The ticks in which the threshold halves. About five halvings clear 90% of a backlog.
@@ -31,8 +31,6 @@ const MIN_BUDGET: f64 = 32.0;
 /// The least budget of a branch, as a fraction of the learned loop length. It keeps a tree deep enough to close a loop.
 const BRANCH_BUDGET_RATIO: f64 = 0.4;
 const MIN_BRANCH_BUDGET: f64 = 6.0;
-/// The branch budget of every third attempt, which reaches halfway around the longest loop.
-const DEEP_BRANCH_BUDGET: u8 = 128;
 /// The ticks after which a search without a lift has failed. Each consecutive failure adds a longer pause.
 const SEARCH_TIMEOUT: f64 = 40.0;
 /// After this many consecutive failures, at least the last with the lowest floor, a node waits for its plan to change.
@@ -127,6 +125,7 @@ impl Origin {
         let is_accepted = !self.yields(search_id);
         if is_accepted {
             self.pause(1.5 * f64::from(hop_count));
+            self.is_exhausted = false;
         }
         is_accepted
     }
@@ -139,9 +138,8 @@ impl Origin {
     /// Returns the terms and the budget in each direction of a search that is due.
     pub fn poll_search(&mut self, edges: &mut Edges, random: &mut Xoshiro256PlusPlus) -> Option<Terms> {
         let width = edges.get_width();
-        let growth = edges.take_growth().min(width);
-        if growth > Amount::ZERO {
-            self.log_threshold = self.log_threshold.max(get_log(growth) - THRESHOLD_OFFSET);
+        if let Some(growth) = edges.take_growth() {
+            self.log_threshold = self.log_threshold.max(get_log(growth.min(width)) - THRESHOLD_OFFSET);
             self.resume_tick = self.resume_tick.min(self.tick + SEARCH_TIMEOUT);
             (self.failure_count, self.is_exhausted) = (0, false);
         }
