@@ -1,7 +1,7 @@
 //! What neighbours send each other.
 
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
+use serde::de::{DeserializeOwned, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::discovery::DiscoveryMessage;
 use crate::identity::{Authenticator, LiftId, Secret};
@@ -13,6 +13,9 @@ use crate::{Signature, Time};
 pub const PROTOCOL_VERSION: u32 = 1;
 /// The largest encoded [`Frame`] that a node sends or accepts.
 pub const MAX_FRAME_BYTES: usize = 4 << 20;
+
+/// The most messages in a [`Frame`]. A message of one byte takes hundreds in memory, so the size alone is no bound.
+pub const MAX_FRAME_MESSAGES: usize = 2048;
 
 /// Everything that a node has for one neighbour at one moment. A connection delivers frames in order.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -27,6 +30,7 @@ pub struct Frame {
     /// The sender expects a frame that acknowledges this one.
     pub needs_acknowledgement: bool,
     /// The messages, in order.
+    #[serde(deserialize_with = "deserialize_messages")]
     pub messages: Vec<Message>,
 }
 
@@ -118,7 +122,7 @@ impl Message {
 
     /// Returns an upper bound of the encoded size.
     pub(crate) fn get_size_bound(&self) -> usize {
-        const FIXED_BYTES: usize = 2048;
+        const FIXED_BYTES: usize = MAX_FRAME_BYTES / MAX_FRAME_MESSAGES;
         let get_operation_bound = |operation: &Operation| match operation {
             Operation::Document(document) => {
                 FIXED_BYTES + document.get_named_invoices().iter().map(|number| number.len() + 2).sum::<usize>()
@@ -150,6 +154,30 @@ pub enum Signal {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("malformed binary value: {0}")]
 pub struct DecodeError(String);
+
+/// Reads a sequence of messages, and stops at the first one beyond [`MAX_FRAME_MESSAGES`].
+fn deserialize_messages<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Message>, D::Error> {
+    struct MessagesVisitor;
+    impl<'de> Visitor<'de> for MessagesVisitor {
+        type Value = Vec<Message>;
+
+        fn expecting(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+            write!(formatter, "at most {MAX_FRAME_MESSAGES} messages")
+        }
+
+        fn visit_seq<A: SeqAccess<'de>>(self, mut sequence: A) -> Result<Self::Value, A::Error> {
+            let mut messages = Vec::with_capacity(sequence.size_hint().unwrap_or(0).min(MAX_FRAME_MESSAGES));
+            while let Some(message) = sequence.next_element()? {
+                if messages.len() == MAX_FRAME_MESSAGES {
+                    return Err(serde::de::Error::invalid_length(messages.len() + 1, &self));
+                }
+                messages.push(message);
+            }
+            Ok(messages)
+        }
+    }
+    deserializer.deserialize_seq(MessagesVisitor)
+}
 
 /// Returns the binary form of `value`, which frames, hashes and stores use.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {

@@ -27,23 +27,25 @@ pub(super) enum Proposal {
 impl Replica {
     /// Completes [`Effect::SendHello`].
     pub fn send_hello(&mut self, effects: &mut Effects) {
-        self.phase = Phase::CatchingUp;
+        (self.phase, self.sent_count) = (Phase::CatchingUp, 0);
         let follower_head = Some(self.sign_head(self.record.state.head, effects));
         self.send(Message::Hello { version: PROTOCOL_VERSION, follower_head }, effects);
     }
 
-    /// Sends the next batch that ends at an entry whose head the sequencer signed.
+    /// Sends the next batch that ends at an entry whose head the sequencer signed. No entry is sent twice on one
+    /// connection, so a frame of requests cannot make this node read and queue more than its log.
     pub(super) fn answer_fetch(&mut self, first_sequence: u64, effects: &mut Effects) -> Result<(), Violation> {
-        if (1..=self.durable_head.entry_count).contains(&first_sequence) {
+        if (self.sent_count + 1..=self.durable_head.entry_count).contains(&first_sequence) {
             let mut batch = effects.read_entries(self.connection.link, first_sequence, MAX_BATCH_ENTRIES);
             while batch.pop_if(|stored| stored.sequencer_signature.is_none()).is_some() {}
             if let Some(signature) = batch.last().and_then(|stored| stored.sequencer_signature) {
+                self.sent_count = first_sequence + batch.len() as u64 - 1;
                 let entries = batch.into_iter().map(|stored| stored.entry).collect();
                 self.send(Message::Entries { first_sequence, entries, signature }, effects);
                 return Ok(());
             }
         }
-        Err(Violation(format!("the sequencer asked for entry {first_sequence}, which this log does not have")))
+        Err(Violation(format!("the sequencer asked for entry {first_sequence}, which is missing or was sent before")))
     }
 
     pub(super) fn handle_sequencer_head(&mut self, head: Head, effects: &mut Effects) -> Result<(), Violation> {

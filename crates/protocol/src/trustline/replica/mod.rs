@@ -85,7 +85,7 @@ pub(crate) struct Replica {
     /// The sequencer's unconfirmed entries, and the state after them if there are any.
     tail: VecDeque<TailEntry>,
     tail_state: Option<Box<TrustlineState>>,
-    /// On this connection: the last entry sent by the sequencer, and the last one acknowledged by the follower.
+    /// On this connection: the last entry sent by this end, and the last one acknowledged by the follower.
     sent_count: u64,
     acknowledged_count: u64,
     /// The follower's unanswered proposals by nonce, and the last nonce that it used.
