@@ -34,9 +34,18 @@ pub struct Schedule {
     pub position: u8,
     /// The number of edges on the loop.
     pub hop_count: u8,
+    /// How much later every deadline is, so that the reservation can come back over slow links.
+    pub extension_seconds: u8,
 }
 
 impl Schedule {
+    /// Returns the initiator's schedule. It allows every hop twice the `round_trip` of the first link.
+    pub(crate) fn for_initiator(start: Time, hop_count: u8, round_trip: Duration) -> Self {
+        let schedule = Self { start, position: 0, hop_count, extension_seconds: 0 };
+        let extension = start + 2 * u32::from(hop_count) * round_trip.min(STAGGER) - schedule.get_reveal_deadline();
+        Self { extension_seconds: extension.as_secs().try_into().unwrap_or(u8::MAX), ..schedule }
+    }
+
     /// Returns whether the node is the initiator's upstream neighbour.
     pub fn is_last(&self) -> bool {
         self.position == self.hop_count - 1
@@ -44,7 +53,8 @@ impl Schedule {
 
     /// No reservation is forwarded, and no secret is first revealed, from this time on.
     pub fn get_reveal_deadline(&self) -> Time {
-        self.start + REVEAL_BASE + REVEAL_PER_HOP * u32::from(self.hop_count)
+        let extension = Duration::from_secs(self.extension_seconds.into());
+        self.start + REVEAL_BASE + REVEAL_PER_HOP * u32::from(self.hop_count) + extension
     }
 
     /// The initiator's neighbours accept a reveal only before this time.

@@ -27,7 +27,7 @@ impl Node {
         self.statistics.started_lift_count += 1;
         let secret =
             Secret(Digest::compute(&[b"secret", &self.seed, &self.statistics.started_lift_count.to_be_bytes()]).0);
-        let schedule = Schedule { start: now, position: 0, hop_count };
+        let schedule = Schedule::for_initiator(now, hop_count, self.links[downstream.get_index()].get_round_trip(now));
         let mut lift = Lift::new(now, LiftRecord::new(amount, schedule), false);
         lift.secret = Some(secret);
         self.offer_downstream(now, secret.get_lift_id(), &mut lift, claim_id, downstream);
@@ -37,7 +37,7 @@ impl Node {
     /// Offers the reservation, unless it is too late or the neighbour's deadlines cannot be placed safely.
     fn offer_downstream(&mut self, now: Time, lift_id: LiftId, lift: &mut Lift, claim_id: ClaimId, link: LinkId) {
         let state = &mut self.links[link.get_index()];
-        let Schedule { start, position, hop_count } = lift.record.schedule;
+        let Schedule { start, position, hop_count, extension_seconds } = lift.record.schedule;
         // The error of the offset is at most half the round trip, so half a stagger remains between the deadlines.
         let offset = state.get_clock_offset(now).filter(|offset| offset.round_trip <= STAGGER);
         let is_in_time = now < lift.record.schedule.get_reveal_deadline();
@@ -49,8 +49,9 @@ impl Node {
         };
         let mut start_times = Sides([start.shift(offset.microseconds); 2]);
         start_times[state.replica.side] = start;
+        let amount = lift.record.amount;
         let reserve =
-            Reserve { lift_id, amount: lift.record.amount, position, hop_count, start_times, claim_id, plan_epoch };
+            Reserve { lift_id, amount, position, hop_count, extension_seconds, start_times, claim_id, plan_epoch };
         lift.claim_id = Some(claim_id);
         lift.set_edge(Direction::Downstream, link, EdgeStage::Offered);
         let clocks = state.get_clocks(now, self.wall_clock_offset);
@@ -60,12 +61,13 @@ impl Node {
 
     pub(super) fn handle_reserved(&mut self, now: Time, link: LinkId, reservation: Reservation) {
         let replica = &self.links[link.get_index()].replica;
-        let Reserve { lift_id, amount, position, hop_count, start_times, claim_id, .. } = reservation.reserve;
+        let Reserve { lift_id, amount, position, hop_count, extension_seconds, start_times, claim_id, .. } =
+            reservation.reserve;
         let (direction, position) = match reservation.debtor == replica.side {
             true => (Direction::Upstream, (position + 1) % hop_count),
             false => (Direction::Downstream, position),
         };
-        let schedule = Schedule { start: start_times[replica.side], position, hop_count };
+        let schedule = Schedule { start: start_times[replica.side], position, hop_count, extension_seconds };
         // Only the first catching up of a run can show a reservation that an earlier run acted on.
         let is_inherited = !replica.has_caught_up;
         match self.lifts.get(lift_id) {
@@ -277,5 +279,5 @@ fn is_edge_of(lift: &Lift, direction: Direction, link: LinkId, amount: Amount, s
         // The reservation that returns to the initiator has had its start converted on every link of the loop.
         None => lift.secret.is_some() && (own.start - schedule.start).max(schedule.start - own.start) <= STAGGER / 2,
     };
-    is_expected && (amount, schedule.position, schedule.hop_count) == (lift.record.amount, own.position, own.hop_count)
+    is_expected && amount == lift.record.amount && own == Schedule { start: own.start, ..schedule }
 }

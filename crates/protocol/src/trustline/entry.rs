@@ -57,6 +57,8 @@ pub struct Reserve {
     pub position: u8,
     /// The number of edges on the loop.
     pub hop_count: u8,
+    /// See [`Schedule::extension_seconds`](crate::lift::Schedule::extension_seconds).
+    pub extension_seconds: u8,
     /// The start of the lift on each side's protocol clock.
     pub start_times: Sides<Time>,
     /// The claim that routes the lift.

@@ -60,6 +60,7 @@ fn build_reserve(position: u8, amount: i64) -> Entry {
         start_times: Sides::default(),
         claim_id: ClaimId(0),
         plan_epoch: 0,
+        extension_seconds: 0,
     };
     build_entry(Side::Sequencer, Operation::Reserve(reserve))
 }

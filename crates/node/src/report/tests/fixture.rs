@@ -197,6 +197,7 @@ pub fn build_reserve(lift_index: u8, units: i64) -> Operation {
         start_times: Sides::default(),
         claim_id: ClaimId(0),
         plan_epoch: 0,
+        extension_seconds: 0,
     })
 }
 

@@ -11,7 +11,7 @@ const MICROSECOND: Duration = Duration::from_micros(1);
 
 /// Returns a 5-hop lift that is reserved on both edges, with the neighbours' signals.
 fn build_lift(position: u8, upstream: Option<Signal>, downstream: Option<Signal>) -> Lift {
-    let schedule = Schedule { start: Time(0), position, hop_count: 5 };
+    let schedule = Schedule { start: Time(0), position, hop_count: 5, extension_seconds: 0 };
     let mut lift = Lift::new(Time(0), LiftRecord::new(Amount(1), schedule), false);
     lift.set_edge(Direction::Upstream, LinkId(0), EdgeStage::Reserved);
     lift.set_edge(Direction::Downstream, LinkId(1), EdgeStage::Reserved);

@@ -73,8 +73,16 @@ impl Log {
 
     fn reserve_debt(&mut self, amount: i64) -> Result<Applied, Rejection> {
         let (lift_id, amount, start_times) = (SECRET.get_lift_id(), Amount(amount), Sides::default());
-        let reserve =
-            Reserve { lift_id, amount, position: 0, hop_count: 3, start_times, claim_id: ClaimId(0), plan_epoch: 0 };
+        let reserve = Reserve {
+            lift_id,
+            amount,
+            position: 0,
+            hop_count: 3,
+            extension_seconds: 0,
+            start_times,
+            claim_id: ClaimId(0),
+            plan_epoch: 0,
+        };
         self.append_entry(SELLER, Operation::Reserve(reserve))
     }
 
