@@ -1,11 +1,12 @@
 //! `sinbrook simulate`: runs a workload in the deterministic simulator.
 
+use std::num::NonZero;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::ensure;
 use indicatif::ProgressBar;
-use sinbrook_testnet::simulator::{Options, run_workload};
+use sinbrook_testnet::simulator::{CpuTimes, Options, run_workload};
 use sinbrook_testnet::workload::Workload;
 
 /// The arguments of `sinbrook simulate`.
@@ -28,6 +29,18 @@ pub struct Arguments {
     /// The time that a node computes for each frame that it sends or receives
     #[arg(long = "frame-ms", value_name = "MS", default_value = "0.01", value_parser = parse_milliseconds)]
     frame_time: Duration,
+    /// The time that a node computes each time that it wakes
+    #[arg(long = "wakeup-ms", value_name = "MS", default_value = "0.005", value_parser = parse_milliseconds)]
+    turn_time: Duration,
+    /// The time that a node computes for each transaction
+    #[arg(long = "commit-ms", value_name = "MS", default_value = "0.05", value_parser = parse_milliseconds)]
+    commit_time: Duration,
+    /// The number of consecutive firms whose nodes share the cores of one host
+    #[arg(long, value_name = "N", default_value = "1")]
+    firms_per_host: NonZero<u32>,
+    /// The number of cores of each host
+    #[arg(long, value_name = "N", default_value = "2")]
+    cores_per_host: NonZero<usize>,
     /// The simulated time after the last invoice or fault at which to stop, if the network is not silent before
     #[arg(long, value_name = "T", default_value_t = 600)]
     timeout_seconds: u32,
@@ -44,12 +57,19 @@ fn parse_milliseconds(text: &str) -> anyhow::Result<Duration> {
 
 /// Runs the workload, and fails if a promise is broken.
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { seed, link_delay, sync_time, frame_time, .. } = arguments;
     let workload = Workload::read(&arguments.workload)?;
     let default_thread_count = workload.firms.len().div_ceil(500).min(std::thread::available_parallelism()?.get());
-    let thread_count = arguments.thread_count.map_or(default_thread_count, usize::from);
-    let link_jitter = link_delay / 10;
-    let options = Options { seed, link_delay, link_jitter, sync_time, frame_time, thread_count, ..Options::default() };
+    let options = Options {
+        seed: arguments.seed,
+        link_delay: arguments.link_delay,
+        link_jitter: arguments.link_delay / 10,
+        sync_time: arguments.sync_time,
+        cpu_times: CpuTimes { turn: arguments.turn_time, frame: arguments.frame_time, commit: arguments.commit_time },
+        firms_per_machine: arguments.firms_per_host.get(),
+        cores_per_machine: arguments.cores_per_host.get(),
+        thread_count: arguments.thread_count.map_or(default_thread_count, usize::from),
+        ..Options::default()
+    };
 
     let progress = ProgressBar::new_spinner().with_message("posting the backlog");
     progress.enable_steady_tick(Duration::from_millis(100));

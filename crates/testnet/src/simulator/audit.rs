@@ -10,7 +10,7 @@ use crate::checker::{Answer, ClientRecord, LogEnd, LogSummary, Promise, Violatio
 impl Simulation {
     /// Returns the summaries of both ends of every trustline, as the disks have them.
     pub fn summarize_logs(&mut self) -> Vec<LogSummary> {
-        self.scheduler.map_hosts(self.firm_count, summarize_host).into_iter().flatten().collect()
+        self.scheduler.map_hosts(summarize_host).into_iter().flatten().collect()
     }
 }
 

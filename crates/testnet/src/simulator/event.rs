@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use sinbrook_protocol::Time;
 use sinbrook_protocol::trustline::SignedHead;
-use sinbrook_protocol::wire::Frame;
+use sinbrook_protocol::wire::{Frame, Message};
 
 use super::fault::CrashKind;
 
@@ -26,6 +26,8 @@ pub(super) enum Input {
         connection: ConnectionId,
         payload: Payload,
     },
+    /// The node gets these messages as if the neighbour in this slot had sent them.
+    Inject(u32, Vec<Message>),
     /// It is time to dial the neighbour in this slot again.
     Redial(u32),
     /// The connection with the neighbour in this slot breaks.

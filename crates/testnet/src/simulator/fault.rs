@@ -101,9 +101,10 @@ impl Simulation {
 
     /// Copies the disk of `firm`, and returns the index of the copy for [`CrashKind::OldDisk`].
     pub fn take_backup(&mut self, firm: u32) -> usize {
-        let host = self.scheduler.get_host_mut(firm);
-        host.backups.push(host.disk.lock().clone());
-        host.backups.len() - 1
+        self.scheduler.update_host(firm, |host| {
+            host.backups.push(host.disk.lock().clone());
+            host.backups.len() - 1
+        })
     }
 
     /// Returns every fault that was added.
@@ -113,6 +114,6 @@ impl Simulation {
 
     fn block_packets(&mut self, sender: u32, receiver: u32, fault: &Fault) {
         let slot = self.get_slot(receiver, sender) as usize;
-        self.scheduler.get_host_mut(receiver).neighbours[slot].outages.push(fault.start..fault.get_end());
+        self.scheduler.update_host(receiver, |host| host.neighbours[slot].outages.push(fault.start..fault.get_end()));
     }
 }

@@ -7,6 +7,7 @@ mod disk;
 mod event;
 mod fault;
 mod host;
+mod machine;
 mod run;
 mod scheduler;
 mod signer;
@@ -17,6 +18,7 @@ use std::time::Duration;
 
 use sinbrook_protocol::node::Statistics;
 use sinbrook_protocol::trustline::{Document, DocumentBody, Profile, Terms};
+use sinbrook_protocol::wire::Message;
 use sinbrook_protocol::{Amount, LinkId, Node, Time};
 
 pub use disk::Disk;
@@ -44,16 +46,29 @@ pub struct Options {
     pub link_jitter: Duration,
     /// The mean time of one durable write.
     pub sync_time: Duration,
-    /// The time that a node computes for each frame that it sends or receives.
-    pub frame_time: Duration,
+    /// How long a node occupies a core.
+    pub cpu_times: CpuTimes,
     /// The most that a firm's clock differs from the true clock at the start.
     pub max_clock_offset: Duration,
-    /// The number of consecutive firms that count as being on one host.
+    /// The number of consecutive firms that share a machine, at least 1.
     pub firms_per_machine: u32,
+    /// The number of cores of each machine, at least 1.
+    pub cores_per_machine: usize,
     /// Whether clients repeat a queued document until it is saved or refused, or rely on the outbox.
     pub repeats_queued_documents: bool,
     /// The number of threads, which does not change the result.
     pub thread_count: usize,
+}
+
+/// The processor time that a node uses.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CpuTimes {
+    /// For each time that it wakes.
+    pub turn: Duration,
+    /// For each frame that it sends or receives.
+    pub frame: Duration,
+    /// For each transaction.
+    pub commit: Duration,
 }
 
 impl Default for Options {
@@ -63,9 +78,10 @@ impl Default for Options {
             link_delay: Duration::from_millis(10),
             link_jitter: Duration::from_millis(1),
             sync_time: Duration::from_millis(2),
-            frame_time: Duration::from_micros(10),
+            cpu_times: CpuTimes { frame: Duration::from_micros(10), ..CpuTimes::default() },
             max_clock_offset: Duration::ZERO,
             firms_per_machine: 1,
+            cores_per_machine: 2,
             repeats_queued_documents: true,
             thread_count: 1,
         }
@@ -97,8 +113,7 @@ pub fn build_invoice(number: impl ToString, amount: Amount) -> Document {
 impl Simulation {
     /// Starts the nodes of `firm_count` firms without trustlines.
     pub fn new(firm_count: u32, options: Options) -> Self {
-        let hosts = (0..firm_count).map(|firm| Host::new(firm, options)).collect();
-        let scheduler = Scheduler::new(hosts, options.link_delay, options.thread_count);
+        let scheduler = Scheduler::new(firm_count, options);
         Self { options, firm_count, now: START_TIME, scheduler, slots: HashMap::new(), faults: Vec::new() }
     }
 
@@ -146,7 +161,13 @@ impl Simulation {
 
     /// Passes every frame of `firm` through `interceptor`, or stops doing so.
     pub fn set_interceptor(&mut self, firm: u32, interceptor: Option<Interceptor>) {
-        self.scheduler.get_host_mut(firm).interceptor = interceptor;
+        self.scheduler.update_host(firm, |host| host.interceptor = interceptor);
+    }
+
+    /// Makes `messages` from `sender` arrive at `receiver` at `time`, if they are connected then. The frame is dated
+    /// by the true clock, so `max_clock_offset` should be zero.
+    pub fn inject_messages(&mut self, time: Time, sender: u32, receiver: u32, messages: Vec<Message>) {
+        self.schedule(receiver, time, Input::Inject(self.get_slot(receiver, sender), messages));
     }
 
     /// Runs everything that happens before `end`.

@@ -8,7 +8,7 @@ use sinbrook_protocol::Time;
 use sinbrook_protocol::node::Statistics;
 
 use super::host::Traffic;
-use super::{CrashKind, Fault, FaultKind, Options, Simulation, Submission, build_invoice};
+use super::{CpuTimes, CrashKind, Fault, FaultKind, Options, Simulation, Submission, build_invoice};
 use crate::checker::{FaultHistory, check_history};
 use crate::report::{
     InvoiceOutcome, InvoiceReport, InvoiceResult, NodeCounters, Report, Sample, ScoreReport, SilenceReport,
@@ -24,9 +24,10 @@ const MAX_ROUND_LENGTH: usize = 1000;
 /// Faults that end within this time never split a lift.
 const MAX_HARMLESS_OUTAGE: Duration = Duration::from_secs(120);
 
-/// Opens the trustlines of `workload` and posts its backlog, with clearing off.
+/// Opens the trustlines of `workload` and posts its backlog, with clearing off. That uses no processor time.
 pub fn load_workload(workload: &Workload, options: Options) -> anyhow::Result<Simulation> {
-    let mut simulation = Simulation::new(workload.firms.len() as u32, options);
+    let mut simulation =
+        Simulation::new(workload.firms.len() as u32, Options { cpu_times: CpuTimes::default(), ..options });
     for trustline in &workload.trustlines {
         let [first_limit, second_limit] = trustline.limits;
         simulation.open_trustline(trustline.firms.map(|firm| firm as u32), [second_limit, first_limit]);
@@ -47,6 +48,9 @@ pub fn load_workload(workload: &Workload, options: Options) -> anyhow::Result<Si
             submit_invoice(&mut simulation, workload, invoice);
         }
         ensure!(simulation.run_until_idle(SETUP_TIMEOUT), "the backlog is not saved after {SETUP_TIMEOUT:?}");
+    }
+    for firm in 0..simulation.firm_count {
+        simulation.scheduler.update_host(firm, |host| host.options = options);
     }
     Ok(simulation)
 }
@@ -97,7 +101,7 @@ impl<'a> Run<'a> {
     fn start(workload: &'a Workload, mut simulation: Simulation) -> Self {
         let (start_time, firms) = (simulation.now, 0..simulation.firm_count);
         let setup_statistics = firms.clone().flat_map(|firm| simulation.get_statistics(firm)).cloned().collect();
-        firms.for_each(|firm| simulation.scheduler.get_host_mut(firm).traffic = Traffic::default());
+        firms.for_each(|firm| simulation.scheduler.update_host(firm, |host| host.traffic = Traffic::default()));
         simulation.enable_clearing();
         workload.faults.iter().for_each(|fault| simulation.add_fault(convert_fault(fault, start_time)));
         let live_invoices = workload.get_live_invoices().iter();

@@ -41,7 +41,7 @@ pub(super) struct Host {
     /// The sum of |balance| over the trustlines on which this firm is the follower, which writes each entry last.
     pub followed_debt: Amount,
     pub traffic: Traffic,
-    options: Options,
+    pub options: Options,
     random: Xoshiro256PlusPlus,
     now: Time,
     event_count: u64,
@@ -50,8 +50,9 @@ pub(super) struct Host {
     slots_by_link: Vec<u32>,
     /// The node's timer, on the true clock.
     timer: Time,
-    /// The host takes no turn before this, because it is computing or paused.
+    /// The end of the current or last turn.
     busy_until: Time,
+    paused_until: Option<Time>,
     down_until: Time,
     /// The wall clock less the true clock, in microseconds.
     wall_clock_offset: i64,
@@ -86,6 +87,7 @@ impl Host {
             slots_by_link: Vec::new(),
             timer: NEVER,
             busy_until: START_TIME,
+            paused_until: None,
             down_until: START_TIME,
             wall_clock_offset: random.random_range(-max_offset..=max_offset),
             clock_offset: 0,
@@ -100,19 +102,17 @@ impl Host {
     }
 
     pub fn get_due_time(&self) -> Time {
-        self.events.peek().map_or(NEVER, |event| event.time).min(self.timer).max(self.busy_until)
+        let input_time = self.events.peek().map_or(NEVER, |event| event.time).min(self.timer);
+        input_time.max(self.busy_until).max(self.paused_until.unwrap_or_default())
     }
 
-    /// Takes every turn that begins before `end`, and appends the packets that they send.
-    pub fn run_until(&mut self, end: Time, packets: &mut Packets) {
+    /// Takes one turn at `now`, and appends the packets that it sends. Returns when it stops computing.
+    pub fn run_turn(&mut self, now: Time, packets: &mut Packets) -> Time {
+        (self.now, self.busy_until) = (now, now.shift(1) + self.options.cpu_times.turn);
         std::mem::swap(&mut self.packets, packets);
-        while let now = self.get_due_time()
-            && now < end
-        {
-            (self.now, self.busy_until) = (now, now.shift(1));
-            self.run_turn();
-        }
+        self.handle_inputs();
         std::mem::swap(&mut self.packets, packets);
+        self.busy_until
     }
 
     pub fn schedule(&mut self, time: Time, input: Input) {
@@ -134,17 +134,15 @@ impl Host {
         Duration::from_micros(self.random.random_range(0..=max_duration.as_micros() as u64))
     }
 
-    fn run_turn(&mut self) {
-        // A process that wakes late may find its timer before or after the inputs that have piled up.
-        let is_timer_first = self.timer < self.now && self.random.random();
-        if is_timer_first && self.now - self.timer > self.options.link_delay {
+    fn handle_inputs(&mut self) {
+        // A process that resumes may find its timer before or after the inputs that have piled up.
+        if self.paused_until.take().is_some() && self.random.random() {
             self.advance_node();
         }
         while self.events.peek().is_some_and(|event| event.time <= self.now) {
             let event = self.events.pop().expect("the event was just seen");
             if let Input::Pause(duration) = event.input {
-                self.busy_until = self.busy_until.max(event.time + duration);
-                self.timer = self.timer.min(self.busy_until);
+                (self.paused_until, self.timer) = (Some(event.time + duration), self.now);
                 return;
             }
             self.handle_event(event);
@@ -155,6 +153,7 @@ impl Host {
     fn handle_event(&mut self, event: Event) {
         match event.input {
             Input::Packet { .. } => self.handle_packet(event),
+            Input::Inject(slot, messages) => self.inject_messages(slot, messages),
             Input::Redial(slot) => self.dial(slot),
             Input::Reset(slot) => self.close_connection(slot, true),
             Input::Submit(index) => self.submit(index),
@@ -195,6 +194,7 @@ impl Host {
         self.timer = node.poll_timeout().map_or(NEVER, |timeout| timeout.shift(-self.clock_offset).max(self.now));
         if batch.is_some() {
             (self.write_in_flight, self.write_count) = (batch, self.write_count + 1);
+            self.busy_until = self.busy_until + self.options.cpu_times.commit;
             let sync_time = self.options.sync_time / 2 + self.draw_duration(self.options.sync_time);
             self.schedule(self.busy_until + sync_time, Input::WriteDone(self.write_count));
         }

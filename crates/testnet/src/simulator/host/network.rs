@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use sinbrook_protocol::node::DisconnectReason;
 use sinbrook_protocol::trustline::{Head, Side, SignedHead};
-use sinbrook_protocol::wire::Frame;
+use sinbrook_protocol::wire::{Frame, Message};
 use sinbrook_protocol::{Amount, LinkId, PublicKey, Time, TrustlineId};
 
 use super::Host;
@@ -67,6 +67,8 @@ pub(in crate::simulator) struct Neighbour {
     /// The newest connection. Older ones are refused.
     connection: ConnectionId,
     is_connected: bool,
+    /// The frames of this connection that the neighbour's node did not send, and so must not see acknowledged.
+    injected_count: u64,
     /// Only the `Redial` event of this time is current.
     redial_time: Time,
     /// The arrival time of the last packet, which the next one may not pass.
@@ -92,6 +94,7 @@ impl Host {
             peer_slot,
             connection: ConnectionId::default(),
             is_connected: false,
+            injected_count: 0,
             redial_time: START_TIME,
             last_arrival: START_TIME,
         });
@@ -157,8 +160,9 @@ impl Host {
     }
 
     pub(super) fn send_frame(&mut self, slot: u32, mut frame: Frame) {
-        let Neighbour { firm, connection, is_connected, .. } = self.neighbours[slot as usize];
+        let Neighbour { firm, connection, is_connected, injected_count, .. } = self.neighbours[slot as usize];
         assert!(is_connected, "firm {} sends a frame to firm {firm} without a connection", self.firm);
+        frame.received_count = frame.received_count.saturating_sub(injected_count);
         if let Some(interceptor) = &mut self.interceptor {
             interceptor(self.now, Direction::Outgoing, firm, &mut frame);
         }
@@ -166,6 +170,16 @@ impl Host {
         self.traffic.sent_message_count += frame.messages.len() as u64;
         self.spend_time_on(&frame);
         self.send_packet(slot, connection, Payload::Frame(frame));
+    }
+
+    pub(super) fn inject_messages(&mut self, slot: u32, messages: Vec<Message>) {
+        let neighbour = &mut self.neighbours[slot as usize];
+        if neighbour.is_connected {
+            neighbour.injected_count += 1;
+            let sent_at = self.now - self.options.link_delay;
+            let frame = Frame { sent_at, min_transit: None, received_count: 0, needs_acknowledgement: false, messages };
+            self.receive_frame(slot, frame);
+        }
     }
 
     pub(super) fn handle_packet(&mut self, mut event: Event) {
@@ -206,7 +220,7 @@ impl Host {
 
     fn start_connection(&mut self, slot: u32, connection: ConnectionId) {
         let neighbour = &mut self.neighbours[slot as usize];
-        (neighbour.connection, neighbour.is_connected) = (connection, true);
+        (neighbour.connection, neighbour.is_connected, neighbour.injected_count) = (connection, true, 0);
         let is_remote = self.options.get_machine(neighbour.firm) != self.options.get_machine(self.firm);
         if let (Some(link), Some((node, now))) = (neighbour.link, self.get_node()) {
             node.handle_connected(now, link, is_remote);
@@ -235,7 +249,7 @@ impl Host {
     }
 
     fn spend_time_on(&mut self, frame: &Frame) {
-        self.busy_until = self.busy_until + self.options.frame_time;
+        self.busy_until = self.busy_until + self.options.cpu_times.frame;
         let traffic = &mut self.traffic;
         if self.now >= traffic.second_end {
             (traffic.second_end, traffic.second_message_count) = (self.now + Duration::from_secs(1), 0);

@@ -1,0 +1,78 @@
+//! Hosts that share processor cores. A runnable host waits for a core, first come first served, while its inputs pile up.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use sinbrook_protocol::Time;
+
+use super::START_TIME;
+use super::host::Host;
+use super::scheduler::{NEVER, Packets};
+
+/// The indexes below a length, ordered by a due time that can change.
+pub(super) struct DueQueue {
+    due_times: Vec<Time>,
+    /// An item that differs from `due_times` is obsolete. The first one never is.
+    heap: BinaryHeap<Reverse<(Time, u32)>>,
+}
+
+impl DueQueue {
+    pub fn new(due_times: impl Iterator<Item = Time>) -> Self {
+        let due_times: Vec<Time> = due_times.collect();
+        let items = due_times.iter().copied().zip(0..).filter(|(time, _)| *time != NEVER);
+        Self { heap: items.map(Reverse).collect(), due_times }
+    }
+
+    /// Returns the earliest due time, or [`NEVER`], with its index.
+    pub fn get_first(&self) -> (Time, usize) {
+        self.heap.peek().map_or((NEVER, 0), |&Reverse((time, index))| (time, index as usize))
+    }
+
+    pub fn set_due_time(&mut self, index: usize, due_time: Time) {
+        if std::mem::replace(&mut self.due_times[index], due_time) == due_time {
+            return;
+        }
+        while self.heap.peek().is_some_and(|&Reverse((time, first))| self.due_times[first as usize] != time) {
+            self.heap.pop();
+        }
+        if due_time != NEVER {
+            self.heap.push(Reverse((due_time, index as u32)));
+        }
+    }
+}
+
+pub(super) struct Machine {
+    pub hosts: Vec<Host>,
+    queue: DueQueue,
+    /// When each core is free, in ascending order.
+    core_free_times: Vec<Time>,
+}
+
+impl Machine {
+    pub fn new(hosts: Vec<Host>, core_count: usize) -> Self {
+        let queue = DueQueue::new(hosts.iter().map(Host::get_due_time));
+        Self { core_free_times: vec![START_TIME; core_count.min(hosts.len())], hosts, queue }
+    }
+
+    /// Returns when the next turn of any host begins.
+    pub fn get_due_time(&self) -> Time {
+        self.queue.get_first().0.max(self.core_free_times[0])
+    }
+
+    /// Applies a `change` that may schedule events at the host with `index`.
+    pub fn update_host<T>(&mut self, index: usize, change: impl FnOnce(&mut Host) -> T) -> T {
+        let result = change(&mut self.hosts[index]);
+        self.queue.set_due_time(index, self.hosts[index].get_due_time());
+        result
+    }
+
+    /// Runs every turn that begins before `end`, and appends the packets that they send.
+    pub fn run_until(&mut self, end: Time, packets: &mut Packets) {
+        while let now = self.get_due_time()
+            && now < end
+        {
+            self.core_free_times[0] = self.update_host(self.queue.get_first().1, |host| host.run_turn(now, packets));
+            self.core_free_times.sort_unstable();
+        }
+    }
+}
