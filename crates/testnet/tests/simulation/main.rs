@@ -1,4 +1,13 @@
 //! Fault tests of the real node in the simulator. `docs/promises.md` says which test covers which promise.
 
 mod campaign;
+mod cutoffs;
+mod dishonest_discovery;
+mod dishonest_lifts;
+mod dishonest_logs;
+mod fuzz;
 mod invariants;
+mod lifts;
+mod support;
+mod trustlines;
+mod workloads;

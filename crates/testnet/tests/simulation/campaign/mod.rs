@@ -8,6 +8,7 @@ mod splits;
 mod trade;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::ensure;
@@ -180,11 +181,15 @@ fn read_variable(name: &str, default: u64) -> u64 {
     std::env::var(name).map_or(default, |text| text.parse().unwrap_or_else(|_| panic!("{name} is not an integer")))
 }
 
+/// Returns the seeds that the environment selects.
+pub fn get_seeds() -> Range<u64> {
+    let first_seed = read_variable("FIRST_SEED", 0);
+    first_seed..first_seed + read_variable("SEED_COUNT", DEFAULT_SEED_COUNT)
+}
+
 #[test]
 fn random_faults_break_no_promise() {
-    let first_seed = read_variable("FIRST_SEED", 0);
-    let seeds = first_seed..first_seed + read_variable("SEED_COUNT", DEFAULT_SEED_COUNT);
-    let totals = seeds.into_par_iter().map(run_seed).reduce(Counts::new, |mut totals, counts| {
+    let totals = get_seeds().into_par_iter().map(run_seed).reduce(Counts::new, |mut totals, counts| {
         counts.into_iter().for_each(|(name, count)| *totals.entry(name).or_default() += count);
         totals
     });

@@ -1,0 +1,113 @@
+//! An initiator or a relay tells its two neighbours whatever it likes, at the worst times.
+
+use std::time::Duration;
+
+use rand::rngs::Xoshiro256PlusPlus as Random;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rayon::prelude::*;
+use sinbrook_protocol::Time;
+use sinbrook_protocol::identity::{LiftId, Secret};
+use sinbrook_protocol::lift::{Schedule, Verdict};
+use sinbrook_protocol::wire::{Frame, Message, Signal};
+use sinbrook_testnet::simulator::{Direction, FaultKind, Options};
+
+use crate::campaign::get_seeds;
+use crate::support::{Ring, SECOND, SimulationExt};
+
+const HOP_COUNT: u8 = 6;
+
+/// Returns the secret of the first lift, from an honest run with the same `options`.
+fn learn_secret(options: Options) -> Secret {
+    let mut ring = Ring::start(HOP_COUNT, options);
+    let withheld = ring.simulation.withhold(ring.get_firm(0), |_, message| matches!(message, Message::Lift(..)));
+    ring.simulation.run_until_condition(10 * SECOND, |_| !withheld.lock().unwrap().is_empty());
+    let (_, Message::Lift(_, Signal::Reveal(secret))) = withheld.lock().unwrap()[0] else { panic!("no reveal") };
+    secret
+}
+
+/// Makes the node at `position` neither send nor hear lift signals, so that the test can speak for it.
+fn mute_signals(ring: &mut Ring, position: u8) {
+    let drop_signals = |_, _: Direction, _, frame: &mut Frame| {
+        frame.messages.retain(|message| !matches!(message, Message::Lift(..)));
+    };
+    ring.simulation.set_interceptor(ring.get_firm(position), Some(Box::new(drop_signals)));
+}
+
+fn send_signal(ring: &mut Ring, time: Time, [sender, receiver]: [u8; 2], lift_id: LiftId, signal: Signal) {
+    let (sender, receiver) = (ring.get_firm(sender), ring.get_firm(receiver));
+    let time = time.max(ring.simulation.get_time());
+    ring.simulation.inject_messages(time, sender, receiver, vec![Message::Lift(lift_id, signal)]);
+}
+
+fn draw_time(random: &mut Random, schedule: Schedule) -> Time {
+    let schedule = Schedule { position: random.random_range(0..HOP_COUNT), ..schedule };
+    let times = [
+        schedule.start + SECOND / 4,
+        schedule.get_reveal_deadline(),
+        schedule.get_reveal_cutoff(),
+        schedule.get_forward_cutoff(),
+        schedule.get_deadline(),
+    ];
+    times.choose(random).unwrap().shift(random.random_range(-150_000..150_000))
+}
+
+/// Returns the positions, other than the liar and its neighbours, that gave up a receivable and kept their payable.
+fn list_losers(ring: &Ring, liar: u8) -> Vec<u8> {
+    let positions = (liar + 2..liar + HOP_COUNT - 1).map(|position| position % HOP_COUNT);
+    positions.filter(|&position| ring.is_cancelled(position) && !ring.is_cancelled(position + HOP_COUNT - 1)).collect()
+}
+
+fn run_liar(seed: u64) {
+    let mut random = Random::seed_from_u64(seed);
+    let options = Options { seed, ..Options::default() };
+    let secret = learn_secret(options);
+    let mut ring = Ring::start(HOP_COUNT, options);
+    // A relay knows the secret only if the initiator is its accomplice, so the initiator's role is the stronger one.
+    let liar = if random.random() { 0 } else { random.random_range(1..HOP_COUNT) };
+    mute_signals(&mut ring, liar);
+    let schedule = ring.run_until_reserved(0);
+    let verdicts = [Verdict::Abort, Verdict::PunctualAbort, Verdict::Commit(secret), Verdict::LateCommit(secret)];
+    let mut signals = vec![Signal::Reveal(secret), Signal::Cancel, Signal::Poll];
+    signals.extend(verdicts.map(|verdict| Signal::Decided(verdict, None)));
+    let mut time = draw_time(&mut random, schedule);
+    for _ in 0..random.random_range(1..=4) {
+        time =
+            if random.random() { draw_time(&mut random, schedule) } else { time.shift(random.random_range(0..50_000)) };
+        let receiver = liar + if random.random() { 1 } else { HOP_COUNT - 1 };
+        let signal = *signals.choose(&mut random).unwrap();
+        // Before this, an honest initiator has not revealed, and no relay can know the secret.
+        let earliest_time = if liar == 0 { schedule.start } else { schedule.start + SECOND / 2 };
+        send_signal(&mut ring, time.max(earliest_time), [liar, receiver], secret.get_lift_id(), signal);
+    }
+    ring.simulation.run_for(SECOND / 2);
+    ring.disable_clearing();
+    ring.simulation.run_until(schedule.get_deadline() + 10 * SECOND);
+    for edge in (liar + 1..liar + HOP_COUNT - 1).map(|edge| edge % HOP_COUNT) {
+        assert_eq!(ring.find_reservation(edge), None, "seed {seed}: the liar holds an edge between honest firms");
+    }
+    assert_eq!(list_losers(&ring, liar), Vec::<u8>::new(), "seed {seed}");
+}
+
+#[test]
+fn lying_initiator_or_relay_takes_nothing_from_a_reachable_firm_with_honest_neighbours() {
+    get_seeds().into_par_iter().for_each(run_liar);
+}
+
+/// This is the first limit in `docs/promises.md`. It shows that `list_losers` can fail, and whom the limit affects.
+#[test]
+fn liar_can_split_only_a_firm_that_pauses_for_two_seconds_at_that_moment() {
+    for (pause, expected_losers) in [(Duration::from_millis(1800), vec![]), (3 * SECOND, vec![3])] {
+        let secret = learn_secret(Options::default());
+        let mut ring = Ring::start(HOP_COUNT, Options::default());
+        mute_signals(&mut ring, 0);
+        ring.run_until_reserved(HOP_COUNT - 1);
+        ring.disable_clearing();
+        ring.simulation.start_fault(FaultKind::Pause(ring.get_firm(3)), pause);
+        let now = ring.simulation.get_time();
+        send_signal(&mut ring, now, [0, 1], secret.get_lift_id(), Signal::Cancel);
+        send_signal(&mut ring, now, [0, HOP_COUNT - 1], secret.get_lift_id(), Signal::Reveal(secret));
+        ring.simulation.run_for(10 * SECOND);
+        assert_eq!(list_losers(&ring, 0), expected_losers);
+    }
+}

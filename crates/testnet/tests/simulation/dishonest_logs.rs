@@ -1,0 +1,263 @@
+//! A neighbour tries to forge, reorder, replay or roll back entries. It signs whatever it likes with its own key.
+
+use sinbrook_protocol::discovery::ClaimId;
+use sinbrook_protocol::identity::{Authenticator, Secret};
+use sinbrook_protocol::lift::Verdict;
+use sinbrook_protocol::node::NodeOptions;
+use sinbrook_protocol::storage::{Archive, Snapshot, StoredEntry};
+use sinbrook_protocol::trustline::{
+    DocumentBody, DocumentKey, DocumentRecord, Entry, Head, Operation, Origin, Outcome, Reserve, Settle, Side, Sides,
+    SignedHead,
+};
+use sinbrook_protocol::wire::{Frame, Message};
+use sinbrook_protocol::{Amount, Identity, LinkId, Node, Signer, Time, TrustlineId};
+use sinbrook_testnet::simulator::{CrashKind, Direction, FaultKind, Simulation, build_invoice};
+
+use crate::invariants::REST_TIMEOUT;
+use crate::support::{DEBT, LIMIT, QUEUED, SAVED, SECOND, SimulationExt, build_pair};
+
+const SECRET: Secret = Secret([9; 32]);
+
+/// A trustline on which each side has invoiced the other, and the victim owes [`DEBT`].
+struct Attack {
+    simulation: Simulation,
+    attacker: u32,
+    victim: u32,
+}
+
+impl Attack {
+    fn new(attacker_side: Side) -> Self {
+        let (mut simulation, attacker, victim) = build_pair(attacker_side);
+        assert_eq!(simulation.request(attacker, victim, build_invoice("1", DEBT + Amount(100))), SAVED);
+        assert_eq!(simulation.request(victim, attacker, build_invoice("1", Amount(100))), SAVED);
+        simulation.run_until_idle(REST_TIMEOUT);
+        Self { simulation, attacker, victim }
+    }
+
+    fn get_head(&self) -> Head {
+        self.simulation.get_view(self.victim, self.attacker).record.state.head
+    }
+
+    fn read_log(&self) -> Vec<StoredEntry> {
+        self.simulation.get_disk(self.victim).read_entries(LinkId(0), 1).collect()
+    }
+
+    fn build_entry(&self, origin: Origin, operation: Operation) -> Entry {
+        Entry { booked_at: self.simulation.get_time(), origin, operation }
+    }
+
+    fn sign_head(&self, head: Head) -> SignedHead {
+        let message = head.get_signed_message(self.simulation.get_view(self.victim, self.attacker).id);
+        SignedHead { head, signature: self.simulation.get_signer(self.attacker).sign(&message) }
+    }
+
+    /// Returns a batch with a valid signature that continues the log after `head`.
+    fn build_batch(&self, head: Head, entries: Vec<Entry>) -> Message {
+        let signature = self.sign_head(entries.iter().fold(head, |head, entry| head.chain_entry(entry))).signature;
+        Message::Entries { first_sequence: head.entry_count + 1, entries, signature }
+    }
+
+    fn build_reserve(&self, secret: Secret, amount: Amount) -> Operation {
+        Operation::Reserve(Reserve {
+            lift_id: secret.get_lift_id(),
+            amount,
+            position: 0,
+            hop_count: 3,
+            extension_seconds: 0,
+            start_times: Sides([self.simulation.get_time(); 2]),
+            claim_id: ClaimId(0),
+            plan_epoch: 0,
+        })
+    }
+
+    /// Makes the follower propose two invoices, and returns them as entries without appending them.
+    fn collect_proposals(&mut self) -> Vec<Entry> {
+        let withheld = self.simulation.withhold(self.victim, |_, message| matches!(message, Message::Propose { .. }));
+        for number in ["2", "3"] {
+            self.simulation.submit(Time::default(), self.victim, self.attacker, build_invoice(number, Amount(100)));
+        }
+        self.simulation.run_for(SECOND / 10);
+        self.simulation.set_interceptor(self.victim, None);
+        let build_entry = |(_, message)| match message {
+            Message::Propose { nonce, authenticator, operation } => {
+                self.build_entry(Origin::Follower { nonce, authenticator }, operation)
+            }
+            _ => unreachable!(),
+        };
+        withheld.lock().unwrap().drain(..).map(build_entry).collect()
+    }
+
+    fn send(&mut self, messages: Vec<Message>) {
+        self.simulation.inject_messages(self.simulation.get_time(), self.attacker, self.victim, messages);
+        self.simulation.run_for(SECOND / 1000);
+    }
+
+    /// The victim must refuse `message` for the `expected` cause and keep its log, which then goes on as before.
+    #[track_caller]
+    fn assert_refused(mut self, message: Message, expected: &str) {
+        let head = self.get_head();
+        self.send(vec![message]);
+        let accusation = self.simulation.get_accusation(self.victim, self.attacker).expect("the victim objects");
+        assert!(accusation.contains(expected), "{accusation}");
+        assert_eq!(self.get_head(), head);
+        self.simulation.run_until_idle(REST_TIMEOUT);
+        assert_eq!(self.simulation.request(self.victim, self.attacker, build_invoice("later", Amount(1))), SAVED);
+    }
+
+    #[track_caller]
+    fn assert_entries_refused(self, entries: Vec<Entry>, expected: &str) {
+        let batch = self.build_batch(self.get_head(), entries);
+        self.assert_refused(batch, expected);
+    }
+}
+
+fn set_invoice_amount(entry: &mut Entry, new_amount: Amount) {
+    if let Operation::Document(document) = &mut entry.operation
+        && let DocumentBody::Invoice { amount, .. } = &mut document.body
+    {
+        *amount = new_amount;
+    }
+}
+
+#[test]
+fn sequencer_cannot_alter_reorder_or_replay_the_followers_entries() {
+    let mut attack = Attack::new(Side::Sequencer);
+    let mut entries = attack.collect_proposals();
+    set_invoice_amount(&mut entries[0], Amount(1));
+    attack.assert_entries_refused(entries, "did not make");
+
+    let mut attack = Attack::new(Side::Sequencer);
+    let entries = attack.collect_proposals();
+    attack.assert_entries_refused(entries.into_iter().rev().collect(), "is not new");
+
+    let attack = Attack::new(Side::Sequencer);
+    let entry = attack.read_log().pop().unwrap().entry;
+    attack.assert_entries_refused(vec![entry], "is not new");
+}
+
+#[test]
+fn sequencer_cannot_exceed_a_limit_or_reserve_more_than_the_debt() {
+    let attack = Attack::new(Side::Sequencer);
+    let entry = attack.build_entry(Origin::Sequencer, Operation::Document(build_invoice("2", LIMIT)));
+    attack.assert_entries_refused(vec![entry], "exceeds the limit");
+
+    let attack = Attack::new(Side::Sequencer);
+    let entry = attack.build_entry(Origin::Sequencer, attack.build_reserve(SECRET, DEBT + Amount(1)));
+    attack.assert_entries_refused(vec![entry], "exceeds the debt");
+}
+
+#[test]
+fn sequencer_cannot_settle_without_the_followers_verdict() {
+    let attack = Attack::new(Side::Sequencer);
+    let (outcome, follower_verdict) = (Outcome::Committed(SECRET), Verdict::Commit(SECRET));
+    let settle = Settle { lift_id: SECRET.get_lift_id(), outcome, follower_verdict, consent: Authenticator([0; 16]) };
+    let operations = [attack.build_reserve(SECRET, DEBT), Operation::Settle(settle)];
+    let entries = operations.map(|operation| attack.build_entry(Origin::Sequencer, operation));
+    attack.assert_entries_refused(entries.into(), "did not make");
+}
+
+#[test]
+fn sequencer_cannot_roll_back_or_skip_its_signature() {
+    let attack = Attack::new(Side::Sequencer);
+    let entry = attack.build_entry(Origin::Sequencer, Operation::Document(build_invoice("2", Amount(1))));
+    let fork = attack.build_batch(attack.read_log()[2].get_head(), vec![entry.clone()]);
+    attack.assert_refused(fork, "after entry 4");
+
+    let attack = Attack::new(Side::Sequencer);
+    let signature = attack.sign_head(attack.get_head()).signature;
+    attack.assert_refused(Message::Entries { first_sequence: 5, entries: vec![entry], signature }, "signature");
+}
+
+#[test]
+fn sequencer_cannot_fetch_one_batch_over_and_over() {
+    let mut attack = Attack::new(Side::Sequencer);
+    let (attacker, victim) = (attack.attacker, attack.victim);
+    attack.simulation.withhold(attacker, |_, message| !matches!(message, Message::Hello { .. }));
+    attack.simulation.start_fault(FaultKind::ResetConnection(attacker, victim), SECOND);
+    attack.simulation.run_for(SECOND);
+    assert!(attack.simulation.get_view(victim, attacker).is_connected);
+    attack.simulation.set_interceptor(attacker, None);
+    attack.send(vec![Message::Fetch { first_sequence: 1 }]);
+    attack.assert_refused(Message::Fetch { first_sequence: 1 }, "asked for entry 1");
+}
+
+#[test]
+fn follower_cannot_acknowledge_what_was_not_sent_or_propose_a_settlement() {
+    let attack = Attack::new(Side::Follower);
+    let head = attack.sign_head(Head { entry_count: 5, ..attack.get_head() });
+    attack.assert_refused(Message::Acknowledge(head), "was not sent");
+
+    let (lift_id, authenticator) = (SECRET.get_lift_id(), Authenticator([0; 16]));
+    let settle =
+        Settle { lift_id, outcome: Outcome::Aborted, follower_verdict: Verdict::Abort, consent: authenticator };
+    let proposal = Message::Propose { nonce: 9, authenticator, operation: Operation::Settle(settle) };
+    Attack::new(Side::Follower).assert_refused(proposal, "proposed a settlement");
+}
+
+#[test]
+fn neighbour_cannot_feed_a_forged_history_to_an_empty_disk() {
+    for attacker_side in Side::ALL {
+        let Attack { mut simulation, attacker, victim } = Attack::new(attacker_side);
+        let trustline = simulation.get_view(victim, attacker).id;
+        let signer = simulation.get_signer(attacker);
+        let forge = move |_, direction, _, frame: &mut Frame| {
+            for message in frame.messages.iter_mut().filter(|_| direction == Direction::Outgoing) {
+                if let Message::Entries { entries, signature, .. } = message {
+                    // The last entry is the victim's invoice.
+                    set_invoice_amount(entries.last_mut().unwrap(), Amount(1));
+                    let head =
+                        entries.iter().fold(Head::from_trustline(trustline), |head, next| head.chain_entry(next));
+                    *signature = signer.sign(&head.get_signed_message(trustline));
+                }
+            }
+        };
+        simulation.set_interceptor(attacker, Some(Box::new(forge)));
+        simulation.start_fault(FaultKind::Crash(victim, CrashKind::EmptyDisk), SECOND);
+        assert_eq!(simulation.request(victim, attacker, build_invoice("2", Amount(1))), QUEUED);
+        simulation.run_for(10 * SECOND);
+        let view = simulation.get_view(victim, attacker);
+        assert!(!view.has_caught_up && view.violation.is_some() && view.record.state.head.entry_count == 0);
+    }
+}
+
+#[test]
+fn neighbour_can_hold_only_its_quota_of_reservations() {
+    let mut attack = Attack::new(Side::Follower);
+    // The attacker's own node never learns of the reservations, so it gives no verdict.
+    let authenticator = Authenticator([0; 16]);
+    let propose = |index: u8| {
+        let operation = attack.build_reserve(Secret([index; 32]), Amount(1));
+        Message::Propose { nonce: 10 + u64::from(index), authenticator, operation }
+    };
+    attack.send((0..200).map(propose).collect());
+    attack.simulation.run_for(SECOND);
+    assert_eq!(attack.read_log().len(), 4 + 64);
+}
+
+struct EmptyArchive;
+
+impl Archive for EmptyArchive {
+    fn find_document(&self, _: LinkId, _: &DocumentKey) -> Option<DocumentRecord> {
+        None
+    }
+
+    fn read_entries(&self, _: LinkId, _: u64, _: usize) -> Vec<StoredEntry> {
+        Vec::new()
+    }
+}
+
+#[test]
+fn stranger_is_not_admitted_even_with_a_stolen_credential() {
+    let [own, peer, stranger] = [1, 2, 3].map(|seed| Identity::from_seed([seed; 32]));
+    let sign_credential = |signer: &Identity, holder: &Identity| {
+        let trustline = TrustlineId::from_keys(own.get_public_key(), holder.get_public_key());
+        let head = Head::from_trustline(trustline);
+        SignedHead { head, signature: signer.sign(&head.get_signed_message(trustline)) }
+    };
+    let options = NodeOptions { seed: [0; 32], is_clearing_enabled: false };
+    let mut node = Node::new(Time(0), options, Box::new(own.clone()), Box::new(EmptyArchive), Snapshot::default());
+    for credential in [None, Some(sign_credential(&stranger, &stranger)), Some(sign_credential(&own, &peer))] {
+        assert_eq!(node.admit_peer(stranger.get_public_key(), credential.as_ref()), None);
+    }
+    assert_eq!(node.admit_peer(peer.get_public_key(), Some(&sign_credential(&own, &peer))), Some(LinkId(0)));
+}

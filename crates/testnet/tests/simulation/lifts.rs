@@ -1,0 +1,176 @@
+//! One lift, with a fault at each position and step.
+
+use std::time::Duration;
+
+use rayon::prelude::*;
+use sinbrook_protocol::Amount;
+use sinbrook_protocol::trustline::{Document, DocumentBody};
+use sinbrook_testnet::simulator::{CrashKind, FaultKind, Options, Simulation, build_invoice};
+
+use crate::invariants::REST_TIMEOUT;
+use crate::support::{DEBT, LIMIT, QUEUED, Ring, SAVED, SECOND, SimulationExt, add_loop, is_refusal};
+
+/// Longer than every deadline of a small loop.
+const LONG_OUTAGE: Duration = Duration::from_secs(300);
+
+/// Calls `interrupt` with each position of a loop, after each step that its firm takes until the lift is over.
+fn sweep_lift(hop_count: u8, options: Options, interrupt: impl Fn(&mut Ring, u8) + Sync) {
+    (0..hop_count).into_par_iter().for_each(|position| {
+        for step_count in 0.. {
+            let mut ring = Ring::start(hop_count, options);
+            let firm = ring.get_firm(position);
+            if !(0..step_count).all(|_| ring.simulation.run_step(firm))
+                || (0..hop_count).all(|edge| ring.is_cancelled(edge))
+            {
+                return assert!(step_count > 4);
+            }
+            interrupt(&mut ring, position);
+        }
+    });
+}
+
+/// Fails one firm for `duration`. The other edges must be free within 10 s, and no lift may be split.
+fn assert_fault_is_contained(ring: &mut Ring, position: u8, kind: FaultKind, duration: Duration) {
+    ring.simulation.start_fault(kind, duration);
+    ring.simulation.run_for(10 * SECOND);
+    for edge in (position + 1..position + ring.hop_count - 1).map(|edge| edge % ring.hop_count) {
+        assert_eq!(ring.find_reservation(edge), None, "edge {edge}, {:?}", ring.simulation.get_faults());
+    }
+    assert_eq!(ring.simulation.assert_promises(&[]).total_debt, Amount::ZERO);
+}
+
+#[test]
+fn twelve_hop_lift_survives_a_pause_at_each_position_and_step() {
+    sweep_lift(12, Options::default(), |ring, position| {
+        assert_fault_is_contained(ring, position, FaultKind::Pause(ring.get_firm(position)), 30 * SECOND);
+    });
+}
+
+#[test]
+fn one_node_that_is_away_past_every_deadline_never_splits_a_lift() {
+    let faults: [fn(u32) -> FaultKind; 4] = [
+        FaultKind::Pause,
+        |firm| FaultKind::Partition([firm].into()),
+        |firm| FaultKind::Crash(firm, CrashKind::PowerLoss),
+        |firm| FaultKind::Crash(firm, CrashKind::EmptyDisk),
+    ];
+    for build_fault in faults {
+        sweep_lift(5, Options::default(), |ring, position| {
+            assert_fault_is_contained(ring, position, build_fault(ring.get_firm(position)), LONG_OUTAGE);
+        });
+    }
+}
+
+#[test]
+fn node_that_returns_to_the_disk_of_any_earlier_step_never_splits_a_lift() {
+    for lost_step_count in [1, 3, 6] {
+        sweep_lift(4, Options::default(), |ring, position| {
+            let firm = ring.get_firm(position);
+            let backup = ring.simulation.take_backup(firm);
+            (0..lost_step_count).for_each(|_| _ = ring.simulation.run_step(firm));
+            assert_fault_is_contained(ring, position, FaultKind::Crash(firm, CrashKind::OldDisk(backup)), 20 * SECOND);
+        });
+    }
+}
+
+#[test]
+fn clocks_that_differ_by_minutes_and_step_during_a_lift_split_nobody() {
+    for step in [-600_000_000, 600_000_000] {
+        sweep_lift(4, Options { max_clock_offset: 300 * SECOND, ..Options::default() }, |ring, position| {
+            let firm = ring.get_firm(position);
+            ring.simulation.start_fault(FaultKind::ClockStep(firm, step), Duration::ZERO);
+            // The restart moves the step into the clock that the deadlines use.
+            ring.simulation.start_fault(FaultKind::Crash(firm, CrashKind::Kill), SECOND);
+            ring.simulation.run_until_idle(REST_TIMEOUT);
+            let debts = (0..4).map(|edge| ring.is_cancelled(edge));
+            assert_eq!(debts.collect::<Vec<_>>(), [true; 4]);
+        });
+    }
+}
+
+/// Returns a 6-hop loop in which positions 2 and 4 fail for `durations` once every edge is reserved.
+fn fail_two_nodes(build_fault: fn(u32) -> FaultKind, durations: [Duration; 2]) -> (Ring, [u32; 2]) {
+    let mut ring = Ring::start(6, Options::default());
+    ring.run_until_reserved(5);
+    let firms = [2, 4].map(|position| ring.get_firm(position));
+    for (firm, duration) in firms.into_iter().zip(durations) {
+        ring.simulation.start_fault(build_fault(firm), duration);
+    }
+    (ring, firms)
+}
+
+#[test]
+fn two_failures_that_end_within_120_seconds_split_nobody() {
+    let (mut ring, _) = fail_two_nodes(FaultKind::Pause, [100 * SECOND, 119 * SECOND]);
+    assert_eq!(ring.simulation.assert_promises(&[]).aborted_lift_count, 0);
+}
+
+#[test]
+fn node_between_two_failed_neighbours_keeps_its_net_position() {
+    // Position 3 has no other peers, so it cannot tell their failure from being cut off itself.
+    let (mut ring, firms) =
+        fail_two_nodes(|firm| FaultKind::Crash(firm, CrashKind::Kill), [LONG_OUTAGE, 2 * LONG_OUTAGE]);
+    assert_eq!(ring.simulation.assert_promises(&firms).splits.len(), 2);
+}
+
+#[test]
+fn outage_past_the_deadline_splits_only_the_unreachable_nodes_and_they_report_it() {
+    let mut ring = Ring::start(7, Options::default());
+    ring.run_until_reserved(6);
+    let firms = [2, 5].map(|position| ring.get_firm(position));
+    ring.simulation.start_fault(FaultKind::Partition([firms[0]].into()), LONG_OUTAGE);
+    ring.simulation.start_fault(FaultKind::Pause(firms[1]), LONG_OUTAGE + 20 * SECOND);
+    assert_eq!(ring.simulation.assert_promises(&firms).splits.len(), 2);
+}
+
+#[test]
+fn credit_is_not_reused_while_a_late_commit_can_arrive() {
+    let mut ring = Ring::start(6, Options::default());
+    ring.run_until_reserved(5);
+    let (creditor, debtor) = (ring.get_firm(2), ring.get_firm(3));
+    for position in [1, 4] {
+        ring.simulation.start_fault(FaultKind::Pause(ring.get_firm(position)), 60 * SECOND);
+    }
+    // Each of these fits the limit for only one outcome of the open reservation.
+    let simulation = &mut ring.simulation;
+    assert_eq!(simulation.request(creditor, debtor, build_invoice("if committed", LIMIT)), QUEUED);
+    assert_eq!(simulation.request(debtor, creditor, build_invoice("if aborted", LIMIT + DEBT)), QUEUED);
+    assert_eq!(simulation.request(creditor, debtor, build_invoice("either way", Amount(1))), SAVED);
+    assert!(is_refusal(&simulation.request(creditor, debtor, build_invoice("neither way", LIMIT + DEBT))));
+    simulation.assert_promises(&[]);
+}
+
+#[test]
+fn lift_resolves_on_a_trustline_that_closes_at_any_step() {
+    sweep_lift(3, Options::default(), |ring, position| {
+        let (firm, peer) = (ring.get_firm(position), ring.get_firm(position + 1));
+        let close = Document { number: "close".into(), body: DocumentBody::Close };
+        assert_eq!(ring.simulation.request(firm, peer, close), SAVED);
+        assert!(is_refusal(&ring.simulation.request(firm, peer, build_invoice("late", DEBT))));
+        assert_eq!(ring.simulation.assert_promises(&[]).total_debt, Amount::ZERO);
+    });
+}
+
+#[test]
+fn silent_neighbour_leaves_the_plan() {
+    let mut simulation = Simulation::new(5, Options::default());
+    add_loop(&mut simulation, &[0, 1, 2]);
+    add_loop(&mut simulation, &[0, 3, 4]);
+    simulation.run_until_idle(REST_TIMEOUT);
+    simulation.enable_clearing();
+    simulation.run_for(Duration::from_millis(25));
+    simulation.start_fault(FaultKind::Partition([1].into()), LONG_OUTAGE);
+    simulation.run_for(60 * SECOND);
+    assert_eq!((simulation.get_debt(3, 0), simulation.get_debt(1, 0)), (Amount::ZERO, DEBT));
+    assert!(!simulation.get_view(0, 1).is_connected);
+    let history = simulation.assert_promises(&[]);
+    assert_eq!((history.total_debt, history.aborted_lift_count), (Amount::ZERO, 0));
+}
+
+#[test]
+fn round_trip_of_500_ms_slows_clearing_but_does_not_stop_it() {
+    for hop_count in [3, 12, 30] {
+        let mut ring = Ring::start(hop_count, Options { link_delay: Duration::from_millis(250), ..Options::default() });
+        assert_eq!(ring.simulation.assert_promises(&[]).total_debt, Amount::ZERO, "{hop_count} hops");
+    }
+}

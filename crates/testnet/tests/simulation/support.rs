@@ -1,0 +1,172 @@
+//! Small networks for directed tests, and ways to step through them.
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use sinbrook_protocol::Amount;
+use sinbrook_protocol::lift::Schedule;
+use sinbrook_protocol::node::{DocumentState, SubmitError, TrustlineView};
+use sinbrook_protocol::trustline::{Document, Reservation, Reserve, Side};
+use sinbrook_protocol::wire::{Frame, Message};
+use sinbrook_testnet::checker::{FaultHistory, HistoryReport, check_history};
+use sinbrook_testnet::simulator::{Direction, Fault, FaultKind, Options, Reply, Simulation, build_invoice};
+
+use crate::invariants::{REST_TIMEOUT, check_at_rest};
+
+pub const SECOND: Duration = Duration::from_secs(1);
+/// The debt on each edge of a ring.
+pub const DEBT: Amount = Amount(10_000);
+/// The limit of each direction of every trustline.
+pub const LIMIT: Amount = Amount(15_000);
+pub const SAVED: Reply = Reply::Answered(Ok(DocumentState::Saved));
+pub const QUEUED: Reply = Reply::Answered(Ok(DocumentState::Queued));
+
+/// Shorthands for a test's actions, which all begin at the current time.
+pub trait SimulationExt {
+    /// Returns the view that the running node of `firm` has of its trustline with `peer`.
+    fn get_view(&self, firm: u32, peer: u32) -> TrustlineView<'_>;
+    fn start_fault(&mut self, kind: FaultKind, duration: Duration);
+    /// Submits `document` and waits for the first answer.
+    fn request(&mut self, firm: u32, peer: u32, document: Document) -> Reply;
+    /// Runs until `firm` has sent a frame, received a message or started a write. Returns false if it never does.
+    fn run_step(&mut self, firm: u32) -> bool;
+    /// Makes `firm` withhold the outgoing messages that `is_withheld` selects by recipient, and collects them.
+    fn withhold(&mut self, firm: u32, is_withheld: impl Fn(u32, &Message) -> bool + Send + 'static) -> Withheld;
+    /// Runs until silence, and asserts every invariant. Only `unreachable_firms` may be split.
+    fn assert_promises(&mut self, unreachable_firms: &[u32]) -> HistoryReport;
+}
+
+/// Messages with their recipients.
+pub type Withheld = Arc<Mutex<Vec<(u32, Message)>>>;
+
+impl SimulationExt for Simulation {
+    fn get_view(&self, firm: u32, peer: u32) -> TrustlineView<'_> {
+        self.get_node(firm).unwrap().get_trustline(self.get_link(firm, peer).unwrap())
+    }
+
+    fn start_fault(&mut self, kind: FaultKind, duration: Duration) {
+        self.add_fault(Fault { start: self.get_time(), duration, kind });
+    }
+
+    fn request(&mut self, firm: u32, peer: u32, document: Document) -> Reply {
+        let index = self.submit(self.get_time(), firm, peer, document);
+        let get_reply = |simulation: &Self| simulation.get_submissions(firm)[index].reply.clone();
+        self.run_until_condition(REST_TIMEOUT, |simulation| matches!(get_reply(simulation), Reply::Answered(_)));
+        get_reply(self)
+    }
+
+    fn run_step(&mut self, firm: u32) -> bool {
+        let count_steps = |simulation: &Self| -> u64 {
+            let runs = simulation.get_statistics(firm);
+            runs.map(|run| run.sent_frame_count + run.received_message_count + run.commit_count).sum()
+        };
+        let earlier_count = count_steps(self);
+        self.run_until_condition(REST_TIMEOUT, |simulation| count_steps(simulation) > earlier_count)
+    }
+
+    fn withhold(&mut self, firm: u32, is_withheld: impl Fn(u32, &Message) -> bool + Send + 'static) -> Withheld {
+        let withheld = Withheld::default();
+        let collected = Arc::clone(&withheld);
+        let intercept = move |_, direction, peer, frame: &mut Frame| {
+            let is_selected = |message: &mut Message| direction == Direction::Outgoing && is_withheld(peer, message);
+            collected.lock().unwrap().extend(frame.messages.extract_if(.., is_selected).map(|message| (peer, message)));
+        };
+        self.set_interceptor(firm, Some(Box::new(intercept)));
+        withheld
+    }
+
+    #[track_caller]
+    fn assert_promises(&mut self, unreachable_firms: &[u32]) -> HistoryReport {
+        let healed_at = self.get_faults().iter().map(Fault::get_end).max().unwrap_or_default();
+        self.run_until(healed_at);
+        self.run_until_idle(REST_TIMEOUT);
+        let faults = FaultHistory { unreachable_firms: unreachable_firms.iter().copied().collect(), healed_at };
+        let history = check_history(&self.summarize_logs(), &faults);
+        if let Err(error) = check_at_rest(self, &history) {
+            panic!("{error}, with {:?}", self.get_faults());
+        }
+        history
+    }
+}
+
+/// Returns whether `reply` refuses a document.
+pub fn is_refusal(reply: &Reply) -> bool {
+    matches!(reply, Reply::Answered(Err(SubmitError::Rejected(_))))
+}
+
+/// Returns two firms with an open trustline, and the firm that has `side` followed by its peer.
+pub fn build_pair(side: Side) -> (Simulation, u32, u32) {
+    let mut simulation = Simulation::new(2, Options { repeats_queued_documents: false, ..Options::default() });
+    simulation.open_trustline([0, 1], [LIMIT; 2]);
+    assert!(simulation.run_until_idle(REST_TIMEOUT));
+    let firm = u32::from(simulation.get_view(0, 1).side != side);
+    (simulation, firm, 1 - firm)
+}
+
+/// Opens a trustline from each of `firms` to the next, and back to the first, on which the next firm owes [`DEBT`].
+pub fn add_loop(simulation: &mut Simulation, firms: &[u32]) {
+    for (&creditor, &debtor) in firms.iter().zip(firms.iter().cycle().skip(1)) {
+        simulation.open_trustline([creditor, debtor], [LIMIT; 2]);
+        simulation.submit(simulation.get_time(), creditor, debtor, build_invoice("loop", DEBT));
+    }
+}
+
+/// A loop of firms whose first lift has just been started.
+pub struct Ring {
+    pub simulation: Simulation,
+    pub hop_count: u8,
+    initiator: u32,
+}
+
+impl Ring {
+    pub fn start(hop_count: u8, options: Options) -> Self {
+        let firms: Vec<u32> = (0..hop_count.into()).collect();
+        let mut simulation = Simulation::new(hop_count.into(), Options { repeats_queued_documents: false, ..options });
+        add_loop(&mut simulation, &firms);
+        assert!(simulation.run_until_idle(REST_TIMEOUT));
+        simulation.enable_clearing();
+        let find_initiator = |simulation: &Simulation| {
+            firms.iter().copied().find(|&firm| simulation.get_statistics(firm).any(|run| run.started_lift_count > 0))
+        };
+        simulation.run_until_condition(REST_TIMEOUT, |simulation| find_initiator(simulation).is_some());
+        Self { initiator: find_initiator(&simulation).expect("a lift starts"), simulation, hop_count }
+    }
+
+    /// Returns the firm at `position` of the first lift, counted around the loop.
+    pub fn get_firm(&self, position: u8) -> u32 {
+        (self.initiator + u32::from(position)) % u32::from(self.hop_count)
+    }
+
+    /// Returns the open reservation on the downstream edge of `position`, as its creditor has it.
+    pub fn find_reservation(&self, position: u8) -> Option<Reservation> {
+        let view = self.simulation.get_view(self.get_firm(position), self.get_firm(position + 1));
+        view.record.state.reservations.first().copied()
+    }
+
+    /// Runs until the downstream edge of `position` is reserved, and returns that firm's schedule.
+    pub fn run_until_reserved(&mut self, position: u8) -> Schedule {
+        let (firm, peer) = (self.get_firm(position), self.get_firm(position + 1));
+        let is_reserved =
+            |simulation: &Simulation| !simulation.get_view(firm, peer).record.state.reservations.is_empty();
+        assert!(self.simulation.run_until_condition(REST_TIMEOUT, is_reserved));
+        let Reserve { start_times, hop_count, extension_seconds, .. } =
+            self.find_reservation(position).unwrap().reserve;
+        Schedule {
+            start: start_times[self.simulation.get_view(firm, peer).side],
+            position,
+            hop_count,
+            extension_seconds,
+        }
+    }
+
+    /// Returns whether the debt on the downstream edge of `position` is cancelled.
+    pub fn is_cancelled(&self, position: u8) -> bool {
+        self.simulation.get_debt(self.get_firm(position + 1), self.get_firm(position)) == Amount::ZERO
+    }
+
+    /// Keeps further lifts from starting. Every edge that the first one needs must be reserved already.
+    pub fn disable_clearing(&mut self) {
+        let now = self.simulation.get_time();
+        (0..self.hop_count.into()).for_each(|firm| self.simulation.set_clearing(now, firm, false));
+    }
+}

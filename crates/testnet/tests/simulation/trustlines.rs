@@ -1,0 +1,160 @@
+//! One trustline under lost disks, broken connections and full queues.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use sinbrook_protocol::Amount;
+use sinbrook_protocol::node::DocumentState;
+use sinbrook_protocol::trustline::{Document, DocumentBody, Operation, Rejection, Side, Terms};
+use sinbrook_testnet::simulator::{CrashKind, FaultKind, Reply, Simulation, build_invoice};
+
+use crate::invariants::{REST_TIMEOUT, has_answered_all};
+use crate::support::{LIMIT, QUEUED, SAVED, SECOND, SimulationExt, build_pair, is_refusal};
+
+const CENT: Amount = Amount(1);
+
+/// Makes both firms send one invoice for each of `numbers`.
+fn send_invoices(simulation: &mut Simulation, numbers: Range<u32>) {
+    for (number, firm) in numbers.flat_map(|number| [(number, 0), (number, 1)]) {
+        simulation.submit(simulation.get_time(), firm, 1 - firm, build_invoice(number, CENT));
+    }
+}
+
+fn list_numbers(simulation: &Simulation, firm: u32) -> Vec<String> {
+    let (disk, link) = (simulation.get_disk(firm), simulation.get_link(firm, 1 - firm).unwrap());
+    let get_number =
+        |operation| if let Operation::Document(document) = operation { Some(document.number) } else { None };
+    disk.read_entries(link, 1).filter_map(|stored| get_number(stored.entry.operation)).collect()
+}
+
+/// Calls `interrupt` after each step that the firm takes once `prepare` has returned, each time in a new run.
+fn sweep_steps(prepare: impl Fn() -> (Simulation, u32), interrupt: impl Fn(&mut Simulation, u32)) {
+    for step_count in 0.. {
+        let (mut simulation, firm) = prepare();
+        if !(0..step_count).all(|_| simulation.run_step(firm)) {
+            return assert!(step_count > 2);
+        }
+        interrupt(&mut simulation, firm);
+    }
+}
+
+#[test]
+fn node_with_an_old_or_empty_disk_catches_up_before_it_appends() {
+    for (side, is_empty) in Side::ALL.into_iter().flat_map(|side| [(side, false), (side, true)]) {
+        let (mut simulation, firm, peer) = build_pair(side);
+        send_invoices(&mut simulation, 0..100);
+        simulation.run_for(Duration::from_millis(15));
+        let backup = simulation.take_backup(firm);
+        send_invoices(&mut simulation, 100..1000);
+        simulation.run_for(Duration::from_hours(10));
+        let history = list_numbers(&simulation, peer);
+
+        let kind = if is_empty { CrashKind::EmptyDisk } else { CrashKind::OldDisk(backup) };
+        simulation.start_fault(FaultKind::Crash(firm, kind), SECOND);
+        simulation.start_fault(FaultKind::CutLink(firm, peer), 30 * SECOND);
+        simulation.request(firm, peer, build_invoice("new", CENT));
+        assert!(!simulation.get_view(firm, peer).has_caught_up || is_empty);
+        simulation.assert_promises(&[]);
+        assert_eq!(list_numbers(&simulation, firm), [history, vec!["new".into()]].concat());
+    }
+}
+
+#[test]
+fn catching_up_resumes_after_a_crash_or_disconnect_at_each_step() {
+    for side in Side::ALL {
+        let prepare = || {
+            let (mut simulation, firm, _) = build_pair(side);
+            send_invoices(&mut simulation, 0..200);
+            simulation.run_until_idle(REST_TIMEOUT);
+            simulation.start_fault(FaultKind::Crash(firm, CrashKind::EmptyDisk), SECOND);
+            (simulation, firm)
+        };
+        let list_faults =
+            |firm| [FaultKind::Crash(firm, CrashKind::PowerLoss), FaultKind::ResetConnection(firm, 1 - firm)];
+        for index in 0..2 {
+            sweep_steps(prepare, |simulation, firm| {
+                simulation.start_fault(list_faults(firm)[index].clone(), SECOND);
+                assert_eq!(simulation.assert_promises(&[]).invoice_count, 400);
+            });
+        }
+    }
+}
+
+#[test]
+fn invoice_is_saved_once_whichever_step_is_interrupted() {
+    let interruptions: [fn(u32) -> Vec<FaultKind>; 5] = [
+        |firm| vec![FaultKind::ResetConnection(firm, 1 - firm)],
+        |firm| vec![FaultKind::CutOneWay(firm, 1 - firm)],
+        |firm| vec![FaultKind::Crash(firm, CrashKind::Kill)],
+        |firm| vec![FaultKind::Crash(firm, CrashKind::EmptyDisk)],
+        |firm| vec![FaultKind::Crash(firm, CrashKind::PowerLoss), FaultKind::Crash(1 - firm, CrashKind::PowerLoss)],
+    ];
+    for (side, list_faults) in Side::ALL.into_iter().flat_map(|side| interruptions.map(|list| (side, list))) {
+        let prepare = || {
+            let (mut simulation, firm, _) = build_pair(side);
+            send_invoices(&mut simulation, 0..1);
+            (simulation, firm)
+        };
+        sweep_steps(prepare, |simulation, firm| {
+            list_faults(firm).into_iter().for_each(|kind| simulation.start_fault(kind, 10 * SECOND));
+            simulation.assert_promises(&[]);
+            // The clients send their invoices again, as they must after a lost disk.
+            for firm in [0, 1] {
+                simulation.repeat_submission(simulation.get_time(), firm, 1);
+            }
+            assert_eq!(simulation.assert_promises(&[]).invoice_count, 2);
+        });
+    }
+}
+
+#[test]
+fn nothing_is_answered_while_a_sync_hangs() {
+    for side in Side::ALL {
+        let (mut simulation, firm, peer) = build_pair(side);
+        simulation.start_fault(FaultKind::SlowDisk(firm, 100 * SECOND), 30 * SECOND);
+        let index = simulation.submit(simulation.get_time(), firm, peer, build_invoice("own", CENT));
+        assert_eq!(simulation.request(peer, firm, build_invoice("peer", CENT)), QUEUED);
+        simulation.run_for(28 * SECOND);
+        assert_eq!(simulation.get_submissions(firm)[index].reply, Reply::Pending);
+        simulation.start_fault(FaultKind::Crash(firm, CrashKind::Kill), 10 * SECOND);
+        assert_eq!(simulation.assert_promises(&[]).invoice_count, 2);
+    }
+}
+
+#[test]
+fn full_windows_in_both_directions_do_not_deadlock() {
+    let (mut simulation, ..) = build_pair(Side::Sequencer);
+    send_invoices(&mut simulation, 0..10_000);
+    assert!(simulation.run_until_condition(SECOND, has_answered_all));
+    assert_eq!(simulation.assert_promises(&[]).invoice_count, 20_000);
+}
+
+#[test]
+fn repeat_is_harmless_and_other_content_is_a_conflict() {
+    for side in Side::ALL {
+        let (mut simulation, firm, peer) = build_pair(side);
+        assert_eq!(simulation.request(firm, peer, build_invoice("1", CENT)), SAVED);
+        simulation.start_fault(FaultKind::Crash(firm, CrashKind::EmptyDisk), SECOND);
+        let already_saved = Reply::Answered(Ok(DocumentState::AlreadySaved));
+        let reply = simulation.request(firm, peer, build_invoice("1", CENT));
+        assert!(reply == SAVED || reply == already_saved, "{reply:?}");
+        let conflict = Reply::Answered(Err(Rejection::Conflict.into()));
+        assert_eq!(simulation.request(firm, peer, build_invoice("1", LIMIT)), conflict);
+        assert_eq!(simulation.get_debt(peer, firm), CENT);
+    }
+}
+
+#[test]
+fn limit_below_the_balance_stops_new_debt_but_not_repayment() {
+    for side in Side::ALL {
+        let (mut simulation, firm, peer) = build_pair(side);
+        assert_eq!(simulation.request(firm, peer, build_invoice("all", LIMIT)), SAVED);
+        assert!(is_refusal(&simulation.request(firm, peer, build_invoice("over", CENT))));
+        let terms = Terms { granted_limit: Amount(100), accepted_limit: LIMIT, daily_approval_limit: None };
+        let limit = Document { number: "lower".into(), body: DocumentBody::Limit(terms) };
+        assert_eq!(simulation.request(firm, peer, limit), SAVED);
+        assert_eq!(simulation.request(peer, firm, build_invoice("back", Amount(500))), SAVED);
+        assert!(is_refusal(&simulation.request(firm, peer, build_invoice("again", CENT))));
+        simulation.assert_promises(&[]);
+    }
+}
