@@ -72,7 +72,7 @@ pub(super) struct AttentionItem {
 /// What the running node knows about a trustline and the ledger does not.
 #[derive(Clone, Default)]
 pub(super) struct LinkStatus {
-    /// The peer is not connected, although the trustline is open, has a balance or has queued documents.
+    /// The peer is not connected, although the trustline is in use: it is not both closed and settled.
     pub is_offline: bool,
     /// The trustline is in use, and its log may still be that of an old disk.
     pub is_stale: bool,
@@ -83,7 +83,9 @@ pub(super) struct LinkStatus {
 impl From<TrustlineView<'_>> for LinkStatus {
     fn from(view: TrustlineView<'_>) -> Self {
         let TrustlineView { is_connected, has_caught_up, pending_count, record, .. } = view;
-        let is_in_use = record.state.is_open() || record.state.get_debt(view.side) != Amount::ZERO;
+        // A log that a side has not opened yet may be that of an empty disk.
+        let was_opened = record.state.parties.0.iter().all(|party| !party.profile.name.is_empty());
+        let is_in_use = !was_opened || record.state.is_open() || record.state.get_debt(view.side) != Amount::ZERO;
         Self {
             is_offline: !is_connected && (is_in_use || pending_count > 0),
             is_stale: !has_caught_up && (is_in_use || is_connected),
@@ -179,7 +181,7 @@ impl Collector<'_> {
         let mut message = format!("Set-off {} of {} changed only one of your debts.", split.lift_id, split.amount);
         for (debt, (edge, trustline)) in edges.into_iter().filter_map(|(debt, edge)| Some((debt, edge?))) {
             let outcome = if edge.outcome == Outcome::Aborted { "was not cancelled" } else { "was cancelled" };
-            let (name, SplitEdge { reserve_sequence, settle_sequence, .. }) = (get_label(trustline), edge);
+            let (name, SplitEdge { reserve_sequence, settle_sequence, .. }) = (trustline.get_peer_label(), edge);
             message += &format!(" The {debt} {name} {outcome} (entries {reserve_sequence} and {settle_sequence}).");
         }
         let item = AttentionItem::new(AttentionKind::SplitLift, trustline, Some(split.amount), message);
@@ -192,7 +194,7 @@ impl Collector<'_> {
             LinkStatus { is_stale: true, .. } => (AttentionKind::NotCaughtUp, "is catching up"),
             _ => return,
         };
-        let mut message = format!("The trustline with {} {problem}.", get_label(trustline));
+        let mut message = format!("The trustline with {} {problem}.", trustline.get_peer_label());
         if status.pending_count > 0 {
             message += &format!(" Queued documents: {}.", status.pending_count);
         }
@@ -209,8 +211,8 @@ impl Collector<'_> {
         let state = &trustline.record.state;
         let order = i64::from(trustline.link.0) * 2 + debtor as i64;
         let describe_debt = || match debtor == trustline.side {
-            true => format!("your debt to {}", get_label(trustline)),
-            false => format!("the debt of {} to you", get_label(trustline)),
+            true => format!("your debt to {}", trustline.get_peer_label()),
+            false => format!("the debt of {} to you", trustline.get_peer_label()),
         };
         let build_item = |kind, amount, message| AttentionItem::new(kind, trustline, Some(amount), message);
         let (debt, limit, held_amount) =
@@ -258,14 +260,6 @@ impl AttentionItem {
     }
 }
 
-/// Returns the peer's name, which is unknown until the peer has opened its side, or else its key.
-fn get_label(trustline: &Trustline) -> String {
-    match trustline.get_peer_name() {
-        "" => format!("the firm with key {}", trustline.record.peer_key),
-        name => name.into(),
-    }
-}
-
 fn describe_refusal(trustline: &Trustline, refusal: &Refusal) -> AttentionItem {
     let (kind, amount) = match refusal.document.body {
         DocumentBody::Invoice { amount, .. } => ("invoice", Some(amount)),
@@ -274,7 +268,7 @@ fn describe_refusal(trustline: &Trustline, refusal: &Refusal) -> AttentionItem {
         DocumentBody::Hold { amount, .. } => ("hold", Some(amount)),
         _ => ("document", None),
     };
-    let (number, name, cause) = (&refusal.document.number, get_label(trustline), &refusal.rejection);
+    let (number, name, cause) = (&refusal.document.number, trustline.get_peer_label(), &refusal.rejection);
     let message = format!("The queued {kind} {number} for {name} was not saved: {cause}.");
     AttentionItem::new(AttentionKind::RefusedDocument, trustline, amount, message).with_since(refusal.refused_at)
 }

@@ -45,7 +45,7 @@ pub enum ReportError {
     /// The ledger may be an old one.
     #[error(
         "trustlines that have not compared their log with the peer's since this node started: {count}, among them \
-         that with {peer_name:?}; wait for the peers, or set allow_stale to accept that entries may be missing"
+         that with {peer_name}; wait for the peers, or set allow_stale to accept that entries may be missing"
     )]
     Stale {
         /// The number of such trustlines.

@@ -62,6 +62,14 @@ impl Trustline {
         &self.get_profile(self.side.get_opposite()).name
     }
 
+    /// Returns the peer's name for a message, or its key while it has not opened its side.
+    pub fn get_peer_label(&self) -> String {
+        match self.get_peer_name() {
+            "" => format!("the firm with key {}", self.record.peer_key),
+            name => name.into(),
+        }
+    }
+
     pub fn get_currency(&self) -> &str {
         // The two are equal, or one side has not opened yet and has an empty one.
         Side::ALL.map(|side| self.get_profile(side).currency.as_str()).into_iter().max().unwrap_or_default()

@@ -56,6 +56,18 @@ fn books_start_with_the_first_read_and_exports_wait_for_stale_trustlines() {
     assert_eq!(node.run_json(&["attention"])["items"][0]["kind"], "peer_offline");
     assert_eq!(get_error(node.client.get::<Value>("/v1/journal", &[])), (503, "catching_up".into()));
     assert!(get_stdout(node.build_command(&["journal", "--allow-stale"])).contains("10.00 EUR  ; INV-1"));
+
+    node.stop(Signal::TERM);
+    for suffix in ["", "-wal", "-shm"] {
+        fs::remove_file(node.data_directory.join(format!("ledger.sqlite{suffix}"))).ok();
+    }
+    node.start();
+    let page = node.run_json(&["invoices"]);
+    assert_eq!((&page["items"], &page["stale_trustline_count"]), (&json!([]), &json!(1)));
+    assert_eq!(get_error(node.client.get::<Value>("/v1/journal", &[])), (503, "catching_up".into()));
+    peer.start();
+    wait_for_agreement(&node, &peer, trustline);
+    assert!(get_stdout(node.build_command(&["journal"])).contains("10.00 EUR  ; INV-1"));
 }
 
 #[test]

@@ -19,7 +19,7 @@ use crate::api::{ApiError, AppState, ErrorBody, Query};
 use crate::report::ReportError;
 use crate::report::journal::write_journal;
 use crate::report::period::Period;
-use crate::report::projection::Snapshot;
+use crate::report::projection::{Snapshot, Trustline};
 use crate::report::statement::{Evidence, Format, Statement, StatementFile, StatementKind};
 use crate::store::Reader;
 
@@ -179,6 +179,6 @@ async fn stream_export(
 
 fn check_caught_up(snapshot: &Snapshot, stale_links: &[LinkId]) -> Result<(), ReportError> {
     let Some(link) = stale_links.first() else { return Ok(()) };
-    let peer_name = snapshot.trustlines.get(link.get_index()).map_or("", |trustline| trustline.get_peer_name()).into();
+    let peer_name = snapshot.trustlines.get(link.get_index()).map(Trustline::get_peer_label).unwrap_or_default();
     Err(ReportError::Stale { count: stale_links.len(), peer_name })
 }

@@ -49,7 +49,7 @@ pub struct Verification {
 #[derive(Debug, thiserror::Error)]
 pub enum VerifyError {
     /// The file is not a statement in JSON form.
-    #[error("the file is not a statement in JSON form: {0}")]
+    #[error("the file is not a statement in JSON form")]
     Syntax(#[from] serde_json::Error),
     /// Another release wrote the statement.
     #[error("the statement has version {0}, but this release verifies version {STATEMENT_VERSION}")]
