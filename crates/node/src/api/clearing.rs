@@ -7,7 +7,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::{ApiError, AppState, Json};
-use crate::config::{Config, ConfigError};
+use crate::config::Config;
 
 /// Whether the node takes part in clearing.
 #[derive(Clone, Copy, Serialize, Deserialize, ToSchema)]
@@ -36,18 +36,11 @@ async fn put_clearing(
     State(state): State<AppState>,
     Json(clearing): Json<Clearing>,
 ) -> Result<Json<Clearing>, ApiError> {
-    // A task finishes both steps even if the client disconnects.
-    tokio::spawn(switch_clearing(state, clearing.enabled)).await.map_err(ApiError::internal)??;
+    // The file is written on this thread, so no other request and no disconnect can come between the two steps.
+    let config = Config::load(&state.data_directory).map_err(ApiError::internal)?;
+    if config.clearing != clearing.enabled {
+        Config { clearing: clearing.enabled, ..config }.save(&state.data_directory).map_err(ApiError::internal)?;
+    }
+    state.engine.set_clearing(clearing.enabled).await;
     Ok(Json(clearing))
-}
-
-async fn switch_clearing(state: AppState, is_enabled: bool) -> Result<(), ApiError> {
-    let _guard = state.config_lock.lock().await;
-    let data_directory = state.data_directory.clone();
-    let save = move || -> Result<(), ConfigError> {
-        Config { clearing: is_enabled, ..Config::load(&data_directory)? }.save(&data_directory)
-    };
-    tokio::task::spawn_blocking(save).await.map_err(ApiError::internal)?.map_err(ApiError::internal)?;
-    state.engine.set_clearing(is_enabled).await;
-    Ok(())
 }

@@ -61,8 +61,6 @@ pub struct AppState {
     pub contacts: Arc<ContactBook>,
     /// Dials other firms for invitations.
     endpoint: Arc<Endpoint>,
-    /// Held while `config.toml` is rewritten.
-    config_lock: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl AppState {
@@ -81,7 +79,6 @@ impl AppState {
             config: config.into(),
             data_directory: data_directory.into(),
             identity: identity.into(),
-            config_lock: Arc::default(),
         }
     }
 

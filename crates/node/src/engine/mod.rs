@@ -13,6 +13,7 @@ mod storage;
 
 use std::fmt::Display;
 use std::io;
+use std::num::NonZeroU64;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver};
@@ -39,6 +40,8 @@ const WAKER_TOKEN: Token = Token(usize::MAX);
 const MAX_EVENTS_PER_TURN: usize = 32_768;
 /// The most that one turn reads from one link, so that a bulk transfer cannot starve the others.
 const READ_BUFFER_BYTES: usize = 256 << 10;
+/// How late a timer may fire. The timers of many nodes on one host then share an interrupt.
+const TIMER_SLACK: Duration = Duration::from_millis(2);
 
 type Command = Box<dyn FnOnce(&mut Engine) + Send>;
 
@@ -99,7 +102,7 @@ impl Engine {
             clock,
             links: Links::new(poll.registry().try_clone()?),
             poll,
-            storage: Storage::start(store, waker.clone())?,
+            storage: Storage::new(store, waker.clone()),
             requests: Requests::default(),
             commands,
             dial_requests,
@@ -115,6 +118,7 @@ impl Engine {
     /// Runs turns until [`EngineHandle::stop`] or a failed commit.
     pub(crate) fn run(mut self) -> Result<(), EngineError> {
         let mut events = Events::with_capacity(MAX_EVENTS_PER_TURN);
+        rustix::thread::set_current_timer_slack(NonZeroU64::new(TIMER_SLACK.as_nanos() as u64)).ok();
         self.dial_idle_links();
         while !self.is_stopping {
             match self.poll.poll(&mut events, self.get_timeout()) {
@@ -125,6 +129,11 @@ impl Engine {
             self.handle_inputs(&events)?;
             self.node.advance(self.clock.read_time());
             self.handle_outputs();
+            if let Some(batch) = self.node.poll_write()
+                && self.storage.start_commit(batch, self.node.get_link_count())?
+            {
+                self.handle_commit_done();
+            }
         }
         self.storage.close();
         Ok(())
@@ -140,10 +149,8 @@ impl Engine {
     fn handle_inputs(&mut self, events: &Events) -> Result<(), EngineError> {
         self.node.set_wall_clock_offset(self.clock.read_wall_clock_offset());
         events.iter().filter(|event| event.token() != WAKER_TOKEN).for_each(|event| self.links.handle_event(event));
-        if let Some(result) = self.storage.poll_result() {
-            result.map_err(EngineError::Commit)?;
-            self.node.handle_write_done(self.clock.read_time());
-            self.commit_signal.send(()).ok();
+        if self.storage.poll_commit()? {
+            self.handle_commit_done();
         }
         while let Ok(command) = self.commands.try_recv() {
             command(self);
@@ -156,6 +163,12 @@ impl Engine {
         }
         self.has_late_input = false;
         Ok(())
+    }
+
+    fn handle_commit_done(&mut self) {
+        self.node.handle_write_done(self.clock.read_time());
+        self.has_late_input = true;
+        self.commit_signal.send(()).ok();
     }
 
     fn read_link(&mut self, link: LinkId) -> io::Result<()> {
@@ -189,9 +202,6 @@ impl Engine {
         }
         for (link, error) in self.links.flush() {
             self.fail_link(link, &error);
-        }
-        if let Some(batch) = self.node.poll_write() {
-            self.storage.start_commit(batch);
         }
     }
 

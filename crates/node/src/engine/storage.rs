@@ -1,50 +1,89 @@
-//! The storage thread, which commits one batch while the engine fills the next.
+//! Runs commits, on the engine thread or on a storage thread.
+//!
+//! A hand-off costs two more context switches than a commit on the engine thread, and lets the engine work meanwhile.
+//! That pays only for a node with many links or a large batch, so most nodes never start the thread.
+//! `journal/runtime.md` has the measurements.
 
 use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, SyncSender};
-use std::thread::{self, JoinHandle};
+use std::thread;
 
 use mio::Waker;
 use sinbrook_protocol::storage::WriteBatch;
 
+use super::EngineError;
 use crate::store::{Store, StoreError};
 
-/// The engine's end of the storage thread.
-pub struct Storage {
-    batches: SyncSender<WriteBatch>,
-    results: Receiver<Result<(), StoreError>>,
-    thread: JoinHandle<()>,
+/// A node with more links is likely to have input during a commit.
+const MAX_INLINE_LINKS: usize = 100;
+/// A larger batch takes the CPU for several milliseconds.
+const MAX_INLINE_WRITES: usize = 200;
+
+/// The channels of the storage thread. The store travels to it with each batch, and returns with the result.
+struct Worker {
+    jobs: SyncSender<(Store, WriteBatch)>,
+    results: Receiver<Result<Store, StoreError>>,
 }
 
-impl Storage {
-    /// Starts the thread. It signals `waker` after each commit.
-    pub fn start(mut store: Store, waker: Arc<Waker>) -> io::Result<Self> {
-        let (batches, batch_receiver) = mpsc::sync_channel(1);
+impl Worker {
+    fn start(waker: Arc<Waker>) -> io::Result<Self> {
+        let (jobs, job_receiver) = mpsc::sync_channel::<(Store, WriteBatch)>(1);
         let (result_sender, results) = mpsc::sync_channel(1);
-        let thread = thread::Builder::new().name("storage".into()).spawn(move || {
-            for batch in batch_receiver {
-                if result_sender.send(store.commit(batch)).is_err() || waker.wake().is_err() {
+        thread::Builder::new().name("storage".into()).spawn(move || {
+            for (mut store, batch) in job_receiver {
+                let result = store.commit(batch).map(|()| store);
+                if result_sender.send(result).is_err() || waker.wake().is_err() {
                     break;
                 }
             }
         })?;
-        Ok(Self { batches, results, thread })
+        Ok(Self { jobs, results })
+    }
+}
+
+/// The store, and the thread that may have it.
+pub struct Storage {
+    /// `None` while the storage thread commits.
+    store: Option<Store>,
+    worker: Option<Worker>,
+    waker: Arc<Waker>,
+}
+
+impl Storage {
+    /// Takes over `store`. The storage thread signals `waker` after each of its commits.
+    pub fn new(store: Store, waker: Arc<Waker>) -> Self {
+        Self { store: Some(store), worker: None, waker }
     }
 
-    /// Starts to commit `batch`. The previous batch must have had its result.
-    pub fn start_commit(&self, batch: WriteBatch) {
-        self.batches.send(batch).expect("the storage thread outlives the engine");
+    /// Starts to commit `batch` for a node with `link_count` links. Returns whether it is durable already; otherwise
+    /// [`Storage::poll_commit`] reports that. The previous batch must be durable.
+    pub fn start_commit(&mut self, batch: WriteBatch, link_count: usize) -> Result<bool, EngineError> {
+        let mut store = self.store.take().expect("the core has one batch in flight");
+        if link_count <= MAX_INLINE_LINKS && batch.writes.len() <= MAX_INLINE_WRITES {
+            store.commit(batch).map_err(EngineError::Commit)?;
+            self.store = Some(store);
+            return Ok(true);
+        }
+        let worker = match &mut self.worker {
+            Some(worker) => worker,
+            worker => worker.insert(Worker::start(self.waker.clone())?),
+        };
+        worker.jobs.send((store, batch)).expect("the storage thread outlives the engine");
+        Ok(false)
     }
 
-    /// Returns the result of the commit in flight, once it has one.
-    pub fn poll_result(&self) -> Option<Result<(), StoreError>> {
-        self.results.try_recv().ok()
+    /// Returns true once when the storage thread's commit has become durable.
+    pub fn poll_commit(&mut self) -> Result<bool, EngineError> {
+        let Some(Ok(result)) = self.worker.as_ref().map(|worker| worker.results.try_recv()) else { return Ok(false) };
+        self.store = Some(result.map_err(EngineError::Commit)?);
+        Ok(true)
     }
 
     /// Waits for the commit in flight, and closes the store.
     pub fn close(self) {
-        drop(self.batches);
-        self.thread.join().expect("the storage thread does not panic");
+        if let (None, Some(worker)) = (self.store, self.worker) {
+            drop(worker.results.recv());
+        }
     }
 }

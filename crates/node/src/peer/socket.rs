@@ -20,6 +20,9 @@ fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     // On an outbound socket, this lets a node on the same host still listen on the port that the kernel picks.
     socket.set_reuseaddr(true)?;
+    // BBR, the default of some hosts, arms a high-resolution timer to pace even a few small frames. Reno is always
+    // built in, and accepted sockets inherit it. A refusal only leaves the default.
+    sockopt::set_tcp_congestion(&socket, "reno").ok();
     Ok(socket)
 }
 
