@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use crate::Time;
+use crate::lift::STAGGER;
 use crate::wire::{Frame, MAX_FRAME_BYTES, Message};
 
 /// A frame that needs an acknowledgement gets an empty one after this long, unless another frame carries it first.
@@ -15,6 +16,8 @@ const PING_TIMEOUT: Duration = Duration::from_secs(3);
 const ACKNOWLEDGEMENT_FRAME_COUNT: u64 = 128;
 /// Droppable messages are dropped while this many frames are unacknowledged.
 const CONGESTION_FRAME_COUNT: u64 = 8 * ACKNOWLEDGEMENT_FRAME_COUNT;
+/// The largest error of an offset, in microseconds, that keeps the deadlines of neighbours in order.
+const MAX_OFFSET_ERROR: i64 = STAGGER.as_micros() as i64 / 2;
 /// Two clocks drift apart by at most one part in this many.
 const DRIFT_DIVISOR: i64 = 10_000;
 
@@ -35,7 +38,7 @@ impl MinTransit {
 /// The peer's protocol clock relative to this node's.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct ClockOffset {
-    /// The peer's clock minus this node's. Its error is at most half of `round_trip`.
+    /// The peer's clock minus this node's. Its error is at most half of `round_trip`, or else half a stagger.
     pub microseconds: i64,
     pub round_trip: Duration,
 }
@@ -128,7 +131,10 @@ impl Connection {
     pub fn get_clock_offset(&self, now: Time) -> Option<ClockOffset> {
         let (inbound, outbound) = (self.inbound_transit?.get_bound(now), self.outbound_transit?.get_bound(now));
         let round_trip = Duration::from_micros(inbound.saturating_add(outbound).max(0) as u64);
-        Some(ClockOffset { microseconds: outbound / 2 - inbound / 2, round_trip })
+        // The offset lies between -inbound and outbound. Queueing makes the midpoint err, and those errors add up
+        // around a loop, so clocks that may be equal count as equal.
+        let may_be_equal = [inbound, outbound].iter().all(|&bound| (0..=MAX_OFFSET_ERROR).contains(&bound));
+        Some(ClockOffset { microseconds: if may_be_equal { 0 } else { outbound / 2 - inbound / 2 }, round_trip })
     }
 
     /// Returns whether the peer has stopped answering. It pings the peer first.

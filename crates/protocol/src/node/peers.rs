@@ -150,8 +150,9 @@ impl Node {
             let Some(connection) = &mut state.connection else { continue };
             while let Some(frame) = connection.poll_frame(now) {
                 self.statistics.sent_frame_count += 1;
-                for message in &frame.messages {
-                    *self.statistics.sent_messages.entry(message.get_kind()).or_default() += 1;
+                let empty_kind = frame.messages.is_empty().then_some("receipt");
+                for kind in frame.messages.iter().map(Message::get_kind).chain(empty_kind) {
+                    *self.statistics.sent_messages.entry(kind).or_default() += 1;
                 }
                 self.outputs.push_back(Output::Frame(link, frame));
             }
