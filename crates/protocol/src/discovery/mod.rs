@@ -114,6 +114,11 @@ impl Discovery {
         Self { clock: Clock::default(), edges: Edges::new(seed), claims: Claims::default(), search: Search::new(!seed) }
     }
 
+    /// Takes the number of the node's links, for which planning waits briefly when clearing is switched on.
+    pub fn set_link_count(&mut self, link_count: usize) {
+        self.edges.planner.set_link_count(link_count);
+    }
+
     /// Starts an epoch: `link` is synced, and clearing is on at both ends.
     pub fn handle_link_up(&mut self, now: Time, link: LinkId, debts: Debts, round_trip: Duration) {
         self.edges.handle_link_up(now, link, debts, round_trip);
@@ -152,7 +157,7 @@ impl Discovery {
         }
         let Self { edges, claims, search, .. } = self;
         match message {
-            DiscoveryMessage::Plan(message) => edges.planner.handle_message(now, link, message),
+            DiscoveryMessage::Plan(message) => edges.planner.handle_message(link, message),
             DiscoveryMessage::Probe(probe) => search.handle_probe(now, edges, claims, link, probe),
             DiscoveryMessage::Match(found) => search.handle_match(now, edges, claims, link, found),
             DiscoveryMessage::Claim(found) => search.handle_claim(now, edges, claims, link, found),

@@ -71,6 +71,7 @@ impl Node {
             self.send_message(link, Message::Clearing { switch_count, peer_switch_count });
         }
         if is_new_epoch && epoch.is_some() {
+            self.discovery.set_link_count(self.links.len());
             let state = &mut self.links[link.get_index()];
             state.clearing.epoch = epoch;
             self.discovery.handle_link_up(now, link, state.clearing.debts, state.get_round_trip(now));

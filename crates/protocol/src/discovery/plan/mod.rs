@@ -1,8 +1,21 @@
 //! Pruning and planning: neighbours agree on a circulation that is close to the maximum.
+//!
+//! This is distributed push-relabel. Each edge has a plan between zero and its debt, and each node has a level. A node's
+//! *excess* is its planned receivables minus its planned payables. It pushes excess to the neighbours with the lowest
+//! levels, by planning more of a payable or less of a receivable. When no excess is left, the plan is a circulation.
+//!
+//! Inputs only record changes. The work is done in paced [rounds](round), each of which sends at most one message on
+//! each link.
 
+mod activity;
+mod edge;
+mod level;
+mod outbox;
+mod pace;
 mod prune;
+mod round;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use rand::rngs::SmallRng;
@@ -11,18 +24,15 @@ use serde::{Deserialize, Serialize};
 
 use super::{Debts, Role};
 use crate::{Amount, LinkId, Time};
+use activity::Activity;
+use edge::{Edge, Residual};
+use level::Level;
+use outbox::Outbox;
+use pace::Pacer;
 use prune::{Labels, Pruner};
 
-/// The value of planning one unit on one edge, in levels.
-const EDGE_GAIN: i64 = 4;
-/// The rise after which a node announces its level.
-const ANNOUNCE_STEP: i64 = 2;
-/// The highest level that a neighbour may report.
-const MAX_LEVEL: i64 = 1 << 48;
-/// How long a plan must stay within a quarter of its value before it is available.
-const STABLE_TIME: Duration = Duration::from_millis(1500);
-/// The shortest time between two rounds of messages.
-const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(5);
+/// The bound on an edge's outflow in either direction. Honest pushes that cross stay far below it.
+const MAX_OUTFLOW: Amount = Amount(16 * Amount::MAX.0);
 
 /// A message between the [`Planner`] of two neighbours.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -30,80 +40,80 @@ pub struct PlanMessage {
     /// The amount by which the sender has raised its outflow.
     push: Amount,
     level: i64,
-    labels: Labels,
+    /// The level to which the sender asks the receiver to rise, if that is new.
+    request: Option<i64>,
+    activity: Activity,
+    /// The sender's labels and size sketch, if the labels have changed.
+    labels: Option<(Labels, u64)>,
 }
 
 impl PlanMessage {
     /// Returns the name under which statistics count this message.
     pub fn get_kind(&self) -> &'static str {
-        if self.push > Amount::ZERO { "push" } else { "level" }
+        match self.labels {
+            _ if self.push > Amount::ZERO => "push",
+            Some(_) => "label",
+            None => "level",
+        }
     }
 
     /// Returns whether a neighbour that does not acknowledge this message must leave the plan.
     pub fn needs_acknowledgement(&self) -> bool {
-        true
+        self.push > Amount::ZERO
     }
 }
 
-/// This end's view of one link.
-#[derive(Clone, Debug, Default)]
-struct Edge {
-    debts: Debts,
-    /// The planned payable, or minus the planned receivable. Each end only raises its own, so pushes commute.
-    outflow: Amount,
-    claimed: Amount,
-    unsent_push: Amount,
-    peer_level: i64,
-    peer_labels: Labels,
-    /// The outflow when it last moved by more than a quarter.
-    reference_outflow: Amount,
-    unstable_until: Option<Time>,
-    /// This edge's key in [`Planner::push_order`].
-    push_level: Option<i64>,
-}
-
-impl Edge {
-    fn get_role(&self) -> Option<Role> {
-        let is_debtor = self.debts.payable > Amount::ZERO;
-        is_debtor.then_some(Role::Debtor).or((self.debts.receivable > Amount::ZERO).then_some(Role::Creditor))
-    }
-
-    fn get_peer(&self) -> Option<(Role, Labels)> {
-        Some((self.get_role()?, self.peer_labels))
-    }
-
-    /// Returns the level at which this end may push and the amount. Above that level it must push.
-    fn get_residual(&self, labels: &Labels) -> Option<(i64, Amount)> {
-        let debts = if labels.may_share_cycle(&self.peer_labels) { self.debts } else { Debts::default() };
-        let claimed = self.claimed.min(self.debts.receivable);
-        [
-            (i64::MIN, -debts.receivable.max(claimed)),
-            (self.peer_level + EDGE_GAIN + 1, -claimed),
-            (self.peer_level - EDGE_GAIN + 1, debts.payable - claimed),
-        ]
-        .into_iter()
-        .map(|(level, bound)| (level, bound - self.outflow))
-        .find(|&(_, amount)| amount > Amount::ZERO)
-    }
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Stage {
+    /// No link is up.
+    Idle,
+    /// Waits for the other links, because a plan for part of the graph is wrong for the whole.
+    Starting {
+        deadline: Time,
+    },
+    /// Waits for the labels to become stable.
+    Pruning {
+        changed_at: Time,
+    },
+    Planning,
 }
 
 /// One node's part of the plan.
 #[derive(Debug)]
 pub struct Planner {
-    edges: BTreeMap<LinkId, Edge>,
-    pruner: Pruner,
-    level: i64,
-    announced_level: i64,
-    /// Planned receivables minus planned payables.
-    excess: Amount,
-    push_order: BTreeSet<(i64, LinkId)>,
-    unstable_links: BTreeSet<(Time, LinkId)>,
-    changed_links: BTreeSet<LinkId>,
-    unsent_links: BTreeSet<LinkId>,
-    messages: Vec<(LinkId, PlanMessage)>,
+    stage: Stage,
+    /// The number of the node's links, and of those that are up.
+    link_count: usize,
+    edge_count: usize,
+    /// By link index; `None` outside an epoch.
+    edges: Vec<Option<Edge>>,
+    pacer: Pacer,
     has_input: bool,
-    next_round_at: Time,
-    queueing_delay: Duration,
+
+    random: SmallRng,
+    /// Created in the first round, when the node knows its degree.
+    pruner: Option<Pruner>,
+    have_labels_changed: bool,
+    /// The number of edges with [`Edge::awaits_labels`].
+    awaited_label_count: usize,
+
+    level: Level,
+    /// The level and the target at the end of the last round.
+    announced_level: i64,
+    requested_target: i64,
+    excess: i128,
+    /// The sum of the planned payables.
+    throughput: i128,
+    residuals: BTreeSet<(Residual, LinkId)>,
+    /// The largest activity, and that of the largest push, since the last round.
+    heard_activity: Activity,
+    received_activity: Activity,
+
+    /// The links with deferred debt, and when it enters the plan.
+    batch: Option<(Time, BTreeSet<LinkId>)>,
+    changed_links: BTreeSet<LinkId>,
+    outbox: Outbox,
+    messages: VecDeque<(LinkId, PlanMessage)>,
 }
 
 impl Planner {
@@ -111,87 +121,130 @@ impl Planner {
     pub fn new(seed: u64) -> Self {
         let mut random = SmallRng::seed_from_u64(seed);
         Self {
-            edges: BTreeMap::new(),
-            pruner: Pruner::new(|| random.random()),
-            level: 0,
-            announced_level: 0,
-            excess: Amount::ZERO,
-            push_order: BTreeSet::new(),
-            unstable_links: BTreeSet::new(),
-            changed_links: BTreeSet::new(),
-            unsent_links: BTreeSet::new(),
-            messages: Vec::new(),
+            stage: Stage::Idle,
+            link_count: 0,
+            edge_count: 0,
+            edges: Vec::new(),
+            pacer: Pacer::default(),
             has_input: false,
-            next_round_at: Time::default(),
-            queueing_delay: Duration::ZERO,
+            pruner: None,
+            have_labels_changed: false,
+            awaited_label_count: 0,
+            level: Level::new(random.random()),
+            announced_level: 0,
+            requested_target: 0,
+            excess: 0,
+            throughput: 0,
+            residuals: BTreeSet::new(),
+            heard_activity: Activity::default(),
+            received_activity: Activity::default(),
+            batch: None,
+            changed_links: BTreeSet::new(),
+            outbox: Outbox::default(),
+            messages: VecDeque::new(),
+            random,
         }
     }
 
+    /// Takes the number of the node's links. The planner starts when all are up, or after a timeout.
+    pub fn set_link_count(&mut self, link_count: usize) {
+        self.link_count = link_count;
+    }
+
     /// Starts an epoch of `link` with an empty plan.
-    pub fn handle_link_up(&mut self, now: Time, link: LinkId, debts: Debts, _round_trip: Duration) {
+    pub fn handle_link_up(&mut self, now: Time, link: LinkId, debts: Debts, round_trip: Duration) {
         self.handle_link_down(now, link);
-        self.edges.insert(link, Edge::default());
-        self.handle_debts(now, link, debts, None);
+        if self.stage == Stage::Idle {
+            self.stage = Stage::Starting { deadline: now + round::NEIGHBOUR_TIMEOUT };
+        }
+        self.pacer.add_round_trip(round_trip);
+        self.edges.resize(self.edges.len().max(link.get_index() + 1), None);
+        self.edges[link.get_index()] = Some(Edge::default());
+        self.edge_count += 1;
+        self.update_edge(link, |edge| edge.debts = debts);
     }
 
     /// Ends the epoch of `link`, and drops its plan and claims.
-    pub fn handle_link_down(&mut self, now: Time, link: LinkId) {
-        self.update_edge(now, link, |edge| {
-            (edge.debts, edge.outflow, edge.claimed) = Default::default();
-        });
-        self.edges.remove(&link);
+    pub fn handle_link_down(&mut self, _now: Time, link: LinkId) {
+        if self.get_edge(link).is_none() {
+            return;
+        }
+        self.update_edge(link, |edge| *edge = Edge::default());
+        self.edges[link.get_index()] = None;
+        self.edge_count -= 1;
         self.messages.retain(|(receiver, _)| *receiver != link);
+        if self.edge_count == 0 {
+            // Labels and levels of an earlier graph would only slow the next plan.
+            *self = Self { excess: self.excess, link_count: self.link_count, ..Self::new(self.random.random()) };
+        }
     }
 
     /// Takes new debts together with a change of the plan that both ends apply for the same log entry: negative for a
-    /// reservation, positive for its abort.
+    /// reservation, positive for its abort. Any other new payable waits for the next batch.
     pub fn handle_debts(&mut self, now: Time, link: LinkId, debts: Debts, plan_change: Option<(Role, Amount)>) {
-        let Some(old_role) = self.edges.get(&link).map(Edge::get_role) else { return };
-        self.update_edge(now, link, |edge| {
-            let change = plan_change.map_or(Amount::ZERO, |(role, amount)| orient_amount(role, amount));
+        self.update_edge(link, |edge| {
+            match plan_change {
+                Some((role, amount)) => edge.outflow += orient_amount(role, amount),
+                None => edge.deferred += debts.payable - edge.debts.payable,
+            }
+            edge.deferred = edge.deferred.min(debts.payable).max(Amount::ZERO);
             edge.debts = debts;
-            edge.outflow += change;
-            edge.reference_outflow += change;
         });
-        if self.edges[&link].get_role().is_some_and(|role| Some(role) != old_role) {
-            self.unsent_links.insert(link);
+        if self.get_edge(link).is_some_and(|edge| edge.deferred > Amount::ZERO) {
+            let batch_at = self.get_batch_time(now);
+            self.batch.get_or_insert((batch_at, BTreeSet::new())).1.insert(link);
         }
     }
 
     /// Takes a neighbour's message, whose values may be arbitrary.
-    pub fn handle_message(&mut self, now: Time, link: LinkId, message: PlanMessage) {
-        self.update_edge(now, link, |edge| {
-            edge.outflow -= Amount(message.push.0.clamp(0, 4 * Amount::MAX.0));
-            edge.peer_level = message.level.clamp(0, MAX_LEVEL);
-            edge.peer_labels = message.labels;
+    pub fn handle_message(&mut self, link: LinkId, message: PlanMessage) {
+        let push = message.push.clamp(Amount::ZERO, MAX_OUTFLOW);
+        let peer_level = self.level.handle_peer_level(message.level, push > Amount::ZERO);
+        let request = message.request.unwrap_or_default();
+        self.level.handle_request(request);
+        self.heard_activity = self.heard_activity.max(message.activity);
+        if push > Amount::ZERO {
+            self.received_activity = self.received_activity.max(message.activity.with_amount(push).grow_older());
+        }
+        self.update_edge(link, |edge| {
+            edge.outflow = (edge.outflow - push).max(-MAX_OUTFLOW);
+            edge.peer_level = peer_level;
+            edge.peer_request = edge.peer_request.max(request);
+            edge.peer_labels = message.labels.map(|(labels, _)| labels).or(edge.peer_labels);
         });
+        if let Some((_, size_sketch)) = message.labels {
+            self.level.merge_size_sketch(size_sketch);
+        }
     }
 
     /// Takes the node's smoothed queueing delay, by which planning paces itself.
     pub fn set_queueing_delay(&mut self, delay: Duration) {
-        self.queueing_delay = delay;
+        self.pacer.set_queueing_delay(delay);
     }
 
     /// Adds to the node's excess, to offset a lift that has changed only one of its two edges so far.
     pub fn adjust_excess(&mut self, change: Amount) {
-        self.excess += change;
-        self.has_input = true;
+        self.excess += i128::from(change.0);
+        self.has_input |= self.excess > 0;
     }
 
     /// Changes the claimed part of the plan on the edge on which this node is the creditor. It is never pushed back.
-    pub fn adjust_claimed(&mut self, now: Time, link: LinkId, change: Amount) {
-        self.update_edge(now, link, |edge| edge.claimed = (edge.claimed + change).max(Amount::ZERO));
+    pub fn adjust_claimed(&mut self, _now: Time, link: LinkId, change: Amount) {
+        self.update_edge(link, |edge| edge.claimed = (edge.claimed + change).max(Amount::ZERO));
     }
 
     /// Returns the plan of an edge, including its claimed part.
     pub fn get_plan(&self, link: LinkId, role: Role) -> Amount {
-        self.edges.get(&link).map_or(Amount::ZERO, |edge| orient_amount(role, edge.outflow).max(Amount::ZERO))
+        self.get_edge(link).map_or(Amount::ZERO, |edge| orient_amount(role, edge.outflow).max(Amount::ZERO))
     }
 
     /// Returns the unclaimed plan of an edge that has converged enough to be lifted.
     pub fn get_available(&self, link: LinkId, role: Role) -> Amount {
-        let edge = self.edges.get(&link).filter(|edge| edge.unstable_until.is_none());
-        edge.map_or(Amount::ZERO, |edge| (orient_amount(role, edge.outflow) - edge.claimed).max(Amount::ZERO))
+        let edge = self.get_edge(link).filter(|_| self.pacer.get_convergence_time().is_none());
+        edge.map_or(Amount::ZERO, |edge| {
+            let debt = if role == Role::Debtor { edge.debts.payable } else { edge.debts.receivable };
+            (orient_amount(role, edge.outflow).min(debt) - edge.claimed).max(Amount::ZERO)
+        })
     }
 
     /// Returns the next link on which [`Planner::get_available`] changed, for whatever cause.
@@ -201,84 +254,65 @@ impl Planner {
 
     /// Does the work that inputs and timers have made due.
     pub fn advance(&mut self, now: Time) {
-        while let Some(&(until, link)) = self.unstable_links.first().filter(|(until, _)| *until <= now) {
-            self.unstable_links.pop_first();
-            if let Some(edge) = self.edges.get_mut(&link).filter(|edge| edge.unstable_until == Some(until)) {
-                edge.unstable_until = None;
-                self.changed_links.insert(link);
-            }
+        let was_converged = self.pacer.get_convergence_time().is_none();
+        if let Some((_, links)) = self.batch.take_if(|(batch_at, _)| *batch_at <= now) {
+            links.into_iter().for_each(|link| self.update_edge(link, |edge| edge.deferred = Amount::ZERO));
+            self.received_activity.is_live |= self.received_activity == Activity::default();
         }
-        if self.has_input && now >= self.next_round_at {
+        if self.get_round_time().is_some_and(|round_at| round_at <= now) {
             self.run_round(now);
-            self.has_input = false;
-            self.next_round_at = now + MIN_ROUND_INTERVAL + self.queueing_delay;
+        }
+        self.pacer.advance(now);
+        if was_converged != self.pacer.get_convergence_time().is_none() {
+            let is_planned = |link: &LinkId| self.get_edge(*link).is_some_and(|edge| edge.outflow != Amount::ZERO);
+            let planned_links: Vec<_> = self.list_links().filter(is_planned).collect();
+            self.changed_links.extend(planned_links);
         }
     }
 
     /// Returns the next message to send.
     pub fn poll_message(&mut self) -> Option<(LinkId, PlanMessage)> {
-        self.messages.pop()
+        self.messages.pop_front()
     }
 
     /// Returns when [`Planner::advance`] is due without further input.
     pub fn poll_timeout(&self) -> Option<Time> {
-        let stable_at = self.unstable_links.first().map(|(until, _)| *until);
-        stable_at.into_iter().chain(self.has_input.then_some(self.next_round_at)).min()
+        let batch_at = self.batch.as_ref().map(|(batch_at, _)| *batch_at);
+        [self.get_round_time(), batch_at, self.pacer.get_convergence_time()].into_iter().flatten().min()
     }
 
-    fn run_round(&mut self, now: Time) {
-        let have_labels_changed = self.pruner.update_labels();
-        if have_labels_changed {
-            for link in self.edges.keys().copied().collect::<Vec<_>>() {
-                self.update_edge(now, link, |_| {});
-            }
-        }
-        while let Some(&(level, link)) = self.push_order.first().filter(|_| self.excess > Amount::ZERO) {
-            self.level = self.level.max(level);
-            let residual = self.edges[&link].get_residual(&self.pruner.get_labels());
-            let amount = residual.map_or(Amount::ZERO, |(_, amount)| amount.min(self.excess));
-            self.unsent_links.insert(link);
-            self.update_edge(now, link, |edge| {
-                edge.outflow += amount;
-                edge.unsent_push += amount;
-            });
-        }
-        if have_labels_changed || self.level >= self.announced_level + ANNOUNCE_STEP {
-            self.announced_level = self.level;
-            self.unsent_links.extend(self.edges.iter().filter_map(|(link, edge)| edge.get_role().map(|_| *link)));
-        }
-        for link in std::mem::take(&mut self.unsent_links) {
-            let Some(edge) = self.edges.get_mut(&link) else { continue };
-            let push = std::mem::take(&mut edge.unsent_push);
-            self.messages.push((link, PlanMessage { push, level: self.level, labels: self.pruner.get_labels() }));
-        }
+    fn get_edge(&self, link: LinkId) -> Option<&Edge> {
+        self.edges.get(link.get_index())?.as_ref()
     }
 
-    /// Applies `change` to the edge of `link`, makes the pushes that it forces, and updates every index.
-    fn update_edge(&mut self, now: Time, link: LinkId, change: impl FnOnce(&mut Edge)) {
-        let Some(edge) = self.edges.get_mut(&link) else { return };
-        let (old_outflow, old_peer, labels) = (edge.outflow, edge.get_peer(), self.pruner.get_labels());
+    fn list_links(&self) -> impl Iterator<Item = LinkId> + use<> {
+        (0..self.edges.len() as u32).map(LinkId)
+    }
+
+    /// Applies `change` to the edge of `link`, and updates everything that is derived from it.
+    fn update_edge(&mut self, link: LinkId, change: impl FnOnce(&mut Edge)) {
+        let Some(Some(edge)) = self.edges.get_mut(link.get_index()) else { return };
+        let old = edge.clone();
         change(edge);
-        while let Some((_, amount)) = edge.get_residual(&labels).filter(|&(level, _)| self.level > level) {
-            edge.outflow += amount;
-            edge.unsent_push = Amount(edge.unsent_push.0.saturating_add(amount.0));
-            self.unsent_links.insert(link);
-        }
-        self.excess += old_outflow - edge.outflow;
-        self.pruner.replace_edge(old_peer, edge.get_peer());
-        if let Some(level) = edge.push_level {
-            self.push_order.remove(&(level, link));
-        }
-        edge.push_level = edge.get_residual(&labels).map(|(level, _)| level);
-        self.push_order.extend(edge.push_level.map(|level| (level, link)));
-        if (edge.outflow - edge.reference_outflow).abs().0 > edge.reference_outflow.abs().0 / 4 {
-            edge.reference_outflow = edge.outflow;
-            if let Some(until) = edge.unstable_until.replace(now + STABLE_TIME) {
-                self.unstable_links.remove(&(until, link));
+        if let Some(pruner) = &mut self.pruner {
+            if let Some((role, peer_labels)) = edge.get_role().zip(edge.peer_labels) {
+                self.have_labels_changed |= pruner.merge_labels(role, &peer_labels);
             }
-            self.unstable_links.insert((now + STABLE_TIME, link));
+            edge.compare_labels(&pruner.get_labels());
         }
-        self.changed_links.insert(link);
+        self.awaited_label_count += usize::from(edge.awaits_labels);
+        self.awaited_label_count -= usize::from(old.awaits_labels);
+        self.excess += i128::from((old.outflow - edge.outflow).0);
+        self.throughput += i128::from(edge.outflow.0.max(0) - old.outflow.0.max(0));
+        let [old_residual, residual] = [&old, edge].map(|edge| Some((edge.get_residual()?, link)));
+        if residual != old_residual {
+            old_residual.inspect(|key| _ = self.residuals.remove(key));
+            self.residuals.extend(residual);
+        }
+        if (edge.outflow, edge.claimed, edge.debts) != (old.outflow, old.claimed, old.debts) {
+            self.changed_links.insert(link);
+        }
+        self.queue_message(link);
         self.has_input = true;
     }
 }

@@ -1,90 +1,61 @@
-//! Pruning: component labels and depths that show which edges lie on no cycle.
-
-use std::collections::BTreeMap;
+//! Pruning: component labels, which show that an edge lies on no cycle.
+//!
+//! In each stage a node holds the lowest label among the nodes that it reaches, and the lowest among those that reach
+//! it. All nodes on a cycle end with equal labels, so an edge whose ends differ is pruned. Each later stage repeats
+//! this with fresh labels, within the sets of nodes that the earlier stages left equal.
 
 use serde::{Deserialize, Serialize};
 
 use crate::discovery::Role;
 
-/// The number of rounds of component labels. Each spreads over the edges that the earlier ones kept.
-const LABEL_STAGE_COUNT: usize = 3;
-/// The depth of a node that is not known to lead only to sinks, or to come only from sources.
-const DEPTH_CAP: u32 = 255;
+const STAGE_COUNT: usize = 4;
+/// The highest weight that still lowers a label. It leaves enough bits to tell hubs apart.
+const MAX_WEIGHT: usize = 1 << 10;
 
-/// A node's values for each stage, indexed by the role of the edges over which it takes them from its neighbours.
-/// The last stage holds the depths, as distances below [`DEPTH_CAP`] so that every stage takes a minimum.
+/// For each stage, the lowest label that has arrived over the edges of each [`Role`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Labels([[u32; 2]; LABEL_STAGE_COUNT + 1]);
-
-impl Default for Labels {
-    /// Returns the labels of a neighbour that has sent none, which lower no label and end no depth.
-    fn default() -> Self {
-        Self(std::array::from_fn(|stage| [if stage < LABEL_STAGE_COUNT { u32::MAX } else { 0 }; 2]))
-    }
-}
+pub struct Labels([[u32; 2]; STAGE_COUNT]);
 
 impl Labels {
-    /// Returns the number of leading label stages in which both nodes are equal.
-    fn count_equal_stages(&self, other: &Self) -> usize {
-        (0..LABEL_STAGE_COUNT).take_while(|&stage| self.0[stage] == other.0[stage]).count()
-    }
-
-    /// Returns whether an edge between nodes with these labels may lie on a cycle.
-    pub fn may_share_cycle(&self, other: &Self) -> bool {
-        self.count_equal_stages(other) == LABEL_STAGE_COUNT
-            && [self, other].iter().all(|labels| labels.0[LABEL_STAGE_COUNT] == [0, 0])
+    /// Returns the stage and the label that these labels would take from the peer on an edge in `role`.
+    pub fn find_lower_label(&self, role: Role, peer: &Self) -> Option<(usize, u32)> {
+        let stage = (0..STAGE_COUNT).find(|&stage| self.0[stage] != peer.0[stage])?;
+        let label = peer.0[stage][role as usize];
+        (label < self.0[stage][role as usize]).then_some((stage, label))
     }
 }
 
-/// One node's labels, and the neighbours' labels that they depend on.
+/// One node's labels. They only fall, in lexicographic order, so a removed edge leaves labels that prune less, and a
+/// node's labels change only a logarithmic number of times however many edges are added.
 #[derive(Debug)]
 pub struct Pruner {
+    own_labels: [u32; STAGE_COUNT],
     labels: Labels,
-    /// How many edges in each role have a peer with these labels.
-    peer_counts: BTreeMap<(Role, [[u32; 2]; LABEL_STAGE_COUNT + 1]), u32>,
 }
 
 impl Pruner {
-    /// Creates the state of a node without edges.
-    pub fn new(mut draw_label: impl FnMut() -> u32) -> Self {
-        let mut labels = Labels::default();
-        labels.0[..LABEL_STAGE_COUNT].fill_with(|| [draw_label(); 2]);
-        Self { labels, peer_counts: BTreeMap::new() }
+    /// Creates a node's labels from random numbers. A node with a high `weight` tends to have the lowest label, which
+    /// then spreads fast and spares that node most changes.
+    pub fn new(random_numbers: [u32; STAGE_COUNT], weight: usize) -> Self {
+        let own_labels = random_numbers.map(|number| number / (weight.min(MAX_WEIGHT).pow(2) as u32 + 1));
+        let mut labels = Labels([[0; 2]; STAGE_COUNT]);
+        labels.0[0] = [own_labels[0]; 2];
+        Self { own_labels, labels }
     }
 
-    /// Returns this node's labels.
     pub fn get_labels(&self) -> Labels {
         self.labels
     }
 
-    /// Replaces one edge's role and peer labels.
-    pub fn replace_edge(&mut self, old: Option<(Role, Labels)>, new: Option<(Role, Labels)>) {
-        if let Some((role, labels)) = new {
-            *self.peer_counts.entry((role, labels.0)).or_default() += 1;
+    /// Takes the labels of the peer on an edge in `role`, and returns whether this node's labels changed.
+    pub fn merge_labels(&mut self, role: Role, peer: &Labels) -> bool {
+        let Some((stage, label)) = self.labels.find_lower_label(role, peer) else { return false };
+        self.labels.0[stage][role as usize] = label;
+        // A node whose two labels are equal shares a cycle with their owner, so later stages could prune nothing.
+        let is_exact = self.labels.0[stage] == [label; 2];
+        for later_stage in stage + 1..STAGE_COUNT {
+            self.labels.0[later_stage] = [if is_exact { 0 } else { self.own_labels[later_stage] }; 2];
         }
-        if let Some((role, labels)) = old
-            && let Some(count) = self.peer_counts.get_mut(&(role, labels.0))
-        {
-            *count -= 1;
-            if *count == 0 {
-                self.peer_counts.remove(&(role, labels.0));
-            }
-        }
-    }
-
-    /// Recomputes the labels, and returns whether they changed.
-    pub fn update_labels(&mut self) -> bool {
-        let old = self.labels;
-        self.labels.0[LABEL_STAGE_COUNT] = [DEPTH_CAP; 2];
-        for stage in 0..=LABEL_STAGE_COUNT {
-            for &(role, peer) in self.peer_counts.keys() {
-                if stage == LABEL_STAGE_COUNT || self.labels.count_equal_stages(&Labels(peer)) >= stage {
-                    let step = u32::from(stage == LABEL_STAGE_COUNT);
-                    let label = &mut self.labels.0[stage][role as usize];
-                    *label = peer[stage][role as usize].saturating_sub(step).min(*label);
-                }
-            }
-        }
-        self.labels != old
+        true
     }
 }

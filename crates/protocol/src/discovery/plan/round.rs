@@ -1,0 +1,185 @@
+//! One round of the planner: labels, pushes, levels, and at most one message for each link.
+
+use std::time::Duration;
+
+use rand::RngExt;
+
+use super::activity::Activity;
+use super::pace::get_next_multiple;
+use super::prune::Pruner;
+use super::{PlanMessage, Planner, Stage};
+use crate::discovery::Role;
+use crate::{Amount, LinkId, Time};
+
+/// The longest wait for links that are not yet up, and for a neighbour's labels.
+pub const NEIGHBOUR_TIMEOUT: Duration = Duration::from_secs(3);
+/// The number of hops for which labels must be stable before planning goes on.
+const STABLE_LABEL_HOP_COUNT: u32 = 3;
+/// A target is passed on when it exceeds the last request by this many steps.
+const MIN_REQUEST_STEP_COUNT: i64 = 4;
+/// The age from which activity is passed on by messages of its own.
+const MIN_WARNING_AGE: u16 = 24;
+/// A hub sends the rest in later rounds, by when several of its rises have merged.
+const MAX_MESSAGES_PER_ROUND: usize = 256;
+
+impl Planner {
+    /// Returns when the next round is due.
+    pub(super) fn get_round_time(&self) -> Option<Time> {
+        let next_round_at = self.pacer.get_next_round_time();
+        match self.stage {
+            Stage::Idle => None,
+            Stage::Starting { deadline } if self.edge_count < self.link_count => Some(deadline),
+            _ if self.has_input || !self.outbox.is_empty() => Some(next_round_at),
+            Stage::Pruning { changed_at } => Some(self.get_planning_time(changed_at).max(next_round_at)),
+            _ => None,
+        }
+    }
+
+    /// Returns when labels that last changed at `changed_at` count as final. Planning over labels that still change
+    /// adds and drops edges, which doubles the messages.
+    fn get_planning_time(&self, changed_at: Time) -> Time {
+        let timeout = if self.awaited_label_count > 0 { NEIGHBOUR_TIMEOUT } else { Duration::ZERO };
+        changed_at + self.pacer.get_hop_time() * STABLE_LABEL_HOP_COUNT + timeout
+    }
+
+    /// Returns when new debt next enters the plan. One plan for a whole batch costs little more than one for a single
+    /// invoice. The period is 1 s in a small network, and 16 s in a large one.
+    pub(super) fn get_batch_time(&self, now: Time) -> Time {
+        get_next_multiple(now, Duration::from_secs(self.level.get_step().pow(2).unsigned_abs()))
+    }
+
+    pub(super) fn run_round(&mut self, now: Time) {
+        if matches!(self.stage, Stage::Starting { .. }) {
+            let count_edges = |role| self.edges.iter().flatten().filter(|edge| edge.get_role() == Some(role)).count();
+            let weight = count_edges(Role::Debtor).min(count_edges(Role::Creditor));
+            self.pruner = Some(Pruner::new(self.random.random(), weight));
+            self.have_labels_changed = true;
+        }
+        if self.have_labels_changed {
+            self.spread_labels();
+            self.stage = Stage::Pruning { changed_at: now };
+        }
+        if let Stage::Pruning { changed_at } = self.stage {
+            self.pacer.record_activity(now, now);
+            if now >= self.get_planning_time(changed_at) {
+                self.stage = Stage::Planning;
+            }
+        }
+        let mut activity = std::mem::take(&mut self.heard_activity);
+        if self.stage == Stage::Planning {
+            let pushed = self.discharge();
+            if pushed.is_significant(self.throughput) && self.level.get_value() > self.announced_level {
+                self.level.extend_target(pushed.age.max(activity.age));
+            }
+            self.pursue_target(pushed.is_significant(0));
+            activity = activity.max(pushed);
+            if activity.is_significant(self.throughput) {
+                // Invoices that arrived meanwhile may make other loops better, so the next batch must be quiet too.
+                self.pacer.record_activity(now, if activity.is_live { self.get_batch_time(now) } else { now });
+                self.warn_debtors(now, activity);
+            }
+        }
+        self.send_messages(now, activity.decay());
+        self.has_input = false;
+    }
+
+    /// Merges all neighbours' labels, whose later stages count only once the earlier ones are equal.
+    fn spread_labels(&mut self) {
+        while std::mem::take(&mut self.have_labels_changed) {
+            for link in self.list_links() {
+                self.update_edge(link, |edge| edge.has_sent_labels = false);
+            }
+        }
+    }
+
+    /// Pushes every residual that the level forces, then the excess at the lowest level that takes it.
+    fn discharge(&mut self) -> Activity {
+        let mut total = Amount::ZERO;
+        while let Some(&(residual, link)) = self.residuals.first() {
+            let push_level = residual.level + self.level.get_step();
+            let amount = match push_level < self.level.get_value() {
+                true => residual.amount,
+                false if self.excess > 0 => Amount(self.excess.min(residual.amount.0.into()) as i64),
+                false => break,
+            };
+            self.level.raise_to(push_level);
+            total = (total + amount).min(Amount::MAX);
+            self.update_edge(link, |edge| {
+                edge.outflow += amount;
+                edge.unsent_push = Amount(edge.unsent_push.0.saturating_add(amount.0));
+            });
+        }
+        std::mem::take(&mut self.received_activity).with_amount(total)
+    }
+
+    /// Rises toward the target, and asks the neighbours that are too low for it to rise too. A region without a deficit
+    /// then rises in parallel, where otherwise the excess would have to visit each of its nodes for every step.
+    fn pursue_target(&mut self, has_pushed: bool) {
+        let (target, step) = (self.level.get_target(), self.level.get_step());
+        if self.excess != 0 || target <= self.level.get_value() {
+            return;
+        }
+        self.level.raise_to(self.residuals.first().map_or(target, |(residual, _)| target.min(residual.level + step)));
+        let min_rise = MIN_REQUEST_STEP_COUNT * step;
+        if !has_pushed && target < self.requested_target + min_rise {
+            return;
+        }
+        self.requested_target = target;
+        for &(residual, link) in self.residuals.iter().take_while(|(residual, _)| residual.level + step < target) {
+            let Some(edge) = &mut self.edges[link.get_index()] else { continue };
+            let request = edge.peer_level + target - residual.level - step;
+            if request >= edge.request + min_rise {
+                (edge.request, edge.has_news) = (request, true);
+                self.outbox.add_announcement(link);
+            }
+        }
+    }
+
+    /// Passes old excess on as news along the planned receivables. It may be pushed back that way, and in a deep graph
+    /// the nodes there hear nothing else for seconds.
+    fn warn_debtors(&mut self, now: Time, activity: Activity) {
+        if activity.age >= MIN_WARNING_AGE && self.pacer.start_warning(now, activity) {
+            for link in self.list_links() {
+                if let Some(edge) = self.edges[link.get_index()].as_mut().filter(|edge| edge.outflow < Amount::ZERO) {
+                    edge.has_news = true;
+                    self.outbox.add_announcement(link);
+                }
+            }
+        }
+    }
+
+    fn send_messages(&mut self, now: Time, activity: Activity) {
+        let level = self.level.get_value();
+        if level > std::mem::replace(&mut self.announced_level, level) {
+            self.list_links().for_each(|link| self.queue_message(link));
+        }
+        let labels = self.pruner.as_ref().map(|pruner| (pruner.get_labels(), self.level.get_size_sketch()));
+        let mut message_count = 0;
+        while message_count < MAX_MESSAGES_PER_ROUND
+            && let Some(link) = self.outbox.pop_link()
+        {
+            let Some(edge) = &mut self.edges[link.get_index()] else { continue };
+            if edge.needs_message(&self.level) {
+                let push = std::mem::take(&mut edge.unsent_push);
+                let request = std::mem::take(&mut edge.has_news).then_some(edge.request);
+                let labels = labels.filter(|_| !edge.has_sent_labels);
+                (edge.sent_level, edge.has_sent_labels) = (level, true);
+                self.messages.push_back((link, PlanMessage { push, level, request, activity, labels }));
+                message_count += 1;
+            }
+        }
+        if !self.outbox.is_empty() {
+            self.heard_activity = activity;
+        }
+        self.pacer.finish_round(now, message_count);
+    }
+
+    pub(super) fn queue_message(&mut self, link: LinkId) {
+        let Some(edge) = &self.edges[link.get_index()] else { return };
+        if edge.unsent_push > Amount::ZERO {
+            self.outbox.add_push(link);
+        } else if edge.needs_message(&self.level) {
+            self.outbox.add_announcement(link);
+        }
+    }
+}
