@@ -53,7 +53,6 @@ fn count_honest_messages(simulation: &Simulation) -> u64 {
 }
 
 #[test]
-#[ignore = "a false level still stops other loops"]
 fn false_levels_cause_no_lasting_traffic() {
     for level in [i64::MIN, -1_000_000, 1_000_000, 1 << 40, i64::MAX] {
         let mut simulation = start_lying(move |message| {

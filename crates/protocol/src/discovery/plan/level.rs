@@ -38,8 +38,11 @@ impl Level {
         self.size_sketch
     }
 
-    pub fn merge_size_sketch(&mut self, size_sketch: u64) {
+    /// Takes a neighbour's sketch, and returns whether the step changed. Passing that on gives all nodes the same step.
+    pub fn merge_size_sketch(&mut self, size_sketch: u64) -> bool {
+        let old_step = self.get_step();
         self.size_sketch |= size_sketch;
+        self.get_step() != old_step
     }
 
     /// Returns the epsilon of push-relabel. Each edge may be off by one step. In a small network one wrong choice of

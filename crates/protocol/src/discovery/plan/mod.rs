@@ -59,7 +59,7 @@ impl PlanMessage {
 
     /// Returns whether a neighbour that does not acknowledge this message must leave the plan.
     pub fn needs_acknowledgement(&self) -> bool {
-        self.push > Amount::ZERO
+        self.push > Amount::ZERO || self.labels.is_some()
     }
 }
 
@@ -213,7 +213,7 @@ impl Planner {
             edge.peer_labels = message.labels.map(|(labels, _)| labels).or(edge.peer_labels);
         });
         if let Some((_, size_sketch)) = message.labels {
-            self.level.merge_size_sketch(size_sketch);
+            self.have_labels_changed |= self.level.merge_size_sketch(size_sketch);
         }
     }
 
