@@ -154,9 +154,9 @@ impl Simulation {
         self.schedule(firm, time, Input::SetClearing(is_enabled));
     }
 
-    /// Switches clearing on at every firm.
-    pub fn enable_clearing(&mut self) {
-        (0..self.firm_count).for_each(|firm| self.set_clearing(self.now, firm, true));
+    /// Switches clearing at every firm.
+    pub fn switch_clearing(&mut self, is_enabled: bool) {
+        (0..self.firm_count).for_each(|firm| self.set_clearing(self.now, firm, is_enabled));
     }
 
     /// Passes every frame of `firm` through `interceptor`, or stops doing so.

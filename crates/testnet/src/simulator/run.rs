@@ -17,8 +17,8 @@ use crate::report::{
 use crate::workload::{self, FaultAction, Invoice, Workload};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
-/// The longest that opening the trustlines, or one round of the backlog, may take.
-const SETUP_TIMEOUT: Duration = Duration::from_secs(600);
+/// The longest that a network with clearing off may take to come to rest.
+const SETTLE_TIMEOUT: Duration = Duration::from_secs(600);
 /// The most backlog invoices that one trustline gets in one round, as in a request to the batch API.
 const MAX_ROUND_LENGTH: usize = 1000;
 /// Faults that end within this time never split a lift.
@@ -47,7 +47,7 @@ pub fn load_workload(workload: &Workload, options: Options) -> anyhow::Result<Si
         for invoice in invoices {
             submit_invoice(&mut simulation, workload, invoice);
         }
-        ensure!(simulation.run_until_idle(SETUP_TIMEOUT), "the backlog is not saved after {SETUP_TIMEOUT:?}");
+        ensure!(simulation.run_until_idle(SETTLE_TIMEOUT), "the backlog is not saved after {SETTLE_TIMEOUT:?}");
     }
     for firm in 0..simulation.firm_count {
         simulation.scheduler.update_host(firm, |host| host.options = options);
@@ -102,7 +102,7 @@ impl<'a> Run<'a> {
         let (start_time, firms) = (simulation.now, 0..simulation.firm_count);
         let setup_statistics = firms.clone().flat_map(|firm| simulation.get_statistics(firm)).cloned().collect();
         firms.for_each(|firm| simulation.scheduler.update_host(firm, |host| host.traffic = Traffic::default()));
-        simulation.enable_clearing();
+        simulation.switch_clearing(true);
         workload.faults.iter().for_each(|fault| simulation.add_fault(convert_fault(fault, start_time)));
         let live_invoices = workload.get_live_invoices().iter();
         let live_submissions =
@@ -127,6 +127,13 @@ impl<'a> Run<'a> {
     }
 
     fn build_report(&mut self) -> Report {
+        let counters: Vec<_> = (0..self.simulation.firm_count).map(|firm| self.count_traffic(firm)).collect();
+        let silent_since = self.simulation.is_idle().then(|| self.simulation.get_last_frame_time());
+        if silent_since.is_none() {
+            // The logs can be compared only at rest. What is cancelled from here on is in no sample, so earns nothing.
+            self.simulation.switch_clearing(false);
+            self.simulation.run_until_idle(SETTLE_TIMEOUT);
+        }
         let (workload, summaries) = (self.workload, self.simulation.summarize_logs());
         let long_faults =
             workload.faults.iter().filter(|fault| Duration::from_millis(fault.duration_ms) > MAX_HARMLESS_OUTAGE);
@@ -143,11 +150,9 @@ impl<'a> Run<'a> {
         }
         report.check_progress();
         report.invoices = self.build_invoice_report();
-        let counters: Vec<_> = (0..self.simulation.firm_count).map(|firm| self.count_traffic(firm)).collect();
         report.traffic = TrafficReport::new(workload, &counters, &report.score);
-        let seconds_to_silence = (self.simulation.get_last_frame_time() - score_start).as_secs_f64();
-        report.silence =
-            self.simulation.is_idle().then(|| SilenceReport { seconds_to_silence, ..SilenceReport::default() });
+        report.silence = silent_since
+            .map(|time| SilenceReport { seconds_to_silence: (time - score_start).as_secs_f64(), ..Default::default() });
         report
     }
 

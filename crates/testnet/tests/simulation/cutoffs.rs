@@ -29,7 +29,7 @@ fn deliver_secret(
     let time = get_time(ring.run_until_reserved(receiver));
     ring.run_until_reserved(LAST);
     ring.simulation.run_for(SECOND / 2);
-    ring.disable_clearing();
+    ring.simulation.switch_clearing(false);
     let (sender, receiver) = (ring.get_firm(sender), ring.get_firm(receiver));
     let has_secret = |message: &Message| match message {
         Message::Lift(_, Signal::Decided(verdict, _)) => verdict.get_secret().is_some(),

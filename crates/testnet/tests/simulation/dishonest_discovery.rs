@@ -29,7 +29,7 @@ fn start_lying(mut rewrite: impl FnMut(DiscoveryMessage) -> Vec<DiscoveryMessage
         frame.messages = std::mem::take(&mut frame.messages).into_iter().flat_map(rewrite_message).collect();
     };
     simulation.set_interceptor(LIAR, Some(Box::new(intercept)));
-    simulation.enable_clearing();
+    simulation.switch_clearing(true);
     simulation
 }
 

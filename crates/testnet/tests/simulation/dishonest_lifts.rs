@@ -81,7 +81,7 @@ fn run_liar(seed: u64) {
         send_signal(&mut ring, time.max(earliest_time), [liar, receiver], secret.get_lift_id(), signal);
     }
     ring.simulation.run_for(SECOND / 2);
-    ring.disable_clearing();
+    ring.simulation.switch_clearing(false);
     ring.simulation.run_until(schedule.get_deadline() + 10 * SECOND);
     for edge in (liar + 1..liar + HOP_COUNT - 1).map(|edge| edge % HOP_COUNT) {
         assert_eq!(ring.find_reservation(edge), None, "seed {seed}: the liar holds an edge between honest firms");
@@ -102,7 +102,7 @@ fn liar_can_split_only_a_firm_that_pauses_for_two_seconds_at_that_moment() {
         let mut ring = Ring::start(HOP_COUNT, Options::default());
         mute_signals(&mut ring, 0);
         ring.run_until_reserved(HOP_COUNT - 1);
-        ring.disable_clearing();
+        ring.simulation.switch_clearing(false);
         ring.simulation.start_fault(FaultKind::Pause(ring.get_firm(3)), pause);
         let now = ring.simulation.get_time();
         send_signal(&mut ring, now, [0, 1], secret.get_lift_id(), Signal::Cancel);

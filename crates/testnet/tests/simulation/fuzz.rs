@@ -48,7 +48,7 @@ fn run_network(seed: u64, create_interceptor: impl FnOnce(&Simulation) -> Interc
     let mut simulation = Simulation::new(FIRM_COUNT, Options { seed, ..Options::default() });
     add_loop(&mut simulation, &Vec::from_iter(0..FIRM_COUNT));
     simulation.set_interceptor(LIAR, Some(create_interceptor(&simulation)));
-    simulation.enable_clearing();
+    simulation.switch_clearing(true);
     simulation.run_for(5 * SECOND);
     simulation.start_fault(FaultKind::Crash(1, CrashKind::EmptyDisk), SECOND);
     for firm in 0..FIRM_COUNT {

@@ -157,7 +157,7 @@ fn silent_neighbour_leaves_the_plan() {
     add_loop(&mut simulation, &[0, 1, 2]);
     add_loop(&mut simulation, &[0, 3, 4]);
     simulation.run_until_idle(REST_TIMEOUT);
-    simulation.enable_clearing();
+    simulation.switch_clearing(true);
     simulation.run_for(Duration::from_millis(25));
     simulation.start_fault(FaultKind::Partition([1].into()), LONG_OUTAGE);
     simulation.run_for(60 * SECOND);

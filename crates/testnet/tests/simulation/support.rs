@@ -124,7 +124,7 @@ impl Ring {
         let mut simulation = Simulation::new(hop_count.into(), Options { repeats_queued_documents: false, ..options });
         add_loop(&mut simulation, &firms);
         assert!(simulation.run_until_idle(REST_TIMEOUT));
-        simulation.enable_clearing();
+        simulation.switch_clearing(true);
         let find_initiator = |simulation: &Simulation| {
             firms.iter().copied().find(|&firm| simulation.get_statistics(firm).any(|run| run.started_lift_count > 0))
         };
@@ -162,11 +162,5 @@ impl Ring {
     /// Returns whether the debt on the downstream edge of `position` is cancelled.
     pub fn is_cancelled(&self, position: u8) -> bool {
         self.simulation.get_debt(self.get_firm(position + 1), self.get_firm(position)) == Amount::ZERO
-    }
-
-    /// Keeps further lifts from starting. Every edge that the first one needs must be reserved already.
-    pub fn disable_clearing(&mut self) {
-        let now = self.simulation.get_time();
-        (0..self.hop_count.into()).for_each(|firm| self.simulation.set_clearing(now, firm, false));
     }
 }

@@ -1,10 +1,12 @@
 //! Whole workloads, as `sinbrook simulate` runs them.
 
+use sinbrook_testnet::checker::Promise;
 use sinbrook_testnet::generate::{GenerateOptions, Shape, generate_workload};
-use sinbrook_testnet::report::Report;
+use sinbrook_testnet::report::{Report, Sample};
 use sinbrook_testnet::simulator::{Options, run_workload};
 
 use crate::invariants::REST_TIMEOUT;
+use crate::support::SECOND;
 
 fn simulate(workload_options: &GenerateOptions, thread_count: usize) -> Report {
     let (workload, options) =
@@ -24,6 +26,23 @@ fn workload_with_faults_gives_one_report_on_any_number_of_threads() {
     let report = simulate(&options, 1);
     assert!(report.lifts.committed_count > 0 && report.invoices.saved_count == 200, "{report}");
     assert_eq!(report, simulate(&options, 3));
+}
+
+#[test]
+fn run_that_times_out_in_the_middle_of_its_lifts_breaks_only_p5() {
+    let workload = generate_workload(&build_options(Shape::Uniform, 60)).unwrap();
+    let options = Options { sync_time: SECOND / 10, ..Options::default() };
+    let mut first_lift_time = None;
+    let mut debt_before = None;
+    let record_first_lift = |sample: &Sample| {
+        if *debt_before.get_or_insert(sample.total_debt) != sample.total_debt {
+            first_lift_time.get_or_insert(sample.elapsed);
+        }
+    };
+    run_workload(&workload, options, REST_TIMEOUT, record_first_lift).unwrap();
+    let report = run_workload(&workload, options, first_lift_time.unwrap(), |_| ()).unwrap();
+    let broken = report.promises.iter().filter(|(_, result)| result.violation_count > 0).map(|(promise, _)| *promise);
+    assert_eq!((broken.collect::<Vec<_>>(), report.silence), (vec![Promise::P5], None));
 }
 
 #[test]

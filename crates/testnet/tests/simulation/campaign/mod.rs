@@ -84,7 +84,7 @@ impl Scenario {
         let recorder = Recorder::install(&mut simulation);
         let trade = Trade::open(&mut random, &mut simulation);
         assert!(simulation.run_until_idle(REST_TIMEOUT), "silence: opening the trustlines does not end");
-        simulation.enable_clearing();
+        simulation.switch_clearing(true);
         let injector = FaultInjector::new(&mut random, &mut simulation);
         Self { random, options, simulation, trade, injector, recorder }
     }
