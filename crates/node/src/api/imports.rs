@@ -208,6 +208,8 @@ fn prepare_import(
         }
         report.items.push(result);
     }
+    // A trustline's documents then share one signature and one commit at the peer. The sort is stable.
+    submissions.sort_by_key(|(_, link, _)| *link);
     Ok(Import { report, submissions, refusals })
 }
 

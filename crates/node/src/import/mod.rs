@@ -130,9 +130,9 @@ pub enum ImportError {
     /// The file exceeds a limit.
     #[error("the file has more than {MAX_FILE_BYTES} bytes or {MAX_DOCUMENT_COUNT} documents; split it")]
     TooLarge,
-    /// The file has no text.
-    #[error("the file is empty")]
-    Empty,
+    /// No row near the start can be a header.
+    #[error("the file is empty, or its first rows are too long for a header")]
+    NoHeader,
     /// An option has an invalid value.
     #[error("{0}")]
     Option(String),

@@ -35,7 +35,7 @@ struct RowReader<'a> {
 
 pub(super) fn parse_csv(text: Cow<str>, options: &ImportOptions) -> Result<ParsedFile, ImportError> {
     let mapping = ColumnMapping::parse(options.columns.as_deref().unwrap_or_default())?;
-    let table = mapping.find_table(text).ok_or(ImportError::Empty)?;
+    let table = mapping.find_table(text).ok_or(ImportError::NoHeader)?;
     let (layout, columns) = mapping.find_columns(&table)?;
     let mut reader = RowReader { layout, columns, date_order: None, decimal_separator: None };
     reader.date_order = (options.date_order)

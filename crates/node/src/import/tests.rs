@@ -139,7 +139,8 @@ fn names_the_row_and_cause_of_bad_values() {
 }
 
 #[test]
-fn refuses_too_many_documents() {
+fn refuses_oversized_input() {
+    assert_error(&"a,;".repeat(100_000), "too long for a header");
     let rows: String = (0..=MAX_DOCUMENT_COUNT).map(|number| format!("Nord,{number},1\n")).collect();
     assert_error(&format!("counterparty,number,amount\n{rows}"), "100000 documents");
 }

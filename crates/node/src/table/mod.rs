@@ -29,6 +29,8 @@ use unicode_normalization::UnicodeNormalization;
 const SEPARATORS: [u8; 4] = *b",;\t|";
 /// The header must be among this many rows at the start of the file.
 const HEADER_SEARCH_ROW_COUNT: usize = 50;
+/// A longer row is not scored as a header, because scoring reads it once for each column name.
+const MAX_HEADER_BYTES: usize = 8192;
 /// A last line that the reader appends. If it ends up inside a cell, that cell's quote was never closed.
 const END_MARKER: &str = "\n\0";
 
@@ -135,10 +137,11 @@ impl<'a> Table<'a> {
             .ok_or_else(|| TableError::MissingColumns(missing_columns.join(", ")))
     }
 
-    /// Takes as the header the first row, under any separator, with the highest `score`. An empty file gives `None`.
+    /// Takes as the header the first row, under any separator, with the highest `score`, if there is any row.
     pub fn find<Score: Ord>(text: Cow<'a, str>, score: impl Fn(&Row) -> Score) -> Option<Self> {
         let candidates = SEPARATORS.into_iter().flat_map(|separator| {
             let rows = split_rows(&text, separator).take(HEADER_SEARCH_ROW_COUNT).map_while(Result::ok);
+            let rows = rows.filter(|row| row.cells.len() + row.cells.as_slice().len() <= MAX_HEADER_BYTES);
             rows.map(move |row| (separator, row))
         });
         let (separator, header) = candidates.min_by_key(|(_, row)| std::cmp::Reverse(score(row)))?;

@@ -80,24 +80,15 @@ export async function uploadFile(path, query, file) {
 }
 
 /**
- * Hands `content` to the browser as a download.
- * @param {Blob} content
- * @param {string} fileName
- */
-export function saveFile(content, fileName) {
-  const link = document.createElement("a");
-  link.href = URL.createObjectURL(content);
-  link.download = fileName;
-  link.click();
-  URL.revokeObjectURL(link.href);
-}
-
-/**
  * @param {"GET" | "POST"} method
  * @param {string} path
  * @param {Query} query
  * @param {string} fileName
  */
 export async function downloadFile(method, path, query, fileName) {
-  saveFile(await (await sendRequest(method, path, query)).blob(), fileName);
+  const link = document.createElement("a");
+  link.href = URL.createObjectURL(await (await sendRequest(method, path, query)).blob());
+  link.download = fileName;
+  link.click();
+  URL.revokeObjectURL(link.href);
 }

@@ -33,23 +33,23 @@ const main = /** @type {HTMLElement} */ (document.querySelector("main"));
 
 /**
  * @param {string} name
- * @param {Node[]} links
+ * @param {Node[]} otherNodes
  */
-function showHeader(name, links) {
+function showHeader(name, ...otherNodes) {
   const icon = createElement("img", { src: "/assets/icon.svg", alt: "", width: 26, height: 26 });
-  header.replaceChildren(createBox("firm", icon, name), createElement("nav", {}, ...links));
+  header.replaceChildren(createBox("firm", icon, name), ...otherNodes);
 }
 
 /** @param {unknown} [error] */
 function showSignIn(error) {
-  const hint = "It is the api_token in config.toml. `sinbrook page` prints a link that signs you in.";
+  const hint = "It is the api_token in config.toml. The command “sinbrook page” prints a link that signs you in.";
   const form = createForm([{ name: "token", label: "Token", type: "password", hint }], "Sign in", ({ token }) => {
     setToken(token);
     return showPage();
   });
   const card = createCard("Sign in", Boolean(error) && createErrorMessage(error), form);
   card.classList.add("narrow");
-  showHeader("Sinbrook", []);
+  showHeader("Sinbrook");
   main.replaceChildren(card);
 }
 
@@ -61,7 +61,8 @@ function showSection(status) {
     createElement("a", { href: `#/${path}`, "aria-current": path === current.path && "page" }, label),
   );
   document.title = `${current.label} · ${status.name}`;
-  showHeader(status.name, [...links, createElement("a", { href: "#token=" }, "Sign out")]);
+  const signOutLink = createElement("a", { href: "#token=" }, "Sign out");
+  showHeader(status.name, createElement("nav", {}, ...links), createBox("session muted", status.currency, signOutLink));
   main.replaceChildren(...current.createView(id));
   scrollTo(0, 0);
 }
@@ -85,9 +86,13 @@ async function showPage() {
   }
 }
 
-/** Waits for each refresh before the next, so a busy node gets no backlog of requests. */
+/**
+ * Waits for each refresh before the next, so a busy node gets no backlog of requests. A region in which the user aims
+ * at a button is left alone, because a new row could put another document's button in its position.
+ */
 async function refreshPeriodically() {
-  if (!document.hidden) await refreshRegions();
+  const regions = document.querySelectorAll(".live-region:not(:has(button:hover, button:focus-visible))");
+  if (!document.hidden) await refreshRegions(regions);
   setTimeout(refreshPeriodically, REFRESH_INTERVAL_MS);
 }
 

@@ -1,6 +1,6 @@
 // The fields of the API's responses that the page reads. `/v1/openapi.json` describes all of them.
 
-export type Page<T> = { items: T[]; next_cursor: string | null };
+export type Page<T> = { items: T[]; next_cursor: string | null; stale_trustline_count?: number };
 export type Receipt = { state: "saved" | "queued" };
 export type ErrorDetail = { code: string; message: string };
 export type PeerReference = { trustline_id: string; peer_name: string };
@@ -105,6 +105,7 @@ export type ImportedItem = {
   number: string;
   amount: string;
   counterparty: string;
+  peer_name: string | null;
   issue_date: string | null;
   due_date: string | null;
   state: "new" | "already_saved" | "saved" | "queued" | "refused";

@@ -198,6 +198,18 @@ test("tells a queued invoice from a saved one, and closes a trustline", async ()
   await waitForText(bakery, ".badge", "Closed");
 });
 
+test("invites many firms from a file, and revokes an invitation", async () => {
+  await openSection(bakery.page, "Trustlines");
+  const buffer = Buffer.from("account_code,granted_limit,accepted_limit\nFARM01,100,0\n");
+  await bakery.page.getByLabel("Accounts file").setInputFiles({ name: "a.csv", mimeType: "text/csv", buffer });
+  await clickButton(bakery.page, "Apply");
+  await waitForText(bakery, "tr", /FARM01.*Invited/);
+  await clickButton(bakery.page, "Revoke");
+  const invitations = bakery.page.getByRole("region", { name: "Invitations" });
+  await invitations.getByRole("button", { name: "Revoke" }).waitFor({ state: "detached" });
+  assert.equal(await bakery.page.locator(".notice .failed").count(), 0);
+});
+
 test("fits a phone in every section", async () => {
   await bakery.page.setViewportSize({ width: 360, height: 740 });
   for (const name of ["Home", "Trustlines", "Invoices", "Holds", "Import", "Reports"]) {

@@ -57,8 +57,11 @@ export async function openPage(browser, link, problems) {
  * @param {Page | Locator} scope
  * @param {string} name
  */
-export function clickButton(scope, name) {
-  return scope.getByRole("button", { name, exact: true }).first().click();
+export async function clickButton(scope, name) {
+  const button = scope.getByRole("button", { name, exact: true }).first();
+  await button.click();
+  // A button under the pointer would stop the refresh of its region.
+  await button.page().mouse.move(0, 0);
 }
 
 /**

@@ -73,7 +73,8 @@ const FORMS = {
     title: "Dispute",
     note: "The amount stays in the balance and leaves clearing until you release it.",
     listFields: ({ number, remainder }) => [
-      { name: "number", label: "Your reference", value: number && `Dispute of ${number}` },
+      // The reference of a released dispute would count as a repeat, and hold nothing.
+      { name: "number", label: "Your reference", value: `Dispute ${new Date().toISOString().slice(0, 19)}` },
       createAmountField(remainder),
       createInvoicesField(number),
     ],
@@ -100,22 +101,30 @@ async function issueDocument(request) {
 }
 
 /**
- * Returns a button that opens the form of a document. The form asks for the trustline unless `subject` has one.
  * @param {keyof typeof FORMS} kind
  * @param {Subject} subject
  */
-export function createDocumentButton(kind, subject = {}) {
+function openDocumentDialog(kind, subject) {
   const { title, note, listFields } = FORMS[kind];
   const { trustline_id, peer_name } = subject;
   /** @type {Field[]} */
   const trustlineFields = trustline_id ? [] : [{ name: "trustline_id", label: "Trustline", type: "trustline" }];
   const fields = [...trustlineFields, ...listFields(subject)];
   const content = { title: peer_name ? `${title}: ${peer_name}` : title, note, fields, submitLabel: "Send" };
-  const submit = (/** @type {Record<string, string>} */ values) => {
+  openFormDialog(content, (values) => {
     const invoices = values.invoices?.split(/\s*\n\s*/);
     return issueDocument({ kind, trustline_id, number: values.number, ...values, invoices });
-  };
-  return createButton(title, () => openFormDialog(content, submit), kind === "invoice" ? "primary" : "secondary");
+  });
+}
+
+/**
+ * Returns a button that opens the form of a document. The form asks for the trustline unless `subject` has one.
+ * @param {keyof typeof FORMS} kind
+ * @param {Subject} subject
+ */
+export function createDocumentButton(kind, subject = {}) {
+  const style = kind === "invoice" ? "primary" : "secondary";
+  return createButton(FORMS[kind].title, () => openDocumentDialog(kind, subject), style);
 }
 
 /** @param {import("../types.js").Invoice} invoice */

@@ -141,7 +141,7 @@ export function openFormDialog({ title, note, fields, submitLabel }, submit) {
 }
 
 /**
- * @param {"saved" | "queued" | "refused"} state
+ * @param {"saved" | "queued" | "failed"} state
  * @param {string} text
  */
 export function showNotice(state, text) {
@@ -159,7 +159,7 @@ export function showNotice(state, text) {
 export function createActionButton(label, action) {
   const button = createButton(label, async () => {
     button.disabled = true;
-    await action().catch((error) => showNotice("refused", error.message));
+    await action().catch((error) => showNotice("failed", error.message));
     await refreshRegions();
     button.disabled = false;
   });

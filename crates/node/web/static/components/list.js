@@ -23,6 +23,7 @@ import { createLiveRegion, refreshRegions } from "./live-region.js";
  */
 
 const PAGE_SIZE = 20;
+const STALE_NOTE = "Some trustlines have not caught up since the node started, so entries may be missing.";
 
 /**
  * Returns a loader of the pages of an API list.
@@ -108,7 +109,8 @@ export function createList({ load, columns, emptyText, filters = {} }) {
       const page = await load({ ...query, limit: PAGE_SIZE, cursor: pageCursors.at(-1) });
       return { ...page, pageCursors, isSearch: query.search !== "" };
     },
-    ({ items, next_cursor, pageCursors, isSearch }) => [
+    ({ items, next_cursor, stale_trustline_count, pageCursors, isSearch }) => [
+      Boolean(stale_trustline_count) && createBox("muted", STALE_NOTE),
       items.length > 0 ? createTable(columns, items) : createBox("empty", isSearch ? "Nothing matches." : emptyText),
       createBox(
         "pager",

@@ -9,7 +9,7 @@ const refreshers = new WeakMap();
  * Returns an element that shows `render(await load())`. Unchanged data keeps its nodes, and so focus and selection.
  * @template T
  * @param {() => Promise<T>} load
- * @param {(data: T) => Node[]} render
+ * @param {(data: T) => (Node | false)[]} render
  */
 export function createLiveRegion(load, render) {
   const region = createBox("live-region", createBox("empty", "Loading…"));
@@ -19,7 +19,7 @@ export function createLiveRegion(load, render) {
   const refresh = async () => {
     const index = ++startedCount;
     const result = await load().then(
-      (data) => ({ json: JSON.stringify(data), createNodes: () => render(data) }),
+      (data) => ({ json: JSON.stringify(data), createNodes: () => render(data).filter((node) => node !== false) }),
       (error) => ({ json: String(error), createNodes: () => [createErrorMessage(error)] }),
     );
     if (index < shownIndex) return;

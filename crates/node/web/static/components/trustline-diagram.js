@@ -4,6 +4,7 @@ import { createBox, createElement, createSvgElement } from "../dom.js";
 import { formatCents, parseCents } from "../format.js";
 import { createTrustlineLink } from "./list.js";
 
+/** @typedef {import("../types.js").Page<import("../types.js").Trustline>} TrustlinePage */
 /** @typedef {{label: Node | string, cents: bigint, isOthers: boolean}} Band */
 
 const MAX_NAMED_BAND_COUNT = 7;
@@ -13,24 +14,25 @@ const FIRM_WIDTH = 1.2;
 const MAX_BAND_HEIGHT = 0.85;
 
 /**
- * Returns a band for each of the first trustlines whose balance has `sign`, and one for the rest of `total`.
- * @param {import("../types.js").Trustline[]} trustlines
+ * Returns a band for each of the first trustlines whose balance has `sign`, and one for the rest.
+ * @param {TrustlinePage} page
  * @param {bigint} sign
- * @param {string} total
+ * @param {string} total The sum over all pages. It is from another moment, so it serves only if there are more pages.
  * @returns {Band[]}
  */
-function listBands(trustlines, sign, total) {
-  const bands = trustlines
+function listBands({ items, next_cursor }, sign, total) {
+  const bands = items
     .map(({ id, peer_name, balance }) => ({
       label: createTrustlineLink({ trustline_id: id, peer_name }),
       cents: sign * parseCents(balance),
       isOthers: false,
     }))
-    .filter(({ cents }) => cents > 0n)
-    .slice(0, MAX_NAMED_BAND_COUNT);
-  const cents = bands.reduce((remainder, band) => remainder - band.cents, parseCents(total));
+    .filter(({ cents }) => cents > 0n);
+  const sumCents = (/** @type {Band[]} */ summands) => summands.reduce((sum, band) => sum + band.cents, 0n);
+  const namedBands = bands.slice(0, MAX_NAMED_BAND_COUNT);
+  const cents = (next_cursor ? parseCents(total) : sumCents(bands)) - sumCents(namedBands);
   const label = createElement("a", { href: "#/trustlines" }, "All others");
-  return cents > 0n ? [...bands, { label, cents, isOthers: true }] : bands;
+  return cents > 0n ? [...namedBands, { label, cents, isOthers: true }] : namedBands;
 }
 
 /**
@@ -65,7 +67,7 @@ function createLabels(bands) {
 
 /**
  * @param {import("../types.js").Status} status
- * @param {import("../types.js").Trustline[]} trustlines The largest absolute balance first.
+ * @param {TrustlinePage} trustlines The largest absolute balance first.
  */
 export function createTrustlineDiagram(status, trustlines) {
   const [left, right] = [listBands(trustlines, 1n, status.receivable), listBands(trustlines, -1n, status.payable)];
@@ -77,7 +79,7 @@ export function createTrustlineDiagram(status, trustlines) {
   return createBox(
     "diagram",
     createBox("muted", "Owe you"),
-    createBox("muted", status.name),
+    createBox("muted", "Your firm"),
     createBox("muted", "You owe"),
     createLabels(left),
     createSvgElement(

@@ -9,7 +9,7 @@ import { createBadge, createTrustlineLink } from "../components/list.js";
 import { createLiveRegion } from "../components/live-region.js";
 import { createTrustlineDiagram } from "../components/trustline-diagram.js";
 import { createBox, createButton, createCard, createElement, createFigure, createPageHeading } from "../dom.js";
-import { formatAmount, formatCount } from "../format.js";
+import { formatAmount, formatCount, parseCents } from "../format.js";
 
 /** @import { AttentionItem, Cleared, Hold, Invoice, Page, PeerReference, Status, Trustline } from "../types.js" */
 
@@ -40,9 +40,9 @@ async function loadCleared() {
 
 /** @param {[Status, Cleared]} data */
 function renderFigures([status, { total }]) {
-  const { currency, connected_count, trustline_count, pending_count } = status;
+  const { connected_count, trustline_count, pending_count } = status;
   const online = `${connected_count.toLocaleString()} of ${formatCount(trustline_count, "trustline")} online`;
-  const facts = [`Amounts in ${currency}`, online, `clearing is ${status.clearing ? "on" : "off"}`];
+  const facts = [online, `clearing is ${status.clearing ? "on" : "off"}`];
   if (pending_count > 0) facts.push(`${formatCount(pending_count, "document")} queued`);
   const figures = createBox(
     "figures",
@@ -75,40 +75,48 @@ function createAttentionButton({ kind, trustline_id }) {
   return createButton("Review", () => location.assign(`#/trustlines/${trustline_id}`));
 }
 
+/**
+ * Lists splits first, then what one click resolves, then the rest. A held amount that has its own row is left out.
+ * @param {[Page<Invoice>, Page<Hold>, Page<AttentionItem>]} pages
+ */
+function listAttentionRows([{ items: invoices }, { items: payments }, { items }]) {
+  const createRow = (/** @type {AttentionItem} */ item) =>
+    createAttentionRow(item, item.kind, item.message, createAttentionButton(item));
+  const listedIds = new Set([...invoices, ...payments].map(({ trustline_id }) => trustline_id));
+  const otherItems = items.filter(({ kind, trustline_id }) => kind !== "held" || !listedIds.has(trustline_id));
+  return [
+    ...otherItems.filter(({ kind }) => kind === "split_lift").map(createRow),
+    ...invoices.map((invoice) => {
+      const message = `Invoice ${invoice.number} for ${formatAmount(invoice.amount)} exceeds your daily approval.`;
+      return createAttentionRow(invoice, invoice.status, message, createApproveButton(invoice));
+    }),
+    ...payments.map((hold) => {
+      const message = `Bank payment ${hold.number} of ${formatAmount(hold.amount)} is on its way to you.`;
+      return createAttentionRow(hold, hold.reason, message, createConfirmButton(hold));
+    }),
+    ...otherItems.filter(({ kind }) => kind !== "split_lift").map(createRow),
+  ];
+}
+
 function createAttentionList() {
   let limit = ATTENTION_STEP_COUNT;
   const showMore = async () => {
     limit = Math.min(MAX_PAGE_SIZE, limit * ATTENTION_STEP_COUNT);
   };
   /** @returns {Promise<[Page<Invoice>, Page<Hold>, Page<AttentionItem>]>} */
-  const load = () =>
+  const loadPages = () =>
     Promise.all([
       getJson("/v1/invoices", { direction: "payable", status: "awaiting_approval", limit }),
       getJson("/v1/holds", { direction: "receivable", reason: "payment", limit }),
       getJson("/v1/attention", { limit }),
     ]);
   return createLiveRegion(
-    async () => ({ pages: await load(), limit }),
+    async () => ({ pages: await loadPages(), limit }),
     ({ pages }) => {
-      const [invoices, payments, { items }] = pages;
-      const createRow = (/** @type {AttentionItem} */ item) =>
-        createAttentionRow(item, item.kind, item.message, createAttentionButton(item));
-      const isUrgent = (/** @type {AttentionItem} */ item) => item.kind === "split_lift";
-      const rows = [
-        ...items.filter(isUrgent).map(createRow),
-        ...invoices.items.map((invoice) => {
-          const message = `Invoice ${invoice.number} for ${formatAmount(invoice.amount)} exceeds your daily approval.`;
-          return createAttentionRow(invoice, invoice.status, message, createApproveButton(invoice));
-        }),
-        ...payments.items.map((hold) => {
-          const message = `Bank payment ${hold.number} of ${formatAmount(hold.amount)} is on its way to you.`;
-          return createAttentionRow(hold, hold.reason, message, createConfirmButton(hold));
-        }),
-        ...items.filter((item) => !isUrgent(item)).map(createRow),
-      ];
+      const rows = listAttentionRows(pages);
       if (rows.length === 0) return [createBox("empty", "Nothing needs your attention.")];
       const hasMore = limit < MAX_PAGE_SIZE && (rows.length > limit || pages.some((page) => page.next_cursor));
-      return [...rows.slice(0, limit), createBox("pager", hasMore && createActionButton("Show more", showMore))];
+      return [...rows.slice(0, limit), hasMore && createBox("pager", createActionButton("Show more", showMore))];
     },
   );
 }
@@ -121,9 +129,9 @@ export function createHomeView() {
       getJson("/v1/trustlines", { order: "exposure", limit: DIAGRAM_CANDIDATE_COUNT }),
     ]);
   const chart = createLiveRegion(loadCleared, ({ cleared, intervalMs, endMs }) => [
-    cleared.items.length > 0
+    parseCents(cleared.total.receivable) + parseCents(cleared.total.payable) > 0n
       ? createClearedChart(cleared, intervalMs, endMs)
-      : createBox("empty", "No debt has been set off yet."),
+      : createBox("empty", "No debt cycle has been cleared yet."),
   ]);
   return [
     createPageHeading(
@@ -138,7 +146,7 @@ export function createHomeView() {
     createBox("columns", createCard("Cleared over time", chart), createCard("Needs attention", createAttentionList())),
     createCard(
       "Your trustlines",
-      createLiveRegion(loadLargestDebts, ([status, { items }]) => [createTrustlineDiagram(status, items)]),
+      createLiveRegion(loadLargestDebts, (data) => [createTrustlineDiagram(...data)]),
     ),
   ];
 }

@@ -36,7 +36,7 @@ const COLUMN_FIELDS = ["counterparty", "number", "amount", "tax", "issue_date", 
 /** @type {import("../components/list.js").Column<ResultRow>[]} */
 const RESULT_COLUMNS = [
   { title: "Source", render: ({ source }) => source },
-  { title: "Firm", render: ({ counterparty }) => counterparty },
+  { title: "Firm", render: ({ counterparty, peer_name }) => peer_name || counterparty },
   { title: "Document", render: ({ kind, number }) => (kind ? `${formatKeyword(kind)} ${number}` : number) },
   { title: "Issued", style: "date", render: ({ issue_date }) => issue_date },
   { title: "Due", style: "date", render: ({ due_date }) => due_date },
@@ -79,7 +79,9 @@ function createResultCard(title, rows, postForm) {
     const count = rows.filter((row) => row.state === state).length;
     return count > 0 ? [createBox("", createBadge(state), ` ${count.toLocaleString()}`)] : [];
   });
-  const load = createArrayLoader(rows, ({ counterparty, number }) => `${counterparty ?? ""} ${number}`);
+  const load = createArrayLoader(rows, ({ counterparty, peer_name, number }) =>
+    [counterparty, peer_name, number].join(" "),
+  );
   const list = createList({ load, columns: RESULT_COLUMNS, emptyText: "No documents." });
   return createCard(title, createBox("page-heading", createBox("toolbar", ...counts), postForm), list);
 }
