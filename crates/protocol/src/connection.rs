@@ -20,6 +20,8 @@ const CONGESTION_FRAME_COUNT: u64 = 8 * ACKNOWLEDGEMENT_FRAME_COUNT;
 const MAX_OFFSET_ERROR: i64 = STAGGER.as_micros() as i64 / 2;
 /// Two clocks drift apart by at most one part in this many.
 const DRIFT_DIVISOR: i64 = 10_000;
+/// A round trip of fewer microseconds is more than drift can explain.
+const MIN_ROUND_TRIP_MICROSECONDS: i64 = -20_000;
 
 /// The lowest difference between the receiver's and the sender's clock at the two ends of a transit, in microseconds.
 #[derive(Clone, Copy, Debug)]
@@ -135,6 +137,13 @@ impl Connection {
         // around a loop, so clocks that may be equal count as equal.
         let may_be_equal = [inbound, outbound].iter().all(|&bound| (0..=MAX_OFFSET_ERROR).contains(&bound));
         Some(ClockOffset { microseconds: if may_be_equal { 0 } else { outbound / 2 - inbound / 2 }, round_trip })
+    }
+
+    /// Returns whether one end's clock has jumped or stood still, as in a paused virtual machine. The lowest transit
+    /// times are then from different offsets, and only a new connection measures both again.
+    pub fn has_clock_jumped(&self, now: Time) -> bool {
+        let (Some(inbound), Some(outbound)) = (self.inbound_transit, self.outbound_transit) else { return false };
+        inbound.get_bound(now).saturating_add(outbound.get_bound(now)) < MIN_ROUND_TRIP_MICROSECONDS
     }
 
     /// Returns whether the peer has stopped answering. It pings the peer first.

@@ -46,6 +46,9 @@ impl Node {
     pub fn handle_frame(&mut self, now: Time, link: LinkId, frame: Frame) {
         let Some(connection) = &mut self.links[link.get_index()].connection else { return };
         self.discovery.handle_queueing_delay(now, connection.handle_header(now, &frame));
+        if connection.has_clock_jumped(now) {
+            return self.disconnect_link(now, link, DisconnectReason::ClockJump);
+        }
         self.statistics.received_message_count += frame.messages.len() as u64;
         for message in frame.messages {
             let result = self.handle_message(now, link, message);

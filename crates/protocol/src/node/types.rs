@@ -39,6 +39,9 @@ pub enum DisconnectReason {
     /// The peer left a ping unanswered.
     #[error("the peer did not answer a ping")]
     Timeout,
+    /// The offset between the two clocks has changed, so it must be measured again.
+    #[error("the clock of one end has jumped")]
+    ClockJump,
     /// The peer broke the protocol, or its log differs from this one.
     #[error("protocol violation: {0}")]
     Violation(String),
