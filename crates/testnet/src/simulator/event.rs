@@ -40,6 +40,7 @@ pub(super) enum Input {
     SetSyncTime(Duration),
     StepWallClock(i64),
     Pause(Duration),
+    Freeze(Duration),
     Crash(CrashKind, Duration),
     Restart,
 }

@@ -24,6 +24,8 @@ pub struct Fault {
 pub enum FaultKind {
     /// The process stops, while its clock and its connections go on.
     Pause(u32),
+    /// The whole machine stops with its clocks, as a paused virtual machine does, so the node cannot see the gap.
+    Freeze(u32),
     /// The process ends, and starts again when the fault ends.
     Crash(u32, CrashKind),
     /// No packet passes between these firms and the others. Connections that outlast it deliver their frames late.
@@ -49,7 +51,7 @@ pub enum CrashKind {
     PowerLoss,
     /// It is killed, and restarts with the disk from this result of [`Simulation::take_backup`].
     OldDisk(usize),
-    /// It is killed, and restarts with only its key.
+    /// It is killed, and restarts with only its key, or at random also its list of peers.
     EmptyDisk,
 }
 
@@ -73,6 +75,7 @@ impl Simulation {
         let (start, end) = (fault.start, fault.get_end());
         match fault.kind {
             FaultKind::Pause(firm) => self.schedule(firm, start, Input::Pause(fault.duration)),
+            FaultKind::Freeze(firm) => self.schedule(firm, start, Input::Freeze(fault.duration)),
             FaultKind::Crash(firm, kind) => self.schedule(firm, start, Input::Crash(kind, fault.duration)),
             FaultKind::Partition(ref firms) => {
                 for &firm in firms {

@@ -89,7 +89,8 @@ impl Default for Options {
 }
 
 impl Options {
-    fn get_machine(&self, firm: u32) -> u32 {
+    /// Returns the index of the machine of `firm`.
+    pub fn get_machine(&self, firm: u32) -> u32 {
         firm / self.firms_per_machine
     }
 }
@@ -210,6 +211,11 @@ impl Simulation {
     /// Returns the true clock.
     pub fn get_time(&self) -> Time {
         self.now
+    }
+
+    /// Returns the options that the simulation was created with.
+    pub fn get_options(&self) -> Options {
+        self.options
     }
 
     /// Returns the number of firms.

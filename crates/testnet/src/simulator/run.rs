@@ -49,6 +49,7 @@ pub fn load_workload(workload: &Workload, options: Options) -> anyhow::Result<Si
         }
         ensure!(simulation.run_until_idle(SETTLE_TIMEOUT), "the backlog is not saved after {SETTLE_TIMEOUT:?}");
     }
+    simulation.options = options;
     for firm in 0..simulation.firm_count {
         simulation.scheduler.update_host(firm, |host| host.options = options);
     }

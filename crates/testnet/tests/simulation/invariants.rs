@@ -10,6 +10,8 @@ use sinbrook_testnet::checker::{HistoryReport, LiftKey};
 use sinbrook_testnet::optimum::{Debt, compute_max_circulation};
 use sinbrook_testnet::simulator::{Reply, Simulation};
 
+use crate::support::SimulationExt;
+
 /// The time that P5 allows, after which the network must also be silent.
 pub const REST_TIMEOUT: Duration = Duration::from_secs(600);
 
@@ -19,20 +21,24 @@ pub fn list_ends(simulation: &Simulation) -> Vec<(u32, u32)> {
     (0..simulation.get_firm_count()).flat_map(list_firm_ends).collect()
 }
 
-/// Returns whether every client has an answer.
-pub fn has_answered_all(simulation: &Simulation) -> bool {
+/// Returns whether every document is saved or refused. Every node must be running.
+pub fn has_resolved_all(simulation: &Simulation) -> bool {
     let mut submissions = (0..simulation.get_firm_count()).flat_map(|firm| simulation.get_submissions(firm));
     submissions.all(|submission| !matches!(submission.reply, Reply::Unsent | Reply::Pending))
+        && list_ends(simulation).into_iter().all(|(firm, peer)| {
+            let (view, peer_view) = (simulation.get_view(firm, peer), simulation.get_view(peer, firm));
+            view.pending_count == 0 && view.record.state.head == peer_view.record.state.head
+        })
 }
 
 /// Returns the most debt that lifts can cancel, which excludes held amounts. Every node must be running.
 pub fn compute_optimum(simulation: &Simulation) -> Amount {
-    let find_debt = |(firm, peer): (u32, u32)| {
-        let view = simulation.get_node(firm)?.get_trustline(simulation.get_link(firm, peer)?);
+    let get_debt = |(firm, peer): (u32, u32)| {
+        let view = simulation.get_view(firm, peer);
         let amount = view.record.state.get_liftable_amount(view.side);
-        Some(Debt { debtor: firm as usize, creditor: peer as usize, amount })
+        Debt { debtor: firm as usize, creditor: peer as usize, amount }
     };
-    let debts: Vec<Debt> = list_ends(simulation).into_iter().filter_map(find_debt).collect();
+    let debts: Vec<Debt> = list_ends(simulation).into_iter().map(get_debt).collect();
     compute_max_circulation(simulation.get_firm_count() as usize, &debts)
 }
 

@@ -168,6 +168,21 @@ fn silent_neighbour_leaves_the_plan() {
 }
 
 #[test]
+fn idle_node_whose_clock_stood_still_clears_again() {
+    let mut simulation = Simulation::new(3, Options::default());
+    add_loop(&mut simulation, &[0, 1, 2]);
+    simulation.switch_clearing(true);
+    simulation.run_until_idle(REST_TIMEOUT);
+    simulation.start_fault(FaultKind::Freeze(1), 30 * SECOND);
+    simulation.run_for(60 * SECOND);
+    for firm in 0..3 {
+        simulation.submit(simulation.get_time(), firm, (firm + 1) % 3, build_invoice("later", DEBT));
+    }
+    simulation.run_for(20 * SECOND);
+    assert_eq!(simulation.get_total_debt(), Amount::ZERO);
+}
+
+#[test]
 fn round_trip_of_500_ms_slows_clearing_but_does_not_stop_it() {
     for hop_count in [3, 12, 30] {
         let mut ring = Ring::start(hop_count, Options { link_delay: Duration::from_millis(250), ..Options::default() });

@@ -8,7 +8,7 @@ use sinbrook_protocol::node::DocumentState;
 use sinbrook_protocol::trustline::{Document, DocumentBody, Operation, Rejection, Side, Terms};
 use sinbrook_testnet::simulator::{CrashKind, FaultKind, Reply, Simulation, build_invoice};
 
-use crate::invariants::{REST_TIMEOUT, has_answered_all};
+use crate::invariants::{REST_TIMEOUT, has_resolved_all};
 use crate::support::{LIMIT, QUEUED, SAVED, SECOND, SimulationExt, build_pair, is_refusal};
 
 const CENT: Amount = Amount(1);
@@ -125,7 +125,7 @@ fn nothing_is_answered_while_a_sync_hangs() {
 fn full_windows_in_both_directions_do_not_deadlock() {
     let (mut simulation, ..) = build_pair(Side::Sequencer);
     send_invoices(&mut simulation, 0..10_000);
-    assert!(simulation.run_until_condition(SECOND, has_answered_all));
+    assert!(simulation.run_until_condition(SECOND, has_resolved_all));
     assert_eq!(simulation.assert_promises(&[]).invoice_count, 20_000);
 }
 

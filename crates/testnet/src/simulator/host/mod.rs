@@ -56,7 +56,7 @@ pub(super) struct Host {
     down_until: Time,
     /// The wall clock less the true clock, in microseconds.
     wall_clock_offset: i64,
-    /// The protocol clock less the true clock: the value of `wall_clock_offset` when the process started.
+    /// The protocol clock less the true clock: `wall_clock_offset` when the process started, less the freezes.
     clock_offset: i64,
     is_clearing_enabled: bool,
     write_count: u64,
@@ -141,11 +141,11 @@ impl Host {
         }
         while self.events.peek().is_some_and(|event| event.time <= self.now) {
             let event = self.events.pop().expect("the event was just seen");
-            if let Input::Pause(duration) = event.input {
-                (self.paused_until, self.timer) = (Some(event.time + duration), self.now);
+            self.handle_event(event);
+            if self.paused_until.is_some() {
+                self.timer = self.now;
                 return;
             }
-            self.handle_event(event);
         }
         self.advance_node();
     }
@@ -168,13 +168,23 @@ impl Host {
             Input::SetSyncTime(sync_time) => self.options.sync_time = sync_time,
             Input::StepWallClock(step) => {
                 self.wall_clock_offset += step;
-                let offset = self.wall_clock_offset - self.clock_offset;
-                self.node.iter_mut().for_each(|node| node.set_wall_clock_offset(offset));
+                self.update_wall_clock();
+            }
+            Input::Pause(duration) => self.paused_until = Some(event.time + duration),
+            Input::Freeze(duration) => {
+                self.paused_until = Some(event.time + duration);
+                self.clock_offset -= (event.time + duration - self.now).as_micros() as i64;
+                self.update_wall_clock();
             }
             Input::Crash(kind, duration) => self.crash(kind, event.time + duration),
             Input::Restart if self.node.is_none() && self.now >= self.down_until => self.start_node(),
-            Input::WriteDone(_) | Input::Restart | Input::Pause(_) => {}
+            Input::WriteDone(_) | Input::Restart => {}
         }
+    }
+
+    fn update_wall_clock(&mut self) {
+        let offset = self.wall_clock_offset - self.clock_offset;
+        self.node.iter_mut().for_each(|node| node.set_wall_clock_offset(offset));
     }
 
     fn advance_node(&mut self) {
@@ -237,10 +247,18 @@ impl Host {
     fn start_node(&mut self) {
         self.clock_offset = self.wall_clock_offset;
         let snapshot = self.disk.lock().load_snapshot();
-        let peer_keys: Vec<PublicKey> = snapshot.trustlines.iter().map(|record| record.peer_key).collect();
+        let mut peer_keys: Vec<PublicKey> = snapshot.trustlines.iter().map(|record| record.peer_key).collect();
         let options = NodeOptions { seed: self.random.random(), is_clearing_enabled: self.is_clearing_enabled };
         let (signer, archive) = (Box::new(CheapSigner(self.key)), Box::new(self.disk.clone()));
-        self.node = Some(Box::new(Node::new(self.now.shift(self.clock_offset), options, signer, archive, snapshot)));
+        let mut node = Node::new(self.now.shift(self.clock_offset), options, signer, archive, snapshot);
+        let has_peer_list = self.random.random();
+        for neighbour in self.neighbours.iter().filter(|_| has_peer_list) {
+            if node.find_link(neighbour.trustline).is_none() {
+                node.add_trustline(neighbour.key, None);
+                peer_keys.push(neighbour.key);
+            }
+        }
+        self.node = Some(Box::new(node));
         self.restore_links(&peer_keys);
     }
 }

@@ -61,7 +61,7 @@ pub(in crate::simulator) struct Neighbour {
     pub earlier_heads: Vec<Head>,
     /// The first protocol violation of which the node accused this neighbour.
     pub accusation: Option<String>,
-    key: PublicKey,
+    pub key: PublicKey,
     /// The slot of this host at the neighbour.
     peer_slot: u32,
     /// The newest connection. Older ones are refused.
@@ -105,7 +105,7 @@ impl Host {
         slot
     }
 
-    /// Maps the links of a node that has just started, whose disk holds `peer_keys`, and dials them.
+    /// Maps the links of a node that has just started, which knows `peer_keys`, and dials them.
     pub(super) fn restore_links(&mut self, peer_keys: &[PublicKey]) {
         let slots: HashMap<PublicKey, u32> = self.neighbours.iter().map(|neighbour| neighbour.key).zip(0..).collect();
         self.slots_by_link = peer_keys.iter().map(|key| slots[key]).collect();

@@ -44,12 +44,18 @@ impl FaultInjector {
         }
     }
 
-    /// Adds a burst of faults, most of which start within `spread` from now.
+    /// Adds a burst of faults, most of which start within `spread` from now. Some also switch clearing off and on.
     pub fn inject_faults(&mut self, random: &mut Random, simulation: &mut Simulation, spread: Duration) {
         let fault_count = match self.severity {
             Severity::Single => usize::from(simulation.get_faults().is_empty()),
             Severity::Short | Severity::Long => random.random_range(1..=4),
         };
+        if self.severity != Severity::Single && random.random_bool(0.3) {
+            let firm = random.random_range(0..simulation.get_firm_count());
+            let time = simulation.get_time() + draw_duration(random, spread);
+            simulation.set_clearing(time, firm, false);
+            simulation.set_clearing(time + draw_duration(random, 3 * spread), firm, true);
+        }
         for _ in 0..fault_count {
             let (start, duration) = self.draw_period(random, simulation.get_time(), spread);
             let kind = self.draw_kind(random, simulation);
@@ -94,7 +100,7 @@ impl FaultInjector {
         let firm = choose(random, if is_aimed { &targets } else { &firms });
         let peer = choose(random, &simulation.get_peers(firm));
         let (backed_up_firm, latest_backup) = choose(random, &self.backups);
-        match random.random_range(0..14) {
+        match random.random_range(0..15) {
             0 => FaultKind::Crash(firm, CrashKind::Kill),
             1 => FaultKind::Crash(firm, CrashKind::PowerLoss),
             2 => FaultKind::Crash(backed_up_firm, CrashKind::OldDisk(latest_backup)),
@@ -109,6 +115,7 @@ impl FaultInjector {
             9 => FaultKind::ResetConnection(firm, peer),
             10 => FaultKind::SlowDisk(firm, draw_duration(random, Duration::from_secs(4))),
             11 => FaultKind::ClockStep(firm, random.random_range(-600_000_000..=600_000_000)),
+            12 => FaultKind::Freeze(firm),
             _ => FaultKind::Pause(firm),
         }
     }

@@ -21,7 +21,7 @@ use sinbrook_testnet::checker::{FaultHistory, HistoryReport, LogSummary, check_h
 use sinbrook_testnet::report::compute_percent;
 use sinbrook_testnet::simulator::{Fault, Options, Simulation};
 
-use crate::invariants::{REST_TIMEOUT, check_at_rest, compute_optimum, has_answered_all};
+use crate::invariants::{REST_TIMEOUT, check_at_rest, compute_optimum, has_resolved_all};
 use faults::{FaultInjector, Severity};
 use recorder::Recorder;
 use trade::Trade;
@@ -69,7 +69,6 @@ fn run_until_increase(simulation: &mut Simulation, get_count: fn(&Statistics) ->
 
 struct Scenario {
     random: Random,
-    options: Options,
     simulation: Simulation,
     trade: Trade,
     injector: FaultInjector,
@@ -86,13 +85,13 @@ impl Scenario {
         assert!(simulation.run_until_idle(REST_TIMEOUT), "silence: opening the trustlines does not end");
         simulation.switch_clearing(true);
         let injector = FaultInjector::new(&mut random, &mut simulation);
-        Self { random, options, simulation, trade, injector, recorder }
+        Self { random, simulation, trade, injector, recorder }
     }
 
     /// Creates cyclic debt in waves, and strikes while each wave's lifts are on their way around.
     fn run_fault_phase(&mut self) {
         let Self { random, simulation, trade, injector, .. } = self;
-        let hop_time = 2 * (self.options.link_delay + self.options.sync_time);
+        let hop_time = 2 * (simulation.get_options().link_delay + simulation.get_options().sync_time);
         let lift_time = hop_time * simulation.get_firm_count();
         for _ in 0..random.random_range(1..=4) {
             trade.post_cycles(random, simulation);
@@ -141,7 +140,7 @@ impl Scenario {
         let leftover = compute_optimum(&self.simulation);
         ensure!(leftover.0 == 0, "leftover: the silent network could still cancel {leftover}");
         self.trade.post_cycles(&mut self.random, &mut self.simulation);
-        self.simulation.run_until_condition(REST_TIMEOUT, has_answered_all);
+        self.simulation.run_until_condition(REST_TIMEOUT, has_resolved_all);
         let (debt_before, optimum) = (self.simulation.get_total_debt(), compute_optimum(&self.simulation));
         self.simulation.run_until_idle(REST_TIMEOUT);
         let percent = compute_percent(debt_before - self.simulation.get_total_debt(), optimum);

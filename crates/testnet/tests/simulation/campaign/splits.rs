@@ -18,9 +18,10 @@ const MAX_RELEASE_TIME: Duration = Duration::from_secs(10);
 /// Returns whether `fault` keeps `firm` and `peer` from talking.
 fn is_separating(fault: &Fault, firm: u32, peer: u32) -> bool {
     match fault.kind {
-        FaultKind::Pause(other) | FaultKind::Crash(other, _) | FaultKind::SlowDisk(other, _) => {
-            other == firm || other == peer
-        }
+        FaultKind::Pause(other)
+        | FaultKind::Freeze(other)
+        | FaultKind::Crash(other, _)
+        | FaultKind::SlowDisk(other, _) => other == firm || other == peer,
         FaultKind::Partition(ref firms) => firms.contains(&firm) != firms.contains(&peer),
         FaultKind::CutLink(first, second)
         | FaultKind::CutOneWay(first, second)
@@ -32,7 +33,10 @@ fn is_separating(fault: &Fault, firm: u32, peer: u32) -> bool {
 /// Returns whether `fault` is one of `firm` itself or of its links, as opposed to one of a neighbour.
 fn is_own_fault(simulation: &Simulation, fault: &Fault, firm: u32) -> bool {
     match fault.kind {
-        FaultKind::Pause(other) | FaultKind::Crash(other, _) | FaultKind::SlowDisk(other, _) => other == firm,
+        FaultKind::Pause(other)
+        | FaultKind::Freeze(other)
+        | FaultKind::Crash(other, _)
+        | FaultKind::SlowDisk(other, _) => other == firm,
         FaultKind::Partition(ref firms) if firms.len() == 1 => firms.contains(&firm),
         _ => simulation.get_peers(firm).into_iter().any(|peer| is_separating(fault, firm, peer)),
     }
@@ -49,6 +53,23 @@ fn count_failures(fault: &Fault) -> usize {
 
 fn list_faults(simulation: &Simulation, period: Range<Time>) -> impl Iterator<Item = &Fault> + Clone {
     simulation.get_faults().iter().filter(move |fault| fault.start <= period.end && fault.get_end() >= period.start)
+}
+
+/// Returns whether the second limit of `docs/promises.md` applies to `firm` in `period`: a neighbour was frozen, or
+/// one was cut off while most of the peers that `firm` asks were away too.
+fn is_known_limit(simulation: &Simulation, period: Range<Time>, firm: u32) -> bool {
+    let (peers, faults, options) =
+        (simulation.get_peers(firm), list_faults(simulation, period), simulation.get_options());
+    let mut witnesses = peers.clone();
+    witnesses.retain(|&peer| options.get_machine(peer) != options.get_machine(firm));
+    let witnesses = if witnesses.is_empty() { &peers } else { &witnesses };
+    let is_away = |peer: &&u32| faults.clone().any(|fault| is_separating(fault, firm, **peer));
+    let seems_isolated = 2 * witnesses.iter().filter(is_away).count() > witnesses.len();
+    faults.clone().any(|fault| match fault.kind {
+        FaultKind::Freeze(other) => peers.contains(&other),
+        FaultKind::Partition(ref firms) => seems_isolated && peers.iter().any(|peer| firms.contains(peer)),
+        _ => false,
+    })
 }
 
 /// Checks P3 and the stronger promises for every split, and counts the splits by cause.
@@ -71,6 +92,8 @@ pub fn check_splits(
             "split firms: unreachable after 120 s"
         } else if faults.any(|fault| is_own_fault(simulation, fault, firm)) {
             "split firms: unreachable only earlier"
+        } else if is_known_limit(simulation, start + RECOVERY_PERIOD..end, firm) {
+            "split firms: reachable, next to a firm that could not know that it was away"
         } else {
             bail!("P3: {split}");
         };
