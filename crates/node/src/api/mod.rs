@@ -44,6 +44,8 @@ use crate::store::Reader;
 
 const MAX_BODY_BYTES: usize = 2 << 20;
 
+type BuildRouter = fn() -> OpenApiRouter<AppState>;
+
 /// What every handler can use.
 #[derive(Clone)]
 pub struct AppState {
@@ -114,36 +116,41 @@ pub fn find_caught_up_link(node: &Node, id: TrustlineId) -> Result<LinkId, ApiEr
     Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "catching_up", message))
 }
 
-/// Returns the routes that need a token.
-fn build_protected_router() -> OpenApiRouter<AppState> {
-    OpenApiRouter::new()
-        .merge(accounts::build_router())
-        .merge(backup::build_router())
-        .merge(clearing::build_router())
-        .merge(documents::build_router())
-        .merge(entries::build_router())
-        .merge(imports::build_router())
-        .merge(invitations::build_router())
-        .merge(invoices::build_router())
-        .merge(metrics::build_router())
-        .merge(opening::build_router())
-        .merge(outbox::build_router())
-        .merge(report::build_router())
-        .merge(splits::build_router())
-        .merge(status::build_router())
-        .merge(terms::build_router())
-        .merge(trustlines::build_router())
-}
+/// The modules whose routes need a token.
+const PROTECTED_MODULES: &[BuildRouter] = &[
+    accounts::build_router,
+    backup::build_router,
+    clearing::build_router,
+    documents::build_router,
+    entries::build_router,
+    imports::build_router,
+    invitations::build_router,
+    invoices::build_router,
+    metrics::build_router,
+    opening::build_router,
+    outbox::build_router,
+    report::build_router,
+    splits::build_router,
+    status::build_router,
+    terms::build_router,
+    trustlines::build_router,
+];
 
-/// Returns the routes that show nothing about the firm.
-fn build_public_router() -> OpenApiRouter<AppState> {
-    OpenApiRouter::new().merge(openapi::build_router()).merge(status::build_health_router()).merge(web::build_router())
+/// The modules whose routes show nothing about the firm.
+const PUBLIC_MODULES: &[BuildRouter] = &[openapi::build_router, status::build_health_router, web::build_router];
+
+/// Returns the routes of `modules`. It drops each module's description at once, because together they would leave the
+/// heap a megabyte larger for good.
+fn merge_routes(modules: &[BuildRouter]) -> Router<AppState> {
+    modules.iter().fold(Router::new(), |router, build_router| router.merge(build_router()))
 }
 
 /// Returns the whole API.
 pub(crate) fn build_application(state: AppState) -> Router {
     let token_layer = axum::middleware::from_fn_with_state(state.clone(), auth::check_token);
-    Router::from(build_protected_router().route_layer(token_layer).merge(build_public_router()))
+    merge_routes(PROTECTED_MODULES)
+        .route_layer(token_layer)
+        .merge(merge_routes(PUBLIC_MODULES))
         .fallback(async |uri: Uri| ApiError::not_found(format!("there is no route {}", uri.path())))
         .method_not_allowed_fallback(async |method: Method, uri: Uri| {
             let message = format!("{} does not support {method}", uri.path());

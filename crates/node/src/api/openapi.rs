@@ -6,7 +6,7 @@ use utoipa::openapi::{self, ContentBuilder, Ref, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::{AppState, ErrorBody, Json};
+use super::{AppState, ErrorBody, Json, PROTECTED_MODULES, PUBLIC_MODULES};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -26,7 +26,9 @@ pub(super) fn build_router() -> OpenApiRouter<AppState> {
 async fn get_description() -> Json<openapi::OpenApi> {
     // It is built on demand, so that it takes no memory in between.
     let mut description = Preamble::openapi();
-    description.merge(super::build_protected_router().merge(super::build_public_router()).into_openapi());
+    for build_router in PROTECTED_MODULES.iter().chain(PUBLIC_MODULES) {
+        description.merge(build_router().into_openapi());
+    }
     let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     description.components.get_or_insert_default().add_security_scheme("token", scheme);
 
