@@ -39,7 +39,7 @@ use snapshot::{Snapshot, StartingPoint};
 /// The time that P5 allows.
 pub const DEFAULT_TIMEOUT_SECONDS: u32 = 600;
 /// The time in which one more host learns the start time.
-const START_DELAY_PER_HOST: Duration = Duration::from_millis(20);
+const START_DELAY_PER_HOST: Duration = Duration::from_millis(10);
 
 /// When a run starts and ends.
 #[derive(Clone, Debug, clap::Args)]
