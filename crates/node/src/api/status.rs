@@ -27,6 +27,8 @@ pub struct Status {
     pub process_id: u32,
     /// Whether the node takes part in clearing.
     pub clearing: bool,
+    /// Whether the node has no timer, so that it does nothing until a peer or a user sends something.
+    pub idle: bool,
     /// The number of trustlines.
     pub trustline_count: u64,
     /// Trustlines with a connection.
@@ -110,6 +112,7 @@ impl Status {
             public_key: state.identity.get_public_key(),
             process_id: std::process::id(),
             clearing: node.is_clearing_enabled(),
+            idle: node.poll_timeout().is_none(),
             trustline_count: node.get_link_count() as u64,
             connected_count: 0,
             synced_count: 0,

@@ -47,6 +47,7 @@ pub(crate) const JOURNAL_FILE_NAME: &str = "run.journal";
 const CURRENCY: &str = "EUR";
 /// The number of nodes that the harness sets up or reads at a time.
 const NODE_CONCURRENCY: usize = 256;
+const WAIT_CONCURRENCY: usize = 16;
 
 /// Where a network runs.
 #[derive(Clone, Debug, clap::Args)]
@@ -184,7 +185,7 @@ impl Network {
         }
         let path = directory.join("nodes.csv");
         network.write_node_list(&path).with_context(|| format!("cannot write {}", path.display()))?;
-        network.for_each_node(Node::wait_until_started).await?;
+        network.wait_for_each_node(async |node| node.wait_until_started().await.map(drop)).await?;
         Ok(network)
     }
 
@@ -198,6 +199,14 @@ impl Network {
         let results = stream::iter(&self.nodes).map(async |node| anyhow::Ok((node.firm, action(node).await?)));
         let results: BTreeMap<_, _> = results.buffer_unordered(NODE_CONCURRENCY).try_collect().await?;
         Ok(results.into_values().collect())
+    }
+
+    /// Calls `wait`, which polls a node, for a few nodes at a time, so that most nodes need only one poll.
+    pub(crate) async fn wait_for_each_node(
+        &self,
+        wait: impl AsyncFn(&Node) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        stream::iter(&self.nodes).map(|node| wait(node)).buffer_unordered(WAIT_CONCURRENCY).try_collect().await
     }
 
     /// Returns the index of each local trustline by its identifier.
@@ -216,7 +225,7 @@ impl Network {
         self.for_each_node(async |node| self.open_ends(node, &contacts, false).await).await?;
         exchange.wait_at_barrier("accept").await?;
         self.for_each_node(async |node| self.open_ends(node, &contacts, true).await).await?;
-        self.for_each_node(Node::wait_until_synced).await.map(drop)
+        self.wait_for_each_node(Node::wait_until_synced).await
     }
 
     /// Returns the contacts of both ends of each local trustline, by firm.

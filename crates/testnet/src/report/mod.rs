@@ -14,7 +14,9 @@ use serde::{Deserialize, Serialize};
 use crate::checker::{HistoryReport, Promise, SplitFirm, Violation};
 use crate::workload::Workload;
 pub use invoices::{InvoiceOutcome, InvoiceReport, InvoiceResult, Latencies};
-pub use score::{Sample, ScorePoint, ScoreReport, compute_balances_at, compute_percent};
+pub use score::{
+    CommittedLift, LiftIndex, Sample, ScorePoint, ScoreReport, compute_balances_at, compute_percent, index_lifts,
+};
 pub use traffic::{NodeCounters, SilenceReport, TrafficReport};
 
 /// A report lists at most this many violations of each promise, and this many splits.

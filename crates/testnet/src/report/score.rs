@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::{Amount, Time};
 
-use crate::checker::LogSummary;
+use crate::checker::{LiftKey, LogSummary, Settlement};
 use crate::workload::{Workload, compute_total_debt};
 
 /// The state of the whole network at one time.
@@ -94,22 +94,46 @@ pub fn compute_percent(cancelled: Amount, optimum: Amount) -> f64 {
     if optimum == Amount::ZERO { 100.0 } else { 100.0 * (cancelled.0 as f64 / optimum.0 as f64) }
 }
 
+/// The committed edges of one lift.
+#[derive(Clone, Copy, Debug)]
+pub struct CommittedLift {
+    /// The earliest booking time of their `settle` entries.
+    pub first_settled_at: Time,
+    /// The latest one.
+    pub last_settled_at: Time,
+    /// The sum of their amounts.
+    pub amount: Amount,
+}
+
+/// The lifts that committed an edge.
+pub type LiftIndex = HashMap<LiftKey, CommittedLift>;
+
+/// Groups the committed edges in `summaries` by lift.
+pub fn index_lifts(summaries: &[LogSummary]) -> LiftIndex {
+    let mut lifts = LiftIndex::new();
+    for edge in summaries.iter().flat_map(|summary| &summary.lift_edges) {
+        if let Some(Settlement { is_committed: true, settled_at }) = edge.settlement {
+            let empty =
+                CommittedLift { first_settled_at: settled_at, last_settled_at: settled_at, amount: Amount::ZERO };
+            let lift = lifts.entry(edge.lift).or_insert(empty);
+            lift.first_settled_at = lift.first_settled_at.min(settled_at);
+            lift.last_settled_at = lift.last_settled_at.max(settled_at);
+            lift.amount += edge.amount;
+        }
+    }
+    lifts
+}
+
 /// Returns the balances with every invoice, but without the lifts that settled their first edge after `time`.
 ///
 /// A lift counts as a whole, because one that is half settled leaves a path whose cancellation no optimum includes.
 pub fn compute_balances_at(workload: &Workload, summaries: &[LogSummary], time: Time) -> Vec<Amount> {
-    let mut first_settle_times = HashMap::new();
-    for edge in summaries.iter().flat_map(|summary| &summary.lift_edges) {
-        if let Some(settlement) = edge.settlement {
-            let first_time = first_settle_times.entry(edge.lift).or_insert(settlement.settled_at);
-            *first_time = settlement.settled_at.min(*first_time);
-        }
-    }
+    let lifts = index_lifts(summaries);
     let ends: HashMap<_, _> =
         summaries.iter().map(|summary| ([summary.firm as usize, summary.peer as usize], summary)).collect();
     let sum_later_lifts = |summary: &&LogSummary| {
         let edges = summary.lift_edges.iter().filter(|edge| edge.is_committed());
-        edges.filter(|edge| first_settle_times[&edge.lift] > time).map(|edge| edge.amount).sum()
+        edges.filter(|edge| lifts[&edge.lift].first_settled_at > time).map(|edge| edge.amount).sum()
     };
     let balances = workload.trustlines.iter().map(|trustline| {
         let [first, second] = trustline.firms;

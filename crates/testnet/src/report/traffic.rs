@@ -18,7 +18,7 @@ pub struct NodeCounters {
     pub sent_frame_count: u64,
     /// Transactions written.
     pub commit_count: u64,
-    /// The highest rate of messages sent and received, over about one second.
+    /// The highest rate of messages sent and received, between two polls that are a second or more apart.
     pub peak_messages_per_second: f64,
 }
 

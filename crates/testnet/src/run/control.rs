@@ -21,10 +21,10 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 const HEARTBEAT_INTERVAL_PER_HOST: Duration = Duration::from_millis(2);
 /// A host whose heartbeat is this late counts as faulted.
 const MIN_OUTAGE: Duration = Duration::from_secs(5);
-/// A network that has reached 99% is silent after this long without a message.
-const SHORT_SILENCE: Duration = Duration::from_secs(3);
-/// Any other network gets this long to retry.
-const LONG_SILENCE: Duration = Duration::from_secs(10);
+/// A network without timers is silent after this long without a message, which rules out one in transit.
+const IDLE_SILENCE: Duration = Duration::from_secs(1);
+/// Any other network is silent after this long, which exceeds the pauses of loop detection.
+const TIMER_SILENCE: Duration = Duration::from_secs(40);
 
 /// What a host tells the coordinator.
 #[derive(Serialize, Deserialize)]
@@ -34,12 +34,20 @@ struct Heartbeat {
     /// Every local node has been polled since then.
     poll_time: Time,
     busy_node_count: usize,
+    is_idle: bool,
     answer_count: usize,
-    /// Every local invoice is answered and every local fault has ended.
-    is_done: bool,
+    /// When the last local invoice was answered and the last local fault had ended.
+    done_at: Option<Time>,
 }
 
 impl Heartbeat {
+    /// Returns whether every node was polled well after the last message, invoice and fault, and was at rest.
+    fn is_silent(&self) -> bool {
+        let min_silence = if self.is_idle { IDLE_SILENCE } else { TIMER_SILENCE };
+        let last_activity = self.done_at.map(|done_at| done_at.max(self.sample.time));
+        self.busy_node_count == 0 && last_activity.is_some_and(|time| self.poll_time - time >= min_silence)
+    }
+
     /// Returns the heartbeat of two hosts as if they were one.
     fn merge(self, other: Self) -> Self {
         let sample = HostSample {
@@ -51,8 +59,9 @@ impl Heartbeat {
             sample,
             poll_time: self.poll_time.min(other.poll_time),
             busy_node_count: self.busy_node_count + other.busy_node_count,
+            is_idle: self.is_idle && other.is_idle,
             answer_count: self.answer_count + other.answer_count,
-            is_done: self.is_done && other.is_done,
+            done_at: self.done_at.zip(other.done_at).map(|(first, second)| first.max(second)),
         }
     }
 }
@@ -72,7 +81,7 @@ impl Run<'_> {
     /// Samples and reports this host's progress until the coordinator ends the phase. Returns whether it was silent.
     pub(super) async fn wait_for_end(
         &self,
-        is_done: &Cell<bool>,
+        done_at: &Cell<Option<Time>>,
         backlog: Option<&StartingPoint>,
     ) -> anyhow::Result<bool> {
         let directive = watch::Sender::new(Directive::Continue);
@@ -82,7 +91,7 @@ impl Run<'_> {
         };
         let coordinate = async { if self.exchange.hosts.index == 0 { self.coordinate(backlog).await } else { Ok(()) } };
         tokio::select! {
-            is_silent = self.send_heartbeats(is_done, &directive) => is_silent,
+            is_silent = self.send_heartbeats(done_at, &directive) => is_silent,
             Err(error) = async { tokio::try_join!(self.record_samples(), send_snapshot, coordinate) } => Err(error),
         }
     }
@@ -110,7 +119,7 @@ impl Run<'_> {
 
     async fn send_heartbeats(
         &self,
-        is_done: &Cell<bool>,
+        done_at: &Cell<Option<Time>>,
         directive: &watch::Sender<Directive>,
     ) -> anyhow::Result<bool> {
         let interval = SAMPLE_INTERVAL.max(HEARTBEAT_INTERVAL_PER_HOST * self.exchange.hosts.get_count() as u32);
@@ -120,8 +129,9 @@ impl Run<'_> {
                 sample: self.get_last_sample(),
                 poll_time: self.monitor.get_poll_time(),
                 busy_node_count: self.monitor.count_busy_nodes(),
+                is_idle: self.monitor.is_idle(),
                 answer_count: self.journal.get_contents().answers.len(),
-                is_done: is_done.get(),
+                done_at: done_at.get(),
             };
             let delivery = self.exchange.try_send(HEARTBEAT_STEP, &heartbeat).await?;
             if !matches!(delivery, Delivery::Failed) {
@@ -161,11 +171,8 @@ impl Run<'_> {
                 .map(|point| compute_percent(lifted_amount - point.lifted_amount, point.optimum));
             self.show_progress(&total, lifted_amount, percent);
 
-            let is_done = is_complete && total.is_done;
-            let expects_no_retry = percent >= Some(99.0) || !options.is_clearing_enabled;
-            let is_silent = is_done
-                && total.busy_node_count == 0
-                && total.poll_time - total.sample.time >= if expects_no_retry { SHORT_SILENCE } else { LONG_SILENCE };
+            let is_done = is_complete && total.done_at.is_some();
+            let is_silent = is_done && total.is_silent();
             if is_silent || (is_done && target.is_some() && percent >= target) || get_now() > deadline {
                 self.exchange.publish(HEARTBEAT_STEP, &[Directive::Stop { is_silent }]);
                 return Ok(());
@@ -203,5 +210,27 @@ impl Run<'_> {
             percent.unwrap_or(100.0 * answer_count as f64 / live_count as f64),
             format!("{seconds:.0} s: {state}, {lifted_amount} cancelled, {message_count} messages, {busy_node_count} nodes busy"),
         );
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn silence_needs_polls_after_the_last_invoice_and_waits_longer_for_timers() {
+        for (done_seconds, poll_seconds, is_idle, expected) in
+            [(0, 2, true, true), (9, 8, true, false), (0, 20, false, false), (0, 40, false, true)]
+        {
+            let heartbeat = Heartbeat {
+                sample: HostSample::default(),
+                poll_time: Time(poll_seconds * 1_000_000),
+                busy_node_count: 0,
+                is_idle,
+                answer_count: 0,
+                done_at: Some(Time(done_seconds * 1_000_000)),
+            };
+            assert_eq!(heartbeat.is_silent(), expected);
+        }
     }
 }

@@ -1,6 +1,6 @@
 //! What each host sends the coordinator at the end, and how that becomes one report.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -13,14 +13,15 @@ use super::monitor::NodeUsage;
 use super::snapshot::StartingPoint;
 use crate::checker::{FaultHistory, HistoryReport, LogSummary, check_history};
 use crate::report::{
-    InvoiceOutcome, InvoiceReport, InvoiceResult, Report, ResourceReport, Sample, ScoreReport, SilenceReport,
-    TrafficReport, compute_balances_at,
+    InvoiceOutcome, InvoiceReport, InvoiceResult, LiftIndex, Report, ResourceReport, Sample, ScoreReport,
+    SilenceReport, TrafficReport, compute_balances_at, index_lifts,
 };
 use crate::workload::{Workload, compute_total_debt};
 
 /// No failures split a lift if all of them end within this time.
 const MAX_HARMLESS_OUTAGE: Duration = Duration::from_secs(120);
-const TIMELINE_RESOLUTION_MICROSECONDS: i64 = 250_000;
+const EARLIEST_TIME: Time = Time(i64::MIN);
+const TIMELINE_RESOLUTION: Duration = Duration::from_millis(100);
 
 /// One host's measurements and log summaries.
 #[derive(Default, Serialize, Deserialize)]
@@ -31,6 +32,7 @@ pub struct HostDigest {
     pub usages: Vec<NodeUsage>,
     /// The last one was taken with every node at rest.
     pub samples: Vec<HostSample>,
+    pub poll_period: Duration,
     /// When a sample last differed from the one before, within the measured phase.
     pub last_change: Time,
     /// The sum of the receivables that the nodes showed at the end.
@@ -58,12 +60,18 @@ pub fn build_report(
     let last_saved_at =
         saved_results.map(|result| get_send_time(&workload.invoices[result.index], start) + result.latency).max();
     let clock_start = last_saved_at.unwrap_or(start);
-    let invoiced_balances = compute_balances_at(workload, &summaries, Time(i64::MIN));
+    let invoiced_balances = compute_balances_at(workload, &summaries, EARLIEST_TIME);
     let before = match last_saved_at {
         Some(time) => StartingPoint::new(workload, compute_balances_at(workload, &summaries, time), None),
         None => StartingPoint::new(workload, invoiced_balances.clone(), backlog),
     };
-    let samples = merge_samples(&digests, &history, clock_start);
+    let samples = build_timeline(
+        &index_lifts(&summaries),
+        &digests,
+        history.total_debt,
+        last_saved_at.unwrap_or(EARLIEST_TIME),
+        clock_start,
+    );
     report.score = ScoreReport::from_optimum(compute_total_debt(&before.balances), before.optimum, &samples);
     if last_saved_at.is_some() {
         report.score.set_hindsight(workload, &invoiced_balances);
@@ -115,25 +123,37 @@ fn measure_unfaulted_reservations(summaries: &[LogSummary], faulted_firms: &BTre
     durations.max().filter(|_| !faulted_firms.is_empty()).map(|duration| duration.as_secs_f64())
 }
 
-/// Adds up the hosts' samples. The debt at a time is the final debt in the logs plus what was lifted later.
-fn merge_samples(digests: &[HostDigest], history: &HistoryReport, clock_start: Time) -> Vec<Sample> {
-    let mut events: Vec<_> = digests
-        .iter()
-        .enumerate()
-        .flat_map(|(host, digest)| digest.samples.iter().map(move |sample| (host, sample)))
-        .collect();
-    events.sort_by_key(|(_, sample)| sample.time);
-    let get_interval = |time: Time| (time - clock_start).as_micros() as i64 / TIMELINE_RESOLUTION_MICROSECONDS;
-    let mut latest_samples = vec![HostSample::default(); digests.len()];
-    let intervals = events.chunk_by(|(_, first), (_, second)| get_interval(first.time) == get_interval(second.time));
-    let samples = intervals.map(|interval_events| {
-        interval_events.iter().for_each(|&(host, sample)| latest_samples[host] = *sample);
-        let lifted_amount = Amount(latest_samples.iter().map(|sample| sample.lifted_amount.0).sum::<i64>() / 2);
-        Sample {
-            elapsed: interval_events[interval_events.len() - 1].1.time - clock_start,
-            total_debt: history.total_debt + (history.lifted_amount - lifted_amount),
-            message_count: latest_samples.iter().map(|sample| sample.message_count).sum(),
+/// Returns the debt and the message count over time, for the lifts that first settled after `cutoff`.
+///
+/// A lift counts when its last `settle` entry is booked. By then its other edges are usually at both ends.
+fn build_timeline(
+    lifts: &LiftIndex,
+    digests: &[HostDigest],
+    final_debt: Amount,
+    cutoff: Time,
+    clock_start: Time,
+) -> Vec<Sample> {
+    let get_step = |time: Time| (time - clock_start).as_micros().div_ceil(TIMELINE_RESOLUTION.as_micros()) as u32;
+    // The amount lifted and the messages sent in each step.
+    let mut increments = BTreeMap::from([(0, (Amount::ZERO, 0))]);
+    for lift in lifts.values().filter(|lift| lift.first_settled_at > cutoff) {
+        increments.entry(get_step(lift.last_settled_at)).or_default().0 += lift.amount;
+    }
+    for digest in digests {
+        let mut previous_count = 0;
+        for sample in &digest.samples {
+            // The polls in a sample are half a period old on average.
+            let step = get_step(sample.time - digest.poll_period / 2);
+            increments.entry(step).or_default().1 += sample.message_count.saturating_sub(previous_count);
+            previous_count = sample.message_count;
         }
+    }
+    let mut total_debt = final_debt + increments.values().map(|&(amount, _)| amount).sum();
+    let mut message_count = 0;
+    let samples = increments.into_iter().map(|(step, (amount, count))| {
+        total_debt -= amount;
+        message_count += count;
+        Sample { elapsed: TIMELINE_RESOLUTION * step, total_debt, message_count }
     });
     samples.collect()
 }
@@ -164,7 +184,7 @@ fn summarize_usage(usages: &[&NodeUsage], hubs: &BTreeSet<usize>) -> ResourceRep
     }
 }
 
-/// Returns an error if the last polls, on which the timeline rests, disagree with the logs.
+/// Returns an error if the last polls disagree with the logs.
 fn compare_polls_with_logs(digests: &[HostDigest], history: &HistoryReport) -> Option<String> {
     let debt: Amount = digests.iter().map(|digest| digest.receivable).sum();
     let last_samples = digests.iter().filter_map(|digest| digest.samples.last());
@@ -180,22 +200,41 @@ fn compare_polls_with_logs(digests: &[HostDigest], history: &HistoryReport) -> O
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::checker::LiftKey;
+    use crate::report::CommittedLift;
 
     #[test]
-    fn timeline_adds_the_latest_sample_of_each_host() {
-        let digests = [vec![(1, 40), (3, 100)], vec![(2, 60), (3, 100)]].map(|samples| {
-            let samples = samples.into_iter().map(|(seconds, lifted_amount)| HostSample {
-                time: Time(seconds * 1_000_000),
-                lifted_amount: Amount(lifted_amount),
-                message_count: 0,
-            });
-            HostDigest { samples: samples.collect(), ..HostDigest::default() }
+    fn timeline_counts_a_lift_at_its_last_edge_and_corrects_the_age_of_polls() {
+        let get_time = |seconds: i64| Time(seconds * 1_000_000);
+        let lifts = [(0, 2, 7), (2, 4, 60), (3, 3, 40)].map(|(first, last, amount)| {
+            let lift = CommittedLift {
+                first_settled_at: get_time(first),
+                last_settled_at: get_time(last),
+                amount: Amount(amount),
+            };
+            (LiftKey(amount as u64), lift)
         });
-        let history = HistoryReport { total_debt: Amount(900), lifted_amount: Amount(100), ..HistoryReport::default() };
-        let samples = merge_samples(&digests, &history, Time(0));
-        let points: Vec<_> = samples.iter().map(|sample| (sample.elapsed.as_secs(), sample.total_debt.0)).collect();
-        assert_eq!(points, [(1, 980), (2, 950), (3, 900)]);
-        assert!(compare_polls_with_logs(&digests, &history).is_some_and(|error| error.contains("show 0.00 of debt")));
+        let samples = [(4, 10), (5, 30)].map(|(seconds, message_count)| HostSample {
+            time: get_time(seconds),
+            message_count,
+            ..HostSample::default()
+        });
+        let digest =
+            HostDigest { samples: samples.into(), poll_period: Duration::from_secs(2), ..HostDigest::default() };
+        let timeline = build_timeline(&lifts.into(), &[digest], Amount(900), get_time(1), get_time(1));
+        let points: Vec<_> = timeline
+            .iter()
+            .map(|sample| (sample.elapsed.as_secs(), sample.total_debt.0, sample.message_count))
+            .collect();
+        assert_eq!(points, [(0, 1000, 0), (2, 960, 10), (3, 900, 30)]);
+    }
+
+    #[test]
+    fn polls_that_disagree_with_the_logs_are_an_error() {
+        let history = HistoryReport { total_debt: Amount(900), ..HistoryReport::default() };
+        let compare =
+            |receivable| compare_polls_with_logs(&[HostDigest { receivable, ..HostDigest::default() }], &history);
+        assert_eq!((compare(Amount(900)).is_some(), compare(Amount(901)).is_some()), (false, true));
     }
 
     #[test]

@@ -172,7 +172,7 @@ async fn set_up(
     progress.start_phase("backlog");
     let refused_indexes = invoices::post_backlog(network, exchange, progress).await?;
     progress.start_phase("optimum");
-    network.for_each_node(Node::wait_until_synced).await?;
+    network.wait_for_each_node(Node::wait_until_synced).await?;
     let (snapshot, shown_heads) = Snapshot::take(network).await?;
     let setup =
         Setup { trustline_ids: network.trustline_ids.clone(), refused_indexes, shown_heads, ..Setup::default() };
@@ -212,7 +212,7 @@ impl Run<'_> {
         raise_priority();
         sleep_until(self.start).await;
         self.progress.start_phase("clear");
-        let is_done = Cell::new(false);
+        let done_at = Cell::new(None);
         let drive = async {
             let switches = self.network.nodes.iter().map(|node| node.set_clearing(self.options.is_clearing_enabled));
             tokio::try_join!(
@@ -220,11 +220,11 @@ impl Run<'_> {
                 invoices::post_live_invoices(self.network, self.start, &self.journal),
                 faults::execute_faults(self.network, self.start, earliest_fault, self.options.are_faults_in_lifts),
             )?;
-            is_done.set(true);
+            done_at.set(Some(get_now()));
             Ok(())
         };
         let is_silent = tokio::select! {
-            is_silent = self.wait_for_end(&is_done, backlog) => is_silent?,
+            is_silent = self.wait_for_end(&done_at, backlog) => is_silent?,
             Err(error) = async { tokio::try_join!(drive, self.monitor.poll_continuously()) } => return Err(error),
         };
         faults::end_faults(self.network).await?;
@@ -262,6 +262,7 @@ impl Run<'_> {
         self.journal.append(Record::Sample(self.monitor.get_sample()))?;
 
         self.progress.start_phase("check");
+        digest.poll_period = self.monitor.period;
         digest.receivable = self.monitor.sum_receivables();
         digest.summaries = logs::summarize_logs(self.network, &self.journal).await?;
         digest.backlog_refused_count = self.journal.get_contents().setup.refused_indexes.len();

@@ -17,10 +17,10 @@ use super::journal::HostSample;
 use crate::network::{Network, Node};
 use crate::report::{NodeCounters, SilenceReport};
 
-/// The polls take about 1% of the CPU at this rate.
-const POLLS_PER_CORE_SECOND: f64 = 100.0;
+/// At 200 polls a second for each core, the harness took over 11% of a slow host's CPU.
+const POLLS_PER_CORE_SECOND: f64 = 40.0;
 const MIN_POLL_SECONDS: f64 = 0.25;
-const MAX_POLL_SECONDS: f64 = 1.0;
+const MAX_POLL_SECONDS: f64 = 5.0;
 const RATE_WINDOW: Duration = Duration::from_millis(900);
 const SILENCE_OBSERVATION: Duration = Duration::from_secs(2);
 
@@ -42,6 +42,7 @@ struct NodeState {
     start_count: u32,
     polled_at: Time,
     is_at_rest: bool,
+    is_idle: bool,
     /// The highest value so far, because a node with an empty disk shows less until it has caught up.
     lifted_amount: Amount,
     counters: NodeCounters,
@@ -82,6 +83,8 @@ pub struct Monitor<'a> {
     states: BTreeMap<usize, RefCell<NodeState>>,
     /// The messages that this host's nodes sent before `--resume`.
     earlier_message_count: u64,
+    /// The time between two polls of one node.
+    pub period: Duration,
 }
 
 impl<'a> Monitor<'a> {
@@ -95,14 +98,14 @@ impl<'a> Monitor<'a> {
             Ok((node.firm, RefCell::new(state)))
         };
         let states = network.for_each_node(create_state).await?.into_iter().collect();
-        Ok(Self { network, states, earlier_message_count })
+        let poll_rate = POLLS_PER_CORE_SECOND * std::thread::available_parallelism()?.get() as f64;
+        let poll_seconds = (network.nodes.len() as f64 / poll_rate).clamp(MIN_POLL_SECONDS, MAX_POLL_SECONDS);
+        Ok(Self { network, states, earlier_message_count, period: Duration::from_secs_f64(poll_seconds) })
     }
 
     /// Polls each node at a fixed interval, spread evenly. It returns only if a node exits by itself.
     pub async fn poll_continuously(&self) -> anyhow::Result<()> {
-        let node_count = self.network.nodes.len() as f64;
-        let poll_rate = POLLS_PER_CORE_SECOND * std::thread::available_parallelism()?.get() as f64;
-        let period = Duration::from_secs_f64((node_count / poll_rate).clamp(MIN_POLL_SECONDS, MAX_POLL_SECONDS));
+        let (node_count, period) = (self.network.nodes.len() as f64, self.period);
         let pollers = (0..).zip(&self.network.nodes).map(async |(index, node)| {
             let mut interval = interval_at(Instant::now() + period.mul_f64(f64::from(index) / node_count), period);
             interval.set_missed_tick_behavior(MissedTickBehavior::Skip);
@@ -135,7 +138,7 @@ impl<'a> Monitor<'a> {
             };
             node.retry(deadline - Instant::now(), attempt).await
         };
-        self.network.for_each_node(wait).await.map(drop)
+        self.network.wait_for_each_node(wait).await
     }
 
     async fn poll_node(&self, node: &Node) -> anyhow::Result<()> {
@@ -144,7 +147,7 @@ impl<'a> Monitor<'a> {
         anyhow::ensure!(start_count == node.process.borrow().start_count, "the node restarted during the request");
         let mut state = self.states[&node.firm].borrow_mut();
         state.is_at_rest = node.is_synced(&status) && status.reservation_count == 0;
-        state.receivable = status.receivable;
+        (state.is_idle, state.receivable) = (status.idle, status.receivable);
         state.update(status.statistics, status.lifted_amount, start_count, get_now());
         Ok(())
     }
@@ -168,6 +171,11 @@ impl<'a> Monitor<'a> {
     /// Returns the number of nodes with a reservation, a queued document or a trustline that is not synced.
     pub fn count_busy_nodes(&self) -> usize {
         self.states.values().filter(|state| !state.borrow().is_at_rest).count()
+    }
+
+    /// Returns whether no node has a timer.
+    pub fn is_idle(&self) -> bool {
+        self.states.values().all(|state| state.borrow().is_idle)
     }
 
     /// Returns the sum of the receivables in the latest polls.

@@ -107,7 +107,9 @@ fn parse_milliseconds(column: &str, text: &str) -> Result<u64, String> {
     // Data frame libraries add a zero fraction to a column of whole numbers that has empty values.
     let hundredths = parse_amount(column, text).ok().map(|amount| amount.0).filter(|hundredths| hundredths % 100 == 0);
     let value = hundredths.and_then(|hundredths| u32::try_from(hundredths / 100).ok());
-    value.map(u64::from).ok_or_else(|| format!("{column} {text:?} is not a whole number from 0 to {} in plain digits", u32::MAX))
+    value
+        .map(u64::from)
+        .ok_or_else(|| format!("{column} {text:?} is not a whole number from 0 to {} in plain digits", u32::MAX))
 }
 
 fn write_rows(path: &Path, columns: &[&str], mut rows: impl Iterator<Item: Serialize>) -> Result<(), WorkloadError> {
