@@ -1,0 +1,63 @@
+# Importing files
+
+A bookkeeper uploads an export of another program. A misread amount becomes a signed entry at two firms, so a wrong guess
+costs more than a refusal. The target for speed was 10,000 rows saved within 5 s, without holding up other invoices.
+
+## What is guessed, and what is not
+
+| Question | Options | Choice |
+|---|---|---|
+| A bad row | Post the other rows, or none | None. A bad row often means that the whole file is misread. An unknown firm or a limit affects only its own document |
+| Total or open amount | Total repeats exactly on a later export; open amount changes | Open amount: the total of a partly paid invoice would invent debt that clearing then collects. The price is a conflict when the file is exported again after a payment |
+| `01/02/2027`, `1,240` | A locale default, always an option, or proof from other rows | Proof, else an option. A row that contradicts the proof fails. Two-digit years prove nothing, because `27/01/02` may start with the year |
+| Separator | Count characters, or score headers | Parse the first 50 rows with each separator and take the row with the most known columns. That also skips title rows |
+| Encoding | Detect, or one decoder call and an option | One call. A Latin-1 e-invoice therefore needs the option although it declares its encoding |
+| Name or account code first | | Code. A peer can rename itself to another customer's name. Codes keep their punctuation, so `1-23` is not `12-3` |
+| XML parser | `quick-xml` events, or a `roxmltree` tree | The tree makes both syntaxes one table of paths. It refuses DTDs, and a 32 MB file of empty elements stops at the node limit after 180 MB |
+
+## Checks
+
+The element paths and the credit note codes were read against the EN 16931 Schematron rules (BR-02 to BR-07, BR-15, BR-55,
+BR-CL-01, UBL-CR-412). Two points there are easy to miss: twelve codes besides 381 are credit notes, and a UBL credit note
+keeps its due date under `PaymentMeans`. Of that project's 34 example files, 33 give their payable amount, and one is skipped
+because it is 0.00.
+
+About 400 respelled copies of the fixtures found one silent misread: a type cell in full-width letters dropped one line of
+a Sage invoice, which gave 38.00 for 158.00. Keywords and names are now compared in NFKC. Looking for more of that kind
+found that `NORD01` and `Nord01` split one Sage invoice in two. Two forms stay refused on purpose: `1.2405E+03`, because a
+spreadsheet that writes an exponent has usually dropped digits, and a value in an unnamed last column, because an unquoted
+`1,240.00` looks the same.
+
+## Speed
+
+All figures are from a shared 32-core VM under other load (load average 50 to 400), with every peer on the same disk. Three
+clients posted single invoices on other trustlines meanwhile; "longest wait" is their slowest answer, 5 to 70 ms without an
+import. Each variant ran three times, alternately.
+
+The engine handles one submission in one turn, so its size is the time for which other invoices wait. 10,000 rows over 37
+trustlines, in file order:
+
+| Documents per chunk | Import (s) | Longest wait (ms) |
+|---|---|---|
+| 10,000 | 0.45, 0.44, 0.44 | 199, 206, 200 |
+| 1,000 | 0.49, 0.51, 0.49 | 92, 104, 102 |
+| 250 | 0.73, 1.12, 0.78 | 60, 117, 66 |
+| **100** | 0.97, 1.79, 1.07 | 35, 103, 38 |
+
+Waiting for each chunk's answers would let one silent peer cost 2 s a chunk, so the next chunk waits only for the local commit.
+
+That looked finished, but the first run on a hub with 3,000 real peers took 23.3, 6.0 and 2.9 s. In file order nearly every
+row is its own frame, signature and commit at a peer. A stable sort by trustline makes that 3,000 instead of 10,000:
+
+| Variant | Import (s) | Longest wait (ms) |
+|---|---|---|
+| 100, file order | 11.03, 2.19, 1.93 | 1,360, 100, 88 |
+| **100, sorted** | 8.78, 1.52, 0.91 | 1,369, 99, 38 |
+| 250, sorted | 0.96, 0.89, 0.89 | 103, 76, 69 |
+
+The slow first runs began seconds after 3,001 databases were created on that disk, one of them beside a build. With a pause
+of 50 s first, the chosen variant took 2.31, 2.21 and 2.23 s at a load average of 290, its first run included, with longest
+waits of 106 to 119 ms. So the start-up is the likely cause; it was not isolated further.
+
+Other invoices do not keep their latency during an import: their median rose from about 4 ms to between 13 and 40 ms,
+because they share commits with the chunks. Smaller chunks would trade import time for that.
