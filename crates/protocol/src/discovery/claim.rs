@@ -54,6 +54,8 @@ impl Claim {
 pub struct Claims {
     claims: BTreeMap<ClaimId, Claim>,
     expiries: BTreeSet<(Time, ClaimId)>,
+    /// The node's smoothed queueing delay, which extends the lifetime of new claims.
+    pub queueing_delay: Duration,
 }
 
 impl Claims {
@@ -77,7 +79,8 @@ impl Claims {
         links: [LinkId; 2],
         amount: Amount,
     ) {
-        let lifetime = get_lifetime(hop_count, edges.get_round_trip(links[0]).max(edges.get_round_trip(links[1])));
+        let round_trip = edges.get_round_trip(links[0]).max(edges.get_round_trip(links[1]));
+        let lifetime = get_lifetime(hop_count, round_trip.saturating_add(4 * self.queueing_delay));
         self.renew(now, claim_id, lifetime).edges = links.map(|link| Some(ClaimedEdge { link, amount, stage: None }));
         for (link, role) in links.into_iter().zip(ROLES) {
             edges.adjust_claimed(now, link, role, amount, 1);

@@ -6,16 +6,27 @@ use crate::Time;
 
 /// The shortest tick in seconds. It bounds the rate of searches on fast links until the first delays are measured.
 const MIN_TICK: f64 = 0.002;
-/// The weight of the queueing delay in a tick. A higher one keeps the queues shorter, and clears more slowly.
-const QUEUEING_GAIN: f64 = 3.0;
-/// The weight of one sample in the smoothed queueing delay.
-const SAMPLE_WEIGHT: f64 = 0.125;
-/// The seconds in which the smoothed queueing delay halves without samples, and the longest timer.
-const HALF_LIFE: f64 = 1.0;
+/// The queueing delay in seconds that adds its own length to a tick. Twice that delay adds four times as much.
+const QUEUEING_UNIT: f64 = 0.002;
+/// The most that queueing adds to a tick, in seconds.
+const MAX_QUEUEING_TICK: f64 = 0.5;
+/// Above this queueing delay in seconds, a node drops a growing share of all searches.
+const SHEDDING_DELAY: f64 = 0.04;
+/// The weight of a neighbour's queueing delay against the node's own, and the seconds in which it halves.
+const PEER_WEIGHT: f64 = 0.5;
+const PEER_HALF_LIFE: f64 = 1.0;
+/// The least weight of one sample in the smoothed queueing delay.
+const MIN_SAMPLE_WEIGHT: f64 = 0.125;
+/// The seconds after which earlier samples have lost half of their weight.
+const SAMPLE_HALF_LIFE: f64 = 0.5;
+/// The longest timer in seconds. Its lateness is a sample, so a node without traffic notices that load has changed.
+const MAX_TIMER: f64 = 2.0;
+/// The lateness of a timer that does not count as queueing.
+const TIMER_SLACK: Duration = Duration::from_millis(3);
 /// The largest delay that counts, in seconds.
 const MAX_DELAY: f64 = 0.5;
 
-/// Converts time to *ticks*: one tick is the link delay plus a multiple of the queueing delay.
+/// Converts time to *ticks*: one tick is the link delay plus a multiple of the squared queueing delay.
 ///
 /// Every rate and timeout of searching is in ticks, which makes it delay-based congestion control.
 #[derive(Debug, Default)]
@@ -27,6 +38,10 @@ pub struct Clock {
     link_sample_count: f64,
     /// In seconds.
     queueing_delay: f64,
+    /// The weighted delay that neighbours have reported, in seconds.
+    peer_delay: f64,
+    sampled_at: Time,
+    timeout: Option<Time>,
 }
 
 impl Clock {
@@ -39,29 +54,58 @@ impl Clock {
     /// Takes one sample, and returns the smoothed queueing delay.
     pub fn handle_queueing_delay(&mut self, now: Time, delay: Duration) -> Duration {
         self.update(now);
-        self.queueing_delay += (delay.as_secs_f64().min(MAX_DELAY) - self.queueing_delay) * SAMPLE_WEIGHT;
+        self.add_sample(now, delay);
+        self.get_queueing_delay()
+    }
+
+    /// Takes the queueing delay of an overloaded neighbour, which this node's searches add to.
+    pub fn handle_congestion(&mut self, delay: Duration) {
+        self.peer_delay = self.peer_delay.max(delay.as_secs_f64().min(MAX_DELAY) * PEER_WEIGHT);
+    }
+
+    pub fn get_queueing_delay(&self) -> Duration {
         Duration::from_secs_f64(self.queueing_delay)
+    }
+
+    /// Returns whether this node has the time to take part in a search. Overloaded nodes drop the same searches, so
+    /// that the others keep their whole trees.
+    pub fn admits_search(&self, search_id: u64) -> bool {
+        search_id as f64 / u64::MAX as f64 * self.queueing_delay.powi(2) <= SHEDDING_DELAY.powi(2)
     }
 
     /// Moves the clock to `now`, and returns the tick count.
     pub fn update(&mut self, now: Time) -> f64 {
         if now > self.now {
+            if let Some(timeout) = self.timeout.take_if(|timeout| *timeout <= now) {
+                self.add_sample(now, (now - timeout).saturating_sub(TIMER_SLACK));
+            }
             let elapsed = (now - self.now).as_secs_f64();
             // The first update covers the time since 1970, which would cost the tick count its precision.
             self.ticks += elapsed.min(3600.0) / self.get_tick();
-            self.queueing_delay *= (-elapsed / HALF_LIFE).exp2();
+            self.peer_delay *= (-elapsed / PEER_HALF_LIFE).exp2();
             self.now = now;
         }
         self.ticks
     }
 
-    /// Returns when to look again at an event that is due at `tick`. The length of a tick may change until then.
-    pub fn get_timeout(&self, tick: f64) -> Time {
-        let seconds = (tick - self.ticks).max(0.0) * self.get_tick();
-        self.now + Duration::from_secs_f64(seconds.min(HALF_LIFE) + MIN_TICK)
+    /// Sets the timer for an event that is due at `tick`. It may fire early, because the length of a tick changes.
+    pub fn set_timer(&mut self, tick: Option<f64>) {
+        let seconds = tick.map(|tick| (tick - self.ticks).max(0.0) * self.get_tick());
+        self.timeout = seconds.map(|seconds| self.now + Duration::from_secs_f64(seconds.min(MAX_TIMER) + MIN_TICK));
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.timeout
+    }
+
+    fn add_sample(&mut self, now: Time, delay: Duration) {
+        let age = (now - std::mem::replace(&mut self.sampled_at, now)).as_secs_f64();
+        let weight = (1.0 - (-age / SAMPLE_HALF_LIFE).exp2()).max(MIN_SAMPLE_WEIGHT);
+        self.queueing_delay += (delay.as_secs_f64().min(MAX_DELAY) - self.queueing_delay) * weight;
     }
 
     fn get_tick(&self) -> f64 {
-        self.link_delay.max(MIN_TICK) + QUEUEING_GAIN * self.queueing_delay
+        self.link_delay.max(MIN_TICK)
+            + (self.queueing_delay.max(self.peer_delay).powi(2) / QUEUEING_UNIT).min(MAX_QUEUEING_TICK)
     }
 }

@@ -28,6 +28,8 @@ struct LinkState {
     /// The part of the plan that has been available.
     known_plan: Amount,
     round_trip: Duration,
+    /// The neighbour's last [`DeadEnd::reach`](super::DeadEnd::reach), and the tick until which it holds.
+    reach: (Amount, f64),
     /// The time until which the neighbour has used up its quota of probes.
     quota_time: Time,
 }
@@ -85,6 +87,19 @@ impl Edges {
         &sorted[sorted.partition_point(|&(available, _)| available < floor)..]
     }
 
+    /// Remembers until `tick` that probes to the neighbour end there if their floor is above `reach`.
+    pub fn set_reach(&mut self, link: LinkId, reach: Amount, tick: f64) {
+        if let Some(Some(state)) = self.links.get_mut(link.get_index()) {
+            state.reach = (reach, tick);
+        }
+    }
+
+    /// Returns the highest floor with which a probe can cross an edge and continue, as far as this node knows.
+    pub fn get_reach(&self, (available, link): (Amount, LinkId), tick: f64) -> Amount {
+        let reach = self.get_link(link).map(|state| state.reach).filter(|reach| tick < reach.1);
+        reach.map_or(available, |reach| reach.0.min(available))
+    }
+
     pub fn get_round_trip(&self, link: LinkId) -> Duration {
         self.get_link(link).map_or(Duration::ZERO, |state| state.round_trip)
     }
@@ -93,7 +108,7 @@ impl Edges {
         self.links.len()
     }
 
-    pub fn get_widest(&self, role: Role) -> Amount {
+    fn get_widest(&self, role: Role) -> Amount {
         self.sorted[role as usize].last().map_or(Amount::ZERO, |edge| edge.0)
     }
 

@@ -1,5 +1,7 @@
 //! What the [`Discovery`](super::Discovery) of two neighbours send each other. No message names a firm or a path.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use super::plan::PlanMessage;
@@ -20,6 +22,10 @@ pub enum DiscoveryMessage {
     Plan(PlanMessage),
     /// Extends a search by one edge.
     Probe(Probe),
+    /// Returns a probe that no edge lets continue.
+    DeadEnd(DeadEnd),
+    /// The sender has dropped a probe, because its queueing delay is this high.
+    Congestion(Duration),
     /// Reports a loop to the origin, from debtor to creditor.
     Match(Loop),
     /// Sets an amount aside on the next edge of a loop, from creditor to debtor.
@@ -34,6 +40,8 @@ impl DiscoveryMessage {
         match self {
             Self::Plan(message) => message.get_kind(),
             Self::Probe(_) => "probe",
+            Self::DeadEnd(_) => "dead_end",
+            Self::Congestion(_) => "congestion",
             Self::Match(_) => "match",
             Self::Claim(_) => "claim",
             Self::Release(_) => "release",
@@ -47,13 +55,13 @@ impl DiscoveryMessage {
             Self::Claim(_) => true,
             // Otherwise origins would give up on a loop through a paused node without its links leaving the plan.
             Self::Probe(probe) => probe.terms.branch_budget == DEEP_BRANCH_BUDGET,
-            Self::Match(_) | Self::Release(_) => false,
+            Self::DeadEnd(_) | Self::Congestion(_) | Self::Match(_) | Self::Release(_) => false,
         }
     }
 
     /// Returns whether the message may be dropped while its link is congested.
     pub fn is_droppable(&self) -> bool {
-        matches!(self, Self::Probe(_) | Self::Match(_))
+        matches!(self, Self::Probe(_))
     }
 }
 
@@ -93,6 +101,19 @@ impl Probe {
         let Terms { floor, budget, .. } = self.terms;
         floor.is_positive_in_range() && floor <= self.width && self.budget < budget && budget <= MAX_BUDGET
     }
+}
+
+/// The answer to a probe that cannot continue.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DeadEnd {
+    /// The search.
+    pub search_id: u64,
+    /// The probe's [`Probe::role`].
+    pub role: Role,
+    /// The highest floor with which a probe could continue, as far as the sender knows.
+    pub reach: Amount,
+    /// The budget that is left for another edge.
+    pub budget: u16,
 }
 
 /// A loop that a search has found.

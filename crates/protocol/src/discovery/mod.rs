@@ -18,7 +18,7 @@ use crate::{Amount, LinkId, Time};
 use claim::Claims;
 use clock::Clock;
 use edges::Edges;
-pub use message::{DiscoveryMessage, Loop, Probe, Terms};
+pub use message::{DeadEnd, DiscoveryMessage, Loop, Probe, Terms};
 use search::Search;
 
 /// Identifies a claim around one loop. The reservations of the lift that follows carry it.
@@ -92,6 +92,8 @@ pub enum DiscoveryOutput {
         amount: Amount,
         /// The number of edges on the loop, at least 3.
         hop_count: u8,
+        /// How long the claim took around the loop.
+        claim_duration: Duration,
     },
 }
 
@@ -155,9 +157,16 @@ impl Discovery {
         if !matches!(message, DiscoveryMessage::Plan(_)) {
             self.update_search(now);
         }
-        let Self { edges, claims, search, .. } = self;
+        let Self { clock, edges, claims, search } = self;
         match message {
             DiscoveryMessage::Plan(message) => edges.planner.handle_message(link, message),
+            DiscoveryMessage::Probe(probe) if !clock.admits_search(probe.terms.search_id) => {
+                if edges.admit_probe(now, link, 0) {
+                    edges.send(link, DiscoveryMessage::Congestion(clock.get_queueing_delay()));
+                }
+            }
+            DiscoveryMessage::Congestion(delay) => clock.handle_congestion(delay),
+            DiscoveryMessage::DeadEnd(dead_end) => search.handle_dead_end(now, edges, link, dead_end),
             DiscoveryMessage::Probe(probe) => search.handle_probe(now, edges, claims, link, probe),
             DiscoveryMessage::Match(found) => search.handle_match(now, edges, claims, link, found),
             DiscoveryMessage::Claim(found) => search.handle_claim(now, edges, claims, link, found),
@@ -169,6 +178,7 @@ impl Discovery {
     pub fn handle_queueing_delay(&mut self, now: Time, delay: Duration) {
         let smoothed_delay = self.clock.handle_queueing_delay(now, delay);
         self.edges.planner.set_queueing_delay(smoothed_delay);
+        self.claims.queueing_delay = smoothed_delay;
     }
 
     /// Returns the downstream link for a relay's upstream reservation, or `None` if this node has no such claim.
@@ -186,7 +196,8 @@ impl Discovery {
         self.claims.expire(now, &mut self.edges);
         self.edges.planner.advance(now);
         self.update_search(now);
-        self.search.advance(&mut self.edges);
+        self.search.advance(&mut self.edges, &self.clock);
+        self.clock.set_timer(self.search.origin.get_due_tick());
     }
 
     /// Returns the next output.
@@ -196,8 +207,10 @@ impl Discovery {
 
     /// Returns when [`Discovery::advance`] is due without further input. It is `None` once nothing is left to clear.
     pub fn poll_timeout(&self) -> Option<Time> {
-        let search_timeout = self.search.origin.get_due_tick().map(|tick| self.clock.get_timeout(tick));
-        [self.edges.planner.poll_timeout(), self.claims.poll_timeout(), search_timeout].into_iter().flatten().min()
+        [self.edges.planner.poll_timeout(), self.claims.poll_timeout(), self.clock.poll_timeout()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// Returns the sum of the plan on the edge of `link` in `role`, including its claimed part.

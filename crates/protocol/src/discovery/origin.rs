@@ -20,6 +20,9 @@ const THRESHOLD_HALF_LIFE: f64 = 100.0;
 const THRESHOLD_OFFSET: f64 = 1.0;
 /// How far one probe moves the threshold toward its floor.
 const PROBE_WEIGHT: f64 = 0.2;
+/// A probe counts as this many halvings above its floor, divided by its search's budget. So frequent searches hold the
+/// threshold up, which limits their rate.
+const PROBE_BIAS: f64 = 30.0;
 /// The mean ticks between two searches of a node whose capacity equals its threshold.
 const BASE_INTERVAL: f64 = 20000.0;
 /// The search rate stops growing when the capacity is this many halvings above the threshold.
@@ -32,7 +35,7 @@ const MIN_BUDGET: f64 = 32.0;
 const BRANCH_BUDGET_RATIO: f64 = 0.4;
 const MIN_BRANCH_BUDGET: f64 = 6.0;
 /// The ticks after which a search without a lift has failed. Each consecutive failure adds a longer pause.
-const SEARCH_TIMEOUT: f64 = 40.0;
+const SEARCH_TIMEOUT: f64 = 80.0;
 /// After this many consecutive failures, at least the last with the lowest floor, a node waits for its plan to change.
 const MAX_FAILURES: u32 = 10;
 /// A probe that has come this far is on a long chain, on which concurrent claims would block each other.
@@ -67,7 +70,7 @@ fn get_log(amount: Amount) -> f64 {
 }
 
 /// Draws from the exponential distribution with mean 1.
-fn draw_exponential(random: &mut Xoshiro256PlusPlus) -> f64 {
+pub fn draw_exponential(random: &mut Xoshiro256PlusPlus) -> f64 {
     -(1.0 - random.random::<f64>()).ln()
 }
 
@@ -100,7 +103,10 @@ impl Origin {
 
     /// Follows the first probe of a search. Returns `false` if that search yields to another on a long path.
     pub fn handle_probe(&mut self, probe: &Probe) -> bool {
-        self.log_threshold += (get_log(probe.terms.floor) - self.log_threshold).clamp(-2.0, 2.0) * PROBE_WEIGHT;
+        self.log_threshold += (get_log(probe.terms.floor) + PROBE_BIAS / f64::from(probe.terms.budget).max(MIN_BUDGET)
+            - self.log_threshold)
+            .clamp(-2.0, 2.0)
+            * PROBE_WEIGHT;
         if probe.hop_count < LONG_PATH_HOPS {
             return true;
         }

@@ -9,9 +9,10 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
 use super::claim::Claims;
+use super::clock::Clock;
 use super::edges::Edges;
-use super::message::{Loop, Probe, Terms};
-use super::origin::Origin;
+use super::message::{DeadEnd, Loop, Probe};
+use super::origin::{Origin, draw_exponential};
 use super::{ClaimId, DiscoveryMessage, DiscoveryOutput, Role};
 use crate::{Amount, LinkId, Time};
 
@@ -21,8 +22,11 @@ const MAX_FANOUT: usize = 4;
 const MAX_ORIGIN_FANOUT: usize = 8;
 /// Probes draw their edges from a sample of this size, so that a hub's work does not grow with its degree.
 const SAMPLE_SIZE: usize = 16;
-/// A relay skips edges that are narrower than its widest by more than this factor.
-const MAX_WIDTH_RATIO: f64 = 4.0;
+/// The most probes that a node sends for one search, counting those after dead ends.
+const MAX_CHILDREN: usize = 32;
+/// The ticks for which a node avoids an edge to a dead end.
+const REACH_LIFETIME: f64 = 150.0;
+const WEIGHT_EXPONENT: f64 = 1.0;
 /// A claim continues while its amount is at least this fraction of the floor.
 const MIN_CLAIM_RATIO: f64 = 0.7;
 /// The budget to learn from a loop, as a multiple of the least that would have found it.
@@ -40,16 +44,16 @@ struct Trail {
     probe: Probe,
     /// The link toward the origin; `None` at the origin.
     parent: Option<LinkId>,
-    /// The links on which the node sent probes, by branch. At the origin the upstream ones come first.
+    /// The links on which the node sent probes, in order. At the origin the index is the branch.
     children: Vec<LinkId>,
     /// The matches that came through, which their claims have not yet followed.
     routes: Vec<Route>,
 }
 
 impl Trail {
-    fn take_route(&mut self, claim_id: ClaimId) -> Option<LinkId> {
+    fn take_route(&mut self, claim_id: ClaimId) -> Option<Route> {
         let index = self.routes.iter().position(|route| route.claim_id == claim_id)?;
-        Some(self.routes.swap_remove(index).downstream)
+        Some(self.routes.swap_remove(index))
     }
 
     /// Returns whether a loop of `amount` is still worth a lift.
@@ -63,6 +67,7 @@ struct Route {
     claim_id: ClaimId,
     downstream: LinkId,
     amount: Amount,
+    matched_at: Time,
 }
 
 /// A node's own searches, and its part in those of others.
@@ -95,13 +100,17 @@ impl Search {
     }
 
     /// Starts a search if one is due.
-    pub fn advance(&mut self, edges: &mut Edges) {
-        let Some(terms) = self.origin.poll_search(edges, &mut self.random) else { return };
-        let Terms { budget, .. } = terms;
-        let probe = Probe { terms, role: Role::Creditor, width: Amount::MAX, budget, branch: 0, hop_count: 0 };
-        let mut children = self.forward_probe(edges, Probe { role: Role::Debtor, ..probe });
-        children.extend(self.forward_probe(edges, probe));
-        self.insert_trail(probe, None, children);
+    pub fn advance(&mut self, edges: &mut Edges, clock: &Clock) {
+        let terms = self.origin.poll_search(edges, &mut self.random);
+        let Some(terms) = terms.filter(|terms| clock.admits_search(terms.search_id)) else { return };
+        let budget = terms.budget;
+        self.insert_trail(
+            Probe { terms, role: Role::Creditor, width: Amount::MAX, budget, branch: 0, hop_count: 0 },
+            None,
+        );
+        for role in [Role::Debtor, Role::Creditor] {
+            self.forward_probe(edges, terms.search_id, role, budget);
+        }
     }
 
     /// Adds this node to the probe's tree, or reports a loop if it is in the other tree.
@@ -112,9 +121,9 @@ impl Search {
             return;
         }
         let Some(trail) = self.trails.get(&probe.terms.search_id) else {
-            if self.origin.handle_probe(&probe) && !edges.get_at_least(probe.role, probe.terms.floor).is_empty() {
-                let children = self.forward_probe(edges, probe);
-                self.insert_trail(probe, Some(link), children);
+            if self.origin.handle_probe(&probe) {
+                self.insert_trail(probe, Some(link));
+                self.forward_probe(edges, probe.terms.search_id, probe.role, probe.budget);
             }
             return;
         };
@@ -127,6 +136,17 @@ impl Search {
             Role::Creditor if trail.children.contains(&link) => {}
             Role::Creditor if trail.is_enough(found.amount) => edges.send(link, DiscoveryMessage::Match(found)),
             Role::Creditor => {}
+        }
+    }
+
+    /// Spends the budget of a probe that has come back on another edge.
+    pub fn handle_dead_end(&mut self, now: Time, edges: &mut Edges, link: LinkId, dead_end: DeadEnd) {
+        let DeadEnd { search_id, role, reach, budget } = dead_end;
+        let Some(trail) = self.trails.get(&search_id).filter(|trail| trail.children.contains(&link)) else { return };
+        let is_valid = budget < trail.probe.budget && (trail.parent.is_none() || role == trail.probe.role);
+        if is_valid && edges.admit_probe(now, link, budget) {
+            edges.set_reach(link, reach.max(Amount::ZERO), self.tick + REACH_LIFETIME);
+            self.forward_probe(edges, search_id, role, budget);
         }
     }
 
@@ -155,51 +175,64 @@ impl Search {
     ) -> Option<()> {
         let Loop { claim_id, hop_count, .. } = found;
         let trail = self.trails.get_mut(&found.search_id).filter(|_| found.is_valid())?;
-        let downstream = match trail.probe.role {
-            Role::Creditor => trail.take_route(claim_id)?,
-            Role::Debtor => trail.parent?,
-        };
+        let route = trail.take_route(claim_id);
         if trail.parent.is_none() {
+            let Route { downstream, matched_at, .. } = route?;
             let (_, amount) = claims.get_held(claim_id, Role::Debtor).filter(|held| held.0 == link)?;
             let amount = amount.min(found.amount);
-            edges.push_output(DiscoveryOutput::StartLift { claim_id, downstream, amount, hop_count });
+            edges.push_output(DiscoveryOutput::StartLift {
+                claim_id,
+                downstream,
+                amount,
+                hop_count,
+                claim_duration: now - matched_at,
+            });
             self.origin.handle_lift();
         } else {
+            let downstream = if trail.probe.role == Role::Creditor { route?.downstream } else { trail.parent? };
             send_claim(now, edges, claims, trail, [link, downstream], found)?;
         }
         self.origin.handle_claim(found.needed_budget, hop_count);
         Some(())
     }
 
-    fn insert_trail(&mut self, probe: Probe, parent: Option<LinkId>, children: Vec<LinkId>) {
+    fn insert_trail(&mut self, probe: Probe, parent: Option<LinkId>) {
         self.expiries.push_back((self.tick + TRAIL_LIFETIME, probe.terms.search_id));
-        self.trails.insert(probe.terms.search_id, Trail { probe, parent, children, routes: Vec::new() });
+        self.trails.insert(probe.terms.search_id, Trail { probe, parent, children: Vec::new(), routes: Vec::new() });
     }
 
-    /// Draws edges in proportion to their amounts, divides the budget among them likewise, and returns their links.
-    fn forward_probe(&mut self, edges: &mut Edges, probe: Probe) -> Vec<LinkId> {
-        let Some(hop_count) = probe.hop_count.checked_add(1).filter(|_| probe.budget > 0) else { return Vec::new() };
-        let is_origin = probe.hop_count == 0;
-        let (max_fanout, floor) = if is_origin {
-            (MAX_ORIGIN_FANOUT, probe.terms.floor)
-        } else {
-            let widest = edges.get_widest(probe.role);
-            (MAX_FANOUT, probe.terms.floor.max(Amount((widest.0 as f64 / MAX_WIDTH_RATIO) as i64)))
-        };
-        let mut chosen: Vec<_> = (edges.get_at_least(probe.role, floor).sample(&mut self.random, SAMPLE_SIZE))
-            .map(|&(available, link)| (-self.random.random::<f64>().ln() / available.0 as f64, available, link))
+    /// Draws unused edges in proportion to their reach and divides `budget` among them likewise, or reports a dead end.
+    fn forward_probe(&mut self, edges: &mut Edges, search_id: u64, role: Role, budget: u16) {
+        let Some(trail) = self.trails.get_mut(&search_id).filter(|_| budget > 0) else { return };
+        let Some(hop_count) = trail.probe.hop_count.checked_add(1) else { return };
+        let (terms, tick) = (trail.probe.terms, self.tick);
+        let mut chosen: Vec<_> = (edges.get_at_least(role, terms.floor).sample(&mut self.random, SAMPLE_SIZE))
+            .map(|&edge| (edges.get_reach(edge, tick), edge))
+            .filter(|&(reach, (_, link))| reach >= terms.floor && !trail.children.contains(&link))
+            .map(|(reach, edge)| {
+                (draw_exponential(&mut self.random) / (reach.0 as f64).powf(WEIGHT_EXPONENT), reach, edge)
+            })
             .collect();
-        chosen.sort_by(|left, right| left.0.total_cmp(&right.0));
-        chosen.truncate(usize::from(probe.budget / (u16::from(probe.terms.branch_budget) + 1)).clamp(1, max_fanout));
-        let total: Amount = chosen.iter().map(|edge| edge.1).sum();
-        let spare_budget = i64::from(probe.budget) - chosen.len() as i64;
-        for (&(_, available, link), index) in chosen.iter().zip(0..) {
-            let budget = (spare_budget * available.0 / total.0) as u16;
-            let branch = if is_origin { index } else { probe.branch };
-            let width = probe.width.min(available);
-            edges.send(link, DiscoveryMessage::Probe(Probe { width, budget, branch, hop_count, ..probe }));
+        if let Some(parent) = trail.parent.filter(|_| chosen.is_empty()) {
+            let widest = edges.get_at_least(role, Amount::ZERO).iter().rev().take(SAMPLE_SIZE);
+            let reach = widest.map(|&edge| edges.get_reach(edge, tick)).max().unwrap_or_default();
+            if reach < terms.floor {
+                edges.send(parent, DiscoveryMessage::DeadEnd(DeadEnd { search_id, role, reach, budget: budget - 1 }));
+            }
         }
-        chosen.iter().map(|edge| edge.2).collect()
+        let max_fanout = if trail.parent.is_none() { MAX_ORIGIN_FANOUT } else { MAX_FANOUT };
+        let fanout = usize::from(budget / (u16::from(terms.branch_budget) + 1)).clamp(1, max_fanout);
+        chosen.sort_by(|left, right| left.0.total_cmp(&right.0));
+        chosen.truncate(fanout.min(MAX_CHILDREN - trail.children.len()));
+        let total: Amount = chosen.iter().map(|edge| edge.1).sum();
+        let spare_budget = i64::from(budget) - chosen.len() as i64;
+        for (_, reach, (available, link)) in chosen {
+            let budget = (spare_budget * reach.0 / total.0) as u16;
+            let branch = if trail.parent.is_none() { trail.children.len() as u8 } else { trail.probe.branch };
+            let width = trail.probe.width.min(available);
+            trail.children.push(link);
+            edges.send(link, DiscoveryMessage::Probe(Probe { terms, role, width, budget, branch, hop_count }));
+        }
     }
 
     /// Passes a match toward the origin, which claims the loop at once.
@@ -220,7 +253,7 @@ impl Search {
                 && send_claim(now, edges, claims, trail, [upstream, downstream], found).is_some() => {}
             _ => return,
         }
-        trail.routes.push(Route { claim_id: found.claim_id, downstream, amount });
+        trail.routes.push(Route { claim_id: found.claim_id, downstream, amount, matched_at: now });
     }
 }
 

@@ -39,10 +39,12 @@ pub struct Schedule {
 }
 
 impl Schedule {
-    /// Returns the initiator's schedule. It allows every hop twice the `round_trip` of the first link.
-    pub(crate) fn for_initiator(start: Time, hop_count: u8, round_trip: Duration) -> Self {
+    /// Returns the initiator's schedule. It allows every hop twice the `round_trip` of the first link, and the whole
+    /// loop eight times what its claim took, so that a lift under load is slow rather than aborted.
+    pub(crate) fn for_initiator(start: Time, hop_count: u8, round_trip: Duration, claim_duration: Duration) -> Self {
         let schedule = Self { start, position: 0, hop_count, extension_seconds: 0 };
-        let extension = start + 2 * u32::from(hop_count) * round_trip.min(STAGGER) - schedule.get_reveal_deadline();
+        let allowance = (2 * u32::from(hop_count) * round_trip.min(STAGGER)).max(8 * claim_duration);
+        let extension = start + allowance - schedule.get_reveal_deadline();
         Self { extension_seconds: extension.as_secs().try_into().unwrap_or(u8::MAX), ..schedule }
     }
 

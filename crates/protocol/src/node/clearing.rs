@@ -124,8 +124,8 @@ impl Node {
                         self.send_message(link, Message::Discovery(message));
                     }
                 }
-                DiscoveryOutput::StartLift { claim_id, downstream, amount, hop_count } => {
-                    self.start_lift(now, claim_id, downstream, amount, hop_count);
+                DiscoveryOutput::StartLift { claim_id, downstream, amount, hop_count, claim_duration } => {
+                    self.start_lift(now, claim_id, downstream, amount, hop_count, claim_duration);
                 }
             }
         }

@@ -3,6 +3,8 @@
 //! A reservation that belongs to no edge of a lift, such as one with a repeated lift id, is a *stray*. The node
 //! forwards nothing for it, so its verdict there is always to abort.
 
+use std::time::Duration;
+
 use super::Node;
 use crate::discovery::ClaimId;
 use crate::effects::Effect;
@@ -23,11 +25,13 @@ impl Node {
         downstream: LinkId,
         amount: Amount,
         hop_count: u8,
+        claim_duration: Duration,
     ) {
         self.statistics.started_lift_count += 1;
         let secret =
             Secret(Digest::compute(&[b"secret", &self.seed, &self.statistics.started_lift_count.to_be_bytes()]).0);
-        let schedule = Schedule::for_initiator(now, hop_count, self.links[downstream.get_index()].get_round_trip(now));
+        let round_trip = self.links[downstream.get_index()].get_round_trip(now);
+        let schedule = Schedule::for_initiator(now, hop_count, round_trip, claim_duration);
         let mut lift = Lift::new(now, LiftRecord::new(amount, schedule), false);
         lift.secret = Some(secret);
         self.offer_downstream(now, secret.get_lift_id(), &mut lift, claim_id, downstream);
