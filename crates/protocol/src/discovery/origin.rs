@@ -23,10 +23,12 @@ const PROBE_WEIGHT: f64 = 0.2;
 /// A probe counts as this many halvings above its floor, divided by its search's budget. So frequent searches hold the
 /// threshold up, which limits their rate.
 const PROBE_BIAS: f64 = 30.0;
-/// The mean ticks between two searches of a node whose capacity equals its threshold.
-const BASE_INTERVAL: f64 = 20000.0;
+/// A node whose capacity is this many halvings above its threshold searches once in each half-life.
+const BASE_HEADROOM: f64 = 5.0;
+/// The search rate grows with this power of the capacity over the threshold.
+const RATE_EXPONENT: f64 = 2.0;
 /// The search rate stops growing when the capacity is this many halvings above the threshold.
-const MAX_HEADROOM: f64 = 6.0;
+const MAX_HEADROOM: f64 = 7.0;
 /// How far one claim moves the learned budget and loop length toward its own.
 const CLAIM_WEIGHT: f64 = 0.3;
 const INITIAL_BUDGET: f64 = 256.0;
@@ -94,9 +96,9 @@ impl Origin {
     pub fn update(&mut self, tick: f64) {
         let halvings = (tick - self.tick) / THRESHOLD_HALF_LIFE;
         let active_ticks = (tick - self.tick.max(self.resume_tick)).max(0.0);
-        let growth = 2.0 * LN_2 / THRESHOLD_HALF_LIFE;
+        let growth = RATE_EXPONENT * LN_2 / THRESHOLD_HALF_LIFE;
         self.credit -= self.rate * (active_ticks * growth).min(20.0).exp_m1() / growth;
-        self.rate *= (2.0 * halvings).min(20.0).exp2();
+        self.rate *= (RATE_EXPONENT * halvings).min(20.0).exp2();
         self.log_threshold = (self.log_threshold - halvings).max(-MAX_HEADROOM);
         self.tick = tick;
     }
@@ -150,7 +152,11 @@ impl Origin {
             (self.failure_count, self.is_exhausted) = (0, false);
         }
         let headroom = get_log(edges.get_capacity()) - self.log_threshold;
-        self.rate = if self.is_exhausted { 0.0 } else { (2.0 * headroom.min(MAX_HEADROOM)).exp2() / BASE_INTERVAL };
+        self.rate = if self.is_exhausted {
+            0.0
+        } else {
+            (RATE_EXPONENT * (headroom.min(MAX_HEADROOM) - BASE_HEADROOM)).exp2() / THRESHOLD_HALF_LIFE
+        };
         if self.rate == 0.0 || self.credit > 0.0 || self.tick < self.resume_tick {
             return None;
         }
@@ -160,7 +166,7 @@ impl Origin {
 
     /// Returns the tick at which the next search is due, if the plan does not change.
     pub fn get_due_tick(&self) -> Option<f64> {
-        let growth = 2.0 * LN_2 / THRESHOLD_HALF_LIFE;
+        let growth = RATE_EXPONENT * LN_2 / THRESHOLD_HALF_LIFE;
         let wait = (self.credit.max(0.0) * growth / self.rate).ln_1p() / growth;
         (self.rate > 0.0).then(|| self.tick.max(self.resume_tick) + wait)
     }

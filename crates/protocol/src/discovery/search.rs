@@ -26,7 +26,8 @@ const SAMPLE_SIZE: usize = 16;
 const MAX_CHILDREN: usize = 32;
 /// The ticks for which a node avoids an edge to a dead end.
 const REACH_LIFETIME: f64 = 150.0;
-const WEIGHT_EXPONENT: f64 = 1.0;
+/// Edges are drawn in proportion to this power of their reach.
+const WEIGHT_EXPONENT: f64 = 2.0;
 /// A claim continues while its amount is at least this fraction of the floor.
 const MIN_CLAIM_RATIO: f64 = 0.7;
 /// The budget to learn from a loop, as a multiple of the least that would have found it.
@@ -201,7 +202,7 @@ impl Search {
         self.trails.insert(probe.terms.search_id, Trail { probe, parent, children: Vec::new(), routes: Vec::new() });
     }
 
-    /// Draws unused edges in proportion to their reach and divides `budget` among them likewise, or reports a dead end.
+    /// Draws unused edges and divides `budget` among them in proportion to their reach, or reports a dead end.
     fn forward_probe(&mut self, edges: &mut Edges, search_id: u64, role: Role, budget: u16) {
         let Some(trail) = self.trails.get_mut(&search_id).filter(|_| budget > 0) else { return };
         let Some(hop_count) = trail.probe.hop_count.checked_add(1) else { return };
