@@ -22,25 +22,41 @@ pub enum Severity {
 
 pub struct FaultInjector {
     pub severity: Severity,
-    /// The firms that may lose their disks, no two of which share a trustline, with their latest backup index.
-    backups: Vec<(u32, usize)>,
+    /// The index of each firm's latest backup.
+    latest_backups: Vec<usize>,
+}
+
+/// Returns whether every neighbour of `firm` has a complete copy of their log, and is not going to lose it.
+fn may_lose_disk(simulation: &Simulation, firm: u32) -> bool {
+    simulation.get_faults().iter().all(|fault| match fault.kind {
+        FaultKind::Crash(peer, kind) if kind.loses_disk() && simulation.get_peers(firm).contains(&peer) => {
+            let end = simulation.get_node(peer).zip(simulation.get_link(peer, firm));
+            let has_caught_up = end.is_some_and(|(node, link)| node.get_trustline(link).has_caught_up);
+            // A pause can delay the crash, so only a run that the crash has ended proves that it is over.
+            has_caught_up && count_crashes(simulation, peer) < simulation.get_statistics(peer).count()
+        }
+        _ => true,
+    })
+}
+
+fn count_crashes(simulation: &Simulation, firm: u32) -> usize {
+    simulation
+        .get_faults()
+        .iter()
+        .filter(|fault| matches!(fault.kind, FaultKind::Crash(other, _) if other == firm))
+        .count()
 }
 
 impl FaultInjector {
     pub fn new(random: &mut Random, simulation: &mut Simulation) -> Self {
-        let mut backups: Vec<(u32, usize)> = Vec::new();
-        for _ in 0..simulation.get_firm_count() {
-            let firm = random.random_range(0..simulation.get_firm_count());
-            if backups.iter().all(|(other, _)| *other != firm && !simulation.get_peers(firm).contains(other)) {
-                backups.push((firm, simulation.take_backup(firm)));
-            }
-        }
-        Self { severity: choose(random, &[Severity::Single, Severity::Short, Severity::Long, Severity::Long]), backups }
+        let latest_backups = (0..simulation.get_firm_count()).map(|firm| simulation.take_backup(firm)).collect();
+        let severity = choose(random, &[Severity::Single, Severity::Short, Severity::Long, Severity::Long]);
+        Self { severity, latest_backups }
     }
 
     pub fn take_backups(&mut self, random: &mut Random, simulation: &mut Simulation) {
-        for (firm, index) in self.backups.iter_mut().filter(|_| random.random_bool(0.5)) {
-            *index = simulation.take_backup(*firm);
+        for (firm, index) in (0..).zip(&mut self.latest_backups).filter(|_| random.random_bool(0.4)) {
+            *index = simulation.take_backup(firm);
         }
     }
 
@@ -99,13 +115,14 @@ impl FaultInjector {
         let is_aimed = !targets.is_empty() && random.random_bool(0.7);
         let firm = choose(random, if is_aimed { &targets } else { &firms });
         let peer = choose(random, &simulation.get_peers(firm));
-        let (backed_up_firm, latest_backup) = choose(random, &self.backups);
+        let latest_backup = self.latest_backups[firm as usize];
         match random.random_range(0..15) {
             0 => FaultKind::Crash(firm, CrashKind::Kill),
             1 => FaultKind::Crash(firm, CrashKind::PowerLoss),
-            2 => FaultKind::Crash(backed_up_firm, CrashKind::OldDisk(latest_backup)),
-            3 => FaultKind::Crash(backed_up_firm, CrashKind::OldDisk(random.random_range(0..=latest_backup))),
-            4 => FaultKind::Crash(backed_up_firm, CrashKind::EmptyDisk),
+            2..=4 if !may_lose_disk(simulation, firm) => FaultKind::Crash(firm, CrashKind::PowerLoss),
+            2 => FaultKind::Crash(firm, CrashKind::OldDisk(latest_backup)),
+            3 => FaultKind::Crash(firm, CrashKind::OldDisk(random.random_range(0..=latest_backup))),
+            4 => FaultKind::Crash(firm, CrashKind::EmptyDisk),
             5 => FaultKind::Partition([firm].into()),
             6 if self.severity != Severity::Single => FaultKind::Partition(
                 firms.into_iter().filter(|&other| other == firm || random.random_bool(0.4)).collect(),

@@ -41,7 +41,8 @@ fn choose<T: Copy>(random: &mut Random, values: &[T]) -> T {
 }
 
 fn draw_options(random: &mut Random) -> Options {
-    let link_delay = Duration::from_micros(choose(random, &[200, 2_000, 10_000, 10_000, 30_000]));
+    let link_delay =
+        Duration::from_micros(choose(random, &[200, 200, 2_000, 2_000, 10_000, 10_000, 10_000, 30_000, 200_000]));
     Options {
         seed: random.random(),
         link_delay,
@@ -58,13 +59,13 @@ fn count_open_lifts(simulation: &Simulation, firm: u32) -> u64 {
     simulation.get_node(firm).map_or(0, |node| node.get_statistics().open_lift_count)
 }
 
-/// Runs until a counter of any node increases, or for 8 s.
+/// Runs until a counter of any node increases, or for 20 s.
 fn run_until_increase(simulation: &mut Simulation, get_count: fn(&Statistics) -> u64) {
     let sum_counts = |simulation: &Simulation| -> u64 {
         (0..simulation.get_firm_count()).flat_map(|firm| simulation.get_statistics(firm)).map(get_count).sum()
     };
     let earlier_count = sum_counts(simulation);
-    simulation.run_until_condition(Duration::from_secs(8), |simulation| sum_counts(simulation) > earlier_count);
+    simulation.run_until_condition(Duration::from_secs(20), |simulation| sum_counts(simulation) > earlier_count);
 }
 
 struct Scenario {
@@ -79,7 +80,8 @@ impl Scenario {
     fn new(seed: u64, thread_count: usize) -> Self {
         let mut random = Random::seed_from_u64(seed);
         let options = Options { thread_count, ..draw_options(&mut random) };
-        let mut simulation = Simulation::new(random.random_range(3..=12), options);
+        let max_firm_count = choose(&mut random, &[6, 12, 12, 12, 24]);
+        let mut simulation = Simulation::new(random.random_range(3..=max_firm_count), options);
         let recorder = Recorder::install(&mut simulation);
         let trade = Trade::open(&mut random, &mut simulation);
         assert!(simulation.run_until_idle(REST_TIMEOUT), "silence: opening the trustlines does not end");

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use sinbrook_protocol::Time;
-use sinbrook_testnet::checker::{HistoryReport, LogSummary, SplitFirm};
+use sinbrook_testnet::checker::{HistoryReport, LiftEdge, LogSummary, SplitFirm};
 use sinbrook_testnet::simulator::{Fault, FaultKind, Simulation};
 
 use super::Counts;
@@ -14,6 +14,8 @@ use super::Counts;
 const RECOVERY_PERIOD: Duration = Duration::from_secs(120);
 /// One fault holds the other edges of a loop of up to 12 hops for at most this long.
 const MAX_RELEASE_TIME: Duration = Duration::from_secs(10);
+/// The signals that release those edges cross the loop twice, so that bound holds only up to this link delay.
+const MAX_LINK_DELAY: Duration = Duration::from_millis(30);
 
 /// Returns whether `fault` keeps `firm` and `peer` from talking.
 fn is_separating(fault: &Fault, firm: u32, peer: u32) -> bool {
@@ -107,8 +109,9 @@ pub fn check_release_times(simulation: &Simulation, summaries: &[LogSummary]) ->
     let [fault] = simulation.get_faults() else { bail!("the run does not have exactly one fault") };
     // A node with a slow disk still answers pings, so it has not failed, and the loop waits for its verdict.
     let slowness = if let FaultKind::SlowDisk(_, sync_time) = fault.kind { 2 * sync_time } else { Duration::ZERO };
+    let is_covered = |edge: &&LiftEdge| edge.hop_count <= 12 && simulation.get_options().link_delay <= MAX_LINK_DELAY;
     for LogSummary { firm, peer, lift_edges, .. } in summaries {
-        for edge in lift_edges.iter().filter(|_| !is_separating(fault, *firm, *peer)) {
+        for edge in lift_edges.iter().filter(is_covered).filter(|_| !is_separating(fault, *firm, *peer)) {
             let duration = edge.settlement.map_or(Duration::MAX, |settlement| settlement.settled_at - edge.reserved_at);
             ensure!(
                 duration <= MAX_RELEASE_TIME + slowness,
