@@ -7,6 +7,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, bail};
+use nix::sys::personality::{self, Persona};
 use rustix::process::{Pid, Signal, getpriority_process, kill_process, setpriority_process};
 
 /// The nice value of a thread that measures. See [`raise_priority`].
@@ -52,6 +53,9 @@ impl NodeProcess {
         let log = File::options().create(true).append(true).open(&self.log_path);
         let log = log.with_context(|| format!("cannot open {}", self.log_path.display()))?;
         self.command.stdout(log.try_clone()?).stderr(log);
+        // Nodes with equal addresses share the branch predictor, which saves about a fifth of their CPU time on a
+        // crowded host (journal/runtime.md). The child inherits the setting.
+        _ = personality::set(Persona::ADDR_NO_RANDOMIZE);
         // The child inherits the priority of this thread, which may have been raised since.
         let thread_priority = getpriority_process(None)?;
         _ = setpriority_process(None, self.priority);
