@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::Context;
 use axum::http::Method;
 use serde::Serialize;
-use serde::de::{DeserializeOwned, IgnoredAny};
+use serde::de::DeserializeOwned;
 use sinbrook_node::api::status::Status;
 use sinbrook_node::api::trustlines::Trustline;
 use sinbrook_node::api::{Batch, BatchResult, MAX_BATCH_ITEMS, Page};
@@ -89,8 +89,11 @@ impl Node {
     /// Switches clearing, as soon as the node answers.
     pub async fn set_clearing(&self, is_enabled: bool) -> anyhow::Result<()> {
         let body = serde_json::json!({ "enabled": is_enabled });
-        let attempt = async || self.api.call::<IgnoredAny>(Method::PUT, "/v1/clearing", Some(&body)).await;
-        self.retry(Duration::MAX, attempt).await.map(drop)
+        let attempt = async || self.api.send(Method::PUT, "/v1/clearing", Some(&body)).await;
+        let (status, response) = self.retry(Duration::MAX, attempt).await?;
+        let response = String::from_utf8_lossy(&response);
+        anyhow::ensure!(status.is_success(), "firm {} cannot switch clearing: {status}: {response}", self.config.name);
+        Ok(())
     }
 
     /// Posts up to [`MAX_BATCH_ITEMS`] `items` to a batch endpoint.
