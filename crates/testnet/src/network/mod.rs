@@ -170,6 +170,7 @@ impl Network {
         for (firm, data_directory, config, public_key) in run_blocking(prepare_all).await?? {
             let log_path = directory.join(LOGS_DIRECTORY_NAME).join(format!("{}.log", config.name));
             let mut process = NodeProcess::new(&program, &data_directory, log_path, is_supervised);
+            process.scale_priority(trustlines_by_firm[firm].len());
             process.start()?;
             let (trustlines, api) = (std::mem::take(&mut trustlines_by_firm[firm]), ApiClient::new(&config));
             network.nodes.push(Node {

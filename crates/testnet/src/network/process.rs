@@ -12,6 +12,10 @@ use rustix::process::{Pid, Signal, getpriority_process, kill_process, setpriorit
 
 /// The nice value of a thread that measures. See [`raise_priority`].
 const MEASURING_PRIORITY: i32 = -15;
+/// The number of trustlines up to which a node runs at the harness's own priority.
+const ORDINARY_TRUSTLINE_COUNT: f64 = 15.0;
+/// The factor by which one nice level changes a thread's share of the CPU.
+const SHARE_PER_PRIORITY_LEVEL: f64 = 1.25;
 
 /// A node process that can be killed and started again. Dropping it kills the process unless it is detached.
 pub struct NodeProcess {
@@ -45,6 +49,14 @@ impl NodeProcess {
         }
     }
 
+    /// Gives the node a share of the CPU in proportion to `trustline_count`, if the user may raise priorities.
+    ///
+    /// In a real network a hub has its own machine. With equal shares, it would get no more CPU than a small firm.
+    pub fn scale_priority(&mut self, trustline_count: usize) {
+        let levels = (trustline_count as f64 / ORDINARY_TRUSTLINE_COUNT).max(1.0).log(SHARE_PER_PRIORITY_LEVEL);
+        self.priority = (self.priority - levels.round() as i32).max(self.priority.min(MEASURING_PRIORITY + 1));
+    }
+
     /// Starts the process unless it is running.
     pub fn start(&mut self) -> anyhow::Result<()> {
         if self.child.is_some() {
@@ -56,7 +68,7 @@ impl NodeProcess {
         // Nodes with equal addresses share the branch predictor, which saves about a fifth of their CPU time on a
         // crowded host (journal/runtime.md). The child inherits the setting.
         _ = personality::set(Persona::ADDR_NO_RANDOMIZE);
-        // The child inherits the priority of this thread, which may have been raised since.
+        // It also inherits the priority of this thread.
         let thread_priority = getpriority_process(None)?;
         _ = setpriority_process(None, self.priority);
         let child = self.command.spawn();
