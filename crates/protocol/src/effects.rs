@@ -47,7 +47,6 @@ pub(crate) struct Effects {
     pub signer: Box<dyn Signer>,
     archive: Box<dyn Archive>,
     writes: Vec<Write>,
-    has_document_writes: bool,
     /// Batches are numbered from 1. This one collects `writes`.
     filling_batch: u64,
     /// The last batch that an effect has to wait for.
@@ -65,7 +64,6 @@ impl Effects {
             signer,
             archive,
             writes: Vec::new(),
-            has_document_writes: false,
             filling_batch: 1,
             required_batch: 0,
             durable_batch: 0,
@@ -93,10 +91,6 @@ impl Effects {
 
     /// Adds a write that later effects wait for.
     pub fn write(&mut self, write: Write) {
-        self.has_document_writes |= match &write {
-            Write::Entry(_, stored) => matches!(stored.entry.operation, crate::trustline::Operation::Document(_)),
-            _ => true,
-        };
         self.writes.push(write);
         self.require_sync();
     }
@@ -139,10 +133,6 @@ impl Effects {
         self.archive.read_entries(link, first_sequence, limit)
     }
 
-    pub fn has_document_writes(&self) -> bool {
-        self.has_document_writes
-    }
-
     pub fn has_writes(&self) -> bool {
         !self.writes.is_empty()
     }
@@ -157,7 +147,6 @@ impl Effects {
 
     pub fn take_batch(&mut self) -> WriteBatch {
         self.filling_batch += 1;
-        self.has_document_writes = false;
         WriteBatch { writes: std::mem::take(&mut self.writes) }
     }
 

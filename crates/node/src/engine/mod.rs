@@ -10,7 +10,6 @@ mod links;
 mod peer_list;
 mod requests;
 mod storage;
-pub(crate) mod switches;
 
 use std::fmt::Display;
 use std::io;
@@ -77,13 +76,6 @@ pub(crate) struct Engine {
     /// The node has had input since its last `advance`.
     has_late_input: bool,
     is_stopping: bool,
-    /// With `X_DELAY_ACKS`, the links that were read, until their delayed acknowledgement has left.
-    read_links: Option<std::collections::VecDeque<(sinbrook_protocol::Time, LinkId)>>,
-    commit_interval: Duration,
-    commit_factor: f64,
-    commit_time: Duration,
-    commit_started_at: sinbrook_protocol::Time,
-    next_commit_at: sinbrook_protocol::Time,
 }
 
 impl Engine {
@@ -95,8 +87,6 @@ impl Engine {
         is_clearing_enabled: bool,
         dial_requests: UnboundedSender<DialRequest>,
     ) -> Result<(Self, EngineHandle), EngineError> {
-        switches::set_scheduling("X_API");
-        switches::map_text_huge();
         let clock = Clock::start();
         let options = NodeOptions { seed: generate_random_bytes(), is_clearing_enabled };
         let (archive, snapshot) = (store.open_archive()?, store.load_snapshot()?);
@@ -121,12 +111,6 @@ impl Engine {
             encode_buffer: Vec::new(),
             has_late_input: true,
             is_stopping: false,
-            commit_interval: Duration::from_secs_f64(switches::read_switch("X_COMMIT_MS") / 1e3),
-            read_links: (switches::read_switch("X_DELAY_ACKS") > 0.0).then(Default::default),
-            commit_factor: switches::read_switch("X_COMMIT_FACTOR"),
-            commit_time: Duration::ZERO,
-            commit_started_at: Default::default(),
-            next_commit_at: Default::default(),
         };
         Ok((engine, EngineHandle { commands: command_sender, waker, clock, commit_signal }))
     }
@@ -136,16 +120,7 @@ impl Engine {
         let mut events = Events::with_capacity(MAX_EVENTS_PER_TURN);
         rustix::thread::set_current_timer_slack(NonZeroU64::new(TIMER_SLACK.as_nanos() as u64)).ok();
         self.dial_idle_links();
-        switches::set_scheduling("X_ENGINE");
-        if switches::read_switch("X_NO_SLACK") > 0.0 {
-            rustix::thread::set_current_timer_slack(None).ok();
-        }
-        let link_bias = switches::read_switch("X_STORAGE_THREAD") as usize * 1000;
-        let turn_delay = Duration::from_secs_f64(switches::read_switch("X_TURN_MS") / 1e3);
         while !self.is_stopping {
-            if !turn_delay.is_zero() && !self.has_late_input {
-                std::thread::sleep(turn_delay);
-            }
             match self.poll.poll(&mut events, self.get_timeout()) {
                 // A pause interrupts the wait. The input that arrived meanwhile must precede the expired timers.
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
@@ -154,10 +129,8 @@ impl Engine {
             self.handle_inputs(&events)?;
             self.node.advance(self.clock.read_time());
             self.handle_outputs();
-            let now = self.clock.read_time();
-            if self.node.is_write_urgent().is_some_and(|is_urgent| is_urgent || now >= self.next_commit_at)
-                && let Some(batch) = self.node.poll_write().inspect(|_| self.commit_started_at = now)
-                && self.storage.start_commit(batch, self.node.get_link_count() + link_bias)?
+            if let Some(batch) = self.node.poll_write()
+                && self.storage.start_commit(batch, self.node.get_link_count())?
             {
                 self.handle_commit_done();
             }
@@ -170,12 +143,7 @@ impl Engine {
         if self.has_late_input || self.links.has_readable() {
             return Some(Duration::ZERO);
         }
-        self.node
-            .poll_timeout()
-            .into_iter()
-            .chain(self.node.is_write_urgent().map(|_| self.next_commit_at))
-            .min()
-            .map(|time| time - self.clock.read_time())
+        self.node.poll_timeout().map(|time| time - self.clock.read_time())
     }
 
     fn handle_inputs(&mut self, events: &Events) -> Result<(), EngineError> {
@@ -198,11 +166,7 @@ impl Engine {
     }
 
     fn handle_commit_done(&mut self) {
-        let now = self.clock.read_time();
-        self.commit_time = (self.commit_time * 3 + (now - self.commit_started_at)) / 4;
-        let delay = self.commit_interval + self.commit_time.mul_f64(self.commit_factor);
-        self.next_commit_at = now + delay.min(Duration::from_millis(100));
-        self.node.handle_write_done(now);
+        self.node.handle_write_done(self.clock.read_time());
         self.has_late_input = true;
         self.commit_signal.send(()).ok();
     }
@@ -212,15 +176,6 @@ impl Engine {
         let has_more = connection.read_socket(&mut self.read_buffer)?;
         let now = self.clock.read_time();
         connection.drain_frames(|frame| self.node.handle_frame(now, link, frame))?;
-        if let Some(read_links) = &mut self.read_links {
-            read_links.push_back((now + Duration::from_millis(50), link));
-            rustix::net::sockopt::set_tcp_quickack(connection.get_socket(), false)?;
-            while let Some((_, link)) = read_links.pop_front_if(|(time, _)| *time <= now) {
-                if let Some(connection) = self.links.get_connection(link) {
-                    rustix::net::sockopt::set_tcp_quickack(connection.get_socket(), false).ok();
-                }
-            }
-        }
         if has_more {
             self.links.mark_readable(link);
         }

@@ -22,11 +22,7 @@ fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     socket.set_reuseaddr(true)?;
     // BBR, the default of some hosts, arms a high-resolution timer to pace even a few small frames. Reno is always
     // built in, and accepted sockets inherit it. A refusal only leaves the default.
-    sockopt::set_tcp_congestion(
-        &socket,
-        if crate::engine::switches::read_switch("X_BBR") > 0.0 { "bbr" } else { "reno" },
-    )
-    .ok();
+    sockopt::set_tcp_congestion(&socket, "reno").ok();
     Ok(socket)
 }
 

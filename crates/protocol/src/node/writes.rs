@@ -35,12 +35,6 @@ impl Node {
         self.effects.emit_when_durable(Effect::Output(Output::Barrier(request)));
     }
 
-    /// Returns whether the next transaction has a document, or `None` if none is due.
-    pub fn is_write_urgent(&self) -> Option<bool> {
-        (!self.effects.is_write_in_flight() && self.effects.is_sync_required())
-            .then(|| self.effects.has_document_writes())
-    }
-
     /// Returns the next transaction. It is `None` while one is in flight, during which the next one fills.
     pub fn poll_write(&mut self) -> Option<WriteBatch> {
         if self.effects.is_write_in_flight() || !self.effects.is_sync_required() {
