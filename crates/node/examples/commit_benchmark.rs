@@ -69,11 +69,8 @@ fn run_worker(directory: &Path, link_count: u32, entry_count: u32, commit_count:
         for index in commit_index * entry_count..(commit_index + 1) * entry_count {
             let hash = Digest::compute(&[&index.to_le_bytes()]);
             let link = LinkId(u32::from_le_bytes(hash.0[..4].try_into()?) % link_count);
-            let operation = if entry_count == 1 {
-                create_settle(index, &mut writes)
-            } else {
-                create_invoice(index, link, &*archive)
-            };
+            let operation =
+                if entry_count == 1 { create_settle(&mut writes) } else { create_invoice(index, link, &*archive) };
             let record = &mut records[link.get_index()];
             let entry = Entry { booked_at: Time(1 << 50), origin: Origin::Sequencer, operation };
             record.state.head = record.state.head.chain_entry(&entry);
@@ -95,13 +92,10 @@ fn create_record() -> TrustlineRecord {
     TrustlineRecord { peer_key: PublicKey([1; 32]), dial_address: None, state, peer_head }
 }
 
-/// Also inserts or deletes a lift record, in turns. Only the core can build one, so an outbox row of the same size, in
-/// a table of the same kind, stands in for it.
-fn create_settle(index: u32, writes: &mut Vec<Write>) -> Operation {
+/// Also deletes a lift record. Only the core can build one to insert.
+fn create_settle(writes: &mut Vec<Write>) -> Operation {
     let (lift_id, secret) = (LiftId([1; 32]), Secret([1; 32]));
-    let document =
-        index.is_multiple_of(2).then(|| Document { number: "0".repeat(100), body: DocumentBody::Close }.into());
-    writes.push(Write::Outbox { link: LinkId(0), position: u64::from(index / 2), document });
+    writes.push(Write::Lift(lift_id, None));
     let (outcome, follower_verdict) = (Outcome::Committed(secret), Verdict::Commit(secret));
     Operation::Settle(Settle { lift_id, outcome, follower_verdict, consent: Authenticator([1; 16]) })
 }

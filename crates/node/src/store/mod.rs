@@ -1,9 +1,12 @@
-//! The ledger database: one SQLite file with a single writer, the [`Store`], and any number of [`Reader`]s.
+//! The ledger: an SQLite database with a small log in front of it. It has a single writer, the [`Store`], and any number
+//! of [`Reader`]s.
 
+mod log;
 mod reader;
 mod schema;
 #[cfg(test)]
 mod tests;
+mod transaction;
 mod wal;
 mod writer;
 

@@ -1,6 +1,8 @@
 //! Read-only access to a ledger.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
 use rusqlite::{Connection, OpenFlags, Params, Row, params};
@@ -9,10 +11,12 @@ use sinbrook_protocol::LinkId;
 use sinbrook_protocol::identity::LiftId;
 use sinbrook_protocol::lift::Split;
 use sinbrook_protocol::storage::{Archive, Refusal, Snapshot, StoredEntry, TrustlineRecord};
-use sinbrook_protocol::trustline::{DocumentKey, DocumentKind, DocumentRecord, Operation, Side};
+use sinbrook_protocol::trustline::{DocumentKey, DocumentRecord, Operation};
 
 use super::StoreError;
+use super::log::{Overlay, sync_log};
 use super::schema::{self, LEDGER_FILE_NAME, MAX_SEQUENCE, decode_record, get_entry_key, get_namespace};
+use super::transaction::run_transaction;
 use super::wal::Wal;
 
 /// A read-only connection, which works beside a running node, in its process or in another, and never delays it.
@@ -22,8 +26,10 @@ use super::wal::Wal;
 pub struct Reader {
     connection: Connection,
     data_directory: PathBuf,
-    /// SQLite's `data_version` at the last sync.
-    synced_version: Cell<Option<i64>>,
+    /// The lift log as far as it has been read.
+    overlay: RefCell<Overlay>,
+    /// SQLite's `data_version` and the length of the lift log at the last sync.
+    synced_state: Cell<Option<(i64, usize)>>,
 }
 
 impl Reader {
@@ -37,27 +43,18 @@ impl Reader {
         let connection = Connection::open_with_flags(&path, flags)?;
         connection.execute_batch("PRAGMA cache_size = -128")?;
         schema::check_format(&connection, &path)?;
-        Ok(Self { connection, data_directory: data_directory.into(), synced_version: Cell::new(None) })
+        let overlay = Overlay::new(schema::read_salt(&connection)?).into();
+        Ok(Self { connection, overlay, data_directory: data_directory.into(), synced_state: Cell::new(None) })
     }
 
     /// Returns every trustline, indexed by [`LinkId`].
     pub fn read_trustlines(&self) -> Result<Vec<TrustlineRecord>, StoreError> {
-        let mut expected_links = 0..;
-        let records = self.query_rows("SELECT link, record FROM trustlines ORDER BY link", [], |row| {
-            match (row.get::<_, u32>(0)?, expected_links.next()) {
-                (link, expected) if Some(link) == expected => decode_record(row, 1),
-                (link, _) => Err(StoreError::Corrupt(format!("the trustline before link {link} is missing"))),
-            }
-        })?;
-        self.sync_visible_commits()?;
-        Ok(records)
+        self.read_durable(|overlay| self.query_trustlines(overlay))
     }
 
     /// Returns one trustline.
     pub fn read_trustline(&self, link: LinkId) -> Result<Option<TrustlineRecord>, StoreError> {
-        let record = self.query_records("SELECT record FROM trustlines WHERE link = ?", [link.0])?.pop();
-        self.sync_visible_commits()?;
-        Ok(record)
+        self.read_durable(|overlay| self.query_trustline(overlay, link))
     }
 
     /// Returns up to `limit` consecutive confirmed entries of `link`, starting at `first_sequence`.
@@ -67,28 +64,22 @@ impl Reader {
         first_sequence: u64,
         limit: usize,
     ) -> Result<Vec<StoredEntry>, StoreError> {
-        self.read_entry_range(link, first_sequence, self.read_confirmed_count(link)?, limit)
+        self.read_durable(|overlay| {
+            let confirmed_count = get_confirmed_count(self.query_trustline(overlay, link)?);
+            self.query_entries(overlay, link, first_sequence..=confirmed_count, limit)
+        })
     }
 
     /// Returns the confirmed entry that is indexed under `key` on `link`.
     pub fn find_confirmed_entry(&self, link: LinkId, key: &DocumentKey) -> Result<Option<StoredEntry>, StoreError> {
-        let confirmed_count = self.read_confirmed_count(link)?;
-        Ok(self.find_entry(link, key)?.filter(|stored| stored.sequence <= confirmed_count))
-    }
-
-    /// Returns the confirmed entries that are indexed under `issuer` and `kind` on `link`, ordered by number.
-    pub fn read_confirmed_documents(
-        &self,
-        link: LinkId,
-        issuer: Side,
-        kind: DocumentKind,
-    ) -> Result<Vec<StoredEntry>, StoreError> {
-        let confirmed_count = self.read_confirmed_count(link)? as i64;
-        self.query_records(
-            "SELECT record FROM documents JOIN entries ON key = ? + sequence
-             WHERE link = ? AND namespace = ? AND sequence <= ? ORDER BY number",
-            params![get_entry_key(link, 0), link.0, get_namespace(issuer, kind), confirmed_count],
-        )
+        // Most keys are new, which the database alone can tell.
+        if self.find_entry(link, key)?.is_none() {
+            return Ok(None);
+        }
+        self.read_durable(|overlay| {
+            let confirmed_count = get_confirmed_count(self.query_trustline(overlay, link)?);
+            Ok(self.find_entry(link, key)?.filter(|stored| stored.sequence <= confirmed_count))
+        })
     }
 
     /// Returns up to `limit` refusals with their ids, newest first, that are older than the one with `before_id`.
@@ -109,50 +100,102 @@ impl Reader {
 
     /// Returns the trustlines, the outbox and the unfinished lifts of one moment.
     pub fn read_snapshot(&self) -> Result<Snapshot, StoreError> {
-        let _transaction = self.connection.unchecked_transaction()?;
         let decode_queued = |row: &Row<'_>| {
             let position = row.get::<_, i64>(1)? as u64;
             Ok((LinkId(row.get(0)?), position, decode_record(row, 2)?))
         };
-        let decode_lift = |row: &Row<'_>| Ok((LiftId(row.get(0)?), decode_record(row, 1)?));
-        Ok(Snapshot {
-            trustlines: self.read_trustlines()?,
-            outbox: self.query_rows("SELECT * FROM outbox ORDER BY link, position", [], decode_queued)?,
-            lifts: self.query_rows("SELECT * FROM lifts ORDER BY lift_id", [], decode_lift)?,
+        let decode_lift = |row: &Row<'_>| Ok((LiftId(row.get(0)?), Some(decode_record(row, 1)?)));
+        self.read_durable(|overlay| {
+            let mut lifts = BTreeMap::from_iter(self.query_rows("SELECT * FROM lifts", [], decode_lift)?);
+            lifts.extend(overlay.lifts.clone());
+            Ok(Snapshot {
+                trustlines: self.query_trustlines(overlay)?,
+                outbox: self.query_rows("SELECT * FROM outbox ORDER BY link, position", [], decode_queued)?,
+                lifts: lifts.into_iter().filter_map(|(lift_id, record)| Some((lift_id, *record?))).collect(),
+            })
         })
     }
 
-    /// Writes the ledger of one moment to the empty or absent file `path`, as a database without a WAL.
+    /// Writes the ledger of one moment to the empty or absent file `path`, as a database without auxiliary files.
     pub fn copy_to(&self, path: &Path) -> Result<(), StoreError> {
+        let overlay = self.read_durable(|overlay| Ok(overlay.clone()))?;
         self.connection.execute("VACUUM INTO CAST(? AS TEXT)", [path.as_os_str().as_encoded_bytes()])?;
-        self.sync_visible_commits()
+        let copy = Connection::open(path)?;
+        let salt = schema::read_salt(&copy)?;
+        run_transaction(&copy, Some(if salt == overlay.salt { overlay } else { Overlay::new(salt) }), &[])?;
+        // The copy may have a later commit than the overlay.
+        self.read_durable(|_| Ok(()))
     }
 
-    /// A commit is visible just before the writer has synced it, but a record may be shown only once it is durable.
-    fn sync_visible_commits(&self) -> Result<(), StoreError> {
-        let version = self.connection.prepare_cached("PRAGMA data_version")?.query_row([], |row| row.get(0))?;
-        if self.synced_version.get() != Some(version) {
-            Wal::open(&self.data_directory)?.iter().try_for_each(Wal::sync)?;
-            self.synced_version.set(Some(version));
+    /// A commit is visible just before the writer has synced it, but may be shown only once it is durable.
+    fn read_durable<T>(&self, query: impl FnOnce(&Overlay) -> Result<T, StoreError>) -> Result<T, StoreError> {
+        self.read_visible(|overlay| {
+            let version = self.connection.prepare_cached("PRAGMA data_version")?.query_row([], |row| row.get(0))?;
+            let synced_state = self.synced_state.get();
+            if synced_state.is_none_or(|(synced_version, _)| synced_version != version) {
+                Wal::open(&self.data_directory)?.iter().try_for_each(Wal::sync)?;
+            }
+            if overlay.length > 0 && synced_state != Some((version, overlay.length)) {
+                sync_log(&self.data_directory)?;
+            }
+            self.synced_state.set(Some((version, overlay.length)));
+            query(overlay)
+        })
+    }
+
+    /// Runs `query` on one state of the database and the lift log, which has every commit that preceded the call.
+    fn read_visible<T>(&self, query: impl FnOnce(&Overlay) -> Result<T, StoreError>) -> Result<T, StoreError> {
+        let mut overlay = self.overlay.borrow_mut();
+        self.drop_applied_records(&mut overlay)?;
+        overlay.refresh(&self.data_directory)?;
+        let _transaction = self.connection.unchecked_transaction()?;
+        // If the writer has restarted the log meanwhile, the database now has all that the log had.
+        self.drop_applied_records(&mut overlay)?;
+        query(&overlay)
+    }
+
+    fn drop_applied_records(&self, overlay: &mut Overlay) -> rusqlite::Result<()> {
+        let salt = schema::read_salt(&self.connection)?;
+        if salt != overlay.salt {
+            *overlay = Overlay::new(salt);
         }
         Ok(())
     }
 
-    fn read_confirmed_count(&self, link: LinkId) -> Result<u64, StoreError> {
-        Ok(self.read_trustline(link)?.map_or(0, |record| record.state.head.entry_count))
+    fn query_trustlines(&self, overlay: &Overlay) -> Result<Vec<TrustlineRecord>, StoreError> {
+        let decode_trustline = |row: &Row<'_>| Ok((LinkId(row.get(0)?), decode_record(row, 1)?));
+        let mut records = BTreeMap::from_iter(self.query_rows("SELECT * FROM trustlines", [], decode_trustline)?);
+        records.extend(overlay.trustlines.clone());
+        match records.last_key_value() {
+            Some((link, _)) if link.get_index() >= records.len() => {
+                Err(StoreError::Corrupt(format!("a trustline before link {} is missing", link.0)))
+            }
+            _ => Ok(records.into_values().map(|record| *record).collect()),
+        }
     }
 
-    fn read_entry_range(
+    fn query_trustline(&self, overlay: &Overlay, link: LinkId) -> Result<Option<TrustlineRecord>, StoreError> {
+        match overlay.trustlines.get(&link) {
+            Some(record) => Ok(Some(TrustlineRecord::clone(record))),
+            None => Ok(self.query_records("SELECT record FROM trustlines WHERE link = ?", [link.0])?.pop()),
+        }
+    }
+
+    fn query_entries(
         &self,
+        overlay: &Overlay,
         link: LinkId,
-        first_sequence: u64,
-        last_sequence: u64,
+        sequences: RangeInclusive<u64>,
         limit: usize,
     ) -> Result<Vec<StoredEntry>, StoreError> {
-        self.query_records(
+        let mut entries = self.query_records(
             "SELECT record FROM entries WHERE key BETWEEN ? AND ? ORDER BY key LIMIT ?",
-            [get_entry_key(link, first_sequence), get_entry_key(link, last_sequence), limit as i64],
-        )
+            [get_entry_key(link, *sequences.start()), get_entry_key(link, *sequences.end()), limit as i64],
+        )?;
+        let later_entries = overlay.entries.range((link, *sequences.start())..);
+        let later_entries = later_entries.take_while(|(key, _)| **key <= (link, *sequences.end()));
+        entries.extend(later_entries.take(limit - entries.len()).map(|(_, stored)| StoredEntry::clone(stored)));
+        Ok(entries)
     }
 
     fn find_entry(&self, link: LinkId, key: &DocumentKey) -> Result<Option<StoredEntry>, StoreError> {
@@ -186,8 +229,13 @@ impl Archive for Reader {
     }
 
     fn read_entries(&self, link: LinkId, first_sequence: u64, limit: usize) -> Vec<StoredEntry> {
-        self.read_entry_range(link, first_sequence, MAX_SEQUENCE, limit).unwrap_or_else(|error| stop_process(&error))
+        let read_range = |overlay: &Overlay| self.query_entries(overlay, link, first_sequence..=MAX_SEQUENCE, limit);
+        self.read_visible(read_range).unwrap_or_else(|error| stop_process(&error))
     }
+}
+
+fn get_confirmed_count(record: Option<TrustlineRecord>) -> u64 {
+    record.map_or(0, |record| record.state.head.entry_count)
 }
 
 /// A node that cannot read its history could accept a document twice.

@@ -8,11 +8,12 @@ use sinbrook_protocol::trustline::{DocumentKind, Side};
 use sinbrook_protocol::{LinkId, wire};
 
 use super::StoreError;
+use super::log::Salt;
 
 /// The name of the database in a data directory. The names of its auxiliary files start with it.
 pub const LEDGER_FILE_NAME: &str = "ledger.sqlite";
 
-/// The format that this release writes. It covers the tables and the encoding of their records.
+/// The format that this release writes. It covers the tables, the lift log and the encoding of their records.
 pub const FORMAT_VERSION: i32 = 1;
 
 /// "Sinb", which marks the file as a ledger.
@@ -33,7 +34,9 @@ const TABLES: &str = "
         PRIMARY KEY (link, position)) WITHOUT ROWID;
     CREATE TABLE lifts (lift_id BLOB PRIMARY KEY, record BLOB NOT NULL) WITHOUT ROWID;
     CREATE TABLE refusals (id INTEGER PRIMARY KEY, record BLOB NOT NULL);
-    CREATE TABLE splits (lift_id BLOB PRIMARY KEY, record BLOB NOT NULL) WITHOUT ROWID;";
+    CREATE TABLE splits (lift_id BLOB PRIMARY KEY, record BLOB NOT NULL) WITHOUT ROWID;
+    CREATE TABLE lift_log (salt BLOB NOT NULL);
+    INSERT INTO lift_log VALUES (randomblob(16));";
 
 /// Returns whether the database has no tables yet.
 pub(super) fn is_empty(connection: &Connection) -> rusqlite::Result<bool> {
@@ -64,6 +67,11 @@ pub(crate) fn check_ledger(connection: &Connection, path: &Path) -> Result<(), S
     check_format(connection, path)?;
     let result: String = connection.query_row("PRAGMA integrity_check(1)", [], |row| row.get(0))?;
     if result == "ok" { Ok(()) } else { Err(StoreError::Corrupt(result)) }
+}
+
+/// Returns the salt of the lift log's records that the database does not have yet.
+pub(super) fn read_salt(connection: &Connection) -> rusqlite::Result<Salt> {
+    connection.prepare_cached("SELECT salt FROM lift_log")?.query_row([], |row| row.get(0))
 }
 
 /// Returns the row id of an entry, which keeps each log contiguous and in order.

@@ -1,10 +1,13 @@
 use std::fs;
 use std::ops::RangeInclusive;
 use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
 
+use sinbrook_protocol::identity::{Authenticator, LiftId};
+use sinbrook_protocol::lift::Verdict;
 use sinbrook_protocol::storage::{Refusal, StoredEntry, TrustlineRecord, Write, WriteBatch};
 use sinbrook_protocol::trustline::{
-    Document, DocumentBody, DocumentKind, Entry, Operation, Origin, Rejection, Side, TrustlineState,
+    Document, DocumentBody, Entry, Operation, Origin, Outcome, Rejection, Settle, Side, TrustlineState,
 };
 use sinbrook_protocol::{Amount, Digest, LinkId, PublicKey, Time, TrustlineId};
 use tempfile::tempdir;
@@ -28,13 +31,33 @@ fn create_record(link: LinkId, entry_count: u64) -> Write {
 }
 
 fn commit_invoices(store: &mut Store, link: LinkId, sequences: RangeInclusive<u64>, confirmed_count: u64) {
-    let entries = sequences.map(|sequence| {
-        let operation = Operation::Document(create_invoice(sequence));
-        let entry = Entry { booked_at: Time(1), origin: Origin::Sequencer, operation };
-        let stored = StoredEntry { sequence, hash: Digest([3; 32]), entry, is_held: false, sequencer_signature: None };
-        Write::Entry(link, Box::new(stored))
-    });
+    let entries = sequences.map(|sequence| create_entry(link, sequence, Operation::Document(create_invoice(sequence))));
     store.commit(WriteBatch { writes: entries.chain([create_record(link, confirmed_count)]).collect() }).unwrap();
+}
+
+/// Commits one entry that goes to the lift log, and confirms it.
+fn commit_settle(store: &mut Store, sequence: u64) {
+    let (lift_id, consent) = (LiftId([4; 32]), Authenticator([5; 16]));
+    let settle = Settle { lift_id, outcome: Outcome::Aborted, follower_verdict: Verdict::Abort, consent };
+    let writes = vec![create_entry(LINK, sequence, Operation::Settle(settle)), create_record(LINK, sequence)];
+    store.commit(WriteBatch { writes }).unwrap();
+}
+
+fn create_entry(link: LinkId, sequence: u64, operation: Operation) -> Write {
+    let entry = Entry { booked_at: Time(1), origin: Origin::Sequencer, operation };
+    let stored = StoredEntry { sequence, hash: Digest([3; 32]), entry, is_held: false, sequencer_signature: None };
+    Write::Entry(link, Box::new(stored))
+}
+
+/// Checks that a node that starts in `directory` has exactly the confirmed entries up to `entry_count`.
+#[track_caller]
+fn check_restart(directory: &Path, entry_count: u64) {
+    let store = Store::open(directory).unwrap();
+    assert_eq!(store.load_snapshot().unwrap().trustlines[0].state.head.entry_count, entry_count);
+    assert_eq!(
+        get_sequences(store.open_archive().unwrap().read_entries(LINK, 1, 10_000)),
+        Vec::from_iter(1..=entry_count)
+    );
 }
 
 fn get_sequences(entries: Vec<StoredEntry>) -> Vec<u64> {
@@ -58,8 +81,8 @@ fn reader_hides_the_unacknowledged_tail_that_the_archive_returns() {
     assert_eq!(get_sequences(reader.read_confirmed_entries(LINK, 2, 10).unwrap()), [2, 3]);
     assert_eq!(get_sequences(archive.read_entries(LINK, 2, 10)), [2, 3, 4, 5]);
     assert_eq!(get_sequences(archive.read_entries(LINK, 2, 1)), [2]);
-    let invoices = reader.read_confirmed_documents(LINK, Side::Sequencer, DocumentKind::Invoice).unwrap();
-    assert_eq!(get_sequences(invoices), [1, 2, 3]);
+    let confirmed_entry = reader.find_confirmed_entry(LINK, &create_invoice(3).get_key(Side::Sequencer)).unwrap();
+    assert_eq!(confirmed_entry.unwrap().sequence, 3);
     let key = create_invoice(4).get_key(Side::Sequencer);
     assert_eq!(reader.find_confirmed_entry(LINK, &key).unwrap(), None);
     assert_eq!(archive.find_document(LINK, &key).unwrap().document, create_invoice(4));
@@ -110,8 +133,7 @@ fn files_of_a_running_store_hold_every_commit_while_the_wal_is_reused() {
         if sequence % 125 == 1 {
             let copy = tempdir().unwrap();
             copy_files(directory.path(), copy.path());
-            let archive = Store::open(copy.path()).unwrap().open_archive().unwrap();
-            assert_eq!(archive.read_entries(LINK, 1, 2_000).len() as u64, sequence);
+            check_restart(copy.path(), sequence);
         }
     }
     assert!(fs::metadata(directory.path().join("ledger.sqlite-wal")).unwrap().len() < 2 << 20);
@@ -127,6 +149,75 @@ fn older_files_of_a_stopped_store_replace_newer_ones() {
 
     let archive = Store::open(directory.path()).unwrap().open_archive().unwrap();
     assert_eq!(get_sequences(archive.read_entries(LINK, 1, 1_000)), [1, 2]);
+}
+
+#[test]
+fn reader_and_copies_have_every_commit_while_the_lift_log_is_reused() {
+    let directory = tempdir().unwrap();
+    let mut store = Store::open(directory.path()).unwrap();
+    let reader = Reader::open(directory.path()).unwrap();
+    for sequence in 1..=900 {
+        match sequence {
+            20 | 21 | 700 => commit_invoices(&mut store, LINK, sequence..=sequence, sequence),
+            _ => commit_settle(&mut store, sequence),
+        }
+        let first_sequence = sequence.saturating_sub(3).max(1);
+        assert_eq!(
+            get_sequences(reader.read_confirmed_entries(LINK, first_sequence, 9).unwrap()),
+            Vec::from_iter(first_sequence..=sequence)
+        );
+        assert_eq!(get_sequences(reader.read_confirmed_entries(LINK, first_sequence, 1).unwrap()), [first_sequence]);
+        if sequence % 100 == 10 {
+            let (crash_image, backup) = (tempdir().unwrap(), tempdir().unwrap());
+            copy_files(directory.path(), crash_image.path());
+            reader.copy_to(&backup.path().join(LEDGER_FILE_NAME)).unwrap();
+            check_restart(crash_image.path(), sequence);
+            check_restart(backup.path(), sequence);
+        }
+    }
+}
+
+#[test]
+fn concurrent_reader_never_misses_a_finished_commit() {
+    let directory = tempdir().unwrap();
+    let mut store = Store::open(directory.path()).unwrap();
+    let (reader, finished_count) = (Reader::open(directory.path()).unwrap(), AtomicU64::new(0));
+    std::thread::scope(|scope| {
+        let writer = scope.spawn(|| {
+            for sequence in 1..=1_500 {
+                match sequence % 3 {
+                    0 => commit_invoices(&mut store, LINK, sequence..=sequence, sequence),
+                    _ => commit_settle(&mut store, sequence),
+                }
+                finished_count.store(sequence, Ordering::SeqCst);
+            }
+        });
+        while !writer.is_finished() {
+            let expected_count = finished_count.load(Ordering::SeqCst);
+            let first_sequence = expected_count.saturating_sub(5).max(1);
+            let sequences = get_sequences(reader.read_confirmed_entries(LINK, first_sequence, 10_000).unwrap());
+            let last_sequence = sequences.last().copied().unwrap_or(0).max(expected_count);
+            assert_eq!(sequences, Vec::from_iter(first_sequence..=last_sequence));
+        }
+    });
+}
+
+#[test]
+fn torn_append_and_foreign_lift_log_are_ignored() {
+    let (directory, crash_image) = (tempdir().unwrap(), tempdir().unwrap());
+    let mut store = Store::open(directory.path()).unwrap();
+    (1..=3).for_each(|sequence| commit_settle(&mut store, sequence));
+    copy_files(directory.path(), crash_image.path());
+    let log_path = crash_image.path().join("ledger.sqlite-log");
+    let intact_log = fs::read(&log_path).unwrap();
+    let mut torn_log = intact_log.clone();
+    let last_index = torn_log.iter().rposition(|byte| *byte != 0).unwrap();
+    torn_log[last_index] = 0;
+    fs::write(&log_path, torn_log).unwrap();
+    check_restart(crash_image.path(), 2);
+
+    fs::write(&log_path, intact_log).unwrap();
+    check_restart(crash_image.path(), 2);
 }
 
 #[test]

@@ -19,28 +19,39 @@ const ZEROS: [u8; 16_384] = [0; 16_384];
 pub(super) struct Wal(File);
 
 impl Wal {
-    /// Opens the WAL of the ledger in `data_directory`. A restored ledger has none until its node starts.
+    /// Opens the WAL of the ledger in `data_directory`.
     pub(super) fn open(data_directory: &Path) -> io::Result<Option<Self>> {
-        let path = get_path(data_directory);
-        path.exists().then(|| File::open(path).map(Self)).transpose()
+        Ok(open_if_present(&get_path(data_directory))?.map(Self))
     }
 
-    /// Opens the WAL and appends zeros up to its usual size. Only the writer may call it, between transactions.
+    /// Opens the WAL and extends it to its usual size. Only the writer may call it, between transactions.
     ///
-    /// Recovery stops at the first invalid frame, so it ignores the zeros. `fallocate` would not do: the first write to
-    /// each of its blocks still changes metadata.
+    /// Recovery stops at the first invalid frame, so it ignores the zeros.
     pub(super) fn open_preallocated(data_directory: &Path) -> io::Result<Self> {
-        let mut file = File::options().append(true).open(get_path(data_directory))?;
-        for _ in (file.metadata()?.len()..PREALLOCATED_BYTES).step_by(ZEROS.len()) {
-            file.write_all(&ZEROS)?;
-        }
-        Ok(Self(file))
+        preallocate_file(&get_path(data_directory), PREALLOCATED_BYTES).map(Self)
     }
 
     /// Makes every finished commit durable.
     pub(super) fn sync(&self) -> io::Result<()> {
         self.0.sync_data()
     }
+}
+
+/// Opens an auxiliary file of the ledger for reading. A restored ledger has none until its node starts.
+pub(super) fn open_if_present(path: &Path) -> io::Result<Option<File>> {
+    match File::open(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+/// Appends zeros up to `byte_count`. `fallocate` would not do: the first write to each of its blocks changes metadata.
+pub(super) fn preallocate_file(path: &Path, byte_count: u64) -> io::Result<File> {
+    let mut file = File::options().create(true).append(true).open(path)?;
+    for _ in (file.metadata()?.len()..byte_count).step_by(ZEROS.len()) {
+        file.write_all(&ZEROS)?;
+    }
+    Ok(file)
 }
 
 fn get_path(data_directory: &Path) -> PathBuf {

@@ -3,13 +3,13 @@
 use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 
+use rusqlite::Connection;
 use rusqlite::config::DbConfig;
-use rusqlite::{Connection, Params, params};
-use sinbrook_protocol::storage::{Archive, Snapshot, StoredEntry, Write, WriteBatch};
-use sinbrook_protocol::trustline::Operation;
-use sinbrook_protocol::{LinkId, wire};
+use sinbrook_protocol::storage::{Archive, Snapshot, Write, WriteBatch};
 
-use super::schema::{self, LEDGER_FILE_NAME, MAX_SEQUENCE, get_entry_key, get_namespace};
+use super::log::Log;
+use super::schema::{self, LEDGER_FILE_NAME};
+use super::transaction::run_transaction;
 use super::wal::Wal;
 use super::{Reader, StoreError};
 
@@ -34,10 +34,11 @@ const MIN_COMMITS_PER_CHECKPOINT: usize = 16;
 pub struct Store {
     connection: Connection,
     wal: Wal,
+    log: Log,
     data_directory: PathBuf,
     /// The writes since the last checkpoint.
     write_count: usize,
-    /// The commits since the last checkpoint.
+    /// The database's transactions since the last checkpoint.
     commit_count: usize,
     _directory_lock: File,
 }
@@ -58,14 +59,24 @@ impl Store {
         if is_new {
             schema::create_tables(&connection)?;
         }
-        // A writer opens the WAL at its first transaction.
-        connection.execute_batch("BEGIN IMMEDIATE; COMMIT")?;
+        let mut log = Log::open(data_directory, schema::read_salt(&connection)?)?;
+        // A new salt also voids any intact records beyond a damaged one.
+        let salt = run_transaction(&connection, Some(log.read_overlay()?), &[])?;
         let wal = Wal::open_preallocated(data_directory)?;
         // A killed process may have left a commit unsynced, and the node is about to rely on it.
         wal.sync()?;
         directory_lock.sync_all()?;
+        salt.into_iter().for_each(|salt| log.restart(salt));
         let data_directory = data_directory.into();
-        Ok(Self { connection, wal, data_directory, write_count: 0, commit_count: 0, _directory_lock: directory_lock })
+        Ok(Self {
+            connection,
+            wal,
+            log,
+            data_directory,
+            write_count: 0,
+            commit_count: 0,
+            _directory_lock: directory_lock,
+        })
     }
 
     /// Reads what the core needs at start.
@@ -80,15 +91,24 @@ impl Store {
 
     /// Writes `batch` as one transaction, and returns when it is durable. After an error the process must stop.
     pub fn commit(&mut self, batch: WriteBatch) -> Result<(), StoreError> {
+        if self.log.append(&batch)? {
+            return Ok(());
+        }
+        self.commit_to_database(&batch.writes)
+    }
+
+    /// Moves the lift log's records into the database, in one durable transaction with `writes`.
+    fn commit_to_database(&mut self, writes: &[Write]) -> Result<(), StoreError> {
         if self.write_count >= WRITES_PER_CHECKPOINT && self.commit_count >= MIN_COMMITS_PER_CHECKPOINT {
             self.run_checkpoint()?;
         }
-        self.write_count += batch.writes.len();
+        let overlay = (!self.log.is_empty()).then(|| self.log.read_overlay()).transpose()?;
+        self.write_count += writes.len() + overlay.as_ref().map_or(0, |overlay| overlay.entries.len());
         self.commit_count += 1;
-        self.execute("BEGIN IMMEDIATE", [])?;
-        batch.writes.iter().try_for_each(|write| self.apply_write(write))?;
-        self.execute("COMMIT", [])?;
-        Ok(self.wal.sync()?)
+        let salt = run_transaction(&self.connection, overlay, writes)?;
+        self.wal.sync()?;
+        salt.into_iter().for_each(|salt| self.log.restart(salt));
+        Ok(())
     }
 
     /// Copies the WAL into the database, as far as readers allow without waiting for them.
@@ -96,59 +116,13 @@ impl Store {
         (self.write_count, self.commit_count) = (0, 0);
         self.connection.query_row("PRAGMA wal_checkpoint(PASSIVE)", [], |_| Ok(()))
     }
-
-    fn execute(&self, sql: &str, parameters: impl Params) -> rusqlite::Result<()> {
-        self.connection.prepare_cached(sql)?.execute(parameters).map(drop)
-    }
-
-    fn apply_write(&self, write: &Write) -> rusqlite::Result<()> {
-        match write {
-            Write::Trustline(link, record) => {
-                // Unlike REPLACE, an update rewrites a row of unchanged size in place, which dirties one page.
-                let sql = "INSERT INTO trustlines VALUES (?, ?) ON CONFLICT DO UPDATE SET record = excluded.record";
-                self.execute(sql, params![link.0, wire::encode(record)])
-            }
-            Write::Entry(link, stored) => self.insert_entry(*link, stored),
-            Write::Truncate { link, entry_count } => {
-                let keys = [get_entry_key(*link, *entry_count), get_entry_key(*link, MAX_SEQUENCE)];
-                self.execute("DELETE FROM entries WHERE key > ? AND key <= ?", keys)?;
-                let parameters = params![link.0, *entry_count as i64];
-                self.execute("DELETE FROM documents WHERE link = ? AND sequence > ?", parameters)
-            }
-            Write::Outbox { link, position, document: Some(document) } => {
-                let parameters = params![link.0, *position as i64, wire::encode(document)];
-                self.execute("REPLACE INTO outbox VALUES (?, ?, ?)", parameters)
-            }
-            Write::Outbox { link, position, document: None } => {
-                self.execute("DELETE FROM outbox WHERE link = ? AND position = ?", params![link.0, *position as i64])
-            }
-            Write::Lift(lift_id, Some(record)) => {
-                self.execute("REPLACE INTO lifts VALUES (?, ?)", params![lift_id.0, wire::encode(record)])
-            }
-            Write::Lift(lift_id, None) => self.execute("DELETE FROM lifts WHERE lift_id = ?", [lift_id.0]),
-            Write::Refusal(refusal) => self.execute("INSERT INTO refusals VALUES (NULL, ?)", [wire::encode(refusal)]),
-            Write::Split(split) => {
-                self.execute("REPLACE INTO splits VALUES (?, ?)", params![split.lift_id.0, wire::encode(split)])
-            }
-        }
-    }
-
-    fn insert_entry(&self, link: LinkId, stored: &StoredEntry) -> rusqlite::Result<()> {
-        let key = get_entry_key(link, stored.sequence);
-        self.execute("INSERT INTO entries VALUES (?, ?)", params![key, wire::encode(stored)])?;
-        let Operation::Document(document) = &stored.entry.operation else { return Ok(()) };
-        document.get_index_keys(stored.entry.get_author()).try_for_each(|key| {
-            let parameters = params![link.0, get_namespace(key.issuer, key.kind), key.number, stored.sequence as i64];
-            self.execute("INSERT INTO documents VALUES (?, ?, ?, ?)", parameters)
-        })
-    }
 }
 
 impl Drop for Store {
     /// Leaves the main file of a stopped node complete.
     fn drop(&mut self) {
-        if let Err(error) = self.run_checkpoint() {
-            tracing::warn!("the final checkpoint failed, so the latest commits remain in the WAL: {error}");
+        if let Err(error) = self.commit_to_database(&[]).and_then(|()| Ok(self.run_checkpoint()?)) {
+            tracing::warn!("the final checkpoint failed, so the latest commits remain in the auxiliary files: {error}");
         }
     }
 }

@@ -1,0 +1,173 @@
+//! The lift log: a small file in front of SQLite that takes the frequent, tiny commits of clearing.
+//!
+//! Appending a batch costs half the CPU time of an SQLite transaction (`journal/storage.md`). The ledger is the
+//! database plus the log's valid records. A record is a length, a checksum and a [`WriteBatch`]. The checksum covers a
+//! salt that the database stores, so the transaction that applies the records also voids them, by replacing the salt.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{self, BufReader, Read, Seek, SeekFrom};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use sinbrook_protocol::identity::LiftId;
+use sinbrook_protocol::lift::LiftRecord;
+use sinbrook_protocol::storage::{StoredEntry, TrustlineRecord, Write, WriteBatch};
+use sinbrook_protocol::trustline::Operation;
+use sinbrook_protocol::{Digest, LinkId, wire};
+
+use super::wal::{open_if_present, preallocate_file};
+use super::{LEDGER_FILE_NAME, StoreError};
+
+/// About 70 commits of an ordinary node.
+const CAPACITY_BYTES: usize = 64 << 10;
+const LENGTH_BYTES: usize = 4;
+const CHECKSUM_BYTES: usize = 16;
+const HEADER_BYTES: usize = LENGTH_BYTES + CHECKSUM_BYTES;
+
+/// Random bytes that tell the current records from those of any earlier round or other ledger.
+pub(super) type Salt = [u8; 16];
+
+/// The writer's end of the log.
+pub(super) struct Log {
+    file: File,
+    salt: Salt,
+    length: usize,
+}
+
+impl Log {
+    /// Opens or creates the log in `data_directory`, whose records count if they have `salt`.
+    pub(super) fn open(data_directory: &Path, salt: Salt) -> Result<Self, StoreError> {
+        let path = get_path(data_directory);
+        preallocate_file(&path, CAPACITY_BYTES as u64)?.sync_data()?;
+        let file = File::options().read(true).write(true).open(path)?;
+        let mut overlay = Overlay::new(salt);
+        overlay.read_records(&file)?;
+        Ok(Self { file, salt, length: overlay.length })
+    }
+
+    /// Appends `batch` durably and returns true, unless it must go to the database.
+    pub(super) fn append(&mut self, batch: &WriteBatch) -> io::Result<bool> {
+        if !batch.writes.iter().all(Overlay::is_supported) {
+            return Ok(false);
+        }
+        let content = wire::encode(batch);
+        if self.length + HEADER_BYTES + content.len() > CAPACITY_BYTES {
+            return Ok(false);
+        }
+        let checksum = compute_checksum(self.salt, self.length, &content);
+        let record = [&(content.len() as u32).to_le_bytes(), &checksum[..], &content].concat();
+        self.file.write_all_at(&record, self.length as u64)?;
+        self.file.sync_data()?;
+        self.length += record.len();
+        Ok(true)
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.length == 0
+    }
+
+    /// Reads back everything that was appended, which saves keeping it in memory.
+    pub(super) fn read_overlay(&self) -> Result<Overlay, StoreError> {
+        let mut overlay = Overlay::new(self.salt);
+        overlay.read_records(&self.file)?;
+        if overlay.length < self.length {
+            return Err(StoreError::Corrupt(format!("the lift log is damaged at byte {}", overlay.length)));
+        }
+        Ok(overlay)
+    }
+
+    /// Starts over. The database must durably have the records and `salt`.
+    pub(super) fn restart(&mut self, salt: Salt) {
+        (self.salt, self.length) = (salt, 0);
+    }
+}
+
+/// The net effect of the log's records, which takes precedence over the database.
+#[derive(Clone)]
+pub(super) struct Overlay {
+    pub salt: Salt,
+    /// The bytes of the log that it covers.
+    pub length: usize,
+    pub trustlines: BTreeMap<LinkId, Box<TrustlineRecord>>,
+    /// By link and sequence. They follow those of the database.
+    pub entries: BTreeMap<(LinkId, u64), Box<StoredEntry>>,
+    pub lifts: BTreeMap<LiftId, Option<Box<LiftRecord>>>,
+}
+
+impl Overlay {
+    pub(super) fn new(salt: Salt) -> Self {
+        Self { salt, length: 0, trustlines: BTreeMap::new(), entries: BTreeMap::new(), lifts: BTreeMap::new() }
+    }
+
+    /// Documents stay out of the log, so that their index is always complete in the database.
+    fn is_supported(write: &Write) -> bool {
+        match write {
+            Write::Entry(_, stored) => !matches!(stored.entry.operation, Operation::Document(_)),
+            _ => matches!(write, Write::Trustline(..) | Write::Lift(..)),
+        }
+    }
+
+    /// Adds the records that the writer in `data_directory` has appended since the last call.
+    pub(super) fn refresh(&mut self, data_directory: &Path) -> Result<(), StoreError> {
+        open_if_present(&get_path(data_directory))?.iter().try_for_each(|file| self.read_records(file))
+    }
+
+    /// Reads up to the first invalid record: zeros, an unfinished append, or a record under another salt.
+    fn read_records(&mut self, mut file: &File) -> Result<(), StoreError> {
+        file.seek(SeekFrom::Start(self.length as u64))?;
+        let mut input = BufReader::new(file);
+        loop {
+            let content = match self.read_content(&mut input) {
+                Ok(Some(content)) => content,
+                Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => return Err(error.into()),
+                _ => return Ok(()),
+            };
+            let batch: WriteBatch = wire::decode(&content)
+                .map_err(|error| StoreError::Corrupt(format!("cannot decode the lift log: {error}")))?;
+            batch.writes.into_iter().try_for_each(|write| self.insert_write(write))?;
+            self.length += HEADER_BYTES + content.len();
+        }
+    }
+
+    fn read_content(&self, input: &mut impl Read) -> io::Result<Option<Vec<u8>>> {
+        let (mut length, mut checksum) = ([0; LENGTH_BYTES], [0; CHECKSUM_BYTES]);
+        input.read_exact(&mut length)?;
+        input.read_exact(&mut checksum)?;
+        let length @ 1..=CAPACITY_BYTES = u32::from_le_bytes(length) as usize else { return Ok(None) };
+        let mut content = vec![0; length];
+        input.read_exact(&mut content)?;
+        Ok((compute_checksum(self.salt, self.length, &content) == checksum).then_some(content))
+    }
+
+    fn insert_write(&mut self, write: Write) -> Result<(), StoreError> {
+        match write {
+            Write::Trustline(link, record) => drop(self.trustlines.insert(link, record)),
+            Write::Entry(link, stored) => drop(self.entries.insert((link, stored.sequence), stored)),
+            Write::Lift(lift_id, record) => drop(self.lifts.insert(lift_id, record)),
+            other => return Err(StoreError::Corrupt(format!("the lift log has the write {other:?}"))),
+        }
+        Ok(())
+    }
+
+    /// Returns the writes that have the same effect as the records.
+    pub(super) fn into_writes(self) -> impl Iterator<Item = Write> {
+        (self.entries.into_iter().map(|((link, _), stored)| Write::Entry(link, stored)))
+            .chain(self.trustlines.into_iter().map(|(link, record)| Write::Trustline(link, record)))
+            .chain(self.lifts.into_iter().map(|(lift_id, record)| Write::Lift(lift_id, record)))
+    }
+}
+
+/// Makes the appends of the writer in `data_directory` durable.
+pub(super) fn sync_log(data_directory: &Path) -> io::Result<()> {
+    open_if_present(&get_path(data_directory))?.iter().try_for_each(File::sync_data)
+}
+
+fn compute_checksum(salt: Salt, offset: usize, content: &[u8]) -> [u8; CHECKSUM_BYTES] {
+    let digest = Digest::compute(&[&salt, &(offset as u64).to_le_bytes(), content]);
+    std::array::from_fn(|index| digest.0[index])
+}
+
+fn get_path(data_directory: &Path) -> PathBuf {
+    data_directory.join(format!("{LEDGER_FILE_NAME}-log"))
+}
