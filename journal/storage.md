@@ -23,8 +23,8 @@ on it throughout**, so only figures from the same table compare, and differences
 
 The limit is about 23,000 commits/s, and it counts requests, not bytes. The first guess, that writing one block in place
 of five would decide the result, was wrong: growing the file and scattered checkpoint writes are what cost. The sync
-alone takes 300 µs of CPU under this contention, so SQLite's own work (about 50 µs, 11 `pwrite` and 6 `fcntl` calls) is
-not worth a custom VFS.
+alone takes 300 µs of CPU under this contention, so SQLite's own work (12 `pwrite` and 6 `fcntl` calls) looked small
+beside it. See "The log in front" for why that was wrong.
 
 ## Small commits, 200 processes
 Each row adds to the one above, unless it says "only". Requests include creating the ledgers.
@@ -56,12 +56,38 @@ On ext4 *with* a journal (a loop device), as users have it:
 
 `fdatasync` gains nothing on a saturated disk, where processes share each journal commit, and 20 to 50% on a quiet one.
 
-## The log in front lost, although it is faster
+## The log in front: first rejected, then chosen
 The prototype appended each batch with a checksum to a preallocated file, synced it, and moved the batches to SQLite
-when the file was full. Only this write path was built, so its figures are an upper bound: 10% more commits than tuned
-SQLite on the saturated disk, 15 to 30% with a journal, and nothing for a hub, whose batches exceed the log. The rest
-would be a second format with its own recovery, and an overlay of unapplied writes in every reader, also in other
-processes. That is too much new code under real money for 10%. One commit fewer per hop gains more.
+when the file was full. In the tables above it gains only 10 to 30% over tuned SQLite, for a second format and an
+overlay in every reader, so it was rejected.
+
+That was the wrong benchmark. With 32 cores the disk is the limit, but test machines run 400 nodes on 2 cores, where CPU
+time is. A profile of a real run put the storage thread at 20% of all CPU time, a third of it in SQLite's own code, which
+runs on cold caches. Again with 280 processes on 2 cores (`taskset`), alternately:
+
+| | SQLite alone | Log in front |
+|---|---|---|
+| Prototype: commits/s | 12,800; 14,700; 13,700; 14,500 | 21,600; 30,500; 26,100; 34,200 |
+| Prototype: CPU per commit | 148; 128; 137; 130 µs | 86; 60; 70; 54 µs |
+| Product: CPU per commit, while others saturated the disk | 193; 209; 160 µs | 124; 110; 167 µs |
+| `testnet run`, 280 firms of the hubs shape: time to 90% | 9.6; 8.3; 8.1 s | 6.5; 7.3; 6.5 s |
+| The same: CPU time of all nodes | 38.9; 25.5; 26.0 s | 22.4; 21.0; 19.7 s |
+| The same: median private memory | 3.3 MB | 3.3 to 3.4 MB |
+
+The product's commit rates in that third row varied from 700 to 11,300 a second with the other load, so they compare
+nothing. The real runs also differ in how many frames the search happened to need; the closest pair has 185,000 and
+180,000 frames, and 26.0 against 21.0 s of CPU time.
+
+Three choices keep the log small:
+- **Only lifts use it.** A batch with a document, an outbox row or a truncation goes to SQLite, in one transaction with
+  the log's records. So the duplicate check reads SQLite alone, and only three kinds of rows need an overlay.
+- **A salt in the database voids the log.** Applying and voiding are one transaction, the file is never truncated, and a
+  log from an older copy or another ledger is ignored.
+- **Readers parse the file themselves,** in any process, and compare the salt afterwards. They share no lock with the
+  writer, so neither a paused node nor a slow reader blocks the other.
+
+SQLite alone is the parent of the commit "Put an append-only log in front of SQLite for lifts". Its tuning stays, because
+invoices still take that path.
 
 ## The hub
 One process, 1,000 invoices per commit with a duplicate check each, 60,000 to 100,000 invoices:
@@ -78,14 +104,19 @@ One process, 1,000 invoices per commit with a duplicate check each, 60,000 to 10
 The chosen rule keeps checkpoints short under ordinary traffic, which protects latency, and shares them under batches.
 Over 600,000 invoices it averages 14,200 a second. The cache stays at 256 KiB, so memory is flat.
 
+A real hub with 4 concurrent batches saved 15,400 to 19,700 invoices/s over 290 trustlines. Over 3,000 trustlines, at a load
+average near 1,000, it saved 5,400 to 8,100, with 44 MB of private memory throughout 240,000 invoices. Storage took 40 µs
+per invoice there and the engine thread 105 µs, since nearly every invoice of a batch then has its own signature,
+verification and frames. The duplicate check was 7% of the hub's CPU time over 290 trustlines.
+
 ## Durability, checked in the source of SQLite 3.55.0
 - `libsqlite3-sys` does not define `HAVE_FDATASYNC`, so SQLite calls `fsync`. Only the variable `LIBSQLITE3_FLAGS` changes
   that, which a package cannot set for `cargo install`. So the store uses `synchronous=NORMAL` and calls `fdatasync` on
   the WAL after each commit. In `walFrames`, `FULL` adds that one sync and nothing else (its padding is off under the
   default "powersafe overwrite"). `NORMAL` still syncs a restarted WAL's header, and `walCheckpoint` syncs both files.
 - Unlike `FULL`, this makes a commit visible just before it is durable. The core's archive allows that. A `Reader` syncs
-  the WAL itself before it returns a trustline record that is new to it.
+  the WAL and the log itself before it returns a trustline record that is new to it.
 - `walIndexRecover` accepts every frame with a valid checksum, also one that a killed process never synced. That holds
   under `FULL` too, so the store syncs at start. It stops at the first invalid frame, so trailing zeros are harmless.
 - A clean close deletes the WAL by default. A copy taken then, put back beside the WAL of a later crash, would be
-  corrupt. The store keeps the WAL, so every copy of `ledger.sqlite*` replaces all three files.
+  corrupt. The store keeps the WAL, so every copy of `ledger.sqlite*` replaces every file.
