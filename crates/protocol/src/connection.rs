@@ -7,9 +7,9 @@ use crate::lift::STAGGER;
 use crate::wire::{Frame, MAX_FRAME_BYTES, Message};
 
 /// A frame that needs an acknowledgement gets an empty one after this long, unless another frame carries it first.
-const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_secs(1);
+const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(2500);
 /// A peer that has not acknowledged a frame for this long is pinged.
-const PING_DELAY: Duration = Duration::from_secs(2);
+const PING_DELAY: Duration = Duration::from_secs(4);
 /// A peer that has acknowledged nothing for this long after that ping is disconnected.
 const PING_TIMEOUT: Duration = Duration::from_secs(3);
 /// A receiver acknowledges at once after this many frames.
