@@ -71,7 +71,8 @@ pub fn print_table(items: &[Value], columns: &[&str]) -> io::Result<()> {
     let widths: Vec<_> = (0..columns.len()).map(get_width).collect();
     for row in &rows {
         let line: String = row.iter().zip(&widths).map(|(cell, width)| format!("{cell:width$}  ")).collect();
-        writeln!(io::stdout(), "{}", line.trim_end())?;
+        // A refusal can quote a peer, whose text must not control the terminal.
+        writeln!(io::stdout(), "{}", line.trim_end().replace(char::is_control, " "))?;
     }
     Ok(())
 }
