@@ -1,12 +1,17 @@
 //! A node's unfinished lifts, and which of them need evaluation or a write.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use super::{Lift, LiftRecord, Verdict};
 use crate::Time;
 use crate::effects::Effects;
 use crate::identity::LiftId;
 use crate::storage::Write;
+
+/// How long a dormant lift with an aborted edge is kept. Its other edge usually never existed, but a trustline that
+/// catches up later may show it as committed, which is a split to report.
+const ABORTED_RECORD_LIFETIME: Duration = Duration::from_hours(30 * 24);
 
 #[derive(Debug, Default)]
 pub(crate) struct LiftTable {
@@ -28,8 +33,8 @@ impl LiftTable {
         lift.record.schedule.start = lift.record.schedule.start.min(now);
         lift.is_stored = true;
         self.changed.insert(lift_id);
-        // Without a committed edge, a lift that stayed dormant for a whole run has nothing left to protect.
-        if lift.has_open_edge() || lift.has_committed_edge() {
+        let is_recent = now - lift.record.schedule.start < ABORTED_RECORD_LIFETIME;
+        if lift.has_open_edge() || lift.has_committed_edge() || is_recent {
             self.active.insert(lift_id, Box::new(lift));
         } else {
             self.dirty.insert(lift_id, true);
