@@ -12,13 +12,6 @@ use crate::support::{Ring, SECOND, SimulationExt, Withheld};
 const HOP_COUNT: u8 = 5;
 const LAST: u8 = HOP_COUNT - 1;
 
-/// Withholds the lift signals from the firm at `sender` to those at `receivers`.
-fn withhold_signals(ring: &mut Ring, sender: u8, receivers: &[u8]) -> Withheld {
-    let receivers: Vec<u32> = receivers.iter().map(|&position| ring.get_firm(position)).collect();
-    let is_withheld = move |peer, message: &Message| receivers.contains(&peer) && matches!(message, Message::Lift(..));
-    ring.simulation.withhold(ring.get_firm(sender), is_withheld)
-}
-
 /// Delivers the first withheld secret for `receiver` at `get_time` of its schedule. Returns whether it commits.
 fn deliver_secret(
     mut ring: Ring,
@@ -57,7 +50,7 @@ fn deliver_secret(
 fn reveal_counts_only_before_the_reveal_cutoff() {
     for (receiver, offset) in [1, LAST].into_iter().flat_map(|receiver| [-1, 0, 1].map(|offset| (receiver, offset))) {
         let mut ring = Ring::start(HOP_COUNT, Options::default());
-        let withheld = withhold_signals(&mut ring, 0, &[1, LAST]);
+        let withheld = ring.withhold_signals(0, &[1, LAST]);
         let get_time = |schedule: Schedule| schedule.get_reveal_cutoff().shift(offset);
         assert_eq!(deliver_secret(ring, &withheld, [0, receiver], get_time), offset < 0, "{receiver}, {offset}");
     }
@@ -67,8 +60,8 @@ fn reveal_counts_only_before_the_reveal_cutoff() {
 fn commit_from_upstream_counts_only_before_the_forward_cutoff() {
     for (receiver, offset) in (2..=LAST).flat_map(|receiver| [-1, 0, 1].map(|offset| (receiver, offset))) {
         let mut ring = Ring::start(HOP_COUNT, Options::default());
-        withhold_signals(&mut ring, 0, &[LAST]);
-        let withheld = withhold_signals(&mut ring, receiver - 1, &[receiver]);
+        ring.withhold_signals(0, &[LAST]);
+        let withheld = ring.withhold_signals(receiver - 1, &[receiver]);
         let get_time = |schedule: Schedule| schedule.get_forward_cutoff().shift(offset);
         let has_committed = deliver_secret(ring, &withheld, [receiver - 1, receiver], get_time);
         assert_eq!(has_committed, offset < 0, "{receiver}, {offset}");
@@ -80,8 +73,8 @@ fn commit_from_downstream_counts_until_the_deadline() {
     // A node notices its deadline at the next tick of its monitor, which is at most 125 ms later.
     for (receiver, offset) in (1..LAST).flat_map(|receiver| [-1, 0, 126_000].map(|offset| (receiver, offset))) {
         let mut ring = Ring::start(HOP_COUNT, Options::default());
-        withhold_signals(&mut ring, 0, &[1]);
-        let withheld = withhold_signals(&mut ring, receiver + 1, &[receiver]);
+        ring.withhold_signals(0, &[1]);
+        let withheld = ring.withhold_signals(receiver + 1, &[receiver]);
         let get_time = |schedule: Schedule| schedule.get_deadline().shift(offset);
         let has_committed = deliver_secret(ring, &withheld, [receiver + 1, receiver], get_time);
         assert_eq!(has_committed, offset <= 0, "{receiver}, {offset}");

@@ -20,7 +20,7 @@ const HOP_COUNT: u8 = 6;
 /// Returns the secret of the first lift, from an honest run with the same `options`.
 fn learn_secret(options: Options) -> Secret {
     let mut ring = Ring::start(HOP_COUNT, options);
-    let withheld = ring.simulation.withhold(ring.get_firm(0), |_, message| matches!(message, Message::Lift(..)));
+    let withheld = ring.withhold_signals(0, &[1]);
     ring.simulation.run_until_condition(10 * SECOND, |_| !withheld.lock().unwrap().is_empty());
     let (_, Message::Lift(_, Signal::Reveal(secret))) = withheld.lock().unwrap()[0] else { panic!("no reveal") };
     secret

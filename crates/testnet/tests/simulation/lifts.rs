@@ -8,7 +8,7 @@ use sinbrook_protocol::trustline::{Document, DocumentBody};
 use sinbrook_testnet::simulator::{CrashKind, FaultKind, Options, Simulation, build_invoice};
 
 use crate::invariants::REST_TIMEOUT;
-use crate::support::{DEBT, LIMIT, QUEUED, Ring, SAVED, SECOND, SimulationExt, add_loop, is_refusal};
+use crate::support::{DEBT, LIMIT, QUEUED, Ring, SAVED, SECOND, SPARE_FIRM_COUNT, SimulationExt, add_loop, is_refusal};
 
 /// Longer than every deadline of a small loop.
 const LONG_OUTAGE: Duration = Duration::from_secs(300);
@@ -121,6 +121,70 @@ fn outage_past_the_deadline_splits_only_the_unreachable_nodes_and_they_report_it
     ring.simulation.start_fault(FaultKind::Partition([firms[0]].into()), LONG_OUTAGE);
     ring.simulation.start_fault(FaultKind::Pause(firms[1]), LONG_OUTAGE + 20 * SECOND);
     assert_eq!(ring.simulation.assert_promises(&firms).splits.len(), 2);
+}
+
+#[test]
+fn node_that_is_cut_off_together_with_most_of_its_peers_splits_nobody() {
+    let mut ring = Ring::start(5, Options::default());
+    ring.run_until_reserved(4);
+    let (firm, spare_firms) = (ring.get_firm(2), 5..5 + SPARE_FIRM_COUNT);
+    spare_firms.clone().for_each(|peer| ring.simulation.open_trustline([firm, peer], [LIMIT; 2]));
+    ring.simulation.start_fault(FaultKind::Partition(spare_firms.chain([firm]).collect()), LONG_OUTAGE);
+    assert_eq!(ring.simulation.assert_promises(&[]).aborted_lift_count, 0);
+}
+
+#[test]
+fn split_is_reported_although_its_node_restarts_between_learning_its_two_edges() {
+    let mut ring = Ring::start(5, Options::default());
+    ring.run_until_reserved(4);
+    let [initiator, first, _, third] = [0, 1, 2, 3].map(|position| ring.get_firm(position));
+    ring.withhold_signals(1, &[2]);
+    ring.simulation.start_fault(FaultKind::Pause(third), 2 * LONG_OUTAGE);
+    ring.simulation.run_for(SECOND / 2);
+    ring.simulation.set_interceptor(first, None);
+    // Node 1 has committed upstream, forgets that, and aborts downstream. Only later does it see the commit again.
+    ring.simulation.start_fault(FaultKind::Crash(first, CrashKind::EmptyDisk), SECOND);
+    ring.simulation.start_fault(FaultKind::CutLink(first, initiator), 3 * LONG_OUTAGE);
+    ring.simulation.run_for(LONG_OUTAGE);
+    ring.simulation.start_fault(FaultKind::Crash(first, CrashKind::Kill), SECOND);
+    assert_eq!(ring.simulation.assert_promises(&[first, third]).splits.len(), 2);
+}
+
+#[test]
+fn node_with_an_old_disk_does_not_poll_before_it_has_caught_up() {
+    let mut ring = Ring::start(4, Options::default());
+    let [initiator, first] = [0, 1].map(|position| ring.get_firm(position));
+    // The backup must know both edges, and no verdict.
+    ring.withhold_signals(0, &[1, 3]);
+    ring.simulation.run_for(2 * SECOND);
+    let backup = ring.simulation.take_backup(first);
+    ring.withhold_signals(0, &[3]);
+    ring.withhold_signals(1, &[2]);
+    ring.simulation.start_fault(FaultKind::ResetConnection(initiator, first), Duration::ZERO);
+    ring.simulation.run_for(SECOND);
+    assert!(ring.is_cancelled(0) && !ring.is_cancelled(1));
+
+    ring.simulation.set_interceptor(first, None);
+    ring.simulation.start_fault(FaultKind::Crash(first, CrashKind::OldDisk(backup)), SECOND);
+    ring.simulation.start_fault(FaultKind::CutLink(initiator, first), 40 * SECOND);
+    ring.simulation.run_for(60 * SECOND);
+    ring.simulation.set_interceptor(initiator, None);
+    ring.simulation.start_fault(FaultKind::ResetConnection(initiator, ring.get_firm(3)), Duration::ZERO);
+    assert_eq!(ring.simulation.assert_promises(&[]).aborted_lift_count, 0);
+}
+
+#[test]
+fn verdict_is_synced_before_a_neighbour_hears_it() {
+    let mut ring = Ring::start(5, Options::default());
+    ring.run_until_reserved(3);
+    let withheld = ring.withhold_signals(1, &[0, 2]);
+    let first = ring.get_firm(1);
+    ring.simulation.start_fault(FaultKind::SlowDisk(first, 2 * SECOND), LONG_OUTAGE);
+    ring.simulation.run_for(SECOND / 2);
+    assert!(ring.simulation.get_statistics(first).any(|run| run.committed_lift_count == 1));
+    assert_eq!(withheld.lock().unwrap().len(), 0);
+    ring.simulation.run_for(7 * SECOND);
+    assert_ne!(withheld.lock().unwrap().len(), 0);
 }
 
 #[test]

@@ -111,6 +111,9 @@ pub fn add_loop(simulation: &mut Simulation, firms: &[u32]) {
     }
 }
 
+/// The number of firms without trustlines that follow those of a [`Ring`].
+pub const SPARE_FIRM_COUNT: u32 = 3;
+
 /// A loop of firms whose first lift has just been started.
 pub struct Ring {
     pub simulation: Simulation,
@@ -121,7 +124,8 @@ pub struct Ring {
 impl Ring {
     pub fn start(hop_count: u8, options: Options) -> Self {
         let firms: Vec<u32> = (0..hop_count.into()).collect();
-        let mut simulation = Simulation::new(hop_count.into(), Options { repeats_queued_documents: false, ..options });
+        let firm_count = u32::from(hop_count) + SPARE_FIRM_COUNT;
+        let mut simulation = Simulation::new(firm_count, Options { repeats_queued_documents: false, ..options });
         add_loop(&mut simulation, &firms);
         assert!(simulation.run_until_idle(REST_TIMEOUT));
         simulation.switch_clearing(true);
@@ -157,6 +161,14 @@ impl Ring {
             hop_count,
             extension_seconds,
         }
+    }
+
+    /// Withholds the lift signals from the firm at position `sender` to those at `receivers`.
+    pub fn withhold_signals(&mut self, sender: u8, receivers: &[u8]) -> Withheld {
+        let receivers: Vec<u32> = receivers.iter().map(|&position| self.get_firm(position)).collect();
+        let is_withheld =
+            move |peer, message: &Message| receivers.contains(&peer) && matches!(message, Message::Lift(..));
+        self.simulation.withhold(self.get_firm(sender), is_withheld)
     }
 
     /// Returns whether the debt on the downstream edge of `position` is cancelled.

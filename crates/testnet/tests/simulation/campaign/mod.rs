@@ -146,7 +146,11 @@ impl Scenario {
         let (debt_before, optimum) = (self.simulation.get_total_debt(), compute_optimum(&self.simulation));
         self.simulation.run_until_idle(REST_TIMEOUT);
         let percent = compute_percent(debt_before - self.simulation.get_total_debt(), optimum);
-        ensure!(percent >= 90.0, "P5: {percent:.1}% of {optimum} is cancelled");
+        ensure!(
+            percent >= 90.0,
+            "P5: {percent:.1}% of {optimum} is cancelled with {:?}",
+            self.simulation.get_options()
+        );
         Ok(())
     }
 
