@@ -2,6 +2,7 @@
 
 use anyhow::{Context, anyhow};
 use clap::{Args, Subcommand};
+use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use sinbrook_node::api::documents::OVER_OWN_LIMIT;
@@ -21,7 +22,7 @@ pub enum Command {
         document: DatedDocument,
         /// The date by which it is to be paid
         #[arg(long, value_name = "YYYY-MM-DD")]
-        due_date: Option<String>,
+        due_date: Option<Date>,
     },
     /// Issue a credit note
     CreditNote {
@@ -67,7 +68,7 @@ pub struct DatedDocument {
     amount: Amount,
     /// The date on the document
     #[arg(long, value_name = "YYYY-MM-DD")]
-    issue_date: Option<String>,
+    issue_date: Option<Date>,
 }
 
 #[derive(Args, Serialize)]

@@ -185,9 +185,7 @@ pub(super) async fn issue_invitations(
     drafts: Vec<Draft>,
 ) -> Result<Vec<Result<IssuedInvitation, InvitationError>>, ApiError> {
     let (endpoint, started_at) = (state.endpoint.clone(), read_wall_clock());
-    let issue_all = move |contacts: &mut Contacts| {
-        Ok::<Vec<_>, ApiError>(drafts.into_iter().map(|draft| endpoint.invitations.issue(contacts, draft)).collect())
-    };
+    let issue_all = move |contacts: &mut Contacts| Ok::<_, ApiError>(endpoint.invitations.issue_all(contacts, drafts));
     let results = state.contacts.update(issue_all).await?;
     for issued in results.iter().flatten().filter(|issued| issued.created_at >= started_at) {
         state.endpoint.start_offers(&issued.invitation);

@@ -5,6 +5,7 @@
 
 mod text;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -77,10 +78,16 @@ impl IssuedInvitation {
         self.accepted_by.is_none() && now < self.invitation.expires_at
     }
 
-    /// Returns whether it is unused and has `account_code`.
-    fn is_reserving(&self, account_code: &str) -> bool {
-        self.accepted_by.is_none()
-            && self.account_code.as_ref().is_some_and(|code| code.eq_ignore_ascii_case(account_code))
+    /// Returns the account code in the form in which codes are compared.
+    fn get_code_key(&self) -> Option<String> {
+        self.account_code.as_deref().map(str::to_ascii_lowercase)
+    }
+
+    /// Returns whether it is open and makes the same offer as `other`, whose default expiry does not count.
+    fn is_repeated_by(&self, other: &Self, has_default_expiry: bool) -> bool {
+        let expires_at = if has_default_expiry { self.invitation.expires_at } else { other.invitation.expires_at };
+        let repeat = Invitation { nonce: self.invitation.nonce, expires_at, ..other.invitation.clone() };
+        self.is_open(other.created_at) && self.invitation == repeat
     }
 }
 
@@ -109,8 +116,38 @@ pub struct Invitations {
 }
 
 impl Invitations {
-    /// Adds an invitation to `contacts`. It replaces an unused one with the same account code, unless both are equal.
-    pub fn issue(&self, contacts: &mut Contacts, draft: Draft) -> Result<IssuedInvitation, InvitationError> {
+    /// Adds an invitation to `contacts` for each of `drafts`. One replaces an unused invitation with the same account
+    /// code, unless both make the same offer.
+    pub fn issue_all(
+        &self,
+        contacts: &mut Contacts,
+        drafts: Vec<Draft>,
+    ) -> Vec<Result<IssuedInvitation, InvitationError>> {
+        let now = read_wall_clock();
+        contacts.invitations.retain(|_, issued| now < issued.invitation.expires_at + RETENTION);
+        let unused = contacts.invitations.iter().filter(|(_, issued)| issued.accepted_by.is_none());
+        let mut ids_by_code: BTreeMap<_, _> =
+            unused.filter_map(|(id, issued)| Some((issued.get_code_key()?, id.clone()))).collect();
+        let issue_invitation = |draft: Draft| {
+            let has_default_expiry = draft.expires_at.is_none();
+            let mut issued = self.build_invitation(draft, now)?;
+            validate_issued(contacts, &issued).map_err(InvitationError::Invalid)?;
+            let predecessor =
+                issued.get_code_key().and_then(|code| contacts.invitations.remove(ids_by_code.get(&code)?));
+            if let Some(predecessor) =
+                predecessor.filter(|predecessor| predecessor.is_repeated_by(&issued, has_default_expiry))
+            {
+                issued = predecessor;
+            }
+            let id = issued.invitation.get_id();
+            ids_by_code.extend(issued.get_code_key().map(|code| (code, id.clone())));
+            contacts.invitations.insert(id, issued.clone());
+            Ok(issued)
+        };
+        drafts.into_iter().map(issue_invitation).collect()
+    }
+
+    fn build_invitation(&self, draft: Draft, created_at: Time) -> Result<IssuedInvitation, InvitationError> {
         let Draft { terms, account_code, label, peer_address, expires_at } = draft;
         if self.profile.address.is_none() && peer_address.is_none() {
             return Err(InvitationError::Unreachable(
@@ -119,7 +156,6 @@ impl Invitations {
                     .into(),
             ));
         }
-        let created_at = read_wall_clock();
         let invitation = Invitation {
             inviter_key: self.own_key,
             profile: self.profile.clone(),
@@ -128,22 +164,7 @@ impl Invitations {
             peer_address,
             nonce: generate_random_bytes(),
         };
-        let issued = IssuedInvitation { invitation, created_at, account_code, label, accepted_by: None };
-        validate_issued(contacts, &issued).map_err(InvitationError::Invalid)?;
-
-        let is_predecessor = |other: &IssuedInvitation| issued.account_code.iter().any(|code| other.is_reserving(code));
-        if let Some(predecessor) = contacts.invitations.values().find(|other| is_predecessor(other)) {
-            let Invitation { nonce, expires_at: kept_expiry, .. } = predecessor.invitation;
-            let repeat =
-                Invitation { nonce, expires_at: expires_at.unwrap_or(kept_expiry), ..issued.invitation.clone() };
-            if predecessor.is_open(created_at) && predecessor.invitation == repeat {
-                return Ok(predecessor.clone());
-            }
-        }
-        (contacts.invitations)
-            .retain(|_, other| !is_predecessor(other) && created_at < other.invitation.expires_at + RETENTION);
-        contacts.invitations.insert(issued.invitation.get_id(), issued.clone());
-        Ok(issued)
+        Ok(IssuedInvitation { invitation, created_at, account_code, label, accepted_by: None })
     }
 
     /// As the inviter, binds the invitation with `proof` to `peer_key`, and opens this side.

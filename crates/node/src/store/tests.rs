@@ -1,5 +1,6 @@
 use std::fs;
 use std::ops::RangeInclusive;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -218,6 +219,26 @@ fn torn_append_and_foreign_lift_log_are_ignored() {
 
     fs::write(&log_path, intact_log).unwrap();
     check_restart(crash_image.path(), 2);
+}
+
+#[test]
+fn only_the_owner_can_read_the_files() {
+    let directory = tempdir().unwrap();
+    let _store = Store::open(directory.path()).unwrap();
+    let files = fs::read_dir(directory.path()).unwrap();
+    let modes: Vec<_> = files.map(|file| file.unwrap().metadata().unwrap().permissions().mode() & 0o777).collect();
+    assert_eq!(modes, [0o600; 4]);
+}
+
+#[test]
+fn deleting_the_database_alone_gives_an_empty_ledger() {
+    let (directory, crash_image) = (tempdir().unwrap(), tempdir().unwrap());
+    let mut store = Store::open(directory.path()).unwrap();
+    commit_invoices(&mut store, LINK, 1..=2, 2);
+    commit_settle(&mut store, 3);
+    copy_files(directory.path(), crash_image.path());
+    fs::remove_file(crash_image.path().join(LEDGER_FILE_NAME)).unwrap();
+    assert_eq!(Store::open(crash_image.path()).unwrap().load_snapshot().unwrap().trustlines, []);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Durable writes.
 
 use std::fs::{File, TryLockError};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use rusqlite::Connection;
@@ -48,6 +49,10 @@ impl Store {
     pub fn open(data_directory: &Path) -> Result<Self, StoreError> {
         let directory_lock = lock_directory(data_directory)?;
         let path = data_directory.join(LEDGER_FILE_NAME);
+        if !path.exists() {
+            // SQLite gives its auxiliary files the permissions of the database.
+            File::options().write(true).create_new(true).mode(0o600).open(&path)?;
+        }
         let connection = Connection::open(&path)?;
         // The WAL then exists in every copy of the files, so an older copy never meets a newer WAL.
         connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;

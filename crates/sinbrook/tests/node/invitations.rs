@@ -9,7 +9,7 @@ use sinbrook_protocol::{Amount, TrustlineId};
 
 use crate::support::{TestNode, connect, get_error, wait_for_agreement, wait_until};
 
-fn launch_without_listener(name: &str) -> TestNode {
+pub fn launch_without_listener(name: &str) -> TestNode {
     let mut node = TestNode::create(name);
     node.config = Config { listen_address: None, advertised_address: None, ..node.config.clone() };
     node.config.save(&node.data_directory).unwrap();
@@ -77,6 +77,9 @@ fn new_invitation_recovers_the_log_of_a_firm_that_nobody_can_dial() {
     let entries = wait_for_agreement(&mill, &bakery, trustline);
     bakery.stop(Signal::KILL);
     crate::recovery::take_ledger(&bakery);
+    for file_name in ["peers.txt", "contacts.json"] {
+        fs::remove_file(bakery.data_directory.join(file_name)).ok();
+    }
 
     bakery.start();
     bakery.run_json(&["accept", &create_invitation(&mill, &[]), "--yes"]);
@@ -152,7 +155,9 @@ fn csv_file_invites_new_accounts_and_sets_the_limits_of_known_ones() {
         "Customers\nAccount Code;Name;Granted Limit;Accepted Limit\nc-1;Bakery;700,50;\n\nC-2;=Cafe;900;10\n",
     )
     .unwrap();
+    let replaced = create_invitation(&mill, &["--account-code", "c-2"]);
     let results = mill.run_json(&arguments);
+    assert!(cafe.run_failing(&["accept", &replaced, "--yes"]).contains("replaced"));
     assert_eq!([&results["items"][0]["result"], &results["items"][1]["result"]], ["saved", "invited"]);
     let terms = mill.get_trustline(known_trustline).unwrap().own;
     assert_eq!((terms.granted_limit, terms.accepted_limit), (Amount(70_050), Amount(100_000_000)));
