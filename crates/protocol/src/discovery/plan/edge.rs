@@ -1,12 +1,15 @@
 //! One end's view of the plan on one link.
 
 use super::level::{EDGE_GAIN, Level};
-use super::prune::Labels;
+use super::prune::{Distances, Labels};
 use crate::Amount;
 use crate::discovery::{Debts, Role};
 
 /// The level of a [`Residual`] that lies outside the edge's bounds, and must be pushed at any level.
 const FORCED_LEVEL: i64 = i64::MIN;
+
+/// The rise, in steps, that a peer is told of without having asked.
+const ANNOUNCED_STEP_COUNT: i64 = 2;
 
 /// An amount that one end can push. Residuals sort in the order in which a node uses them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -31,8 +34,9 @@ pub struct Edge {
     pub claimed: Amount,
     pub peer_level: i64,
     pub peer_labels: Option<Labels>,
-    /// Both ends have equal labels, so the edge is not pruned.
-    pub is_kept: bool,
+    pub peer_distances: Distances,
+    /// The ends had different labels when these were last stable, so the edge lies on no cycle.
+    pub is_pruned: bool,
     /// The peer's labels are unknown, or will fall when it takes this node's.
     pub awaits_labels: bool,
     pub unsent_push: Amount,
@@ -52,9 +56,11 @@ impl Edge {
         is_debtor.then_some(Role::Debtor).or((self.debts.receivable > Amount::ZERO).then_some(Role::Creditor))
     }
 
-    /// Compares the peer's labels with this node's `labels`.
-    pub fn compare_labels(&mut self, labels: &Labels) {
-        self.is_kept = self.peer_labels.as_ref() == Some(labels);
+    /// Compares the peer's labels with this node's. Labels that are not stable leave the edge as it is.
+    pub fn compare_labels(&mut self, labels: &Labels, are_stable: bool) {
+        if are_stable {
+            self.is_pruned = self.peer_labels.is_some_and(|peer| peer != *labels);
+        }
         self.awaits_labels = self.get_role().is_some_and(|role| {
             let peer_role = if role == Role::Debtor { Role::Creditor } else { Role::Debtor };
             self.peer_labels.is_none_or(|peer| peer.find_lower_label(peer_role, labels).is_some())
@@ -65,9 +71,9 @@ impl Edge {
     /// unplanned payable.
     pub fn get_residual(&self) -> Option<Residual> {
         let claimed = self.claimed.min(self.debts.receivable);
-        let (receivable, payable) = match self.is_kept {
-            true => (self.debts.receivable, self.debts.payable - self.deferred),
-            false => (claimed, Amount::ZERO),
+        let (receivable, payable) = match self.is_pruned {
+            true => (claimed, Amount::ZERO),
+            false => (self.debts.receivable, self.debts.payable - self.deferred),
         };
         let (level, bound) = [
             (FORCED_LEVEL, -receivable),
@@ -80,16 +86,25 @@ impl Edge {
         Some(Residual { level, rank: (is_forward, if is_forward { -amount } else { amount }), amount })
     }
 
-    /// Returns whether the peer needs a message from a node at `level`. It needs the level only if it can push here,
-    /// and has either asked for a rise or would push at the level that it knows.
+    /// Returns whether the peer needs a message from a node at `level`.
     pub fn needs_message(&self, level: &Level) -> bool {
-        let gain = if self.outflow > Amount::ZERO { -EDGE_GAIN } else { EDGE_GAIN };
-        let can_peer_push = self.is_kept && self.outflow > -self.debts.receivable;
-        let is_peer_blocked =
-            self.peer_request > self.sent_level || self.peer_level >= self.sent_level - gain + level.get_step();
         self.unsent_push > Amount::ZERO
             || self.has_news
             || (!self.has_sent_labels && self.get_role().is_some())
-            || (can_peer_push && is_peer_blocked && level.get_value() >= self.sent_level + level.get_step())
+            || self.needs_level(level)
+    }
+
+    /// The peer needs the level only if it can push here. Where targets are in use, it asks when it needs more than the
+    /// level at which it would push.
+    fn needs_level(&self, level: &Level) -> bool {
+        let (step, rise) = (level.get_step(), level.get_value() - self.sent_level);
+        let peer_push_level = self.sent_level + step + if self.outflow > Amount::ZERO { EDGE_GAIN } else { -EDGE_GAIN };
+        let is_due = match self.peer_request > self.sent_level {
+            true => rise >= step,
+            false => {
+                rise >= ANNOUNCED_STEP_COUNT * step && (level.get_target() == 0 || self.peer_level >= peer_push_level)
+            }
+        };
+        is_due && !self.is_pruned && self.outflow > -self.debts.receivable
     }
 }

@@ -12,7 +12,7 @@ const MAX_ADOPTED_LEVEL: i64 = 1 << 60;
 
 /// Excess that has moved for this many rounds sets a target, one step higher for every [`ROUNDS_PER_TARGET_STEP`].
 const MIN_TARGET_AGE: u16 = 16;
-const ROUNDS_PER_TARGET_STEP: i64 = 4;
+const ROUNDS_PER_TARGET_STEP: i64 = 8;
 const MAX_TARGET_STEP_COUNT: i64 = 32;
 
 /// A level, which only rises.
@@ -45,14 +45,19 @@ impl Level {
         self.get_step() != old_step
     }
 
-    /// Returns the epsilon of push-relabel. Each edge may be off by one step. In a small network one wrong choice of
-    /// loop is a large share of the optimum, and the extra rounds of a fine step cost little.
+    /// Returns the epsilon of push-relabel, by which each edge may be off. In a small network one wrong choice of loop
+    /// is a large share of the optimum, and the extra rounds of a fine step cost little.
     pub fn get_step(&self) -> i64 {
         match self.size_sketch.count_ones() {
             0..=20 => COARSE_STEP / 4,
             21..=44 => COARSE_STEP / 2,
             _ => COARSE_STEP,
         }
+    }
+
+    /// Returns whether the network is small enough for a fine step.
+    pub fn is_fine(&self) -> bool {
+        self.get_step() < COARSE_STEP
     }
 
     pub fn raise_to(&mut self, value: i64) {

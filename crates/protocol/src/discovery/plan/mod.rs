@@ -14,6 +14,8 @@ mod outbox;
 mod pace;
 mod prune;
 mod round;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -29,7 +31,7 @@ use edge::{Edge, Residual};
 use level::Level;
 use outbox::Outbox;
 use pace::Pacer;
-use prune::{Labels, Pruner};
+use prune::{Distances, Labels, Pruner};
 
 /// The bound on an edge's outflow in either direction. Honest pushes that cross stay far below it.
 const MAX_OUTFLOW: Amount = Amount(16 * Amount::MAX.0);
@@ -43,8 +45,16 @@ pub struct PlanMessage {
     /// The level to which the sender asks the receiver to rise, if that is new.
     request: Option<i64>,
     activity: Activity,
-    /// The sender's labels and size sketch, if the labels have changed.
-    labels: Option<(Labels, u64)>,
+    /// Present if it has changed.
+    labels: Option<LabelUpdate>,
+}
+
+/// What a node knows of the graph beyond its neighbours.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct LabelUpdate {
+    labels: Labels,
+    distances: Distances,
+    size_sketch: u64,
 }
 
 impl PlanMessage {
@@ -53,6 +63,7 @@ impl PlanMessage {
         match self.labels {
             _ if self.push > Amount::ZERO => "push",
             Some(_) => "label",
+            None if self.request.is_some() => "request",
             None => "level",
         }
     }
@@ -71,7 +82,7 @@ enum Stage {
     Starting {
         deadline: Time,
     },
-    /// Waits for the labels to become stable.
+    /// Plans, but neither prunes nor lifts until the labels are stable.
     Pruning {
         changed_at: Time,
     },
@@ -158,6 +169,9 @@ impl Planner {
             self.stage = Stage::Starting { deadline: now + round::NEIGHBOUR_TIMEOUT };
         }
         self.pacer.add_round_trip(round_trip);
+        if matches!(self.stage, Stage::Starting { .. }) {
+            self.pacer.delay_first_round(now, self.random.random());
+        }
         self.edges.resize(self.edges.len().max(link.get_index() + 1), None);
         self.edges[link.get_index()] = Some(Edge::default());
         self.edge_count += 1;
@@ -210,10 +224,12 @@ impl Planner {
             edge.outflow = (edge.outflow - push).max(-MAX_OUTFLOW);
             edge.peer_level = peer_level;
             edge.peer_request = edge.peer_request.max(request);
-            edge.peer_labels = message.labels.map(|(labels, _)| labels).or(edge.peer_labels);
+            if let Some(update) = message.labels {
+                (edge.peer_labels, edge.peer_distances) = (Some(update.labels), update.distances);
+            }
         });
-        if let Some((_, size_sketch)) = message.labels {
-            self.have_labels_changed |= self.level.merge_size_sketch(size_sketch);
+        if let Some(update) = message.labels {
+            self.have_labels_changed |= self.level.merge_size_sketch(update.size_sketch);
         }
     }
 
@@ -262,7 +278,9 @@ impl Planner {
         if self.get_round_time().is_some_and(|round_at| round_at <= now) {
             self.run_round(now);
         }
-        self.pacer.advance(now);
+        if self.stage == Stage::Planning {
+            self.pacer.advance(now);
+        }
         if was_converged != self.pacer.get_convergence_time().is_none() {
             let is_planned = |link: &LinkId| self.get_edge(*link).is_some_and(|edge| edge.outflow != Amount::ZERO);
             let planned_links: Vec<_> = self.list_links().filter(is_planned).collect();
@@ -278,7 +296,8 @@ impl Planner {
     /// Returns when [`Planner::advance`] is due without further input.
     pub fn poll_timeout(&self) -> Option<Time> {
         let batch_at = self.batch.as_ref().map(|(batch_at, _)| *batch_at);
-        [self.get_round_time(), batch_at, self.pacer.get_convergence_time()].into_iter().flatten().min()
+        let converges_at = self.pacer.get_convergence_time().filter(|_| self.stage == Stage::Planning);
+        [self.get_round_time(), batch_at, converges_at].into_iter().flatten().min()
     }
 
     fn get_edge(&self, link: LinkId) -> Option<&Edge> {
@@ -295,10 +314,10 @@ impl Planner {
         let old = edge.clone();
         change(edge);
         if let Some(pruner) = &mut self.pruner {
-            if let Some((role, peer_labels)) = edge.get_role().zip(edge.peer_labels) {
-                self.have_labels_changed |= pruner.merge_labels(role, &peer_labels);
+            if let Some((role, labels)) = edge.get_role().zip(edge.peer_labels) {
+                self.have_labels_changed |= pruner.merge_labels(role, &labels, &edge.peer_distances);
             }
-            edge.compare_labels(&pruner.get_labels());
+            edge.compare_labels(&pruner.get_labels(), self.stage == Stage::Planning && !self.have_labels_changed);
         }
         self.awaited_label_count += usize::from(edge.awaits_labels);
         self.awaited_label_count -= usize::from(old.awaits_labels);

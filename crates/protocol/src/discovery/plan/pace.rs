@@ -8,12 +8,19 @@ use super::activity::Activity;
 use crate::Time;
 
 const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(2);
+/// A message on every link is followed by this multiple of the queueing delay, which keeps that delay short.
+const QUEUEING_GAIN: u32 = 16;
+const MAX_CONGESTION_PAUSE: Duration = Duration::from_millis(1500);
+const MIN_PACED_LINK_COUNT: u32 = 8;
 /// The pause for each message of a round: twice its CPU time, which leaves a hub half of its core.
 const PAUSE_PER_MESSAGE: Duration = Duration::from_micros(60);
-/// The plan has converged after no significant activity for this many hops, and a sixth of the activity's duration.
+/// The plan has converged after no significant activity for this many hops, and more for old excess.
 const QUIET_HOP_COUNT: u32 = 8;
-const QUIET_SHARE_DIVISOR: u32 = 6;
-const MAX_QUIET_SHARE: Duration = Duration::from_secs(16);
+const AGE_PER_QUIET_HOP: u32 = 6;
+const MAX_QUIET_HOP_COUNT: u32 = 64;
+const MAX_QUIET_TIME: Duration = Duration::from_secs(4);
+/// A pause in activity that is longer ends a period of activity.
+const MAX_ACTIVITY_GAP: Duration = Duration::from_secs(32);
 /// The highest round trip or queueing delay that is taken into account.
 const MAX_DELAY: Duration = Duration::from_secs(1);
 /// A node that has been active for longer lifts in the next *lift window*, so that neither steady invoicing nor a
@@ -30,6 +37,8 @@ pub struct Pacer {
     round_trip: Option<Duration>,
     queueing_delay: Duration,
     next_round_at: Time,
+    /// The smoothed pause after this node's rounds.
+    mean_pause: Duration,
     active_since: Time,
     last_active_at: Time,
     converges_at: Option<Time>,
@@ -51,42 +60,57 @@ impl Pacer {
         self.round_trip.unwrap_or_default() / 2 + self.queueing_delay
     }
 
-    /// Returns the pause between rounds. Near one transit time, a round merges the answers of most neighbours.
-    fn get_round_interval(&self) -> Duration {
-        MIN_ROUND_INTERVAL + self.get_transit_time() * 4 / 5
+    /// Returns the pause after a message on every link that keeps the queues short.
+    fn get_congestion_pause(&self) -> Duration {
+        (self.queueing_delay * QUEUEING_GAIN).min(MAX_CONGESTION_PAUSE)
     }
 
     /// Returns the time in which a change reaches a neighbour and is passed on.
     pub fn get_hop_time(&self) -> Duration {
-        self.get_round_interval() + self.get_transit_time()
+        self.mean_pause + self.get_transit_time()
     }
 
     pub fn get_next_round_time(&self) -> Time {
         self.next_round_at
     }
 
-    pub fn finish_round(&mut self, now: Time, message_count: usize) {
+    /// Spreads the first rounds of all nodes over one pause. `fraction` is random between 0 and 1.
+    pub fn delay_first_round(&mut self, now: Time, fraction: f64) {
+        self.next_round_at = now + self.get_congestion_pause().mul_f64(fraction);
+    }
+
+    /// Starts the pause after a round. Near one transit time, the next round merges the answers of most neighbours.
+    pub fn finish_round(&mut self, now: Time, message_count: u32, link_count: u32) {
         if message_count > 0 {
-            self.next_round_at = now + self.get_round_interval() + PAUSE_PER_MESSAGE * message_count as u32;
+            let pause = MIN_ROUND_INTERVAL
+                + self.round_trip.unwrap_or_default() * 2 / 5
+                + PAUSE_PER_MESSAGE * message_count
+                + self.get_congestion_pause() * message_count / link_count.max(MIN_PACED_LINK_COUNT);
+            self.next_round_at = now + pause;
+            self.mean_pause = (self.mean_pause + pause) / 2;
         }
     }
 
-    /// Postpones convergence until some time after `until`, which is longer the longer the activity has lasted.
-    pub fn record_activity(&mut self, now: Time, until: Time) {
-        let idle_time = now - self.last_active_at;
-        if self.converges_at.is_none() && idle_time > (self.last_active_at - self.active_since).min(2 * MAX_QUIET_SHARE)
-        {
+    /// Postpones convergence after significant activity of `age`.
+    pub fn record_activity(&mut self, now: Time, age: u16) {
+        if self.converges_at.is_none() && now - self.last_active_at > MAX_ACTIVITY_GAP {
             self.active_since = now;
         }
         self.last_active_at = now;
-        let duration = now - self.active_since;
-        let quiet_at = until.max(now + (duration / QUIET_SHARE_DIVISOR).min(MAX_QUIET_SHARE));
-        let mut converges_at = (quiet_at + self.get_hop_time() * QUIET_HOP_COUNT).max(self.converges_at.unwrap_or(now));
-        if duration > MAX_ACTIVE_DURATION {
-            let window_at = get_next_multiple(now + LIFT_WINDOW_LEAD - LIFT_WINDOW_DURATION, LIFT_WINDOW_PERIOD);
-            converges_at = converges_at.min(window_at - LIFT_WINDOW_LEAD);
-        }
-        self.converges_at = Some(converges_at);
+        let hop_count = (QUIET_HOP_COUNT + u32::from(age) / AGE_PER_QUIET_HOP).min(MAX_QUIET_HOP_COUNT);
+        let quiet_time = (self.get_hop_time() * hop_count).min(MAX_QUIET_TIME);
+        self.converges_at = self.converges_at.max(Some(now + quiet_time));
+    }
+
+    /// Postpones convergence by as long as the labels took to cross the graph, in which a warning from its far end
+    /// would arrive.
+    pub fn await_warning(&mut self, now: Time) {
+        self.converges_at = self.converges_at.max(Some(now + (now - self.active_since).min(MAX_ACTIVITY_GAP / 2)));
+    }
+
+    /// Postpones convergence until activity that starts at `time` would have been heard of.
+    pub fn hold_until(&mut self, time: Time) {
+        self.converges_at = self.converges_at.max(Some(time + self.get_hop_time() * QUIET_HOP_COUNT * 2));
     }
 
     /// Returns whether `activity` is due to be passed on, and notes that it is. It is repeated three times in each wait.
@@ -100,11 +124,18 @@ impl Pacer {
 
     /// Returns when the plan will count as converged, or `None` if it does.
     pub fn get_convergence_time(&self) -> Option<Time> {
-        self.converges_at
+        let converges_at = self.converges_at?;
+        if self.last_active_at - self.active_since <= MAX_ACTIVE_DURATION {
+            return Some(converges_at);
+        }
+        let earliest = self.last_active_at + LIFT_WINDOW_LEAD - LIFT_WINDOW_DURATION;
+        Some(converges_at.min(get_next_multiple(earliest, LIFT_WINDOW_PERIOD) - LIFT_WINDOW_LEAD))
     }
 
     pub fn advance(&mut self, now: Time) {
-        self.converges_at.take_if(|converges_at| *converges_at <= now);
+        if self.get_convergence_time().is_some_and(|converges_at| converges_at <= now) {
+            self.converges_at = None;
+        }
     }
 }
 

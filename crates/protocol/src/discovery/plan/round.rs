@@ -7,7 +7,7 @@ use rand::RngExt;
 use super::activity::Activity;
 use super::pace::get_next_multiple;
 use super::prune::Pruner;
-use super::{PlanMessage, Planner, Stage};
+use super::{LabelUpdate, PlanMessage, Planner, Stage};
 use crate::discovery::Role;
 use crate::{Amount, LinkId, Time};
 
@@ -19,8 +19,10 @@ const STABLE_LABEL_HOP_COUNT: u32 = 3;
 const MIN_REQUEST_STEP_COUNT: i64 = 4;
 /// The age from which activity is passed on by messages of its own.
 const MIN_WARNING_AGE: u16 = 24;
+/// The age from which excess sets targets in any graph.
+const MIN_SHALLOW_TARGET_AGE: u16 = 128;
 /// A hub sends the rest in later rounds, by when several of its rises have merged.
-const MAX_MESSAGES_PER_ROUND: usize = 256;
+const MAX_MESSAGES_PER_ROUND: u32 = 256;
 
 impl Planner {
     /// Returns when the next round is due.
@@ -35,7 +37,7 @@ impl Planner {
         }
     }
 
-    /// Returns when labels that last changed at `changed_at` count as final. Planning over labels that still change
+    /// Returns when labels that last changed at `changed_at` count as final. Pruning by labels that still change
     /// adds and drops edges, which doubles the messages.
     fn get_planning_time(&self, changed_at: Time) -> Time {
         let timeout = if self.awaited_label_count > 0 { NEIGHBOUR_TIMEOUT } else { Duration::ZERO };
@@ -49,6 +51,33 @@ impl Planner {
     }
 
     pub(super) fn run_round(&mut self, now: Time) {
+        self.update_stage(now);
+        let heard = std::mem::take(&mut self.heard_activity);
+        let pushed = self.discharge();
+        let is_deep = self.pruner.as_ref().is_some_and(Pruner::is_deep);
+        // In a large graph of short loops, plain announcements are cheaper for the bulk of the starting debts.
+        let needs_target = is_deep || pushed.is_live || self.level.is_fine() || pushed.age >= MIN_SHALLOW_TARGET_AGE;
+        if needs_target && pushed.is_significant(self.throughput) && self.level.get_value() > self.announced_level {
+            self.level.extend_target(pushed.age.max(heard.age));
+        }
+        self.pursue_target(pushed.is_significant(0));
+
+        let activity = heard.max(pushed);
+        if activity.is_significant(self.throughput) {
+            self.pacer.record_activity(now, activity.age);
+            if activity.is_live {
+                // Invoices that arrive meanwhile may make other loops better, so the next batch must be quiet too.
+                self.pacer.hold_until(self.get_batch_time(now));
+            }
+            if is_deep {
+                self.warn_debtors(now, activity);
+            }
+        }
+        self.send_messages(now, activity.decay());
+        self.has_input = false;
+    }
+
+    fn update_stage(&mut self, now: Time) {
         if matches!(self.stage, Stage::Starting { .. }) {
             let count_edges = |role| self.edges.iter().flatten().filter(|edge| edge.get_role() == Some(role)).count();
             let weight = count_edges(Role::Debtor).min(count_edges(Role::Creditor));
@@ -56,31 +85,18 @@ impl Planner {
             self.have_labels_changed = true;
         }
         if self.have_labels_changed {
-            self.spread_labels();
             self.stage = Stage::Pruning { changed_at: now };
+            self.spread_labels();
         }
-        if let Stage::Pruning { changed_at } = self.stage {
-            self.pacer.record_activity(now, now);
-            if now >= self.get_planning_time(changed_at) {
-                self.stage = Stage::Planning;
+        let Stage::Pruning { changed_at } = self.stage else { return };
+        self.pacer.record_activity(now, 0);
+        if now >= self.get_planning_time(changed_at) {
+            self.stage = Stage::Planning;
+            self.list_links().for_each(|link| self.update_edge(link, |_| {}));
+            if self.pruner.as_ref().is_some_and(Pruner::is_deep) {
+                self.pacer.await_warning(now);
             }
         }
-        let mut activity = std::mem::take(&mut self.heard_activity);
-        if self.stage == Stage::Planning {
-            let pushed = self.discharge();
-            if pushed.is_significant(self.throughput) && self.level.get_value() > self.announced_level {
-                self.level.extend_target(pushed.age.max(activity.age));
-            }
-            self.pursue_target(pushed.is_significant(0));
-            activity = activity.max(pushed);
-            if activity.is_significant(self.throughput) {
-                // Invoices that arrived meanwhile may make other loops better, so the next batch must be quiet too.
-                self.pacer.record_activity(now, if activity.is_live { self.get_batch_time(now) } else { now });
-                self.warn_debtors(now, activity);
-            }
-        }
-        self.send_messages(now, activity.decay());
-        self.has_input = false;
     }
 
     /// Merges all neighbours' labels, whose later stages count only once the earlier ones are equal.
@@ -153,7 +169,11 @@ impl Planner {
         if level > std::mem::replace(&mut self.announced_level, level) {
             self.list_links().for_each(|link| self.queue_message(link));
         }
-        let labels = self.pruner.as_ref().map(|pruner| (pruner.get_labels(), self.level.get_size_sketch()));
+        let labels = self.pruner.as_ref().map(|pruner| LabelUpdate {
+            labels: pruner.get_labels(),
+            distances: pruner.get_distances(),
+            size_sketch: self.level.get_size_sketch(),
+        });
         let mut message_count = 0;
         while message_count < MAX_MESSAGES_PER_ROUND
             && let Some(link) = self.outbox.pop_link()
@@ -171,7 +191,7 @@ impl Planner {
         if !self.outbox.is_empty() {
             self.heard_activity = activity;
         }
-        self.pacer.finish_round(now, message_count);
+        self.pacer.finish_round(now, message_count, self.edge_count as u32);
     }
 
     pub(super) fn queue_message(&mut self, link: LinkId) {
