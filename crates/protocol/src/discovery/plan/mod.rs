@@ -10,6 +10,7 @@
 mod activity;
 mod edge;
 mod level;
+mod lifted;
 mod outbox;
 mod pace;
 mod prune;
@@ -29,6 +30,7 @@ use crate::{Amount, LinkId, Time};
 use activity::Activity;
 use edge::{Edge, Residual};
 use level::Level;
+use lifted::Lifted;
 use outbox::Outbox;
 use pace::Pacer;
 use prune::{Distances, Labels, Pruner};
@@ -115,6 +117,9 @@ pub struct Planner {
     excess: i128,
     /// The sum of the planned payables.
     throughput: i128,
+    lifted: Lifted,
+    /// The last round left excess or a target for the time after the node's lifts.
+    is_parked: bool,
     residuals: BTreeSet<(Residual, LinkId)>,
     /// The largest activity, and that of the largest push, since the last round.
     heard_activity: Activity,
@@ -146,6 +151,8 @@ impl Planner {
             requested_target: 0,
             excess: 0,
             throughput: 0,
+            lifted: Lifted::default(),
+            is_parked: false,
             residuals: BTreeSet::new(),
             heard_activity: Activity::default(),
             received_activity: Activity::default(),
@@ -196,6 +203,9 @@ impl Planner {
     /// Takes new debts together with a change of the plan that both ends apply for the same log entry: negative for a
     /// reservation, positive for its abort. Any other new payable waits for the next batch.
     pub fn handle_debts(&mut self, now: Time, link: LinkId, debts: Debts, plan_change: Option<(Role, Amount)>) {
+        if let Some((Role::Debtor, change)) = plan_change.filter(|(_, change)| *change < Amount::ZERO) {
+            self.lifted.add(now, -change);
+        }
         self.update_edge(link, |edge| {
             match plan_change {
                 Some((role, amount)) => edge.outflow += orient_amount(role, amount),

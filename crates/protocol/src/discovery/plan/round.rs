@@ -21,6 +21,9 @@ const MIN_REQUEST_STEP_COUNT: i64 = 4;
 const MIN_WARNING_AGE: u16 = 24;
 /// The age from which excess sets targets in any graph.
 const MIN_SHALLOW_TARGET_AGE: u16 = 128;
+/// The weight of lifted plan in the amount against which excess is judged, so that lifts rarely stop once begun.
+const LIFTED_WEIGHT: i128 = 16;
+const MAX_CLOCK_MARGIN: Duration = Duration::from_secs(4);
 /// A hub sends the rest in later rounds, by when several of its rises have merged.
 const MAX_MESSAGES_PER_ROUND: u32 = 256;
 
@@ -33,7 +36,7 @@ impl Planner {
             Stage::Starting { deadline } if self.edge_count < self.link_count => Some(deadline),
             _ if self.has_input || !self.outbox.is_empty() => Some(next_round_at),
             Stage::Pruning { changed_at } => Some(self.get_planning_time(changed_at).max(next_round_at)),
-            _ => None,
+            _ => self.is_parked.then(|| self.lifted.get_end_time().max(next_round_at)),
         }
     }
 
@@ -44,30 +47,41 @@ impl Planner {
         changed_at + self.pacer.get_hop_time() * STABLE_LABEL_HOP_COUNT + timeout
     }
 
-    /// Returns when new debt next enters the plan. One plan for a whole batch costs little more than one for a single
-    /// invoice. The period is 1 s in a small network, and 16 s in a large one.
+    /// Returns when new debt next enters the plan. A plan for a whole batch costs little more than one for an invoice.
     pub(super) fn get_batch_time(&self, now: Time) -> Time {
-        get_next_multiple(now, Duration::from_secs(self.level.get_step().pow(2).unsigned_abs()))
+        get_next_multiple(now, self.get_batch_period())
+    }
+
+    /// Returns 1 s, 4 s or 16 s, by the size of the network.
+    fn get_batch_period(&self) -> Duration {
+        Duration::from_secs(self.level.get_step().pow(2).unsigned_abs())
     }
 
     pub(super) fn run_round(&mut self, now: Time) {
         self.update_stage(now);
         let heard = std::mem::take(&mut self.heard_activity);
-        let pushed = self.discharge();
+        let may_park = self.lifted.should_park(now, self.excess, self.throughput);
+        let pushed = self.discharge(may_park);
+        let scale = self.throughput + self.lifted.get_amount(now) * LIFTED_WEIGHT;
         let is_deep = self.pruner.as_ref().is_some_and(Pruner::is_deep);
         // In a large graph of short loops, plain announcements are cheaper for the bulk of the starting debts.
         let needs_target = is_deep || pushed.is_live || self.level.is_fine() || pushed.age >= MIN_SHALLOW_TARGET_AGE;
-        if needs_target && pushed.is_significant(self.throughput) && self.level.get_value() > self.announced_level {
+        if needs_target && pushed.is_significant(scale) && self.level.get_value() > self.announced_level {
             self.level.extend_target(pushed.age.max(heard.age));
         }
-        self.pursue_target(pushed.is_significant(0));
+        if !may_park {
+            self.pursue_target(pushed.is_significant(0));
+        }
+        self.is_parked = may_park && (self.excess > 0 || self.level.get_target() > self.level.get_value());
 
         let activity = heard.max(pushed);
-        if activity.is_significant(self.throughput) {
+        if activity.is_significant(scale) {
             self.pacer.record_activity(now, activity.age);
             if activity.is_live {
                 // Invoices that arrive meanwhile may make other loops better, so the next batch must be quiet too.
-                self.pacer.hold_until(self.get_batch_time(now));
+                // The minimum covers clocks that disagree, for all but the longest period.
+                let min_hold = self.get_batch_period().min(MAX_CLOCK_MARGIN);
+                self.pacer.hold_until(self.get_batch_time(now).max(now + min_hold));
             }
             if is_deep {
                 self.warn_debtors(now, activity);
@@ -108,14 +122,14 @@ impl Planner {
         }
     }
 
-    /// Pushes every residual that the level forces, then the excess at the lowest level that takes it.
-    fn discharge(&mut self) -> Activity {
+    /// Pushes every residual that the level forces, then the excess at the lowest level that takes it, unless `may_park`.
+    fn discharge(&mut self, may_park: bool) -> Activity {
         let mut total = Amount::ZERO;
         while let Some(&(residual, link)) = self.residuals.first() {
             let push_level = residual.level + self.level.get_step();
             let amount = match push_level < self.level.get_value() {
                 true => residual.amount,
-                false if self.excess > 0 => Amount(self.excess.min(residual.amount.0.into()) as i64),
+                false if self.excess > 0 && !may_park => Amount(self.excess.min(residual.amount.0.into()) as i64),
                 false => break,
             };
             self.level.raise_to(push_level);

@@ -182,17 +182,17 @@ fn idle_group_joins_a_much_higher_one_without_climbing_to_it() {
 }
 
 #[test]
-fn steady_invoicing_does_not_prevent_lifts() {
-    let mut network = Network::new(build_path(&[0, 1, 2, 0], 100));
-    let has_opened = (1..1000).map(|index| {
-        network.add_invoice(0, 1, 1000);
-        network.planners[0].level.raise_to(index * 100);
-        network.planners[0].has_input = true;
-        network.run_for(Duration::from_millis(500));
+fn endless_activity_delays_lifts_only_until_a_lift_window() {
+    let mut network = Network::new([build_path(&[0, 1, 2, 0], 100), vec![(3, 0, 0)]].concat());
+    let mut activity = Activity::default().with_amount(Amount::MAX);
+    activity.is_live = true;
+    let first_open_second = (0..600).find(|_| {
+        let message = PlanMessage { push: Amount::ZERO, level: 0, request: None, activity, labels: None };
+        network.planners[0].handle_message(LinkId(3), message);
+        network.run_for(Duration::from_secs(1));
         network.sum_available() == 300
     });
-    let has_opened: Vec<_> = has_opened.collect();
-    assert!(!has_opened[10..300].contains(&true) && has_opened[300..].contains(&true));
+    assert!(first_open_second.is_some_and(|second| (180..440).contains(&second)), "{first_open_second:?}");
 }
 
 #[test]
@@ -206,21 +206,22 @@ fn hub_spreads_its_messages_over_several_rounds() {
 proptest! {
     #[test]
     fn arbitrary_values_cause_no_panic_and_no_lasting_traffic(
-        lies in prop::collection::vec((any::<i64>(), any::<i64>(), any::<Option<i64>>(), any::<[u8; 96]>()), 1..5),
+        lies in prop::collection::vec(any::<(i64, i64, Option<i64>, u16, bool, [u8; 17])>(), 1..5),
     ) {
         let mut network = Network::new([build_path(&[0, 1, 2, 0], 100), build_path(&[2, 3, 0], 50)].concat());
         network.converge();
-        for (push, level, request, bytes) in lies {
-            // Bytes below 128 are complete varints, and only the flag of an activity must be 0 or 1.
-            let bytes = bytes.map(|byte| byte & 0x7f);
-            let activity = crate::wire::decode(&[0xff, 0xff, bytes[0] % 4, 0xff, 0xff, bytes[1] % 4, bytes[2] % 2]);
-            let labels = crate::wire::decode(&bytes[3..20]).ok();
-            let message = PlanMessage { push: Amount(push), level, request, activity: activity.unwrap(), labels };
+        for (push, level, request, age, is_live, label_bytes) in lies {
+            let mut activity = Activity::default().with_amount(Amount(push));
+            (activity.age, activity.is_live) = (age, is_live);
+            // Each byte below 128 is one complete integer.
+            let labels = Some(crate::wire::decode(&label_bytes.map(|byte| byte & 0x7f)).unwrap());
+            let message = PlanMessage { push: Amount(push), level, request, activity, labels };
             network.planners[0].handle_message(LinkId(3), message);
             network.run_for(Duration::from_millis(100));
         }
-        network.connect(3, 0, 50);
+        // A new epoch ends the disagreement about the plan that the false pushes have caused.
         network.in_flight.retain(|&(_, sender, receiver, _)| ![(0, 3), (3, 0)].contains(&(sender, receiver)));
+        network.connect(3, 0, 50);
         prop_assert!(network.converge() >= 300);
         prop_assert!(network.message_count < 20_000, "{} messages", network.message_count);
     }
