@@ -7,7 +7,7 @@ use crate::Amount;
 /// The units of [`Activity::magnitude`] for a factor of 2.
 const UNITS_PER_DOUBLING: u16 = 16;
 /// Excess matters to a node if it is above this share of the node's planned payables.
-const SIGNIFICANT_PERCENT: i128 = 2;
+const SIGNIFICANT_PERCENT: i128 = 10;
 /// The same for the excess of invoices, which must not keep a much larger plan from being lifted.
 const SIGNIFICANT_LIVE_PERCENT: i128 = 50;
 /// The age at which the magnitude halves on each hop. Older excess is heard farther away.

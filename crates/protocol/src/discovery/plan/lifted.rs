@@ -8,7 +8,7 @@ use std::time::Duration;
 use crate::{Amount, Time};
 
 /// A node's lifts are over when it has had none for this long.
-const LIFT_GAP: Duration = Duration::from_secs(8);
+const LIFT_GAP: Duration = Duration::from_secs(3);
 /// Excess up to this share of the plan before the lifts is parked.
 const PARKED_PERCENT: i128 = 25;
 
