@@ -6,10 +6,6 @@ use crate::Amount;
 
 /// The units of [`Activity::magnitude`] for a factor of 2.
 const UNITS_PER_DOUBLING: u16 = 16;
-/// Excess matters to a node if it is above this share of the node's planned payables.
-const SIGNIFICANT_PERCENT: i128 = 10;
-/// The same for the excess of invoices, which must not keep a much larger plan from being lifted.
-const SIGNIFICANT_LIVE_PERCENT: i128 = 50;
 /// The age at which the magnitude halves on each hop. Older excess is heard farther away.
 const HALVING_AGE: u16 = 16;
 
@@ -35,9 +31,10 @@ impl Activity {
     }
 
     /// Returns the activity as the next node sees it. It falls on every hop, so a false value dies out.
-    pub fn decay(self) -> Self {
+    pub fn decay(self, is_small_network: bool) -> Self {
         let magnitude = self.magnitude.min(get_magnitude(i128::MAX));
-        let decay = (UNITS_PER_DOUBLING * HALVING_AGE / self.age.max(1)).max(1);
+        let min_age = if is_small_network { HALVING_AGE } else { 1 };
+        let decay = (UNITS_PER_DOUBLING * HALVING_AGE / self.age.max(min_age)).max(1);
         Self { magnitude: magnitude.saturating_sub(decay), ..self }
     }
 
@@ -46,10 +43,14 @@ impl Activity {
         self.magnitude.saturating_sub(other.magnitude) > 2 * UNITS_PER_DOUBLING
     }
 
-    /// Returns whether the excess could change the plan of a node whose planned payables are `throughput`.
-    pub fn is_significant(self, throughput: i128) -> bool {
-        let percent = if self.is_live { SIGNIFICANT_LIVE_PERCENT } else { SIGNIFICANT_PERCENT };
-        self.magnitude > get_magnitude(throughput * percent / 100)
+    /// Returns whether the amount, after its decay, is above `threshold`.
+    pub fn exceeds(self, threshold: i128) -> bool {
+        self.magnitude > get_magnitude(threshold)
+    }
+
+    /// Returns whether the excess stems from an invoice that has only just entered the plan.
+    pub fn is_new_invoice(self) -> bool {
+        self.is_live && self.age <= 2 && self.exceeds(0)
     }
 }
 

@@ -8,6 +8,7 @@
 //! each link.
 
 mod activity;
+mod convergence;
 mod edge;
 mod level;
 mod lifted;
@@ -308,6 +309,10 @@ impl Planner {
         let batch_at = self.batch.as_ref().map(|(batch_at, _)| *batch_at);
         let converges_at = self.pacer.get_convergence_time().filter(|_| self.stage == Stage::Planning);
         [self.get_round_time(), batch_at, converges_at].into_iter().flatten().min()
+    }
+
+    fn is_deep(&self) -> bool {
+        self.pruner.as_ref().is_some_and(Pruner::is_deep)
     }
 
     fn get_edge(&self, link: LinkId) -> Option<&Edge> {

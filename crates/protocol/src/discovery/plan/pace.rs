@@ -30,6 +30,8 @@ const LIFT_WINDOW_PERIOD: Duration = Duration::from_secs(256);
 const LIFT_WINDOW_DURATION: Duration = Duration::from_secs(20);
 /// A lift window opens this long before a batch, when the previous batch has had the most time to converge.
 const LIFT_WINDOW_LEAD: Duration = Duration::from_secs(4);
+/// Invoicing is steady when it has lasted this long without a gap as long.
+const STEADY_INVOICING_TIME: Duration = Duration::from_secs(4);
 
 /// The timers of one planner.
 #[derive(Debug, Default)]
@@ -42,6 +44,8 @@ pub struct Pacer {
     active_since: Time,
     last_active_at: Time,
     converges_at: Option<Time>,
+    /// The first and the last time of the current run of new invoices.
+    invoicing: (Time, Time),
     /// The last activity that was passed on as a warning, and when that must be repeated.
     warning: (Activity, Time),
 }
@@ -89,6 +93,16 @@ impl Pacer {
             self.next_round_at = now + pause;
             self.mean_pause = (self.mean_pause + pause) / 2;
         }
+    }
+
+    pub fn record_invoice(&mut self, now: Time) {
+        let (first_at, last_at) = self.invoicing;
+        self.invoicing = (if now - last_at < STEADY_INVOICING_TIME { first_at } else { now }, now);
+    }
+
+    pub fn is_invoicing_steady(&self, now: Time) -> bool {
+        let (first_at, last_at) = self.invoicing;
+        last_at - first_at >= STEADY_INVOICING_TIME && now - last_at < STEADY_INVOICING_TIME
     }
 
     /// Postpones convergence after significant activity of `age`.

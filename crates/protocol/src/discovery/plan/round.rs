@@ -5,7 +5,6 @@ use std::time::Duration;
 use rand::RngExt;
 
 use super::activity::Activity;
-use super::pace::get_next_multiple;
 use super::prune::Pruner;
 use super::{LabelUpdate, PlanMessage, Planner, Stage};
 use crate::discovery::Role;
@@ -17,13 +16,8 @@ pub const NEIGHBOUR_TIMEOUT: Duration = Duration::from_secs(3);
 const STABLE_LABEL_HOP_COUNT: u32 = 3;
 /// A target is passed on when it exceeds the last request by this many steps.
 const MIN_REQUEST_STEP_COUNT: i64 = 4;
-/// The age from which activity is passed on by messages of its own.
-const MIN_WARNING_AGE: u16 = 24;
 /// The age from which excess sets targets in any graph.
 const MIN_SHALLOW_TARGET_AGE: u16 = 128;
-/// The weight of lifted plan in the amount against which excess is judged, so that lifts rarely stop once begun.
-const LIFTED_WEIGHT: i128 = 16;
-const MAX_CLOCK_MARGIN: Duration = Duration::from_secs(4);
 /// A hub sends the rest in later rounds, by when several of its rises have merged.
 const MAX_MESSAGES_PER_ROUND: u32 = 256;
 
@@ -47,47 +41,25 @@ impl Planner {
         changed_at + self.pacer.get_hop_time() * STABLE_LABEL_HOP_COUNT + timeout
     }
 
-    /// Returns when new debt next enters the plan. A plan for a whole batch costs little more than one for an invoice.
-    pub(super) fn get_batch_time(&self, now: Time) -> Time {
-        get_next_multiple(now, self.get_batch_period())
-    }
-
-    /// Returns 1 s, 4 s or 16 s, by the size of the network.
-    fn get_batch_period(&self) -> Duration {
-        Duration::from_secs(self.level.get_step().pow(2).unsigned_abs())
-    }
-
     pub(super) fn run_round(&mut self, now: Time) {
         self.update_stage(now);
         let heard = std::mem::take(&mut self.heard_activity);
         let may_park = self.lifted.should_park(now, self.excess, self.throughput);
         let pushed = self.discharge(may_park);
-        let scale = self.throughput + self.lifted.get_amount(now) * LIFTED_WEIGHT;
-        let is_deep = self.pruner.as_ref().is_some_and(Pruner::is_deep);
         // In a large graph of short loops, plain announcements are cheaper for the bulk of the starting debts.
-        let needs_target = is_deep || pushed.is_live || self.level.is_fine() || pushed.age >= MIN_SHALLOW_TARGET_AGE;
-        if needs_target && pushed.is_significant(scale) && self.level.get_value() > self.announced_level {
+        let needs_target =
+            self.is_deep() || pushed.is_live || self.level.is_fine() || pushed.age >= MIN_SHALLOW_TARGET_AGE;
+        if needs_target && self.is_significant(now, pushed) && self.level.get_value() > self.announced_level {
             self.level.extend_target(pushed.age.max(heard.age));
         }
         if !may_park {
-            self.pursue_target(pushed.is_significant(0));
+            self.pursue_target(pushed.exceeds(0));
         }
         self.is_parked = may_park && (self.excess > 0 || self.level.get_target() > self.level.get_value());
 
         let activity = heard.max(pushed);
-        if activity.is_significant(scale) {
-            self.pacer.record_activity(now, activity.age);
-            if activity.is_live {
-                // Invoices that arrive meanwhile may make other loops better, so the next batch must be quiet too.
-                // The minimum covers clocks that disagree, for all but the longest period.
-                let min_hold = self.get_batch_period().min(MAX_CLOCK_MARGIN);
-                self.pacer.hold_until(self.get_batch_time(now).max(now + min_hold));
-            }
-            if is_deep {
-                self.warn_debtors(now, activity);
-            }
-        }
-        self.send_messages(now, activity.decay());
+        self.judge_convergence(now, activity);
+        self.send_messages(now, activity.decay(self.level.is_fine()));
         self.has_input = false;
     }
 
@@ -107,7 +79,7 @@ impl Planner {
         if now >= self.get_planning_time(changed_at) {
             self.stage = Stage::Planning;
             self.list_links().for_each(|link| self.update_edge(link, |_| {}));
-            if self.pruner.as_ref().is_some_and(Pruner::is_deep) {
+            if self.is_deep() {
                 self.pacer.await_warning(now);
             }
         }
@@ -161,19 +133,6 @@ impl Planner {
             if request >= edge.request + min_rise {
                 (edge.request, edge.has_news) = (request, true);
                 self.outbox.add_announcement(link);
-            }
-        }
-    }
-
-    /// Passes old excess on as news along the planned receivables. It may be pushed back that way, and in a deep graph
-    /// the nodes there hear nothing else for seconds.
-    fn warn_debtors(&mut self, now: Time, activity: Activity) {
-        if activity.age >= MIN_WARNING_AGE && self.pacer.start_warning(now, activity) {
-            for link in self.list_links() {
-                if let Some(edge) = self.edges[link.get_index()].as_mut().filter(|edge| edge.outflow < Amount::ZERO) {
-                    edge.has_news = true;
-                    self.outbox.add_announcement(link);
-                }
             }
         }
     }
