@@ -49,7 +49,7 @@ With address space randomization off, all nodes run the same code at the same ad
 predictor's state. CPU per frame in five paired runs: 92 to 66, 105 to 86, 91 to 80, 107 to 81 and 111 to 103 µs. The
 launcher does this for its nodes. A firm's node keeps the protection, and has no other node to share a core with.
 
-## CPU weight of hubs
+## CPU weight of hubs (chosen for test networks only)
 The kernel gives a hub the same share of a saturated core as a leaf with a sixtieth of its frames. With a nice value that
 makes the weight proportional to the number of trustlines:
 
@@ -80,6 +80,25 @@ product. It may pay where packets are tunnelled. Removing the rest needs another
 | A 100 µs time slice for the HTTP thread | p50 15 and 20 ms against 24 and 28, but p99 312 and 311 against 226 and 277. With a storage thread, short slices for both gained about as much as inline commits |
 | Pause three commit times between commits that have no document | 22 and 33% fewer commits with a 10 ms sync, but 6.6 and 6.3 s to 90% against 6.3 and 5.8. Untested on a disk that 4,000 nodes saturate, where it may win |
 | Code in 2 MiB pages | 96, 78 and 76 µs a frame against 80, 81 and 103. TLB misses on code were the wrong guess |
+
+## A hub's signatures
+Through the batch API a hub saved 34,000 to 40,000 invoices a second over 15 trustlines, 8,000 to 18,000 over 280, and only
+2,900 to 3,600 over 3,000. With one invoice for each trustline in a batch nothing is shared: each costs one signature
+(about 25 µs), one verification (50 µs), one frame each way and the wakeup of a peer, 130 to 170 µs of the engine in all.
+Ed25519 was half of that. So one engine thread tops out near 7,000 a second on this machine, whatever the disk does.
+
+Batch verification was rejected because it accepts signatures that strict offline verification refuses. Instead, up to
+three threads verify ahead of the core when a turn has 32 or more signatures. Engine CPU per invoice, with 295 trustlines
+and one invoice on each per batch, old and new alternately:
+
+| Batches in flight | Before (µs) | With workers (µs) |
+|---|---|---|
+| 1 | 133; 140; 155; 169 | 99; 125; 119; 130 |
+| 4 | 68; 80; 87; 87 | 57; 68; 67; 68 |
+
+The rates themselves (1,800 to 10,800 a second) followed the load on the shared disk, and prove nothing either way. What
+remains on the engine is the kernel's send and wakeup (45%) and signing. Signing on the workers would need a core that
+takes signatures asynchronously.
 
 ## Memory
 A node starts with 1.4 MB of private memory. That rose to 2.9 MB as routes were added, because building the router held

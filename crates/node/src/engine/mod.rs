@@ -2,7 +2,8 @@
 //!
 //! It owns the [`Node`] and every established connection, and sleeps in one `epoll_wait`. A turn reads every ready
 //! socket, advances the node once, and writes each link once. Handshakes and HTTP run on another thread, which
-//! reaches the engine through an [`EngineHandle`], so neither delays a frame.
+//! reaches the engine through an [`EngineHandle`], so neither delays a frame. A node with many links also has a
+//! storage thread and threads that verify signatures.
 
 mod clock;
 mod handle;
@@ -10,6 +11,7 @@ mod links;
 mod peer_list;
 mod requests;
 mod storage;
+mod verifier;
 
 use std::fmt::Display;
 use std::io;
@@ -26,10 +28,12 @@ use mio::{Events, Poll, Token, Waker};
 use peer_list::PeerList;
 use requests::Requests;
 use sinbrook_protocol::node::{DisconnectReason, NodeOptions, Output};
+use sinbrook_protocol::wire::Frame;
 use sinbrook_protocol::{Identity, LinkId, Node, Signer};
 use storage::Storage;
 use tokio::sync::mpsc::UnboundedSender;
 use tokio::sync::watch;
+use verifier::{PrefetchingSigner, Verifier};
 
 use crate::config::generate_random_bytes;
 use crate::peer::{Connection, DialRequest};
@@ -40,6 +44,8 @@ const WAKER_TOKEN: Token = Token(usize::MAX);
 const MAX_EVENTS_PER_TURN: usize = 32_768;
 /// The most that one turn reads from one link, so that a bulk transfer cannot starve the others.
 const READ_BUFFER_BYTES: usize = 256 << 10;
+/// Bounds the memory of the frames that are decoded but not handled yet.
+const MAX_LINKS_PER_READ: usize = 256;
 /// How late a timer may fire. The timers of many nodes on one host then share an interrupt.
 const TIMER_SLACK: Duration = Duration::from_millis(2);
 
@@ -67,6 +73,7 @@ pub(crate) struct Engine {
     links: Links,
     peer_list: PeerList,
     storage: Storage,
+    verifier: Arc<Verifier>,
     requests: Requests,
     commands: Receiver<Command>,
     dial_requests: UnboundedSender<DialRequest>,
@@ -95,7 +102,9 @@ impl Engine {
         let (command_sender, commands) = mpsc::channel();
         let commit_signal = watch::Sender::new(());
         let own_key = identity.get_public_key();
-        let mut node = Node::new(clock.read_time(), options, Box::new(identity), archive, snapshot);
+        let verifier = Verifier::new();
+        let signer = Box::new(PrefetchingSigner { identity, verifier: verifier.clone() });
+        let mut node = Node::new(clock.read_time(), options, signer, archive, snapshot);
         let engine = Self {
             peer_list: PeerList::restore(data_directory, &mut node, own_key),
             node,
@@ -103,6 +112,7 @@ impl Engine {
             links: Links::new(poll.registry().try_clone()?),
             poll,
             storage: Storage::new(store, waker.clone()),
+            verifier,
             requests: Requests::default(),
             commands,
             dial_requests,
@@ -156,11 +166,7 @@ impl Engine {
             command(self);
             self.peer_list.append_new_peers(&self.node);
         }
-        for link in self.links.take_readable() {
-            if let Err(error) = self.read_link(link) {
-                self.fail_link(link, &error);
-            }
-        }
+        self.links.take_readable().chunks(MAX_LINKS_PER_READ).for_each(|links| self.read_links(links));
         self.has_late_input = false;
         Ok(())
     }
@@ -171,11 +177,20 @@ impl Engine {
         self.commit_signal.send(()).ok();
     }
 
-    fn read_link(&mut self, link: LinkId) -> io::Result<()> {
+    fn read_links(&mut self, links: &[LinkId]) {
+        let mut frames = Vec::new();
+        let failures: Vec<_> =
+            links.iter().filter_map(|&link| Some((link, self.read_link(link, &mut frames).err()?))).collect();
+        self.verifier.prefetch(&self.node, &frames);
+        let now = self.clock.read_time();
+        frames.into_iter().for_each(|(link, frame)| self.node.handle_frame(now, link, frame));
+        failures.into_iter().for_each(|(link, error)| self.fail_link(link, &error));
+    }
+
+    fn read_link(&mut self, link: LinkId, frames: &mut Vec<(LinkId, Frame)>) -> io::Result<()> {
         let Some(connection) = self.links.get_connection(link) else { return Ok(()) };
         let has_more = connection.read_socket(&mut self.read_buffer)?;
-        let now = self.clock.read_time();
-        connection.drain_frames(|frame| self.node.handle_frame(now, link, frame))?;
+        connection.drain_frames(|frame| frames.push((link, frame)))?;
         if has_more {
             self.links.mark_readable(link);
         }
@@ -218,6 +233,10 @@ impl Engine {
     }
 
     fn fail_link(&mut self, link: LinkId, error: &io::Error) {
+        // The operating system's errors have other kinds. These are malformed input and exceeded limits.
+        if error.kind() == io::ErrorKind::Other {
+            tracing::warn!(trustline = %self.node.get_trustline(link).id, "closing the connection: {error}");
+        }
         self.node.handle_disconnected(self.clock.read_time(), link);
         self.has_late_input = true;
         self.close_link(link, error);
