@@ -77,7 +77,9 @@ Rejected:
   invoice".
 
 Not shown: that other invoices keep their p99 exactly. It was 3 to 4 ms during the heaviest exports in the quietest
-minutes, as without any, but up to 78 ms during cheap list pages, and 4 to 604 ms with no reads at all.
+minutes, as without any, but up to 78 ms during cheap list pages, and 4 to 604 ms with no reads at all. In two later runs
+at a load average of several hundred it was 103 and 132 ms during the journal export, against 12 to 21 ms without reads.
+The export's sort spills to a temporary file, which may compete with the ledger's syncs; that is not confirmed.
 
 ## The feed's cursor
 
