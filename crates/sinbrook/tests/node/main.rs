@@ -4,6 +4,7 @@ mod api;
 mod backup;
 mod books;
 mod documents;
+mod format;
 mod import;
 mod invitations;
 mod peers;
