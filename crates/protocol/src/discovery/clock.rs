@@ -109,3 +109,36 @@ impl Clock {
             + (self.queueing_delay.max(self.peer_delay).powi(2) / QUEUEING_UNIT).min(MAX_QUEUEING_TICK)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const START: Time = Time(100_000_000);
+
+    /// Returns the ticks that `clock` counts in the 100 ms after `start`.
+    fn count_ticks(clock: &mut Clock, start: Time) -> f64 {
+        let first_tick = clock.update(start);
+        (clock.update(start + Duration::from_millis(100)) - first_tick).round()
+    }
+
+    #[test]
+    fn tick_follows_link_and_queueing_delay() {
+        let mut clock = Clock::default();
+        clock.handle_round_trip(Duration::from_millis(20));
+        assert_eq!(count_ticks(&mut clock, START), 10.0);
+        let later = START + Duration::from_secs(60);
+        clock.handle_queueing_delay(later, Duration::from_millis(10));
+        assert!(count_ticks(&mut clock, later) <= 2.0);
+    }
+
+    #[test]
+    fn late_timer_counts_as_queueing() {
+        let mut clock = Clock::default();
+        let tick = clock.update(START);
+        clock.set_timer(Some(tick + 100.0));
+        assert!(clock.admits_search(u64::MAX));
+        clock.update(clock.poll_timeout().expect("the timer is set") + Duration::from_millis(200));
+        assert!(!clock.admits_search(u64::MAX / 2) && clock.admits_search(u64::MAX / 100));
+    }
+}

@@ -9,6 +9,8 @@ mod message;
 mod origin;
 mod plan;
 mod search;
+#[cfg(test)]
+mod tests;
 
 use std::time::Duration;
 
@@ -182,7 +184,7 @@ impl Discovery {
     }
 
     /// Returns the downstream link for a relay's upstream reservation, or `None` if this node has no such claim.
-    pub fn take_route(&mut self, _now: Time, claim_id: ClaimId, upstream: LinkId, amount: Amount) -> Option<LinkId> {
+    pub fn take_route(&self, claim_id: ClaimId, upstream: LinkId, amount: Amount) -> Option<LinkId> {
         self.claims.get_route(claim_id, upstream, amount)
     }
 

@@ -86,7 +86,7 @@ impl Node {
                 let record = LiftRecord::new(amount, Schedule { start, ..schedule });
                 let mut lift = Lift::new(now, record, is_inherited);
                 lift.set_edge(direction, link, EdgeStage::Reserved);
-                if may_forward && let Some(downstream) = self.discovery.take_route(now, claim_id, link, amount) {
+                if may_forward && let Some(downstream) = self.discovery.take_route(claim_id, link, amount) {
                     self.offer_downstream(now, lift_id, &mut lift, claim_id, downstream);
                 }
                 self.lifts.insert(lift_id, lift);
