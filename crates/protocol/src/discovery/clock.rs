@@ -5,22 +5,22 @@ use std::time::Duration;
 use crate::Time;
 
 /// The shortest tick in seconds. It bounds the rate of searches on fast links until the first delays are measured.
-const MIN_TICK: f64 = 0.002;
+const MIN_TICK: f64 = 0.004;
 /// The queueing delay in seconds that adds its own length to a tick. Twice that delay adds four times as much.
-const QUEUEING_UNIT: f64 = 0.002;
-/// The most that queueing adds to a tick, in seconds.
-const MAX_QUEUEING_TICK: f64 = 0.5;
+const QUEUEING_UNIT: f64 = 0.0015;
+/// The highest peak delay in seconds, which limits how far load or a lying neighbour can slow the clock.
+const MAX_PEAK_DELAY: f64 = 0.04;
 /// Above this queueing delay in seconds, a node drops a growing share of all searches.
-const SHEDDING_DELAY: f64 = 0.04;
-/// The weight of a neighbour's queueing delay against the node's own, and the seconds in which it halves.
-const PEER_WEIGHT: f64 = 0.5;
-const PEER_HALF_LIFE: f64 = 1.0;
+const SHEDDING_DELAY: f64 = 0.025;
+/// The seconds in which the peak delay halves. Queues fill and drain quickly, and a tick that followed them down would
+/// start too many searches in between.
+const PEAK_HALF_LIFE: f64 = 3.0;
 /// The least weight of one sample in the smoothed queueing delay.
 const MIN_SAMPLE_WEIGHT: f64 = 0.125;
 /// The seconds after which earlier samples have lost half of their weight.
 const SAMPLE_HALF_LIFE: f64 = 0.5;
 /// The longest timer in seconds. Its lateness is a sample, so a node without traffic notices that load has changed.
-const MAX_TIMER: f64 = 2.0;
+const MAX_TIMER: f64 = 1.0;
 /// The lateness of a timer that does not count as queueing.
 const TIMER_SLACK: Duration = Duration::from_millis(3);
 /// The largest delay that counts, in seconds.
@@ -38,8 +38,8 @@ pub struct Clock {
     link_sample_count: f64,
     /// In seconds.
     queueing_delay: f64,
-    /// The weighted delay that neighbours have reported, in seconds.
-    peer_delay: f64,
+    /// The recent peak of the queueing delay of this node and of overloaded neighbours, in seconds.
+    peak_delay: f64,
     sampled_at: Time,
     timeout: Option<Time>,
 }
@@ -58,9 +58,9 @@ impl Clock {
         self.get_queueing_delay()
     }
 
-    /// Takes the queueing delay of an overloaded neighbour, which this node's searches add to.
+    /// Takes a queueing delay that this node's searches add to: its own, or that of an overloaded neighbour.
     pub fn handle_congestion(&mut self, delay: Duration) {
-        self.peer_delay = self.peer_delay.max(delay.as_secs_f64().min(MAX_DELAY) * PEER_WEIGHT);
+        self.peak_delay = self.peak_delay.max(delay.as_secs_f64()).min(MAX_PEAK_DELAY);
     }
 
     pub fn get_queueing_delay(&self) -> Duration {
@@ -82,14 +82,18 @@ impl Clock {
             let elapsed = (now - self.now).as_secs_f64();
             // The first update covers the time since 1970, which would cost the tick count its precision.
             self.ticks += elapsed.min(3600.0) / self.get_tick();
-            self.peer_delay *= (-elapsed / PEER_HALF_LIFE).exp2();
+            self.peak_delay *= (-elapsed / PEAK_HALF_LIFE).exp2();
             self.now = now;
         }
         self.ticks
     }
 
-    /// Sets the timer for an event that is due at `tick`. It may fire early, because the length of a tick changes.
+    /// Sets the timer for a search that is due at `tick`. It may fire early, because the length of a tick changes.
     pub fn set_timer(&mut self, tick: Option<f64>) {
+        if tick.is_none() {
+            // The load of planning says nothing about the searches that follow it.
+            self.peak_delay = self.peak_delay.min(self.queueing_delay);
+        }
         let seconds = tick.map(|tick| (tick - self.ticks).max(0.0) * self.get_tick());
         self.timeout = seconds.map(|seconds| self.now + Duration::from_secs_f64(seconds.min(MAX_TIMER) + MIN_TICK));
     }
@@ -102,11 +106,11 @@ impl Clock {
         let age = (now - std::mem::replace(&mut self.sampled_at, now)).as_secs_f64();
         let weight = (1.0 - (-age / SAMPLE_HALF_LIFE).exp2()).max(MIN_SAMPLE_WEIGHT);
         self.queueing_delay += (delay.as_secs_f64().min(MAX_DELAY) - self.queueing_delay) * weight;
+        self.handle_congestion(self.get_queueing_delay());
     }
 
     fn get_tick(&self) -> f64 {
-        self.link_delay.max(MIN_TICK)
-            + (self.queueing_delay.max(self.peer_delay).powi(2) / QUEUEING_UNIT).min(MAX_QUEUEING_TICK)
+        self.link_delay.max(MIN_TICK) + self.peak_delay.powi(2) / QUEUEING_UNIT
     }
 }
 

@@ -17,7 +17,7 @@ use crate::Amount;
 /// The ticks in which the threshold halves. About five halvings clear 90% of a backlog.
 const THRESHOLD_HALF_LIFE: f64 = 100.0;
 /// The halvings by which the threshold starts below newly available plan.
-const THRESHOLD_OFFSET: f64 = 1.0;
+const THRESHOLD_OFFSET: f64 = 2.0;
 /// How far one probe moves the threshold toward its floor.
 const PROBE_WEIGHT: f64 = 0.2;
 /// A probe counts as this many halvings above its floor, divided by its search's budget. So frequent searches hold the
@@ -28,7 +28,7 @@ const BASE_HEADROOM: f64 = 5.0;
 /// The search rate grows with this power of the capacity over the threshold.
 const RATE_EXPONENT: f64 = 2.0;
 /// The search rate stops growing when the capacity is this many halvings above the threshold.
-const MAX_HEADROOM: f64 = 7.0;
+const MAX_HEADROOM: f64 = 5.5;
 /// How far one claim moves the learned budget and loop length toward its own.
 const CLAIM_WEIGHT: f64 = 0.3;
 const INITIAL_BUDGET: f64 = 256.0;
