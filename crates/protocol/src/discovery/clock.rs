@@ -9,9 +9,11 @@ const MIN_TICK: f64 = 0.004;
 /// The queueing delay in seconds that adds its own length to a tick. Twice that delay adds four times as much.
 const QUEUEING_UNIT: f64 = 0.0015;
 /// The highest peak delay in seconds, which limits how far load or a lying neighbour can slow the clock.
-const MAX_PEAK_DELAY: f64 = 0.04;
+const MAX_PEAK_DELAY: f64 = 0.028;
 /// Above this queueing delay in seconds, a node drops a growing share of all searches.
 const SHEDDING_DELAY: f64 = 0.025;
+/// A node takes part in one search in this interval at any delay, which may have another cause than searches.
+const ADMISSION_INTERVAL: Duration = Duration::from_secs(1);
 /// The seconds in which the peak delay halves. Queues fill and drain quickly, and a tick that followed them down would
 /// start too many searches in between.
 const PEAK_HALF_LIFE: f64 = 3.0;
@@ -41,6 +43,7 @@ pub struct Clock {
     /// The recent peak of the queueing delay of this node and of overloaded neighbours, in seconds.
     peak_delay: f64,
     sampled_at: Time,
+    admitted_at: Time,
     timeout: Option<Time>,
 }
 
@@ -60,7 +63,7 @@ impl Clock {
 
     /// Takes a queueing delay that this node's searches add to: its own, or that of an overloaded neighbour.
     pub fn handle_congestion(&mut self, delay: Duration) {
-        self.peak_delay = self.peak_delay.max(delay.as_secs_f64()).min(MAX_PEAK_DELAY);
+        self.peak_delay = self.peak_delay.max(self.subtract_jitter(delay.as_secs_f64())).min(MAX_PEAK_DELAY);
     }
 
     pub fn get_queueing_delay(&self) -> Duration {
@@ -69,8 +72,14 @@ impl Clock {
 
     /// Returns whether this node has the time to take part in a search. Overloaded nodes drop the same searches, so
     /// that the others keep their whole trees.
-    pub fn admits_search(&self, search_id: u64) -> bool {
-        search_id as f64 / u64::MAX as f64 * self.queueing_delay.powi(2) <= SHEDDING_DELAY.powi(2)
+    pub fn admit_search(&mut self, search_id: u64) -> bool {
+        let delay = self.subtract_jitter(self.queueing_delay);
+        let is_idle = self.now - self.admitted_at >= ADMISSION_INTERVAL;
+        let is_admitted = is_idle || search_id as f64 / u64::MAX as f64 * delay.powi(2) <= SHEDDING_DELAY.powi(2);
+        if is_admitted {
+            self.admitted_at = self.now;
+        }
+        is_admitted
     }
 
     /// Moves the clock to `now`, and returns the tick count.
@@ -109,6 +118,11 @@ impl Clock {
         self.handle_congestion(self.get_queueing_delay());
     }
 
+    /// Returns the part of `delay` that the ordinary jitter of this node's links does not explain.
+    fn subtract_jitter(&self, delay: f64) -> f64 {
+        (delay - self.link_delay / 3.0).max(0.0)
+    }
+
     fn get_tick(&self) -> f64 {
         self.link_delay.max(MIN_TICK) + self.peak_delay.powi(2) / QUEUEING_UNIT
     }
@@ -132,7 +146,7 @@ mod tests {
         clock.handle_round_trip(Duration::from_millis(20));
         assert_eq!(count_ticks(&mut clock, START), 10.0);
         let later = START + Duration::from_secs(60);
-        clock.handle_queueing_delay(later, Duration::from_millis(10));
+        clock.handle_queueing_delay(later, Duration::from_millis(15));
         assert!(count_ticks(&mut clock, later) <= 2.0);
     }
 
@@ -141,8 +155,8 @@ mod tests {
         let mut clock = Clock::default();
         let tick = clock.update(START);
         clock.set_timer(Some(tick + 100.0));
-        assert!(clock.admits_search(u64::MAX));
+        assert!(clock.admit_search(u64::MAX));
         clock.update(clock.poll_timeout().expect("the timer is set") + Duration::from_millis(200));
-        assert!(!clock.admits_search(u64::MAX / 2) && clock.admits_search(u64::MAX / 100));
+        assert!(clock.admit_search(u64::MAX / 100) && !clock.admit_search(u64::MAX / 2));
     }
 }

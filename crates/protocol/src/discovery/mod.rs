@@ -162,14 +162,15 @@ impl Discovery {
         let Self { clock, edges, claims, search } = self;
         match message {
             DiscoveryMessage::Plan(message) => edges.planner.handle_message(link, message),
-            DiscoveryMessage::Probe(probe) if !clock.admits_search(probe.terms.search_id) => {
-                if edges.admit_probe(now, link, 0) {
+            DiscoveryMessage::Probe(probe) => {
+                if search.has_trail(probe.terms.search_id) || clock.admit_search(probe.terms.search_id) {
+                    search.handle_probe(now, edges, claims, link, probe);
+                } else if edges.admit_probe(now, link, 0) {
                     edges.send(link, DiscoveryMessage::Congestion(clock.get_queueing_delay()));
                 }
             }
             DiscoveryMessage::Congestion(delay) => clock.handle_congestion(delay),
             DiscoveryMessage::DeadEnd(dead_end) => search.handle_dead_end(now, edges, link, dead_end),
-            DiscoveryMessage::Probe(probe) => search.handle_probe(now, edges, claims, link, probe),
             DiscoveryMessage::Match(found) => search.handle_match(now, edges, claims, link, found),
             DiscoveryMessage::Claim(found) => search.handle_claim(now, edges, claims, link, found),
             DiscoveryMessage::Release(claim_id) => claims.handle_release(now, edges, link, claim_id),
@@ -198,7 +199,7 @@ impl Discovery {
         self.claims.expire(now, &mut self.edges);
         self.edges.planner.advance(now);
         self.update_search(now);
-        self.search.advance(&mut self.edges, &self.clock);
+        self.search.advance(&mut self.edges, &mut self.clock);
         self.clock.set_timer(self.search.origin.get_due_tick());
     }
 

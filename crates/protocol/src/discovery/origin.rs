@@ -116,6 +116,8 @@ impl Origin {
         if is_winner {
             self.rival = (probe.terms.search_id, self.tick + 2.0 * f64::from(probe.hop_count));
             self.pause(4.0 * f64::from(probe.hop_count));
+            // The search stands in for this node's own, so that all nodes on too long a cycle give up together.
+            self.count_attempt(probe.terms.floor);
         }
         is_winner
     }
@@ -148,8 +150,11 @@ impl Origin {
         let width = edges.get_width();
         if let Some(growth) = edges.take_growth() {
             self.log_threshold = self.log_threshold.max(get_log(growth.min(width)) - THRESHOLD_OFFSET);
-            self.resume_tick = self.resume_tick.min(self.tick + SEARCH_TIMEOUT);
-            (self.failure_count, self.is_exhausted) = (0, false);
+            self.is_exhausted = false;
+            if growth + growth >= width {
+                self.resume_tick = self.resume_tick.min(self.tick + SEARCH_TIMEOUT);
+                self.failure_count = 0;
+            }
         }
         let headroom = get_log(edges.get_capacity()) - self.log_threshold;
         self.rate = if self.is_exhausted {
@@ -180,9 +185,13 @@ impl Origin {
             _ => (self.hop_count * BRANCH_BUDGET_RATIO).max(MIN_BRANCH_BUDGET) as u8,
         };
         self.pause(SEARCH_TIMEOUT * (1.0 + random.random::<f64>() * (failures.min(6.0).exp2() - 1.0)));
-        self.failure_count += 1;
-        self.is_exhausted = self.failure_count > MAX_FAILURES && floor == Amount(1);
+        self.count_attempt(floor);
         Terms { search_id: random.random(), floor, budget, branch_budget }
+    }
+
+    fn count_attempt(&mut self, floor: Amount) {
+        self.failure_count = self.failure_count.saturating_add(1);
+        self.is_exhausted = self.failure_count > MAX_FAILURES && floor == Amount(1);
     }
 
     fn yields(&self, search_id: u64) -> bool {

@@ -100,10 +100,15 @@ impl Search {
         }
     }
 
+    /// Returns whether this node already takes part in a search.
+    pub fn has_trail(&self, search_id: u64) -> bool {
+        self.trails.contains_key(&search_id)
+    }
+
     /// Starts a search if one is due.
-    pub fn advance(&mut self, edges: &mut Edges, clock: &Clock) {
+    pub fn advance(&mut self, edges: &mut Edges, clock: &mut Clock) {
         let terms = self.origin.poll_search(edges, &mut self.random);
-        let Some(terms) = terms.filter(|terms| clock.admits_search(terms.search_id)) else { return };
+        let Some(terms) = terms.filter(|terms| clock.admit_search(terms.search_id)) else { return };
         let budget = terms.budget;
         self.insert_trail(
             Probe { terms, role: Role::Creditor, width: Amount::MAX, budget, branch: 0, hop_count: 0 },
@@ -118,7 +123,7 @@ impl Search {
     pub fn handle_probe(&mut self, now: Time, edges: &mut Edges, claims: &mut Claims, link: LinkId, probe: Probe) {
         let width = probe.width.min(edges.get_available(link, probe.role.get_opposite()));
         let probe = Probe { width, ..probe };
-        if !probe.is_valid() || probe.hop_count == 0 || !edges.admit_probe(now, link, probe.budget) {
+        if !probe.is_valid() || !edges.admit_probe(now, link, probe.budget) {
             return;
         }
         let Some(trail) = self.trails.get(&probe.terms.search_id) else {

@@ -190,5 +190,7 @@ fn overloaded_node_reports_its_delay_instead_of_forwarding_a_probe() {
     let terms = Terms { search_id: u64::MAX / 2, floor: Amount(1), budget: 64, branch_budget: 6 };
     let probe = Probe { terms, role: Role::Debtor, width: Amount(1), budget: 8, branch: 0, hop_count: 1 };
     node.handle_message(now, link, DiscoveryMessage::Probe(probe));
+    assert_eq!(node.poll_output(), None, "the first search in an interval is admitted");
+    node.handle_message(now, link, DiscoveryMessage::Probe(probe));
     assert_eq!(node.poll_output(), Some(DiscoveryOutput::Send(link, DiscoveryMessage::Congestion(delay))));
 }
