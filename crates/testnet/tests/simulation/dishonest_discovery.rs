@@ -74,6 +74,19 @@ fn false_levels_cause_no_lasting_traffic() {
 }
 
 #[test]
+fn false_send_times_do_not_stop_other_loops() {
+    let mut simulation = start_lying(|message| vec![message]);
+    let backdate = |_, direction, _, frame: &mut Frame| {
+        if direction == Direction::Outgoing {
+            frame.sent_at = frame.sent_at - 3600 * SECOND;
+        }
+    };
+    simulation.set_interceptor(LIAR, Some(Box::new(backdate)));
+    simulation.run_for(REST_TIMEOUT);
+    assert_eq!(simulation.get_debt(3, 2), Amount::ZERO);
+}
+
+#[test]
 fn probe_flood_stays_within_a_quota() {
     const PROBES_PER_MESSAGE: u64 = 1000;
     let (mut template, mut search_id) = (None, 0u64);

@@ -44,10 +44,14 @@ pub fn compute_optimum(simulation: &Simulation) -> Amount {
 
 /// Checks the `history` of a silent network, and the state of its nodes.
 pub fn check_at_rest(simulation: &Simulation, history: &HistoryReport) -> anyhow::Result<()> {
+    ensure!(
+        simulation.is_idle(),
+        "silence: a node still has a timer or sends frames; {:?}",
+        history.violations.first()
+    );
     if let Some(violation) = history.violations.first() {
         bail!("{violation}");
     }
-    ensure!(simulation.is_idle(), "silence: a node still has a timer or sends frames");
     for (firm, peer) in list_ends(simulation) {
         check_end(simulation, firm, peer)?;
     }
