@@ -1,0 +1,40 @@
+# The baseline
+
+Commit 711abf9 is the first that does the whole job on real processes. Later versions are measured against it.
+
+## 1,000 processes on a busy machine
+
+One run each of a release build on a 32-core VM that was shared with builds and other test networks. The load column is
+the one-minute load average just before the run. The times show that load as much as the code, and are no basis for a
+comparison. They come from polls, which lag by up to a second.
+
+```sh
+sinbrook testnet generate SHAPE --firms 1000 --seed 1 --output-directory workload  # live: --live-rate 40 --live-seconds 20
+sinbrook testnet run workload --directory network --report report.json --timeout-seconds 120
+```
+
+| Backlog | Load | Score | To 90% (s) | To 99% (s) | Messages per trustline to 90% | Lifts (mean hops) | Aborted | Silent after (s) |
+|---|---|---|---|---|---|---|---|---|
+| uniform | 72 | 99.88% | 8.1 | 13.1 | 146 | 4,781 (17.2) | 0 | 29.9 |
+| hubs | 325 | 99.78% | 14.4 | 23.7 | 214 | 6,011 (16.2) | 133 | 47.4 |
+| tiers | 547 | 99.83% | 12.1 | 15.3 | 116 | 2,221 (15.9) | 0 | 20.1 |
+| regions | 640 | 99.83% | 25.4 | 35.4 | 361 | 5,952 (17.5) | 1,008 | 63.1 |
+| long-loops | 382 | 79.35% | not reached | not reached | not reached | 3,487 (16.0) | 25,033 | not reached |
+| deep | 680 | 100.00% | 4.8 | 5.0 | 17 | 15 (4.3) | 0 | 5.8 |
+| deep-backward | 225 | 100.00% | 14.1 | 18.9 | 248 | 1,316 (38.3) | 0 | 27.9 |
+
+| Backlog and live | Load | Live score | Hindsight | To 90% (s) | Invoice p50 / p99 (ms) | Lifts (mean hops) | Aborted | Silent after (s) |
+|---|---|---|---|---|---|---|---|---|
+| uniform | 114 | 99.68% | 99.48% | 11.1 | 6 / 175 | 5,212 (19.7) | 1 | 48.1 |
+| hubs | 5082 | 99.55% | 99.42% | 11.8 | 8 / 252 | 5,511 (18.8) | 0 | 60.1 |
+| tiers | 747 | 99.59% | 99.24% | 10.8 | 30 / 620 | 2,484 (18.6) | 1 | 35.0 |
+| regions | 185 | 94.24% | 98.84% | 114.5 | 528 / 2731 | 6,409 (10.8) | 12,255 | not reached |
+| long-loops | 451 | 100.00% | 99.38% | 51.4 | 137 / 599 | 8,145 (18.1) | 2,179 | not reached |
+| deep | 858 | 100.00% | 99.21% | 0.2 | 8 / 586 | 18 (4.1) | 0 | 0.2 |
+| deep-backward | 107 | 100.00% | 100.00% | 14.1 | 36 / 699 | 1,669 (39.2) | 0 | 32.9 |
+P1 to P4 held in all 14 runs, and no invoice was refused. An ordinary node had at most 3.9 MB of private memory. Each
+network that fell silent then sent no message and used no CPU time in the 2 s observed.
+
+Two runs missed their target when they were cut off after 120 s: the `long-loops` backlog (99%) and the live `regions`
+run (95%). In both, most lifts aborted. This version collapses when the CPU is short. Neither run was repeated. An earlier
+live `regions` run is left out, because its data directories were deleted by mistake while it ran.
