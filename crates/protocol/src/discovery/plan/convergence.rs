@@ -8,7 +8,7 @@ use super::pace::get_next_multiple;
 use crate::{Amount, Time};
 
 /// Excess delays a node's lifts if it is above this share of the node's planned payables.
-const SIGNIFICANT_PERCENT: i128 = 6;
+const SIGNIFICANT_PERCENT: i128 = 3;
 /// The same in a graph of long loops, where each unit of excess stands for more of the optimum.
 const SIGNIFICANT_DEEP_PERCENT: i128 = 1;
 /// The same for the excess of invoices, which must not keep a much larger plan from being lifted.

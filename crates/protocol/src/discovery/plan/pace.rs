@@ -9,16 +9,20 @@ use crate::Time;
 
 const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(2);
 /// A message on every link is followed by this multiple of the queueing delay, which keeps that delay short.
-const QUEUEING_GAIN: u32 = 16;
+const QUEUEING_GAIN: u32 = 3;
+/// The multiple grows by one for each such queueing delay. A fixed one is too slow on a fast host or floods a slow one.
+const DELAY_PER_GAIN: Duration = Duration::from_millis(5);
 const MAX_CONGESTION_PAUSE: Duration = Duration::from_millis(1500);
+/// A node with fewer links pauses as if it had this many.
 const MIN_PACED_LINK_COUNT: u32 = 8;
 /// The pause for each message of a round: twice its CPU time, which leaves a hub half of its core.
 const PAUSE_PER_MESSAGE: Duration = Duration::from_micros(60);
 /// The plan has converged after no significant activity for this many hops, and more for old excess.
-const QUIET_HOP_COUNT: u32 = 8;
-const AGE_PER_QUIET_HOP: u32 = 6;
+const QUIET_HOP_COUNT: u32 = 12;
+const AGE_PER_QUIET_HOP: u32 = 4;
 const MAX_QUIET_HOP_COUNT: u32 = 64;
-const MAX_QUIET_TIME: Duration = Duration::from_secs(4);
+/// A node that hears nothing gets no samples, and assumes that congestion decays with this time constant.
+const CONGESTION_TIME_CONSTANT: Duration = Duration::from_millis(400);
 /// A pause in activity that is longer ends a period of activity.
 const MAX_ACTIVITY_GAP: Duration = Duration::from_secs(32);
 /// The highest round trip or queueing delay that is taken into account.
@@ -39,7 +43,7 @@ pub struct Pacer {
     round_trip: Option<Duration>,
     queueing_delay: Duration,
     next_round_at: Time,
-    /// The smoothed pause after this node's rounds.
+    /// The smoothed part of the pauses after this node's rounds that is due to load.
     mean_pause: Duration,
     active_since: Time,
     last_active_at: Time,
@@ -60,18 +64,22 @@ impl Pacer {
         self.queueing_delay = delay.min(MAX_DELAY);
     }
 
-    fn get_transit_time(&self) -> Duration {
-        self.round_trip.unwrap_or_default() / 2 + self.queueing_delay
+    /// Returns the pause between rounds without load. Near one transit time, a round merges most neighbours' answers.
+    fn get_round_interval(&self) -> Duration {
+        MIN_ROUND_INTERVAL + self.round_trip.unwrap_or_default() * 2 / 5
     }
 
-    /// Returns the pause after a message on every link that keeps the queues short.
+    /// Returns the pause after a message on every link.
     fn get_congestion_pause(&self) -> Duration {
-        (self.queueing_delay * QUEUEING_GAIN).min(MAX_CONGESTION_PAUSE)
+        let gain = f64::from(QUEUEING_GAIN) + self.queueing_delay.div_duration_f64(DELAY_PER_GAIN);
+        self.queueing_delay.mul_f64(gain).min(MAX_CONGESTION_PAUSE)
     }
 
-    /// Returns the time in which a change reaches a neighbour and is passed on.
-    pub fn get_hop_time(&self) -> Duration {
-        self.mean_pause + self.get_transit_time()
+    /// Returns the time in which a change travels `hop_count` hops.
+    pub fn get_travel_time(&self, hop_count: u32) -> Duration {
+        let idle_time = (self.get_round_interval() + self.round_trip.unwrap_or_default() / 2) * hop_count;
+        let load_time = (self.mean_pause + self.queueing_delay) * hop_count;
+        idle_time + CONGESTION_TIME_CONSTANT.mul_f64(load_time.div_duration_f64(CONGESTION_TIME_CONSTANT).ln_1p())
     }
 
     pub fn get_next_round_time(&self) -> Time {
@@ -83,14 +91,13 @@ impl Pacer {
         self.next_round_at = now + self.get_congestion_pause().mul_f64(fraction);
     }
 
-    /// Starts the pause after a round. Near one transit time, the next round merges the answers of most neighbours.
+    /// Starts the pause after a round.
     pub fn finish_round(&mut self, now: Time, message_count: u32, link_count: u32) {
         if message_count > 0 {
-            let pause = MIN_ROUND_INTERVAL
-                + self.round_trip.unwrap_or_default() * 2 / 5
-                + PAUSE_PER_MESSAGE * message_count
-                + self.get_congestion_pause() * message_count / link_count.max(MIN_PACED_LINK_COUNT);
-            self.next_round_at = now + pause;
+            let pause_per_message =
+                PAUSE_PER_MESSAGE + self.get_congestion_pause() / link_count.max(MIN_PACED_LINK_COUNT);
+            let pause = pause_per_message * message_count;
+            self.next_round_at = now + self.get_round_interval() + pause;
             self.mean_pause = (self.mean_pause + pause) / 2;
         }
     }
@@ -112,7 +119,7 @@ impl Pacer {
         }
         self.last_active_at = now;
         let hop_count = (QUIET_HOP_COUNT + u32::from(age) / AGE_PER_QUIET_HOP).min(MAX_QUIET_HOP_COUNT);
-        let quiet_time = (self.get_hop_time() * hop_count).min(MAX_QUIET_TIME);
+        let quiet_time = self.get_travel_time(hop_count);
         self.converges_at = self.converges_at.max(Some(now + quiet_time));
     }
 
@@ -124,7 +131,7 @@ impl Pacer {
 
     /// Postpones convergence until activity that starts at `time` would have been heard of.
     pub fn hold_until(&mut self, time: Time) {
-        self.converges_at = self.converges_at.max(Some(time + self.get_hop_time() * QUIET_HOP_COUNT * 2));
+        self.converges_at = self.converges_at.max(Some(time + self.get_travel_time(QUIET_HOP_COUNT)));
     }
 
     /// Returns whether `activity` is due to be passed on, and notes that it is. It is repeated three times in each wait.

@@ -38,7 +38,7 @@ impl Planner {
     /// adds and drops edges, which doubles the messages.
     fn get_planning_time(&self, changed_at: Time) -> Time {
         let timeout = if self.awaited_label_count > 0 { NEIGHBOUR_TIMEOUT } else { Duration::ZERO };
-        changed_at + self.pacer.get_hop_time() * STABLE_LABEL_HOP_COUNT + timeout
+        changed_at + self.pacer.get_travel_time(STABLE_LABEL_HOP_COUNT) + timeout
     }
 
     pub(super) fn run_round(&mut self, now: Time) {
