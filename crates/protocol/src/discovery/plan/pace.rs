@@ -22,7 +22,7 @@ const QUIET_HOP_COUNT: u32 = 12;
 const AGE_PER_QUIET_HOP: u32 = 4;
 const MAX_QUIET_HOP_COUNT: u32 = 64;
 /// A node that hears nothing gets no samples, and assumes that congestion decays with this time constant.
-const CONGESTION_TIME_CONSTANT: Duration = Duration::from_millis(400);
+const CONGESTION_TIME_CONSTANT: Duration = Duration::from_millis(300);
 /// A pause in activity that is longer ends a period of activity.
 const MAX_ACTIVITY_GAP: Duration = Duration::from_secs(32);
 /// The highest round trip or queueing delay that is taken into account.
@@ -61,7 +61,8 @@ impl Pacer {
     }
 
     pub fn set_queueing_delay(&mut self, delay: Duration) {
-        self.queueing_delay = delay.min(MAX_DELAY);
+        // Long links have jitter, which slower rounds would not remove.
+        self.queueing_delay = delay.min(MAX_DELAY).saturating_sub(self.round_trip.unwrap_or_default() / 4);
     }
 
     /// Returns the pause between rounds without load. Near one transit time, a round merges most neighbours' answers.
@@ -77,7 +78,7 @@ impl Pacer {
 
     /// Returns the time in which a change travels `hop_count` hops.
     pub fn get_travel_time(&self, hop_count: u32) -> Duration {
-        let idle_time = (self.get_round_interval() + self.round_trip.unwrap_or_default() / 2) * hop_count;
+        let idle_time = (self.get_round_interval() + self.round_trip.unwrap_or_default() * 3 / 4) * hop_count;
         let load_time = (self.mean_pause + self.queueing_delay) * hop_count;
         idle_time + CONGESTION_TIME_CONSTANT.mul_f64(load_time.div_duration_f64(CONGESTION_TIME_CONSTANT).ln_1p())
     }
