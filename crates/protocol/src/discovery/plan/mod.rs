@@ -1,10 +1,10 @@
 //! Pruning and planning: neighbours agree on a circulation that is close to the maximum.
 //!
-//! This is distributed push-relabel. Each edge has a plan between zero and its debt, and each node has a level. A node's
-//! *excess* is its planned receivables minus its planned payables. It pushes excess to the neighbours with the lowest
-//! levels, by planning more of a payable or less of a receivable. When no excess is left, the plan is a circulation.
+//! This is distributed push-relabel. Each edge has a plan between zero and its debt, and each node has a level. A
+//! node's *excess* is its planned receivables minus its planned payables. It pushes excess toward the lowest levels, by
+//! planning more of a payable or less of a receivable. When no excess is left, the plan is a circulation.
 //!
-//! Inputs only record changes. The work is done in paced [rounds](round), each of which sends at most one message on
+//! Inputs only record changes. The work is done in paced rounds, each of which sends at most one message on
 //! each link.
 
 mod activity;
@@ -289,7 +289,7 @@ impl Planner {
         if self.get_round_time().is_some_and(|round_at| round_at <= now) {
             self.run_round(now);
         }
-        if self.stage == Stage::Planning {
+        if self.may_converge() {
             self.pacer.advance(now);
         }
         if was_converged != self.pacer.get_convergence_time().is_none() {
@@ -307,8 +307,12 @@ impl Planner {
     /// Returns when [`Planner::advance`] is due without further input.
     pub fn poll_timeout(&self) -> Option<Time> {
         let batch_at = self.batch.as_ref().map(|(batch_at, _)| *batch_at);
-        let converges_at = self.pacer.get_convergence_time().filter(|_| self.stage == Stage::Planning);
+        let converges_at = self.pacer.get_convergence_time().filter(|_| self.may_converge());
         [self.get_round_time(), batch_at, converges_at].into_iter().flatten().min()
+    }
+
+    fn may_converge(&self) -> bool {
+        self.stage == Stage::Planning || self.pacer.is_overdue()
     }
 
     fn is_deep(&self) -> bool {

@@ -1,4 +1,4 @@
-//! The planner's timing: when to run a round, when to admit new debt, and when the plan counts as converged.
+//! The planner's timing: when to run a round, and when the plan counts as converged.
 //!
 //! Every wait is a multiple of the measured time of one hop, so it shrinks on a fast network and grows under load.
 
@@ -135,7 +135,7 @@ impl Pacer {
         self.converges_at = self.converges_at.max(Some(time + self.get_travel_time(QUIET_HOP_COUNT)));
     }
 
-    /// Returns whether `activity` is due to be passed on, and notes that it is. It is repeated three times in each wait.
+    /// Returns whether `activity` is due to be passed on, and notes that it is. It recurs three times in a wait.
     pub fn start_warning(&mut self, now: Time, activity: Activity) -> bool {
         let is_due = now > self.warning.1 || activity.is_much_larger(self.warning.0);
         if is_due {
@@ -144,10 +144,15 @@ impl Pacer {
         is_due
     }
 
+    /// Returns whether activity has lasted so long that the next lift window applies.
+    pub fn is_overdue(&self) -> bool {
+        self.last_active_at - self.active_since > MAX_ACTIVE_DURATION
+    }
+
     /// Returns when the plan will count as converged, or `None` if it does.
     pub fn get_convergence_time(&self) -> Option<Time> {
         let converges_at = self.converges_at?;
-        if self.last_active_at - self.active_since <= MAX_ACTIVE_DURATION {
+        if !self.is_overdue() {
             return Some(converges_at);
         }
         let earliest = self.last_active_at + LIFT_WINDOW_LEAD - LIFT_WINDOW_DURATION;

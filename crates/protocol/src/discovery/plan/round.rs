@@ -12,7 +12,7 @@ use crate::{Amount, LinkId, Time};
 
 /// The longest wait for links that are not yet up, and for a neighbour's labels.
 pub const NEIGHBOUR_TIMEOUT: Duration = Duration::from_secs(3);
-/// The number of hops for which labels must be stable before planning goes on.
+/// The number of hops for which labels must be stable before they prune.
 const STABLE_LABEL_HOP_COUNT: u32 = 3;
 /// A target is passed on when it exceeds the last request by this many steps.
 const MIN_REQUEST_STEP_COUNT: i64 = 4;
@@ -29,14 +29,14 @@ impl Planner {
             Stage::Idle => None,
             Stage::Starting { deadline } if self.edge_count < self.link_count => Some(deadline),
             _ if self.has_input || !self.outbox.is_empty() => Some(next_round_at),
-            Stage::Pruning { changed_at } => Some(self.get_planning_time(changed_at).max(next_round_at)),
+            Stage::Pruning { changed_at } => Some(self.get_stable_time(changed_at).max(next_round_at)),
             _ => self.is_parked.then(|| self.lifted.get_end_time().max(next_round_at)),
         }
     }
 
     /// Returns when labels that last changed at `changed_at` count as final. Pruning by labels that still change
     /// adds and drops edges, which doubles the messages.
-    fn get_planning_time(&self, changed_at: Time) -> Time {
+    fn get_stable_time(&self, changed_at: Time) -> Time {
         let timeout = if self.awaited_label_count > 0 { NEIGHBOUR_TIMEOUT } else { Duration::ZERO };
         changed_at + self.pacer.get_travel_time(STABLE_LABEL_HOP_COUNT) + timeout
     }
@@ -76,7 +76,7 @@ impl Planner {
         }
         let Stage::Pruning { changed_at } = self.stage else { return };
         self.pacer.record_activity(now, 0);
-        if now >= self.get_planning_time(changed_at) {
+        if now >= self.get_stable_time(changed_at) {
             self.stage = Stage::Planning;
             self.list_links().for_each(|link| self.update_edge(link, |_| {}));
             if self.is_deep() {
@@ -94,7 +94,7 @@ impl Planner {
         }
     }
 
-    /// Pushes every residual that the level forces, then the excess at the lowest level that takes it, unless `may_park`.
+    /// Pushes every residual that the level forces. Unless `may_park`, it then pushes the excess at the lowest level.
     fn discharge(&mut self, may_park: bool) -> Activity {
         let mut total = Amount::ZERO;
         while let Some(&(residual, link)) = self.residuals.first() {
