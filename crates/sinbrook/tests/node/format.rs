@@ -5,7 +5,6 @@ use std::fs;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use sinbrook_node::backup::restore_backup;
 use sinbrook_node::store::{FORMAT_VERSION, Reader, Store};
 use sinbrook_protocol::lift::{Split, SplitEdge};
 use sinbrook_protocol::storage::{Write, WriteBatch};
@@ -31,8 +30,8 @@ fn opens_every_released_format_whole() {
     for version in 1..=FORMAT_VERSION {
         let mut mill = TestNode::create("Mill");
         fs::remove_dir_all(&mill.data_directory).unwrap();
-        assert_eq!(restore_backup(get_fixture_path(version).as_ref(), &mill.data_directory).unwrap().name, "Mill");
-        assert!(!Store::open(&mill.data_directory).unwrap().load_snapshot().unwrap().lifts.is_empty());
+        mill.run_json(&["restore", &get_fixture_path(version)]);
+        assert!(!Reader::open(&mill.data_directory).unwrap().read_snapshot().unwrap().lifts.is_empty());
         // The fixture's ports may be taken. Its peers have no address, so the node dials nobody.
         mill.config.save(&mill.data_directory).unwrap();
         mill.start();
