@@ -83,7 +83,7 @@ impl Claims {
         let lifetime = get_lifetime(hop_count, round_trip.saturating_add(4 * self.queueing_delay));
         self.renew(now, claim_id, lifetime).edges = links.map(|link| Some(ClaimedEdge { link, amount, stage: None }));
         for (link, role) in links.into_iter().zip(ROLES) {
-            edges.adjust_claimed(now, link, role, amount, 1);
+            edges.adjust_claimed(link, role, amount, 1);
         }
     }
 
@@ -100,7 +100,7 @@ impl Claims {
         if stage == ReservationStage::Reserved {
             // A reservation without a claim will be aborted soon, and must not disturb the plan until then either.
             self.renew(now, claim_id, get_lifetime(0, Duration::ZERO)).edges[role as usize].get_or_insert_with(|| {
-                edges.adjust_claimed(now, link, role, Amount::ZERO, 1);
+                edges.adjust_claimed(link, role, Amount::ZERO, 1);
                 ClaimedEdge { link, amount: Amount::ZERO, stage: None }
             });
         }
@@ -108,39 +108,39 @@ impl Claims {
         let old_offset = claim.get_excess_offset();
         let Some(edge) = claim.edges[role as usize].as_mut().filter(|edge| edge.link == link) else { return };
         if edge.stage.is_none() {
-            edges.adjust_claimed(now, link, role, -edge.amount, 0);
+            edges.adjust_claimed(link, role, -edge.amount, 0);
         }
         *edge = ClaimedEdge { link, amount, stage: Some(stage) };
         edges.planner.adjust_excess(claim.get_excess_offset() - old_offset);
         if !claim.has_open_reservation() {
-            self.remove(now, edges, claim_id, None);
+            self.remove(edges, claim_id, None);
         }
     }
 
     /// Takes a neighbour's release of the edge that it shares with this node.
-    pub fn handle_release(&mut self, now: Time, edges: &mut Edges, link: LinkId, claim_id: ClaimId) {
+    pub fn handle_release(&mut self, edges: &mut Edges, link: LinkId, claim_id: ClaimId) {
         if ROLES.iter().any(|&role| self.get_held(claim_id, role).is_some_and(|held| held.0 == link)) {
-            self.release_except(now, edges, claim_id, Some(link));
+            self.release_except(edges, claim_id, Some(link));
         }
     }
 
     /// Frees the edges of a claim that are not reserved, and tells the neighbours on them.
-    pub fn release(&mut self, now: Time, edges: &mut Edges, claim_id: ClaimId) {
-        self.release_except(now, edges, claim_id, None);
+    pub fn release(&mut self, edges: &mut Edges, claim_id: ClaimId) {
+        self.release_except(edges, claim_id, None);
     }
 
     /// Removes the claims on `link`, whose remaining events belong to an epoch that has ended.
-    pub fn handle_link_down(&mut self, now: Time, edges: &mut Edges, link: LinkId) {
+    pub fn handle_link_down(&mut self, edges: &mut Edges, link: LinkId) {
         let uses_link = |claim: &Claim| claim.edges.iter().flatten().any(|edge| edge.link == link);
         let claim_ids: Vec<_> = self.claims.iter().filter(|(_, claim)| uses_link(claim)).map(|(&id, _)| id).collect();
         for claim_id in claim_ids {
-            self.remove(now, edges, claim_id, Some(link));
+            self.remove(edges, claim_id, Some(link));
         }
     }
 
     pub fn expire(&mut self, now: Time, edges: &mut Edges) {
         while let Some(&(_, claim_id)) = self.expiries.first().filter(|expiry| expiry.0 <= now) {
-            self.remove(now, edges, claim_id, None);
+            self.remove(edges, claim_id, None);
         }
     }
 
@@ -157,33 +157,33 @@ impl Claims {
         claim
     }
 
-    fn release_except(&mut self, now: Time, edges: &mut Edges, claim_id: ClaimId, informed_link: Option<LinkId>) {
+    fn release_except(&mut self, edges: &mut Edges, claim_id: ClaimId, informed_link: Option<LinkId>) {
         let Some(claim) = self.claims.get_mut(&claim_id) else { return };
         if claim.has_open_reservation() {
-            free_held_edges(now, edges, claim_id, claim, informed_link);
+            free_held_edges(edges, claim_id, claim, informed_link);
         } else {
-            self.remove(now, edges, claim_id, informed_link);
+            self.remove(edges, claim_id, informed_link);
         }
     }
 
-    fn remove(&mut self, now: Time, edges: &mut Edges, claim_id: ClaimId, informed_link: Option<LinkId>) {
+    fn remove(&mut self, edges: &mut Edges, claim_id: ClaimId, informed_link: Option<LinkId>) {
         let Some(mut claim) = self.claims.remove(&claim_id) else { return };
         self.expiries.remove(&(claim.expires_at, claim_id));
-        free_held_edges(now, edges, claim_id, &mut claim, informed_link);
+        free_held_edges(edges, claim_id, &mut claim, informed_link);
         edges.planner.adjust_excess(-claim.get_excess_offset());
         for (edge, role) in claim.edges.into_iter().zip(ROLES) {
             if let Some(edge) = edge {
-                edges.adjust_claimed(now, edge.link, role, Amount::ZERO, -1);
+                edges.adjust_claimed(edge.link, role, Amount::ZERO, -1);
             }
         }
     }
 }
 
 /// Frees the unreserved edges of `claim`, and sends a release on each of them except `informed_link`.
-fn free_held_edges(now: Time, edges: &mut Edges, claim_id: ClaimId, claim: &mut Claim, informed_link: Option<LinkId>) {
+fn free_held_edges(edges: &mut Edges, claim_id: ClaimId, claim: &mut Claim, informed_link: Option<LinkId>) {
     for (slot, role) in claim.edges.iter_mut().zip(ROLES) {
         if let Some(edge) = slot.take_if(|edge| edge.stage.is_none()) {
-            edges.adjust_claimed(now, edge.link, role, -edge.amount, -1);
+            edges.adjust_claimed(edge.link, role, -edge.amount, -1);
             if Some(edge.link) != informed_link {
                 edges.send(edge.link, DiscoveryMessage::Release(claim_id));
             }

@@ -64,9 +64,9 @@ impl Edges {
         self.planner.handle_link_up(now, link, debts, round_trip);
     }
 
-    pub fn handle_link_down(&mut self, now: Time, link: LinkId) {
+    pub fn handle_link_down(&mut self, link: LinkId) {
         if self.is_up(link) {
-            self.planner.handle_link_down(now, link);
+            self.planner.handle_link_down(link);
             self.set_available(link, [Amount::ZERO; 2]);
             self.links[link.get_index()] = None;
         }
@@ -112,6 +112,11 @@ impl Edges {
         self.sorted[role as usize].last().map_or(Amount::ZERO, |edge| edge.0)
     }
 
+    /// Returns whether exactly one edge in each role has an available amount.
+    pub fn is_chain(&self) -> bool {
+        self.sorted.iter().all(|sorted| sorted.len() == 1)
+    }
+
     /// Returns the most that one loop through this node can carry.
     pub fn get_width(&self) -> Amount {
         self.get_widest(Role::Debtor).min(self.get_widest(Role::Creditor))
@@ -141,12 +146,12 @@ impl Edges {
     }
 
     /// Changes the claimed amount of an edge, and the number of claims on its link.
-    pub fn adjust_claimed(&mut self, now: Time, link: LinkId, role: Role, change: Amount, count_change: i8) {
+    pub fn adjust_claimed(&mut self, link: LinkId, role: Role, change: Amount, count_change: i8) {
         let Some(Some(state)) = self.links.get_mut(link.get_index()) else { return };
         state.claim_count = state.claim_count.saturating_add_signed(count_change);
         match role {
             Role::Debtor => state.claimed_payable += change,
-            Role::Creditor => self.planner.adjust_claimed(now, link, change),
+            Role::Creditor => self.planner.adjust_claimed(link, change),
         }
         self.refresh_link(link);
     }

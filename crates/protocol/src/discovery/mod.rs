@@ -130,9 +130,9 @@ impl Discovery {
     }
 
     /// Ends the epoch of `link`.
-    pub fn handle_link_down(&mut self, now: Time, link: LinkId) {
-        self.claims.handle_link_down(now, &mut self.edges, link);
-        self.edges.handle_link_down(now, link);
+    pub fn handle_link_down(&mut self, link: LinkId) {
+        self.claims.handle_link_down(&mut self.edges, link);
+        self.edges.handle_link_down(link);
     }
 
     /// Takes the debts of `link` after a log entry, and the reservation that the entry opened or settled.
@@ -173,7 +173,7 @@ impl Discovery {
             DiscoveryMessage::DeadEnd(dead_end) => search.handle_dead_end(now, edges, link, dead_end),
             DiscoveryMessage::Match(found) => search.handle_match(now, edges, claims, link, found),
             DiscoveryMessage::Claim(found) => search.handle_claim(now, edges, claims, link, found),
-            DiscoveryMessage::Release(claim_id) => claims.handle_release(now, edges, link, claim_id),
+            DiscoveryMessage::Release(claim_id) => claims.handle_release(edges, link, claim_id),
         }
     }
 
@@ -190,8 +190,8 @@ impl Discovery {
     }
 
     /// Takes the news that a downstream reservation for `claim_id` was refused or will not be offered.
-    pub fn handle_lift_refused(&mut self, now: Time, claim_id: ClaimId) {
-        self.claims.release(now, &mut self.edges, claim_id);
+    pub fn handle_lift_refused(&mut self, claim_id: ClaimId) {
+        self.claims.release(&mut self.edges, claim_id);
     }
 
     /// Does the work that inputs and timers have made due. The node calls it once after each batch of inputs.

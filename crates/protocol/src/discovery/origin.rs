@@ -27,10 +27,15 @@ const PROBE_BIAS: f64 = 30.0;
 const BASE_HEADROOM: f64 = 5.0;
 /// The search rate grows with this power of the capacity over the threshold.
 const RATE_EXPONENT: f64 = 2.0;
+/// The logarithm of the factor by which the search rate grows in one tick, as the threshold falls.
+const RATE_GROWTH: f64 = RATE_EXPONENT * LN_2 / THRESHOLD_HALF_LIFE;
+/// Keeps the rate finite after a long time without an update.
+const MAX_EXPONENT: f64 = 20.0;
 /// The search rate stops growing when the capacity is this many halvings above the threshold.
 const MAX_HEADROOM: f64 = 5.5;
 /// How far one claim moves the learned budget and loop length toward its own.
 const CLAIM_WEIGHT: f64 = 0.3;
+/// The budget before a node has seen a claim, and the least that it learns.
 const INITIAL_BUDGET: f64 = 256.0;
 const MIN_BUDGET: f64 = 32.0;
 /// The least budget of a branch, as a fraction of the learned loop length. It keeps a tree deep enough to close a loop.
@@ -38,9 +43,10 @@ const BRANCH_BUDGET_RATIO: f64 = 0.4;
 const MIN_BRANCH_BUDGET: f64 = 6.0;
 /// The ticks after which a search without a lift has failed. Each consecutive failure adds a longer pause.
 const SEARCH_TIMEOUT: f64 = 80.0;
+const MAX_BACKOFF_DOUBLINGS: f64 = 6.0;
 /// After this many consecutive failures, at least the last with the lowest floor, a node waits for its plan to change.
 const MAX_FAILURES: u32 = 10;
-/// A probe that has come this far is on a long chain, on which concurrent claims would block each other.
+/// Where a probe has come this far and has only one way on, concurrent claims would block each other.
 const LONG_PATH_HOPS: u8 = 32;
 
 /// The schedule of a node's own searches.
@@ -62,8 +68,9 @@ pub struct Origin {
     resume_tick: f64,
     /// The searches since the last progress. A search counts as failed until it starts a lift.
     failure_count: u32,
-    /// The highest id of the searches that have passed on a long path, and the tick until which lower ids yield to it.
+    /// The highest id of the searches that have passed on a long chain, and the tick until which lower ids yield to it.
     rival: (u64, f64),
+    /// The node has given up until its plan changes or a loop is found.
     is_exhausted: bool,
 }
 
@@ -96,20 +103,17 @@ impl Origin {
     pub fn update(&mut self, tick: f64) {
         let halvings = (tick - self.tick) / THRESHOLD_HALF_LIFE;
         let active_ticks = (tick - self.tick.max(self.resume_tick)).max(0.0);
-        let growth = RATE_EXPONENT * LN_2 / THRESHOLD_HALF_LIFE;
-        self.credit -= self.rate * (active_ticks * growth).min(20.0).exp_m1() / growth;
-        self.rate *= (RATE_EXPONENT * halvings).min(20.0).exp2();
+        self.credit -= self.rate * (active_ticks * RATE_GROWTH).min(MAX_EXPONENT).exp_m1() / RATE_GROWTH;
+        self.rate *= (RATE_EXPONENT * halvings).min(MAX_EXPONENT).exp2();
         self.log_threshold = (self.log_threshold - halvings).max(-MAX_HEADROOM);
         self.tick = tick;
     }
 
-    /// Follows the first probe of a search. Returns `false` if that search yields to another on a long path.
-    pub fn handle_probe(&mut self, probe: &Probe) -> bool {
-        self.log_threshold += (get_log(probe.terms.floor) + PROBE_BIAS / f64::from(probe.terms.budget).max(MIN_BUDGET)
-            - self.log_threshold)
-            .clamp(-2.0, 2.0)
-            * PROBE_WEIGHT;
-        if probe.hop_count < LONG_PATH_HOPS {
+    /// Follows the first probe of a search. Returns `false` if that search yields to another on a long chain.
+    pub fn handle_probe(&mut self, edges: &Edges, probe: &Probe) -> bool {
+        let target = get_log(probe.terms.floor) + PROBE_BIAS / f64::from(probe.terms.budget).max(MIN_BUDGET);
+        self.log_threshold += (target - self.log_threshold).clamp(-2.0, 2.0) * PROBE_WEIGHT;
+        if probe.hop_count < LONG_PATH_HOPS || !edges.is_chain() {
             return true;
         }
         let is_winner = !self.yields(probe.terms.search_id);
@@ -145,7 +149,7 @@ impl Origin {
         (self.failure_count, self.resume_tick, self.is_exhausted) = (0, self.tick, false);
     }
 
-    /// Returns the terms and the budget in each direction of a search that is due.
+    /// Returns the terms of a search that is due.
     pub fn poll_search(&mut self, edges: &mut Edges, random: &mut Xoshiro256PlusPlus) -> Option<Terms> {
         let width = edges.get_width();
         if let Some(growth) = edges.take_growth() {
@@ -171,8 +175,7 @@ impl Origin {
 
     /// Returns the tick at which the next search is due, if the plan does not change.
     pub fn get_due_tick(&self) -> Option<f64> {
-        let growth = RATE_EXPONENT * LN_2 / THRESHOLD_HALF_LIFE;
-        let wait = (self.credit.max(0.0) * growth / self.rate).ln_1p() / growth;
+        let wait = (self.credit.max(0.0) * RATE_GROWTH / self.rate).ln_1p() / RATE_GROWTH;
         (self.rate > 0.0).then(|| self.tick.max(self.resume_tick) + wait)
     }
 
@@ -184,7 +187,9 @@ impl Origin {
             2 => DEEP_BRANCH_BUDGET,
             _ => (self.hop_count * BRANCH_BUDGET_RATIO).max(MIN_BRANCH_BUDGET) as u8,
         };
-        self.pause(SEARCH_TIMEOUT * (1.0 + random.random::<f64>() * (failures.min(6.0).exp2() - 1.0)));
+        self.pause(
+            SEARCH_TIMEOUT * (1.0 + random.random::<f64>() * (failures.min(MAX_BACKOFF_DOUBLINGS).exp2() - 1.0)),
+        );
         self.count_attempt(floor);
         Terms { search_id: random.random(), floor, budget, branch_budget }
     }

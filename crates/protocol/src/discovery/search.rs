@@ -110,10 +110,8 @@ impl Search {
         let terms = self.origin.poll_search(edges, &mut self.random);
         let Some(terms) = terms.filter(|terms| clock.admit_search(terms.search_id)) else { return };
         let budget = terms.budget;
-        self.insert_trail(
-            Probe { terms, role: Role::Creditor, width: Amount::MAX, budget, branch: 0, hop_count: 0 },
-            None,
-        );
+        let probe = Probe { terms, role: Role::Creditor, width: Amount::MAX, budget, branch: 0, hop_count: 0 };
+        self.insert_trail(probe, None);
         for role in [Role::Debtor, Role::Creditor] {
             self.forward_probe(edges, terms.search_id, role, budget);
         }
@@ -127,7 +125,7 @@ impl Search {
             return;
         }
         let Some(trail) = self.trails.get(&probe.terms.search_id) else {
-            if self.origin.handle_probe(&probe) {
+            if self.origin.handle_probe(edges, &probe) {
                 self.insert_trail(probe, Some(link));
                 self.forward_probe(edges, probe.terms.search_id, probe.role, probe.budget);
             }
@@ -185,14 +183,8 @@ impl Search {
         if trail.parent.is_none() {
             let Route { downstream, matched_at, .. } = route?;
             let (_, amount) = claims.get_held(claim_id, Role::Debtor).filter(|held| held.0 == link)?;
-            let amount = amount.min(found.amount);
-            edges.push_output(DiscoveryOutput::StartLift {
-                claim_id,
-                downstream,
-                amount,
-                hop_count,
-                claim_duration: now - matched_at,
-            });
+            let (amount, claim_duration) = (amount.min(found.amount), now - matched_at);
+            edges.push_output(DiscoveryOutput::StartLift { claim_id, downstream, amount, hop_count, claim_duration });
             self.origin.handle_lift();
         } else {
             let downstream = if trail.probe.role == Role::Creditor { route?.downstream } else { trail.parent? };
@@ -247,7 +239,7 @@ impl Search {
         let Some(upstream) = trail.parent.or(trail.children.get(usize::from(found.branch)).copied()) else { return };
         let payable = edges.get_available(upstream, Role::Debtor);
         let amount = found.amount.min(payable).min(edges.get_available(downstream, Role::Creditor));
-        // Wider matches that would use the upstream edge up twice over leave this one no chance.
+        // A match is dropped if wider ones already add up to twice the upstream edge.
         let wider: Amount = trail.routes.iter().map(|route| route.amount).filter(|&other| other >= amount).sum();
         if !trail.is_enough(amount) || trail.routes.len() == MAX_ROUTES {
             return;

@@ -86,7 +86,7 @@ impl Network {
                 DiscoveryOutput::StartLift { .. } if self.loss_count > 0 => self.loss_count -= 1,
                 DiscoveryOutput::StartLift { claim_id, .. } if self.refusal_count > 0 => {
                     self.refusal_count -= 1;
-                    self.nodes[node].handle_lift_refused(self.now, claim_id);
+                    self.nodes[node].handle_lift_refused(claim_id);
                 }
                 DiscoveryOutput::StartLift { claim_id, downstream, amount, hop_count, .. } => {
                     self.lift(claim_id, downstream, amount, hop_count);

@@ -80,7 +80,7 @@ impl Node {
 
     pub(super) fn leave_epoch(&mut self, now: Time, link: LinkId) {
         if self.links[link.get_index()].clearing.epoch.take().is_some() {
-            self.discovery.handle_link_down(now, link);
+            self.discovery.handle_link_down(link);
             // Messages of the old epoch must not leave in the next one.
             self.drain_discovery(now);
         }

@@ -49,7 +49,7 @@ impl Node {
             if offset.is_none() {
                 self.send_ping(now, link);
             }
-            return self.discovery.handle_lift_refused(now, claim_id);
+            return self.discovery.handle_lift_refused(claim_id);
         };
         let mut start_times = Sides([start.shift(offset.microseconds); 2]);
         start_times[state.replica.side] = start;
@@ -125,13 +125,13 @@ impl Node {
         }
     }
 
-    pub(super) fn handle_reserve_refused(&mut self, now: Time, link: LinkId, lift_id: LiftId) {
+    pub(super) fn handle_reserve_refused(&mut self, link: LinkId, lift_id: LiftId) {
         if let Some(lift) = self.lifts.modify(lift_id)
             && lift.get_edge(Direction::Downstream) == Some(Edge { link, stage: EdgeStage::Offered })
         {
             lift.set_edge(Direction::Downstream, link, EdgeStage::Refused);
             if let Some(claim_id) = lift.claim_id {
-                self.discovery.handle_lift_refused(now, claim_id);
+                self.discovery.handle_lift_refused(claim_id);
             }
         }
     }
@@ -141,7 +141,7 @@ impl Node {
         let offered = Some(Edge { link, stage: EdgeStage::Offered });
         let offers = self.lifts.iter_active().filter(|(_, lift)| lift.get_edge(Direction::Downstream) == offered);
         for lift_id in offers.map(|(lift_id, _)| lift_id).collect::<Vec<_>>() {
-            self.handle_reserve_refused(now, link, lift_id);
+            self.handle_reserve_refused(link, lift_id);
         }
         for reservation in self.links[link.get_index()].replica.record.state.reservations.clone() {
             let (lift_id, start) = (reservation.reserve.lift_id, self.estimate_start(now, link, &reservation));

@@ -199,7 +199,7 @@ impl Node {
                 Effect::Settled(link, reservation, sequence, outcome) => {
                     self.handle_settled(link, reservation, sequence, outcome)
                 }
-                Effect::ReserveRefused(link, lift_id) => self.handle_reserve_refused(now, link, lift_id),
+                Effect::ReserveRefused(link, lift_id) => self.handle_reserve_refused(link, lift_id),
                 Effect::Send(id, _)
                 | Effect::SendHello(id)
                 | Effect::Synced(id)

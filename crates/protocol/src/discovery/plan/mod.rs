@@ -172,7 +172,7 @@ impl Planner {
 
     /// Starts an epoch of `link` with an empty plan.
     pub fn handle_link_up(&mut self, now: Time, link: LinkId, debts: Debts, round_trip: Duration) {
-        self.handle_link_down(now, link);
+        self.handle_link_down(link);
         if self.stage == Stage::Idle {
             self.stage = Stage::Starting { deadline: now + round::NEIGHBOUR_TIMEOUT };
         }
@@ -187,7 +187,7 @@ impl Planner {
     }
 
     /// Ends the epoch of `link`, and drops its plan and claims.
-    pub fn handle_link_down(&mut self, _now: Time, link: LinkId) {
+    pub fn handle_link_down(&mut self, link: LinkId) {
         if self.get_edge(link).is_none() {
             return;
         }
@@ -256,7 +256,7 @@ impl Planner {
     }
 
     /// Changes the claimed part of the plan on the edge on which this node is the creditor. It is never pushed back.
-    pub fn adjust_claimed(&mut self, _now: Time, link: LinkId, change: Amount) {
+    pub fn adjust_claimed(&mut self, link: LinkId, change: Amount) {
         self.update_edge(link, |edge| edge.claimed = (edge.claimed + change).max(Amount::ZERO));
     }
 

@@ -137,8 +137,8 @@ fn plan_repairs_itself_after_a_link_goes_down_and_returns() {
     let mut network = Network::new([build_path(&[0, 1, 2, 3, 0], 100), vec![(2, 0, 100)]].concat());
     assert_eq!(network.converge(), 400);
     network.debts.remove(&(2, 3));
-    network.planners[2].handle_link_down(network.now, LinkId(3));
-    network.planners[3].handle_link_down(network.now, LinkId(2));
+    network.planners[2].handle_link_down(LinkId(3));
+    network.planners[3].handle_link_down(LinkId(2));
     assert_eq!(network.converge(), 300);
     network.connect(2, 3, 100);
     assert_eq!(network.converge(), 400);
@@ -148,11 +148,11 @@ fn plan_repairs_itself_after_a_link_goes_down_and_returns() {
 fn claimed_plan_is_not_pushed_back() {
     let mut network = Network::new(build_path(&[0, 1, 2, 0], 100));
     network.converge();
-    network.planners[1].adjust_claimed(network.now, LinkId(0), Amount(30));
+    network.planners[1].adjust_claimed(LinkId(0), Amount(30));
     network.add_invoice(1, 2, -100);
     network.run_for(Duration::from_secs(5));
     assert_eq!(network.planners[0].get_plan(LinkId(1), Role::Debtor), Amount(30));
-    network.planners[1].adjust_claimed(network.now, LinkId(0), Amount(-30));
+    network.planners[1].adjust_claimed(LinkId(0), Amount(-30));
     assert_eq!(network.converge(), 0);
 }
 
