@@ -10,7 +10,7 @@ use crate::Amount;
 
 /// The most probes that a search may cause in each direction.
 pub const MAX_BUDGET: u16 = 4096;
-/// The branch budget of every third attempt of a failing origin. It reaches halfway around the longest loop.
+/// The branch budget of every fourth attempt of a failing origin. It reaches halfway around the longest loop.
 pub const DEEP_BRANCH_BUDGET: u8 = 128;
 /// The fewest edges on a loop. Two firms share one trustline, which nets their debts by itself.
 const MIN_HOP_COUNT: u8 = 3;

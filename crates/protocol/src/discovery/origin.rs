@@ -38,8 +38,12 @@ const CLAIM_WEIGHT: f64 = 0.3;
 /// The budget before a node has seen a claim, and the least that it learns.
 const INITIAL_BUDGET: f64 = 256.0;
 const MIN_BUDGET: f64 = 32.0;
-/// The least budget of a branch, as a fraction of the learned loop length. It keeps a tree deep enough to close a loop.
-const BRANCH_BUDGET_RATIO: f64 = 0.4;
+/// A branch gets a budget of at least the learned loop length less this, so that trees are deep enough to close a loop.
+const BRANCH_BUDGET_OFFSET: f64 = 10.0;
+/// The factor by which the branch budget grows after a failure.
+const BRANCH_BUDGET_GROWTH: f64 = 2.0;
+/// The doublings of the budget after a failure.
+const BUDGET_GROWTH: f64 = 0.5;
 const MIN_BRANCH_BUDGET: f64 = 6.0;
 /// The ticks after which a search without a lift has failed. Each consecutive failure adds a longer pause.
 const SEARCH_TIMEOUT: f64 = 80.0;
@@ -182,10 +186,11 @@ impl Origin {
     fn start_search(&mut self, width: Amount, random: &mut Xoshiro256PlusPlus) -> Terms {
         let failures = f64::from(self.failure_count.min(MAX_FAILURES));
         let floor = Amount(self.log_threshold.exp2() as i64).clamp(Amount(1), width);
-        let budget = ((self.log_budget + failures / 2.0).exp2() as u16).min(MAX_BUDGET);
-        let branch_budget = match self.failure_count % 3 {
-            2 => DEEP_BRANCH_BUDGET,
-            _ => (self.hop_count * BRANCH_BUDGET_RATIO).max(MIN_BRANCH_BUDGET) as u8,
+        let budget = ((self.log_budget + failures * BUDGET_GROWTH).exp2() as u16).min(MAX_BUDGET);
+        let learned = (self.hop_count - BRANCH_BUDGET_OFFSET).max(MIN_BRANCH_BUDGET);
+        let branch_budget = match self.failure_count % 4 {
+            3 => DEEP_BRANCH_BUDGET,
+            step => ((learned * BRANCH_BUDGET_GROWTH.powi(step as i32)) as u8).min(DEEP_BRANCH_BUDGET),
         };
         self.pause(
             SEARCH_TIMEOUT * (1.0 + random.random::<f64>() * (failures.min(MAX_BACKOFF_DOUBLINGS).exp2() - 1.0)),
