@@ -4,7 +4,8 @@ use axum::extract::State;
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::node::{SubmitError, TrustlineView};
 use sinbrook_protocol::trustline::{
-    Document, DocumentBody, DocumentKey, DocumentKind, HoldReason, Operation, Rejection, ReleaseTarget,
+    Document, DocumentBody, DocumentKey, DocumentKind, HoldReason, Operation, Rejection, ReleaseTarget, Side,
+    TrustlineState,
 };
 use sinbrook_protocol::{Amount, LinkId, Node, TrustlineId};
 use utoipa::{IntoParams, ToSchema};
@@ -182,7 +183,7 @@ pub(super) fn explain_refusal(trustline: &TrustlineView<'_>, error: SubmitError)
 ///
 /// With `raise_limit`, a document that would make this firm owe more than its `accepted_limit` raises that limit, and
 /// is issued again after the rest.
-pub async fn issue_documents(
+async fn issue_documents(
     state: &AppState,
     mut requests: Vec<Result<DocumentRequest, ApiError>>,
     raise_limit: bool,
@@ -216,13 +217,14 @@ async fn describe_refusal(state: &AppState, link: LinkId, error: SubmitError) ->
 /// Starts with a new attempt, because the rest of the batch has changed the exposure since the first.
 async fn submit_with_raised_limit(state: &AppState, link: LinkId, document: Document) -> Result<Receipt, ApiError> {
     let mut result = state.engine.submit(link, document.clone()).await;
-    if let Err(SubmitError::Rejected(Rejection::OverLimit { debtor, exposure, .. })) = result {
+    if let Err(SubmitError::Rejected(Rejection::OverLimit { .. })) = result {
+        let body = document.body.clone();
         let build_limit = move |node: &Node| {
             let trustline = node.get_trustline(link);
-            if debtor != trustline.side || exposure <= trustline.record.state.parties[debtor].terms.accepted_limit {
+            let Some(limit) = find_required_limit(&trustline.record.state, trustline.side, &body) else {
                 return Ok(None);
-            }
-            LimitChange { accepted_limit: Some(exposure), ..LimitChange::default() }.build_document(node, trustline.id)
+            };
+            LimitChange { accepted_limit: Some(limit), ..LimitChange::default() }.build_document(node, trustline.id)
         };
         submit_changes(state, move |node| vec![build_limit(node)]).await.remove(0)?;
         result = state.engine.submit(link, document).await;
@@ -231,6 +233,14 @@ async fn submit_with_raised_limit(state: &AppState, link: LinkId, document: Docu
         Ok(document_state) => Ok(document_state.into()),
         Err(error) => Err(describe_refusal(state, link, error).await),
     }
+}
+
+/// Returns the `accepted_limit` that `issuer` needs for `body`, if its current one is too low.
+///
+/// It uses this node's own log. The figures in a refusal may come from the peer, which must not choose the limit.
+fn find_required_limit(state: &TrustlineState, issuer: Side, body: &DocumentBody) -> Option<Amount> {
+    let (DocumentBody::CreditNote { amount, .. } | DocumentBody::Payment { amount, .. }) = body else { return None };
+    Some(state.get_debt(issuer) + *amount).filter(|&debt| debt > state.parties[issuer].terms.accepted_limit)
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -271,4 +281,20 @@ async fn post_documents(
     Json(batch): Json<UnparsedBatch>,
 ) -> Result<Json<Batch<BatchResult<Receipt>>>, ApiError> {
     Ok(Json(issue_documents(&state, batch.parse_items()?, query.raise_limit).await.into_iter().collect()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn requires_a_limit_only_for_the_debt_that_the_document_creates() {
+        let mut state = TrustlineState::new(TrustlineId([1; 16]));
+        state.parties[Side::Follower].terms.accepted_limit = Amount(500);
+        let find_limit = |body| find_required_limit(&state, Side::Follower, &body);
+        let build_credit_note = |amount| DocumentBody::CreditNote { amount, invoice: None, issue_date: None };
+        assert_eq!(find_limit(build_credit_note(Amount(501))), Some(Amount(501)));
+        assert_eq!(find_limit(build_credit_note(Amount(500))), None);
+        assert_eq!(find_limit(DocumentBody::Invoice { amount: Amount(900), issue_date: None, due_date: None }), None);
+    }
 }
