@@ -106,6 +106,20 @@ fn truncate_frees_sequences_and_numbers_of_one_trustline() {
 }
 
 #[test]
+fn failed_sync_does_not_apply_the_lift_log_over_a_later_commit() {
+    let (directory, broken_directory) = (tempdir().unwrap(), tempdir().unwrap());
+    let mut store = Store::open(directory.path()).unwrap();
+    store.commit(WriteBatch { writes: vec![create_record(LINK, 0)] }).unwrap();
+    // `fdatasync` fails on a character device.
+    std::os::unix::fs::symlink("/dev/null", broken_directory.path().join("ledger.sqlite-wal")).unwrap();
+    store.wal = wal::Wal::open(broken_directory.path()).unwrap().unwrap();
+    let writes = vec![create_entry(LINK, 1, Operation::Document(create_invoice(1))), create_record(LINK, 1)];
+    assert!(matches!(store.commit(WriteBatch { writes }), Err(StoreError::Io(_))));
+    drop(store);
+    check_restart(directory.path(), 1);
+}
+
+#[test]
 fn outbox_and_refusals_survive_a_restart() {
     let directory = tempdir().unwrap();
     let queue = |position| Write::Outbox { link: LINK, position, document: Some(Box::new(create_invoice(position))) };

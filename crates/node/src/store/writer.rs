@@ -31,16 +31,18 @@ const WRITES_PER_CHECKPOINT: usize = 600;
 /// Large batches share a checkpoint, which writes a page once however many commits changed it.
 const MIN_COMMITS_PER_CHECKPOINT: usize = 16;
 
-/// The only writer of a ledger. The storage thread owns it.
+/// The only writer of a ledger.
 pub struct Store {
     connection: Connection,
-    wal: Wal,
+    pub(super) wal: Wal,
     log: Log,
     data_directory: PathBuf,
     /// The writes since the last checkpoint.
     write_count: usize,
     /// The database's transactions since the last checkpoint.
     commit_count: usize,
+    /// A commit has failed, so the files may differ from what `log` and `connection` remember.
+    has_failed: bool,
     _directory_lock: File,
 }
 
@@ -80,6 +82,7 @@ impl Store {
             data_directory,
             write_count: 0,
             commit_count: 0,
+            has_failed: false,
             _directory_lock: directory_lock,
         })
     }
@@ -96,10 +99,12 @@ impl Store {
 
     /// Writes `batch` as one transaction, and returns when it is durable. After an error the process must stop.
     pub fn commit(&mut self, batch: WriteBatch) -> Result<(), StoreError> {
-        if self.log.append(&batch)? {
-            return Ok(());
+        self.has_failed = true;
+        if !self.log.append(&batch)? {
+            self.commit_to_database(&batch.writes)?;
         }
-        self.commit_to_database(&batch.writes)
+        self.has_failed = false;
+        Ok(())
     }
 
     /// Moves the lift log's records into the database, in one durable transaction with `writes`.
@@ -124,8 +129,12 @@ impl Store {
 }
 
 impl Drop for Store {
-    /// Leaves the main file of a stopped node complete.
+    /// Leaves the main file of a stopped node complete. After a failed commit, recovery is left to the next start: the
+    /// database may have the lift log's records already, and applying them again would undo later writes.
     fn drop(&mut self) {
+        if self.has_failed {
+            return;
+        }
         if let Err(error) = self.commit_to_database(&[]).and_then(|()| Ok(self.run_checkpoint()?)) {
             tracing::warn!("the final checkpoint failed, so the latest commits remain in the auxiliary files: {error}");
         }
