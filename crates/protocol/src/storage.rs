@@ -55,7 +55,7 @@ pub struct TrustlineRecord {
     /// The state after the entries that are known to be durable at both ends. Stored entries beyond its head are the
     /// sequencer's unacknowledged tail, and must not be shown.
     pub state: TrustlineState,
-    /// The latest head that the peer signed. Once the trustline is synced, it is the head of `state`.
+    /// The latest head of this log that the peer signed. Once the trustline is synced, it is the head of `state`.
     pub peer_head: Option<SignedHead>,
 }
 

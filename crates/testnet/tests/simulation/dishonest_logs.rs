@@ -6,8 +6,8 @@ use sinbrook_protocol::lift::Verdict;
 use sinbrook_protocol::node::NodeOptions;
 use sinbrook_protocol::storage::{Archive, Snapshot, StoredEntry};
 use sinbrook_protocol::trustline::{
-    DocumentBody, DocumentKey, DocumentRecord, Entry, Head, Operation, Origin, Outcome, Reserve, Settle, Side, Sides,
-    SignedHead,
+    DocumentBody, DocumentKey, DocumentRecord, Entry, Head, Operation, Origin, Outcome, Rejection, Reserve, Settle,
+    Side, Sides, SignedHead,
 };
 use sinbrook_protocol::wire::{Frame, Message};
 use sinbrook_protocol::{Amount, Identity, LinkId, Node, Signer, Time, TrustlineId};
@@ -192,6 +192,36 @@ fn follower_cannot_acknowledge_what_was_not_sent_or_propose_a_settlement() {
         Settle { lift_id, outcome: Outcome::Aborted, follower_verdict: Verdict::Abort, consent: authenticator };
     let proposal = Message::Propose { nonce: 9, authenticator, operation: Operation::Settle(settle) };
     Attack::new(Side::Follower).assert_refused(proposal, "proposed a settlement");
+}
+
+#[test]
+fn follower_cannot_replace_its_stored_signature_by_announcing_a_longer_log() {
+    let mut attack = Attack::new(Side::Follower);
+    let (attacker, victim) = (attack.attacker, attack.victim);
+    let expected = attack.sign_head(attack.get_head());
+    let announced = attack.sign_head(Head { entry_count: 5, ..attack.get_head() });
+    let announce = move |_, _, _, frame: &mut Frame| {
+        for message in &mut frame.messages {
+            if let Message::Hello { follower_head: Some(head), .. } = message {
+                *head = announced;
+            }
+        }
+    };
+    attack.simulation.set_interceptor(attacker, Some(Box::new(announce)));
+    attack.simulation.start_fault(FaultKind::ResetConnection(attacker, victim), SECOND);
+    attack.simulation.run_for(5 * SECOND);
+    let view = attack.simulation.get_view(victim, attacker);
+    assert!(!view.is_synced);
+    assert_eq!(view.record.peer_head, Some(expected));
+}
+
+#[test]
+fn sequencer_cannot_pass_control_characters_or_bulk_text_in_a_rejection() {
+    for cause in ["\x1b[2J".into(), "x".repeat(1 << 20)] {
+        let mut attack = Attack::new(Side::Sequencer);
+        let Origin::Follower { nonce, .. } = attack.collect_proposals()[0].origin else { unreachable!() };
+        attack.assert_refused(Message::Reject { nonce, rejection: Rejection::Invalid(cause) }, "a rejection has over");
+    }
 }
 
 #[test]

@@ -15,6 +15,8 @@ use crate::wire::{self, Message, PROTOCOL_VERSION};
 /// How far a booking time may be ahead of the follower's clock. It bounds how many daily approval limits a dishonest
 /// sequencer can use up at once.
 const MAX_BOOKING_LEAD: Duration = Duration::from_hours(24);
+/// The longest cause of a rejection. An honest one quotes at most one escaped document number.
+const MAX_CAUSE_BYTES: usize = 2048;
 
 /// What an unanswered proposal asks for.
 #[derive(Clone, Copy, Debug)]
@@ -161,6 +163,12 @@ impl Replica {
         clocks: Clocks,
         effects: &mut Effects,
     ) -> Result<(), Violation> {
+        // The cause is stored, and reaches the user's terminal.
+        if let Rejection::Invalid(cause) = &rejection
+            && (cause.len() > MAX_CAUSE_BYTES || cause.contains(char::is_control))
+        {
+            return Err(Violation(format!("a rejection has over {MAX_CAUSE_BYTES} bytes or a control character")));
+        }
         match self.take_proposal(nonce) {
             Some(Proposal::Document(position)) => self.handle_document_rejection(position, rejection, clocks, effects),
             Some(Proposal::Reserve(lift_id)) => effects.emit(Effect::ReserveRefused(self.connection.link, lift_id)),

@@ -59,7 +59,7 @@ enum Phase {
     /// The follower has not announced its head.
     Connected,
     /// The sequencer is behind this head of the follower.
-    Fetching(Head),
+    Fetching(SignedHead),
     /// The sequencer sends what the follower lacks.
     CatchingUp,
     /// The logs are equal, and [`Effect::Synced`] waits for the disk.

@@ -7,9 +7,7 @@ use crate::effects::{Effect, Effects};
 use crate::identity::{Authenticator, LiftId};
 use crate::lift::Verdict;
 use crate::storage::StoredEntry;
-use crate::trustline::{
-    Applied, DocumentKey, DocumentRecord, Entry, Head, Operation, Origin, Rejection, Settle, SignedHead,
-};
+use crate::trustline::{Applied, DocumentKey, DocumentRecord, Entry, Operation, Origin, Rejection, Settle, SignedHead};
 use crate::wire::Message;
 
 /// An honest follower keeps the tail below this: it adds one window to the sequencer's own.
@@ -131,23 +129,25 @@ impl Replica {
         let entry_count = signed.head.entry_count;
         if entry_count >= self.record.state.head.entry_count.max(1) && self.record.peer_head != Some(signed) {
             self.verify_head(self.record.peer_key, &signed, effects)?;
-            if entry_count > self.record.state.head.entry_count || signed.head == self.record.state.head {
-                (self.record.peer_head, self.is_dirty) = (Some(signed), true);
-            }
         }
-        self.approach_follower_head(signed.head, effects)
+        self.approach_follower_head(signed, effects)
     }
 
     /// Fetches the next batch while the follower is ahead of the confirmed log, and then sends it what it lacks.
-    fn approach_follower_head(&mut self, target: Head, effects: &mut Effects) -> Result<(), Violation> {
-        let confirmed = self.record.state.head;
+    fn approach_follower_head(&mut self, signed: SignedHead, effects: &mut Effects) -> Result<(), Violation> {
+        let (target, confirmed) = (signed.head, self.record.state.head);
         if target.entry_count > confirmed.entry_count {
-            self.phase = Phase::Fetching(target);
+            self.phase = Phase::Fetching(signed);
             self.send(Message::Fetch { first_sequence: confirmed.entry_count + 1 }, effects);
             return Ok(());
         }
         if target.entry_count == confirmed.entry_count && target != confirmed {
             return Err(Violation(format!("the logs differ at or before entry {}", target.entry_count)));
+        }
+        // The stored signature is the only proof that the follower accepted the log, so only a signature of that same
+        // log replaces it.
+        if target == confirmed && target.entry_count > 0 && self.record.peer_head != Some(signed) {
+            (self.record.peer_head, self.is_dirty) = (Some(signed), true);
         }
         self.phase = Phase::CatchingUp;
         (self.sent_count, self.acknowledged_count) = (target.entry_count, target.entry_count);
@@ -167,7 +167,7 @@ impl Replica {
     pub(super) fn adopt_entries(
         &mut self,
         entries: Vec<Entry>,
-        target: Head,
+        target: SignedHead,
         clocks: Clocks,
         effects: &mut Effects,
     ) -> Result<(), Violation> {
