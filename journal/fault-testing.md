@@ -1,0 +1,129 @@
+# Fault testing
+
+The problem: the node holds real money, and several lift rules matter once in a million random runs of a model. Tests on
+real processes take seconds per fault and do not replay. All timings here are from a 32-core machine that eight other
+builds and experiments were using, at load averages of 25 to 700.
+
+## The checker
+
+It has two stages because no host of a large test network has every log. The first reduces one end's log, together with
+that firm's client records, to a head, a balance and one item per reservation. The other option was to ship invoice
+fingerprints to the second stage; that makes the summary grow with the invoices, and the client of an invoice is on its
+issuer's host anyway.
+
+P2 with lowered limits needed a rule without the node's own notion of "blocked": *an exposure may rise only to within the
+limit*. That one comparison after every entry covers limits that follow the balance down, and reservations of the opposite
+direction.
+
+## The simulator
+
+Hosts share no state, and a packet takes at least the link delay, so windows of that length run in parallel. Events are
+ordered by (time, source firm, its counter), and each host has its own random numbers, so the result does not depend on the
+threads. Outages are stored at the receiving end of each link, which keeps even the fault schedule out of shared state.
+
+| Measured | Result |
+|---|---|
+| 4,000 firms, hubs, first search design, 4 threads | 66 million frames in 309 s, 13 µs of CPU each |
+| Share of the simulator's own queues in that profile | about 16%; most of the rest is the node, mostly first touches of cold memory |
+| Transparent huge pages through `GLIBC_TUNABLES`, one pair of runs | 641 → 564 s of CPU, the same wall time; not adopted |
+
+The time is proportional to the frames that the protocol sends, and most of them came after 99% was cancelled. Wrong
+guess: that the event queue would dominate. The first version also gave every node a core of its own, and so showed
+nothing of the congestion collapse on real hosts with 400 nodes. With shared cores it collapses too (22% cancelled after 60 s).
+
+## The campaign
+
+Faults at random times nearly always miss, because a lift lasts about 100 ms. The first version struck at a random time after a
+lift had started, and 10,000 seeds gave 38 split firms. Striking half of the waves at the first commit verdict, often with no
+spread, gave 134. A seed takes about 15 ms of CPU.
+
+### Bugs that it and the directed tests found
+
+| Found by | Bug | Fix |
+|---|---|---|
+| 1 seed in 30,000 | After a pause, a queued `Synced` frame evaluated the overdue lift and cleared its timer before the monitor saw that it was late. The node claimed a punctual abort, and its reachable neighbour was split | Detect the pause before every evaluation |
+| 2 seeds in 30,000 | A reachable node whose sampled peers were all down took itself for isolated, and lost to their late commits | Graded verdicts, below |
+| About 200 seeds in 4,000, once clocks could stand still | After a paused virtual machine, an idle connection kept its old lowest transit times. Every lift over it was refused and retried forever | A negative round trip ends the connection |
+| 1 seed in 20,000 | A node restarted between seeing its aborted edge and catching up on the committed one, and never reported the split | Keep such records for 30 days |
+| 500 ms round trip | No loop of 12 or more hops came back before the reveal deadline, or before its claims expired | The initiator extends the deadlines by its own round trip |
+| False levels | One neighbour's level of 1,000,000 stopped an honest loop beside it | In the planner |
+| Reading, for the fuzzer | A 4 MiB frame of one-byte messages decoded to hundreds of megabytes, and each repeated `Fetch` queued another batch | At most 2,048 messages; no entry is fetched twice |
+
+Mutated frames found no panic. Raw random bytes hardly ever decode, so the fuzzer replaces one variable-length integer
+of a real frame by a boundary value, and signs the entries anew so that they reach validation.
+
+### Checks that were wrong
+
+- P5 took its starting balances before every invoice was at both ends, twice: after a fixed wait, and then after `queued`
+  answers. Scores of −800% gave it away. It now waits for equal heads.
+- A partition of several firms was counted as one failure. It cuts a loop twice, so it is several.
+- The 10 s release failed in 4 of 30,000 seeds (10.1 to 10.9 s), all with one disk that took 1.8 to 2.7 s per sync. Such
+  a node answers pings in time, so its neighbour must wait. Counting slow answers as silence only moves the threshold, and
+  widens limit 1. The bound for that fault is now 10 s plus two syncs, and the docs say that such a node has not failed.
+
+### Graded verdicts
+
+With two kinds of abort, a node that hears from none of its peers must give way to every commit, since it may be the one that
+is cut off. But a neighbour that was paused or down *knows* that it was away. Commits now say so, and lose to a node that kept
+running. The same 30,000 seeds, with the pause fix in the second column too:
+
+| Split firms | Before | After |
+|---|---|---|
+| Reachable throughout (failed seeds) | 3 | 0 |
+| Away only before 120 s | 9 | 1 |
+| Away after 120 s | 337 | 473 |
+
+The cost is more splits at nodes that were away: two late commits used to overrule the abort between them, which healed the
+lift by chance. Letting a late commit yield to *every* abort would add more of those and protect nobody else.
+
+## Removing one rule
+
+Each row is a temporary change of the source, with 4,000 seeds and the directed tests. P5 and silence failures that the
+unchanged source had at the time are left out.
+
+| Removed | Failed seeds | Failed directed tests |
+|---|---|---|
+| The commit that travels downstream | 83 (P3, single fault, release) | 6 |
+| The forward cutoff | 0 | 2 |
+| The reveal cutoff | 0 | 1 |
+| Gaps: every abort is punctual | 10 (P3) | 2 |
+| Punctuality: no abort is punctual | 1 (P3) | 4 |
+| Late commits | 1 (P3) | 1 |
+| Abort after Cancel and silence | 24 (release) | 4 |
+| Poll | 19 (release) | 3 |
+| Distrust of an inherited lift | 3 (split within 120 s) | 0 |
+| Waiting for the upstream neighbour at the deadline | 0 | 0, then 1 |
+| Catching up before Poll | 0 | 0, then 1 |
+| The sync of a verdict | 0 | 0, then 1 |
+| The follower's sync before it acknowledges | 1 (P1) | 1 |
+| The sync before `queued` | 5 (P1) | 1 |
+| Every wait for a sync in the effect queue | 1,104 (P1, P4, accusations, release) | 7 |
+| Reservations in the limit check | 31 (P2) | 1 |
+| Holds in the liftable amount | 2,020 (P2) | 0 |
+
+Three removals survived everything at first, and got the directed tests marked "then". The sync of a verdict is caught only
+by a test of that order itself, and by no promise: forgetting a verdict is a mild case of an old disk, which the rules survive. It
+may therefore be a sync to save. We kept it, because a power loss would make neighbours forget at the same moment, which
+old disks are assumed never to do, and 4,000 seeds are too few to show that this is harmless.
+
+## The two limits
+
+**A lying Cancel.** We found no way to close it while the other edges are released within 10 s. When node X is away, the
+arcs on its two sides can reach each other only through the liar, and each must settle for good without X. So they can be told
+different things, and one of X and its neighbours pays.
+
+- A second hash lock, whose secret a Cancel must show, proves the lie once both secrets meet at X. But both arcs have settled
+  by then. Moving the loss back to the liar needs a second lift over debt that may be gone.
+- Dropping the rule closes the limit, and lets one paused node hold the whole loop for over two minutes.
+- A relay can tell the same lie as an initiator, by sending Cancel after it has forwarded the reservation.
+
+A test shows the limit exactly: a pause of 1.8 s loses nothing, and one of 3 s loses the lift's amount at that node only.
+
+**An unnoticed partition.** The two sides of a partition have the same view: their own peers answer and the other side does
+not. No rule can tell which side is "unreachable". What can be known is a node's own pause or restart, and the graded verdicts
+use all of that. Having committed nodes ping their peers as well gains nothing: an isolated committer beside a reachable node
+with dead peers looks exactly like the reverse.
+
+Not built: aborting an inherited lift early once *all* trustlines have caught up without its reservation. It would free the
+first edge sooner when the initiator and node 1 lose power together, which now takes until the deadline. It is unsafe for a node
+that has only its key, because that node does not know when it has all of its trustlines.
