@@ -26,6 +26,9 @@ pub struct Arguments {
     /// The mean time of one durable write
     #[arg(long = "sync-ms", value_name = "MS", default_value = "2", value_parser = parse_milliseconds)]
     sync_time: Duration,
+    /// The most syncs that the nodes of one host can start in a second [default: no limit]
+    #[arg(long, value_name = "N")]
+    syncs_per_second: Option<NonZero<u32>>,
     /// The time that a node computes for each frame that it sends or receives
     #[arg(long = "frame-ms", value_name = "MS", default_value = "0.01", value_parser = parse_milliseconds)]
     frame_time: Duration,
@@ -35,7 +38,7 @@ pub struct Arguments {
     /// The time that a node computes for each transaction
     #[arg(long = "commit-ms", value_name = "MS", default_value = "0.05", value_parser = parse_milliseconds)]
     commit_time: Duration,
-    /// The number of consecutive firms whose nodes share the cores of one host
+    /// The number of consecutive firms whose nodes share the cores and the disk of one host
     #[arg(long, value_name = "N", default_value = "1")]
     firms_per_host: NonZero<u32>,
     /// The number of cores of each host
@@ -64,6 +67,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         link_delay: arguments.link_delay,
         link_jitter: arguments.link_delay / 10,
         sync_time: arguments.sync_time,
+        sync_interval: arguments.syncs_per_second.map_or(Duration::ZERO, |rate| Duration::from_secs(1) / rate.get()),
         cpu_times: CpuTimes { turn: arguments.turn_time, frame: arguments.frame_time, commit: arguments.commit_time },
         firms_per_machine: arguments.firms_per_host.get(),
         cores_per_machine: arguments.cores_per_host.get(),

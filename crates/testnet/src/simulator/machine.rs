@@ -1,4 +1,4 @@
-//! Hosts that share processor cores. A runnable host waits for a core, first come first served, while its inputs pile up.
+//! Hosts that share processor cores and a disk. They wait for both first come first served, while their inputs pile up.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -46,12 +46,19 @@ pub(super) struct Machine {
     queue: DueQueue,
     /// When each core is free, in ascending order.
     core_free_times: Vec<Time>,
+    /// When the disk can start its next sync.
+    disk_free_time: Time,
 }
 
 impl Machine {
     pub fn new(hosts: Vec<Host>, core_count: usize) -> Self {
         let queue = DueQueue::new(hosts.iter().map(Host::get_due_time));
-        Self { core_free_times: vec![START_TIME; core_count.min(hosts.len())], hosts, queue }
+        Self {
+            core_free_times: vec![START_TIME; core_count.min(hosts.len())],
+            disk_free_time: START_TIME,
+            hosts,
+            queue,
+        }
     }
 
     /// Returns when the next turn of any host begins.
@@ -71,7 +78,9 @@ impl Machine {
         while let now = self.get_due_time()
             && now < end
         {
-            self.core_free_times[0] = self.update_host(self.queue.get_first().1, |host| host.run_turn(now, packets));
+            let index = self.queue.get_first().1;
+            self.core_free_times[0] = self.hosts[index].run_turn(now, &mut self.disk_free_time, packets);
+            self.queue.set_due_time(index, self.hosts[index].get_due_time());
             self.core_free_times.sort_unstable();
         }
     }

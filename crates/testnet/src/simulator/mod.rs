@@ -46,6 +46,8 @@ pub struct Options {
     pub link_jitter: Duration,
     /// The mean time of one durable write.
     pub sync_time: Duration,
+    /// The least time between the starts of two syncs on one machine, whose firms share a disk.
+    pub sync_interval: Duration,
     /// How long a node occupies a core.
     pub cpu_times: CpuTimes,
     /// The most that a firm's clock differs from the true clock at the start.
@@ -78,6 +80,7 @@ impl Default for Options {
             link_delay: Duration::from_millis(10),
             link_jitter: Duration::from_millis(1),
             sync_time: Duration::from_millis(2),
+            sync_interval: Duration::ZERO,
             cpu_times: CpuTimes { frame: Duration::from_micros(10), ..CpuTimes::default() },
             max_clock_offset: Duration::ZERO,
             firms_per_machine: 1,

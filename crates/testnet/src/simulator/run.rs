@@ -24,10 +24,10 @@ const MAX_ROUND_LENGTH: usize = 1000;
 /// Faults that end within this time never split a lift.
 const MAX_HARMLESS_OUTAGE: Duration = Duration::from_secs(120);
 
-/// Opens the trustlines of `workload` and posts its backlog, with clearing off. That uses no processor time.
+/// Opens the trustlines of `workload` and posts its backlog, with clearing off. Nodes then wait for no core or disk.
 pub fn load_workload(workload: &Workload, options: Options) -> anyhow::Result<Simulation> {
-    let mut simulation =
-        Simulation::new(workload.firms.len() as u32, Options { cpu_times: CpuTimes::default(), ..options });
+    let setup_options = Options { cpu_times: CpuTimes::default(), sync_interval: Duration::ZERO, ..options };
+    let mut simulation = Simulation::new(workload.firms.len() as u32, setup_options);
     for trustline in &workload.trustlines {
         let [first_limit, second_limit] = trustline.limits;
         simulation.open_trustline(trustline.firms.map(|firm| firm as u32), [second_limit, first_limit]);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::node::DocumentState;
 use sinbrook_protocol::trustline::{Document, DocumentBody, Operation, Rejection, Side, Terms};
-use sinbrook_testnet::simulator::{CrashKind, FaultKind, Reply, Simulation, build_invoice};
+use sinbrook_testnet::simulator::{CrashKind, FaultKind, Options, Reply, Simulation, build_invoice};
 
 use crate::invariants::{REST_TIMEOUT, has_resolved_all};
 use crate::support::{LIMIT, QUEUED, SAVED, SECOND, SimulationExt, build_pair, is_refusal};
@@ -118,6 +118,19 @@ fn nothing_is_answered_while_a_sync_hangs() {
         assert_eq!(simulation.get_submissions(firm)[index].reply, Reply::Pending);
         simulation.start_fault(FaultKind::Crash(firm, CrashKind::Kill), 10 * SECOND);
         assert_eq!(simulation.assert_promises(&[]).invoice_count, 2);
+    }
+}
+
+#[test]
+fn firms_on_one_machine_queue_for_its_disk() {
+    for (firms_per_machine, expected_seconds) in [(1, 0), (2, 1)] {
+        let mut simulation =
+            Simulation::new(2, Options { firms_per_machine, sync_interval: SECOND, ..Options::default() });
+        simulation.open_trustline([0, 1], [LIMIT; 2]);
+        simulation.run_for(REST_TIMEOUT);
+        let start = simulation.get_time();
+        assert_eq!(simulation.request(0, 1, build_invoice("1", CENT)), SAVED);
+        assert_eq!((simulation.get_time() - start).as_secs(), expected_seconds);
     }
 }
 

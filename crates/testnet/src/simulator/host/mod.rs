@@ -107,10 +107,10 @@ impl Host {
     }
 
     /// Takes one turn at `now`, and appends the packets that it sends. Returns when it stops computing.
-    pub fn run_turn(&mut self, now: Time, packets: &mut Packets) -> Time {
+    pub fn run_turn(&mut self, now: Time, disk_free_time: &mut Time, packets: &mut Packets) -> Time {
         (self.now, self.busy_until) = (now, now.shift(1) + self.options.cpu_times.turn);
         std::mem::swap(&mut self.packets, packets);
-        self.handle_inputs();
+        self.handle_inputs(disk_free_time);
         std::mem::swap(&mut self.packets, packets);
         self.busy_until
     }
@@ -134,10 +134,10 @@ impl Host {
         Duration::from_micros(self.random.random_range(0..=max_duration.as_micros() as u64))
     }
 
-    fn handle_inputs(&mut self) {
+    fn handle_inputs(&mut self, disk_free_time: &mut Time) {
         // A process that resumes may find its timer before or after the inputs that have piled up.
         if self.paused_until.take().is_some() && self.random.random() {
-            self.advance_node();
+            self.advance_node(disk_free_time);
         }
         while self.events.peek().is_some_and(|event| event.time <= self.now) {
             let event = self.events.pop().expect("the event was just seen");
@@ -147,7 +147,7 @@ impl Host {
                 return;
             }
         }
-        self.advance_node();
+        self.advance_node(disk_free_time);
     }
 
     fn handle_event(&mut self, event: Event) {
@@ -187,7 +187,7 @@ impl Host {
         self.node.iter_mut().for_each(|node| node.set_wall_clock_offset(offset));
     }
 
-    fn advance_node(&mut self) {
+    fn advance_node(&mut self, disk_free_time: &mut Time) {
         self.timer = NEVER;
         let Some((node, now)) = self.get_node() else { return };
         node.advance(now);
@@ -206,7 +206,11 @@ impl Host {
             (self.write_in_flight, self.write_count) = (batch, self.write_count + 1);
             self.busy_until = self.busy_until + self.options.cpu_times.commit;
             let sync_time = self.options.sync_time / 2 + self.draw_duration(self.options.sync_time);
-            self.schedule(self.busy_until + sync_time, Input::WriteDone(self.write_count));
+            let sync_start = self.busy_until.max(*disk_free_time);
+            if !self.options.sync_interval.is_zero() {
+                *disk_free_time = sync_start + self.options.sync_interval;
+            }
+            self.schedule(sync_start + sync_time, Input::WriteDone(self.write_count));
         }
     }
 
