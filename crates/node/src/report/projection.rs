@@ -12,7 +12,7 @@ use sinbrook_protocol::{Digest, LinkId, PublicKey, TrustlineId};
 use super::allocation::allocate_entry;
 use super::database::{Direction, EntryId, FORMAT_VERSION, TABLES, execute, query_rows};
 use super::{ReportError, feed};
-use crate::store::{LEDGER_FILE_NAME, Reader};
+use crate::store::{LEDGER_FILE_NAME, Reader, open_private_database};
 
 /// The number of entries that are read from the ledger at a time.
 const READ_BATCH_SIZE: usize = 1_000;
@@ -175,7 +175,7 @@ impl Projection {
     }
 
     fn open_writer(&self) -> Result<Connection, ReportError> {
-        let connection = Connection::open(self.get_path(""))?;
+        let connection = open_private_database(&self.get_path(""))?;
         // With NORMAL a commit does not sync. A power loss may undo the last ones, but cannot corrupt the file.
         connection.execute_batch(
             "PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL; PRAGMA journal_size_limit = 4194304;

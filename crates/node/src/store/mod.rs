@@ -16,7 +16,7 @@ pub use reader::Reader;
 pub(crate) use schema::check_ledger;
 pub use schema::{FORMAT_VERSION, LEDGER_FILE_NAME};
 pub use writer::Store;
-pub(crate) use writer::lock_directory;
+pub(crate) use writer::{lock_directory, open_private_database};
 
 /// Why the ledger cannot be read or written.
 #[derive(Debug, thiserror::Error)]

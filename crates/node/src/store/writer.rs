@@ -51,11 +51,7 @@ impl Store {
     pub fn open(data_directory: &Path) -> Result<Self, StoreError> {
         let directory_lock = lock_directory(data_directory)?;
         let path = data_directory.join(LEDGER_FILE_NAME);
-        if !path.exists() {
-            // SQLite gives its auxiliary files the permissions of the database.
-            File::options().write(true).create_new(true).mode(0o600).open(&path)?;
-        }
-        let connection = Connection::open(&path)?;
+        let connection = open_private_database(&path)?;
         // The WAL then exists in every copy of the files, so an older copy never meets a newer WAL.
         connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
         let is_new = schema::is_empty(&connection)?;
@@ -139,6 +135,16 @@ impl Drop for Store {
             tracing::warn!("the final checkpoint failed, so the latest commits remain in the auxiliary files: {error}");
         }
     }
+}
+
+/// Opens a database, which it creates so that only its owner can read it.
+pub(crate) fn open_private_database(path: &Path) -> Result<Connection, StoreError> {
+    // Closing a descriptor of an existing database would release the locks of this process's other connections.
+    if !path.exists() {
+        // SQLite gives its auxiliary files the permissions of the database.
+        File::options().write(true).create_new(true).mode(0o600).open(path)?;
+    }
+    Ok(Connection::open(path)?)
 }
 
 /// Takes the exclusive lock on `data_directory`, which lasts until the returned file is closed.

@@ -1,5 +1,6 @@
 //! Lists, the feed, and catching up with a ledger that was replaced. Firm 0 trades with firms 1 and 2.
 
+use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
 
 use serde::Serialize;
@@ -162,6 +163,16 @@ fn the_books_follow_a_ledger_that_was_replaced() {
         let mut other = Network::new(&["Mill", "Bäckerei"]);
         numbers.iter().for_each(|number| other.issue(0, 1, number, build_invoice(1, 0)));
         replace_logs(other, &numbers.iter().map(|number| format!("{number} 1.00 0.00 open")).collect::<Vec<_>>());
+    }
+}
+
+#[test]
+fn only_the_owner_can_read_the_ledger_and_the_books() {
+    let network = create_network();
+    let (directory, _connections) = (network.firms[0].directory.path(), network.read_books(0));
+    assert!(directory.join("ledger.sqlite-books-wal").exists());
+    for file in std::fs::read_dir(directory).unwrap().map(Result::unwrap) {
+        assert_eq!(file.metadata().unwrap().mode() & 0o077, 0, "{}", file.path().display());
     }
 }
 
