@@ -10,8 +10,9 @@ use super::Selection;
 
 /// The size of the length that precedes each message.
 pub(super) const LENGTH_BYTES: usize = 4;
-/// A peer that leaves more output than this unread is disconnected.
-const MAX_UNSENT_BYTES: usize = 4 * MAX_FRAME_BYTES;
+/// A peer that leaves more output than this unread is disconnected. One turn can queue a whole window of the log, which
+/// is eight batches of up to a frame each, and a lower limit would then end every connection in the same way.
+const MAX_UNSENT_BYTES: usize = 8 * MAX_FRAME_BYTES;
 
 /// A TLS connection whose socket is polled edge-triggered.
 pub struct Connection {
