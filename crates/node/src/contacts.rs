@@ -49,7 +49,7 @@ impl Contacts {
     }
 
     /// Returns the trustline that has `account_code`.
-    pub fn find_account(&self, account_code: &str) -> Option<TrustlineId> {
+    fn find_account(&self, account_code: &str) -> Option<TrustlineId> {
         self.account_codes.iter().find(|(_, code)| code.eq_ignore_ascii_case(account_code)).map(|(id, _)| *id)
     }
 

@@ -46,7 +46,7 @@ pub async fn announce_profile(engine: EngineHandle, profile: Profile) {
 
 /// Returns each link whose log has another profile of this firm, with the firm's terms.
 fn list_outdated_links(node: &Node, profile: &Profile) -> impl Iterator<Item = (LinkId, Terms)> {
-    (0..node.get_link_count() as u32).map(LinkId).filter_map(move |link| {
+    node.iter_links().filter_map(move |link| {
         let trustline = node.get_trustline(link);
         let party = &trustline.record.state.parties[trustline.side];
         (party.is_open && party.profile != *profile).then_some((link, party.terms))

@@ -4,7 +4,7 @@ use axum::extract::State;
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::identity::LiftId;
 use sinbrook_protocol::storage::StoredEntry;
-use sinbrook_protocol::trustline::{Document, DocumentBody, HoldReason, Operation, Outcome, Side, Sides, Terms};
+use sinbrook_protocol::trustline::{Document, DocumentBody, HoldReason, Operation, Outcome, Sides, Terms};
 use sinbrook_protocol::{Amount, Digest, Node, TrustlineId};
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
@@ -185,8 +185,7 @@ async fn list_entries(
     let (first_sequence, limit) = (page.parse_cursor()?.unwrap_or(1), page.get_limit()?);
     let find_log = move |node: &Node| {
         let link = find_caught_up_link(node, id)?;
-        let parties = &node.get_trustline(link).record.state.parties;
-        Ok::<_, ApiError>((link, Sides(Side::ALL.map(|side| parties[side].profile.name.clone()))))
+        Ok::<_, ApiError>((link, node.get_trustline(link).record.state.get_names()))
     };
     let (link, names) = state.engine.look_up(find_log).await?;
     let read_page = move |reader: &crate::store::Reader| {

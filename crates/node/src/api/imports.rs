@@ -167,7 +167,7 @@ fn list_accounts(node: &Node, contacts: &Contacts, is_preview: bool) -> Vec<Acco
         let queued_keys = queued.map(|document| document.get_key(view.side)).collect();
         Account { side: view.side, trustline: Trustline::new(view, contacts), queued_keys }
     };
-    (0..node.get_link_count() as u32).map(LinkId).map(create_account).collect()
+    node.iter_links().map(create_account).collect()
 }
 
 /// Parses the file, and returns the results that are known without posting, and the documents to post.

@@ -10,8 +10,7 @@ use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::page::is_search_match;
-use super::{ApiError, AppState, Json, Page, PageQuery, Path, Query};
+use super::{ApiError, AppState, Json, Page, PageQuery, Path, Query, Search};
 use crate::calendar::{read_wall_clock, to_timestamp};
 use crate::contacts::Contacts;
 use crate::invitation::{Acceptance, Draft, Invitation, InvitationError, IssuedInvitation};
@@ -97,7 +96,9 @@ impl From<&IssuedInvitation> for InvitationItem {
 #[into_params(parameter_in = Query)]
 struct InvitationFilter {
     /// A part of the label or of the account code, in any letter case.
-    search: Option<String>,
+    #[serde(default)]
+    #[param(value_type = Option<String>, required = false)]
+    search: Search,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -226,7 +227,7 @@ async fn list_invitations(
     let contacts = state.contacts.get();
     let is_match = |issued: &&IssuedInvitation| {
         let texts = [&issued.label, &issued.account_code].map(|text| text.as_deref().unwrap_or_default());
-        is_search_match(search.as_deref(), texts)
+        search.is_match(texts)
     };
     let mut invitations: Vec<_> = contacts.invitations.values().filter(is_match).collect();
     invitations.sort_by_key(|issued| std::cmp::Reverse(issued.created_at));

@@ -17,6 +17,7 @@ mod openapi;
 pub mod opening;
 mod outbox;
 mod page;
+mod search;
 mod splits;
 pub mod status;
 mod terms;
@@ -32,6 +33,7 @@ pub use batch::{Batch, BatchResult, MAX_BATCH_ITEMS, Receipt, SaveState, Unparse
 pub use error::{ApiError, ErrorBody, ErrorDetail};
 pub use extract::{Json, Path, Query, RawBody};
 pub use page::{Page, PageQuery};
+pub use search::Search;
 use sinbrook_protocol::{Identity, LinkId, Node, Signer, TrustlineId};
 use utoipa_axum::router::OpenApiRouter;
 

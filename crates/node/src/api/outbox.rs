@@ -5,15 +5,14 @@ use serde::{Deserialize, Serialize};
 use sinbrook_protocol::node::TrustlineView;
 use sinbrook_protocol::storage::Refusal;
 use sinbrook_protocol::trustline::{Document, DocumentBody, HoldReason, ReleaseTarget};
-use sinbrook_protocol::{Amount, LinkId, Node, TrustlineId};
+use sinbrook_protocol::{Amount, Node, TrustlineId};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::documents::explain_refusal;
-use super::page::is_search_match;
 use super::trustlines::get_peer_name;
-use super::{ApiError, AppState, ErrorDetail, Json, Page, PageQuery, Query};
+use super::{ApiError, AppState, ErrorDetail, Json, Page, PageQuery, Query, Search};
 use crate::calendar::to_timestamp;
 
 /// The refusals that one turn of the engine filters.
@@ -69,13 +68,15 @@ struct DocumentFilter {
     #[param(value_type = Option<String>)]
     trustline_id: Option<TrustlineId>,
     /// A part of the number or of the peer's name, in any letter case.
-    search: Option<String>,
+    #[serde(default)]
+    #[param(value_type = Option<String>, required = false)]
+    search: Search,
 }
 
 impl DocumentFilter {
     fn is_match(&self, trustline: &TrustlineView<'_>, document: &Document) -> bool {
         self.trustline_id.is_none_or(|id| id == trustline.id)
-            && is_search_match(self.search.as_deref(), [&document.number, get_peer_name(trustline)])
+            && self.search.is_match([&document.number, get_peer_name(trustline)])
     }
 }
 
@@ -92,8 +93,8 @@ async fn list_outbox(
     Query(filter): Query<DocumentFilter>,
 ) -> Result<Json<Page<UnsavedDocument>>, ApiError> {
     let read_page = move |node: &Node| {
-        let documents = (0..node.get_link_count() as u32)
-            .map(LinkId)
+        let documents = node
+            .iter_links()
             .flat_map(|link| node.get_pending_documents(link).map(move |document| (node.get_trustline(link), document)))
             .filter(|(trustline, document)| filter.is_match(trustline, document));
         page.select_page(documents, |(trustline, document)| UnsavedDocument::new(&trustline, document))

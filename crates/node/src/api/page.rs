@@ -50,11 +50,6 @@ impl PageQuery {
     }
 }
 
-/// Returns whether there is no `search`, or one of `texts` contains it in any letter case.
-pub(super) fn is_search_match<const COUNT: usize>(search: Option<&str>, texts: [&str; COUNT]) -> bool {
-    search.map(str::to_lowercase).is_none_or(|search| texts.iter().any(|text| text.to_lowercase().contains(&search)))
-}
-
 /// One page of a list.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Page<T> {

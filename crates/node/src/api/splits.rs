@@ -4,7 +4,7 @@ use axum::extract::State;
 use serde::Serialize;
 use sinbrook_protocol::identity::LiftId;
 use sinbrook_protocol::lift::{Split, SplitEdge};
-use sinbrook_protocol::trustline::{Outcome, Side, Sides};
+use sinbrook_protocol::trustline::{Outcome, Side};
 use sinbrook_protocol::{Amount, Digest, PublicKey, Signature, Signer, TrustlineId};
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
@@ -102,7 +102,7 @@ fn describe_edge(
     direction: &'static str,
 ) -> Result<Option<EdgeItem>, StoreError> {
     let Some(record) = reader.read_trustline(edge.link)? else { return Ok(None) };
-    let names = Sides(Side::ALL.map(|side| record.state.parties[side].profile.name.clone()));
+    let names = record.state.get_names();
     let mut entries = reader.read_confirmed_entries(edge.link, edge.reserve_sequence, 1)?;
     entries.extend(reader.read_confirmed_entries(edge.link, edge.settle_sequence, 1)?);
     let signed_head = record.peer_head.filter(|signed| signed.head.entry_count >= edge.settle_sequence);

@@ -6,7 +6,7 @@ use axum::extract::State;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use sinbrook_protocol::node::{self, TrustlineView};
-use sinbrook_protocol::{Amount, LinkId, Node, PublicKey, Signer, Time};
+use sinbrook_protocol::{Amount, Node, PublicKey, Signer, Time};
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -127,8 +127,7 @@ impl Status {
             statistics: node.get_statistics().into(),
         };
         let now = state.engine.read_time();
-        (0..node.get_link_count() as u32)
-            .for_each(|index| status.add_trustline(&node.get_trustline(LinkId(index)), now));
+        node.iter_links().for_each(|link| status.add_trustline(&node.get_trustline(link), now));
         status
     }
 

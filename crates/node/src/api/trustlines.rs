@@ -4,13 +4,12 @@ use axum::extract::State;
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::node::TrustlineView;
 use sinbrook_protocol::trustline::{Party, Terms};
-use sinbrook_protocol::{Amount, Digest, LinkId, Node, PublicKey, TrustlineId};
+use sinbrook_protocol::{Amount, Digest, Node, PublicKey, TrustlineId};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::page::is_search_match;
-use super::{ApiError, AppState, Json, Page, PageQuery, Path, Query, find_link};
+use super::{ApiError, AppState, Json, Page, PageQuery, Path, Query, Search, find_link};
 use crate::contacts::Contacts;
 
 /// A trustline after the entries that both ends have.
@@ -137,7 +136,9 @@ enum Order {
 #[into_params(parameter_in = Query)]
 struct SearchQuery {
     /// Lists only the trustlines whose `peer_name` or `account_code` contains this text, in any letter case.
-    search: Option<String>,
+    #[serde(default)]
+    #[param(value_type = Option<String>, required = false)]
+    search: Search,
     /// The order of the items.
     #[serde(default)]
     #[param(inline)]
@@ -168,10 +169,9 @@ fn read_page(
 ) -> Result<Page<Trustline>, ApiError> {
     let is_match = |view: &TrustlineView<'_>| {
         let account_code = contacts.account_codes.get(&view.id).map_or("", String::as_str);
-        is_search_match(query.search.as_deref(), [get_peer_name(view), account_code])
+        query.search.is_match([get_peer_name(view), account_code])
     };
-    let mut views: Vec<_> =
-        (0..node.get_link_count() as u32).map(|index| node.get_trustline(LinkId(index))).filter(is_match).collect();
+    let mut views: Vec<_> = node.iter_links().map(|link| node.get_trustline(link)).filter(is_match).collect();
     if let Order::Exposure = query.order {
         views.sort_by_cached_key(|view| -view.record.state.get_debt(view.side).abs());
     }

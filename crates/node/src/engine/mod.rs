@@ -249,7 +249,7 @@ impl Engine {
     }
 
     fn dial_idle_links(&mut self) {
-        (0..self.node.get_link_count() as u32).for_each(|index| self.dial_if_idle(LinkId(index), false));
+        self.node.iter_links().for_each(|link| self.dial_if_idle(link, false));
     }
 
     fn dial_if_idle(&mut self, link: LinkId, is_redial: bool) {

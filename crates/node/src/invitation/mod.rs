@@ -21,7 +21,7 @@ use crate::contacts::{ContactBook, Contacts, validate_label};
 use crate::engine::EngineHandle;
 
 /// How long an invitation is valid unless its maker says otherwise.
-pub const DEFAULT_VALIDITY: Duration = Duration::from_hours(14 * 24);
+const DEFAULT_VALIDITY: Duration = Duration::from_hours(14 * 24);
 /// How long an invitation stays in the list after it expires.
 const RETENTION: Duration = Duration::from_hours(30 * 24);
 
@@ -53,7 +53,7 @@ pub struct Draft {
     pub label: Option<String>,
     /// See [`Invitation::peer_address`].
     pub peer_address: Option<String>,
-    /// The default is [`DEFAULT_VALIDITY`] from now.
+    /// The default is 14 days from now.
     pub expires_at: Option<Time>,
 }
 
@@ -191,7 +191,7 @@ impl Invitations {
             let id = TrustlineId::from_keys(self.own_key, peer_key);
             let has_opened = move |node: &Node| {
                 let trustline = node.find_link(id).map(|link| node.get_trustline(link));
-                trustline.is_some_and(|view| !view.record.state.parties[view.side].profile.name.is_empty())
+                trustline.is_some_and(|view| view.record.state.parties[view.side].has_opened())
             };
             if !self.engine.look_up(has_opened).await {
                 self.open_side(peer_key, invitation.peer_address.clone(), invitation, invitation.terms).await?;

@@ -7,15 +7,14 @@ use serde::{Deserialize, Serialize};
 use sinbrook_protocol::lift::{Split, SplitEdge};
 use sinbrook_protocol::node::TrustlineView;
 use sinbrook_protocol::storage::Refusal;
-use sinbrook_protocol::trustline::{DocumentBody, Outcome, Rejection, Reservation, Side};
+use sinbrook_protocol::trustline::{DocumentBody, Outcome, Party, Rejection, Reservation, Side};
 use sinbrook_protocol::{Amount, Time, TrustlineId};
 use utoipa::{IntoParams, ToSchema};
 
 use super::ReportError;
 use super::cursor::{Cursor, build_page};
 use super::projection::Trustline;
-use super::selection::{contains_search, normalize_search};
-use crate::api::Page;
+use crate::api::{Page, Search};
 use crate::calendar::to_timestamp;
 use crate::store::Reader;
 
@@ -37,7 +36,9 @@ pub(super) struct AttentionFilter {
     #[param(value_type = Option<String>)]
     pub trustline_id: Option<TrustlineId>,
     /// A part of the message, in either letter case.
-    pub search: Option<String>,
+    #[serde(default)]
+    #[param(value_type = Option<String>, required = false)]
+    pub search: Search,
     /// How long split lifts and refused documents stay in the list. The default is 30.
     pub max_age_days: Option<u16>,
 }
@@ -84,7 +85,7 @@ impl From<TrustlineView<'_>> for LinkStatus {
     fn from(view: TrustlineView<'_>) -> Self {
         let TrustlineView { is_connected, has_caught_up, pending_count, record, .. } = view;
         // A log that a side has not opened yet may be that of an empty disk.
-        let was_opened = record.state.parties.0.iter().all(|party| !party.profile.name.is_empty());
+        let was_opened = record.state.parties.0.iter().all(Party::has_opened);
         let is_in_use = !was_opened || record.state.is_open() || record.state.get_debt(view.side) != Amount::ZERO;
         Self {
             is_offline: !is_connected && (is_in_use || pending_count > 0),
@@ -98,7 +99,6 @@ impl From<TrustlineView<'_>> for LinkStatus {
 /// Collects the items that pass the filter and follow the cursor, each with its sort key.
 struct Collector<'a> {
     filter: &'a AttentionFilter,
-    search: String,
     cursor: Option<Cursor>,
     rows: Vec<(Cursor, AttentionItem)>,
 }
@@ -113,8 +113,7 @@ pub(super) fn list_attention(
     cursor: Option<Cursor>,
     limit: usize,
 ) -> Result<Page<AttentionItem>, ReportError> {
-    let search = normalize_search(filter.search.as_deref());
-    let mut collector = Collector { filter, search, cursor, rows: Vec::new() };
+    let mut collector = Collector { filter, cursor, rows: Vec::new() };
     let oldest_time = now - Duration::from_hours(24) * filter.max_age_days.unwrap_or(DEFAULT_MAX_AGE_DAYS).into();
     collector.add_refusals(ledger, trustlines, oldest_time, limit)?;
     for (split, index) in ledger.read_splits()?.iter().zip(0..).filter(|(split, _)| split.detected_at >= oldest_time) {
@@ -135,7 +134,7 @@ impl Collector<'_> {
         if Some(key) > self.cursor
             && self.filter.kind.is_none_or(|kind| kind == item.kind)
             && self.filter.trustline_id.is_none_or(|id| id == item.trustline_id)
-            && contains_search(&item.message, &self.search)
+            && self.filter.search.is_match([&item.message])
         {
             self.rows.push((key, item));
         }

@@ -6,7 +6,6 @@
 use rusqlite::Connection;
 use serde::Serialize;
 use sinbrook_protocol::storage::StoredEntry;
-use sinbrook_protocol::trustline::{Side, Sides};
 use sinbrook_protocol::{Digest, LinkId, TrustlineId};
 use utoipa::ToSchema;
 
@@ -85,7 +84,7 @@ pub(super) fn list_changes(
 fn read_change(snapshot: &Snapshot, ledger: &Reader, id: EntryId) -> Result<Change, ReportError> {
     let trustline = snapshot.get_trustline(id);
     let stored = ledger.read_confirmed_entries(trustline.link, id.get_sequence(), 1)?.pop();
-    let names = Sides(Side::ALL.map(|side| trustline.get_profile(side).name.clone()));
+    let names = trustline.record.state.get_names();
     Ok(Change {
         trustline_id: trustline.id,
         peer_name: trustline.get_peer_name().into(),

@@ -12,8 +12,8 @@ use super::ReportError;
 use super::cursor::{Cursor, build_page};
 use super::database::{Direction, EntryId, InvoiceStatus, Item, query_row, query_rows};
 use super::projection::Snapshot;
-use super::selection::{Criteria, Selection, normalize_search};
-use crate::api::Page;
+use super::selection::{Criteria, Selection};
+use crate::api::{Page, Search};
 use crate::calendar::{to_civil_date, to_timestamp};
 
 /// The filters that both lists have.
@@ -27,7 +27,9 @@ pub(super) struct Filter {
     #[param(inline)]
     pub direction: Option<Direction>,
     /// A part of the number or of the peer's name, in either letter case.
-    pub search: Option<String>,
+    #[serde(default)]
+    #[param(value_type = Option<String>, required = false)]
+    pub search: Search,
 }
 
 #[derive(Default, Deserialize, IntoParams)]
@@ -133,7 +135,7 @@ impl Filter {
         cursor: Option<Cursor>,
         limit: usize,
     ) -> Result<Selection<'a>, ReportError> {
-        let (link, search) = (snapshot.find_link(self.trustline_id)?, normalize_search(self.search.as_deref()));
+        let (link, search) = (snapshot.find_link(self.trustline_id)?, self.search.clone());
         let criteria = Criteria { link, direction: self.direction, states, search };
         Ok(Selection::new(snapshot, criteria, cursor.unwrap_or(Cursor::MAX), limit + 1))
     }

@@ -14,6 +14,7 @@ use sinbrook_protocol::LinkId;
 use super::cursor::Cursor;
 use super::database::{Direction, EntryId, Item, execute, query_row};
 use super::projection::Snapshot;
+use crate::api::Search;
 
 const BLOCK_SIZE: i64 = 64;
 
@@ -23,8 +24,8 @@ pub(super) struct Criteria {
     pub direction: Option<Direction>,
     /// An invoice's `status`, or a hold's `is_payment`.
     pub states: RangeInclusive<i64>,
-    /// In lower case. It matches a part of the number or of the peer's name.
-    pub search: String,
+    /// It matches a part of the number or of the peer's name.
+    pub search: Search,
 }
 
 /// The best rows so far.
@@ -51,7 +52,7 @@ impl<'a> Selection<'a> {
     /// Prepares to find the `capacity` newest rows before `cursor`.
     pub fn new(snapshot: &'a Snapshot, criteria: Criteria, cursor: Cursor, capacity: usize) -> Self {
         let names = snapshot.trustlines.iter().map(|trustline| trustline.get_peer_name());
-        let is_name_match = names.map(|name| contains_search(name, &criteria.search)).collect();
+        let is_name_match = names.map(|name| criteria.search.is_match([name])).collect();
         Self { connection: &snapshot.connection, criteria, is_name_match, cursor, capacity, keys: Vec::new() }
     }
 
@@ -65,7 +66,7 @@ impl<'a> Selection<'a> {
 
     pub fn find_invoices(mut self) -> Result<Vec<Cursor>> {
         let (first_id, last_id) = EntryId::get_range(self.criteria.link);
-        let has_search = !self.criteria.search.is_empty();
+        let has_search = !self.criteria.search.as_str().is_empty();
         if !has_search && self.criteria.link.is_none() || self.is_status_rare()? {
             self.scan_statuses()?;
         } else if has_search {
@@ -104,7 +105,7 @@ impl<'a> Selection<'a> {
         let mut blocks = Vec::new();
         while let Some(row) = rows.next()? {
             let id = row.get(0)?;
-            if self.matches_name(id) || row.get_ref(2)?.as_str()?.contains(&self.criteria.search) {
+            if self.matches_name(id) || row.get_ref(2)?.as_str()?.contains(self.criteria.search.as_str()) {
                 blocks.push(Cursor(row.get(1)?, id + BLOCK_SIZE - 1));
             }
         }
@@ -139,7 +140,7 @@ impl<'a> Selection<'a> {
                 && self.criteria.direction.is_none_or(|expected| expected == direction)
                 && self.criteria.link.is_none_or(|link| link == EntryId(key.1).get_link())
                 && self.criteria.states.contains(&row.get(3)?)
-                && (self.matches_name(key.1) || contains_search(row.get_ref(4)?.as_str()?, &self.criteria.search))
+                && (self.matches_name(key.1) || self.criteria.search.is_match([row.get_ref(4)?.as_str()?]))
             {
                 self.keys.insert(self.keys.partition_point(|other| *other > key), key);
                 self.keys.truncate(self.capacity);
@@ -155,14 +156,4 @@ impl<'a> Selection<'a> {
     fn matches_name(&self, id: i64) -> bool {
         self.is_name_match[EntryId(id).get_link().get_index()]
     }
-}
-
-/// `search` is in lower case.
-pub(super) fn contains_search(text: &str, search: &str) -> bool {
-    search.is_empty() || text.to_lowercase().contains(search)
-}
-
-/// Returns the form of a user's `search` parameter that [`contains_search`] takes.
-pub(super) fn normalize_search(search: Option<&str>) -> String {
-    search.unwrap_or_default().trim().to_lowercase()
 }

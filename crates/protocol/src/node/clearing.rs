@@ -39,7 +39,7 @@ impl Node {
             return;
         }
         self.switch_count = self.switch_count.wrapping_add(1);
-        for link in (0..self.links.len() as u32).map(LinkId) {
+        for link in self.iter_links() {
             if self.links[link.get_index()].clearing.sent_counts.is_some() {
                 self.update_epoch(now, link);
             }

@@ -254,6 +254,11 @@ impl Node {
         self.links.len()
     }
 
+    /// Returns the link of every trustline, in ascending order.
+    pub fn iter_links(&self) -> impl Iterator<Item = LinkId> + use<> {
+        (0..self.links.len() as u32).map(LinkId)
+    }
+
     /// Returns the link of a trustline.
     pub fn find_link(&self, trustline: TrustlineId) -> Option<LinkId> {
         self.link_ids.get(&trustline).copied()

@@ -150,6 +150,11 @@ impl TrustlineState {
         self.parties.0.iter().all(|party| party.is_open)
     }
 
+    /// Returns the name of each side, which is empty until that side has opened.
+    pub fn get_names(&self) -> Sides<String> {
+        Sides(self.parties.0.each_ref().map(|party| party.profile.name.clone()))
+    }
+
     /// Returns the open reservation of `lift_id`.
     pub fn find_reservation(&self, lift_id: LiftId) -> Option<&Reservation> {
         self.reservations.iter().find(|reservation| reservation.reserve.lift_id == lift_id)
@@ -310,6 +315,11 @@ impl TrustlineState {
 }
 
 impl Party {
+    /// Returns whether the log has an `Open` of this side, which may have closed since.
+    pub fn has_opened(&self) -> bool {
+        !self.profile.name.is_empty()
+    }
+
     /// Counts an invoice against this debtor's approval limit for `date`. Returns whether it is held.
     fn approve_or_hold(&mut self, amount: Amount, date: Date) -> bool {
         if self.approval_date != date {

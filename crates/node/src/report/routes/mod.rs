@@ -17,8 +17,7 @@ pub(crate) fn build_router() -> OpenApiRouter<AppState> {
 
 /// Returns the status of every link, indexed by link.
 async fn read_link_statuses(state: &AppState) -> Vec<LinkStatus> {
-    let read_statuses =
-        |node: &Node| (0..node.get_link_count() as u32).map(|link| node.get_trustline(LinkId(link)).into()).collect();
+    let read_statuses = |node: &Node| node.iter_links().map(|link| node.get_trustline(link).into()).collect();
     state.engine.look_up(read_statuses).await
 }
 

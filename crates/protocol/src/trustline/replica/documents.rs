@@ -109,7 +109,7 @@ impl Replica {
         clocks: Clocks,
         effects: &mut Effects,
     ) {
-        let has_peer_opened = !self.record.state.parties[self.side.get_opposite()].profile.name.is_empty();
+        let has_peer_opened = self.record.state.parties[self.side.get_opposite()].has_opened();
         let result = match rejection {
             Rejection::Blocked => return self.outbox.block(position),
             Rejection::NotOpen if !has_peer_opened => return self.outbox.block(position),
