@@ -182,6 +182,24 @@ fn sequencer_cannot_fetch_one_batch_over_and_over() {
 }
 
 #[test]
+fn sequencer_cannot_send_entries_faster_than_the_followers_disk_takes_them() {
+    let mut attack = Attack::new(Side::Sequencer);
+    let (first_head, mut batches) = (attack.get_head(), Vec::new());
+    let mut head = first_head;
+    for batch_index in 0..9 {
+        let invoices = (0..128).map(|index| build_invoice(format!("{batch_index}-{index}"), Amount(1)));
+        let entries: Vec<_> =
+            invoices.map(|invoice| attack.build_entry(Origin::Sequencer, Operation::Document(invoice))).collect();
+        let next_head = entries.iter().fold(head, |head, entry| head.chain_entry(entry));
+        batches.push(attack.build_batch(std::mem::replace(&mut head, next_head), entries));
+    }
+    attack.send(batches);
+    let accusation = attack.simulation.get_accusation(attack.victim, attack.attacker);
+    assert_eq!(accusation, Some("the sequencer sent more than 1024 unacknowledged entries"));
+    assert_eq!(attack.get_head().entry_count, first_head.entry_count + 1024);
+}
+
+#[test]
 fn follower_cannot_acknowledge_what_was_not_sent_or_propose_a_settlement() {
     let attack = Attack::new(Side::Follower);
     let head = attack.sign_head(Head { entry_count: 5, ..attack.get_head() });

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::{Clocks, MAX_BATCH_ENTRIES, Phase, Replica, Violation};
+use super::{Clocks, MAX_BATCH_ENTRIES, Phase, Replica, Violation, WINDOW_ENTRIES};
 use crate::Signature;
 use crate::effects::{Effect, Effects};
 use crate::identity::{Authenticator, LiftId};
@@ -68,6 +68,11 @@ impl Replica {
         clocks: Clocks,
         effects: &mut Effects,
     ) -> Result<(), Violation> {
+        // The window bounds the entries that wait in memory for the disk.
+        let unsynced_count = self.record.state.head.entry_count - self.durable_head.entry_count;
+        if unsynced_count as usize + entries.len() > WINDOW_ENTRIES {
+            return Err(Violation(format!("the sequencer sent more than {WINDOW_ENTRIES} unacknowledged entries")));
+        }
         let link = self.connection.link;
         let original_state = self.record.state.clone();
         let mut batch_documents = BTreeMap::new();
