@@ -46,7 +46,7 @@ const LAYOUTS: [LayoutDefinition; 5] = [
         optional: &[
             (Field::IssueDate, &["issue_date"]),
             (Field::DueDate, &["due_date"]),
-            (Field::Kind, &["kind"]),
+            (Field::Kind, &["kind", "type"]),
             (Field::Currency, &["currency"]),
             (Field::Invoice, &["invoice"]),
         ],
@@ -114,13 +114,14 @@ pub(super) fn parse_kind(text: &str) -> Option<ItemKind> {
     }
 }
 
-/// Returns the type that Odoo's default numbering implies. Its `Amount Due` is positive for every type.
-pub(super) fn get_odoo_type(number: &str) -> &'static str {
-    match normalize_keyword(number.split('/').next().unwrap_or(number)).as_str() {
-        "rinv" => "Customer Credit Note",
-        "bill" => "Vendor Bill",
-        "rbill" => "Vendor Credit Note",
-        _ => "",
+/// Returns the type that `number` implies under Odoo's default numbering, or `None` for any other prefix.
+pub(super) fn find_odoo_type(number: &str) -> Option<&'static str> {
+    match normalize_keyword(number).split(char::is_numeric).next()? {
+        "inv" => Some("Customer Invoice"),
+        "rinv" => Some("Customer Credit Note"),
+        "bill" => Some("Vendor Bill"),
+        "rbill" => Some("Vendor Credit Note"),
+        _ => None,
     }
 }
 
@@ -149,6 +150,11 @@ impl<'a> ColumnMapping<'a> {
             Ok((field.map_err(|error| create_error(error.to_string()))?, name.trim()))
         };
         text.split(',').filter(|pair| !pair.trim().is_empty()).map(parse_pair).collect::<Result<_, _>>().map(Self)
+    }
+
+    /// Returns whether the user gave `field` an empty column name.
+    pub(super) fn is_ignored(&self, field: Field) -> bool {
+        self.0.get(&field).is_some_and(|name| name.is_empty())
     }
 
     /// Finds the header that lacks the fewest required fields of some layout.

@@ -9,7 +9,7 @@ use jiff::civil::Date;
 use sinbrook_protocol::Amount;
 
 use super::dates::{DateOrder, parse_date};
-use super::layouts::{ColumnMapping, Field, get_odoo_type, is_status_open, parse_kind};
+use super::layouts::{ColumnMapping, Field, find_odoo_type, is_status_open, parse_kind};
 use super::{ImportError, ImportItem, ImportOptions, ItemKind, Layout, MAX_DOCUMENT_COUNT, ParsedFile, SkippedItem};
 use crate::table::{
     CURRENCY_SYMBOLS, Column, DecimalError, DecimalSeparator, Row, Table, TableError, normalize_keyword, parse_decimal,
@@ -29,6 +29,8 @@ enum RowContent {
 struct RowReader<'a> {
     layout: Layout,
     columns: BTreeMap<Field, Column<'a>>,
+    /// The user has declared that no column has the type.
+    is_kind_ignored: bool,
     date_order: Option<DateOrder>,
     decimal_separator: Option<DecimalSeparator>,
 }
@@ -37,7 +39,8 @@ pub(super) fn parse_csv(text: Cow<str>, options: &ImportOptions) -> Result<Parse
     let mapping = ColumnMapping::parse(options.columns.as_deref().unwrap_or_default())?;
     let table = mapping.find_table(text).ok_or(ImportError::NoHeader)?;
     let (layout, columns) = mapping.find_columns(&table)?;
-    let mut reader = RowReader { layout, columns, date_order: None, decimal_separator: None };
+    let is_kind_ignored = mapping.is_ignored(Field::Kind);
+    let mut reader = RowReader { layout, columns, is_kind_ignored, date_order: None, decimal_separator: None };
     reader.date_order = (options.date_order)
         .or((layout == Layout::Sage).then_some(DateOrder::DayFirst))
         .or_else(|| reader.find_evidence(&table, [Field::IssueDate, Field::DueDate], DateOrder::infer));
@@ -108,7 +111,8 @@ fn merge_line(
 impl RowReader<'_> {
     /// Returns what the first conclusive cell proves. A later cell that contradicts it fails to parse.
     fn find_evidence<T>(&self, table: &Table, fields: [Field; 2], infer: fn(&str) -> Option<T>) -> Option<T> {
-        let mut rows = table.read_rows().flatten().filter(|row| !self.get_text(row, Field::Number).is_empty());
+        let mut rows =
+            table.read_rows().map_while(Result::ok).filter(|row| !self.get_text(row, Field::Number).is_empty());
         rows.find_map(|row| fields.iter().find_map(|field| infer(self.get_text(&row, *field))))
     }
 
@@ -140,15 +144,27 @@ impl RowReader<'_> {
                 return Err(self.create_error(row, Field::Status, cause));
             }
         }
-        let type_name = match self.get_text(row, Field::Kind) {
-            "" if self.layout == Layout::Odoo => get_odoo_type(number),
-            type_name => type_name,
-        };
+        let type_name = self.read_type_name(row)?;
         match parse_kind(type_name).or(type_name.is_empty().then_some(ItemKind::Invoice)) {
             Some(kind) => self.read_item(row, kind).map(RowContent::Item),
             None if self.layout != Layout::Plain => Ok(RowContent::Skipped(format!("its type is {type_name:?}"))),
             None => Err(self.create_error(row, Field::Kind, format!("{type_name:?} is not invoice or credit_note"))),
         }
+    }
+
+    /// Odoo's `Amount Due` is positive for every type, so a row without one needs a number that implies it.
+    fn read_type_name<'r>(&self, row: &'r Row) -> Result<&'r str, TableError> {
+        let [type_name, number] = [Field::Kind, Field::Number].map(|field| self.get_text(row, field));
+        if self.layout != Layout::Odoo || !type_name.is_empty() {
+            return Ok(type_name);
+        }
+        find_odoo_type(number).or(self.is_kind_ignored.then_some("")).ok_or_else(|| {
+            let cause = format!(
+                "{number:?} may be an invoice, a credit note or a bill; export the column \"Type\", \
+                 or set --columns kind= if all such rows are invoices"
+            );
+            self.create_error(row, Field::Number, cause)
+        })
     }
 
     fn read_item(&self, row: &Row, kind: ItemKind) -> Result<ImportItem, TableError> {

@@ -93,6 +93,16 @@ fn reads_the_odoo_type_from_the_number() {
 }
 
 #[test]
+fn requires_the_odoo_type_for_other_numbers() {
+    let text = "Number,Partner,Amount Due\nGS/2027/1,Nord,5.0\n";
+    assert_error(text, "row 2: column \"Number\": \"GS/2027/1\" may be an invoice, a credit note or a bill");
+    let typed_text = text.replace("Due", "Due,Type").replace("5.0", "5.0,Customer Credit Note");
+    assert_content(&typed_text, Layout::Odoo, &["CreditNote GS/2027/1 to Nord: 5.00"]);
+    let options = ImportOptions { columns: Some("kind=".into()), ..ImportOptions::default() };
+    assert_eq!(summarize_file(text, &options).1, ["Invoice GS/2027/1 to Nord: 5.00"]);
+}
+
+#[test]
 fn resolves_ambiguous_values_by_options() {
     let text = "Kunde;Beleg;Betrag;Datum\nNord;7;1.240;01/02/2027\n";
     assert_error(
@@ -141,6 +151,10 @@ fn names_the_row_and_cause_of_bad_values() {
 #[test]
 fn refuses_oversized_input() {
     assert_error(&"a,;".repeat(100_000), "too long for a header");
+    for filler in [",", "é", "\n"] {
+        let text = format!("counterparty,number,amount\n{}\nNord,1,5\n", filler.repeat(300_000));
+        assert_error(&text, "more than 262144 bytes");
+    }
     let rows: String = (0..=MAX_DOCUMENT_COUNT).map(|number| format!("Nord,{number},1\n")).collect();
     assert_error(&format!("counterparty,number,amount\n{rows}"), "100000 documents");
 }
@@ -171,7 +185,19 @@ fn derives_the_kind_of_an_e_invoice_from_type_and_sign() {
 }
 
 #[test]
+fn skips_a_correction_unless_it_is_negative() {
+    let reason = "row 0: it corrects an earlier invoice (type 384), and its 140.50 may include that amount; \
+                  issue the difference as an invoice or a credit note";
+    assert_content(&CII_INVOICE.replace(">380<", ">384<"), Layout::Cii, &[reason]);
+    let text = UBL_INVOICE.replace(">380<", ">384<");
+    assert_content(&text, Layout::Ubl, &[reason]);
+    let expected = ["CreditNote 2027 / 17 to Nord & Sons Ltd: 140.50 EUR 2027-01-04 2027-02-03"];
+    assert_content(&text.replace(">140.50<", ">-140.50<"), Layout::Ubl, &expected);
+}
+
+#[test]
 fn names_the_cause_of_a_bad_e_invoice() {
+    assert_error(&CII_INVOICE.replace(">380<", "><"), "ExchangedDocument/TypeCode is missing");
     assert_error(&UBL_INVOICE.replace("PayableAmount", "Other"), "LegalMonetaryTotal/PayableAmount is missing");
     assert_error(&UBL_INVOICE.replace(">EUR<", ">SEK<"), "is in SEK, but its payable amount is in EUR");
     assert_error(&UBL_INVOICE.replace(">140.50<", ">1,400<"), "has a comma");

@@ -12,6 +12,8 @@ const MAX_XML_NODE_COUNT: u32 = 2_000_000;
 /// The UNTDID 1001 codes that rule BR-CL-01 of EN 16931 allows for a credit note.
 const CREDIT_NOTE_CODES: [&str; 13] =
     ["81", "83", "261", "262", "296", "308", "381", "396", "420", "458", "502", "503", "532"];
+/// The codes of an invoice that corrects an earlier one, whose amount it may include.
+const CORRECTION_CODES: [&str; 4] = ["384", "471", "472", "473"];
 const PRO_FORMA_CODE: &str = "325";
 
 /// Where a syntax keeps each business term, as paths of local names. The first path that has text wins.
@@ -93,13 +95,10 @@ pub(super) fn parse_xml(text: &str) -> Result<ParsedFile, ImportError> {
         let Some(syntax) = SYNTAXES.iter().find(is_root) else { continue };
         let file = parsed_file.get_or_insert_with(|| ParsedFile::new(syntax.layout));
         let type_code = find_text(root, syntax.type_code).unwrap_or_default();
-        let is_credit_note = root.tag_name().name() == "CreditNote" || CREDIT_NOTE_CODES.contains(&type_code.as_str());
-        let kind = if is_credit_note { ItemKind::CreditNote } else { ItemKind::Invoice };
-        let item = read_item(root, syntax, kind).map_err(ImportError::Xml)?;
-        if type_code == PRO_FORMA_CODE {
-            file.skipped.push(SkippedItem { row: None, number: item.number, reason: "it is pro forma".into() });
-        } else {
-            file.add_signed_item(item);
+        let item = read_item(root, syntax, &type_code).map_err(ImportError::Xml)?;
+        match find_skip_reason(&type_code, &item) {
+            Some(reason) => file.skipped.push(SkippedItem { row: None, number: item.number, reason }),
+            None => file.add_signed_item(item),
         }
         if file.items.len() + file.skipped.len() > MAX_DOCUMENT_COUNT {
             return Err(ImportError::TooLarge);
@@ -111,7 +110,20 @@ pub(super) fn parse_xml(text: &str) -> Result<ParsedFile, ImportError> {
     })
 }
 
-fn read_item(root: Node, syntax: &Syntax, kind: ItemKind) -> Result<ImportItem, String> {
+/// A negative correction can only be a difference, and is a credit note like any negative invoice.
+fn find_skip_reason(type_code: &str, item: &ImportItem) -> Option<String> {
+    if CORRECTION_CODES.contains(&type_code) && item.amount > Amount::ZERO {
+        let invoice = item.invoice.as_ref().map_or("an earlier invoice".into(), |number| format!("invoice {number:?}"));
+        return Some(format!(
+            "it corrects {invoice} (type {type_code}), and its {} may include that amount; \
+             issue the difference as an invoice or a credit note",
+            item.amount
+        ));
+    }
+    (type_code == PRO_FORMA_CODE).then(|| "it is pro forma".into())
+}
+
+fn read_item(root: Node, syntax: &Syntax, type_code: &str) -> Result<ImportItem, String> {
     let describe_missing = |path: &str| format!("element {path} is missing or empty");
     let get_element = |parent, path| find_elements(parent, path).first().copied().ok_or_else(|| describe_missing(path));
     let get_text = |parent, paths: &[&str]| find_text(parent, paths).ok_or_else(|| describe_missing(paths[0]));
@@ -120,6 +132,13 @@ fn read_item(root: Node, syntax: &Syntax, kind: ItemKind) -> Result<ImportItem, 
         date.transpose().map_err(|error| format!("element {}: {error}", paths[0]))
     };
 
+    let kind = match (root.tag_name().name(), syntax.layout, type_code) {
+        ("CreditNote", ..) => ItemKind::CreditNote,
+        _ if CREDIT_NOTE_CODES.contains(&type_code) => ItemKind::CreditNote,
+        // CII has one root element for both kinds.
+        (_, Layout::Cii, "") => return Err(describe_missing(syntax.type_code[0])),
+        _ => ItemKind::Invoice,
+    };
     let settlement = get_element(root, syntax.settlement)?;
     let payable = get_element(settlement, syntax.payable_amount)?;
     let currency = match (find_text(settlement, syntax.currency), payable.attribute("currencyID").map(str::trim)) {

@@ -31,6 +31,8 @@ const SEPARATORS: [u8; 4] = *b",;\t|";
 const HEADER_SEARCH_ROW_COUNT: usize = 50;
 /// A longer row is not scored as a header, because scoring reads it once for each column name.
 const MAX_HEADER_BYTES: usize = 8192;
+/// The parser takes up to 16 bytes of memory for each byte of a row.
+const MAX_ROW_BYTES: u64 = 256 << 10;
 /// A last line that the reader appends. If it ends up inside a cell, that cell's quote was never closed.
 const END_MARKER: &str = "\n\0";
 
@@ -167,14 +169,15 @@ impl<'a> Table<'a> {
         self.find_column(name)?.ok_or_else(|| TableError::MissingColumns(name.into()))
     }
 
-    /// Returns the rows below the header.
+    /// Returns the rows below the header, except repeats of it, as in concatenated files.
     ///
     /// A value beyond the last named column is an error, because an unquoted `1,240.00` would be read as `1`.
     pub fn read_rows(&self) -> impl Iterator<Item = Result<Row, TableError>> {
         let named_columns = self.header.get_cells().enumerate().filter(|(_, name)| !name.is_empty());
         let column_count = named_columns.last().map_or(0, |(index, _)| index + 1);
         let rows = split_rows(&self.text, self.separator);
-        rows.skip_while(|row| row.as_ref().is_ok_and(|row| row.number <= self.header.number)).map(move |row| {
+        let is_data = |row: &Row| row.number > self.header.number && row.cells != self.header.cells;
+        rows.filter(move |row| row.as_ref().map_or(true, is_data)).map(move |row| {
             let row = row?;
             if row.get_cells().skip(column_count).any(|cell| !cell.is_empty()) {
                 return Err(row.create_error(format_args!(
@@ -195,21 +198,28 @@ fn trim_cell(cell: &str) -> &str {
 }
 
 fn split_rows(text: &str, separator: u8) -> impl Iterator<Item = Result<Row, TableError>> {
-    let input = text.as_bytes().chain(END_MARKER.as_bytes());
-    let reader = csv::ReaderBuilder::new().delimiter(separator).has_headers(false).flexible(true).from_reader(input);
-    // Valid UTF-8 in memory, with rows of any length, cannot make the reader fail.
-    reader.into_records().map_while(Result::ok).filter_map(move |cells| {
+    let input = text.as_bytes().chain(END_MARKER.as_bytes()).take(0);
+    let mut builder = csv::ReaderBuilder::new();
+    let mut records = builder.delimiter(separator).has_headers(false).flexible(true).from_reader(input).into_records();
+    let read_row = move || {
+        records.reader_mut().get_mut().set_limit(MAX_ROW_BYTES);
+        let start = records.reader().position().clone();
+        let record = records.next();
+        let is_over_limit = records.reader().get_ref().limit() == 0;
         // The reader's position precedes the empty lines that it skips, and it counts only line feeds.
-        let position = cells.position()?;
-        let line_breaks = text.get(position.byte() as usize..)?.bytes().take_while(|byte| b"\r\n".contains(byte));
-        let line = position.line() + line_breaks.filter(|&byte| byte == b'\n').count() as u64;
-        let row = Row { number: line.max(position.record() + 1), cells };
-        if row.cells.as_slice().ends_with(END_MARKER) {
-            return Some(Err(row.create_error("a quote is not closed")));
-        }
-        let has_value = row.get_cells().any(|cell| !matches!(cell, "" | "\0"));
-        has_value.then_some(Ok(row))
-    })
+        let line_breaks =
+            text.as_bytes().get(start.byte() as usize..)?.iter().take_while(|byte| b"\r\n".contains(byte));
+        let number = (start.line() + line_breaks.filter(|&&byte| byte == b'\n').count() as u64).max(start.record() + 1);
+        let cause = match record {
+            _ if is_over_limit => format!("it has more than {MAX_ROW_BYTES} bytes, or a quote is not closed"),
+            Some(Ok(cells)) if cells.as_slice().ends_with(END_MARKER) => "a quote is not closed".into(),
+            // Valid UTF-8 in memory cannot make the reader fail.
+            record => return Some(Ok(Row { number, cells: record?.ok()? })),
+        };
+        Some(Err(TableError::Row { row_number: number, cause }))
+    };
+    let has_value = |row: &Row| row.get_cells().any(|cell| !matches!(cell, "" | "\0"));
+    std::iter::from_fn(read_row).filter(move |row| row.as_ref().map_or(true, has_value))
 }
 
 #[cfg(test)]
@@ -231,6 +241,7 @@ mod tests {
             ("\u{feff}*Firm Name;LIMIT;\r\n\r\n;;\r\nMüller;1.240,50;\r\n", 4),
             ("sep=|\nLimits, May\n\nlimit|firm_name\n1 240,5| Müller \n", 5),
             ("firm_name\tnote\tlimit\nMüller\t\"a\nb\"\t\"$1,240.50\"\n", 2),
+            ("firm_name,limit\nfirm_name,limit\nMüller,1240.50", 3),
             ("limit, firm_name\n1240.5, \"Müller\"\n", 2),
         ] {
             assert_eq!(read_limits(text.as_bytes()), Ok(vec![(row_number, "Müller".into(), 124_050)]), "{text:?}");
