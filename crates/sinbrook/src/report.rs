@@ -212,8 +212,8 @@ fn resolve_trustline(connection: &ConnectionArguments, peer: Option<String>) -> 
 }
 
 fn verify_file(file: &Path, is_json: bool) -> anyhow::Result<()> {
-    let bytes = std::fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
-    let verification = verify_statement(&bytes)?;
+    let statement = std::fs::File::open(file).with_context(|| format!("cannot read {}", file.display()))?;
+    let verification = verify_statement(statement)?;
     let mut output = io::stdout().lock();
     if is_json {
         return Ok(writeln!(output, "{:#}", json!(verification))?);

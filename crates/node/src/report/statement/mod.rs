@@ -4,8 +4,10 @@
 //! bytes. Its JSON form carries the signed logs, from which [`verify_statement`] computes it again.
 
 mod evidence;
+mod json_array;
 mod movement;
 mod render;
+mod verify;
 
 use jiff::Timestamp;
 use rusqlite::params;
@@ -15,10 +17,10 @@ use sinbrook_protocol::{Amount, Digest, LinkId, PublicKey, TrustlineId};
 use utoipa::ToSchema;
 
 pub(super) use evidence::Evidence;
-pub use evidence::{Verification, VerifyError, verify_statement};
 pub(super) use movement::{Movement, read_entry_movements};
 pub(super) use render::Format;
 pub use render::protect_cell;
+pub use verify::{Verification, VerifyError, verify_statement};
 
 use super::database::{Direction, EntryId, Item, ItemKind, find_row, query_rows};
 use super::period::Period;

@@ -142,7 +142,7 @@ proptest! {
             let period = Period { to: None, ..build_period(2, 2) };
             let statement = network.write_statement(0, scope, period, Format::Json);
             prop_assert_eq!(&statement, &network.write_statement(1, scope, period, Format::Json));
-            if let Some(closing) = verify_statement(statement.as_bytes()).unwrap().totals["closing"].as_str() {
+            if let Some(closing) = verify_statement(std::io::Cursor::new(&statement)).unwrap().totals["closing"].as_str() {
                 prop_assert_eq!(closing.parse::<Amount>().unwrap().abs(), network.get_debt(1, 0).abs());
             }
         }

@@ -1,5 +1,6 @@
 //! Statements, their verification, and the journal. Firm 0 sells to firm 1 and buys from firm 2.
 
+use std::io::Cursor;
 use std::process::Command;
 
 use serde_json::{Value, json};
@@ -7,7 +8,7 @@ use serde_json::{Value, json};
 use super::fixture::*;
 use crate::report::journal::write_journal;
 use crate::report::period::Period;
-use crate::report::statement::{Format, VerifyError, verify_statement};
+use crate::report::statement::{Format, Verification, VerifyError, verify_statement};
 
 const NAMES: [&str; 3] = ["Mill", "Bakery", "Farm"];
 
@@ -32,6 +33,10 @@ fn create_network(names: [&str; 3], first_number: &str) -> Network {
 
 fn read_statement(network: &Network, scope: Scope, period: Period) -> Value {
     serde_json::from_str(&network.write_statement(0, scope, period, Format::Json)).unwrap()
+}
+
+fn verify_value(statement: &Value) -> Result<Verification, VerifyError> {
+    verify_statement(Cursor::new(statement.to_string()))
 }
 
 fn describe_movements(statement: &Value) -> Vec<String> {
@@ -102,7 +107,7 @@ fn verification_fails_if_any_field_is_altered() {
     let network = create_network(NAMES, "S1");
     for scope in [COUNTERPARTY, ALL_SET_OFFS] {
         let statement = read_statement(&network, scope, Period::default());
-        assert_eq!(verify_statement(statement.to_string().as_bytes()).unwrap().totals, statement["totals"]);
+        assert_eq!(verify_value(&statement).unwrap().totals, statement["totals"]);
         for path in list_fields("", &statement) {
             let mut altered = statement.clone();
             let field = altered.pointer_mut(&path).unwrap();
@@ -113,7 +118,7 @@ fn verification_fails_if_any_field_is_altered() {
                 }
                 None => (field.as_u64().unwrap() + 1).into(),
             };
-            assert!(verify_statement(altered.to_string().as_bytes()).is_err(), "{path} was altered");
+            assert!(verify_value(&altered).is_err(), "{path} was altered");
         }
     }
 }
@@ -124,20 +129,23 @@ fn verification_names_what_is_wrong() {
     let verify_altered = |alter: fn(&mut Value)| {
         let mut altered = statement.clone();
         alter(&mut altered);
-        verify_statement(altered.to_string().as_bytes()).unwrap_err()
+        verify_value(&altered).unwrap_err()
     };
     assert_eq!(
         verify_altered(|statement| statement["totals"]["closing"] = "1.00".into()).to_string(),
         "the statement was altered: /totals/closing is \"1.00\", but the signed entries give \"130.00\""
     );
     let error = verify_altered(|statement| drop(statement["movements"].as_array_mut().unwrap().pop()));
-    assert!(matches!(error, VerifyError::Altered { path, .. } if path == "/movements"));
+    assert!(matches!(error, VerifyError::Altered { path, .. } if path == "/movements/8"));
+    let error = verify_altered(|statement| statement["movements"].as_array_mut().unwrap().push(Value::Null));
+    assert!(matches!(error, VerifyError::Altered { path, .. } if path == "/movements/9"));
+    assert!(matches!(verify_altered(|statement| statement["note"] = "paid".into()), VerifyError::Syntax(_)));
     let error = verify_altered(|statement| statement["header"]["to"] = "2027-01-03".into());
     assert!(matches!(error, VerifyError::Altered { .. }));
     let error = verify_altered(|statement| drop(statement["evidence"][0]["entries"].as_array_mut().unwrap().pop()));
     assert!(error.to_string().contains("did not sign these 12 entries"), "{error}");
     assert!(matches!(verify_altered(|statement| statement["evidence"] = json!([])), VerifyError::NoEvidence));
-    assert!(matches!(verify_statement(b"<!doctype html>"), Err(VerifyError::Syntax(_))));
+    assert!(matches!(verify_statement(Cursor::new("<!doctype html>")), Err(VerifyError::Syntax(_))));
 }
 
 #[test]
