@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 use std::{fs, io, thread};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::{Value, json};
+use sinbrook_node::api::MAX_BATCH_ITEMS;
 use sinbrook_node::api::status::Status;
 use sinbrook_node::api::trustlines::Trustline;
 use sinbrook_node::client::Client;
@@ -16,12 +17,15 @@ use sinbrook_protocol::{Amount, TrustlineId};
 const CUSTOMER_COUNT: usize = 2_700;
 const SUPPLIER_COUNT: usize = 300;
 const INVOICES_PER_TRUSTLINE: usize = 200;
+const IMPORT_ROW_COUNT: usize = 10_000;
 const PROBE_THREAD_COUNT: u32 = 8;
 /// With all threads, 200 invoices a second.
 const PROBE_INTERVAL: Duration = Duration::from_millis(40);
 const PHASE_DURATION: Duration = Duration::from_secs(4);
 
-const LISTS: [&str; 13] = [
+const LISTS: [&str; 15] = [
+    "/v1/trustlines?limit=1000",
+    "/v1/trustlines?order=exposure&search=customer",
     "/v1/invoices?limit=100",
     "/v1/invoices?limit=1000",
     "/v1/invoices?status=unpaid&direction=payable",
@@ -49,7 +53,8 @@ fn main() -> Result<()> {
         [step, path] if step == "generate" => write_workload(Path::new(path)),
         [step, path] if step == "load" => load_invoices(&read_clients(Path::new(path))?),
         [step, path] if step == "measure" => measure_books(&read_clients(Path::new(path))?["hub"]),
-        _ => bail!("usage: books_benchmark generate WORKLOAD | load DIRECTORY | measure DIRECTORY"),
+        [step, path] if step == "batch" => measure_batches(&read_clients(Path::new(path))?["hub"]),
+        _ => bail!("usage: books_benchmark generate WORKLOAD | load DIRECTORY | measure DIRECTORY | batch DIRECTORY"),
     }
 }
 
@@ -79,12 +84,8 @@ fn read_clients(directory: &Path) -> Result<BTreeMap<String, Client>> {
     fs::read_to_string(directory.join("nodes.csv"))?.lines().skip(1).map(parse_row).collect()
 }
 
-fn find_trustlines(client: &Client, peer_prefix: &str) -> Result<Vec<TrustlineId>> {
-    let trustlines = client.list_all::<Trustline>("/v1/trustlines", &[])?.into_iter();
-    Ok(trustlines
-        .filter(|trustline| trustline.peer_name.starts_with(peer_prefix))
-        .map(|trustline| trustline.id)
-        .collect())
+fn list_trustlines(client: &Client, peer_search: &str) -> Result<Vec<Trustline>> {
+    Ok(client.list_all("/v1/trustlines", &[("search", peer_search)])?)
 }
 
 /// Posts the invoices, and lets lifts pay half of the hub's.
@@ -96,14 +97,14 @@ fn load_invoices(clients: &BTreeMap<String, Client>) -> Result<()> {
             "supplier" => ("hub", INVOICES_PER_TRUSTLINE, 90_000),
             _ => ("supplier", 1, 1_000_000),
         };
-        let trustlines = find_trustlines(client, debtor)?;
+        let trustlines = list_trustlines(client, debtor)?;
         // In runs of ten, so that the trustlines interleave in time.
-        let order = (0..invoice_count * trustlines.len()).map(|index| trustlines[index / 10 % trustlines.len()]);
+        let order = (0..invoice_count * trustlines.len()).map(|index| trustlines[index / 10 % trustlines.len()].id);
         let build_invoice = |(id, number): (TrustlineId, i64)| {
             let amount = Amount(mean_amount / 2 + number * 7_919 % mean_amount);
             json!({"trustline_id": id, "number": format!("INV-{number:08}"), "amount": amount})
         };
-        for items in order.zip(&mut numbers).map(build_invoice).collect::<Vec<_>>().chunks(1_000) {
+        for items in order.zip(&mut numbers).map(build_invoice).collect::<Vec<_>>().chunks(MAX_BATCH_ITEMS) {
             let results = client.post::<Value>("/v1/invoices/batch", &json!({"items": items}))?.to_string();
             ensure!(!results.contains("error"), "{firm}: {results:.300}");
         }
@@ -122,35 +123,52 @@ fn load_invoices(clients: &BTreeMap<String, Client>) -> Result<()> {
 }
 
 fn measure_books(hub: &Client) -> Result<()> {
-    let trustline = find_trustlines(hub, "customer0")?[0];
-    let process_id = hub.get::<Status>("/v1/status", &[])?.process_id;
-    println!("{:56} median ms   max ms       MB  node MB  invoice p99 ms", "request");
-    let phases = [("/health", PHASE_DURATION), (LISTS[0], Duration::ZERO), ("/health", PHASE_DURATION)];
+    let customers = list_trustlines(hub, "customer")?;
+    let measure_phase = |label: &str, duration, send_request: &dyn Fn() -> Result<u64>| {
+        run_with_probes(hub, customers[0].id, label, || repeat_request(duration, send_request))
+    };
+    println!("{:56} median ms   max ms       MB  node MB  invoice p50 ms   p99 ms", "request");
+    let phases = [("/v1/invoices", Duration::ZERO), ("/health", PHASE_DURATION)];
     for (path, duration) in phases.into_iter().chain(LISTS.iter().chain(&EXPORTS).map(|path| (*path, PHASE_DURATION))) {
-        let is_done = &AtomicBool::new(false);
-        thread::scope(|scope| {
-            let spawn_probe = |index| scope.spawn(move || post_probes(hub, trustline, index, is_done));
-            let probes: Vec<_> = (0..PROBE_THREAD_COUNT).map(spawn_probe).collect();
-            let memory = scope.spawn(|| sample_peak_memory(process_id, is_done));
-            let result = repeat_request(hub, path, duration);
-            is_done.store(true, Ordering::Relaxed);
-            let (mut times, byte_count) = result?;
-            let latencies = probes.into_iter().map(|probe| probe.join().unwrap()).collect::<Result<Vec<_>>>()?;
-            let [median, max] = [50, 100].map(|percent| find_percentile_ms(&mut times, percent));
-            let (p99, memory) = (find_percentile_ms(&mut latencies.concat(), 99), memory.join().unwrap()? / 1_000);
-            println!("{path:56} {median:9.1} {max:8.1} {:8.1} {memory:8} {p99:15.1}", byte_count as f64 / 1e6);
-            anyhow::Ok(())
-        })?;
+        measure_phase(path, duration, &|| Ok(io::copy(&mut hub.get_stream(path, &[])?, &mut io::sink())?))?;
+    }
+    for customer_count in [15, CUSTOMER_COUNT - 1] {
+        let label = format!("import of {IMPORT_ROW_COUNT} rows over {customer_count} trustlines");
+        measure_phase(&label, PHASE_DURATION, &|| import_rows(hub, &customers[1..=customer_count]))?;
     }
     Ok(())
 }
 
-/// Requests `path` at least once. Returns the times, and the size of the response.
-fn repeat_request(hub: &Client, path: &str, duration: Duration) -> Result<(Vec<Duration>, u64)> {
+/// Runs `measure` while other invoices go to `trustline`, and prints one row.
+fn run_with_probes(
+    hub: &Client,
+    trustline: TrustlineId,
+    label: &str,
+    measure: impl FnOnce() -> Result<(Vec<Duration>, u64)>,
+) -> Result<()> {
+    let (process_id, is_done) = (hub.get::<Status>("/v1/status", &[])?.process_id, &AtomicBool::new(false));
+    thread::scope(|scope| {
+        let spawn_probe = |index| scope.spawn(move || post_probes(hub, trustline, index, is_done));
+        let probes: Vec<_> = (0..PROBE_THREAD_COUNT).map(spawn_probe).collect();
+        let memory = scope.spawn(|| sample_peak_memory(process_id, is_done));
+        let result = measure();
+        is_done.store(true, Ordering::Relaxed);
+        let (mut times, byte_count) = result?;
+        let mut latencies = probes.into_iter().map(|probe| probe.join().unwrap()).collect::<Result<Vec<_>>>()?.concat();
+        let [median, max] = [50, 100].map(|percent| find_percentile_ms(&mut times, percent));
+        let [p50, p99] = [50, 99].map(|percent| find_percentile_ms(&mut latencies, percent));
+        let (megabytes, memory) = (byte_count as f64 / 1e6, memory.join().unwrap()? / 1_000);
+        println!("{label:56} {median:9.1} {max:8.1} {megabytes:8.1} {memory:8} {p50:15.1} {p99:8.1}");
+        Ok(())
+    })
+}
+
+/// Calls `send_request` at least once. Returns the times, and the byte count of the last call.
+fn repeat_request(duration: Duration, send_request: &dyn Fn() -> Result<u64>) -> Result<(Vec<Duration>, u64)> {
     let (start, mut times) = (Instant::now(), Vec::new());
     loop {
         let request_start = Instant::now();
-        let byte_count = io::copy(&mut hub.get_stream(path, &[])?, &mut io::sink())?;
+        let byte_count = send_request()?;
         times.push(request_start.elapsed());
         thread::sleep(Duration::from_millis(100));
         if start.elapsed() >= duration {
@@ -159,12 +177,62 @@ fn repeat_request(hub: &Client, path: &str, duration: Duration) -> Result<(Vec<D
     }
 }
 
+/// Imports a file whose rows go to each of `customers` in turn, and returns its byte count.
+fn import_rows(hub: &Client, customers: &[Trustline]) -> Result<u64> {
+    let prefix = generate_number()?;
+    let format_row = |(index, customer): (usize, &Trustline)| format!("{},{prefix}-{index},1.00\n", customer.peer_name);
+    let rows: String = customers.iter().cycle().take(IMPORT_ROW_COUNT).enumerate().map(format_row).collect();
+    let report = hub.post_bytes("/v1/imports", &[], format!("counterparty,number,amount\n{rows}").as_bytes())?;
+    ensure!(count_saved(&report) == IMPORT_ROW_COUNT, "only {} rows are saved", count_saved(&report));
+    Ok(rows.len() as u64)
+}
+
+/// Posts batches whose invoices go to each trustline in turn, which is the order with the most work for each invoice.
+fn measure_batches(hub: &Client) -> Result<()> {
+    let trustlines = list_trustlines(hub, "customer")?;
+    println!("trustlines  clients  saved invoices/s");
+    for trustline_count in [15, 280, CUSTOMER_COUNT] {
+        for client_count in [1, 4, 16] {
+            let (start, prefix, next_index) = (Instant::now(), generate_number()?, AtomicUsize::new(0));
+            let build_invoice = |index: usize| {
+                let id = trustlines[index % trustline_count].id;
+                json!({"trustline_id": id, "number": format!("{prefix}-{index}"), "amount": "1"})
+            };
+            let post_batches = || -> Result<usize> {
+                let mut saved_count = 0;
+                while start.elapsed() < PHASE_DURATION {
+                    let indexes = next_index.fetch_add(MAX_BATCH_ITEMS, Ordering::Relaxed)..;
+                    let items: Vec<_> = indexes.take(MAX_BATCH_ITEMS).map(build_invoice).collect();
+                    saved_count += count_saved(&hub.post("/v1/invoices/batch", &json!({"items": items}))?);
+                }
+                Ok(saved_count)
+            };
+            let saved_count = thread::scope(|scope| {
+                let clients: Vec<_> = (0..client_count).map(|_| scope.spawn(post_batches)).collect();
+                clients.into_iter().map(|client| client.join().unwrap()).sum::<Result<usize>>()
+            })?;
+            let rate = saved_count as f64 / start.elapsed().as_secs_f64();
+            println!("{trustline_count:10} {client_count:8} {rate:17.0}");
+        }
+    }
+    Ok(())
+}
+
+fn count_saved(response: &Value) -> usize {
+    response["items"].as_array().into_iter().flatten().filter(|item| item["state"] == "saved").count()
+}
+
+/// Returns a number that no earlier call has returned.
+fn generate_number() -> Result<u128> {
+    Ok(SystemTime::UNIX_EPOCH.elapsed()?.as_micros())
+}
+
 /// Posts invoices on a fixed schedule, and returns their latencies from the scheduled times.
 fn post_probes(hub: &Client, trustline: TrustlineId, index: u32, is_done: &AtomicBool) -> Result<Vec<Duration>> {
     let (mut scheduled, mut latencies) = (Instant::now() + PROBE_INTERVAL * index / PROBE_THREAD_COUNT, Vec::new());
     while !is_done.load(Ordering::Relaxed) {
         thread::sleep(scheduled.saturating_duration_since(Instant::now()));
-        let number = format!("P{index}-{}", SystemTime::UNIX_EPOCH.elapsed()?.as_micros());
+        let number = format!("P{index}-{}", generate_number()?);
         hub.post::<Value>("/v1/invoices", &json!({"trustline_id": trustline, "number": number, "amount": "1"}))?;
         latencies.push(scheduled.elapsed());
         scheduled += PROBE_INTERVAL;

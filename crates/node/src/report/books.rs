@@ -1,10 +1,10 @@
-//! When the books catch up: before each read, and in the background on a node whose books someone has read.
+//! When the books catch up: before each read, and in the background once they exist or the history is long.
 
 use std::path::Path;
-use std::sync::{Arc, Once};
+use std::sync::Arc;
 use std::time::Duration;
 
-use sinbrook_protocol::PublicKey;
+use sinbrook_protocol::{LinkId, Node, PublicKey};
 
 use super::ReportError;
 use super::projection::{Projection, Snapshot};
@@ -17,44 +17,47 @@ const CATCH_UP_DELAY: Duration = Duration::from_secs(1);
 /// With more lifts than this within [`CATCH_UP_DELAY`] the node is in a clearing burst, and the background task waits.
 const BURST_LIFT_COUNT: u64 = 10;
 
+/// From this length of all logs, building the books at the first read would take over 50 ms.
+const LONG_HISTORY_ENTRY_COUNT: u64 = 5_000;
+
+/// The shortest time between two checks of that length, which are all that a node without books spends on them.
+const HISTORY_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+
 /// The books of a running node.
 pub(crate) struct Books {
     projection: Projection,
     data_directory: Box<Path>,
     engine: EngineHandle,
-    background_start: Once,
 }
 
 impl Books {
     /// Must be called on the runtime.
     pub fn new(data_directory: &Path, own_key: PublicKey, engine: EngineHandle) -> Arc<Self> {
         let projection = Projection::new(data_directory, own_key);
-        let books =
-            Arc::new(Self { projection, data_directory: data_directory.into(), engine, background_start: Once::new() });
-        if books.projection.has_file() {
-            books.start_following();
-        }
+        let books = Arc::new(Self { projection, data_directory: data_directory.into(), engine });
+        tokio::spawn(books.clone().follow_commits());
         books
     }
 
     /// Runs `query` on books that have everything in `ledger`. It blocks.
     pub(super) fn run_query<T>(
-        self: &Arc<Self>,
+        &self,
         ledger: &Reader,
         query: impl FnOnce(&Snapshot) -> Result<T, ReportError>,
     ) -> Result<T, ReportError> {
-        self.start_following();
         let snapshot = self.projection.catch_up(ledger)?;
         query(&snapshot).inspect_err(|error| self.projection.discard_if_damaged(error))
-    }
-
-    fn start_following(self: &Arc<Self>) {
-        self.background_start.call_once(|| drop(tokio::spawn(self.clone().follow_commits())));
     }
 
     /// Keeps the books close to the ledger, so that a read has little to apply. It sleeps while nothing is committed.
     async fn follow_commits(self: Arc<Self>) {
         let mut commits = self.engine.watch_commits();
+        while !self.projection.has_file() && self.engine.look_up(count_entries).await < LONG_HISTORY_ENTRY_COUNT {
+            commits.changed().await.ok();
+            tokio::time::sleep(HISTORY_CHECK_INTERVAL).await;
+            commits.mark_unchanged();
+        }
+        commits.mark_changed();
         while commits.changed().await.is_ok() {
             self.wait_until_burst_ends().await;
             commits.mark_unchanged();
@@ -81,4 +84,8 @@ impl Books {
             .look_up(|node| node.get_statistics().committed_lift_count + node.get_statistics().aborted_lift_count)
             .await
     }
+}
+
+fn count_entries(node: &Node) -> u64 {
+    (0..node.get_link_count() as u32).map(|link| node.get_trustline(LinkId(link)).record.state.head.entry_count).sum()
 }

@@ -20,7 +20,7 @@ const READ_BATCH_SIZE: usize = 1_000;
 /// A transaction ends with the first trustline that takes it above this number of entries.
 const TRANSACTION_SIZE: u64 = 50_000;
 
-/// The derived database of one node. Nothing is opened or created before the first read.
+/// The derived database of one node. Nothing is opened or created before the first `catch_up`.
 pub(super) struct Projection {
     data_directory: PathBuf,
     own_key: PublicKey,
@@ -127,7 +127,7 @@ impl Projection {
         Self { data_directory: data_directory.into(), own_key, writer: Mutex::new(None) }
     }
 
-    /// Returns whether anyone has read this node's books.
+    /// Returns whether the books have been created.
     pub fn has_file(&self) -> bool {
         self.get_path("").exists()
     }

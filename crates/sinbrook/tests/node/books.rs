@@ -85,3 +85,17 @@ fn refuses_bad_parameters() {
         assert_eq!(get_error(node.client.get::<Value>(path, query)).0, expected_status, "{path} {query:?}");
     }
 }
+
+#[test]
+fn a_long_history_builds_the_books_without_a_read() {
+    let ([node, peer], trustline) = launch_pair();
+    for batch in 0..5 {
+        let build_invoice =
+            |index| json!({"trustline_id": trustline, "number": format!("{batch}-{index}"), "amount": "1"});
+        let items: Vec<_> = (0..1_000).map(build_invoice).collect();
+        node.client.post::<Value>("/v1/invoices/batch", &json!({"items": items})).unwrap();
+    }
+    wait_until("the peer has books", || peer.data_directory.join("ledger.sqlite-books").exists());
+    wait_for_agreement(&node, &peer, trustline);
+    assert_eq!(peer.run_json(&["invoices"])["items"][0]["number"], "4-999");
+}
