@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 use sinbrook_protocol::trustline::{Document, DocumentBody, Profile, Terms};
 use sinbrook_protocol::{Identity, PublicKey, Signer};
 
+use crate::recovery::create_peer_list;
+
 /// The name of the settings file in a data directory.
 pub const CONFIG_FILE_NAME: &str = "config.toml";
 /// The name of the private key file in a data directory. It holds the Ed25519 seed as 64 hexadecimal digits.
@@ -157,6 +159,7 @@ pub fn initialize_data_directory(data_directory: &Path, config: &Config) -> Resu
         .create(data_directory)
         .map_err(|cause| ConfigError::Io { path: data_directory.into(), cause })?;
     if !data_directory.join(IDENTITY_FILE_NAME).exists() {
+        create_peer_list(data_directory).map_err(|cause| ConfigError::Io { path: data_directory.into(), cause })?;
         let text = hex::encode(generate_random_bytes::<32>()) + "\n";
         write_private_file(data_directory, IDENTITY_FILE_NAME, &text)?;
     }

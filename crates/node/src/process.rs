@@ -7,27 +7,25 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use axum::serve::ListenerExt;
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, set_parent_process_death_signal, setrlimit};
 use sinbrook_protocol::Signer;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::api::{self, AppState};
+use crate::api::{AppState, serve_api};
 use crate::config::{Config, ConfigError, load_identity};
 use crate::contacts::ContactBook;
 use crate::engine::{Engine, EngineError};
 use crate::invitation::Invitations;
 use crate::peer::{self, Endpoint};
 use crate::profile::announce_profile;
+use crate::recovery::find_recovery_end;
 use crate::store::{Store, StoreError};
 
 /// How long a new process waits for a killed one to release the data directory and the ports.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
 const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// How long requests in progress may take after a stop signal. Documents are answered within about 2 s.
-const REQUEST_DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
 const BLOCKING_THREAD_IDLE_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// Why a node cannot start, or has stopped.
@@ -95,6 +93,7 @@ async fn serve(data_directory: &Path, config: Config, options: RunOptions) -> Re
     drop(signal(SignalKind::from_raw(Signal::XFSZ.as_raw()))?);
     let identity = load_identity(data_directory)?;
     let store = retry_until_released(|| Store::open(data_directory), |error| matches!(error, StoreError::InUse(_)))?;
+    let recovery_end = find_recovery_end(data_directory)?;
     let contacts = ContactBook::open(data_directory)?;
     let peer_listener = config.listen_address.map(|address| bind("listen_address", address)).transpose()?;
     let api_listener = bind("api_address", config.api_address)?;
@@ -114,11 +113,11 @@ async fn serve(data_directory: &Path, config: Config, options: RunOptions) -> Re
         tokio::spawn(watch_isolation_signals(endpoint.clone())?);
     }
     if let Some(listener) = peer_listener {
-        tokio::spawn(peer::run_listener(listener, endpoint.clone()));
+        tokio::spawn(endpoint.clone().accept_peers(listener));
     }
     tokio::spawn(announce_profile(handle.clone(), config.get_profile()));
     tracing::info!(name = config.name, %public_key, api_url = config.get_api_url(), "the node is running");
-    let state = AppState::new(handle.clone(), config, data_directory, identity, endpoint);
+    let state = AppState::new(handle.clone(), config, data_directory, identity, endpoint, recovery_end);
     tokio::spawn(async move {
         serve_api(api_listener, state, stop_signal).await;
         handle.flush().await;
@@ -127,18 +126,6 @@ async fn serve(data_directory: &Path, config: Config, options: RunOptions) -> Re
     engine_result.await.map_err(|_| io::Error::other("the engine thread panicked"))??;
     tracing::info!("the node has stopped");
     Ok(())
-}
-
-/// Serves requests until `stop_signal`, and then lets those in progress finish.
-async fn serve_api(listener: TcpListener, state: AppState, stop_signal: impl Future<Output = ()>) {
-    let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
-    let (drain_sender, drain_request) = oneshot::channel::<()>();
-    let server = axum::serve(listener, api::build_application(state))
-        .with_graceful_shutdown(async { drain_request.await.unwrap_or_default() });
-    let server = tokio::spawn(server.into_future());
-    stop_signal.await;
-    drop(drain_sender);
-    tokio::time::timeout(REQUEST_DRAIN_TIMEOUT, server).await.ok();
 }
 
 fn watch_stop_signals() -> io::Result<impl Future<Output = ()>> {

@@ -13,7 +13,7 @@ use utoipa_axum::routes;
 use super::extract::RawBody;
 use super::invitations::issue_invitations;
 use super::terms::{LimitChange, submit_changes};
-use super::{ApiError, AppState, Batch, Json, Path, SaveState, find_link};
+use super::{ApiError, AppState, Batch, Json, Path, SaveState};
 use crate::contacts::{Contacts, validate_label};
 use crate::invitation::Draft;
 use crate::table::{Column, Row, Table, TableError};
@@ -72,7 +72,7 @@ async fn put_account_code(
     Path(id): Path<TrustlineId>,
     Json(request): Json<AccountCode>,
 ) -> Result<Json<AccountCode>, ApiError> {
-    state.engine.look_up(move |node| find_link(node, id)).await?;
+    state.engine.look_up(move |node| state.links.find_link(node, id)).await?;
     let set_code = move |contacts: &mut Contacts| {
         contacts.set_account_code(id, request.account_code.clone()).map_err(ApiError::invalid)?;
         Ok(Json(request))
@@ -100,7 +100,9 @@ async fn import_accounts(
     let drafts = rows.iter().filter(|row| find_id(row).is_none()).map(AccountRow::build_draft).collect();
     let mut invitations = issue_invitations(&state, drafts).await?.into_iter();
     let changes: Vec<_> = rows.iter().filter_map(|row| Some((find_id(row)?, row.limits))).collect();
-    let build_all = |node: &Node| changes.into_iter().map(|(id, change)| change.build_document(node, id)).collect();
+    let build_all = move |node: &Node| {
+        changes.into_iter().map(|(id, change)| change.build_document(node, state.links, id)).collect()
+    };
     let mut receipts = submit_changes(&state, build_all).await.into_iter();
 
     let build_result = |row: AccountRow| {

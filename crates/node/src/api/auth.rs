@@ -1,12 +1,29 @@
 //! Bearer tokens.
 
 use axum::extract::{Request, State};
-use axum::http::{StatusCode, header};
+use axum::http::{HeaderMap, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::Response;
 use subtle::ConstantTimeEq;
 
 use super::{ApiError, AppState};
+use crate::config::Config;
+
+/// What a token allows.
+#[derive(Clone, Copy)]
+pub(super) enum Access {
+    Full,
+    ReadOnly,
+}
+
+/// Returns what the token in `headers` allows, or `None` if it is missing or wrong.
+pub(super) fn find_access(config: &Config, headers: &HeaderMap) -> Option<Access> {
+    let (scheme, token) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    let is_token = |expected: &str| token.trim().as_bytes().ct_eq(expected.as_bytes()).into();
+    [(&config.api_token, Access::Full), (&config.read_only_api_token, Access::ReadOnly)]
+        .into_iter()
+        .find_map(|(expected, access)| (scheme.eq_ignore_ascii_case("Bearer") && is_token(expected)).then_some(access))
+}
 
 /// Admits `api_token` for every request, and `read_only_api_token` for those that change nothing.
 pub(super) async fn check_token(
@@ -14,19 +31,15 @@ pub(super) async fn check_token(
     request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
-    let token = (request.headers().get(header::AUTHORIZATION))
-        .and_then(|value| value.to_str().ok()?.split_once(' '))
-        .and_then(|(scheme, token)| scheme.eq_ignore_ascii_case("Bearer").then_some(token.trim()));
-    let is_token = |expected: &str| token.is_some_and(|token| token.as_bytes().ct_eq(expected.as_bytes()).into());
-    if !is_token(&state.config.api_token) {
-        if !is_token(&state.config.read_only_api_token) {
+    match find_access(&state.config, request.headers()) {
+        None => {
             let message = "send the header `Authorization: Bearer TOKEN` with the api_token from config.toml";
-            return Err(ApiError::new(StatusCode::UNAUTHORIZED, "unauthorized", message));
+            Err(ApiError::new(StatusCode::UNAUTHORIZED, "unauthorized", message))
         }
-        if !request.method().is_safe() {
+        Some(Access::ReadOnly) if !request.method().is_safe() => {
             let message = format!("the read-only token does not allow {}", request.method());
-            return Err(ApiError::new(StatusCode::FORBIDDEN, "read_only", message));
+            Err(ApiError::new(StatusCode::FORBIDDEN, "read_only", message))
         }
+        Some(_) => Ok(next.run(request).await),
     }
-    Ok(next.run(request).await)
 }

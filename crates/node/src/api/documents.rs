@@ -15,7 +15,7 @@ use utoipa_axum::routes;
 use super::invoices::InvoiceRequest;
 use super::terms::{LimitChange, submit_changes};
 use super::trustlines::get_peer_name;
-use super::{ApiError, AppState, Batch, BatchResult, Json, Query, Receipt, UnparsedBatch, find_body_link};
+use super::{ApiError, AppState, Batch, BatchResult, Json, LinkFinder, Query, Receipt, UnparsedBatch};
 use crate::calendar::to_protocol_date;
 
 /// The code of a refusal that this firm can end alone, by raising its `accepted_limit`.
@@ -112,9 +112,9 @@ impl PaymentRequest {
     async fn fill_defaults(&mut self, state: &AppState) -> Result<(), ApiError> {
         let is_complete = self.amount.is_some() && !self.invoices.is_empty();
         let Some(number) = self.announcement.clone().filter(|_| !is_complete) else { return Ok(()) };
-        let id = self.trustline_id;
+        let (id, links) = (self.trustline_id, state.links);
         let find_payer = move |node: &Node| {
-            find_body_link(node, id).map(|link| (link, node.get_trustline(link).side.get_opposite()))
+            links.find_body_link(node, id).map(|link| (link, node.get_trustline(link).side.get_opposite()))
         };
         let (link, issuer) = state.engine.look_up(find_payer).await?;
         let key = DocumentKey { issuer, kind: DocumentKind::Hold, number: number.clone() };
@@ -133,14 +133,14 @@ impl PaymentRequest {
 }
 
 impl DocumentRequest {
-    fn resolve(self, node: &Node) -> Result<(LinkId, Document), ApiError> {
+    fn resolve(self, node: &Node, links: LinkFinder) -> Result<(LinkId, Document), ApiError> {
         let build_hold = |HoldRequest { trustline_id, number, amount, invoices }, reason| {
             (trustline_id, number, DocumentBody::Hold { amount, reason, invoices })
         };
         let build_release =
             |ReleaseRequest { trustline_id, number }, target| (trustline_id, number, DocumentBody::Release(target));
         let (trustline_id, number, body) = match self {
-            Self::Invoice(invoice) => return invoice.resolve(node),
+            Self::Invoice(invoice) => return invoice.resolve(node, links),
             Self::CreditNote(CreditNoteRequest { trustline_id, number, amount, invoice, issue_date }) => {
                 let issue_date = issue_date.map(to_protocol_date);
                 (trustline_id, number, DocumentBody::CreditNote { amount, invoice, issue_date })
@@ -154,7 +154,7 @@ impl DocumentRequest {
             Self::Release(release) => build_release(release, ReleaseTarget::Hold),
             Self::Approval(release) => build_release(release, ReleaseTarget::Invoice),
         };
-        Ok((find_body_link(node, trustline_id)?, Document { number, body }))
+        Ok((links.find_body_link(node, trustline_id)?, Document { number, body }))
     }
 }
 
@@ -195,7 +195,8 @@ async fn issue_documents(
             *request = Err(error);
         }
     }
-    let resolve_all = |node: &Node| requests.into_iter().map(|request| request?.resolve(node)).collect();
+    let links = state.links;
+    let resolve_all = move |node: &Node| requests.into_iter().map(|request| request?.resolve(node, links)).collect();
     let items: Vec<_> = state.engine.look_up(resolve_all).await;
     let mut results = state.engine.submit_all(items.iter().flatten().cloned().collect()).await.into_iter();
     let mut receipts = Vec::with_capacity(items.len());
@@ -218,13 +219,14 @@ async fn describe_refusal(state: &AppState, link: LinkId, error: SubmitError) ->
 async fn submit_with_raised_limit(state: &AppState, link: LinkId, document: Document) -> Result<Receipt, ApiError> {
     let mut result = state.engine.submit(link, document.clone()).await;
     if let Err(SubmitError::Rejected(Rejection::OverLimit { .. })) = result {
-        let body = document.body.clone();
+        let (body, links) = (document.body.clone(), state.links);
         let build_limit = move |node: &Node| {
             let trustline = node.get_trustline(link);
             let Some(limit) = find_required_limit(&trustline.record.state, trustline.side, &body) else {
                 return Ok(None);
             };
-            LimitChange { accepted_limit: Some(limit), ..LimitChange::default() }.build_document(node, trustline.id)
+            let change = LimitChange { accepted_limit: Some(limit), ..LimitChange::default() };
+            change.build_document(node, links, trustline.id)
         };
         submit_changes(state, move |node| vec![build_limit(node)]).await.remove(0)?;
         result = state.engine.submit(link, document).await;

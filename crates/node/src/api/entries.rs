@@ -10,7 +10,7 @@ use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::{ApiError, AppState, Json, Page, PageQuery, Path, Query, find_caught_up_link};
+use super::{ApiError, AppState, Json, Page, PageQuery, Path, Query};
 use crate::calendar::{to_civil_date, to_timestamp};
 
 /// One change of a trustline. Both ends show it identically.
@@ -184,7 +184,7 @@ async fn list_entries(
 ) -> Result<Json<Page<LogEntry>>, ApiError> {
     let (first_sequence, limit) = (page.parse_cursor()?.unwrap_or(1), page.get_limit()?);
     let find_log = move |node: &Node| {
-        let link = find_caught_up_link(node, id)?;
+        let link = state.links.find_caught_up_link(node, id)?;
         Ok::<_, ApiError>((link, node.get_trustline(link).record.state.get_names()))
     };
     let (link, names) = state.engine.look_up(find_log).await?;

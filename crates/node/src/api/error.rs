@@ -57,6 +57,11 @@ impl ApiError {
         Self::new(StatusCode::UNPROCESSABLE_ENTITY, "invalid", message)
     }
 
+    /// 503: the node's disk may be old, and a peer has yet to confirm or complete it.
+    pub fn catching_up(message: impl ToString) -> Self {
+        Self::new(StatusCode::SERVICE_UNAVAILABLE, "catching_up", message)
+    }
+
     /// 500: the node failed. The cause also goes to its log.
     pub fn internal(message: impl ToString) -> Self {
         let error = Self::new(StatusCode::INTERNAL_SERVER_ERROR, "internal", message);

@@ -12,12 +12,14 @@ mod extract;
 pub mod imports;
 mod invitations;
 pub mod invoices;
+mod links;
 mod metrics;
 mod openapi;
 pub mod opening;
 mod outbox;
 mod page;
 mod search;
+mod server;
 mod splits;
 pub mod status;
 mod terms;
@@ -25,6 +27,7 @@ pub mod trustlines;
 pub mod web;
 
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use axum::Router;
 use axum::extract::DefaultBodyLimit;
@@ -32,9 +35,11 @@ use axum::http::{Method, StatusCode, Uri};
 pub use batch::{Batch, BatchResult, MAX_BATCH_ITEMS, Receipt, SaveState, UnparsedBatch};
 pub use error::{ApiError, ErrorBody, ErrorDetail};
 pub use extract::{Json, Path, Query, RawBody};
+pub(crate) use links::LinkFinder;
 pub use page::{Page, PageQuery};
 pub use search::Search;
-use sinbrook_protocol::{Identity, LinkId, Node, Signer, TrustlineId};
+pub(crate) use server::serve_api;
+use sinbrook_protocol::{Identity, Signer};
 use utoipa_axum::router::OpenApiRouter;
 
 use crate::config::Config;
@@ -65,6 +70,8 @@ pub struct AppState {
     pub contacts: Arc<ContactBook>,
     /// Dials other firms for invitations.
     endpoint: Arc<Endpoint>,
+    /// Finds the trustlines that requests name.
+    pub(crate) links: LinkFinder,
 }
 
 impl AppState {
@@ -74,11 +81,13 @@ impl AppState {
         data_directory: &std::path::Path,
         identity: Identity,
         endpoint: Arc<Endpoint>,
+        recovery_end: Option<SystemTime>,
     ) -> Self {
         Self {
             books: Books::new(data_directory, identity.get_public_key(), engine.clone()),
             contacts: endpoint.invitations.contacts.clone(),
             endpoint,
+            links: LinkFinder { recovery_end },
             engine,
             config: config.into(),
             data_directory: data_directory.into(),
@@ -95,27 +104,6 @@ impl AppState {
         let data_directory = self.data_directory.clone();
         tokio::task::spawn_blocking(move || query(&Reader::open(&data_directory)?)).await.map_err(ApiError::internal)?
     }
-}
-
-/// Returns the link of the trustline that a URL names.
-pub fn find_link(node: &Node, id: TrustlineId) -> Result<LinkId, ApiError> {
-    node.find_link(id).ok_or_else(|| ApiError::not_found(format!("there is no trustline {id}")))
-}
-
-/// Returns the link of the trustline that a request body names.
-pub fn find_body_link(node: &Node, id: TrustlineId) -> Result<LinkId, ApiError> {
-    find_link(node, id)
-        .map_err(|error| ApiError::new(StatusCode::UNPROCESSABLE_ENTITY, "unknown_trustline", error.detail.message))
-}
-
-/// Returns the link of the trustline that a URL names, unless its log may still be that of an old disk.
-pub fn find_caught_up_link(node: &Node, id: TrustlineId) -> Result<LinkId, ApiError> {
-    let link = find_link(node, id)?;
-    if node.get_trustline(link).has_caught_up {
-        return Ok(link);
-    }
-    let message = format!("trustline {id} has not compared its log with the peer's since this node started");
-    Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "catching_up", message))
 }
 
 /// The modules whose routes need a token.
@@ -148,7 +136,7 @@ fn merge_routes(modules: &[BuildRouter]) -> Router<AppState> {
 }
 
 /// Returns the whole API.
-pub(crate) fn build_application(state: AppState) -> Router {
+fn build_application(state: AppState) -> Router {
     let token_layer = axum::middleware::from_fn_with_state(state.clone(), auth::check_token);
     merge_routes(PROTECTED_MODULES)
         .route_layer(token_layer)

@@ -9,7 +9,7 @@ use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::{ApiError, AppState, Json, Path, Receipt, find_caught_up_link, find_link};
+use super::{ApiError, AppState, Json, LinkFinder, Path, Receipt};
 use crate::profile::{build_unnumbered_document, find_pending_change};
 
 /// New limits. An omitted field stays as it is.
@@ -44,8 +44,8 @@ impl LimitChange {
     }
 
     /// Returns the document that makes this change on trustline `id`, or `None` if the saved terms already have it.
-    pub fn build_document(self, node: &Node, id: TrustlineId) -> Change {
-        let link = find_link(node, id)?;
+    pub fn build_document(self, node: &Node, links: LinkFinder, id: TrustlineId) -> Change {
+        let link = links.find_link(node, id)?;
         let trustline = node.get_trustline(link);
         let pending = node.get_pending_documents(link).filter_map(|document| match document.body {
             DocumentBody::Open { terms, .. } | DocumentBody::Limit(terms) => Some((terms, document)),
@@ -54,7 +54,7 @@ impl LimitChange {
         let pending = pending.last();
         if self.granted_limit.is_none() || self.accepted_limit.is_none() || self.daily_approval_limit.is_none() {
             // The omitted limits would come from a disk that may be old.
-            find_caught_up_link(node, id).map_err(|mut error| {
+            links.find_caught_up_link(node, id).map_err(|mut error| {
                 error.detail.message += "; until then, give granted_limit, accepted_limit and daily_approval_limit";
                 error
             })?;
@@ -115,7 +115,7 @@ async fn put_limits(
     Path(id): Path<TrustlineId>,
     Json(change): Json<LimitChange>,
 ) -> Result<Receipt, ApiError> {
-    submit_changes(&state, move |node| vec![change.build_document(node, id)]).await.remove(0)
+    submit_changes(&state, move |node| vec![change.build_document(node, state.links, id)]).await.remove(0)
 }
 
 /// Close this firm's side
@@ -124,11 +124,11 @@ async fn put_limits(
 #[utoipa::path(post, path = "/v1/trustlines/{id}/close", tag = "trustlines", params(("id" = String, Path)),
     responses((status = "2XX", description = "As for an invoice", body = Receipt)))]
 async fn close_trustline(State(state): State<AppState>, Path(id): Path<TrustlineId>) -> Result<Receipt, ApiError> {
-    submit_changes(&state, move |node| vec![build_close_document(node, id)]).await.remove(0)
+    submit_changes(&state, move |node| vec![build_close_document(node, state.links, id)]).await.remove(0)
 }
 
-fn build_close_document(node: &Node, id: TrustlineId) -> Change {
-    let link = find_link(node, id)?;
+fn build_close_document(node: &Node, links: LinkFinder, id: TrustlineId) -> Change {
+    let link = links.find_link(node, id)?;
     let trustline = node.get_trustline(link);
     Ok(match find_pending_change(node, link) {
         Some(pending) if pending.body == DocumentBody::Close => Some((link, pending.clone())),

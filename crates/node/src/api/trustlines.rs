@@ -9,7 +9,7 @@ use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::{ApiError, AppState, Json, Page, PageQuery, Path, Query, Search, find_link};
+use super::{ApiError, AppState, Json, Page, PageQuery, Path, Query, Search};
 use crate::contacts::Contacts;
 
 /// A trustline after the entries that both ends have.
@@ -186,5 +186,8 @@ async fn get_trustline(
     Path(id): Path<TrustlineId>,
 ) -> Result<Json<Trustline>, ApiError> {
     let contacts = state.contacts.get();
-    state.engine.read(move |node| Ok(Json(Trustline::new(node.get_trustline(find_link(node, id)?), &contacts)))).await
+    state
+        .engine
+        .read(move |node| Ok(Json(Trustline::new(node.get_trustline(state.links.find_link(node, id)?), &contacts))))
+        .await
 }

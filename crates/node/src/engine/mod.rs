@@ -25,6 +25,7 @@ use clock::Clock;
 pub use handle::{EngineHandle, SubmitResult};
 use links::Links;
 use mio::{Events, Poll, Token, Waker};
+pub(crate) use peer_list::FILE_NAME as PEER_LIST_FILE_NAME;
 use peer_list::PeerList;
 use requests::Requests;
 use sinbrook_protocol::node::{DisconnectReason, NodeOptions, Output};

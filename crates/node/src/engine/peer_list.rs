@@ -13,7 +13,8 @@ use sinbrook_protocol::{LinkId, Node, PublicKey, TrustlineId};
 
 use crate::config::write_private_file;
 
-const FILE_NAME: &str = "peers.txt";
+/// The name of the list in a data directory.
+pub const FILE_NAME: &str = "peers.txt";
 
 /// The file, and how many of the node's links it has.
 pub struct PeerList {

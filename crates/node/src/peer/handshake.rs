@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use sinbrook_protocol::trustline::{Side, SignedHead};
 use sinbrook_protocol::{Digest, Identity, LinkId, PublicKey, Signer, wire};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
@@ -20,8 +20,10 @@ use super::{Connection, DialTarget, socket, tls};
 use crate::config::generate_random_bytes;
 use crate::engine::EngineHandle;
 use crate::invitation::Invitations;
+use crate::listener::accept_connections;
 
 pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_INBOUND_HANDSHAKES: usize = 256;
 const MAX_HANDSHAKE_MESSAGE_BYTES: usize = 4096;
 
 pub(super) type Stream = TlsStream<TcpStream>;
@@ -141,8 +143,13 @@ impl Endpoint {
         timeout(HANDSHAKE_TIMEOUT, handshake).await?
     }
 
+    /// Accepts peers until the runtime stops.
+    pub async fn accept_peers(self: Arc<Self>, listener: TcpListener) {
+        accept_connections(listener, MAX_INBOUND_HANDSHAKES, |stream| self.clone().accept(stream)).await;
+    }
+
     /// Admits or refuses an inbound connection.
-    pub(super) async fn accept(&self, stream: TcpStream) -> io::Result<()> {
+    async fn accept(self: Arc<Self>, stream: TcpStream) -> io::Result<()> {
         let handshake = async {
             self.wait_until_reachable().await;
             socket::configure_stream(&stream)?;

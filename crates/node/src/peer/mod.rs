@@ -13,7 +13,6 @@ mod connection;
 mod dialer;
 mod handshake;
 mod invitations;
-mod listener;
 mod socket;
 #[cfg(test)]
 mod tests;
@@ -23,5 +22,4 @@ pub(crate) use connection::Connection;
 pub(crate) use dialer::{DialRequest, DialTarget, run_dialer};
 use handshake::Admission;
 pub(crate) use handshake::{Endpoint, Selection};
-pub(crate) use listener::run_listener;
 pub(crate) use socket::bind_listener;

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use sinbrook_protocol::{LinkId, Node, PublicKey};
+use sinbrook_protocol::{Node, PublicKey};
 
 use super::ReportError;
 use super::projection::{Projection, Snapshot};
@@ -87,5 +87,5 @@ impl Books {
 }
 
 fn count_entries(node: &Node) -> u64 {
-    (0..node.get_link_count() as u32).map(|link| node.get_trustline(LinkId(link)).record.state.head.entry_count).sum()
+    node.iter_links().map(|link| node.get_trustline(link).record.state.head.entry_count).sum()
 }

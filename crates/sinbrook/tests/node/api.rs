@@ -1,6 +1,10 @@
 //! The HTTP API's results and errors.
 
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
 use serde_json::{Value, json};
+use sinbrook_node::process::raise_open_file_limit;
 use ureq::http::Request;
 
 use crate::support::{TestNode, connect, launch_pair, wait_for_agreement};
@@ -149,4 +153,26 @@ fn pages_searches_and_orders_trustlines() {
     assert_eq!(list_names("search=mill"), json!([["Mill", "Old MILL"], null]));
     assert_eq!(list_names("order=exposure"), json!([["Old MILL", "Mill", "Dairy"], null]));
     assert_eq!(node.get_status().payable.to_string(), "15.00");
+}
+
+#[test]
+fn keeps_only_the_connections_that_have_sent_a_token() {
+    let node = TestNode::launch("Bakery");
+    let send_text = |text: &str| {
+        let mut stream = TcpStream::connect(node.config.api_address).unwrap();
+        stream.write_all(text.as_bytes()).unwrap();
+        stream
+    };
+    let read_responses = |stream: &mut TcpStream| std::io::read_to_string(stream).unwrap().matches(" 200 OK").count();
+    assert_eq!(read_responses(&mut send_text("GET /health HTTP/1.1\r\n\r\n")), 1);
+
+    // With the other tests of this process, the connections may exceed the default limit.
+    raise_open_file_limit().unwrap();
+    let mut admitted =
+        send_text(&format!("GET /health HTTP/1.1\r\nAuthorization: Bearer {}\r\n\r\n", node.config.api_token));
+    let mut unfinished: Vec<_> = (0..520).map(|_| send_text("GET /health HTTP/1.1\r\n")).collect();
+    assert_eq!(node.get_status().name, "Bakery");
+    assert_eq!(unfinished[0].read(&mut [0]).unwrap(), 0, "the oldest unfinished request is closed");
+    admitted.write_all(b"GET /health HTTP/1.1\r\n\r\n").unwrap();
+    assert_eq!(read_responses(&mut admitted), 2);
 }

@@ -47,7 +47,7 @@ fn old_backup_of_a_running_node_catches_up_on_either_side() {
 
 #[test]
 fn key_alone_recovers_the_trustline() {
-    let ([mut node, peer], trustline) = launch_pair();
+    let ([mut node, mut peer], trustline) = launch_pair();
     node.post_invoice(trustline, "1", "10.00").unwrap();
     let entries = wait_for_agreement(&node, &peer, trustline);
     let key_path = node.data_directory.join(IDENTITY_FILE_NAME);
@@ -61,7 +61,13 @@ fn key_alone_recovers_the_trustline() {
     init.args(["--listen-address", &listen_address.to_string(), "--api-address", &api_address.to_string()]);
     assert!(init.output().unwrap().status.success());
     node.client = Client::from_data_directory(&node.data_directory).unwrap();
+    peer.stop(Signal::TERM);
     node.start();
+    node.stop(Signal::KILL);
+    node.start();
+    assert_eq!(get_error(node.post_invoice(trustline, "2", "1.00")), (503, "catching_up".into()));
+    assert_eq!(get_error(node.list_entries(trustline)), (503, "catching_up".into()));
+    peer.start();
     assert_eq!(wait_for_agreement(&node, &peer, trustline), entries);
 }
 

@@ -33,9 +33,7 @@ impl From<ReportError> for ApiError {
             ReportError::Invalid(_) | ReportError::Overflow => Self::bad_request(error),
             ReportError::UnknownTrustline(_) => Self::not_found(error),
             ReportError::CursorExpired => Self::new(StatusCode::GONE, "cursor_expired", error),
-            ReportError::NotSigned(_) | ReportError::Stale { .. } => {
-                Self::new(StatusCode::SERVICE_UNAVAILABLE, "catching_up", error)
-            }
+            ReportError::NotSigned(_) | ReportError::Stale { .. } => Self::catching_up(error),
             _ => Self::internal(error),
         }
     }

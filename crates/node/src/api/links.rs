@@ -1,0 +1,46 @@
+//! From the trustline that a request names to its link.
+
+use std::time::SystemTime;
+
+use axum::http::StatusCode;
+use sinbrook_protocol::{LinkId, Node, TrustlineId};
+
+use super::ApiError;
+
+/// Finds links, and tells a wrong id from one that a recovering node does not know yet.
+#[derive(Clone, Copy)]
+pub(crate) struct LinkFinder {
+    /// See [`crate::recovery`].
+    pub(super) recovery_end: Option<SystemTime>,
+}
+
+impl LinkFinder {
+    /// Returns the link of the trustline that a URL names.
+    pub fn find_link(self, node: &Node, id: TrustlineId) -> Result<LinkId, ApiError> {
+        node.find_link(id).ok_or_else(|| self.describe_unknown(id, StatusCode::NOT_FOUND, "not_found"))
+    }
+
+    /// Returns the link of the trustline that a request body names.
+    pub fn find_body_link(self, node: &Node, id: TrustlineId) -> Result<LinkId, ApiError> {
+        let status = StatusCode::UNPROCESSABLE_ENTITY;
+        node.find_link(id).ok_or_else(|| self.describe_unknown(id, status, "unknown_trustline"))
+    }
+
+    /// Returns the link of the trustline that a URL names, unless its log may still be that of an old disk.
+    pub fn find_caught_up_link(self, node: &Node, id: TrustlineId) -> Result<LinkId, ApiError> {
+        let link = self.find_link(node, id)?;
+        if node.get_trustline(link).has_caught_up {
+            return Ok(link);
+        }
+        let message = format!("trustline {id} has not compared its log with the peer's since this node started");
+        Err(ApiError::catching_up(message))
+    }
+
+    fn describe_unknown(self, id: TrustlineId, status: StatusCode, code: &str) -> ApiError {
+        if self.recovery_end.is_some_and(|end| SystemTime::now() < end) {
+            let message = format!("this node was recovered, and no peer has dialed it yet with trustline {id}");
+            return ApiError::catching_up(message);
+        }
+        ApiError::new(status, code, format!("there is no trustline {id}"))
+    }
+}

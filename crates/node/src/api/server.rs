@@ -1,0 +1,89 @@
+//! The HTTP connections and their limits.
+//!
+//! A connection is *admitted* by its first request with a token, and then has no timeout: closing an idle one would
+//! race with the client's next request. Without a token it serves one request.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::http::{HeaderValue, Request, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use hyper::body::Incoming;
+use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::TokioIo;
+use hyper_util::server::graceful::{GracefulShutdown, Watcher};
+use hyper_util::service::TowerToHyperService;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Notify;
+use tokio::time::timeout;
+
+use super::auth::find_access;
+use super::{ApiError, AppState, build_application};
+use crate::config::Config;
+use crate::listener::accept_connections;
+
+const MAX_CONNECTIONS: usize = 4096;
+const MAX_UNADMITTED_CONNECTIONS: usize = 512;
+const ADMISSION_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long requests in progress may take after a stop signal. Documents are answered within about 2 s.
+const REQUEST_DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// What answers the requests of one connection.
+struct Responder {
+    application: TowerToHyperService<Router>,
+    config: Arc<Config>,
+    /// The node had [`MAX_CONNECTIONS`] others when this one arrived.
+    is_over_limit: bool,
+    admission: Notify,
+}
+
+/// Serves requests until `stop_signal`, and then lets those in progress finish.
+pub(crate) async fn serve_api(listener: TcpListener, state: AppState, stop_signal: impl Future<Output = ()>) {
+    let (config, application) = (state.config.clone(), TowerToHyperService::new(build_application(state)));
+    let connections = GracefulShutdown::new();
+    let admit = |stream| {
+        let (application, config) = (application.clone(), config.clone());
+        let is_over_limit = connections.count() >= MAX_CONNECTIONS;
+        let responder = Responder { application, config, is_over_limit, admission: Notify::new() };
+        admit_connection(stream, Arc::new(responder), connections.watcher())
+    };
+    tokio::select! {
+        () = accept_connections(listener, MAX_UNADMITTED_CONNECTIONS, admit) => {}
+        () = stop_signal => {}
+    }
+    timeout(REQUEST_DRAIN_TIMEOUT, connections.shutdown()).await.ok();
+}
+
+/// Serves `stream` until it closes or is admitted. An admitted connection continues in a task of its own.
+async fn admit_connection(stream: TcpStream, responder: Arc<Responder>, shutdown: Watcher) -> io::Result<()> {
+    stream.set_nodelay(true)?;
+    let service_responder = responder.clone();
+    let service = service_fn(move |request| service_responder.clone().answer_request(request));
+    let mut connection =
+        Box::pin(shutdown.watch(http1::Builder::new().serve_connection(TokioIo::new(stream), service)));
+    tokio::select! {
+        result = timeout(ADMISSION_TIMEOUT, &mut connection) => result?.map_err(io::Error::other)?,
+        () = responder.admission.notified() => drop(tokio::spawn(connection)),
+    }
+    Ok(())
+}
+
+impl Responder {
+    async fn answer_request(self: Arc<Self>, request: Request<Incoming>) -> Result<Response, Infallible> {
+        let mut response = if self.is_over_limit {
+            let message = format!("the node has {MAX_CONNECTIONS} open connections, which is the maximum");
+            ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "too_many_connections", message).into_response()
+        } else if find_access(&self.config, request.headers()).is_some() {
+            self.admission.notify_one();
+            return self.application.call(request).await;
+        } else {
+            self.application.call(request).await?
+        };
+        response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
+        Ok(response)
+    }
+}
