@@ -2,16 +2,18 @@
 //!
 //! State in memory runs ahead of the disk. That is safe because whatever depends on a write goes through
 //! [`Effects::emit_when_durable`], which holds it until every required write before it is durable.
+//!
+//! A batch that only lifts wait for is *paced*: the node may hold it until its deadline, so that more lifts share it.
 
 use std::collections::{BTreeMap, VecDeque};
 
-use crate::LinkId;
 use crate::discovery::{Debts, ReservationStage};
 use crate::identity::{LiftId, Signer};
 use crate::node::Output;
 use crate::storage::{Archive, StoredEntry, Write, WriteBatch};
-use crate::trustline::{DocumentKey, DocumentRecord, Outcome, Reservation};
-use crate::wire::Message;
+use crate::trustline::{DocumentKey, DocumentRecord, Operation, Outcome, Reservation};
+use crate::wire::{Message, Signal};
+use crate::{LinkId, Time};
 
 /// One connection of a link. An effect for an earlier connection is dropped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,6 +45,20 @@ pub(crate) enum Effect {
     ReserveRefused(LinkId, LiftId),
 }
 
+impl Effect {
+    /// Returns whether this effect only follows a write that has set its own deadline.
+    fn may_wait(&self) -> bool {
+        matches!(
+            self,
+            Self::Debts(..)
+                | Self::Send(
+                    _,
+                    Message::Lift(_, Signal::Decided(..)) | Message::Propose { operation: Operation::Reserve(_), .. }
+                )
+        )
+    }
+}
+
 pub(crate) struct Effects {
     pub signer: Box<dyn Signer>,
     archive: Box<dyn Archive>,
@@ -51,6 +67,8 @@ pub(crate) struct Effects {
     filling_batch: u64,
     /// The last batch that an effect has to wait for.
     required_batch: u64,
+    /// The latest start of the filling batch.
+    sync_deadline: Time,
     durable_batch: u64,
     /// Index changes that the archive may not show yet, with their batch. `None` hides a dropped document.
     recent_documents: BTreeMap<(LinkId, DocumentKey), (u64, Option<DocumentRecord>)>,
@@ -66,6 +84,7 @@ impl Effects {
             writes: Vec::new(),
             filling_batch: 1,
             required_batch: 0,
+            sync_deadline: Time::MAX,
             durable_batch: 0,
             recent_documents: BTreeMap::new(),
             waiting: VecDeque::new(),
@@ -78,6 +97,9 @@ impl Effects {
     }
 
     pub fn emit_when_durable(&mut self, effect: Effect) {
+        if self.is_sync_required() && !effect.may_wait() {
+            self.require_sync();
+        }
         if self.required_batch <= self.durable_batch {
             self.ready.push_back(effect);
         } else {
@@ -100,16 +122,22 @@ impl Effects {
         self.writes.push(write);
     }
 
-    /// Makes the filling batch due, and makes later effects wait for it.
+    /// Makes the filling batch due at once, and makes later effects wait for it.
     pub fn require_sync(&mut self) {
-        self.required_batch = self.filling_batch;
+        self.require_sync_by(Time::default());
     }
 
+    /// Makes the filling batch due at `deadline` at the latest, and makes later effects wait for it.
+    pub fn require_sync_by(&mut self, deadline: Time) {
+        (self.required_batch, self.sync_deadline) = (self.filling_batch, self.sync_deadline.min(deadline));
+    }
+
+    /// Adds an entry, for which the caller has required a sync.
     pub fn write_entry(&mut self, link: LinkId, stored: StoredEntry) {
         for (key, record) in stored.get_index_items() {
             self.recent_documents.insert((link, key), (self.filling_batch, Some(record)));
         }
-        self.write(Write::Entry(link, Box::new(stored)));
+        self.writes.push(Write::Entry(link, Box::new(stored)));
     }
 
     /// Deletes `dropped`, which are all entries of `link` after the first `entry_count`.
@@ -141,12 +169,17 @@ impl Effects {
         self.required_batch == self.filling_batch
     }
 
+    /// Returns the latest start of the filling batch, if anything waits for it.
+    pub fn get_sync_deadline(&self) -> Option<Time> {
+        self.is_sync_required().then_some(self.sync_deadline)
+    }
+
     pub fn is_write_in_flight(&self) -> bool {
         self.durable_batch + 1 < self.filling_batch
     }
 
     pub fn take_batch(&mut self) -> WriteBatch {
-        self.filling_batch += 1;
+        (self.filling_batch, self.sync_deadline) = (self.filling_batch + 1, Time::MAX);
         WriteBatch { writes: std::mem::take(&mut self.writes) }
     }
 

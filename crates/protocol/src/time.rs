@@ -13,6 +13,9 @@ use serde::{Deserialize, Serialize};
 pub struct Time(pub i64);
 
 impl Time {
+    /// Later than any reading of a clock.
+    pub const MAX: Self = Self(i64::MAX);
+
     /// Returns this time moved by a signed number of microseconds.
     pub fn shift(self, microseconds: i64) -> Self {
         Self(self.0.saturating_add(microseconds))

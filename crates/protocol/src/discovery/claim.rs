@@ -12,7 +12,7 @@ const ROLES: [Role; 2] = [Role::Debtor, Role::Creditor];
 /// Returns how long a claim lasts without progress: until no reservation can follow it. Failures release a claim
 /// explicitly, so it expires only if a node on the loop misbehaves or stalls.
 fn get_lifetime(hop_count: u8, round_trip: Duration) -> Duration {
-    let hop_time = round_trip.saturating_mul(3).clamp(Duration::from_millis(100), Duration::from_secs(3));
+    let hop_time = round_trip.saturating_mul(3).clamp(Duration::from_millis(500), Duration::from_secs(3));
     Duration::from_secs(6) + hop_time * u32::from(hop_count)
 }
 

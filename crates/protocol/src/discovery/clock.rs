@@ -10,6 +10,8 @@ const MIN_TICK: f64 = 0.004;
 const QUEUEING_UNIT: f64 = 0.0015;
 /// The highest peak delay in seconds, which limits how far load or a lying neighbour can slow the clock.
 const MAX_PEAK_DELAY: f64 = 0.028;
+/// The share of the disk's queueing delay that adds to a tick, so that searches do not outrun the lifts.
+const WRITE_DELAY_WEIGHT: f64 = 0.2;
 /// Above this queueing delay in seconds, a node drops a growing share of all searches.
 const SHEDDING_DELAY: f64 = 0.025;
 /// A node takes part in one search in this interval at any delay, which may have another cause than searches.
@@ -28,7 +30,7 @@ const TIMER_SLACK: Duration = Duration::from_millis(3);
 /// The largest delay that counts, in seconds.
 const MAX_DELAY: f64 = 0.5;
 
-/// Converts time to *ticks*: one tick is the link delay plus a multiple of the squared queueing delay.
+/// Converts time to *ticks*: one tick is the link delay plus terms for the queueing delays of frames and writes.
 ///
 /// Every rate and timeout of searching is in ticks, which makes it delay-based congestion control.
 #[derive(Debug, Default)]
@@ -42,6 +44,8 @@ pub struct Clock {
     queueing_delay: f64,
     /// The recent peak of the queueing delay of this node and of overloaded neighbours, in seconds.
     peak_delay: f64,
+    /// The recent peak of the disk's queueing delay, in seconds.
+    write_delay: f64,
     sampled_at: Time,
     admitted_at: Time,
     timeout: Option<Time>,
@@ -64,6 +68,10 @@ impl Clock {
     /// Takes a queueing delay that this node's searches add to: its own, or that of an overloaded neighbour.
     pub fn handle_congestion(&mut self, delay: Duration) {
         self.peak_delay = self.peak_delay.max(self.subtract_jitter(delay.as_secs_f64())).min(MAX_PEAK_DELAY);
+    }
+
+    pub fn handle_write_delay(&mut self, delay: Duration) {
+        self.write_delay = self.write_delay.max(delay.as_secs_f64().min(MAX_DELAY));
     }
 
     pub fn get_queueing_delay(&self) -> Duration {
@@ -91,7 +99,8 @@ impl Clock {
             let elapsed = (now - self.now).as_secs_f64();
             // The first update covers the time since 1970, which would cost the tick count its precision.
             self.ticks += elapsed.min(3600.0) / self.get_tick();
-            self.peak_delay *= (-elapsed / PEAK_HALF_LIFE).exp2();
+            let decay = (-elapsed / PEAK_HALF_LIFE).exp2();
+            (self.peak_delay, self.write_delay) = (self.peak_delay * decay, self.write_delay * decay);
             self.now = now;
         }
         self.ticks
@@ -124,7 +133,7 @@ impl Clock {
     }
 
     fn get_tick(&self) -> f64 {
-        self.link_delay.max(MIN_TICK) + self.peak_delay.powi(2) / QUEUEING_UNIT
+        self.link_delay.max(MIN_TICK) + self.peak_delay.powi(2) / QUEUEING_UNIT + self.write_delay * WRITE_DELAY_WEIGHT
     }
 }
 

@@ -184,6 +184,11 @@ impl Discovery {
         self.claims.queueing_delay = smoothed_delay;
     }
 
+    /// Takes the time for which the node's transactions wait for the disk. Searches slow down with it.
+    pub fn handle_write_delay(&mut self, delay: Duration) {
+        self.clock.handle_write_delay(delay);
+    }
+
     /// Returns the downstream link for a relay's upstream reservation, or `None` if this node has no such claim.
     pub fn take_route(&self, claim_id: ClaimId, upstream: LinkId, amount: Amount) -> Option<LinkId> {
         self.claims.get_route(claim_id, upstream, amount)

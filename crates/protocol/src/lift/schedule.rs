@@ -39,11 +39,11 @@ pub struct Schedule {
 }
 
 impl Schedule {
-    /// Returns the initiator's schedule. It allows every hop twice the `round_trip` of the first link, and the whole
-    /// loop eight times what its claim took, so that a lift under load is slow rather than aborted.
-    pub(crate) fn for_initiator(start: Time, hop_count: u8, round_trip: Duration, claim_duration: Duration) -> Self {
+    /// Returns the initiator's schedule. It allows every hop twice the `hop_time` of the first one, and the whole loop
+    /// eight times what its claim took, so that a lift under load is slow rather than aborted.
+    pub(crate) fn for_initiator(start: Time, hop_count: u8, hop_time: Duration, claim_duration: Duration) -> Self {
         let schedule = Self { start, position: 0, hop_count, extension_seconds: 0 };
-        let allowance = (2 * u32::from(hop_count) * round_trip.min(STAGGER)).max(8 * claim_duration);
+        let allowance = (2 * u32::from(hop_count) * hop_time.min(STAGGER)).max(8 * claim_duration);
         let extension = start + allowance - schedule.get_reveal_deadline();
         Self { extension_seconds: extension.as_secs().try_into().unwrap_or(u8::MAX), ..schedule }
     }
@@ -57,6 +57,12 @@ impl Schedule {
     pub fn get_reveal_deadline(&self) -> Time {
         let extension = Duration::from_secs(self.extension_seconds.into());
         self.start + REVEAL_BASE + REVEAL_PER_HOP * u32::from(self.hop_count) + extension
+    }
+
+    /// A reservation whose downstream edge is written by this time comes back with half of its time to spare.
+    pub(crate) fn get_reserve_target(&self) -> Time {
+        let allowance = (self.get_reveal_deadline() - self.start) / 2;
+        self.start + allowance * (u32::from(self.position) + 1) / u32::from(self.hop_count)
     }
 
     /// The initiator's neighbours accept a reveal only before this time.

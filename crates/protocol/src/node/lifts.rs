@@ -31,7 +31,8 @@ impl Node {
         let secret =
             Secret(Digest::compute(&[b"secret", &self.seed, &self.statistics.started_lift_count.to_be_bytes()]).0);
         let round_trip = self.links[downstream.get_index()].get_round_trip(now);
-        let schedule = Schedule::for_initiator(now, hop_count, round_trip, claim_duration);
+        let hop_time = round_trip + self.write_state.pacer.get_delay() * 3 / 2;
+        let schedule = Schedule::for_initiator(now, hop_count, hop_time, claim_duration);
         let mut lift = Lift::new(now, LiftRecord::new(amount, schedule), false);
         lift.secret = Some(secret);
         self.offer_downstream(now, secret.get_lift_id(), &mut lift, claim_id, downstream);
@@ -65,13 +66,12 @@ impl Node {
 
     pub(super) fn handle_reserved(&mut self, now: Time, link: LinkId, reservation: Reservation) {
         let replica = &self.links[link.get_index()].replica;
-        let Reserve { lift_id, amount, position, hop_count, extension_seconds, start_times, claim_id, .. } =
-            reservation.reserve;
+        let Reserve { lift_id, amount, position, hop_count, claim_id, .. } = reservation.reserve;
         let (direction, position) = match reservation.debtor == replica.side {
             true => (Direction::Upstream, (position + 1) % hop_count),
             false => (Direction::Downstream, position),
         };
-        let schedule = Schedule { start: start_times[replica.side], position, hop_count, extension_seconds };
+        let schedule = Schedule { position, ..reservation.reserve.get_schedule(replica.side) };
         // Only the first catching up of a run can show a reservation that an earlier run acted on.
         let is_inherited = !replica.has_caught_up;
         match self.lifts.get(lift_id) {
@@ -211,10 +211,12 @@ impl Node {
             if let Some(verdict) = lift.choose_verdict(&observations) {
                 lift.set_verdict(verdict);
                 // The signals below wait for this write, so no neighbour hears of a verdict that a crash could undo.
-                self.effects.require_sync();
-                match verdict {
-                    Verdict::Commit(_) => self.statistics.committed_lift_count += 1,
-                    _ => self.statistics.aborted_lift_count += 1,
+                if let Verdict::Commit(_) = verdict {
+                    self.effects.require_sync_by(lift.record.schedule.get_reveal_deadline());
+                    self.statistics.committed_lift_count += 1;
+                } else {
+                    self.effects.require_sync();
+                    self.statistics.aborted_lift_count += 1;
                 }
             }
         }

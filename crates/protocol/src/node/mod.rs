@@ -12,6 +12,7 @@ mod link;
 mod monitor;
 mod peers;
 mod types;
+mod write_pacer;
 mod writes;
 
 use std::cmp::Reverse;
@@ -172,7 +173,7 @@ impl Node {
             self.process_effects(now);
         }
         self.schedule_monitor(now);
-        self.schedule_deferred_writes(now);
+        self.schedule_writes(now);
         self.assemble_frames(now);
     }
 
@@ -243,7 +244,7 @@ impl Node {
             link_timeout,
             reply_timeout,
             self.get_lift_timeout(),
-            self.write_state.flush_at,
+            self.get_write_timeout(),
             self.discovery.poll_timeout(),
         ];
         timeouts.into_iter().flatten().min()

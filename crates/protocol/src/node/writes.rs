@@ -1,10 +1,12 @@
 //! Assembles the node's transactions.
 //!
-//! Entries, verdicts and queued documents make a transaction due at once. Trustline and lift records only describe
-//! what the logs imply, so they ride along with the next transaction, or follow after a delay.
+//! Documents and aborts make a transaction due at once, and the other writes of lifts when the [`WritePacer`] allows.
+//! Trustline and lift records only describe what the logs imply, so they join the next transaction, or follow after a
+//! delay.
 
 use std::time::Duration;
 
+use super::write_pacer::WritePacer;
 use super::{Node, Output, RequestId};
 use crate::effects::Effect;
 use crate::storage::{Write, WriteBatch};
@@ -20,7 +22,10 @@ pub(super) struct WriteState {
     /// The end of each changed log in the batch in flight.
     in_flight_heads: Vec<(LinkId, Head)>,
     /// When the deferred writes are due.
-    pub flush_at: Option<Time>,
+    flush_at: Option<Time>,
+    /// The last advance without a transaction in flight, at which the next one may have started.
+    idle_at: Time,
+    pub pacer: WritePacer,
 }
 
 impl Node {
@@ -37,7 +42,7 @@ impl Node {
 
     /// Returns the next transaction. It is `None` while one is in flight, during which the next one fills.
     pub fn poll_write(&mut self) -> Option<WriteBatch> {
-        if self.effects.is_write_in_flight() || !self.effects.is_sync_required() {
+        if self.get_write_time().is_none_or(|time| time > self.write_state.idle_at) {
             return None;
         }
         for link in self.write_state.dirty_links.drain(..) {
@@ -54,6 +59,8 @@ impl Node {
 
     /// Takes the news that the batch from [`Node::poll_write`] is durable.
     pub fn handle_write_done(&mut self, now: Time) {
+        self.write_state.pacer.handle_write_done(now, now - self.write_state.idle_at);
+        self.discovery.handle_write_delay(self.write_state.pacer.get_queueing_delay());
         // Entries and acknowledgements leave first, because the effects that waited may refer to them.
         for (link, head) in self.write_state.in_flight_heads.drain(..) {
             self.links[link.get_index()].replica.handle_durable(head, &mut self.effects);
@@ -62,7 +69,20 @@ impl Node {
         self.process_effects(now);
     }
 
-    pub(super) fn schedule_deferred_writes(&mut self, now: Time) {
+    /// Returns when the next transaction is due.
+    fn get_write_time(&self) -> Option<Time> {
+        let deadline = self.effects.get_sync_deadline().filter(|_| !self.effects.is_write_in_flight())?;
+        Some(deadline.min(self.write_state.pacer.get_pause_end()))
+    }
+
+    pub(super) fn get_write_timeout(&self) -> Option<Time> {
+        self.get_write_time().into_iter().chain(self.write_state.flush_at).min()
+    }
+
+    pub(super) fn schedule_writes(&mut self, now: Time) {
+        if !self.effects.is_write_in_flight() {
+            self.write_state.idle_at = now;
+        }
         if self.write_state.flush_at.take_if(|time| *time <= now).is_some() {
             self.effects.require_sync();
             self.effects.shrink_queues();

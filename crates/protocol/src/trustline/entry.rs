@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::{Document, Side, Sides};
 use crate::discovery::ClaimId;
 use crate::identity::{Authenticator, LiftId, Secret};
-use crate::lift::Verdict;
+use crate::lift::{Schedule, Verdict};
 use crate::{Amount, Digest, Signature, Time, TrustlineId, wire};
 
 /// One change of a trustline. Its hash covers its [`wire::encode`] form.
@@ -44,6 +44,14 @@ pub enum Operation {
     Reserve(Reserve),
     /// Ends a reservation. Only the sequencer proposes it.
     Settle(Settle),
+}
+
+impl Reserve {
+    /// Returns the creditor's schedule on the clock of `side`.
+    pub fn get_schedule(&self, side: Side) -> Schedule {
+        let Self { position, hop_count, extension_seconds, .. } = *self;
+        Schedule { start: self.start_times[side], position, hop_count, extension_seconds }
+    }
 }
 
 /// Reserves an amount of debt under a hash lock.

@@ -92,7 +92,7 @@ impl Replica {
         }
         let head = self.record.state.head;
         self.record.peer_head = Some(SignedHead { head, signature });
-        effects.require_sync();
+        accepted.iter().for_each(|(stored, ..)| self.require_sync(&stored.entry, effects));
         for (mut stored, applied, debts_effect) in accepted {
             stored.sequencer_signature = (stored.sequence == head.entry_count).then_some(signature);
             if let Origin::Follower { nonce, .. } = stored.entry.origin {

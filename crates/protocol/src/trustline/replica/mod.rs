@@ -261,6 +261,18 @@ impl Replica {
         self.verify_head(key, &SignedHead { head, signature: *signature }, effects)
     }
 
+    /// Makes later effects wait for the write of `entry`. The entries of a lift that is on schedule are paced.
+    fn require_sync(&self, entry: &Entry, effects: &mut Effects) {
+        match &entry.operation {
+            _ if !self.is_synced() => effects.require_sync(),
+            Operation::Reserve(reserve) => {
+                effects.require_sync_by(reserve.get_schedule(self.side).get_reserve_target())
+            }
+            Operation::Settle(settle) if settle.outcome != Outcome::Aborted => effects.require_sync_by(Time::MAX),
+            _ => effects.require_sync(),
+        }
+    }
+
     /// Returns the effect that tells loop detection of `entry`, which was just applied to the latest state.
     fn build_debts_effect(&self, entry: &Entry, applied: Applied) -> Effect {
         let stage = match &entry.operation {

@@ -54,6 +54,7 @@ impl Replica {
         let (stored, applied) = self.extend_tail(entry, effects)?;
         let stored = stored.clone();
         let debts_effect = self.is_synced().then(|| self.build_debts_effect(&stored.entry, applied));
+        self.require_sync(&stored.entry, effects);
         effects.write_entry(self.connection.link, stored);
         self.is_dirty = true;
         debts_effect.into_iter().for_each(|effect| effects.emit_when_durable(effect));

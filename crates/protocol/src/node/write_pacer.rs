@@ -1,0 +1,67 @@
+//! Paces the transactions of lifts on a disk that many nodes share.
+//!
+//! A sync costs the same for one lift as for ten, and a disk with a long queue delays invoices and loses throughput.
+//! So the longer its queue, the longer a node pauses after a transaction. `journal/commits.md` has the measurements.
+
+use std::time::Duration;
+
+use crate::Time;
+
+/// The queueing delay that causes a pause of its own length. Twice that delay causes four times the pause.
+const QUEUEING_UNIT: Duration = Duration::from_micros(400);
+const MAX_PAUSE: Duration = Duration::from_millis(500);
+
+#[derive(Debug, Default)]
+pub(super) struct WritePacer {
+    min_duration: Option<Duration>,
+    queueing_delay: Duration,
+    pause_end: Time,
+}
+
+impl WritePacer {
+    /// Takes a transaction that ended at `now`. Up to twice the shortest `duration` counts as the disk's own jitter.
+    pub fn handle_write_done(&mut self, now: Time, duration: Duration) {
+        let min_duration = *self.min_duration.insert(self.min_duration.unwrap_or(duration).min(duration));
+        self.queueing_delay = (self.queueing_delay + duration.saturating_sub(2 * min_duration)) / 2;
+        self.pause_end = now + self.get_pause();
+    }
+
+    /// Returns the smoothed time for which a transaction waits for the disk.
+    pub fn get_queueing_delay(&self) -> Duration {
+        self.queueing_delay
+    }
+
+    /// Returns how much longer a paced write can take than on an idle disk.
+    pub fn get_delay(&self) -> Duration {
+        self.get_pause() + self.queueing_delay
+    }
+
+    pub fn get_pause_end(&self) -> Time {
+        self.pause_end
+    }
+
+    fn get_pause(&self) -> Duration {
+        let delay = self.queueing_delay.min(MAX_PAUSE);
+        delay.mul_f64(delay.div_duration_f64(QUEUEING_UNIT)).min(MAX_PAUSE)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the pause after transactions of these durations.
+    fn measure_pause(milliseconds: &[u64]) -> Duration {
+        let mut pacer = WritePacer::default();
+        milliseconds.iter().for_each(|&value| pacer.handle_write_done(Time(0), Duration::from_millis(value)));
+        pacer.get_pause_end() - Time(0)
+    }
+
+    #[test]
+    fn pauses_only_while_the_disk_has_a_queue() {
+        assert_eq!(measure_pause(&[10, 15, 20, 12]), Duration::ZERO);
+        assert_eq!(measure_pause(&[1, 10]), Duration::from_millis(40));
+        assert_eq!(measure_pause(&[1, 3_600_000]), MAX_PAUSE);
+        assert!(measure_pause(&[1, 10, 1, 1, 1]) < Duration::from_millis(1));
+    }
+}
