@@ -59,7 +59,7 @@ pub struct Trustline {
     pub connected: bool,
     /// The connection has found both logs equal. Otherwise the other fields may be out of date.
     pub synced: bool,
-    /// The peer's protocol violation that ended a connection since the trustline was last synced.
+    /// The peer's last protocol violation since the trustline was last synced.
     pub violation: Option<String>,
 }
 

@@ -18,6 +18,8 @@ pub(super) struct ClearingLink {
     pub synced_count: u64,
     /// The debts after the entries that the peer sees before this node's next message.
     pub debts: Debts,
+    /// This node tells the peer that its clearing is off.
+    pub is_suspended: bool,
     /// The content of the last [`Message::Clearing`] in each direction.
     sent_counts: Option<(u32, Option<u32>)>,
     received_counts: Option<(u32, Option<u32>)>,
@@ -56,12 +58,13 @@ impl Node {
 
     /// Tells the peer what it does not know of the switch counts, and moves the link into the resulting epoch.
     pub(super) fn update_epoch(&mut self, now: Time, link: LinkId) {
-        let switch_count = self.switch_count;
-        let peer_switch_count = self.links[link.get_index()].clearing.received_counts.map(|(count, _)| count);
+        let clearing = &self.links[link.get_index()].clearing;
+        let switch_count = if clearing.is_suspended { 0 } else { self.switch_count };
+        let peer_switch_count = clearing.received_counts.map(|(count, _)| count);
         let epoch = peer_switch_count
             .filter(|&count| is_on(count) && is_on(switch_count))
             .map(|count| count.wrapping_add(switch_count));
-        let is_new_epoch = epoch != self.links[link.get_index()].clearing.epoch;
+        let is_new_epoch = epoch != clearing.epoch;
         if is_new_epoch {
             self.leave_epoch(now, link);
         }

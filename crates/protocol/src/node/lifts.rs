@@ -16,6 +16,8 @@ use crate::wire::{Message, Signal};
 use crate::{Amount, Digest, LinkId, Time};
 
 const STRAY_SIGNAL: Signal = Signal::Decided(Verdict::PunctualAbort, None);
+/// How long before the debtor's clock a sequencer may book a reservation of that debtor's debt.
+const MAX_BOOKING_LAG: Duration = Duration::from_hours(24);
 
 impl Node {
     pub(super) fn start_lift(
@@ -65,6 +67,7 @@ impl Node {
     }
 
     pub(super) fn handle_reserved(&mut self, now: Time, link: LinkId, reservation: Reservation) {
+        let is_backdated = self.check_backdating(now, link, &reservation);
         let replica = &self.links[link.get_index()].replica;
         let Reserve { lift_id, amount, position, hop_count, claim_id, .. } = reservation.reserve;
         let (direction, position) = match reservation.debtor == replica.side {
@@ -75,13 +78,16 @@ impl Node {
         // Only the first catching up of a run can show a reservation that an earlier run acted on.
         let is_inherited = !replica.has_caught_up;
         match self.lifts.get(lift_id) {
+            Some(lift) if is_backdated && !lift.is_inherited => {
+                self.send_signal(now, link, lift_id, STRAY_SIGNAL, None)
+            }
             Some(lift) if is_edge_of(lift, direction, link, amount, schedule) => {
                 if let Some(lift) = self.lifts.modify(lift_id) {
                     lift.set_edge(direction, link, EdgeStage::Reserved);
                 }
             }
             None if is_inherited || direction == Direction::Upstream => {
-                let may_forward = !is_inherited && position != 0 && schedule.start <= now + STAGGER;
+                let may_forward = !is_inherited && !is_backdated && position != 0 && schedule.start <= now + STAGGER;
                 let start = if may_forward { schedule.start } else { self.estimate_start(now, link, &reservation) };
                 let record = LiftRecord::new(amount, Schedule { start, ..schedule });
                 let mut lift = Lift::new(now, record, is_inherited);
@@ -93,6 +99,23 @@ impl Node {
             }
             _ => self.send_signal(now, link, lift_id, STRAY_SIGNAL, None),
         }
+    }
+
+    /// Returns whether the peer, as sequencer and creditor, booked `reservation` too long ago to be paid by it. On a
+    /// synced trustline, that also ends clearing on the connection.
+    ///
+    /// A sequencer that keeps its booking times in the past can book each invoice on a new day, which has a new daily
+    /// approval limit. Lifts would then pay invented debt without bound.
+    fn check_backdating(&mut self, now: Time, link: LinkId, reservation: &Reservation) -> bool {
+        let state = &mut self.links[link.get_index()];
+        let is_backdated = (state.replica.side, reservation.debtor) == (Side::Follower, Side::Follower)
+            && now.min(now.shift(self.wall_clock_offset)) - reservation.booked_at > MAX_BOOKING_LAG;
+        if is_backdated && state.clearing.epoch.is_some() {
+            state.violation = Some("a reservation is booked more than a day behind this node's clock".into());
+            state.clearing.is_suspended = true;
+            self.update_epoch(now, link);
+        }
+        is_backdated
     }
 
     /// Returns the start of a lift by the peer's clock, because this node's may have stepped over a restart.

@@ -86,7 +86,7 @@ pub struct TrustlineView<'a> {
     pub has_caught_up: bool,
     /// The number of this node's documents that are not saved yet.
     pub pending_count: usize,
-    /// The peer's protocol violation that ended a connection since the trustline was last synced.
+    /// The peer's last protocol violation since the trustline was last synced.
     pub violation: Option<&'a str>,
 }
 

@@ -1,5 +1,7 @@
 //! A neighbour tries to forge, reorder, replay or roll back entries. It signs whatever it likes with its own key.
 
+use std::time::Duration;
+
 use sinbrook_protocol::discovery::ClaimId;
 use sinbrook_protocol::identity::{Authenticator, Secret};
 use sinbrook_protocol::lift::Verdict;
@@ -11,10 +13,10 @@ use sinbrook_protocol::trustline::{
 };
 use sinbrook_protocol::wire::{Frame, Message};
 use sinbrook_protocol::{Amount, Identity, LinkId, Node, Signer, Time, TrustlineId};
-use sinbrook_testnet::simulator::{CrashKind, Direction, FaultKind, Simulation, build_invoice};
+use sinbrook_testnet::simulator::{CrashKind, Direction, FaultKind, Options, Simulation, build_invoice};
 
 use crate::invariants::REST_TIMEOUT;
-use crate::support::{DEBT, LIMIT, QUEUED, SAVED, SECOND, SimulationExt, build_pair};
+use crate::support::{DEBT, LIMIT, QUEUED, SAVED, SECOND, SimulationExt, add_loop, build_pair};
 
 const SECRET: Secret = Secret([9; 32]);
 
@@ -239,6 +241,26 @@ fn sequencer_cannot_pass_control_characters_or_bulk_text_in_a_rejection() {
         let mut attack = Attack::new(Side::Sequencer);
         let Origin::Follower { nonce, .. } = attack.collect_proposals()[0].origin else { unreachable!() };
         attack.assert_refused(Message::Reject { nonce, rejection: Rejection::Invalid(cause) }, "a rejection has over");
+    }
+}
+
+/// Otherwise it could book each invoice on a new day, and have lifts pay all of them without approval.
+#[test]
+fn sequencer_that_books_days_in_the_past_is_paid_by_no_lift() {
+    const HOUR_MICROSECONDS: i64 = 3_600_000_000;
+    for (seed, (lag_hours, expected_debt)) in (0..24).zip([(23, Amount::ZERO), (25, DEBT)].into_iter().cycle()) {
+        let mut simulation = Simulation::new(3, Options { seed, ..Options::default() });
+        let supplier = (0..3).min_by_key(|&firm| simulation.get_signer(firm).get_public_key()).unwrap();
+        let customer = (supplier + 1) % 3;
+        simulation.start_fault(FaultKind::ClockStep(supplier, -lag_hours * HOUR_MICROSECONDS), Duration::ZERO);
+        simulation.run_for(SECOND);
+        add_loop(&mut simulation, &[0, 1, 2]);
+        simulation.switch_clearing(true);
+        assert!(simulation.run_until_idle(REST_TIMEOUT), "seed {seed}");
+        assert_eq!(simulation.get_debt(customer, supplier), expected_debt, "seed {seed}");
+        let view = simulation.get_view(customer, supplier);
+        assert_eq!((view.record.state.reservations.len(), view.violation.is_some()), (0, expected_debt == DEBT));
+        assert_eq!(simulation.request(supplier, customer, build_invoice("later", Amount(1))), SAVED);
     }
 }
 
