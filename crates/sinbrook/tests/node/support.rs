@@ -58,9 +58,9 @@ pub struct TestNode {
 impl TestNode {
     /// Runs `sinbrook init`.
     pub fn create(name: &str) -> Self {
-        static NODE_COUNT: AtomicU8 = AtomicU8::new(1);
+        static NEXT_ADDRESS_BYTE: AtomicU8 = AtomicU8::new(1);
         let [low, high, ..] = std::process::id().to_le_bytes();
-        let address = format!("127.{high}.{low}.{}:0", NODE_COUNT.fetch_add(1, Ordering::Relaxed));
+        let address = format!("127.{high}.{low}.{}:0", NEXT_ADDRESS_BYTE.fetch_add(1, Ordering::Relaxed));
         let root = tempfile::tempdir().unwrap();
         let data_directory = root.path().join("node");
         let mut command = build_command(&["init", "--name", name, "--currency", "EUR"]);

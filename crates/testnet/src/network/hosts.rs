@@ -1,10 +1,14 @@
 //! The hosts of a test network, and the firms and ports of each.
 
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
 use std::path::Path;
 
 use anyhow::{Context, ensure};
 use sinbrook_node::config::validate_dial_address;
+
+use crate::workload::Workload;
 
 /// The hosts of a test network, as one of them sees them.
 #[derive(Clone, Debug)]
@@ -12,13 +16,18 @@ pub struct Hosts {
     names: Vec<String>,
     /// The index of this host.
     pub index: usize,
+    /// The index of the host of each firm.
+    firm_hosts: Vec<usize>,
 }
 
 impl Hosts {
-    /// Reads one host name from each line of `path`. Without a file, the only host is the loopback address.
-    pub fn load(path: Option<&Path>, index: usize) -> anyhow::Result<Self> {
+    /// Reads one host name from each line of `path`, and distributes the firms of `workload` over those hosts.
+    ///
+    /// Without a file, the only host is the loopback address.
+    pub fn load(path: Option<&Path>, index: usize, workload: &Workload) -> anyhow::Result<Self> {
         let Some(path) = path else {
-            return Ok(Self { names: vec![Ipv4Addr::LOCALHOST.to_string()], index: 0 });
+            let firm_hosts = vec![0; workload.firms.len()];
+            return Ok(Self { names: vec![Ipv4Addr::LOCALHOST.to_string()], index: 0, firm_hosts });
         };
         let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
         let mut names = Vec::new();
@@ -30,7 +39,8 @@ impl Hosts {
             }
         }
         ensure!(index < names.len(), "--host-index is {index}, but {} lists {} hosts", path.display(), names.len());
-        Ok(Self { names, index })
+        let trustline_counts: Vec<_> = workload.list_trustlines_by_firm().iter().map(Vec::len).collect();
+        Ok(Self { firm_hosts: assign_hosts(&trustline_counts, names.len()), names, index })
     }
 
     /// Returns the number of hosts.
@@ -43,15 +53,14 @@ impl Hosts {
         &self.names[index]
     }
 
-    /// Returns the index of the host that runs `firm`. Firm 0, often the largest hub, avoids the coordinating host 0.
+    /// Returns the index of the host that runs `firm`.
     pub fn find_host(&self, firm: usize) -> usize {
-        (firm + 1) % self.get_count()
+        self.firm_hosts[firm]
     }
 
-    /// Returns the firms that the host at `index` runs.
-    pub fn list_firms(&self, index: usize, firm_count: usize) -> impl Iterator<Item = usize> + use<> {
-        let host_count = self.get_count();
-        ((index + host_count - 1) % host_count..firm_count).step_by(host_count)
+    /// Returns the firms that this host runs, in ascending order.
+    pub fn list_local_firms(&self) -> impl Iterator<Item = usize> {
+        (0..self.firm_hosts.len()).filter(|&firm| self.firm_hosts[firm] == self.index)
     }
 
     /// Returns the address on which this host listens.
@@ -62,16 +71,35 @@ impl Hosts {
     /// Returns the unused addresses for this host's nodes, which need two each.
     ///
     /// With several hosts, `base_port` itself is the coordinator's. Hosts on one machine get separate ranges.
-    pub fn list_free_addresses(&self, base_port: u16, firm_count: usize) -> impl Iterator<Item = SocketAddr> + use<> {
+    pub fn list_free_addresses(&self, base_port: u16) -> impl Iterator<Item = SocketAddr> + use<> {
         let own_name = &self.names[self.index];
         let is_same_machine =
-            |name: &&String| *name == own_name || parse_loopback(name).and(parse_loopback(own_name)).is_some();
-        let earlier_host_count = self.names[..self.index].iter().filter(is_same_machine).count();
-        let offset = usize::from(self.get_count() > 1) + earlier_host_count * 2 * firm_count.div_ceil(self.get_count());
+            |name: &String| name == own_name || parse_loopback(name).and(parse_loopback(own_name)).is_some();
+        let earlier_firms =
+            self.firm_hosts.iter().filter(|&&host| host < self.index && is_same_machine(&self.names[host]));
+        let offset = usize::from(self.get_count() > 1) + 2 * earlier_firms.count();
         let ip = self.get_listen_ip();
         let addresses = (base_port..=u16::MAX).skip(offset).map(move |port| SocketAddr::new(ip, port));
         addresses.filter(|address| TcpListener::bind(address).is_ok())
     }
+}
+
+/// Returns the host of each firm. In descending order of `trustline_counts`, each firm takes the least loaded host.
+///
+/// A node's work is proportional to its trustlines, so a large hub gets a host to itself. Among equally loaded hosts,
+/// host 0 comes last, because it also coordinates.
+fn assign_hosts(trustline_counts: &[usize], host_count: usize) -> Vec<usize> {
+    let mut firms: Vec<_> = (0..trustline_counts.len()).collect();
+    firms.sort_by_key(|&firm| Reverse(trustline_counts[firm]));
+    let mut loads: BinaryHeap<_> = (1..=host_count).map(|rank| Reverse((0, rank))).collect();
+    let mut firm_hosts = vec![0; firms.len()];
+    for firm in firms {
+        let mut least_loaded = loads.peek_mut().expect("host_count is at least 1");
+        let Reverse((load, rank)) = &mut *least_loaded;
+        *load += trustline_counts[firm] + 1;
+        firm_hosts[firm] = *rank % host_count;
+    }
+    firm_hosts
 }
 
 fn parse_loopback(name: &str) -> Option<Ipv4Addr> {
@@ -83,10 +111,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn each_firm_belongs_to_exactly_one_host() {
-        let hosts = Hosts { names: vec!["a".into(), "b".into(), "c".into()], index: 0 };
-        let shares: Vec<Vec<_>> = (0..3).map(|index| hosts.list_firms(index, 7).collect()).collect();
-        assert_eq!(shares, [vec![2, 5], vec![0, 3, 6], vec![1, 4]]);
-        assert!((0..7).all(|firm| shares[hosts.find_host(firm)].contains(&firm)));
+    fn a_hub_gets_its_own_host_and_equal_firms_alternate() {
+        assert_eq!(assign_hosts(&[1, 1, 6, 1, 1, 1, 1], 3), [2, 0, 1, 2, 0, 2, 0]);
     }
 }

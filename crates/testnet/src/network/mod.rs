@@ -123,7 +123,7 @@ pub(crate) async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + S
 
 impl NetworkOptions {
     pub(crate) async fn open_exchange(&self, workload: &Workload) -> anyhow::Result<Exchange> {
-        let hosts = Hosts::load(self.hosts_file.as_deref(), self.host_index.unwrap_or(0))?;
+        let hosts = Hosts::load(self.hosts_file.as_deref(), self.host_index.unwrap_or(0), workload)?;
         let mut hasher = DefaultHasher::new();
         (workload, hosts.get_count()).hash(&mut hasher);
         Exchange::open(hosts, self.base_port, hasher.finish()).await
@@ -154,9 +154,9 @@ impl Network {
             fs::create_dir_all(&path).with_context(|| format!("cannot create {}", path.display()))?;
         }
         let (directory, program) = (options.directory.canonicalize()?, std::env::current_exe()?);
-        let mut addresses = hosts.list_free_addresses(options.base_port, workload.firms.len());
+        let mut addresses = hosts.list_free_addresses(options.base_port);
         let mut new_configs = Vec::new();
-        for firm in hosts.list_firms(hosts.index, workload.firms.len()) {
+        for firm in hosts.list_local_firms() {
             let (Some(listen_address), Some(api_address)) = (addresses.next(), addresses.next()) else {
                 bail!("--base-port {} leaves fewer than two free ports for each node", options.base_port);
             };
@@ -192,7 +192,7 @@ impl Network {
 
     /// Returns the node of `firm` if it is on this host.
     pub fn find_node(&self, firm: usize) -> Option<&Node> {
-        self.nodes.get(firm / self.hosts.get_count()).filter(|node| node.firm == firm)
+        self.nodes.binary_search_by_key(&firm, |node| node.firm).ok().map(|index| &self.nodes[index])
     }
 
     /// Calls `action` for each local node, many at a time. Returns the results in the order of the nodes.

@@ -9,7 +9,6 @@ use axum::http::Method;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use sinbrook_node::api::status::Status;
-use sinbrook_node::api::trustlines::Trustline;
 use sinbrook_node::api::{Batch, BatchResult, MAX_BATCH_ITEMS, Page};
 use sinbrook_node::config::Config;
 use sinbrook_protocol::PublicKey;
@@ -108,10 +107,11 @@ impl Node {
         Ok(response.items)
     }
 
-    pub(crate) async fn list_trustlines(&self) -> anyhow::Result<Vec<Trustline>> {
+    /// Returns the items of all pages of the list at `path`.
+    pub(crate) async fn list_items<T: DeserializeOwned>(&self, path: &str) -> anyhow::Result<Vec<T>> {
         let (mut items, mut cursor) = (Vec::new(), Some(String::new()));
         while let Some(parameter) = cursor {
-            let path = format!("/v1/trustlines?limit={MAX_BATCH_ITEMS}{parameter}");
+            let path = format!("{path}?limit={MAX_BATCH_ITEMS}{parameter}");
             let page: Page<_> = self.retry(REQUEST_TIMEOUT, async || self.api.get(&path).await).await?;
             items.extend(page.items);
             cursor = page.next_cursor.map(|cursor| format!("&cursor={cursor}"));

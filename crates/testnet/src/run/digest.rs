@@ -37,6 +37,8 @@ pub struct HostDigest {
     pub last_change: Time,
     /// The sum of the receivables that the nodes showed at the end.
     pub receivable: Amount,
+    /// The firm and the change of its net position for each split that a node showed at the end.
+    pub shown_splits: Vec<(usize, Amount)>,
     pub silence: Option<SilenceReport>,
     pub outages: Vec<[Time; 2]>,
 }
@@ -86,6 +88,7 @@ pub fn build_report(
     report.silence = merge_silence(&digests, clock_start);
     report.resources = Some(summarize_usage(&usages, &workload.find_hubs()));
     report.errors.extend(compare_polls_with_logs(&digests, &history));
+    report.errors.extend(compare_splits_with_logs(&digests, &history));
     let unanswered_count = results.iter().filter(|result| result.outcome == InvoiceOutcome::Unanswered).count();
     report
         .errors
@@ -197,10 +200,21 @@ fn compare_polls_with_logs(digests: &[HostDigest], history: &HistoryReport) -> O
     })
 }
 
+/// Returns an error unless the nodes show exactly the splits that the logs have.
+fn compare_splits_with_logs(digests: &[HostDigest], history: &HistoryReport) -> Option<String> {
+    let mut shown: Vec<_> = digests.iter().flat_map(|digest| digest.shown_splits.iter().copied()).collect();
+    let mut logged: Vec<_> = history.splits.iter().map(|split| (split.firm as usize, split.gain)).collect();
+    shown.sort_unstable();
+    logged.sort_unstable();
+    (shown != logged).then(|| {
+        format!("the {} splits that the nodes show differ from the {} in their logs", shown.len(), logged.len())
+    })
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::checker::LiftKey;
+    use crate::checker::{LiftKey, SplitFirm};
     use crate::report::CommittedLift;
 
     #[test]
@@ -235,6 +249,17 @@ mod tests {
         let compare =
             |receivable| compare_polls_with_logs(&[HostDigest { receivable, ..HostDigest::default() }], &history);
         assert_eq!((compare(Amount(900)).is_some(), compare(Amount(901)).is_some()), (false, true));
+    }
+
+    #[test]
+    fn a_split_that_its_node_does_not_show_is_an_error() {
+        let splits = vec![SplitFirm { lift: LiftKey(1), firm: 3, gain: Amount(-50) }];
+        let history = HistoryReport { splits, ..HistoryReport::default() };
+        for (shown_splits, is_error) in [(vec![(3, Amount(-50))], false), (vec![(3, Amount(50))], true), (vec![], true)]
+        {
+            let digest = HostDigest { shown_splits, ..HostDigest::default() };
+            assert_eq!(compare_splits_with_logs(&[digest], &history).is_some(), is_error);
+        }
     }
 
     #[test]

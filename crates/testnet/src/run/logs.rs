@@ -5,10 +5,11 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use rayon::prelude::*;
+use serde::Deserialize;
 use serde::de::IgnoredAny;
 use sinbrook_node::store::Reader;
 use sinbrook_protocol::trustline::{DocumentKind, Head, Side};
-use sinbrook_protocol::{LinkId, PublicKey, TrustlineId};
+use sinbrook_protocol::{Amount, LinkId, PublicKey, TrustlineId};
 
 use super::journal::{Contents, Journal};
 use super::snapshot::Snapshot;
@@ -57,6 +58,19 @@ pub async fn summarize_logs(network: &Network, journal: &Journal) -> anyhow::Res
     let summaries =
         run_blocking(move || ledgers.into_par_iter().map(summarize).collect::<Result<Vec<_>, _>>()).await??;
     Ok(summaries.into_iter().flatten().collect())
+}
+
+/// Returns the firm and the change of its net position for each split that a local node shows to its owner.
+pub async fn list_shown_splits(network: &Network) -> anyhow::Result<Vec<(usize, Amount)>> {
+    #[derive(Deserialize)]
+    struct Split {
+        net_change: Amount,
+    }
+    let list_splits = async |node: &Node| {
+        let splits = node.list_items::<Split>("/v1/splits").await?;
+        Ok(splits.iter().map(|split| (node.firm, split.net_change)).collect::<Vec<_>>())
+    };
+    Ok(network.for_each_node(list_splits).await?.concat())
 }
 
 /// Makes the ledger confirm everything that the node shows, which listing any entries does.

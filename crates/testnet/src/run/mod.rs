@@ -265,6 +265,7 @@ impl Run<'_> {
         digest.poll_period = self.monitor.period;
         digest.receivable = self.monitor.sum_receivables();
         digest.summaries = logs::summarize_logs(self.network, &self.journal).await?;
+        digest.shown_splits = logs::list_shown_splits(self.network).await?;
         digest.backlog_refused_count = self.journal.get_contents().setup.refused_indexes.len();
         digest.samples.clone_from(&self.journal.get_contents().samples);
         digest.outages.clone_from(&self.journal.get_contents().outages);

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use sinbrook_node::api::trustlines::Trustline;
 use sinbrook_protocol::trustline::Head;
 use sinbrook_protocol::{Amount, TrustlineId};
 
@@ -25,7 +26,9 @@ pub struct Snapshot {
 impl Snapshot {
     /// Lists the trustlines of each local node.
     pub async fn take(network: &Network) -> anyhow::Result<(Self, ShownHeads)> {
-        let read_node = async |node: &Node| Ok((node.list_trustlines().await?, node.wait_until_started().await?));
+        let read_node = async |node: &Node| {
+            Ok((node.list_items::<Trustline>("/v1/trustlines").await?, node.wait_until_started().await?))
+        };
         let (mut snapshot, mut shown_heads, indexes) = (Self::default(), ShownHeads::new(), network.index_trustlines());
         for (node, (items, status)) in network.nodes.iter().zip(network.for_each_node(read_node).await?) {
             snapshot.lifted_amount += status.lifted_amount;
