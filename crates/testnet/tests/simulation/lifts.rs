@@ -8,10 +8,9 @@ use sinbrook_protocol::trustline::{Document, DocumentBody};
 use sinbrook_testnet::simulator::{CrashKind, FaultKind, Options, Simulation, build_invoice};
 
 use crate::invariants::REST_TIMEOUT;
-use crate::support::{DEBT, LIMIT, QUEUED, Ring, SAVED, SECOND, SPARE_FIRM_COUNT, SimulationExt, add_loop, is_refusal};
-
-/// Longer than every deadline of a small loop.
-const LONG_OUTAGE: Duration = Duration::from_secs(300);
+use crate::support::{
+    DEBT, LIMIT, LONG_OUTAGE, QUEUED, Ring, SAVED, SECOND, SPARE_FIRM_COUNT, SimulationExt, add_loop, is_refusal,
+};
 
 /// Calls `interrupt` with each position of a loop, after each step that its firm takes until the lift is over.
 fn sweep_lift(hop_count: u8, options: Options, interrupt: impl Fn(&mut Ring, u8) + Sync) {
@@ -19,7 +18,7 @@ fn sweep_lift(hop_count: u8, options: Options, interrupt: impl Fn(&mut Ring, u8)
         for step_count in 0.. {
             let mut ring = Ring::start(hop_count, options);
             let firm = ring.get_firm(position);
-            if !(0..step_count).all(|_| ring.simulation.run_step(firm))
+            if !(0..step_count).all(|_| ring.simulation.run_step([firm]))
                 || (0..hop_count).all(|edge| ring.is_cancelled(edge))
             {
                 return assert!(step_count > 4);
@@ -67,7 +66,7 @@ fn node_that_returns_to_the_disk_of_any_earlier_step_never_splits_a_lift() {
         sweep_lift(4, Options::default(), |ring, position| {
             let firm = ring.get_firm(position);
             let backup = ring.simulation.take_backup(firm);
-            (0..lost_step_count).for_each(|_| _ = ring.simulation.run_step(firm));
+            (0..lost_step_count).for_each(|_| _ = ring.simulation.run_step([firm]));
             assert_fault_is_contained(ring, position, FaultKind::Crash(firm, CrashKind::OldDisk(backup)), 20 * SECOND);
         });
     }

@@ -1,6 +1,7 @@
 //! Fault tests of the real node in the simulator. `docs/promises.md` says which test covers which promise.
 
 mod campaign;
+mod commit_wave;
 mod cutoffs;
 mod dishonest_discovery;
 mod dishonest_lifts;

@@ -14,6 +14,8 @@ use sinbrook_testnet::simulator::{Direction, Fault, FaultKind, Options, Reply, S
 use crate::invariants::{REST_TIMEOUT, check_at_rest};
 
 pub const SECOND: Duration = Duration::from_secs(1);
+/// Longer than every deadline of a small loop.
+pub const LONG_OUTAGE: Duration = Duration::from_secs(300);
 /// The debt on each edge of a ring.
 pub const DEBT: Amount = Amount(10_000);
 /// The limit of each direction of every trustline.
@@ -28,8 +30,8 @@ pub trait SimulationExt {
     fn start_fault(&mut self, kind: FaultKind, duration: Duration);
     /// Submits `document` and waits for the first answer.
     fn request(&mut self, firm: u32, peer: u32, document: Document) -> Reply;
-    /// Runs until `firm` has sent a frame, received a message or started a write. Returns false if it never does.
-    fn run_step(&mut self, firm: u32) -> bool;
+    /// Runs until one of `firms` has sent a frame, received a message or started a write. Returns false if none does.
+    fn run_step(&mut self, firms: impl IntoIterator<Item = u32> + Clone) -> bool;
     /// Makes `firm` withhold the outgoing messages that `is_withheld` selects by recipient, and collects them.
     fn withhold(&mut self, firm: u32, is_withheld: impl Fn(u32, &Message) -> bool + Send + 'static) -> Withheld;
     /// Runs until silence, and asserts every invariant. Only `unreachable_firms` may be split.
@@ -55,9 +57,9 @@ impl SimulationExt for Simulation {
         get_reply(self)
     }
 
-    fn run_step(&mut self, firm: u32) -> bool {
+    fn run_step(&mut self, firms: impl IntoIterator<Item = u32> + Clone) -> bool {
         let count_steps = |simulation: &Self| -> u64 {
-            let runs = simulation.get_statistics(firm);
+            let runs = firms.clone().into_iter().flat_map(|firm| simulation.get_statistics(firm));
             runs.map(|run| run.sent_frame_count + run.received_message_count + run.commit_count).sum()
         };
         let earlier_count = count_steps(self);

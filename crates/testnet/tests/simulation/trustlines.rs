@@ -31,7 +31,7 @@ fn list_numbers(simulation: &Simulation, firm: u32) -> Vec<String> {
 fn sweep_steps(prepare: impl Fn() -> (Simulation, u32), interrupt: impl Fn(&mut Simulation, u32)) {
     for step_count in 0.. {
         let (mut simulation, firm) = prepare();
-        if !(0..step_count).all(|_| simulation.run_step(firm)) {
+        if !(0..step_count).all(|_| simulation.run_step([firm])) {
             return assert!(step_count > 2);
         }
         interrupt(&mut simulation, firm);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use sinbrook_protocol::Time;
-use sinbrook_testnet::simulator::{CrashKind, Fault, FaultKind, Simulation};
+use sinbrook_testnet::simulator::{CrashKind, Fault, FaultKind, START_TIME, Simulation};
 
 use super::recorder::is_tracing;
 use super::{Random, choose, count_open_lifts, draw_duration};
@@ -47,6 +47,13 @@ fn count_crashes(simulation: &Simulation, firm: u32) -> usize {
         .count()
 }
 
+fn add_fault(simulation: &mut Simulation, fault: Fault) {
+    if is_tracing() {
+        println!("{:.6} {fault:?}", (fault.start - START_TIME).as_secs_f64());
+    }
+    simulation.add_fault(fault);
+}
+
 impl FaultInjector {
     pub fn new(random: &mut Random, simulation: &mut Simulation) -> Self {
         let latest_backups = (0..simulation.get_firm_count()).map(|firm| simulation.take_backup(firm)).collect();
@@ -76,11 +83,20 @@ impl FaultInjector {
             let (start, duration) = self.draw_period(random, simulation.get_time(), spread);
             let kind = self.draw_kind(random, simulation);
             let is_instant = matches!(kind, FaultKind::ResetConnection(..) | FaultKind::ClockStep(..));
-            let fault = Fault { start, duration: if is_instant { Duration::ZERO } else { duration }, kind };
-            if is_tracing() {
-                println!("{:.6} {fault:?}", (start - sinbrook_testnet::simulator::START_TIME).as_secs_f64());
-            }
-            simulation.add_fault(fault);
+            add_fault(simulation, Fault { start, duration: if is_instant { Duration::ZERO } else { duration }, kind });
+        }
+        if self.severity != Severity::Single && simulation.get_options().seed % 4 == 1 {
+            self.inject_common_crash(random, simulation, spread);
+        }
+    }
+
+    /// Cuts the power of some consecutive firms, which are neighbours, at once. Each restarts at its own time.
+    fn inject_common_crash(&self, random: &mut Random, simulation: &mut Simulation, spread: Duration) {
+        let (firm_count, start) = (simulation.get_firm_count(), simulation.get_time() + draw_duration(random, spread));
+        let (first_firm, crash_count) = (random.random_range(0..firm_count), random.random_range(2..=firm_count));
+        for firm in (first_firm..first_firm + crash_count).map(|firm| firm % firm_count) {
+            let (_, duration) = self.draw_period(random, start, spread);
+            add_fault(simulation, Fault { start, duration, kind: FaultKind::Crash(firm, CrashKind::PowerLoss) });
         }
     }
 
