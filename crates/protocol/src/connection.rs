@@ -42,6 +42,8 @@ impl MinTransit {
 pub(crate) struct ClockOffset {
     /// The peer's clock minus this node's. Its error is at most half of `round_trip`, or else half a stagger.
     pub microseconds: i64,
+    /// The same, except that clocks which may be equal do not count as equal.
+    pub midpoint_microseconds: i64,
     pub round_trip: Duration,
 }
 
@@ -136,7 +138,9 @@ impl Connection {
         // The offset lies between -inbound and outbound. Queueing makes the midpoint err, and those errors add up
         // around a loop, so clocks that may be equal count as equal.
         let may_be_equal = [inbound, outbound].iter().all(|&bound| (0..=MAX_OFFSET_ERROR).contains(&bound));
-        Some(ClockOffset { microseconds: if may_be_equal { 0 } else { outbound / 2 - inbound / 2 }, round_trip })
+        let midpoint_microseconds = outbound / 2 - inbound / 2;
+        let microseconds = if may_be_equal { 0 } else { midpoint_microseconds };
+        Some(ClockOffset { microseconds, midpoint_microseconds, round_trip })
     }
 
     /// Returns whether one end's clock has jumped or stood still, as in a paused virtual machine. The lowest transit

@@ -1,6 +1,6 @@
 //! The two rule tables: which verdict a node reaches, and what it signals until then.
 
-use super::schedule::CANCEL_GRACE;
+use super::schedule::{CANCEL_GRACE, RECOVERY_PERIOD};
 use super::{Direction, EdgeStage, Lift, Verdict};
 use crate::Time;
 use crate::trustline::Outcome;
@@ -104,7 +104,9 @@ impl Lift {
             && self.get_peer_signal(Direction::Upstream) == Some(Signal::Poll)
             && now >= schedule.get_reveal_cutoff()
             && observations.has_caught_up;
-        let has_expired = now >= schedule.get_deadline() && observations.is_upstream_responsive;
+        // An inherited start comes from clocks that may have stepped, so only this run can measure the recovery period.
+        let has_waited = !self.is_inherited || now >= self.created_at + RECOVERY_PERIOD;
+        let has_expired = now >= schedule.get_deadline() && has_waited && observations.is_upstream_responsive;
         self.has_peer_aborted(Direction::Downstream)
             || has_refused
             || has_missed_reveal

@@ -30,8 +30,11 @@ impl Node {
         claim_duration: Duration,
     ) {
         self.statistics.started_lift_count += 1;
-        let secret =
+        let mut secret =
             Secret(Digest::compute(&[b"secret", &self.seed, &self.statistics.started_lift_count.to_be_bytes()]).0);
+        while uses_midpoints(secret.get_lift_id()) != self.prefers_midpoints {
+            secret = Secret(Digest::compute(&[b"secret", &self.seed, &secret.0]).0);
+        }
         let round_trip = self.links[downstream.get_index()].get_round_trip(now);
         let hop_time = round_trip + self.write_state.pacer.get_delay() * 3 / 2;
         let schedule = Schedule::for_initiator(now, hop_count, hop_time, claim_duration);
@@ -54,7 +57,8 @@ impl Node {
             }
             return self.discovery.handle_lift_refused(claim_id);
         };
-        let mut start_times = Sides([start.shift(offset.microseconds); 2]);
+        let microseconds = if uses_midpoints(lift_id) { offset.midpoint_microseconds } else { offset.microseconds };
+        let mut start_times = Sides([start.shift(microseconds); 2]);
         start_times[state.replica.side] = start;
         let amount = lift.record.amount;
         let reserve =
@@ -97,7 +101,12 @@ impl Node {
                 }
                 self.lifts.insert(lift_id, lift);
             }
-            _ => self.send_signal(now, link, lift_id, STRAY_SIGNAL, None),
+            lift => {
+                if direction == Direction::Upstream && lift.is_some_and(|lift| lift.secret.is_some()) {
+                    self.prefers_midpoints = !uses_midpoints(lift_id);
+                }
+                self.send_signal(now, link, lift_id, STRAY_SIGNAL, None);
+            }
         }
     }
 
@@ -297,6 +306,14 @@ impl Node {
         self.activate_link(link);
         Some(())
     }
+}
+
+/// Returns whether the links convert the start of a lift by the midpoints of their offsets.
+///
+/// Around a loop, the errors of midpoints add up under queueing, and those of taking clocks as equal add up on slow
+/// links. An initiator that has to refuse its own reservation therefore draws its next ids for the other method.
+fn uses_midpoints(lift_id: LiftId) -> bool {
+    lift_id.0[0] % 2 == 1
 }
 
 /// Returns whether a reservation on `link` with `amount` and `schedule` is the missing edge of `lift` in `direction`.

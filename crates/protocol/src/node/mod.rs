@@ -48,6 +48,8 @@ pub struct Node {
     reply_timers: VecDeque<(Time, LinkId, u64)>,
     discovery: Discovery,
     lifts: LiftTable,
+    /// The lifts that this node starts convert their times by the midpoints of the clock offsets.
+    prefers_midpoints: bool,
     monitor: Monitor,
     effects: Effects,
     write_state: WriteState,
@@ -76,6 +78,7 @@ impl Node {
             reply_timers: VecDeque::new(),
             discovery: Discovery::new(u64::from_be_bytes(std::array::from_fn(|index| discovery_seed[index]))),
             lifts: LiftTable::default(),
+            prefers_midpoints: false,
             monitor: Monitor::new(now),
             effects: Effects::new(signer, archive),
             write_state: WriteState::default(),

@@ -87,6 +87,24 @@ fn clocks_that_differ_by_minutes_and_step_during_a_lift_split_nobody() {
     }
 }
 
+#[test]
+fn neighbours_that_both_restart_with_clocks_far_ahead_do_not_abort_early() {
+    for step in [100_000_000, 600_000_000] {
+        let mut ring = Ring::start(5, Options::default());
+        ring.run_until_reserved(4);
+        let [first, second, third, last] = [1, 2, 3, 4].map(|position| ring.get_firm(position));
+        ring.simulation.start_fault(FaultKind::CutLink(first, second), 60 * SECOND);
+        ring.simulation.start_fault(FaultKind::CutLink(third, last), 60 * SECOND);
+        ring.simulation.run_for(2 * SECOND);
+        for firm in [second, third] {
+            ring.simulation.start_fault(FaultKind::ClockStep(firm, step), Duration::ZERO);
+            ring.simulation.start_fault(FaultKind::Crash(firm, CrashKind::PowerLoss), SECOND);
+        }
+        ring.simulation.run_until_idle(REST_TIMEOUT);
+        assert!((0..5).all(|edge| ring.is_cancelled(edge)), "step {step}");
+    }
+}
+
 /// Returns a 6-hop loop in which positions 2 and 4 fail for `durations` once every edge is reserved.
 fn fail_two_nodes(build_fault: fn(u32) -> FaultKind, durations: [Duration; 2]) -> (Ring, [u32; 2]) {
     let mut ring = Ring::start(6, Options::default());
@@ -251,4 +269,14 @@ fn round_trip_of_500_ms_slows_clearing_but_does_not_stop_it() {
         let mut ring = Ring::start(hop_count, Options { link_delay: Duration::from_millis(250), ..Options::default() });
         assert_eq!(ring.simulation.assert_promises(&[]).total_debt, Amount::ZERO, "{hop_count} hops");
     }
+}
+
+#[test]
+fn loop_of_slow_links_clears_although_offsets_within_the_link_delay_add_up() {
+    (0..60).into_par_iter().for_each(|seed| {
+        let link_delay = Duration::from_millis(250);
+        let mut ring =
+            Ring::start(12, Options { seed, link_delay, max_clock_offset: link_delay, ..Options::default() });
+        assert_eq!(ring.simulation.assert_promises(&[]).total_debt, Amount::ZERO, "seed {seed}");
+    });
 }
