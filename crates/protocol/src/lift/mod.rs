@@ -129,6 +129,8 @@ pub(crate) struct Lift {
     /// Only the initiator has it, and only in the run that drew it.
     pub secret: Option<Secret>,
     pub cancelled_at: Option<Time>,
+    /// The kind of abort that the node had earned at its deadline. Later gaps do not change it.
+    pub deadline_abort: Option<Verdict>,
     /// The latest signals on the current connections, indexed by [`Direction`].
     pub received_signals: [Option<Signal>; 2],
     pub sent_signals: [Option<Signal>; 2],
@@ -147,6 +149,7 @@ impl Lift {
             claim_id: None,
             secret: None,
             cancelled_at: None,
+            deadline_abort: None,
             received_signals: [None; 2],
             sent_signals: [None; 2],
             created_at: now,

@@ -16,12 +16,16 @@ pub(crate) struct Observations {
     pub is_catching_up: bool,
     /// The downstream neighbour has had no chance to leave a ping unanswered before this time.
     pub downstream_silent_since: Time,
+    /// The downstream neighbour has left pings unanswered for longer than a gap of this node can explain.
+    pub is_downstream_away: bool,
     /// The upstream neighbour has answered pings for the upstream grace. Without one, this node has run that long.
     pub is_upstream_responsive: bool,
-    /// The end of this node's last pause, or its start.
+    /// The end of this node's last pause that was an outage, or its start.
     pub running_since: Time,
     /// The end of this node's last pause or isolation.
     pub gap_end: Option<Time>,
+    /// The end of its last gap that was long enough to be an outage.
+    pub outage_end: Option<Time>,
 }
 
 impl Lift {
@@ -57,8 +61,11 @@ impl Lift {
         Some(verdict)
     }
 
-    /// Records that the node holds its commit in the punctuality window without having been away in it.
+    /// Records how reachable the node was: up to its commit in the punctuality window, or else up to its deadline.
     pub(crate) fn update_timeliness(&mut self, observations: &Observations) {
+        if !self.is_inherited && observations.now >= self.record.schedule.get_deadline() {
+            self.deadline_abort = Some(self.build_abort(observations));
+        }
         let is_committed = matches!(self.record.verdict, Some(Verdict::Commit(_)));
         if is_committed && !self.record.is_commit_timely && self.has_run_since_window_start(observations) {
             (self.record.is_commit_timely, self.is_dirty) = (true, true);
@@ -116,10 +123,21 @@ impl Lift {
     }
 
     fn build_abort(&self, observations: &Observations) -> Verdict {
+        if let Some(verdict) = self.deadline_abort {
+            return verdict;
+        }
         let punctuality_start = self.record.schedule.get_punctuality_start();
         let is_whole_lift = self.record.schedule.is_last() || observations.now < punctuality_start;
         let window_start = if is_whole_lift { self.created_at } else { punctuality_start };
-        let has_gap = self.is_inherited || observations.gap_end.is_some_and(|end| end >= window_start);
+        // A short gap can make the node miss a commit from upstream, or delay the verdict downstream. If it did
+        // neither, only an outage counts, so that a stall on a busy machine does not move a split to this node.
+        let has_missed_commit =
+            self.get_peer_verdict(Direction::Upstream).is_some_and(|verdict| verdict.get_secret().is_some());
+        let has_delayed_downstream =
+            self.get_peer_verdict(Direction::Downstream).is_none() && !observations.is_downstream_away;
+        let gap_end =
+            if has_missed_commit || has_delayed_downstream { observations.gap_end } else { observations.outage_end };
+        let has_gap = self.is_inherited || gap_end.is_some_and(|end| end >= window_start);
         let was_running = self.has_run_since_window_start(observations);
         match (has_gap, was_running) {
             (false, _) => Verdict::PunctualAbort,

@@ -1,7 +1,7 @@
 //! Watches this node and its neighbours while a lift is overdue or cancelled. Otherwise it has no timer.
 //!
-//! A *gap* is a third of a stagger in which the node was paused, or most of a sample of its peers did not answer. The
-//! protocol clock never steps, so a step of the wall clock is no gap.
+//! A *gap* is a third of a stagger in which the node was paused, or most of a sample of its peers did not answer. One
+//! of two staggers is an *outage*. The protocol clock never steps, so a step of the wall clock is no gap.
 
 use std::time::Duration;
 
@@ -11,6 +11,7 @@ use crate::lift::{Direction, EdgeStage, Lift, Observations, STAGGER, UPSTREAM_GR
 use crate::{LinkId, Time};
 
 const GAP: Duration = STAGGER.checked_div(3).unwrap();
+const OUTAGE: Duration = STAGGER.checked_mul(2).unwrap();
 const TICK_INTERVAL: Duration = Duration::from_millis(125);
 /// The number of peers whose answers tell the node that it is reachable.
 const WITNESS_COUNT: usize = 7;
@@ -32,13 +33,23 @@ pub(super) struct Monitor {
     started_at: Time,
     next_tick: Option<Time>,
     pause_end: Time,
+    running_since: Time,
     gap_end: Option<Time>,
+    outage_end: Option<Time>,
     witnesses: Vec<LinkId>,
 }
 
 impl Monitor {
     pub fn new(now: Time) -> Self {
-        Self { started_at: now, next_tick: None, pause_end: now, gap_end: None, witnesses: Vec::new() }
+        Self {
+            started_at: now,
+            next_tick: None,
+            pause_end: now,
+            running_since: now,
+            gap_end: None,
+            outage_end: None,
+            witnesses: Vec::new(),
+        }
     }
 }
 
@@ -57,9 +68,9 @@ impl Link {
         self.pings.last_pong_at.is_some_and(|time| now - time <= TICK_INTERVAL + STAGGER / 2 + self.get_round_trip(now))
     }
 
-    fn is_ping_overdue(&self, now: Time) -> bool {
+    fn is_ping_overdue(&self, now: Time, gap: Duration) -> bool {
         let Some(connection) = &self.connection else { return true };
-        connection.ping_sent_at.is_some_and(|time| now - time >= GAP - TICK_INTERVAL + self.get_round_trip(now))
+        connection.ping_sent_at.is_some_and(|time| now - time >= gap - TICK_INTERVAL + self.get_round_trip(now))
     }
 }
 
@@ -70,8 +81,12 @@ impl Node {
 
     /// Infers a pause from a late timer. It must precede everything that evaluates a lift, which clears its timer.
     pub(super) fn detect_pause(&mut self, now: Time) {
-        if self.get_lift_timeout().is_some_and(|due| now - due >= GAP - TICK_INTERVAL) {
+        let max_pause = self.get_lift_timeout().map_or(Duration::ZERO, |due| now - due + TICK_INTERVAL);
+        if max_pause >= GAP {
             (self.monitor.pause_end, self.monitor.gap_end) = (now, Some(now));
+        }
+        if max_pause >= OUTAGE {
+            (self.monitor.running_since, self.monitor.outage_end) = (now, Some(now));
         }
     }
 
@@ -85,11 +100,11 @@ impl Node {
         let (mut targets, mut needs_witnesses) = (Vec::new(), false);
         for lift in self.lifts.iter_watched() {
             let is_near_deadline = now >= lift.record.schedule.get_punctuality_start();
-            needs_witnesses |= !lift.is_inherited && (is_near_deadline || lift.record.schedule.is_last());
+            let may_be_punctual = !lift.is_inherited && lift.deadline_abort.is_none();
+            needs_witnesses |= may_be_punctual && (is_near_deadline || lift.record.schedule.is_last());
+            let pings_downstream = lift.cancelled_at.is_some() || (may_be_punctual && is_near_deadline);
             targets.extend(lift.get_edge(Direction::Upstream).filter(|_| is_near_deadline).map(|edge| edge.link));
-            targets.extend(
-                lift.get_edge(Direction::Downstream).filter(|_| lift.cancelled_at.is_some()).map(|edge| edge.link),
-            );
+            targets.extend(lift.get_edge(Direction::Downstream).filter(|_| pings_downstream).map(|edge| edge.link));
         }
         if !needs_witnesses {
             self.monitor.witnesses.clear();
@@ -97,10 +112,12 @@ impl Node {
             self.monitor.witnesses = self.choose_witnesses(now);
         }
         let witnesses = &self.monitor.witnesses;
-        if 2 * witnesses.iter().filter(|link| self.links[link.get_index()].is_ping_overdue(now)).count()
-            > witnesses.len()
-        {
-            self.monitor.gap_end = Some(now);
+        for (gap, end) in [(GAP, &mut self.monitor.gap_end), (OUTAGE, &mut self.monitor.outage_end)] {
+            let overdue_count =
+                witnesses.iter().filter(|link| self.links[link.get_index()].is_ping_overdue(now, gap)).count();
+            if 2 * overdue_count > witnesses.len() {
+                *end = Some(now);
+            }
         }
         targets.extend(witnesses);
         targets.into_iter().for_each(|link| self.send_ping(now, link));
@@ -146,9 +163,11 @@ impl Node {
             has_caught_up: links.iter().all(|link| link.is_some_and(|link| link.has_resumed)),
             is_catching_up: links.iter().flatten().any(|link| link.connection.is_some() && !link.is_resumed),
             downstream_silent_since: last_pong_at.max(self.monitor.pause_end),
+            is_downstream_away: now - last_pong_at >= 2 * OUTAGE,
             is_upstream_responsive: responsive_since.is_some_and(|since| now - since >= UPSTREAM_GRACE),
-            running_since: self.monitor.pause_end,
+            running_since: self.monitor.running_since,
             gap_end: self.monitor.gap_end,
+            outage_end: self.monitor.outage_end,
         }
     }
 }

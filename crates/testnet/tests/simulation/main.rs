@@ -9,6 +9,7 @@ mod dishonest_logs;
 mod fuzz;
 mod invariants;
 mod lifts;
+mod outages;
 mod support;
 mod trustlines;
 mod workloads;

@@ -26,9 +26,11 @@ fn observe_at(now: Time) -> Observations {
         has_caught_up: true,
         is_catching_up: false,
         downstream_silent_since: now,
+        is_downstream_away: false,
         is_upstream_responsive: true,
         running_since: Time(0),
         gap_end: None,
+        outage_end: None,
     }
 }
 
@@ -82,6 +84,21 @@ fn gap_forfeits_punctuality_only_within_the_window() {
     assert_eq!(choose(2, 125_500_000, true), Some(Verdict::Abort));
     assert_eq!(choose(2, 125_500_000, false), Some(Verdict::UnconfirmedAbort));
     assert_eq!(choose(4, 1, true), Some(Verdict::UnconfirmedAbort));
+}
+
+#[test]
+fn short_gap_counts_only_if_it_can_have_caused_a_disagreement() {
+    let now = Time(135_500_000);
+    let stalled = Observations { gap_end: Some(now), is_downstream_away: true, ..observe_at(now) };
+    let cases = [
+        (None, stalled, Verdict::PunctualAbort),
+        (Some(COMMIT), stalled, Verdict::UnconfirmedAbort),
+        (None, Observations { is_downstream_away: false, ..stalled }, Verdict::UnconfirmedAbort),
+        (None, Observations { outage_end: Some(now), ..stalled }, Verdict::UnconfirmedAbort),
+    ];
+    for (upstream, observations, expected) in cases {
+        assert_eq!(build_lift(2, upstream, None).choose_verdict(&observations), Some(expected));
+    }
 }
 
 #[test]
