@@ -1,11 +1,13 @@
 //! Posting the documents of an uploaded file.
 
 use std::collections::HashSet;
+use std::time::Duration;
 
 use axum::body::Bytes;
 use axum::extract::rejection::BytesRejection;
 use axum::extract::{DefaultBodyLimit, State};
 use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::node::{DocumentState, SubmitError, TrustlineView};
 use sinbrook_protocol::trustline::{Document, DocumentBody, DocumentKey, Operation, Rejection, Side};
@@ -25,7 +27,9 @@ use crate::import::{
 use crate::store::Reader;
 
 /// The documents that enter the engine in one turn, which other invoices wait for. See `journal/import.md`.
-const CHUNK_DOCUMENT_COUNT: usize = 100;
+const CHUNK_DOCUMENT_COUNT: usize = 32;
+/// Leaves the engine and the disk to other invoices between two chunks.
+const CHUNK_PAUSE: Duration = Duration::from_millis(4);
 
 /// What has happened to a document of a file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -110,7 +114,7 @@ async fn post_import(
     Query(PreviewQuery { dry_run }): Query<PreviewQuery>,
     Query(options): Query<ImportOptions>,
     body: Result<Bytes, BytesRejection>,
-) -> Result<Json<ImportReport>, ApiError> {
+) -> Result<Response, ApiError> {
     let body = body.map_err(|rejection| match rejection.status() {
         StatusCode::PAYLOAD_TOO_LARGE => ImportError::TooLarge.into(),
         _ => ApiError::bad_request(rejection.body_text()),
@@ -122,7 +126,8 @@ async fn post_import(
     let mut import = state.read_ledger(prepare).await?;
     import.submit_documents(&state).await?;
     import.explain_refusals(&state).await;
-    Ok(Json(import.report))
+    // A long report would hold up the thread that serves all requests.
+    tokio::task::spawn_blocking(move || Json(import.report).into_response()).await.map_err(ApiError::internal)
 }
 
 impl Import {
@@ -133,8 +138,9 @@ impl Import {
             let documents = chunk.iter().map(|(_, link, document)| (*link, document.clone())).collect();
             let engine = state.engine.clone();
             tasks.push((chunk, tokio::spawn(async move { engine.submit_all(documents).await })));
-            // The barrier paces the chunks, and lets the task send its chunk before the next one is spawned.
-            state.engine.read(|_| ()).await;
+            // The task sends its chunk meanwhile, which keeps the order, and a busy engine slows the import down.
+            state.engine.look_up(|_| ()).await;
+            tokio::time::sleep(CHUNK_PAUSE).await;
         }
         for (chunk, task) in tasks {
             for (&(index, link, _), result) in chunk.iter().zip(task.await.map_err(ApiError::internal)?) {
