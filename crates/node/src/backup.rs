@@ -11,6 +11,7 @@ use tempfile::NamedTempFile;
 
 use crate::config::{CONFIG_FILE_NAME, Config, ConfigError, IDENTITY_FILE_NAME, write_private_file};
 use crate::contacts::{CONTACTS_FILE_NAME, Contacts};
+use crate::report::create_books;
 use crate::store::{self, LEDGER_FILE_NAME, Reader, StoreError};
 
 /// Why a backup cannot be written or restored.
@@ -98,6 +99,7 @@ pub fn restore_backup(path: &Path, data_directory: &Path) -> Result<Config, Back
             write_private_file(data_directory, name, get_content(name)?)?;
         }
     }
+    create_books(data_directory).map_err(blame_path(data_directory))?;
     // The ledger comes last, so an interrupted restore can be repeated.
     persist_file(ledger, data_directory, &data_directory.join(LEDGER_FILE_NAME))?;
     Ok(Config::load(data_directory)?)

@@ -90,6 +90,8 @@ fn list_trustlines(client: &Client, peer_search: &str) -> Result<Vec<Trustline>>
 
 /// Posts the invoices, and lets lifts pay half of the hub's.
 fn load_invoices(clients: &BTreeMap<String, Client>) -> Result<()> {
+    // This creates the hub's books, as `sinbrook init` does.
+    clients["hub"].get::<Value>("/v1/invoices", &[])?;
     let mut numbers = 0..;
     for (firm, client) in clients {
         let (debtor, invoice_count, mean_amount) = match firm.trim_end_matches(char::is_numeric) {

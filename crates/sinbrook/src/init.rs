@@ -6,6 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use sinbrook_node::config::{self, Config};
+use sinbrook_node::report::create_books;
 
 /// Ports below the range from which Linux assigns ports to outbound sockets.
 const DEFAULT_PORTS: Range<u16> = 20_000..32_000;
@@ -44,6 +45,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         config.advertised_address = arguments.advertised_address.or_else(|| Some(get_dial_address(listen_address)));
     }
     let public_key = config::initialize_data_directory(&arguments.data_directory, &config)?;
+    create_books(&arguments.data_directory).context("cannot create the books")?;
 
     let data_directory = arguments.data_directory.display();
     println!("Created {data_directory} for {} ({}).", config.name, config.currency);

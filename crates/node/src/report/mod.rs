@@ -21,6 +21,7 @@ mod statement;
 mod tests;
 
 pub(crate) use books::Books;
+pub use books::create_books;
 pub(crate) use routes::build_router;
 use sinbrook_protocol::{Amount, TrustlineId};
 pub use statement::{Verification, VerifyError, protect_cell, verify_statement};

@@ -164,7 +164,7 @@ impl Projection {
     }
 
     fn get_path(&self, suffix: &str) -> PathBuf {
-        self.data_directory.join(format!("{LEDGER_FILE_NAME}-books{suffix}"))
+        get_books_path(&self.data_directory, suffix)
     }
 
     fn remove_files(&self) -> io::Result<()> {
@@ -211,6 +211,11 @@ impl Projection {
         connection.execute_batch("COMMIT; PRAGMA shrink_memory")?;
         Ok(connection)
     }
+}
+
+/// Returns the path of the books, or with a `suffix` that of an auxiliary file.
+pub(super) fn get_books_path(data_directory: &Path, suffix: &str) -> PathBuf {
+    data_directory.join(format!("{LEDGER_FILE_NAME}-books{suffix}"))
 }
 
 /// Prepares an empty database for [`allocate_entry`].

@@ -6,7 +6,9 @@ use std::process::{Command, Output};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::support::{TestNode, build_command, connect, get_error, launch_pair, wait_for_agreement, wait_until};
+use crate::support::{
+    TestNode, build_command, connect, create_pair, get_error, launch_pair, wait_for_agreement, wait_until,
+};
 
 fn get_stdout(mut command: Command) -> String {
     let Output { status, stdout, stderr } = command.output().unwrap();
@@ -42,12 +44,11 @@ fn a_real_lift_appears_in_statements_that_verify() {
 }
 
 #[test]
-fn books_start_with_the_first_read_and_exports_wait_for_stale_trustlines() {
+fn exports_wait_for_stale_trustlines() {
     let ([mut node, mut peer], trustline) = launch_pair();
     node.post_invoice(trustline, "INV-1", "10").unwrap();
     wait_for_agreement(&node, &peer, trustline);
     assert_eq!(node.run_json(&["changes"])["items"][2]["entry"]["number"], "INV-1");
-    assert_eq!([&node, &peer].map(|node| node.data_directory.join("ledger.sqlite-books").exists()), [true, false]);
 
     peer.stop(Signal::TERM);
     node.stop(Signal::KILL);
@@ -87,15 +88,15 @@ fn refuses_bad_parameters() {
 }
 
 #[test]
-fn a_long_history_builds_the_books_without_a_read() {
-    let ([node, peer], trustline) = launch_pair();
-    for batch in 0..5 {
-        let build_invoice =
-            |index| json!({"trustline_id": trustline, "number": format!("{batch}-{index}"), "amount": "1"});
-        let items: Vec<_> = (0..1_000).map(build_invoice).collect();
-        node.client.post::<Value>("/v1/invoices/batch", &json!({"items": items})).unwrap();
-    }
-    wait_until("the peer has books", || peer.data_directory.join("ledger.sqlite-books").exists());
-    wait_for_agreement(&node, &peer, trustline);
-    assert_eq!(peer.run_json(&["invoices"])["items"][0]["number"], "4-999");
+fn books_follow_the_ledger_unless_their_file_is_absent() {
+    let mut nodes = create_pair();
+    let paths = nodes.each_ref().map(|node| node.data_directory.join("ledger.sqlite-books"));
+    fs::remove_file(&paths[1]).unwrap();
+    nodes.iter_mut().for_each(TestNode::start);
+    nodes[0].post_invoice(connect(&nodes[0], &nodes[1]), "INV-1234", "10").unwrap();
+    let wal_path = nodes[0].data_directory.join("ledger.sqlite-books-wal");
+    let has_invoice = |bytes: Vec<u8>| bytes.windows(8).any(|window| window == b"INV-1234");
+    wait_until("the books have the invoice", || fs::read(&wal_path).is_ok_and(has_invoice));
+    assert!(!paths[1].exists());
+    assert_eq!(nodes[1].run_json(&["invoices"])["items"][0]["number"], "INV-1234");
 }
