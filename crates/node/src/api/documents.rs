@@ -114,15 +114,19 @@ impl PaymentRequest {
         let Some(number) = self.announcement.clone().filter(|_| !is_complete) else { return Ok(()) };
         let (id, links) = (self.trustline_id, state.links);
         let find_payer = move |node: &Node| {
-            links.find_body_link(node, id).map(|link| (link, node.get_trustline(link).side.get_opposite()))
+            let link = links.find_body_link(node, id)?;
+            let staleness = links.find_caught_up_link(node, id).err();
+            Ok::<_, ApiError>((link, node.get_trustline(link).side.get_opposite(), staleness))
         };
-        let (link, issuer) = state.engine.look_up(find_payer).await?;
+        let (link, issuer, staleness) = state.engine.look_up(find_payer).await?;
         let key = DocumentKey { issuer, kind: DocumentKind::Hold, number: number.clone() };
-        let stored = state.read_ledger(move |reader| Ok(reader.find_confirmed_entry(link, &key)?)).await?;
+        // The payer may have seen `saved` before its acknowledgement arrives here, so an unconfirmed entry counts.
+        let stored = state.read_ledger(move |reader| Ok(reader.find_entry(link, &key)?)).await?;
         let Some(Operation::Document(Document { body: DocumentBody::Hold { amount, invoices, .. }, .. })) =
             stored.map(|stored| stored.entry.operation)
         else {
-            return Err(ApiError::invalid(format!("the peer has announced no payment {number:?} on this trustline")));
+            let message = format!("the peer has announced no payment {number:?} on this trustline");
+            return Err(staleness.unwrap_or_else(|| ApiError::invalid(message)));
         };
         self.amount.get_or_insert(amount);
         if self.invoices.is_empty() {

@@ -198,7 +198,8 @@ impl Reader {
         Ok(entries)
     }
 
-    fn find_entry(&self, link: LinkId, key: &DocumentKey) -> Result<Option<StoredEntry>, StoreError> {
+    /// Returns the entry that is indexed under `key` on `link`, which may be neither confirmed nor durable yet.
+    pub fn find_entry(&self, link: LinkId, key: &DocumentKey) -> Result<Option<StoredEntry>, StoreError> {
         let sql = "SELECT record FROM documents JOIN entries ON key = ? + sequence
                    WHERE link = ? AND namespace = ? AND number = ?";
         let parameters = params![get_entry_key(link, 0), link.0, get_namespace(key.issuer, key.kind), key.number];

@@ -5,7 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use rustix::process::Signal;
-use serde_json::Value;
+use serde_json::{Value, json};
 use sinbrook_node::client::Client;
 use sinbrook_node::config::IDENTITY_FILE_NAME;
 use tempfile::tempdir;
@@ -38,7 +38,11 @@ fn old_backup_of_a_running_node_catches_up_on_either_side() {
 
         lose_disk(node);
         node.run_json(&["restore", get_text(&path)]);
+        peer.send_signal(Signal::STOP);
         node.start();
+        let payment = json!({"kind": "payment", "trustline_id": trustline, "number": "P", "announcement": "later"});
+        assert_eq!(get_error(node.client.post::<Value>("/v1/documents", &payment)), (503, "catching_up".into()));
+        peer.send_signal(Signal::CONT);
         assert_eq!(wait_for_agreement(node, peer, trustline), entries);
         assert_eq!(get_error(node.post_invoice(trustline, "after", "3.00")), (409, "conflict".into()));
         assert_eq!(node.get_trustline(trustline).unwrap().account_code.unwrap(), "C-1");
