@@ -24,12 +24,21 @@ pub struct Debt {
 
 /// Returns the largest sum by which `debts` can be lowered without changing any firm's net position.
 pub fn compute_max_circulation(firm_count: usize, debts: &[Debt]) -> Amount {
+    compute_cancelled_amounts(firm_count, debts).into_iter().sum()
+}
+
+/// Returns the amount by which a maximum circulation lowers each of `debts`.
+pub fn compute_cancelled_amounts(firm_count: usize, debts: &[Debt]) -> Vec<Amount> {
     let mut network = Network::new(firm_count, debts);
     while network.excesses.iter().any(|&excess| excess > 0) {
         network.update_potentials();
         network.push_excesses();
     }
-    Amount(network.arcs.iter().filter(|arc| arc.cost > 0).map(|arc| arc.capacity).sum())
+    let mut amounts = vec![Amount::ZERO; debts.len()];
+    for arc in network.arcs.iter().filter(|arc| arc.cost > 0) {
+        amounts[arc.debt_index as usize] = Amount(arc.capacity);
+    }
+    amounts
 }
 
 /// One direction of an edge in the residual graph.
@@ -37,6 +46,7 @@ pub fn compute_max_circulation(firm_count: usize, debts: &[Debt]) -> Amount {
 struct Arc {
     head: u32,
     reverse: u32,
+    debt_index: u32,
     cost: i32,
     capacity: i64,
     /// The sum of the capacities of this arc and its reverse.
@@ -63,14 +73,15 @@ impl Network {
         }
         (0..node_count).for_each(|node| first_arcs[node + 1] += first_arcs[node]);
         let mut arcs = vec![Arc::default(); 2 * debts.len()];
-        for &Debt { debtor, creditor, amount: Amount(edge_capacity) } in debts {
+        for (debt_index, &Debt { debtor, creditor, amount: Amount(edge_capacity) }) in (0..).zip(debts) {
             let [forward, backward] = [debtor, creditor].map(|node| {
                 first_arcs[node] -= 1;
                 first_arcs[node]
             });
-            let capacity = edge_capacity;
-            arcs[forward] = Arc { head: creditor as u32, reverse: backward as u32, cost: 1, capacity, edge_capacity };
-            arcs[backward] = Arc { head: debtor as u32, reverse: forward as u32, cost: -1, capacity: 0, edge_capacity };
+            let arc = Arc { debt_index, edge_capacity, ..Arc::default() };
+            arcs[forward] =
+                Arc { head: creditor as u32, reverse: backward as u32, cost: 1, capacity: edge_capacity, ..arc };
+            arcs[backward] = Arc { head: debtor as u32, reverse: forward as u32, cost: -1, capacity: 0, ..arc };
         }
         Self { arcs, first_arcs, excesses, potentials: vec![0; node_count] }
     }

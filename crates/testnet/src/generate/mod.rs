@@ -11,6 +11,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use sinbrook_protocol::Amount;
 
+use crate::optimum::{Debt, compute_cancelled_amounts};
 use crate::workload::{Fault, FaultAction, Firm, Invoice, Trustline, Workload};
 use graph::RING_LENGTH;
 
@@ -75,12 +76,18 @@ pub struct GenerateOptions {
     /// The number of backlog invoices divided by the number of firms
     #[arg(long, value_name = "N", default_value_t = DEFAULT_BACKLOG_PER_FIRM)]
     pub backlog_per_firm: f64,
+    /// Leave out of the backlog what optimal clearing would cancel, which gives the debts of a steady state
+    #[arg(long = "cleared-backlog")]
+    pub is_backlog_cleared: bool,
     /// Live invoices per second [default: 0; probe-storm and hub-contention: 150; ring: one per firm]
     #[arg(long, value_name = "RATE")]
     pub live_rate: Option<f64>,
     /// The period in which live invoices are sent and faults start
     #[arg(long, value_name = "SECONDS", default_value_t = DEFAULT_LIVE_SECONDS)]
     pub live_seconds: u32,
+    /// The time from the switch to clearing until that period begins
+    #[arg(long, value_name = "SECONDS", default_value_t = 0)]
+    pub live_delay_seconds: u16,
     /// The number of trustlines that get a burst of 100 live invoices in one second, every 10 seconds
     #[arg(long = "hot-trustlines", value_name = "N", default_value_t = 0)]
     pub hot_trustline_count: usize,
@@ -104,8 +111,10 @@ impl GenerateOptions {
             seed,
             trustlines_per_firm: DEFAULT_TRUSTLINES_PER_FIRM,
             backlog_per_firm: DEFAULT_BACKLOG_PER_FIRM,
+            is_backlog_cleared: false,
             live_rate: None,
             live_seconds: DEFAULT_LIVE_SECONDS,
+            live_delay_seconds: 0,
             hot_trustline_count: 0,
             fault_count: 0,
             fault_actions: FaultAction::value_variants().to_vec(),
@@ -161,7 +170,10 @@ pub fn generate_workload(options: &GenerateOptions) -> anyhow::Result<Workload> 
     let mut workload = generator.workload;
     workload.invoices.sort_by_key(|invoice| invoice.time_ms);
     workload.faults.sort_by_key(|fault| fault.time_ms);
+    let delay_ms = 1000 * u64::from(options.live_delay_seconds);
+    workload.faults.iter_mut().for_each(|fault| fault.time_ms += delay_ms);
     for (index, invoice) in workload.invoices.iter_mut().enumerate() {
+        invoice.time_ms = invoice.time_ms.map(|time_ms| time_ms + delay_ms);
         invoice.id = format!("INV-{}", index + 1);
         workload.trustlines[invoice.trustline].limits[invoice.debtor_end] += invoice.amount;
     }
@@ -172,7 +184,7 @@ pub fn generate_workload(options: &GenerateOptions) -> anyhow::Result<Workload> 
 struct Trade {
     /// The end that is the net debtor.
     debtor_end: usize,
-    /// The net debt after the backlog, in minor units.
+    /// The net debt after a backlog that is not cleared, in minor units.
     debt: f64,
     /// The probability that an invoice runs against the net debt.
     reverse_probability: f64,
@@ -211,6 +223,22 @@ impl<'a> Generator<'a> {
         Ok(Self { options, random, workload, trades, traffic })
     }
 
+    /// Returns the net debt of each trustline after the backlog.
+    fn list_backlog_debts(&self) -> Vec<f64> {
+        if !self.options.is_backlog_cleared {
+            return self.trades.iter().map(|trade| trade.debt).collect();
+        }
+        let debts: Vec<_> = (self.workload.trustlines.iter().zip(&self.trades))
+            .map(|(Trustline { firms, .. }, &Trade { debtor_end, debt, .. })| Debt {
+                debtor: firms[debtor_end],
+                creditor: firms[1 - debtor_end],
+                amount: round_amount(debt),
+            })
+            .collect();
+        let cancelled_amounts = compute_cancelled_amounts(self.options.firm_count, &debts);
+        debts.iter().zip(cancelled_amounts).map(|(debt, cancelled)| (debt.amount - cancelled).0 as f64).collect()
+    }
+
     /// Gives each trustline one invoice if there are enough, and the rest by traffic. They add up to its debt.
     fn add_backlog(&mut self) {
         let invoice_count = (self.options.firm_count as f64 * self.options.backlog_per_firm) as usize;
@@ -218,8 +246,9 @@ impl<'a> Generator<'a> {
             (0..self.trades.len()).map(|index| usize::from(index < invoice_count)).collect();
         invoice_counts.shuffle(&mut self.random);
         (self.trades.len()..invoice_count).for_each(|_| invoice_counts[self.random.sample(&self.traffic)] += 1);
-        for (trustline, count) in invoice_counts.into_iter().enumerate() {
-            let Trade { debt, reverse_probability, .. } = self.trades[trustline];
+        let backlogs = invoice_counts.into_iter().zip(self.list_backlog_debts()).enumerate();
+        for (trustline, (count, debt)) in backlogs.filter(|&(_, (_, debt))| debt > 0.0) {
+            let reverse_probability = self.trades[trustline].reverse_probability;
             let weights: Vec<_> = (0..count).map(|_| draw_log_normal(&mut self.random, 1.0)).collect();
             let scale = debt / weights.iter().sum::<f64>();
             let mut first_amount = debt;
@@ -335,6 +364,21 @@ mod tests {
         let workload = generate_workload(&GenerateOptions::new(Shape::Hubs, 2000, 1)).unwrap();
         assert_eq!((workload.trustlines.len(), workload.get_backlog().len()), (15_000, 100_000));
         assert_eq!(workload.list_trustlines_by_firm().iter().map(Vec::len).max(), Some(500));
+    }
+
+    #[test]
+    fn a_steady_state_starts_without_cycles_and_delays_live_invoices() {
+        let options = GenerateOptions {
+            is_backlog_cleared: true,
+            live_rate: Some(10.0),
+            live_delay_seconds: 100,
+            ..GenerateOptions::new(Shape::Uniform, 200, 1)
+        };
+        let workload = generate_workload(&options).unwrap();
+        let balances = workload.compute_balances(workload.get_backlog());
+        assert!(compute_total_debt(&balances) > Amount(100_000_000));
+        assert_eq!(workload.compute_optimum(&balances), Amount::ZERO);
+        assert!(workload.get_live_invoices()[0].time_ms >= Some(100_000));
     }
 
     #[test]
