@@ -3,7 +3,7 @@
 use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::{self, Write};
 use std::net::SocketAddr;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
@@ -18,6 +18,8 @@ pub const CONFIG_FILE_NAME: &str = "config.toml";
 pub const IDENTITY_FILE_NAME: &str = "identity.key";
 
 const MIN_TOKEN_BYTES: usize = 16;
+/// A disk writes this many bytes atomically.
+const SECTOR_BYTES: usize = 512;
 
 /// Why a data directory cannot be read or written.
 #[derive(Debug, thiserror::Error)]
@@ -100,6 +102,31 @@ impl Config {
     pub fn save(&self, data_directory: &Path) -> Result<(), ConfigError> {
         let text = toml::to_string(self).expect("the settings are flat strings and booleans");
         write_private_file(data_directory, CONFIG_FILE_NAME, &text)
+    }
+
+    /// Sets `clearing` in the `config.toml` of `data_directory` durably, and keeps the rest of the file as it is.
+    pub fn save_clearing(data_directory: &Path, is_enabled: bool) -> Result<(), ConfigError> {
+        #[derive(Deserialize)]
+        struct Switch {
+            clearing: toml::Spanned<bool>,
+        }
+        let path = data_directory.join(CONFIG_FILE_NAME);
+        let describe_failure = |cause| ConfigError::Io { path: path.clone(), cause };
+        let mut text = fs::read_to_string(&path).map_err(describe_failure)?;
+        let Switch { clearing } = toml::from_str(&text)
+            .map_err(|error| ConfigError::Invalid { path: path.clone(), message: error.to_string() })?;
+        if *clearing.get_ref() == is_enabled {
+            return Ok(());
+        }
+        let (mut span, value) = (clearing.span(), if is_enabled { "true " } else { "false" });
+        span.end += usize::from(!is_enabled && text[span.end..].starts_with(' '));
+        if span.len() != value.len() || span.end > SECTOR_BYTES {
+            text.replace_range(span, value);
+            return write_private_file(data_directory, CONFIG_FILE_NAME, &text);
+        }
+        // This takes a third of the disk requests of a new file, which counts when all nodes of a host switch at once.
+        let file = File::options().write(true).open(&path).map_err(describe_failure)?;
+        file.write_all_at(value.as_bytes(), span.start as u64).and_then(|()| file.sync_data()).map_err(describe_failure)
     }
 
     /// Returns how the firm presents itself on a trustline.
@@ -222,6 +249,20 @@ mod tests {
         }
         let result = initialize_data_directory(directory.path(), &config);
         assert!(matches!(result, Err(ConfigError::AlreadyInitialized(_))));
+    }
+
+    #[test]
+    fn saves_the_switch_and_keeps_comments() {
+        for comment in ["# A note\n".into(), format!("# {}\n", "x".repeat(SECTOR_BYTES))] {
+            let directory = tempfile::tempdir().unwrap();
+            let (config, path) = (build_config(), directory.path().join(CONFIG_FILE_NAME));
+            fs::write(&path, comment.clone() + &toml::to_string(&config).unwrap()).unwrap();
+            for clearing in [false, true, true, false] {
+                Config::save_clearing(directory.path(), clearing).unwrap();
+                assert_eq!(Config::load(directory.path()).unwrap(), Config { clearing, ..config.clone() });
+                assert!(fs::read_to_string(&path).unwrap().starts_with(&comment));
+            }
+        }
     }
 
     #[test]

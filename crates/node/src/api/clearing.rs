@@ -37,10 +37,7 @@ async fn put_clearing(
     Json(clearing): Json<Clearing>,
 ) -> Result<Json<Clearing>, ApiError> {
     // The file is written on this thread, so no other request and no disconnect can come between the two steps.
-    let config = Config::load(&state.data_directory).map_err(ApiError::internal)?;
-    if config.clearing != clearing.enabled {
-        Config { clearing: clearing.enabled, ..config }.save(&state.data_directory).map_err(ApiError::internal)?;
-    }
+    Config::save_clearing(&state.data_directory, clearing.enabled).map_err(ApiError::internal)?;
     state.engine.set_clearing(clearing.enabled).await;
     Ok(Json(clearing))
 }
