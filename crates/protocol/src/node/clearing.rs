@@ -25,6 +25,13 @@ pub(super) struct ClearingLink {
     received_counts: Option<(u32, Option<u32>)>,
 }
 
+impl ClearingLink {
+    /// Returns the counts to announce for a node that has switched `switch_count` times.
+    fn get_counts(&self, switch_count: u32) -> (u32, Option<u32>) {
+        (if self.is_suspended { 0 } else { switch_count }, self.received_counts.map(|(count, _)| count))
+    }
+}
+
 fn is_on(switch_count: u32) -> bool {
     switch_count % 2 == 1
 }
@@ -56,11 +63,10 @@ impl Node {
         }
     }
 
-    /// Tells the peer what it does not know of the switch counts, and moves the link into the resulting epoch.
+    /// Tells the peer of a change of this node's switch, and moves the link into the resulting epoch.
     pub(super) fn update_epoch(&mut self, now: Time, link: LinkId) {
         let clearing = &self.links[link.get_index()].clearing;
-        let switch_count = if clearing.is_suspended { 0 } else { self.switch_count };
-        let peer_switch_count = clearing.received_counts.map(|(count, _)| count);
+        let (switch_count, peer_switch_count) = clearing.get_counts(self.switch_count);
         let epoch = peer_switch_count
             .filter(|&count| is_on(count) && is_on(switch_count))
             .map(|count| count.wrapping_add(switch_count));
@@ -68,16 +74,22 @@ impl Node {
         if is_new_epoch {
             self.leave_epoch(now, link);
         }
-        let clearing = &mut self.links[link.get_index()].clearing;
-        if (is_new_epoch && epoch.is_some()) || clearing.sent_counts.is_none_or(|(count, _)| count != switch_count) {
-            clearing.sent_counts = Some((switch_count, peer_switch_count));
-            self.send_message(link, Message::Clearing { switch_count, peer_switch_count });
+        if self.links[link.get_index()].clearing.sent_counts.is_none_or(|(count, _)| count != switch_count) {
+            self.announce_counts(link);
         }
         if is_new_epoch && epoch.is_some() {
             self.discovery.set_link_count(self.links.len());
             let state = &mut self.links[link.get_index()];
             state.clearing.epoch = epoch;
             self.discovery.handle_link_up(now, link, state.clearing.debts, state.get_round_trip(now));
+        }
+    }
+
+    fn announce_counts(&mut self, link: LinkId) {
+        let clearing = &mut self.links[link.get_index()].clearing;
+        let counts @ (switch_count, peer_switch_count) = clearing.get_counts(self.switch_count);
+        if clearing.sent_counts.replace(counts) != Some(counts) {
+            self.send_message(link, Message::Clearing { switch_count, peer_switch_count });
         }
     }
 
@@ -124,6 +136,8 @@ impl Node {
             match output {
                 DiscoveryOutput::Send(link, message) => {
                     if self.links[link.get_index()].clearing.epoch.is_some() {
+                        // The peer accepts the message only if it knows that this node has seen its switch.
+                        self.announce_counts(link);
                         self.send_message(link, Message::Discovery(message));
                     }
                 }
