@@ -67,6 +67,9 @@ pub enum SubmitError {
     /// Too many documents of this trustline are not saved yet.
     #[error("the trustline's outbox is full ({0} documents)")]
     OutboxFull(usize),
+    /// The result depends on entries that an old disk may lack.
+    #[error("a queued document has this number with other content, and the trustline has not caught up with the peer")]
+    CatchingUp,
 }
 
 /// A trustline as its node sees it.

@@ -7,6 +7,7 @@ mod dishonest_discovery;
 mod dishonest_lifts;
 mod dishonest_logs;
 mod fuzz;
+mod holds;
 mod invariants;
 mod lifts;
 mod outages;

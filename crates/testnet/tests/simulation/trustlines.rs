@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use sinbrook_protocol::Amount;
-use sinbrook_protocol::node::DocumentState;
+use sinbrook_protocol::node::{DocumentState, SubmitError};
 use sinbrook_protocol::trustline::{Document, DocumentBody, Operation, Rejection, Side, Terms};
 use sinbrook_testnet::simulator::{CrashKind, FaultKind, Options, Reply, Simulation, build_invoice};
 
@@ -154,6 +154,24 @@ fn repeat_is_harmless_and_other_content_is_a_conflict() {
         let conflict = Reply::Answered(Err(Rejection::Conflict.into()));
         assert_eq!(simulation.request(firm, peer, build_invoice("1", LIMIT)), conflict);
         assert_eq!(simulation.get_debt(peer, firm), CENT);
+    }
+}
+
+#[test]
+fn repeat_of_a_saved_document_is_not_refused_before_catching_up() {
+    for side in Side::ALL {
+        let (mut simulation, firm, peer) = build_pair(side);
+        let backup = simulation.take_backup(firm);
+        assert_eq!(simulation.request(firm, peer, build_invoice("1", CENT)), SAVED);
+        simulation.start_fault(FaultKind::Crash(peer, CrashKind::Kill), 20 * SECOND);
+        simulation.start_fault(FaultKind::Crash(firm, CrashKind::OldDisk(backup)), SECOND);
+        simulation.run_for(2 * SECOND);
+        assert_eq!(simulation.request(firm, peer, build_invoice("1", LIMIT)), QUEUED);
+        let reply = simulation.request(firm, peer, build_invoice("1", CENT));
+        assert_eq!(reply, Reply::Answered(Err(SubmitError::CatchingUp)));
+        simulation.run_until_idle(REST_TIMEOUT);
+        let reply = simulation.request(firm, peer, build_invoice("1", CENT));
+        assert_eq!(reply, Reply::Answered(Ok(DocumentState::AlreadySaved)));
     }
 }
 

@@ -45,6 +45,8 @@ impl Replica {
             Some(position) if self.outbox.get(position).is_some_and(|pending| pending.document == document) => {
                 Ok(position)
             }
+            // The disk may be old, so this may be the content that is saved, and the pending document the conflict.
+            Some(_) if !self.has_caught_up => Err(SubmitError::CatchingUp),
             Some(_) => Err(Rejection::Conflict.into()),
             None if self.outbox.get_documents().len() >= MAX_PENDING_DOCUMENTS => {
                 Err(SubmitError::OutboxFull(MAX_PENDING_DOCUMENTS))

@@ -6,6 +6,7 @@
 //! On a new connection the follower announces its head. The sequencer fetches what it lacks, sends what the follower
 //! lacks, and declares the trustline synced. Nothing is appended before that.
 
+mod admission;
 mod documents;
 mod follower;
 mod outbox;
@@ -19,6 +20,7 @@ use crate::effects::{ConnectionId, Effect, Effects};
 use crate::storage::{StoredEntry, TrustlineRecord};
 use crate::wire::{Message, PROTOCOL_VERSION};
 use crate::{LinkId, PublicKey, Signature, Time, TrustlineId};
+use admission::Admission;
 use follower::Proposal;
 use outbox::Outbox;
 use sequencer::TailEntry;
@@ -82,6 +84,7 @@ pub(crate) struct Replica {
     /// The end of this node's durable log, including the tail.
     durable_head: Head,
     outbox: Outbox,
+    admission: Admission,
     /// The sequencer's unconfirmed entries, and the state after them if there are any.
     tail: VecDeque<TailEntry>,
     tail_state: Option<Box<TrustlineState>>,
@@ -105,6 +108,7 @@ impl Replica {
             phase: Phase::Disconnected,
             durable_head: record.state.head,
             outbox: Outbox::default(),
+            admission: Admission::default(),
             tail: VecDeque::new(),
             tail_state: None,
             sent_count: 0,

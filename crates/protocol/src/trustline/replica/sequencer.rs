@@ -61,8 +61,17 @@ impl Replica {
         Ok(())
     }
 
-    fn build_entry(&self, origin: Origin, operation: Operation, clocks: Clocks) -> Entry {
-        Entry { booked_at: clocks.booking_time.max(self.get_latest_state().booked_at), origin, operation }
+    fn append_new_entry(
+        &mut self,
+        origin: Origin,
+        operation: Operation,
+        clocks: Clocks,
+        effects: &mut Effects,
+    ) -> Result<(), Rejection> {
+        let state = self.tail_state.as_deref().unwrap_or(&self.record.state);
+        let entry = Entry { booked_at: clocks.booking_time.max(state.booked_at), origin, operation };
+        self.admission.check_entry(state, &entry, |key| effects.find_document(self.connection.link, key).is_some())?;
+        self.append_entry(entry, effects)
     }
 
     pub(super) fn append_own_entry(
@@ -71,7 +80,7 @@ impl Replica {
         clocks: Clocks,
         effects: &mut Effects,
     ) -> Result<(), Rejection> {
-        self.append_entry(self.build_entry(Origin::Sequencer, operation, clocks), effects)
+        self.append_new_entry(Origin::Sequencer, operation, clocks, effects)
     }
 
     /// Ends the reservation of `lift_id` on a synced trustline, given both verdicts. It does nothing if the tail has
@@ -99,8 +108,8 @@ impl Replica {
         if matches!(operation, Operation::Settle(_)) || self.tail.len() >= MAX_TAIL_ENTRIES {
             return Err("the follower proposed a settlement, or exceeded its window".into());
         }
-        let entry = self.build_entry(Origin::Follower { nonce, authenticator }, operation, clocks);
-        if let Err(rejection) = self.append_entry(entry, effects) {
+        let origin = Origin::Follower { nonce, authenticator };
+        if let Err(rejection) = self.append_new_entry(origin, operation, clocks, effects) {
             self.send(Message::Reject { nonce, rejection }, effects);
         }
         Ok(())

@@ -89,7 +89,11 @@ impl Trade {
             1 | 2 => DocumentBody::Payment { amount, invoices, announcement: None },
             3 | 4 => {
                 self.holds.push((firm, peer, number.clone(), amount));
-                DocumentBody::Hold { amount, reason: HoldReason::Payment, invoices }
+                DocumentBody::Hold {
+                    amount,
+                    reason: choose(random, &[HoldReason::Payment, HoldReason::Dispute]),
+                    invoices,
+                }
             }
             5 if let Some((debtor, creditor, number, _)) = self.holds.pop() => {
                 return (debtor, creditor, Document { number, body: DocumentBody::Release(ReleaseTarget::Hold) });

@@ -1,0 +1,77 @@
+//! Holds that meet a lift of the same debt.
+
+use sinbrook_protocol::Amount;
+use sinbrook_protocol::node::DocumentState;
+use sinbrook_protocol::trustline::{Document, DocumentBody, HoldReason, Side};
+use sinbrook_testnet::simulator::{FaultKind, Options, Reply, build_invoice};
+
+use crate::support::{DEBT, QUEUED, Ring, SAVED, SECOND, SimulationExt, build_pair, is_refusal};
+
+const HOP_COUNT: u8 = 4;
+
+fn build_hold(number: &str, amount: Amount, reason: HoldReason) -> Document {
+    Document { number: number.into(), body: DocumentBody::Hold { amount, reason, invoices: Vec::new() } }
+}
+
+#[test]
+fn announcement_is_saved_or_its_debt_is_lifted_but_never_both() {
+    let mut outcomes = Vec::new();
+    for position in 0..HOP_COUNT {
+        for step_count in 0..12 {
+            let mut ring = Ring::start(HOP_COUNT, Options::default());
+            let (creditor, debtor) = (ring.get_firm(position), ring.get_firm(position + 1));
+            (0..step_count).for_each(|_| _ = ring.simulation.run_step([debtor]));
+            let reply = ring.simulation.request(debtor, creditor, build_hold("1", DEBT, HoldReason::Payment));
+            ring.simulation.assert_promises(&[]);
+            let is_lifted = ring.is_cancelled(position);
+            assert!(if is_lifted { is_refusal(&reply) } else { reply == SAVED }, "{position} {step_count}: {reply:?}");
+            outcomes.push(is_lifted);
+        }
+    }
+    assert!(outcomes.contains(&true) && outcomes.contains(&false));
+}
+
+#[test]
+fn hold_waits_only_if_it_needs_reserved_debt_and_no_new_lift_passes_it() {
+    const NEW_DEBT: Amount = Amount(2_000);
+    for seed in 0..4 {
+        let mut ring = Ring::start(HOP_COUNT, Options { seed, ..Options::default() });
+        let (creditor, debtor, spare) = (ring.get_firm(0), ring.get_firm(1), u32::from(HOP_COUNT));
+        ring.withhold_signals(0, &[1]);
+        ring.withhold_signals(1, &[0]);
+        ring.run_until_reserved(0);
+        let simulation = &mut ring.simulation;
+        assert_eq!(simulation.request(creditor, debtor, build_invoice("new", NEW_DEBT)), SAVED);
+        assert_eq!(simulation.request(debtor, creditor, build_hold("covered", Amount(1), HoldReason::Dispute)), SAVED);
+        assert_eq!(
+            simulation.request(debtor, creditor, build_hold("all", DEBT + NEW_DEBT, HoldReason::Dispute)),
+            QUEUED
+        );
+        // A second loop shares the edge.
+        for (firm, peer) in [(debtor, spare), (spare, creditor)] {
+            simulation.open_trustline([firm, peer], [DEBT; 2]);
+            simulation.submit(simulation.get_time(), firm, peer, build_invoice("new", NEW_DEBT));
+        }
+        simulation.run_for(20 * SECOND);
+        assert_eq!(simulation.get_view(debtor, creditor).record.state.reservations.len(), 1);
+        [creditor, debtor].into_iter().for_each(|firm| simulation.set_interceptor(firm, None));
+        // Signals are repeated on new connections.
+        simulation.start_fault(FaultKind::ResetConnection(creditor, debtor), SECOND);
+        simulation.assert_promises(&[]);
+        let view = simulation.get_view(debtor, creditor);
+        assert_eq!(view.record.state.parties[view.side].held_amount, DEBT + NEW_DEBT + Amount(1));
+    }
+}
+
+#[test]
+fn announcements_add_up_to_at_most_the_debt_and_can_be_repeated() {
+    for side in Side::ALL {
+        let (mut simulation, debtor, creditor) = build_pair(side);
+        assert_eq!(simulation.request(creditor, debtor, build_invoice("1", DEBT)), SAVED);
+        let mut announce =
+            |number, amount| simulation.request(debtor, creditor, build_hold(number, amount, HoldReason::Payment));
+        assert_eq!(announce("1", DEBT), SAVED);
+        assert_eq!(announce("1", DEBT), Reply::Answered(Ok(DocumentState::AlreadySaved)));
+        assert!(is_refusal(&announce("2", Amount(1))));
+    }
+}
