@@ -65,6 +65,10 @@ impl Claims {
         edge.stage.is_none().then_some((edge.link, edge.amount))
     }
 
+    pub fn get_count(&self) -> usize {
+        self.claims.len()
+    }
+
     pub fn contains(&self, claim_id: ClaimId) -> bool {
         self.claims.contains_key(&claim_id)
     }

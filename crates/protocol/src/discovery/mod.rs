@@ -189,6 +189,11 @@ impl Discovery {
         self.clock.handle_write_delay(delay);
     }
 
+    /// Returns the number of loops through this node that are claimed or being lifted.
+    pub fn get_claim_count(&self) -> usize {
+        self.claims.get_count()
+    }
+
     /// Returns the downstream link for a relay's upstream reservation, or `None` if this node has no such claim.
     pub fn take_route(&self, claim_id: ClaimId, upstream: LinkId, amount: Amount) -> Option<LinkId> {
         self.claims.get_route(claim_id, upstream, amount)

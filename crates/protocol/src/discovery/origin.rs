@@ -17,7 +17,7 @@ use crate::Amount;
 /// The ticks in which the threshold halves. About five halvings clear 90% of a backlog.
 const THRESHOLD_HALF_LIFE: f64 = 100.0;
 /// The halvings by which the threshold starts below newly available plan.
-const THRESHOLD_OFFSET: f64 = 2.0;
+const THRESHOLD_OFFSET: f64 = 1.5;
 /// How far one probe moves the threshold toward its floor.
 const PROBE_WEIGHT: f64 = 0.2;
 /// A probe counts as this many halvings above its floor, divided by its search's budget. So frequent searches hold the
@@ -39,7 +39,7 @@ const CLAIM_WEIGHT: f64 = 0.3;
 const INITIAL_BUDGET: f64 = 256.0;
 const MIN_BUDGET: f64 = 32.0;
 /// A branch gets a budget of at least the learned loop length less this, so that trees are deep enough to close a loop.
-const BRANCH_BUDGET_OFFSET: f64 = 10.0;
+const BRANCH_BUDGET_OFFSET: f64 = 16.0;
 /// The factor by which the branch budget grows after a failure.
 const BRANCH_BUDGET_GROWTH: f64 = 2.0;
 /// The doublings of the budget after a failure.

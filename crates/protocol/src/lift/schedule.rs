@@ -59,9 +59,9 @@ impl Schedule {
         self.start + REVEAL_BASE + REVEAL_PER_HOP * u32::from(self.hop_count) + extension
     }
 
-    /// A reservation whose downstream edge is written by this time comes back with half of its time to spare.
+    /// A reservation whose downstream edge is written by this time comes back with 30% of its time to spare.
     pub(crate) fn get_reserve_target(&self) -> Time {
-        let allowance = (self.get_reveal_deadline() - self.start) / 2;
+        let allowance = (self.get_reveal_deadline() - self.start) * 7 / 10;
         self.start + allowance * (u32::from(self.position) + 1) / u32::from(self.hop_count)
     }
 

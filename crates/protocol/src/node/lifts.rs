@@ -36,7 +36,7 @@ impl Node {
             secret = Secret(Digest::compute(&[b"secret", &self.seed, &secret.0]).0);
         }
         let round_trip = self.links[downstream.get_index()].get_round_trip(now);
-        let hop_time = round_trip + self.write_state.pacer.get_delay() * 3 / 2;
+        let hop_time = round_trip + self.get_pacer().map_or(Duration::ZERO, |pacer| pacer.get_delay() * 3 / 2);
         let schedule = Schedule::for_initiator(now, hop_count, hop_time, claim_duration);
         let mut lift = Lift::new(now, LiftRecord::new(amount, schedule), false);
         lift.secret = Some(secret);

@@ -8,8 +8,11 @@ use std::time::Duration;
 use crate::Time;
 
 /// The queueing delay that causes a pause of its own length. Twice that delay causes four times the pause.
-const QUEUEING_UNIT: Duration = Duration::from_micros(400);
+const QUEUEING_UNIT: Duration = Duration::from_micros(200);
 const MAX_PAUSE: Duration = Duration::from_millis(500);
+/// The weight of one sample. A delay that fell as fast as it rose would make the disk's queue oscillate.
+const RISING_WEIGHT: f64 = 0.5;
+const FALLING_WEIGHT: f64 = 0.15;
 
 #[derive(Debug, Default)]
 pub(super) struct WritePacer {
@@ -22,7 +25,9 @@ impl WritePacer {
     /// Takes a transaction that ended at `now`. Up to twice the shortest `duration` counts as the disk's own jitter.
     pub fn handle_write_done(&mut self, now: Time, duration: Duration) {
         let min_duration = *self.min_duration.insert(self.min_duration.unwrap_or(duration).min(duration));
-        self.queueing_delay = (self.queueing_delay + duration.saturating_sub(2 * min_duration)) / 2;
+        let sample = duration.saturating_sub(2 * min_duration);
+        let weight = if sample > self.queueing_delay { RISING_WEIGHT } else { FALLING_WEIGHT };
+        self.queueing_delay = self.queueing_delay.mul_f64(1.0 - weight) + sample.mul_f64(weight);
         self.pause_end = now + self.get_pause();
     }
 
@@ -60,8 +65,8 @@ mod tests {
     #[test]
     fn pauses_only_while_the_disk_has_a_queue() {
         assert_eq!(measure_pause(&[10, 15, 20, 12]), Duration::ZERO);
-        assert_eq!(measure_pause(&[1, 10]), Duration::from_millis(40));
+        assert_eq!(measure_pause(&[1, 10]), Duration::from_millis(80));
         assert_eq!(measure_pause(&[1, 3_600_000]), MAX_PAUSE);
-        assert!(measure_pause(&[1, 10, 1, 1, 1]) < Duration::from_millis(1));
+        assert!(measure_pause(&[[1, 10].as_slice(), &[1; 16]].concat()) < Duration::from_millis(1));
     }
 }

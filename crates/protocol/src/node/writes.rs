@@ -25,7 +25,7 @@ pub(super) struct WriteState {
     flush_at: Option<Time>,
     /// The last advance without a transaction in flight, at which the next one may have started.
     idle_at: Time,
-    pub pacer: WritePacer,
+    pacer: WritePacer,
 }
 
 impl Node {
@@ -69,10 +69,15 @@ impl Node {
         self.process_effects(now);
     }
 
+    /// Returns the pacer, unless the node has at most one lift, which has no other to share a sync with.
+    pub(super) fn get_pacer(&self) -> Option<&WritePacer> {
+        (self.discovery.get_claim_count() > 1).then_some(&self.write_state.pacer)
+    }
+
     /// Returns when the next transaction is due.
     fn get_write_time(&self) -> Option<Time> {
         let deadline = self.effects.get_sync_deadline().filter(|_| !self.effects.is_write_in_flight())?;
-        Some(deadline.min(self.write_state.pacer.get_pause_end()))
+        Some(deadline.min(self.get_pacer().map_or(Time::default(), WritePacer::get_pause_end)))
     }
 
     pub(super) fn get_write_timeout(&self) -> Option<Time> {
