@@ -1,25 +1,28 @@
 //! Backups: one SQLite file with a copy of the ledger and, in an extra table, the other files of the data directory.
 
 use std::collections::BTreeMap;
-use std::fs::{self, DirBuilder, File};
+use std::fs::File;
 use std::io;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use rusqlite::Connection;
 use tempfile::NamedTempFile;
 
-use crate::config::{CONFIG_FILE_NAME, Config, ConfigError, IDENTITY_FILE_NAME, write_private_file};
+use crate::config::{CONFIG_FILE_NAME, Config, ConfigError, IDENTITY_FILE_NAME};
 use crate::contacts::{CONTACTS_FILE_NAME, Contacts};
+use crate::files::{FileError, attach_path, create_private_directory, read_text_file, write_private_file};
 use crate::report::create_books;
 use crate::store::{self, LEDGER_FILE_NAME, Reader, StoreError};
 
 /// Why a backup cannot be written or restored.
 #[derive(Debug, thiserror::Error)]
 pub enum BackupError {
-    /// The settings, the key or the contacts cannot be read or written.
+    /// The settings or the contacts cannot be read.
     #[error(transparent)]
     Config(#[from] ConfigError),
+    /// A file cannot be read or written.
+    #[error(transparent)]
+    File(#[from] FileError),
     /// The ledger cannot be read, or is in use.
     #[error(transparent)]
     Store(#[from] StoreError),
@@ -37,15 +40,10 @@ pub enum BackupError {
     OtherIdentity(PathBuf),
 }
 
-/// Returns a function that attributes an IO error to `path`.
-fn blame_path(path: &Path) -> impl Fn(io::Error) -> ConfigError {
-    move |cause| ConfigError::Io { path: path.into(), cause }
-}
-
 /// Writes a backup of the node in `data_directory`, which may be running, to a private file in `output_directory`.
 pub fn create_temporary_backup(data_directory: &Path, output_directory: &Path) -> Result<NamedTempFile, BackupError> {
     Config::load(data_directory)?;
-    let file = NamedTempFile::new_in(output_directory).map_err(blame_path(output_directory))?;
+    let file = NamedTempFile::new_in(output_directory).map_err(attach_path(output_directory))?;
     Reader::open(data_directory)?.copy_to(file.path())?;
 
     // An invitation that is unused now may be used later, and a restore must not make it valid again.
@@ -58,30 +56,30 @@ pub fn create_temporary_backup(data_directory: &Path, output_directory: &Path) -
     add_file(CONTACTS_FILE_NAME, contacts.to_json())?;
     for name in [IDENTITY_FILE_NAME, CONFIG_FILE_NAME] {
         let path = data_directory.join(name);
-        add_file(name, fs::read_to_string(&path).map_err(blame_path(&path))?)?;
+        add_file(name, read_text_file(&path)?)?;
     }
     Ok(file)
 }
 
 /// Writes a backup of the node in `data_directory` to the new file `path`, completely or not at all.
 pub fn create_backup(data_directory: &Path, path: &Path) -> Result<(), BackupError> {
-    let path = std::path::absolute(path).map_err(blame_path(path))?;
+    let path = std::path::absolute(path).map_err(attach_path(path))?;
     let output_directory = path.parent().unwrap_or(&path);
     Ok(persist_file(create_temporary_backup(data_directory, output_directory)?, output_directory, &path)?)
 }
 
 /// Restores the backup at `path` into `data_directory`, and returns the node's settings. It replaces no file.
 pub fn restore_backup(path: &Path, data_directory: &Path) -> Result<Config, BackupError> {
-    let mut backup = File::open(path).map_err(blame_path(path))?;
-    DirBuilder::new().recursive(true).mode(0o700).create(data_directory).map_err(blame_path(data_directory))?;
+    let mut backup = File::open(path).map_err(attach_path(path))?;
+    create_private_directory(data_directory)?;
     let _lock = store::lock_directory(data_directory)?;
     let mut ledger_paths =
         ["", "-wal"].into_iter().map(|suffix| data_directory.join(format!("{LEDGER_FILE_NAME}{suffix}")));
     if let Some(ledger_path) = ledger_paths.find(|ledger_path| ledger_path.exists()) {
         return Err(BackupError::LedgerExists(ledger_path));
     }
-    let mut ledger = NamedTempFile::new_in(data_directory).map_err(blame_path(data_directory))?;
-    io::copy(&mut backup, &mut ledger).map_err(blame_path(path))?;
+    let mut ledger = NamedTempFile::new_in(data_directory).map_err(attach_path(data_directory))?;
+    io::copy(&mut backup, &mut ledger).map_err(attach_path(path))?;
     let files = extract_files(ledger.path()).map_err(|error| match error {
         StoreError::NewerFormat(_) => error.into(),
         StoreError::NotLedger(_) => BackupError::Damaged("it has no ledger".into()),
@@ -89,9 +87,7 @@ pub fn restore_backup(path: &Path, data_directory: &Path) -> Result<Config, Back
     })?;
     let get_content = |name: &str| files.get(name).ok_or_else(|| BackupError::Damaged(format!("it has no {name}")));
     let (key, key_path) = (get_content(IDENTITY_FILE_NAME)?, data_directory.join(IDENTITY_FILE_NAME));
-    if key_path.exists()
-        && !fs::read_to_string(&key_path).map_err(blame_path(&key_path))?.trim().eq_ignore_ascii_case(key.trim())
-    {
+    if key_path.exists() && !read_text_file(&key_path)?.trim().eq_ignore_ascii_case(key.trim()) {
         return Err(BackupError::OtherIdentity(key_path));
     }
     for name in [IDENTITY_FILE_NAME, CONTACTS_FILE_NAME, CONFIG_FILE_NAME] {
@@ -99,7 +95,7 @@ pub fn restore_backup(path: &Path, data_directory: &Path) -> Result<Config, Back
             write_private_file(data_directory, name, get_content(name)?)?;
         }
     }
-    create_books(data_directory).map_err(blame_path(data_directory))?;
+    create_books(data_directory)?;
     // The ledger comes last, so an interrupted restore can be repeated.
     persist_file(ledger, data_directory, &data_directory.join(LEDGER_FILE_NAME))?;
     Ok(Config::load(data_directory)?)
@@ -116,11 +112,11 @@ fn extract_files(path: &Path) -> Result<BTreeMap<String, String>, StoreError> {
 }
 
 /// Durably renames `file` to the new `path` in `directory`.
-fn persist_file(file: NamedTempFile, directory: &Path, path: &Path) -> Result<(), ConfigError> {
+fn persist_file(file: NamedTempFile, directory: &Path, path: &Path) -> Result<(), FileError> {
     let persist = || {
         file.as_file().sync_all()?;
         file.persist_noclobber(path)?;
         File::open(directory)?.sync_all()
     };
-    persist().map_err(blame_path(path))
+    persist().map_err(attach_path(path))
 }

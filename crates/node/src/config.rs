@@ -1,16 +1,20 @@
 //! The files of a data directory other than the ledger: `config.toml` and `identity.key`.
 
-use std::fs::{self, DirBuilder, File, OpenOptions};
-use std::io::{self, Write};
+use std::fs::{self, File};
+use std::io;
 use std::net::SocketAddr;
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::trustline::{Document, DocumentBody, Profile, Terms};
 use sinbrook_protocol::{Identity, PublicKey, Signer};
 
-use crate::recovery::create_peer_list;
+use crate::files::{
+    FileError, attach_path, create_private_directory, create_private_file, read_text_file, write_private_file,
+};
+use crate::peer_list::PEER_LIST_FILE_NAME;
+use crate::random::generate_random_bytes;
 
 /// The name of the settings file in a data directory.
 pub const CONFIG_FILE_NAME: &str = "config.toml";
@@ -25,13 +29,8 @@ const SECTOR_BYTES: usize = 512;
 #[derive(Debug, thiserror::Error)]
 pub enum ConfigError {
     /// The operating system reported an error.
-    #[error("{}: {cause}", path.display())]
-    Io {
-        /// The file or directory.
-        path: PathBuf,
-        /// The error.
-        cause: io::Error,
-    },
+    #[error(transparent)]
+    File(#[from] FileError),
     /// A file or a setting is malformed.
     #[error("{}: {message}", path.display())]
     Invalid {
@@ -90,7 +89,7 @@ impl Config {
         let path = data_directory.join(CONFIG_FILE_NAME);
         let text = fs::read_to_string(&path).map_err(|cause| match cause.kind() {
             io::ErrorKind::NotFound => ConfigError::NotInitialized(data_directory.into()),
-            _ => ConfigError::Io { path: path.clone(), cause },
+            _ => attach_path(&path)(cause).into(),
         })?;
         let config = toml::from_str::<Self>(&text).map_err(|error| error.to_string());
         config
@@ -101,7 +100,7 @@ impl Config {
     /// Replaces `config.toml` in `data_directory` atomically and durably.
     pub fn save(&self, data_directory: &Path) -> Result<(), ConfigError> {
         let text = toml::to_string(self).expect("the settings are flat strings and booleans");
-        write_private_file(data_directory, CONFIG_FILE_NAME, &text)
+        Ok(write_private_file(data_directory, CONFIG_FILE_NAME, &text)?)
     }
 
     /// Sets `clearing` in the `config.toml` of `data_directory` durably, and keeps the rest of the file as it is.
@@ -111,8 +110,7 @@ impl Config {
             clearing: toml::Spanned<bool>,
         }
         let path = data_directory.join(CONFIG_FILE_NAME);
-        let describe_failure = |cause| ConfigError::Io { path: path.clone(), cause };
-        let mut text = fs::read_to_string(&path).map_err(describe_failure)?;
+        let mut text = read_text_file(&path)?;
         let Switch { clearing } = toml::from_str(&text)
             .map_err(|error| ConfigError::Invalid { path: path.clone(), message: error.to_string() })?;
         if *clearing.get_ref() == is_enabled {
@@ -122,11 +120,12 @@ impl Config {
         span.end += usize::from(!is_enabled && text[span.end..].starts_with(' '));
         if span.len() != value.len() || span.end > SECTOR_BYTES {
             text.replace_range(span, value);
-            return write_private_file(data_directory, CONFIG_FILE_NAME, &text);
+            return Ok(write_private_file(data_directory, CONFIG_FILE_NAME, &text)?);
         }
         // This takes a third of the disk requests of a new file, which counts when all nodes of a host switch at once.
-        let file = File::options().write(true).open(&path).map_err(describe_failure)?;
-        file.write_all_at(value.as_bytes(), span.start as u64).and_then(|()| file.sync_data()).map_err(describe_failure)
+        let write_value =
+            |file: File| file.write_all_at(value.as_bytes(), span.start as u64).and_then(|()| file.sync_data());
+        Ok(File::options().write(true).open(&path).and_then(write_value).map_err(attach_path(&path))?)
     }
 
     /// Returns how the firm presents itself on a trustline.
@@ -180,13 +179,9 @@ pub fn initialize_data_directory(data_directory: &Path, config: &Config) -> Resu
         return Err(ConfigError::AlreadyInitialized(data_directory.into()));
     }
     config.validate().map_err(|message| ConfigError::Invalid { path: config_path, message })?;
-    DirBuilder::new()
-        .recursive(true)
-        .mode(0o700)
-        .create(data_directory)
-        .map_err(|cause| ConfigError::Io { path: data_directory.into(), cause })?;
+    create_private_directory(data_directory)?;
     if !data_directory.join(IDENTITY_FILE_NAME).exists() {
-        create_peer_list(data_directory).map_err(|cause| ConfigError::Io { path: data_directory.into(), cause })?;
+        create_private_file(&data_directory.join(PEER_LIST_FILE_NAME))?;
         let text = hex::encode(generate_random_bytes::<32>()) + "\n";
         write_private_file(data_directory, IDENTITY_FILE_NAME, &text)?;
     }
@@ -198,32 +193,11 @@ pub fn initialize_data_directory(data_directory: &Path, config: &Config) -> Resu
 /// Reads `identity.key` in `data_directory`.
 pub fn load_identity(data_directory: &Path) -> Result<Identity, ConfigError> {
     let path = data_directory.join(IDENTITY_FILE_NAME);
-    let text = fs::read_to_string(&path).map_err(|cause| ConfigError::Io { path: path.clone(), cause })?;
+    let text = read_text_file(&path)?;
     let mut seed = [0; 32];
     hex::decode_to_slice(text.trim(), &mut seed)
         .map_err(|_| ConfigError::Invalid { path, message: "the key is not 64 hexadecimal digits".into() })?;
     Ok(Identity::from_seed(seed))
-}
-
-/// Returns bytes from the operating system's secure random number generator.
-pub fn generate_random_bytes<const LENGTH: usize>() -> [u8; LENGTH] {
-    let mut bytes = [0; LENGTH];
-    getrandom::fill(&mut bytes).expect("the operating system provides random numbers");
-    bytes
-}
-
-/// Replaces a file atomically and durably with one that only its owner can read.
-pub(crate) fn write_private_file(directory: &Path, file_name: &str, text: &str) -> Result<(), ConfigError> {
-    let path = directory.join(file_name);
-    let temporary_path = path.with_added_extension("tmp");
-    let write = || {
-        let mut file = OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&temporary_path)?;
-        file.write_all(text.as_bytes())?;
-        file.sync_all()?;
-        fs::rename(&temporary_path, &path)?;
-        File::open(directory)?.sync_all()
-    };
-    write().map_err(|cause| ConfigError::Io { path, cause })
 }
 
 #[cfg(test)]

@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 use sinbrook_protocol::{PublicKey, TrustlineId};
 use tokio::sync::watch;
 
-use crate::config::{ConfigError, write_private_file};
+use crate::config::ConfigError;
+use crate::files::{attach_path, write_private_file};
 use crate::invitation::{Acceptance, IssuedInvitation};
 
 /// The name of the file in a data directory. It is absent until there is something to keep.
@@ -39,7 +40,7 @@ impl Contacts {
             Ok(bytes) => serde_json::from_slice(&bytes)
                 .map_err(|error| ConfigError::Invalid { path, message: error.to_string() }),
             Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(Self::default()),
-            Err(cause) => Err(ConfigError::Io { path, cause }),
+            Err(cause) => Err(attach_path(&path)(cause).into()),
         }
     }
 
@@ -109,7 +110,8 @@ impl ContactBook {
             let mut contacts = Contacts::clone(&book.get());
             let result = change(&mut contacts)?;
             if contacts != *book.get() {
-                write_private_file(&data_directory, CONTACTS_FILE_NAME, &contacts.to_json())?;
+                write_private_file(&data_directory, CONTACTS_FILE_NAME, &contacts.to_json())
+                    .map_err(ConfigError::from)?;
                 book.current.send_replace(contacts.into());
             }
             Ok(result)

@@ -6,8 +6,8 @@ use sinbrook_protocol::node::SubmitError;
 use sinbrook_protocol::trustline::{Document, DocumentBody, Profile, Terms};
 use sinbrook_protocol::{LinkId, Node};
 
-use crate::config::generate_random_bytes;
 use crate::engine::EngineHandle;
+use crate::random::generate_random_bytes;
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 

@@ -3,13 +3,13 @@
 //! Every data directory has a list of peers from its creation. One without it comes from a backup or from the key
 //! alone, and learns of the other trustlines only as their peers dial.
 
-use std::fs::{self, File};
+use std::fs::{self};
 use std::io;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
-use crate::engine::PEER_LIST_FILE_NAME;
+use crate::files::build_private_options;
+use crate::peer_list::PEER_LIST_FILE_NAME;
 
 /// An empty file whose modification time is the start of the last recovery, which may span restarts.
 const MARKER_FILE_NAME: &str = "recovered";
@@ -20,17 +20,13 @@ const RECOVERY_DURATION: Duration = Duration::from_hours(24);
 /// writes that list.
 pub(crate) fn find_recovery_end(data_directory: &Path) -> io::Result<Option<SystemTime>> {
     let marker_path = data_directory.join(MARKER_FILE_NAME);
-    if !data_directory.join(PEER_LIST_FILE_NAME).exists() {
-        File::create(&marker_path)?;
-        create_peer_list(data_directory)?;
+    let peer_list_path = data_directory.join(PEER_LIST_FILE_NAME);
+    if !peer_list_path.exists() {
+        build_private_options().truncate(true).open(&marker_path)?;
+        build_private_options().open(peer_list_path)?;
     }
     match fs::metadata(marker_path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         metadata => Ok(Some(metadata?.modified()? + RECOVERY_DURATION)),
     }
-}
-
-/// Creates an empty list of peers unless there is one.
-pub(crate) fn create_peer_list(data_directory: &Path) -> io::Result<()> {
-    File::options().append(true).create(true).mode(0o600).open(data_directory.join(PEER_LIST_FILE_NAME)).map(drop)
 }

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use sinbrook_node::config::{self, Config};
+use sinbrook_node::random::generate_random_bytes;
 use sinbrook_node::report::create_books;
 
 /// Ports below the range from which Linux assigns ports to outbound sockets.
@@ -67,7 +68,7 @@ fn choose_address(
     }
     let ip = requested.map_or(default_ip, |address| address.ip());
     // A random start keeps apart the nodes that are created before any of them runs.
-    let offset = usize::from(u16::from_le_bytes(config::generate_random_bytes())) % DEFAULT_PORTS.len();
+    let offset = usize::from(u16::from_le_bytes(generate_random_bytes())) % DEFAULT_PORTS.len();
     (DEFAULT_PORTS.cycle().skip(offset).take(DEFAULT_PORTS.len()))
         .filter(|port| other_address.is_none_or(|address| address.port() != *port))
         .map(|port| SocketAddr::new(ip, port))

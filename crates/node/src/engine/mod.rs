@@ -8,7 +8,6 @@
 mod clock;
 mod handle;
 mod links;
-mod peer_list;
 mod requests;
 mod storage;
 mod verifier;
@@ -25,8 +24,6 @@ use clock::Clock;
 pub use handle::{EngineHandle, SubmitResult};
 use links::Links;
 use mio::{Events, Poll, Token, Waker};
-pub(crate) use peer_list::FILE_NAME as PEER_LIST_FILE_NAME;
-use peer_list::PeerList;
 use requests::Requests;
 use sinbrook_protocol::node::{DisconnectReason, NodeOptions, Output};
 use sinbrook_protocol::wire::Frame;
@@ -36,8 +33,9 @@ use tokio::sync::mpsc::UnboundedSender;
 use tokio::sync::watch;
 use verifier::{PrefetchingSigner, Verifier};
 
-use crate::config::generate_random_bytes;
 use crate::peer::{Connection, DialRequest};
+use crate::peer_list::PeerList;
+use crate::random::generate_random_bytes;
 use crate::store::{Store, StoreError};
 
 const WAKER_TOKEN: Token = Token(usize::MAX);

@@ -16,9 +16,10 @@ use sinbrook_protocol::{Digest, Node, PublicKey, Time, TrustlineId};
 pub use text::Invitation;
 
 use crate::calendar::{read_wall_clock, to_timestamp};
-use crate::config::{ConfigError, generate_random_bytes};
+use crate::config::ConfigError;
 use crate::contacts::{ContactBook, Contacts, validate_label};
 use crate::engine::EngineHandle;
+use crate::random::generate_random_bytes;
 
 /// How long an invitation is valid unless its maker says otherwise.
 const DEFAULT_VALIDITY: Duration = Duration::from_hours(14 * 24);

@@ -11,7 +11,7 @@ use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Admission, Endpoint};
-use crate::config::generate_random_bytes;
+use crate::random::generate_random_bytes;
 
 /// Bounds the memory of a hub that dials all of its peers at once.
 const MAX_ACTIVE_ATTEMPTS: usize = 128;

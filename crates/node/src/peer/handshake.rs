@@ -17,10 +17,10 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use super::connection::{LENGTH_BYTES, decode_length, encode_message};
 use super::{Connection, DialTarget, socket, tls};
-use crate::config::generate_random_bytes;
 use crate::engine::EngineHandle;
 use crate::invitation::Invitations;
 use crate::listener::accept_connections;
+use crate::random::generate_random_bytes;
 
 pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_INBOUND_HANDSHAKES: usize = 256;

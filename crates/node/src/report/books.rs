@@ -1,8 +1,5 @@
 //! When the books catch up: before each read, and in the background once their file exists.
 
-use std::fs::File;
-use std::io;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::sync::{Arc, Once};
 use std::time::Duration;
@@ -12,6 +9,7 @@ use sinbrook_protocol::PublicKey;
 use super::ReportError;
 use super::projection::{Projection, Snapshot, get_books_path};
 use crate::engine::EngineHandle;
+use crate::files::{FileError, create_private_file};
 use crate::store::Reader;
 
 /// How long commits accumulate before the background task applies them.
@@ -29,8 +27,8 @@ pub(crate) struct Books {
 }
 
 /// Creates empty books, so that the node keeps them up to date from its start instead of building them at the first read.
-pub fn create_books(data_directory: &Path) -> io::Result<()> {
-    File::options().append(true).create(true).mode(0o600).open(get_books_path(data_directory, "")).map(drop)
+pub fn create_books(data_directory: &Path) -> Result<(), FileError> {
+    create_private_file(&get_books_path(data_directory, ""))
 }
 
 impl Books {

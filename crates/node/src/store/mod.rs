@@ -27,6 +27,9 @@ pub enum StoreError {
     /// A file operation failed.
     #[error("ledger file: {0}")]
     Io(#[from] std::io::Error),
+    /// A database file cannot be created.
+    #[error(transparent)]
+    File(#[from] crate::files::FileError),
     /// Another process writes to the data directory.
     #[error("a node is already running in {0}")]
     InUse(PathBuf),

@@ -7,7 +7,7 @@ use sinbrook_protocol::{LinkId, wire};
 
 use super::log::{Overlay, Salt};
 use super::schema::{MAX_SEQUENCE, get_entry_key, get_namespace};
-use crate::config::generate_random_bytes;
+use crate::random::generate_random_bytes;
 
 /// Applies `overlay` and then `writes` in one transaction. With an overlay, it returns the salt that voids the log.
 pub(super) fn run_transaction(

@@ -6,10 +6,10 @@
 
 use std::fs::File;
 use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use super::LEDGER_FILE_NAME;
+use crate::files::build_private_options;
 
 const PREALLOCATED_BYTES: u64 = 1 << 20;
 
@@ -48,7 +48,7 @@ pub(super) fn open_if_present(path: &Path) -> io::Result<Option<File>> {
 
 /// Appends zeros up to `byte_count`. `fallocate` would not do: the first write to each of its blocks changes metadata.
 pub(super) fn preallocate_file(path: &Path, byte_count: u64) -> io::Result<File> {
-    let mut file = File::options().create(true).append(true).mode(0o600).open(path)?;
+    let mut file = build_private_options().append(true).open(path)?;
     for _ in (file.metadata()?.len()..byte_count).step_by(ZEROS.len()) {
         file.write_all(&ZEROS)?;
     }

@@ -1,7 +1,6 @@
 //! Durable writes.
 
 use std::fs::{File, TryLockError};
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use rusqlite::Connection;
@@ -13,6 +12,7 @@ use super::schema::{self, LEDGER_FILE_NAME};
 use super::transaction::run_transaction;
 use super::wal::Wal;
 use super::{Reader, StoreError};
+use crate::files::create_private_file;
 
 /// Small pages make a commit of three or four pages cover one or two filesystem blocks. With `synchronous = NORMAL`,
 /// SQLite syncs around checkpoints, and [`Wal::sync`] adds the sync per commit that `FULL` would make. The automatic
@@ -139,11 +139,8 @@ impl Drop for Store {
 
 /// Opens a database, which it creates so that only its owner can read it.
 pub(crate) fn open_private_database(path: &Path) -> Result<Connection, StoreError> {
-    // Closing a descriptor of an existing database would release the locks of this process's other connections.
-    if !path.exists() {
-        // SQLite gives its auxiliary files the permissions of the database.
-        File::options().write(true).create_new(true).mode(0o600).open(path)?;
-    }
+    // SQLite gives its auxiliary files the permissions of the database.
+    create_private_file(path)?;
     Ok(Connection::open(path)?)
 }
 

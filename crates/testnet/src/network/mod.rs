@@ -12,7 +12,6 @@ use std::collections::{BTreeMap, HashMap};
 use std::fs;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::net::SocketAddr;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -24,6 +23,7 @@ use serde::{Deserialize, Serialize};
 use sinbrook_node::api::opening::{OpenReceipt, OpenRequest};
 use sinbrook_node::api::{BatchResult, MAX_BATCH_ITEMS};
 use sinbrook_node::config::{Config, ConfigError, initialize_data_directory, load_identity};
+use sinbrook_node::files::build_private_options;
 use sinbrook_node::process::raise_open_file_limit;
 use sinbrook_protocol::{Amount, PublicKey, Signer, TrustlineId};
 use tokio::signal::unix::{SignalKind, signal};
@@ -280,7 +280,7 @@ impl Network {
     }
 
     fn write_node_list(&self, path: &Path) -> anyhow::Result<()> {
-        let file = fs::File::options().write(true).create(true).truncate(true).mode(0o600).open(path)?;
+        let file = build_private_options().truncate(true).open(path)?;
         let mut writer = csv::Writer::from_writer(file);
         writer.write_record(["firm", "api_url", "api_token", "data_directory", "pid"])?;
         for node @ Node { config, data_directory, process, .. } in &self.nodes {

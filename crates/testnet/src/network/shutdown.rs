@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use rustix::process::{Pid, Signal, kill_process};
+use sinbrook_node::store::LEDGER_FILE_NAME;
 
 use super::NODES_DIRECTORY_NAME;
 
@@ -65,7 +66,7 @@ fn is_node_process(process: Pid, data_directories: &HashSet<PathBuf>) -> bool {
         None => (0..SEARCHED_DESCRIPTOR_COUNT)
             .filter_map(|descriptor| fs::read_link(root.join(format!("fd/{descriptor}"))).ok())
             .any(|file| {
-                file.ends_with("ledger.sqlite") && file.parent().is_some_and(|path| data_directories.contains(path))
+                file.ends_with(LEDGER_FILE_NAME) && file.parent().is_some_and(|path| data_directories.contains(path))
             }),
     }
 }

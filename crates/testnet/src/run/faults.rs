@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use rustix::process::Signal;
+use sinbrook_node::store::LEDGER_FILE_NAME;
 use sinbrook_protocol::Time;
 use tokio::time::{sleep, timeout};
 
@@ -97,7 +98,7 @@ async fn apply_actions(node: &Node, active_actions: &[FaultAction]) -> anyhow::R
 fn delete_ledger(node: &Node) -> anyhow::Result<()> {
     for entry in std::fs::read_dir(&node.data_directory)? {
         let entry = entry?;
-        if entry.file_name().to_string_lossy().starts_with("ledger.sqlite") {
+        if entry.file_name().to_string_lossy().starts_with(LEDGER_FILE_NAME) {
             std::fs::remove_file(entry.path())?;
         }
     }

@@ -4,17 +4,16 @@
 //! instead of refusing them, and dials their peers. The list is only a hint: a peer that dials restores its trustline
 //! without it. So appends are not synced, and a damaged line is skipped.
 
-use std::fs::{self, OpenOptions};
+use std::fs;
 use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use sinbrook_protocol::{LinkId, Node, PublicKey, TrustlineId};
 
-use crate::config::write_private_file;
+use crate::files::{build_private_options, write_private_file};
 
 /// The name of the list in a data directory.
-pub const FILE_NAME: &str = "peers.txt";
+pub const PEER_LIST_FILE_NAME: &str = "peers.txt";
 
 /// The file, and how many of the node's links it has.
 pub struct PeerList {
@@ -25,7 +24,7 @@ pub struct PeerList {
 impl PeerList {
     /// Adds the listed trustlines that `node` lacks, and brings the list up to date.
     pub fn restore(data_directory: &Path, node: &mut Node, own_key: PublicKey) -> Self {
-        let path = data_directory.join(FILE_NAME);
+        let path = data_directory.join(PEER_LIST_FILE_NAME);
         let text = fs::read_to_string(&path).unwrap_or_default();
         for mut fields in text.lines().map(str::split_whitespace) {
             if let Some(Ok(peer_key)) = fields.next().map(str::parse)
@@ -37,7 +36,7 @@ impl PeerList {
         }
         let current_text = format_lines(node, 0);
         if current_text != text
-            && let Err(error) = write_private_file(data_directory, FILE_NAME, &current_text)
+            && let Err(error) = write_private_file(data_directory, PEER_LIST_FILE_NAME, &current_text)
         {
             tracing::warn!("cannot update the list of peers: {error}");
         }
@@ -50,7 +49,7 @@ impl PeerList {
             return;
         }
         let text = format_lines(node, std::mem::replace(&mut self.link_count, node.get_link_count()));
-        let file = OpenOptions::new().append(true).create(true).mode(0o600).open(&self.path);
+        let file = build_private_options().append(true).open(&self.path);
         if let Err(error) = file.and_then(|mut file| file.write_all(text.as_bytes())) {
             tracing::warn!("cannot append to {}: {error}", self.path.display());
         }
