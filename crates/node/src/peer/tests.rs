@@ -3,31 +3,47 @@
 use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
 
-use rustls::{ClientConnection, ServerConnection};
+use rustls::{ClientConfig, ClientConnection, ServerConnection};
 use sinbrook_protocol::trustline::Rejection;
 use sinbrook_protocol::wire::{Frame, MAX_FRAME_BYTES, Message};
 use sinbrook_protocol::{Identity, Signer, Time};
 
 use super::{Connection, Selection, tls};
 
-/// Returns the dialing and the listening end after their TLS handshake.
-fn connect_pair(selection: Option<Selection>) -> [Connection; 2] {
-    let [dialer, listener] = [[1; 32], [2; 32]].map(Identity::from_seed);
+/// Returns the sockets and TLS states of a dialer with `client_config`, and of a listener, after their handshake.
+fn run_handshake(client_config: ClientConfig, listener: &Identity) -> [(TcpStream, rustls::Connection); 2] {
     let socket = TcpListener::bind("127.0.0.1:0").unwrap();
     let mut outbound = TcpStream::connect(socket.local_addr().unwrap()).unwrap();
     let (mut inbound, address) = socket.accept().unwrap();
-    let mut client = ClientConnection::new(Arc::new(tls::build_configs(&dialer).0), address.ip().into()).unwrap();
-    let mut server = ServerConnection::new(Arc::new(tls::build_configs(&listener).1)).unwrap();
+    let mut client = ClientConnection::new(Arc::new(client_config), address.ip().into()).unwrap();
+    let mut server = ServerConnection::new(Arc::new(tls::build_configs(listener).1)).unwrap();
     std::thread::scope(|scope| {
         scope.spawn(|| client.complete_io(&mut outbound).unwrap());
         server.complete_io(&mut inbound).unwrap();
     });
-    assert_eq!(tls::get_peer_key(&client), Ok(listener.get_public_key()));
-    assert_eq!(tls::get_peer_key(&server), Ok(dialer.get_public_key()));
-    [(outbound, client.into()), (inbound, server.into())].map(|(socket, tls)| {
+    [(outbound, client.into()), (inbound, server.into())]
+}
+
+/// Returns the dialing and the listening end.
+fn connect_pair(selection: Option<Selection>) -> [Connection; 2] {
+    let [dialer, listener] = [[1; 32], [2; 32]].map(Identity::from_seed);
+    let ends = run_handshake(tls::build_configs(&dialer).0, &listener);
+    assert_eq!(tls::get_peer_key(&ends[0].1), Ok(listener.get_public_key()));
+    assert_eq!(tls::get_peer_key(&ends[1].1), Ok(dialer.get_public_key()));
+    ends.map(|(socket, tls)| {
         socket.set_nonblocking(true).unwrap();
         Connection::new(mio::net::TcpStream::from_std(socket), tls, selection)
     })
+}
+
+#[test]
+fn refuses_a_peer_that_names_no_protocol() {
+    let [dialer, listener] = [[1; 32], [2; 32]].map(Identity::from_seed);
+    let mut client_config = tls::build_configs(&dialer).0;
+    client_config.alpn_protocols.clear();
+    for (_, tls) in run_handshake(client_config, &listener) {
+        assert_eq!(tls::get_peer_key(&tls), Err(rustls::Error::NoApplicationProtocol));
+    }
 }
 
 fn build_frame(byte_count: usize) -> Frame {

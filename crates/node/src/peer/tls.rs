@@ -55,6 +55,8 @@ pub fn build_configs(identity: &Identity) -> (ClientConfig, ServerConfig) {
 
 /// Returns the key that the peer of a finished handshake has proved.
 pub fn get_peer_key(connection: &CommonState) -> Result<PublicKey, Error> {
+    // rustls refuses another protocol, but not a peer that names none.
+    connection.alpn_protocol().ok_or(Error::NoApplicationProtocol)?;
     parse_key(connection.peer_certificates().and_then(<[_]>::first).ok_or(Error::NoCertificatesPresented)?)
 }
 
