@@ -1,9 +1,11 @@
 //! Statements, their verification, and the journal. Firm 0 sells to firm 1 and buys from firm 2.
 
+use std::collections::BTreeMap;
 use std::io::Cursor;
 use std::process::Command;
 
 use serde_json::{Value, json};
+use sinbrook_protocol::Amount;
 
 use super::fixture::*;
 use crate::report::journal::write_journal;
@@ -161,12 +163,45 @@ fn text_stays_text_in_html_and_csv() {
     assert!(!cells.iter().any(|cell| cell.starts_with(['=', '@'])));
 }
 
-#[test]
-fn hledger_accepts_the_journal_and_computes_the_same_balances() {
+/// Returns a network whose names and numbers look like journal syntax, and the journal of its first firm.
+fn write_example_journal() -> (Network, String) {
     let name = "(A:b)  9 EUR ;\u{a0}\u{a0}x|y ";
     let network = create_network(["Mill", name, name], "date:1999-01-01 [1999-01-01]");
     let mut journal = Vec::new();
     write_journal(&network.read_books(0).1, Period::default(), &mut journal).unwrap();
+    (network, String::from_utf8(journal).unwrap())
+}
+
+/// Returns `account=balance` for each account of the example journal, in sorted order.
+fn list_expected_balances(network: &Network) -> Vec<String> {
+    let build_row = |peer| {
+        let id = network.get_trustline_id(peer).to_string();
+        let name = "(A%3Ab) %209 EUR %3B%C2%A0%C2%A0x%7Cy%20";
+        format!("assets:trustlines:{name} #{}={} EUR", &id[..8], network.get_debt(peer, 0))
+    };
+    let fixed = ["assets:bank=190.00 EUR", "expenses:purchases=525.00 EUR", "income:sales=-335.00 EUR"];
+    let mut balances: Vec<_> = [1, 2].map(build_row).into_iter().chain(fixed.map(String::from)).collect();
+    balances.sort();
+    balances
+}
+
+#[test]
+fn the_postings_of_the_journal_add_up_to_the_balances() {
+    let (network, journal) = write_example_journal();
+    let mut balances = BTreeMap::<&str, Amount>::new();
+    for posting in journal.lines().filter_map(|line| line.strip_prefix("    ")) {
+        let (account, rest) = posting.split_once("  ").unwrap();
+        *balances.entry(account).or_default() += rest.split_once(" EUR").unwrap().0.parse().unwrap();
+    }
+    assert_eq!(balances.remove("assets:set-offs"), Some(Amount::ZERO));
+    let balances: Vec<_> = balances.iter().map(|(account, amount)| format!("{account}={amount} EUR")).collect();
+    assert_eq!(balances, list_expected_balances(&network));
+}
+
+#[test]
+#[ignore = "needs hledger on the PATH; .ci/run runs it"]
+fn hledger_accepts_the_journal_and_computes_the_same_balances() {
+    let (network, journal) = write_example_journal();
     let path = network.firms[0].directory.path().join("books.journal");
     std::fs::write(&path, journal).unwrap();
     let run_hledger = |arguments: &str| {
@@ -176,17 +211,9 @@ fn hledger_accepts_the_journal_and_computes_the_same_balances() {
         String::from_utf8(output.stdout).unwrap()
     };
     run_hledger("check --strict ordereddates");
-    let build_row = |peer| {
-        let id = network.get_trustline_id(peer).to_string();
-        let name = "(A%3Ab) %209 EUR %3B%C2%A0%C2%A0x%7Cy%20";
-        format!("assets:trustlines:{name} #{}={} EUR", &id[..8], network.get_debt(peer, 0))
-    };
-    let fixed = ["assets:bank=190.00 EUR", "expenses:purchases=525.00 EUR", "income:sales=-335.00 EUR"];
-    let mut expected: Vec<_> = [1, 2].map(build_row).into_iter().chain(fixed.map(String::from)).collect();
     let balances = run_hledger("balance --begin 2027-01-01 --no-total --format %(account)=%(total)");
     let mut balances: Vec<_> = balances.lines().collect();
-    expected.sort();
     balances.sort();
-    assert_eq!(balances, expected);
+    assert_eq!(balances, list_expected_balances(&network));
     assert_eq!(run_hledger("print --end 2027-01-02 desc:^Invoices.to").matches("2027-01-01").count(), 1);
 }
