@@ -1,6 +1,6 @@
 //! The commands that issue documents, and those that list unsaved ones.
 
-use anyhow::{Context, anyhow};
+use anyhow::{Context, anyhow, ensure};
 use clap::{Args, Subcommand};
 use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
@@ -82,7 +82,7 @@ pub struct HoldArguments {
     /// An invoice that it covers; repeat the option for several
     #[arg(long = "invoice", value_name = "NUMBER")]
     invoices: Vec<String>,
-    /// The default is the remainder of the invoices, or the announced amount
+    /// The default is the part of the invoices that is neither paid nor held, or the announced amount
     #[arg(long)]
     amount: Option<Amount>,
 }
@@ -149,28 +149,39 @@ fn issue_document(
 
 fn issue_hold(mut hold: HoldArguments, kind: &str) -> anyhow::Result<()> {
     if hold.amount.is_none() {
-        anyhow::ensure!(!hold.invoices.is_empty(), "give --invoice, --amount or both");
+        ensure!(!hold.invoices.is_empty(), "give --invoice, --amount or both");
         hold.invoices.sort();
         hold.invoices.dedup();
-        hold.amount = Some(sum_remainders(&hold.peer, &hold.invoices)?);
+        let amount = find_default_amount(&hold)?;
+        eprintln!("The amount is {amount}.");
+        hold.amount = Some(amount);
     }
     issue_document(&hold.peer, &hold, json!({"kind": kind}), RaiseLimit::default())
 }
 
-/// Returns what is left to pay of the peer's invoices with `numbers`.
-fn sum_remainders(peer: &PeerArguments, numbers: &[String]) -> anyhow::Result<Amount> {
-    #[derive(Deserialize)]
-    struct Invoice {
-        number: String,
-        remainder: Amount,
-    }
-    let (client, trustline) = peer.connect()?;
+/// Returns the part of the invoices that is neither paid nor held, or the amount of the hold that this one repeats.
+fn find_default_amount(hold: &HoldArguments) -> anyhow::Result<Amount> {
+    let (client, trustline) = hold.peer.connect()?;
     let trustline = trustline.to_string();
-    let find_remainder = |number: &String| {
-        let query = [("trustline_id", &*trustline), ("direction", "payable"), ("status", "unpaid"), ("search", number)];
-        let invoice =
-            client.list_all::<Invoice>("/v1/invoices", &query)?.into_iter().find(|invoice| invoice.number == *number);
-        Ok(invoice.with_context(|| format!("this supplier has no unpaid invoice {number:?}"))?.remainder)
+    let is_stale = client.get::<Value>("/v1/holds", &[("trustline_id", &trustline)])?["stale_trustline_count"] != 0;
+    ensure!(!is_stale, "the trustline has not caught up since the node started; wait for the peer, or give --amount");
+    let find_item = |path: &str, number: &str| {
+        let query = [("trustline_id", &*trustline), ("direction", "payable"), ("search", number)];
+        anyhow::Ok(client.list_all::<Value>(path, &query)?.into_iter().find(|item| item["number"] == number))
     };
-    numbers.iter().map(find_remainder).sum()
+    if let Some(repeated) = find_item("/v1/holds", &hold.number)? {
+        return Ok(Amount::deserialize(&repeated["amount"])?);
+    }
+    let find_unheld_amount = |number: &String| {
+        let invoice = find_item("/v1/invoices", number)?.filter(|invoice| invoice["status"] != "paid");
+        let invoice = invoice.with_context(|| format!("this supplier has no unpaid invoice {number:?}"))?;
+        let mut amount = Amount::deserialize(&invoice["remainder"])?;
+        // All of an unapproved invoice counts as held, although no dispute or payment covers it.
+        if invoice["status"] == "held" {
+            amount -= Amount::deserialize(&invoice["held_amount"])?;
+        }
+        ensure!(amount > Amount::ZERO, "invoice {number:?} is already disputed or announced; see `sinbrook holds`");
+        Ok(amount)
+    };
+    hold.invoices.iter().map(find_unheld_amount).sum()
 }

@@ -47,6 +47,7 @@ export type Invoice = PeerReference & {
   due_date: string | null;
   amount: string;
   remainder: string;
+  held_amount: string;
   status: string;
 };
 
@@ -66,7 +67,7 @@ export type UnsavedDocument = PeerReference & {
   error?: ErrorDetail;
 };
 
-export type AttentionItem = PeerReference & { kind: string; message: string };
+export type AttentionItem = PeerReference & { kind: string; amount: string | null; message: string };
 
 export type ClearedAmounts = { receivable: string; payable: string };
 export type Cleared = { items: (ClearedAmounts & { start: string })[]; total: ClearedAmounts };

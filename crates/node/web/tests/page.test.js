@@ -140,6 +140,7 @@ test("disputes, releases, announces and confirms", async () => {
   await submitDialog(bakery.page, { "Bank reference": "T-1" }, "Send");
   await openSection(mill.page, "Home");
   await clickButton(mill.page, "Confirm receipt");
+  await submitDialog(mill.page, {}, "Confirm");
   await invoiceRow.getByText("Paid", { exact: true }).waitFor();
   const button = bakery.page.getByRole("region", { name: "Counterparty statement" }).getByRole("button");
   assert.match(await readDownload(bakery.page, () => button.click()), /599\.50/);

@@ -53,6 +53,17 @@ fn announced_payment_is_held_until_it_is_confirmed() {
 }
 
 #[test]
+fn an_announcement_leaves_out_what_is_already_held() {
+    let firms @ Firms { bakery, .. } = &Firms::launch();
+    bakery.run_json(&["dispute", "Mill", "D1", "--invoice", "A", "--amount", "40"]);
+    for _repeat in 0..2 {
+        bakery.run_json(&["announce-payment", "Mill", "T1", "--invoice", "A"]);
+        assert_eq!(firms.get_debt_and_hold(), ["150.00", "100.00"]);
+    }
+    assert!(bakery.run_failing(&["announce-payment", "Mill", "T2", "--invoice", "A"]).contains("already disputed"));
+}
+
+#[test]
 fn disputes_and_unapproved_invoices_are_held_until_released() {
     let firms @ Firms { mill, bakery, .. } = &Firms::launch();
     bakery.run_json(&["dispute", "Mill", "D1", "--invoice", "A", "--amount", "40"]);

@@ -18,6 +18,12 @@ import { formatKeyword } from "../format.js";
 
 /** @type {(value?: string) => Field} */
 const createAmountField = (value) => ({ name: "amount", label: "Amount", type: "amount", value });
+/**
+ * An invoice that is disputed or already announced gets no default, so that nobody pays it twice.
+ * @type {(invoice: Subject) => Field}
+ */
+const createRemainderField = ({ remainder, held_amount }) =>
+  createAmountField(held_amount === "0.00" ? remainder : undefined);
 /** @type {(value?: string) => Field} */
 const createInvoicesField = (value) => ({
   name: "invoices",
@@ -31,10 +37,10 @@ const createInvoicesField = (value) => ({
 const ISSUE_DATE_FIELD = { name: "issue_date", label: "Issue date", type: "date", isOptional: true };
 
 /** @type {(invoice: Subject) => Field[]} */
-const listPaymentFields = ({ number, remainder }) => [
+const listPaymentFields = (invoice) => [
   { name: "number", label: "Bank reference" },
-  createAmountField(remainder),
-  createInvoicesField(number),
+  createRemainderField(invoice),
+  createInvoicesField(invoice.number),
 ];
 
 /** @satisfies {Record<string, DocumentForm>} */
@@ -72,11 +78,11 @@ const FORMS = {
   dispute: {
     title: "Dispute",
     note: "The amount stays in the balance and leaves clearing until you release it.",
-    listFields: ({ number, remainder }) => [
+    listFields: (invoice) => [
       // The reference of a released dispute would count as a repeat, and hold nothing.
       { name: "number", label: "Your reference", value: `Dispute ${new Date().toISOString().slice(0, 19)}` },
-      createAmountField(remainder),
-      createInvoicesField(number),
+      createRemainderField(invoice),
+      createInvoicesField(invoice.number),
     ],
   },
 };
@@ -139,6 +145,15 @@ export function createReleaseButton({ trustline_id, number }) {
 
 /** @param {import("../types.js").Hold} hold An announced payment. */
 export function createConfirmButton({ trustline_id, number, amount, invoices }) {
-  const request = { kind: "payment", trustline_id, number, amount, invoices, announcement: number };
-  return createActionButton("Confirm receipt", () => issueDocument(request));
+  const request = { kind: "payment", trustline_id, number, invoices, announcement: number };
+  const note = "Enter what has arrived in your bank account. It lowers the debt, and ends the hold.";
+  const content = {
+    title: `Confirm payment ${number}`,
+    note,
+    fields: [createAmountField(amount)],
+    submitLabel: "Confirm",
+  };
+  return createButton("Confirm receipt", () =>
+    openFormDialog(content, (values) => issueDocument({ ...request, amount: values.amount })),
+  );
 }

@@ -76,14 +76,18 @@ function createAttentionButton({ kind, trustline_id }) {
 }
 
 /**
- * Lists splits first, then what one click resolves, then the rest. A held amount that has its own row is left out.
+ * Lists splits first, then what one click resolves, then the rest. A held amount that has its own rows is left out.
  * @param {[Page<Invoice>, Page<Hold>, Page<AttentionItem>]} pages
  */
 function listAttentionRows([{ items: invoices }, { items: payments }, { items }]) {
   const createRow = (/** @type {AttentionItem} */ item) =>
     createAttentionRow(item, item.kind, item.message, createAttentionButton(item));
-  const listedIds = new Set([...invoices, ...payments].map(({ trustline_id }) => trustline_id));
-  const otherItems = items.filter(({ kind, trustline_id }) => kind !== "held" || !listedIds.has(trustline_id));
+  const hasOwnRows = (/** @type {AttentionItem} */ { trustline_id, amount }) =>
+    [invoices, payments].some((rows) => {
+      const amounts = rows.filter((row) => row.trustline_id === trustline_id).map((row) => parseCents(row.amount));
+      return amount && amounts.reduce((sum, cents) => sum + cents, 0n) === parseCents(amount);
+    });
+  const otherItems = items.filter((item) => item.kind !== "held" || !hasOwnRows(item));
   return [
     ...otherItems.filter(({ kind }) => kind === "split_lift").map(createRow),
     ...invoices.map((invoice) => {
