@@ -189,15 +189,15 @@ fn import_rows(hub: &Client, customers: &[Trustline]) -> Result<u64> {
     Ok(rows.len() as u64)
 }
 
-/// Posts batches whose invoices go to each trustline in turn, which is the order with the most work for each invoice.
+/// Posts batches in which each trustline in turn gets a run of invoices.
 fn measure_batches(hub: &Client) -> Result<()> {
     let trustlines = list_trustlines(hub, "customer")?;
-    println!("trustlines  clients  saved invoices/s");
-    for trustline_count in [15, 280, CUSTOMER_COUNT] {
+    println!("trustlines  run length  clients  saved invoices/s");
+    for (trustline_count, run_length) in [(15, 1), (280, 1), (CUSTOMER_COUNT, 10), (CUSTOMER_COUNT, 1)] {
         for client_count in [1, 4, 16] {
             let (start, prefix, next_index) = (Instant::now(), generate_number()?, AtomicUsize::new(0));
             let build_invoice = |index: usize| {
-                let id = trustlines[index % trustline_count].id;
+                let id = trustlines[index / run_length % trustline_count].id;
                 json!({"trustline_id": id, "number": format!("{prefix}-{index}"), "amount": "1"})
             };
             let post_batches = || -> Result<usize> {
@@ -214,7 +214,7 @@ fn measure_batches(hub: &Client) -> Result<()> {
                 clients.into_iter().map(|client| client.join().unwrap()).sum::<Result<usize>>()
             })?;
             let rate = saved_count as f64 / start.elapsed().as_secs_f64();
-            println!("{trustline_count:10} {client_count:8} {rate:17.0}");
+            println!("{trustline_count:10} {run_length:11} {client_count:8} {rate:17.0}");
         }
     }
     Ok(())

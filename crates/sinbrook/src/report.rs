@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand, ValueEnum};
+use jiff::civil::Date;
 use serde::Serialize;
 use serde_json::json;
 use sinbrook_node::report::verify_statement;
@@ -81,10 +82,10 @@ pub struct Filter {
 pub struct Period {
     /// The first booking date, in UTC
     #[arg(long, value_name = "YYYY-MM-DD")]
-    from: Option<String>,
+    from: Option<Date>,
     /// The last booking date, in UTC
     #[arg(long, value_name = "YYYY-MM-DD")]
-    to: Option<String>,
+    to: Option<Date>,
 }
 
 #[derive(Args, Serialize)]

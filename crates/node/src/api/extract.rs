@@ -8,7 +8,7 @@ use axum::response::{IntoResponse, Response};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::ApiError;
+use super::{ApiError, MAX_BODY_BYTES};
 
 /// A JSON request or response body. A request's `Content-Type` is ignored.
 pub struct Json<T>(pub T);
@@ -35,7 +35,9 @@ impl<S: Send + Sync> FromRequest<S> for RawBody {
 
     async fn from_request(request: Request, state: &S) -> Result<Self, ApiError> {
         Bytes::from_request(request, state).await.map(Self).map_err(|rejection| match rejection.status() {
-            status @ StatusCode::PAYLOAD_TOO_LARGE => ApiError::new(status, "too_large", rejection.body_text()),
+            status @ StatusCode::PAYLOAD_TOO_LARGE => {
+                ApiError::new(status, "too_large", format!("the body exceeds the limit of {MAX_BODY_BYTES} bytes"))
+            }
             _ => ApiError::bad_request(rejection.body_text()),
         })
     }

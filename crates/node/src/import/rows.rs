@@ -7,6 +7,7 @@ use std::fmt::Display;
 
 use jiff::civil::Date;
 use sinbrook_protocol::Amount;
+use unicode_normalization::UnicodeNormalization;
 
 use super::dates::{DateOrder, parse_date};
 use super::layouts::{ColumnMapping, Field, find_odoo_type, is_status_open, parse_kind};
@@ -54,7 +55,8 @@ pub(super) fn parse_csv(text: Cow<str>, options: &ImportOptions) -> Result<Parse
         let row = row?;
         let skip_reason = match reader.read_row(&row)? {
             RowContent::Item(item) => {
-                match item_indexes.entry((item.kind, item.counterparty.to_lowercase(), item.number.clone())) {
+                let counterparty: String = item.counterparty.nfkc().flat_map(char::to_lowercase).collect();
+                match item_indexes.entry((item.kind, counterparty, item.number.clone())) {
                     Entry::Occupied(index) => merge_line(layout, &mut items[*index.get()], item, &row)?,
                     Entry::Vacant(index) => {
                         index.insert(items.len());
