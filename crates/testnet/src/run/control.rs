@@ -87,7 +87,7 @@ impl Run<'_> {
         let directive = watch::Sender::new(Directive::Continue);
         let send_snapshot = async {
             directive.subscribe().wait_for(|directive| *directive == Directive::SendSnapshot).await?;
-            self.exchange.send(SNAPSHOT_STEP, &Snapshot::take(self.network).await?.0).await
+            self.exchange.send(SNAPSHOT_STEP, &Snapshot::take_complete(self.network).await?).await
         };
         let coordinate = async { if self.exchange.hosts.index == 0 { self.coordinate(backlog).await } else { Ok(()) } };
         tokio::select! {

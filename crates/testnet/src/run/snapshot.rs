@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use sinbrook_node::api::trustlines::Trustline;
@@ -10,6 +11,8 @@ use sinbrook_protocol::{Amount, TrustlineId};
 
 use crate::network::{Network, Node, run_blocking};
 use crate::workload::Workload;
+
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The head that each local end shows, by firm and trustline.
 pub type ShownHeads = HashMap<(usize, TrustlineId), Head>;
@@ -21,9 +24,21 @@ pub struct Snapshot {
     balances: Vec<(usize, Amount)>,
     /// See [`HostSample::lifted_amount`](super::journal::HostSample::lifted_amount).
     lifted_amount: Amount,
+    /// The ends that are missing or not open, as at a wiped node that has not caught up.
+    unknown_end_count: usize,
 }
 
 impl Snapshot {
+    /// Repeats [`Snapshot::take`] until it has every balance. Missing ones could make the optimum zero.
+    pub async fn take_complete(network: &Network) -> anyhow::Result<Self> {
+        loop {
+            match Self::take(network).await?.0 {
+                snapshot if snapshot.unknown_end_count == 0 => return Ok(snapshot),
+                _ => tokio::time::sleep(RETRY_INTERVAL).await,
+            }
+        }
+    }
+
     /// Lists the trustlines of each local node.
     pub async fn take(network: &Network) -> anyhow::Result<(Self, ShownHeads)> {
         let read_node = async |node: &Node| {
@@ -32,6 +47,8 @@ impl Snapshot {
         let (mut snapshot, mut shown_heads, indexes) = (Self::default(), ShownHeads::new(), network.index_trustlines());
         for (node, (items, status)) in network.nodes.iter().zip(network.for_each_node(read_node).await?) {
             snapshot.lifted_amount += status.lifted_amount;
+            let open_count = items.iter().filter(|item| item.open).count();
+            snapshot.unknown_end_count += node.trustlines.len().saturating_sub(open_count);
             for item in items {
                 shown_heads.insert((node.firm, item.id), Head { entry_count: item.entry_count, hash: item.head_hash });
                 let index =
