@@ -129,6 +129,11 @@ impl Discovery {
         self.clock.handle_round_trip(round_trip);
     }
 
+    /// Takes the news that the connection of `link` is lost, before its epoch ends.
+    pub fn handle_outage(&mut self, now: Time, link: LinkId) {
+        self.edges.planner.handle_outage(now, link);
+    }
+
     /// Ends the epoch of `link`.
     pub fn handle_link_down(&mut self, link: LinkId) {
         self.claims.handle_link_down(&mut self.edges, link);
@@ -161,7 +166,7 @@ impl Discovery {
         }
         let Self { clock, edges, claims, search } = self;
         match message {
-            DiscoveryMessage::Plan(message) => edges.planner.handle_message(link, message),
+            DiscoveryMessage::Plan(message) => edges.planner.handle_message(now, link, message),
             DiscoveryMessage::Probe(probe) => {
                 if search.has_trail(probe.terms.search_id) || clock.admit_search(probe.terms.search_id) {
                     search.handle_probe(now, edges, claims, link, probe);

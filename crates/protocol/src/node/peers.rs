@@ -37,6 +37,7 @@ impl Node {
         (state.is_resumed, state.pings.disconnected_at) = (false, Some(now));
         let clocks = state.get_clocks(now, self.wall_clock_offset);
         state.replica.handle_disconnected(clocks, &mut self.effects);
+        self.discovery.handle_outage(now, link);
         self.leave_epoch(now, link);
         self.links[link.get_index()].clearing = ClearingLink::default();
         self.process_effects(now);

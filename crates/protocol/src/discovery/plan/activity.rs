@@ -31,10 +31,9 @@ impl Activity {
     }
 
     /// Returns the activity as the next node sees it. It falls on every hop, so a false value dies out.
-    pub fn decay(self, is_small_network: bool) -> Self {
+    pub fn decay(self) -> Self {
         let magnitude = self.magnitude.min(get_magnitude(i128::MAX));
-        let min_age = if is_small_network { HALVING_AGE } else { 1 };
-        let decay = (UNITS_PER_DOUBLING * HALVING_AGE / self.age.max(min_age)).max(1);
+        let decay = (UNITS_PER_DOUBLING * HALVING_AGE / self.age.max(1)).max(1);
         Self { magnitude: magnitude.saturating_sub(decay), ..self }
     }
 
@@ -46,11 +45,6 @@ impl Activity {
     /// Returns whether the amount, after its decay, is above `threshold`.
     pub fn exceeds(self, threshold: i128) -> bool {
         self.magnitude > get_magnitude(threshold)
-    }
-
-    /// Returns whether the excess stems from an invoice that has only just entered the plan.
-    pub fn is_new_invoice(self) -> bool {
-        self.is_live && self.age <= 2 && self.exceeds(0)
     }
 }
 

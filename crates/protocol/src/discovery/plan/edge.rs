@@ -47,6 +47,11 @@ pub struct Edge {
     /// The peer has not yet been sent `request`, or is due to hear of this node's activity.
     pub has_news: bool,
     pub has_sent_labels: bool,
+    /// This end has chosen the link for heartbeats, or the peer has.
+    pub is_chosen: bool,
+    pub has_heard_heartbeat: bool,
+    /// By topic: the peer is due to get this node's last heartbeat.
+    pub needs_heartbeat: [bool; 2],
 }
 
 impl Edge {
@@ -88,6 +93,11 @@ impl Edge {
 
     /// Returns whether the peer needs a message from a node at `level`.
     pub fn needs_message(&self, level: &Level) -> bool {
+        self.needs_heartbeat.contains(&true) || self.needs_update(level)
+    }
+
+    /// Returns the same, but without regard to heartbeats.
+    pub fn needs_update(&self, level: &Level) -> bool {
         self.unsent_push > Amount::ZERO
             || self.has_news
             || (!self.has_sent_labels && self.get_role().is_some())

@@ -1,11 +1,13 @@
 //! A node's level, the dual variable of push-relabel, and the step by which it rises.
 
 /// The value of planning one unit on one edge, in levels.
-pub const EDGE_GAIN: i64 = 16;
+pub const EDGE_GAIN: i64 = 20;
 /// The step in a large network. A quarter of [`EDGE_GAIN`] loses about 0.3% of the optimum; a third loses 1%.
 const COARSE_STEP: i64 = EDGE_GAIN / 4;
 /// A push from a neighbour that is higher by more than this makes a node adopt its level instead of climbing to it.
 const MAX_GAP: i64 = 64 * EDGE_GAIN;
+/// The same for a neighbour that has not pushed, once the node has excess. Long paths cause smaller gaps.
+const MAX_CLIMB: i64 = 16 * MAX_GAP;
 /// No neighbour's level counts for more than this, or than [`MAX_GAP`] above the node's own. A false level can
 /// therefore not use up the range above it.
 const MAX_ADOPTED_LEVEL: i64 = 1 << 60;
@@ -46,11 +48,12 @@ impl Level {
     }
 
     /// Returns the epsilon of push-relabel, by which each edge may be off. In a small network one wrong choice of loop
-    /// is a large share of the optimum, and the extra rounds of a fine step cost little.
+    /// is a large share of the optimum, and the extra rounds of a fine step cost little. The plan is at least
+    /// (`EDGE_GAIN` − step) / (`EDGE_GAIN` + step) of the optimum, which is above 90% for a step of 1.
     pub fn get_step(&self) -> i64 {
         match self.size_sketch.count_ones() {
-            0..=20 => COARSE_STEP / 4,
-            21..=44 => COARSE_STEP / 2,
+            0..=20 => 1,
+            21..=44 => 2,
             _ => COARSE_STEP,
         }
     }
@@ -73,6 +76,19 @@ impl Level {
         if age >= MIN_TARGET_AGE && self.target <= self.value {
             let step_count = (i64::from(age) / ROUNDS_PER_TARGET_STEP).min(MAX_TARGET_STEP_COUNT);
             self.target = self.value + step_count * self.get_step();
+        }
+    }
+
+    /// Gives up the rest of the target. A claim hides the residual that has kept the node below it, and after a rise
+    /// the node would have to push back whatever the claim releases.
+    pub fn drop_target(&mut self) {
+        self.target = self.target.min(self.value);
+    }
+
+    /// Adopts the level of the highest residual if excess would take too long to climb to it.
+    pub fn skip_climb(&mut self, highest_level: i64) {
+        if highest_level > self.value + MAX_CLIMB {
+            self.value = highest_level;
         }
     }
 

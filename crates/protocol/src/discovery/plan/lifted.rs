@@ -1,40 +1,44 @@
 //! The plan that lifts have recently taken from a node.
 //!
 //! Lifts remove the short ways back for any excess that is left. It would then raise the whole network, and count as
-//! large against the shrinking plan. So a node parks small excess until its lifts are over.
+//! large against the shrinking plan. So a node parks excess that is small against its recent lifts.
 
 use std::time::Duration;
 
 use crate::{Amount, Time};
 
-/// A node's lifts are over when it has had none for this long.
-const LIFT_GAP: Duration = Duration::from_secs(3);
-/// Excess up to this share of the plan before the lifts is parked.
-const PARKED_PERCENT: i128 = 25;
+/// A node's lifts are over when it has had none for this many half-lives.
+const MAX_HALF_LIFE_COUNT: u32 = 4;
+/// No excess above this share of the plan before the lifts is parked.
+const MAX_PARKED_PERCENT: i128 = 25;
 
-/// The sum of the payables that were reserved since the last gap in lifts.
+/// An exponentially decaying sum of the payables that were reserved.
 #[derive(Debug, Default)]
 pub struct Lifted {
     amount: i128,
-    ends_at: Time,
+    lifted_at: Time,
+    half_life: Duration,
 }
 
 impl Lifted {
-    pub fn add(&mut self, now: Time, amount: Amount) {
-        self.amount = self.get_amount(now) + i128::from(amount.0);
-        self.ends_at = now + LIFT_GAP;
+    pub fn add(&mut self, now: Time, amount: Amount, half_life: Duration) {
+        *self = Self { amount: self.get_amount(now) + i128::from(amount.0), lifted_at: now, half_life };
     }
 
     pub fn get_amount(&self, now: Time) -> i128 {
-        if now < self.ends_at { self.amount } else { 0 }
+        if now >= self.lifted_at + self.half_life * MAX_HALF_LIFE_COUNT {
+            return 0;
+        }
+        (self.amount as f64 / (now - self.lifted_at).div_duration_f64(self.half_life).exp2()) as i128
     }
 
-    pub fn get_end_time(&self) -> Time {
-        self.ends_at
+    pub fn get_half_life(&self) -> Duration {
+        self.half_life
     }
 
-    /// Returns whether a node whose planned payables are `throughput` parks `excess`.
-    pub fn should_park(&self, now: Time, excess: i128, throughput: i128) -> bool {
-        now < self.ends_at && excess * 100 <= (throughput + self.amount) * PARKED_PERCENT
+    /// Returns the most excess that a node parks whose planned payables are `throughput`.
+    pub fn get_parking_limit(&self, now: Time, throughput: i128) -> i128 {
+        let amount = self.get_amount(now);
+        amount.min((throughput + amount) * MAX_PARKED_PERCENT / 100)
     }
 }

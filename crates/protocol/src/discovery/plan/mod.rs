@@ -8,8 +8,10 @@
 //! each link.
 
 mod activity;
+mod batch;
 mod convergence;
 mod edge;
+mod lease;
 mod level;
 mod lifted;
 mod outbox;
@@ -19,7 +21,7 @@ mod round;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use rand::rngs::SmallRng;
@@ -30,6 +32,7 @@ use super::{Debts, Role};
 use crate::{Amount, LinkId, Time};
 use activity::Activity;
 use edge::{Edge, Residual};
+use lease::{Heartbeat, Lease};
 use level::Level;
 use lifted::Lifted;
 use outbox::Outbox;
@@ -50,6 +53,8 @@ pub struct PlanMessage {
     activity: Activity,
     /// Present if it has changed.
     labels: Option<LabelUpdate>,
+    /// By [`batch::Topic`].
+    heartbeats: [Option<Heartbeat>; 2],
 }
 
 /// What a node knows of the graph beyond its neighbours.
@@ -67,6 +72,7 @@ impl PlanMessage {
             _ if self.push > Amount::ZERO => "push",
             Some(_) => "label",
             None if self.request.is_some() => "request",
+            None if self.heartbeats != [None; 2] => "heartbeat",
             None => "level",
         }
     }
@@ -119,15 +125,24 @@ pub struct Planner {
     /// The sum of the planned payables.
     throughput: i128,
     lifted: Lifted,
-    /// The last round left excess or a target for the time after the node's lifts.
-    is_parked: bool,
+    /// When to look again at the excess or the target that the last round left because of the node's lifts.
+    parked_until: Option<Time>,
     residuals: BTreeSet<(Residual, LinkId)>,
     /// The largest activity, and that of the largest push, since the last round.
     heard_activity: Activity,
     received_activity: Activity,
 
-    /// The links with deferred debt, and when it enters the plan.
-    batch: Option<(Time, BTreeSet<LinkId>)>,
+    /// By [`batch::Topic`].
+    leases: [Lease; 2],
+    /// The links with debt that waits for the next batch.
+    deferred_links: BTreeSet<LinkId>,
+    /// The sum of that debt.
+    deferred: i128,
+    /// The last result of [`Planner::has_outdated_plan`].
+    is_outdated: bool,
+    /// The lost links for which lifts wait, and until when.
+    outages: BTreeMap<LinkId, Time>,
+
     changed_links: BTreeSet<LinkId>,
     outbox: Outbox,
     messages: VecDeque<(LinkId, PlanMessage)>,
@@ -152,12 +167,16 @@ impl Planner {
             requested_target: 0,
             excess: 0,
             throughput: 0,
+            deferred: 0,
+            is_outdated: false,
             lifted: Lifted::default(),
-            is_parked: false,
+            parked_until: None,
             residuals: BTreeSet::new(),
             heard_activity: Activity::default(),
             received_activity: Activity::default(),
-            batch: None,
+            leases: Default::default(),
+            deferred_links: BTreeSet::new(),
+            outages: BTreeMap::new(),
             changed_links: BTreeSet::new(),
             outbox: Outbox::default(),
             messages: VecDeque::new(),
@@ -173,6 +192,7 @@ impl Planner {
     /// Starts an epoch of `link` with an empty plan.
     pub fn handle_link_up(&mut self, now: Time, link: LinkId, debts: Debts, round_trip: Duration) {
         self.handle_link_down(link);
+        self.outages.remove(&link);
         if self.stage == Stage::Idle {
             self.stage = Stage::Starting { deadline: now + round::NEIGHBOUR_TIMEOUT };
         }
@@ -205,8 +225,9 @@ impl Planner {
     /// reservation, positive for its abort. Any other new payable waits for the next batch.
     pub fn handle_debts(&mut self, now: Time, link: LinkId, debts: Debts, plan_change: Option<(Role, Amount)>) {
         if let Some((Role::Debtor, change)) = plan_change.filter(|(_, change)| *change < Amount::ZERO) {
-            self.lifted.add(now, -change);
+            self.lifted.add(now, -change, self.pacer.get_lift_half_life());
         }
+        let old_deferred = self.get_edge(link).map_or(Amount::ZERO, |edge| edge.deferred);
         self.update_edge(link, |edge| {
             match plan_change {
                 Some((role, amount)) => edge.outflow += orient_amount(role, amount),
@@ -215,14 +236,13 @@ impl Planner {
             edge.deferred = edge.deferred.min(debts.payable).max(Amount::ZERO);
             edge.debts = debts;
         });
-        if self.get_edge(link).is_some_and(|edge| edge.deferred > Amount::ZERO) {
-            let batch_at = self.get_batch_time(now);
-            self.batch.get_or_insert((batch_at, BTreeSet::new())).1.insert(link);
+        if self.get_edge(link).is_some_and(|edge| edge.deferred > old_deferred) {
+            self.defer_link(now, link);
         }
     }
 
     /// Takes a neighbour's message, whose values may be arbitrary.
-    pub fn handle_message(&mut self, link: LinkId, message: PlanMessage) {
+    pub fn handle_message(&mut self, now: Time, link: LinkId, message: PlanMessage) {
         let push = message.push.clamp(Amount::ZERO, MAX_OUTFLOW);
         let peer_level = self.level.handle_peer_level(message.level, push > Amount::ZERO);
         let request = message.request.unwrap_or_default();
@@ -241,6 +261,9 @@ impl Planner {
         });
         if let Some(update) = message.labels {
             self.have_labels_changed |= self.level.merge_size_sketch(update.size_sketch);
+        }
+        for (topic, heartbeat) in batch::TOPICS.into_iter().zip(message.heartbeats) {
+            heartbeat.inspect(|&heartbeat| self.handle_heartbeat(now, link, topic, heartbeat));
         }
     }
 
@@ -267,7 +290,7 @@ impl Planner {
 
     /// Returns the unclaimed plan of an edge that has converged enough to be lifted.
     pub fn get_available(&self, link: LinkId, role: Role) -> Amount {
-        let edge = self.get_edge(link).filter(|_| self.pacer.get_convergence_time().is_none());
+        let edge = self.get_edge(link).filter(|_| self.is_liftable());
         edge.map_or(Amount::ZERO, |edge| {
             let debt = if role == Role::Debtor { edge.debts.payable } else { edge.debts.receivable };
             (orient_amount(role, edge.outflow).min(debt) - edge.claimed).max(Amount::ZERO)
@@ -281,18 +304,19 @@ impl Planner {
 
     /// Does the work that inputs and timers have made due.
     pub fn advance(&mut self, now: Time) {
-        let was_converged = self.pacer.get_convergence_time().is_none();
-        if let Some((_, links)) = self.batch.take_if(|(batch_at, _)| *batch_at <= now) {
-            links.into_iter().for_each(|link| self.update_edge(link, |edge| edge.deferred = Amount::ZERO));
-            self.received_activity.is_live |= self.received_activity == Activity::default();
-        }
+        let was_liftable = self.is_liftable();
+        self.advance_leases(now);
         if self.get_round_time().is_some_and(|round_at| round_at <= now) {
             self.run_round(now);
         }
         if self.may_converge() {
             self.pacer.advance(now);
         }
-        if was_converged != self.pacer.get_convergence_time().is_none() {
+        self.is_outdated = self.has_outdated_plan(now);
+        if was_liftable != self.is_liftable() {
+            if !was_liftable {
+                self.level.drop_target();
+            }
             let is_planned = |link: &LinkId| self.get_edge(*link).is_some_and(|edge| edge.outflow != Amount::ZERO);
             let planned_links: Vec<_> = self.list_links().filter(is_planned).collect();
             self.changed_links.extend(planned_links);
@@ -306,9 +330,8 @@ impl Planner {
 
     /// Returns when [`Planner::advance`] is due without further input.
     pub fn poll_timeout(&self) -> Option<Time> {
-        let batch_at = self.batch.as_ref().map(|(batch_at, _)| *batch_at);
         let converges_at = self.pacer.get_convergence_time().filter(|_| self.may_converge());
-        [self.get_round_time(), batch_at, converges_at].into_iter().flatten().min()
+        [self.get_round_time(), self.get_lease_timeout(), converges_at].into_iter().flatten().min()
     }
 
     fn may_converge(&self) -> bool {
@@ -341,6 +364,7 @@ impl Planner {
         self.awaited_label_count += usize::from(edge.awaits_labels);
         self.awaited_label_count -= usize::from(old.awaits_labels);
         self.excess += i128::from((old.outflow - edge.outflow).0);
+        self.deferred += i128::from((edge.deferred - old.deferred).0);
         self.throughput += i128::from(edge.outflow.0.max(0) - old.outflow.0.max(0));
         let [old_residual, residual] = [&old, edge].map(|edge| Some((edge.get_residual()?, link)));
         if residual != old_residual {

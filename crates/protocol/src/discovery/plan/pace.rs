@@ -23,19 +23,16 @@ const AGE_PER_QUIET_HOP: u32 = 4;
 const MAX_QUIET_HOP_COUNT: u32 = 64;
 /// A node that hears nothing gets no samples, and assumes that congestion decays with this time constant.
 const CONGESTION_TIME_CONSTANT: Duration = Duration::from_millis(300);
+const MIN_LIFT_HALF_LIFE: Duration = Duration::from_millis(300);
 /// A pause in activity that is longer ends a period of activity.
 const MAX_ACTIVITY_GAP: Duration = Duration::from_secs(32);
 /// The highest round trip or queueing delay that is taken into account.
 const MAX_DELAY: Duration = Duration::from_secs(1);
-/// A node that has been active for longer lifts in the next *lift window*, so that neither steady invoicing nor a
+/// A node that has been active for longer lifts in the next *lift window*, so that neither a flapping link nor a
 /// dishonest neighbour prevents lifts.
 const MAX_ACTIVE_DURATION: Duration = Duration::from_secs(180);
 const LIFT_WINDOW_PERIOD: Duration = Duration::from_secs(256);
 const LIFT_WINDOW_DURATION: Duration = Duration::from_secs(20);
-/// A lift window opens this long before a batch, when the previous batch has had the most time to converge.
-const LIFT_WINDOW_LEAD: Duration = Duration::from_secs(4);
-/// Invoicing is steady when it has lasted this long without a gap as long.
-const STEADY_INVOICING_TIME: Duration = Duration::from_secs(4);
 
 /// The timers of one planner.
 #[derive(Debug, Default)]
@@ -48,8 +45,7 @@ pub struct Pacer {
     active_since: Time,
     last_active_at: Time,
     converges_at: Option<Time>,
-    /// The first and the last time of the current run of new invoices.
-    invoicing: (Time, Time),
+    has_converged: bool,
     /// The last activity that was passed on as a warning, and when that must be repeated.
     warning: (Activity, Time),
 }
@@ -83,6 +79,11 @@ impl Pacer {
         idle_time + CONGESTION_TIME_CONSTANT.mul_f64(load_time.div_duration_f64(CONGESTION_TIME_CONSTANT).ln_1p())
     }
 
+    /// Returns the time after which a lift counts half as much as a new one.
+    pub fn get_lift_half_life(&self) -> Duration {
+        MIN_LIFT_HALF_LIFE + self.get_travel_time(QUIET_HOP_COUNT)
+    }
+
     pub fn get_next_round_time(&self) -> Time {
         self.next_round_at
     }
@@ -103,16 +104,6 @@ impl Pacer {
         }
     }
 
-    pub fn record_invoice(&mut self, now: Time) {
-        let (first_at, last_at) = self.invoicing;
-        self.invoicing = (if now - last_at < STEADY_INVOICING_TIME { first_at } else { now }, now);
-    }
-
-    pub fn is_invoicing_steady(&self, now: Time) -> bool {
-        let (first_at, last_at) = self.invoicing;
-        last_at - first_at >= STEADY_INVOICING_TIME && now - last_at < STEADY_INVOICING_TIME
-    }
-
     /// Postpones convergence after significant activity of `age`.
     pub fn record_activity(&mut self, now: Time, age: u16) {
         if self.converges_at.is_none() && now - self.last_active_at > MAX_ACTIVITY_GAP {
@@ -124,14 +115,14 @@ impl Pacer {
         self.converges_at = self.converges_at.max(Some(now + quiet_time));
     }
 
-    /// Postpones convergence by as long as the labels took to cross the graph, in which a warning from its far end
-    /// would arrive.
-    pub fn await_warning(&mut self, now: Time) {
-        self.converges_at = self.converges_at.max(Some(now + (now - self.active_since).min(MAX_ACTIVITY_GAP / 2)));
+    /// Postpones convergence until a warning could have gone twice around a loop of `hop_count` hops.
+    pub fn await_warning(&mut self, now: Time, hop_count: u8) {
+        self.converges_at = self.converges_at.max(Some(now + self.get_travel_time(2 * u32::from(hop_count))));
     }
 
     /// Postpones convergence until activity that starts at `time` would have been heard of.
-    pub fn hold_until(&mut self, time: Time) {
+    pub fn hold_until(&mut self, now: Time, time: Time) {
+        self.record_activity(now, 0);
         self.converges_at = self.converges_at.max(Some(time + self.get_travel_time(QUIET_HOP_COUNT)));
     }
 
@@ -149,25 +140,29 @@ impl Pacer {
         self.last_active_at - self.active_since > MAX_ACTIVE_DURATION
     }
 
+    /// Returns whether any plan has converged yet.
+    pub fn has_converged(&self) -> bool {
+        self.has_converged
+    }
+
     /// Returns when the plan will count as converged, or `None` if it does.
     pub fn get_convergence_time(&self) -> Option<Time> {
         let converges_at = self.converges_at?;
         if !self.is_overdue() {
             return Some(converges_at);
         }
-        let earliest = self.last_active_at + LIFT_WINDOW_LEAD - LIFT_WINDOW_DURATION;
-        Some(converges_at.min(get_next_multiple(earliest, LIFT_WINDOW_PERIOD) - LIFT_WINDOW_LEAD))
+        Some(converges_at.min(get_next_multiple(self.last_active_at - LIFT_WINDOW_DURATION, LIFT_WINDOW_PERIOD)))
     }
 
     pub fn advance(&mut self, now: Time) {
         if self.get_convergence_time().is_some_and(|converges_at| converges_at <= now) {
-            self.converges_at = None;
+            (self.converges_at, self.has_converged) = (None, true);
         }
     }
 }
 
 /// Returns the first multiple of `period` after `now`. All nodes find the same moments without a message.
-pub fn get_next_multiple(now: Time, period: Duration) -> Time {
+fn get_next_multiple(now: Time, period: Duration) -> Time {
     let period = period.as_micros() as i64;
     now.shift(period - now.0.rem_euclid(period))
 }

@@ -60,9 +60,14 @@ impl Pruner {
 
     /// Returns whether the loop through this node and the owner of its labels is longer than in a random graph.
     pub fn is_deep(&self) -> bool {
+        self.get_loop_length() >= MIN_DEEP_HOP_COUNT
+    }
+
+    /// Returns the hops from the owner of this node's labels and back to it.
+    pub fn get_loop_length(&self) -> u8 {
         let exact_stage = self.labels.0.iter().position(|[first, second]| first == second);
         let [first, second] = self.distances[exact_stage.unwrap_or(STAGE_COUNT - 1)];
-        first.saturating_add(second) >= MIN_DEEP_HOP_COUNT
+        first.saturating_add(second)
     }
 
     /// Takes the labels of the peer on an edge in `role`, and returns whether this node's labels changed.

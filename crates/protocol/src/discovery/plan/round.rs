@@ -5,6 +5,7 @@ use std::time::Duration;
 use rand::RngExt;
 
 use super::activity::Activity;
+use super::batch::Topic;
 use super::prune::Pruner;
 use super::{LabelUpdate, PlanMessage, Planner, Stage};
 use crate::discovery::Role;
@@ -30,7 +31,7 @@ impl Planner {
             Stage::Starting { deadline } if self.edge_count < self.link_count => Some(deadline),
             _ if self.has_input || !self.outbox.is_empty() => Some(next_round_at),
             Stage::Pruning { changed_at } => Some(self.get_stable_time(changed_at).max(next_round_at)),
-            _ => self.is_parked.then(|| self.lifted.get_end_time().max(next_round_at)),
+            _ => self.parked_until.map(|parked_until| parked_until.max(next_round_at)),
         }
     }
 
@@ -44,7 +45,8 @@ impl Planner {
     pub(super) fn run_round(&mut self, now: Time) {
         self.update_stage(now);
         let heard = std::mem::take(&mut self.heard_activity);
-        let may_park = self.lifted.should_park(now, self.excess, self.throughput);
+        let parking_limit = self.lifted.get_parking_limit(now, self.throughput);
+        let may_park = parking_limit > 0 && self.excess <= parking_limit && !heard.exceeds(parking_limit);
         let pushed = self.discharge(may_park);
         // In a large graph of short loops, plain announcements are cheaper for the bulk of the starting debts.
         let needs_target =
@@ -55,11 +57,15 @@ impl Planner {
         if !may_park {
             self.pursue_target(pushed.exceeds(0));
         }
-        self.is_parked = may_park && (self.excess > 0 || self.level.get_target() > self.level.get_value());
+        let is_parked = may_park && (self.excess > 0 || self.level.get_target() > self.level.get_value());
+        self.parked_until = is_parked.then(|| now + self.lifted.get_half_life());
 
         let activity = heard.max(pushed);
         self.judge_convergence(now, activity);
-        self.send_messages(now, activity.decay(self.level.is_fine()));
+        if self.level.is_fine() && pushed.exceeds(0) {
+            self.renew_lease(now, Topic::Planning);
+        }
+        self.send_messages(now, activity.decay());
         self.has_input = false;
     }
 
@@ -79,8 +85,8 @@ impl Planner {
         if now >= self.get_stable_time(changed_at) {
             self.stage = Stage::Planning;
             self.list_links().for_each(|link| self.update_edge(link, |_| {}));
-            if self.is_deep() {
-                self.pacer.await_warning(now);
+            if let Some(pruner) = self.pruner.as_ref().filter(|pruner| pruner.is_deep()) {
+                self.pacer.await_warning(now, pruner.get_loop_length());
             }
         }
     }
@@ -96,6 +102,9 @@ impl Planner {
 
     /// Pushes every residual that the level forces. Unless `may_park`, it then pushes the excess at the lowest level.
     fn discharge(&mut self, may_park: bool) -> Activity {
+        if let Some((highest, _)) = self.residuals.last().filter(|_| self.excess > 0 && !may_park) {
+            self.level.skip_climb(highest.level);
+        }
         let mut total = Amount::ZERO;
         while let Some(&(residual, link)) = self.residuals.first() {
             let push_level = residual.level + self.level.get_step();
@@ -147,17 +156,23 @@ impl Planner {
             distances: pruner.get_distances(),
             size_sketch: self.level.get_size_sketch(),
         });
+        let heartbeats = self.leases.each_ref().map(|lease| lease.get_heartbeat(now, self.level.is_fine()));
         let mut message_count = 0;
         while message_count < MAX_MESSAGES_PER_ROUND
             && let Some(link) = self.outbox.pop_link()
         {
             let Some(edge) = &mut self.edges[link.get_index()] else { continue };
-            if edge.needs_message(&self.level) {
+            let needs_heartbeat = std::mem::take(&mut edge.needs_heartbeat);
+            let heartbeats = std::array::from_fn(|topic| heartbeats[topic].filter(|_| needs_heartbeat[topic]));
+            let needs_update = edge.needs_update(&self.level);
+            if needs_update || heartbeats != [None; 2] {
+                // Heartbeats would carry the activity far from the excess that it stands for.
+                let activity = if needs_update { activity } else { Activity::default() };
                 let push = std::mem::take(&mut edge.unsent_push);
                 let request = std::mem::take(&mut edge.has_news).then_some(edge.request);
                 let labels = labels.filter(|_| !edge.has_sent_labels);
                 (edge.sent_level, edge.has_sent_labels) = (level, true);
-                self.messages.push_back((link, PlanMessage { push, level, request, activity, labels }));
+                self.messages.push_back((link, PlanMessage { push, level, request, activity, labels, heartbeats }));
                 message_count += 1;
             }
         }

@@ -61,7 +61,7 @@ impl Network {
     fn advance_to(&mut self, time: Time) {
         self.now = self.now.max(time);
         while let Some((_, sender, receiver, message)) = self.in_flight.pop_front_if(|message| message.0 <= self.now) {
-            self.planners[receiver as usize].handle_message(LinkId(sender), message);
+            self.planners[receiver as usize].handle_message(self.now, LinkId(sender), message);
         }
         for (sender, planner) in (0..).zip(&mut self.planners) {
             planner.advance(self.now);
@@ -184,15 +184,15 @@ fn idle_group_joins_a_much_higher_one_without_climbing_to_it() {
 #[test]
 fn endless_activity_delays_lifts_only_until_a_lift_window() {
     let mut network = Network::new([build_path(&[0, 1, 2, 0], 100), vec![(3, 0, 0)]].concat());
-    let mut activity = Activity::default().with_amount(Amount::MAX);
-    activity.is_live = true;
-    let first_open_second = (0..600).find(|_| {
-        let message = PlanMessage { push: Amount::ZERO, level: 0, request: None, activity, labels: None };
-        network.planners[0].handle_message(LinkId(3), message);
-        network.run_for(Duration::from_secs(1));
+    let activity = Activity::default().with_amount(Amount::MAX);
+    let first_open_tenth = (0..6000).find(|_| {
+        let message =
+            PlanMessage { push: Amount::ZERO, level: 0, request: None, activity, labels: None, heartbeats: [None; 2] };
+        network.planners[0].handle_message(network.now, LinkId(3), message);
+        network.run_for(Duration::from_millis(100));
         network.sum_available() == 300
     });
-    assert!(first_open_second.is_some_and(|second| (180..440).contains(&second)), "{first_open_second:?}");
+    assert!(first_open_tenth.is_some_and(|tenth| (1800..4400).contains(&tenth)), "{first_open_tenth:?}");
 }
 
 #[test]
@@ -206,17 +206,18 @@ fn hub_spreads_its_messages_over_several_rounds() {
 proptest! {
     #[test]
     fn arbitrary_values_cause_no_panic_and_no_lasting_traffic(
-        lies in prop::collection::vec(any::<(i64, i64, Option<i64>, u16, bool, [u8; 17])>(), 1..5),
+        lies in prop::collection::vec(any::<(i64, i64, Option<i64>, u16, bool, [u8; 17], (u64, u64, u8))>(), 1..5),
     ) {
         let mut network = Network::new([build_path(&[0, 1, 2, 0], 100), build_path(&[2, 3, 0], 50)].concat());
         network.converge();
-        for (push, level, request, age, is_live, label_bytes) in lies {
+        for (push, level, request, age, is_live, label_bytes, heartbeat) in lies {
             let mut activity = Activity::default().with_amount(Amount(push));
             (activity.age, activity.is_live) = (age, is_live);
             // Each byte below 128 is one complete integer.
             let labels = Some(crate::wire::decode(&label_bytes.map(|byte| byte & 0x7f)).unwrap());
-            let message = PlanMessage { push: Amount(push), level, request, activity, labels };
-            network.planners[0].handle_message(LinkId(3), message);
+            let heartbeats = [Some(crate::wire::decode(&crate::wire::encode(&heartbeat)).unwrap()); 2];
+            let message = PlanMessage { push: Amount(push), level, request, activity, labels, heartbeats };
+            network.planners[0].handle_message(network.now, LinkId(3), message);
             network.run_for(Duration::from_millis(100));
         }
         // A new epoch ends the disagreement about the plan that the false pushes have caused.

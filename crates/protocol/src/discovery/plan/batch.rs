@@ -1,0 +1,143 @@
+//! When new debt enters the plan, and how the lifts of a small network wait for all of its nodes.
+//!
+//! A plan for many invoices costs little more than a plan for one, and finds longer loops. So new debt is deferred
+//! until invoicing pauses in the whole network, which each node learns from a [`Lease`](super::lease::Lease).
+
+use std::cmp::Ordering;
+use std::time::Duration;
+
+use rand::seq::IteratorRandom;
+
+use super::Planner;
+use super::lease::Heartbeat;
+use crate::{Amount, LinkId, Time};
+
+/// A node sends heartbeats on this many random links, and on those that its neighbours have chosen. Two connect
+/// almost every graph.
+const CHOSEN_LINK_COUNT: usize = 2;
+/// While invoicing does not pause, a batch starts when no node has been busy for this many heartbeats.
+const IDLE_HEARTBEATS_PER_BATCH: u64 = 12;
+/// It also starts after this many in any case, so that a node that is always busy cannot stop the others.
+const MAX_HEARTBEATS_PER_BATCH: u64 = 64;
+/// The hops for which a batch waits for a late heartbeat.
+const GRACE_HOP_COUNT: u32 = 8;
+/// The longest time for which lifts wait for a lost link.
+const MAX_OUTAGE_WAIT: Duration = Duration::from_secs(120);
+
+/// What a lease stands for.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Topic {
+    /// Some firm is invoicing, so new debt is deferred.
+    Invoicing,
+    /// Some node of a small network is still planning or has lost a link, so lifts wait.
+    Planning,
+}
+
+pub const TOPICS: [Topic; 2] = [Topic::Invoicing, Topic::Planning];
+
+impl Planner {
+    /// Takes the news that the connection of `link` is lost, before [`Planner::handle_link_down`]. In a small network
+    /// the best plan without one firm can be far from the best with it, so lifts wait for its return.
+    pub fn handle_outage(&mut self, now: Time, link: LinkId) {
+        let may_be_on_cycle = self.get_edge(link).is_some_and(|edge| !edge.is_pruned && edge.get_role().is_some());
+        if may_be_on_cycle && self.level.is_fine() {
+            self.outages.insert(link, now + MAX_OUTAGE_WAIT);
+        }
+    }
+
+    /// Notes that `link` has new debt, which waits for the next batch.
+    pub(super) fn defer_link(&mut self, now: Time, link: LinkId) {
+        self.deferred_links.insert(link);
+        if self.get_edge(link).is_some_and(|edge| !edge.is_pruned) {
+            self.renew_lease(now, Topic::Invoicing);
+        }
+    }
+
+    /// Takes a heartbeat that arrived on `link`.
+    pub(super) fn handle_heartbeat(&mut self, now: Time, link: LinkId, topic: Topic, heartbeat: Heartbeat) {
+        let order = self.leases[topic as usize].handle_heartbeat(now, heartbeat);
+        if order == Ordering::Greater {
+            self.handle_renewal(now, topic);
+        }
+        self.update_edge(link, |edge| {
+            // A neighbour that is new to the run gets its number.
+            edge.needs_heartbeat[topic as usize] = order == Ordering::Less && !edge.has_heard_heartbeat;
+            edge.has_heard_heartbeat = true;
+        });
+    }
+
+    /// Starts the next heartbeat of `topic` if it is due.
+    pub(super) fn renew_lease(&mut self, now: Time, topic: Topic) {
+        if self.leases[topic as usize].renew(now) {
+            self.handle_renewal(now, topic);
+        }
+    }
+
+    /// Returns when [`Planner::advance_leases`] is due.
+    pub(super) fn get_lease_timeout(&self) -> Option<Time> {
+        let renews_at = (!self.outages.is_empty()).then(|| self.leases[Topic::Planning as usize].get_renewal_time());
+        self.get_batch_time().into_iter().chain(renews_at).min()
+    }
+
+    /// Starts a batch if invoicing has paused, and keeps lifts waiting for this node's lost links.
+    pub(super) fn advance_leases(&mut self, now: Time) {
+        if self.get_batch_time().is_some_and(|batch_at| batch_at <= now) {
+            self.start_batch(now);
+        }
+        self.outages.retain(|_, deadline| now < *deadline);
+        if !self.outages.is_empty() {
+            self.renew_lease(now, Topic::Planning);
+        }
+    }
+
+    fn get_batch_time(&self) -> Option<Time> {
+        let expires_at = self.leases[Topic::Invoicing as usize].get_expiry_time();
+        (!self.deferred_links.is_empty()).then(|| expires_at + self.pacer.get_travel_time(GRACE_HOP_COUNT))
+    }
+
+    fn start_batch(&mut self, now: Time) {
+        if self.is_outdated {
+            self.pacer.record_activity(now, 0);
+        }
+        for link in std::mem::take(&mut self.deferred_links) {
+            self.update_edge(link, |edge| edge.deferred = Amount::ZERO);
+            self.received_activity.is_live = self.pacer.has_converged();
+        }
+    }
+
+    /// Acts on a new heartbeat, and queues it for the neighbours.
+    fn handle_renewal(&mut self, now: Time, topic: Topic) {
+        match topic {
+            Topic::Invoicing => self.handle_invoicing(now),
+            Topic::Planning if self.level.is_fine() => {
+                self.pacer.hold_until(now, self.leases[topic as usize].get_expiry_time());
+            }
+            Topic::Planning => return,
+        }
+        let chosen_count = self.edges.iter().flatten().filter(|edge| edge.is_chosen).count();
+        let candidates = self.edges.iter_mut().flatten().filter(|edge| !edge.is_chosen);
+        for edge in candidates.sample(&mut self.random, CHOSEN_LINK_COUNT - chosen_count) {
+            edge.is_chosen = true;
+        }
+        for link in self.list_links() {
+            if let Some(edge) = &mut self.edges[link.get_index()] {
+                edge.needs_heartbeat[topic as usize] = edge.is_chosen || edge.has_heard_heartbeat;
+                self.queue_message(link);
+            }
+        }
+    }
+
+    /// Starts a batch although invoicing goes on, or puts it off while this node is busy with more than it has deferred.
+    fn handle_invoicing(&mut self, now: Time) {
+        let lease = &mut self.leases[Topic::Invoicing as usize];
+        let idle_count = lease.get_idle_count();
+        let unconverged_plan = if self.pacer.get_convergence_time().is_some() { self.throughput } else { 0 };
+        if lease.get_number(now).is_multiple_of(MAX_HEARTBEATS_PER_BATCH)
+            || (idle_count > 0 && idle_count.is_multiple_of(IDLE_HEARTBEATS_PER_BATCH))
+        {
+            self.start_batch(now);
+        } else if self.lifted.get_amount(now).max(unconverged_plan) > self.deferred {
+            lease.mark_busy();
+        }
+    }
+}
