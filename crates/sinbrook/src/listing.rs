@@ -7,6 +7,9 @@ use serde_json::Value;
 
 use crate::connection::ConnectionArguments;
 
+/// A longer cell is printed in full, but does not widen its column.
+const MAX_COLUMN_WIDTH: usize = 80;
+
 /// The arguments of every command that prints one page of a list.
 #[derive(clap::Args, Serialize)]
 pub struct ListArguments {
@@ -67,7 +70,8 @@ pub fn print_table(items: &[Value], columns: &[&str]) -> io::Result<()> {
         columns.iter().map(|column| item.pointer(&format!("/{column}")).map(format_cell).unwrap_or_default()).collect()
     };
     let rows: Vec<_> = std::iter::once(headings).chain(items.iter().map(format_row)).collect();
-    let get_width = |index: usize| rows.iter().map(|row| row[index].chars().count()).max().unwrap_or(0);
+    let get_width =
+        |index: usize| rows.iter().map(|row| row[index].chars().count()).max().unwrap_or(0).min(MAX_COLUMN_WIDTH);
     let widths: Vec<_> = (0..columns.len()).map(get_width).collect();
     for row in &rows {
         let line: String = row.iter().zip(&widths).map(|(cell, width)| format!("{cell:width$}  ")).collect();

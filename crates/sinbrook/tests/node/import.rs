@@ -32,6 +32,15 @@ fn reads_a_file_without_a_node() {
 }
 
 #[test]
+fn prints_a_very_long_cell_without_widening_the_other_rows() {
+    let (file, name) = (tempfile::NamedTempFile::new().unwrap(), "x".repeat(70_000));
+    std::fs::write(&file, format!("counterparty,number,amount\n{name},1,5\nMill,2,5\n")).unwrap();
+    let output = build_command(&["import", "--dry-run"]).arg(file.path()).output().unwrap();
+    let text = String::from_utf8(output.stdout).unwrap();
+    assert!(output.status.success() && text.contains(&name) && text.len() < 71_000);
+}
+
+#[test]
 fn previews_posts_and_repeats_a_file() {
     let [bakery, mill] = ["Bakery", "Mill"].map(TestNode::launch);
     let trustline = connect(&bakery, &mill);
