@@ -109,14 +109,5 @@ average near 1,000, it saved 5,400 to 8,100, with 44 MB of private memory throug
 per invoice there and the engine thread 105 µs, since nearly every invoice of a batch then has its own signature,
 verification and frames. The duplicate check was 7% of the hub's CPU time over 290 trustlines.
 
-## Durability, checked in the source of SQLite 3.55.0
-- `libsqlite3-sys` does not define `HAVE_FDATASYNC`, so SQLite calls `fsync`. Only the variable `LIBSQLITE3_FLAGS` changes
-  that, which a package cannot set for `cargo install`. So the store uses `synchronous=NORMAL` and calls `fdatasync` on
-  the WAL after each commit. In `walFrames`, `FULL` adds that one sync and nothing else (its padding is off under the
-  default "powersafe overwrite"). `NORMAL` still syncs a restarted WAL's header, and `walCheckpoint` syncs both files.
-- Unlike `FULL`, this makes a commit visible just before it is durable. The core's archive allows that. A `Reader` syncs
-  the WAL and the log itself before it returns a trustline record that is new to it.
-- `walIndexRecover` accepts every frame with a valid checksum, also one that a killed process never synced. That holds
-  under `FULL` too, so the store syncs at start. It stops at the first invalid frame, so trailing zeros are harmless.
-- A clean close deletes the WAL by default. A copy taken then, put back beside the WAL of a later crash, would be
-  corrupt. The store keeps the WAL, so every copy of `ledger.sqlite*` replaces every file.
+## Durability
+[Assumptions](assumptions.md) checks the replaced sync and the kept WAL against the source of SQLite.

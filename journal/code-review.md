@@ -1,0 +1,77 @@
+# Code review
+
+## Problem
+
+The simulator tests the core against faults, and against the lies that its author thought of. It cannot see the process
+around the core, nor a promise that no test states. So a model that had written none of the code read all of the product
+code, first for anything that loses money or data, gives a wrong answer, panics, grows without bound or leaks, and then
+for structure. [Assumptions](assumptions.md) has the part on SQLite and rustls.
+
+## Faults found and fixed
+
+Each has a regression test, unless it says otherwise.
+
+| Fault | Effect | Fix |
+|---|---|---|
+| The follower bounded booking times only from above | A supplier that was the sequencer could start the log in 1970, book each invoice on a new day with a new approval limit, and have lifts pay invented debt without bound | No lift pays a reservation that is booked a day in the past |
+| A hold ignored open reservations (found by the [independent check](independent-check.md)) | A payment was announced, the lift committed, and the customer paid twice | The hold waits, and an announcement beyond the unheld debt is refused |
+| `raise_limit` took its figure from the refusal | The peer chose this firm's accepted limit | It comes from the node's own log |
+| Closing the store after a failed sync applied the lift log again | Older trustline records replaced newer ones | No write after a failure |
+| The sequencer stored any longer head that the follower signed | The follower could replace the only proof of its consent with a signature of a log that does not exist | Only a head of the confirmed log is stored |
+| The follower did not enforce the window | A sequencer could fill a hub's memory faster than its disk took entries | More than 1,024 unsynced entries are a violation |
+| A rejection's text was stored as it came | Megabytes in the ledger, and control characters on the terminal | At most 2 KiB, without control characters |
+| The books were created with mode 0644 | Other users of the host could read every invoice, if the data directory existed before `init` | Mode 0600, from one module for all private files |
+| A conflict with the outbox was final before catching up (independent check) | The repeat of a saved invoice got 409 | 503 until the trustline has caught up |
+| The limit of unsent output was below one window of the largest entries | Every connection would end in the same way. Calculated, and not tested | 32 MiB |
+| The harness read a wiped node's balances for its live estimate | An optimum of zero ended the run, which reported P5 as broken. An existing test failed in 2 of 5 runs, and in 0 of 18 afterwards | It waits for that node |
+| A table cell of over 65,535 characters | `sinbrook import` panicked, because Rust limits a format width | Columns are at most 80 wide |
+
+### Booking times: options
+
+| Option | Why not |
+|---|---|
+| The follower refuses every old entry | A tail that is sent again after an outage is old, and so is the whole log for an empty disk |
+| It refuses old entries only while it is synced | The sequencer disconnects, and delivers them while the follower catches up |
+| The sequencer books no earlier than the follower's clock | One wrong clock would move the log into the future for good |
+| **Old reservations are aborted** | Chosen. Booking times never decrease, so one fresh reservation ends the supply of past days |
+
+Aborting alone would make two honest nodes with a wrong clock retry for ever, so the follower also switches clearing off
+on that connection. A sequencer still gains the approval limits of the days since the last reservation, once and within the
+accepted limit.
+
+### Holds: options
+
+The first plan refused an announcement only if a lift had committed since its submission, so that a deliberate overpayment
+could still be announced. That needs state for each document, which a restart loses, and it misses the lift that commits while the
+form is open. The chosen rule has no state, and an overpayment is confirmed by the payee instead. The rule is not in
+`TrustlineState::apply`, because that function replays released logs, which may have such holds.
+
+The first test of "no new lift passes a waiting hold" still passed with the rule removed: it compared the balance, which
+a reservation does not change. It now counts reservations.
+
+## Checked without a finding
+
+- 36,000 random API requests to three connected nodes of a build with overflow checks: documents of every kind at the
+  extremes of amounts and dates, mutated import files, and extreme parameters for every list. None gave status 500 or a
+  panic. Afterwards each counterparty statement verified, and closed at the balance.
+- Write pacing changes when a transaction starts, and not what waits for it. Verdicts are still synced before they are
+  signalled, and a ping, an abort, a document or an API read starts the transaction at once.
+
+## Structure
+
+- Written once now: the `search` parameter (two versions, of which one trimmed its text), iteration over links (seven
+  copies), the creation of private files (seven) and the names of a trustline's sides (three).
+- `config.rs` also held the random number generator and the file helpers, and depended on the engine through the list of peers.
+  Each is now a module.
+
+## Declined
+
+| Finding | Why it stays |
+|---|---|
+| A 4 MiB frame of minimal entries takes, by estimate, over 100 MB while it is decoded | Only a neighbour can send it, and is then disconnected. Bounding each list would not even halve it |
+| A neighbour can grow the shared log with entries that move no money | The signed log shows it. A quota would also limit honest bursts |
+| The tests with real processes expect `saved`, which a node answers only within 2 s | It normally takes milliseconds. The alternative is a setting that exists only for tests |
+| The API repeats the core's `Statistics`, and the checker repeats the arithmetic and the deadlines | The first keeps OpenAPI out of the core. The second is the point of the checker |
+| Two HTTP clients | The command line blocks and streams, while the harness drives thousands of nodes from one thread |
+| The ledger and the books each pack a link and a sequence number into a row id | The ledger's format is released, while the books may change with any release |
+| An announcement names an invoice that a set-off has paid, but other debt covers its amount | The payment then pays the oldest due invoices, so nothing is paid twice |
