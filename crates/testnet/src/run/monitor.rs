@@ -19,6 +19,8 @@ use crate::report::{NodeCounters, SilenceReport};
 
 /// At 200 polls a second for each core, the harness took over 11% of a slow host's CPU.
 const POLLS_PER_CORE_SECOND: f64 = 40.0;
+/// A status reads every trustline, so a node with this many costs as much as two small ones.
+const TRUSTLINES_PER_POLL: usize = 100;
 const MIN_POLL_SECONDS: f64 = 0.25;
 const MAX_POLL_SECONDS: f64 = 5.0;
 const RATE_WINDOW: Duration = Duration::from_millis(900);
@@ -99,7 +101,8 @@ impl<'a> Monitor<'a> {
         };
         let states = network.for_each_node(create_state).await?.into_iter().collect();
         let poll_rate = POLLS_PER_CORE_SECOND * std::thread::available_parallelism()?.get() as f64;
-        let poll_seconds = (network.nodes.len() as f64 / poll_rate).clamp(MIN_POLL_SECONDS, MAX_POLL_SECONDS);
+        let poll_cost: usize = network.nodes.iter().map(|node| 1 + node.trustlines.len() / TRUSTLINES_PER_POLL).sum();
+        let poll_seconds = (poll_cost as f64 / poll_rate).clamp(MIN_POLL_SECONDS, MAX_POLL_SECONDS);
         Ok(Self { network, states, earlier_message_count, period: Duration::from_secs_f64(poll_seconds) })
     }
 
