@@ -32,9 +32,33 @@ sinbrook testnet run workload --directory network --report report.json --timeout
 | long-loops | 451 | 100.00% | 99.38% | 51.4 | 137 / 599 | 8,145 (18.1) | 2,179 | not reached |
 | deep | 858 | 100.00% | 99.21% | 0.2 | 8 / 586 | 18 (4.1) | 0 | 0.2 |
 | deep-backward | 107 | 100.00% | 100.00% | 14.1 | 36 / 699 | 1,669 (39.2) | 0 | 32.9 |
+
 P1 to P4 held in all 14 runs, and no invoice was refused. An ordinary node had at most 3.9 MB of private memory. Each
 network that fell silent then sent no message and used no CPU time in the 2 s observed.
 
 Two runs missed their target when they were cut off after 120 s: the `long-loops` backlog (99%) and the live `regions`
 run (95%). In both, most lifts aborted. This version collapses when the CPU is short. Neither run was repeated. An earlier
 live `regions` run is left out, because its data directories were deleted by mistake while it ran.
+
+## 1,000 processes on a quiet machine
+
+One run each on an otherwise idle 8-core VM, one VM for each shape. The backlog runs use `--seed 21
+--backlog-per-firm 10`, and the live runs `--seed 22 --live-rate 40 --live-seconds 30`. Commit 678c5f5 ran the same
+backlogs for comparison. Its launcher also turns off address space randomization and raises the priority of hubs and of
+the harness, and its times come from the logs. The baseline has none of that, so part of the gain is the harness's.
+
+| Shape | Baseline: to 90% / 99% (s) | 678c5f5 | Baseline, live: to 90% (s) |
+|---|---|---|---|
+| uniform | 16.2 / 28.0 | 8.9 / 15.6 | 23 |
+| hubs | 11.2 / 18.4 | 7.1 / 10.8 | 14 |
+| tiers | 11.8 / 22.7 | 9.4 / 28.9 | 12.8 |
+| regions | 12.6 / 23.9 | 7.2 / 15.4 | 14.8 |
+| bridges | 12.0 / 22.4 | 5.7 / 18.4 | 15 |
+| long-loops | 27.6 / 54.4 | 13.1 / 25.6 | 33; the run ended at 93% |
+| deep | 5.6 / 6.1 | 3.3 / 4.9 | 0.2 |
+| deep-backward | 20.7 / 30.2 | 12.5 / not reached (98.9%) | 16 |
+
+## 4,000 processes on ten two-core machines
+
+With a 20 ms round trip, the baseline collapsed: 0.2% of the optimum after 120 s, with 127 lifts committed and 14,715
+aborted. That is the load per machine of 40,000 firms on 100 machines, so the baseline was not run at that size.
