@@ -1,0 +1,90 @@
+# Clearing on many machines
+
+## Problem
+
+The goal is 40,000 processes on 100 two-core machines, with a 20 ms round trip between any two: 90% of the optimum in
+30 s. All runs here used rented micro-VMs whose traffic passes through a tunnel process on the same two cores. Their
+processors differ by up to a factor of 2. Each figure is one run. [docs/performance.md](../docs/performance.md) has the
+current figures.
+
+## Where the CPU goes
+
+A saturated machine with 400 nodes, during the search of a `hubs` backlog, in percent of both cores:
+
+| Consumer | Share |
+|---|---|
+| The tunnel process | 23 to 26 |
+| Time stolen by the hypervisor | 13 to 22 |
+| The VM's own services | 20 to 30 |
+| Kernel workers and soft interrupts | 15 to 20 |
+| The nodes | 18 (7,290 CPU seconds in 203 s on 200 cores) |
+
+Such a machine sends 3,200 to 3,800 messages a second during a search and up to 4,800 during planning, nearly each in its
+own frame, and each frame causes about 0.7 bare TCP acknowledgements. With ten machines it was 5,000 to 7,000 frames: a
+tenth of the traffic stays on the machine, and the tunnel has fewer peers. Commits hardly count, at 200 to 900 a second.
+So the network of 100 machines carries 1.1 to 1.6 messages per trustline and second, and **the time to 90% is the
+message count divided by that rate**. Thirty seconds allow under 50 messages per trustline.
+
+The first guess was that the harness's polls mattered. They take 2 to 3% of a machine.
+
+## Placing the firms
+
+Firms were first dealt out to the machines in turn. The machine of the 10,000-link hub then had 16,000 trustline ends
+against 6,000 on the others, and 500 runnable threads. Its priority of nice -14 is worth only 23 ordinary nodes, so the
+hub got under 3% of a core, and every loop through it waited. The launcher now balances trustline ends, which gives that
+hub a machine to itself. The same workload (`hubs`, seed 31):
+
+| Placement | Connect (s) | Score at 62 s | At 103 s | At 149 s | To 90% |
+|---|---|---|---|---|---|
+| In turn | 80 | 41% | 58% | 67% | stopped |
+| Balanced | 38 | 57% | 76% | 86% | 182 s |
+
+The balanced run started its lifts later, at 28 s against 16 s. About 900 of the hub's links had reconnected by then,
+and each reconnection restarts the plan of that link. The likely cause is the burst at the switch to clearing, which
+queues in the hub's tunnel for longer than a ping may take.
+
+## What 40,000 firms showed that 4,000 did not
+
+**Shedding destroys searches.** Of the 196 messages per trustline until 90%, 126 were probes and 18 were answers to
+shed probes: 390 probes for each lift. Every machine sheds by its own delay, so a tree that is six hops deep loses 14% at
+each hop, and two such trees rarely meet. The simulator reproduces the real machines with `--firms-per-host 400
+--frame-ms 0.22 --sync-ms 1`, so the sweep ran there (`uniform`, 40,000 firms):
+
+| Change (score at 110 s) | Score | Seconds to 70% |
+|---|---|---|
+| None (the score at 120 s) | 67% | not reached |
+| Peak delay capped at 60 ms rather than 28; or an eighth of the search rate; or claims down to 30% of the floor (120 s) | 64 to 68% | not reached |
+| Shed from 100 ms of queueing rather than 25 | 81% | 85 |
+| The same from 200 ms, peak capped at 60 ms (100 s) | 75%, with 3,400 aborts | 92 |
+| 100 ms, and a search rate divided by the budget | 81% | 87 |
+| The same with an eighth of the rate, and a budget margin of 5 rather than 3.5 | 86% | 78 |
+| The same with a margin of 7 | 87% | 75 |
+| The same, shedding from 50 ms | 80% | 77 |
+| The same, shedding from 25 ms | 70% | not reached |
+
+I expected a lower search rate to relieve the machines. It did not: the threshold falls until the rate is back, and the
+machines stay saturated in every row. A margin of 7 with that lower rate, shedding from 50 ms, made three shapes of 4,000
+firms about 20% slower, because a large budget there returns more matches than an origin can claim. Longer branches, a
+shorter half-life and wider fan-out at hubs gained nothing. Shedding from 100 ms changed nothing at 4,000 firms.
+
+**Live invoices kept the plan from converging.** With 150 invoices a second from the switch to clearing, `uniform` stood
+at 0.00% after 103 s, with two lifts. The machines were saturated with 144 `level` and `request` messages per trustline,
+and the invoice p99 was 1.3 s. With invoices deferred under a lease (commit d58ad2e, shedding from 100 ms), `hubs` went from 0
+to 71% between 40 and 88 s. Then a second plan began although invoices still flowed, and stopped all lifts until the
+run was ended at 130 s. [planning.md](planning.md) has the design.
+
+## Faults on ten machines
+
+2,000 firms of the `hubs` shape, 20 ms round trip.
+
+| Commit | Faults | Result |
+|---|---|---|
+| About 560bc47 | 75 invoices a second; a power loss, a machine paused for 30 s, a partition into halves for 30 s | P1 to P5 held. 8,250 of 8,250 invoices saved, no split, live score 96.96%, 90% after 94.6 s, p99 1,224 ms |
+| 0214c8c | One machine paused and another cut off, both for 240 s, 13 s into a backlog | **P3 broken.** 56 splits, all shown by their nodes, but one at a reachable firm |
+| 4558b53 | The same, 12 s into the backlog | P1 to P5 held. 2 splits, both at unreachable firms and shown by their nodes |
+
+That firm sat between a cut-off and a paused neighbour. It aborted after its deadline, and the paused neighbour's late
+commit prevailed. By the rules that is only possible if the firm took itself for paused too, for which one timer that was
+208 ms late sufficed, at any time in about 100 s. The pings of the overdue lifts, 73 per trustline, made such a delay
+likely. The simulator had not found this, because it took two long outages and a short one on one loop. Now a short gap counts only if it can have caused
+the disagreement, and the pings to witnesses stop at the deadline.
