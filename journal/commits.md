@@ -70,7 +70,10 @@ Simulated, with 2.3 syncs a second for each firm on one disk. The rows do not sh
 | Longest pause 0.5 → 0.7 s | 2 s later, p99 163 → 140 ms | no |
 | `settle` entries wait for two or four pauses | within noise | no |
 | A node with one lift does not pause | no change under load | yes: on an idle disk with jitter, a lone lift had taken 4 s instead of 0.5 s |
-INLINE
+
+Committing on a storage thread whenever the last commit took over 2 ms, so that probes never wait for a slow disk, gained
+nothing on real processes: 15.6 and 14.7 s against 14.2 and 13.4 s on the engine thread. The commit "Pace the transactions of
+lifts on a busy disk" has it.
 
 Wrong guesses: that shorter writes or `O_DIRECT` would decide it; and that the 1,500 aborts of a cut-off run showed a fault.
 They came from switching clearing off at the timeout.

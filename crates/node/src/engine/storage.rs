@@ -1,14 +1,13 @@
 //! Runs commits, on the engine thread or on a storage thread.
 //!
 //! A hand-off costs two more context switches than a commit on the engine thread, and lets the engine work meanwhile.
-//! That pays only for a node with many links, a large batch or a slow disk.
+//! That pays only for a node with many links or a large batch, so most nodes never start the thread.
 //! `journal/runtime.md` has the measurements.
 
 use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::thread;
-use std::time::{Duration, Instant};
 
 use mio::Waker;
 use sinbrook_protocol::storage::WriteBatch;
@@ -20,8 +19,6 @@ use crate::store::{Store, StoreError};
 const MAX_INLINE_LINKS: usize = 100;
 /// A larger batch takes the CPU for several milliseconds.
 const MAX_INLINE_WRITES: usize = 200;
-/// A slower disk would hold up probes and pings.
-const MAX_INLINE_DURATION: Duration = Duration::from_millis(2);
 
 /// The channels of the storage thread. The store travels to it with each batch, and returns with the result.
 struct Worker {
@@ -51,28 +48,21 @@ pub struct Storage {
     store: Option<Store>,
     worker: Option<Worker>,
     waker: Arc<Waker>,
-    /// When the last commit started, and how long it took.
-    started_at: Instant,
-    duration: Duration,
 }
 
 impl Storage {
     /// Takes over `store`. The storage thread signals `waker` after each of its commits.
     pub fn new(store: Store, waker: Arc<Waker>) -> Self {
-        Self { store: Some(store), worker: None, waker, started_at: Instant::now(), duration: Duration::ZERO }
+        Self { store: Some(store), worker: None, waker }
     }
 
     /// Starts to commit `batch` for a node with `link_count` links. Returns whether it is durable already; otherwise
     /// [`Storage::poll_commit`] reports that. The previous batch must be durable.
     pub fn start_commit(&mut self, batch: WriteBatch, link_count: usize) -> Result<bool, EngineError> {
         let mut store = self.store.take().expect("the core has one batch in flight");
-        self.started_at = Instant::now();
-        if link_count <= MAX_INLINE_LINKS
-            && batch.writes.len() <= MAX_INLINE_WRITES
-            && self.duration <= MAX_INLINE_DURATION
-        {
+        if link_count <= MAX_INLINE_LINKS && batch.writes.len() <= MAX_INLINE_WRITES {
             store.commit(batch).map_err(EngineError::Commit)?;
-            (self.store, self.duration) = (Some(store), self.started_at.elapsed());
+            self.store = Some(store);
             return Ok(true);
         }
         let worker = match &mut self.worker {
@@ -86,7 +76,7 @@ impl Storage {
     /// Returns true once when the storage thread's commit has become durable.
     pub fn poll_commit(&mut self) -> Result<bool, EngineError> {
         let Some(Ok(result)) = self.worker.as_ref().map(|worker| worker.results.try_recv()) else { return Ok(false) };
-        (self.store, self.duration) = (Some(result.map_err(EngineError::Commit)?), self.started_at.elapsed());
+        self.store = Some(result.map_err(EngineError::Commit)?);
         Ok(true)
     }
 
