@@ -18,11 +18,8 @@ two-core ones. The constants were tuned on uniform and hubs graphs of 2,000 and 
 
 ## Result
 
-| Graph | First version: seconds, messages, hops | Now |
-|---|---|---|
-RESULTS
-
-The time on idle 10 ms links is about the same. It is set by the threshold's half-life, which trades time for cost.
+With 1,000 real processes, messages until 90% fell from between 119 and 472 for each trustline to between 58 and 174,
+together with the planner's changes. The time on idle links is set by the threshold's half-life, which trades time for cost.
 
 ## What is possible
 
@@ -94,6 +91,15 @@ machines are still saturated in this model while a backlog is cleared; the gain 
 
 That pacing then read the jitter of 200 ms links as overload, and 40 of 20,000 fault seeds did not finish in 600 s. So
 a third of the link delay does not count, the peak is capped, and a node admits one search a second at any delay.
+
+Shedding from 25 ms was too early at 40,000 firms. It dropped 14% of the probes, which at a depth of six destroys most of
+each tree, and the failures raised the budgets: 390 probes for each lift. The simulated score after 110 s on two-core machines
+(uniform) was 64%, and 81% with shedding from 100 ms; 200 ms made lifts abort. A budget margin of 5 in place of 3.5 added
+3 to 5 points, and 7 cost 20% at 4,000 firms, so it is 4.5. A search rate that falls with the budget, a higher cap on the tick,
+and other half-lives each changed under 2 points.
+
+A learned tree depth feeds on itself: with branches as deep as the mean loop less 10 hops, loops on 4,000 real processes
+averaged 20 hops instead of 13. The offset is now 16.
 
 ## Giving up
 

@@ -13,7 +13,7 @@ const MAX_PEAK_DELAY: f64 = 0.028;
 /// The share of the disk's queueing delay that adds to a tick, so that searches do not outrun the lifts.
 const WRITE_DELAY_WEIGHT: f64 = 0.5;
 /// Above this queueing delay in seconds, a node drops a growing share of all searches.
-const SHEDDING_DELAY: f64 = 0.025;
+const SHEDDING_DELAY: f64 = 0.1;
 /// A node takes part in one search in this interval at any delay, which may have another cause than searches.
 const ADMISSION_INTERVAL: Duration = Duration::from_secs(1);
 /// The seconds in which the peak delay halves. Queues fill and drain quickly, and a tick that followed them down would
@@ -165,7 +165,7 @@ mod tests {
         let tick = clock.update(START);
         clock.set_timer(Some(tick + 100.0));
         assert!(clock.admit_search(u64::MAX));
-        clock.update(clock.poll_timeout().expect("the timer is set") + Duration::from_millis(200));
+        clock.update(clock.poll_timeout().expect("the timer is set") + Duration::from_millis(500));
         assert!(clock.admit_search(u64::MAX / 100) && !clock.admit_search(u64::MAX / 2));
     }
 }

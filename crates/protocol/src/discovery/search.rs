@@ -31,7 +31,7 @@ const WEIGHT_EXPONENT: f64 = 2.0;
 /// A claim continues while its amount is at least this fraction of the floor.
 const MIN_CLAIM_RATIO: f64 = 0.7;
 /// The budget to learn from a loop, as a multiple of the least that would have found it.
-const BUDGET_MARGIN: f64 = 3.5;
+const BUDGET_MARGIN: f64 = 4.5;
 /// The most matches of one search that pass a node.
 const MAX_ROUTES: usize = 16;
 /// The ticks for which a node keeps a trail: twice what probe, match and claim take on the longest loop.
