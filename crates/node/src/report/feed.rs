@@ -77,18 +77,23 @@ pub(super) fn list_changes(
     let has_more = rows.len() > limit;
     rows.truncate(limit);
     let next_cursor = rows.last().map_or(cursor, |(cursor, _)| *cursor).to_string();
-    let items = rows.iter().map(|&(_, id)| read_change(snapshot, ledger, id)).collect::<Result<_, _>>()?;
+    let entries =
+        ledger.read_entry_ranges(rows.iter().map(|(_, id)| (id.get_link(), id.get_sequence()..=id.get_sequence())))?;
+    if entries.len() != rows.len() {
+        return Err(ReportError::Diverged);
+    }
+    let items = rows.iter().zip(entries).map(|(&(_, id), stored)| read_change(snapshot, id, stored));
+    let items = items.collect::<Result<_, _>>()?;
     Ok(ChangePage { items, next_cursor, has_more })
 }
 
-fn read_change(snapshot: &Snapshot, ledger: &Reader, id: EntryId) -> Result<Change, ReportError> {
+fn read_change(snapshot: &Snapshot, id: EntryId, stored: StoredEntry) -> Result<Change, ReportError> {
     let trustline = snapshot.get_trustline(id);
-    let stored = ledger.read_confirmed_entries(trustline.link, id.get_sequence(), 1)?.pop();
     let names = trustline.record.state.get_names();
     Ok(Change {
         trustline_id: trustline.id,
         peer_name: trustline.get_peer_name().into(),
-        entry: LogEntry::new(stored.ok_or(ReportError::Diverged)?, &names),
+        entry: LogEntry::new(stored, &names),
         movements: read_entry_movements(snapshot, id)?,
     })
 }

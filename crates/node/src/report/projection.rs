@@ -15,7 +15,7 @@ use super::{ReportError, feed};
 use crate::store::{LEDGER_FILE_NAME, Reader, open_private_database};
 
 /// The number of entries that are read from the ledger at a time.
-const READ_BATCH_SIZE: usize = 1_000;
+const READ_BATCH_SIZE: u64 = 1_000;
 
 /// A transaction ends with the first trustline that takes it above this number of entries.
 const TRANSACTION_SIZE: u64 = 50_000;
@@ -97,8 +97,8 @@ impl Trustline {
     ) -> Result<(), ReportError> {
         let entry_count = self.record.state.head.entry_count;
         while first_sequence <= entry_count {
-            let limit = READ_BATCH_SIZE.min((entry_count + 1 - first_sequence) as usize);
-            let entries = ledger.read_confirmed_entries(self.link, first_sequence, limit)?;
+            let last_sequence = entry_count.min(first_sequence + READ_BATCH_SIZE - 1);
+            let entries = ledger.read_entry_ranges([(self.link, first_sequence..=last_sequence)])?;
             if entries.is_empty() {
                 return Err(ReportError::Diverged);
             }

@@ -70,6 +70,22 @@ impl Reader {
         })
     }
 
+    /// Returns the entries in `ranges`, in that order. Each range must be within a record that was read before, which
+    /// shows that it is confirmed and durable, so this needs no sync.
+    pub fn read_entry_ranges(
+        &self,
+        ranges: impl IntoIterator<Item = (LinkId, RangeInclusive<u64>)>,
+    ) -> Result<Vec<StoredEntry>, StoreError> {
+        self.read_visible(|overlay| {
+            let mut entries = Vec::new();
+            for (link, sequences) in ranges {
+                let limit = sequences.clone().count();
+                entries.extend(self.query_entries(overlay, link, sequences, limit)?);
+            }
+            Ok(entries)
+        })
+    }
+
     /// Returns the confirmed entry that is indexed under `key` on `link`.
     pub fn find_confirmed_entry(&self, link: LinkId, key: &DocumentKey) -> Result<Option<StoredEntry>, StoreError> {
         // Most keys are new, which the database alone can tell.
