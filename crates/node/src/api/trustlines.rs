@@ -130,6 +130,10 @@ enum Order {
     Added,
     /// The largest absolute balance first.
     Exposure,
+    /// The highest balance first.
+    Receivable,
+    /// The lowest balance first.
+    Payable,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -172,9 +176,15 @@ fn read_page(
         query.search.is_match([get_peer_name(view), account_code])
     };
     let mut views: Vec<_> = node.iter_links().map(|link| node.get_trustline(link)).filter(is_match).collect();
-    if let Order::Exposure = query.order {
-        views.sort_by_cached_key(|view| -view.record.state.get_debt(view.side).abs());
-    }
+    views.sort_by_cached_key(|view| {
+        let own_debt = view.record.state.get_debt(view.side);
+        match query.order {
+            Order::Added => Amount::ZERO,
+            Order::Exposure => -own_debt.abs(),
+            Order::Receivable => own_debt,
+            Order::Payable => -own_debt,
+        }
+    });
     page.select_page(views.into_iter(), |view| Trustline::new(view, contacts))
 }
 

@@ -17,7 +17,7 @@ const MAX_BAND_HEIGHT = 0.85;
  * Returns a band for each of the first trustlines whose balance has `sign`, and one for the rest.
  * @param {TrustlinePage} page
  * @param {bigint} sign
- * @param {string} total The sum over all pages. It is from another moment, so it serves only if there are more pages.
+ * @param {string} total The sum over all pages. It is from another moment, so it serves only if the page lacks some debts.
  * @returns {Band[]}
  */
 function listBands({ items, next_cursor }, sign, total) {
@@ -30,7 +30,8 @@ function listBands({ items, next_cursor }, sign, total) {
     .filter(({ cents }) => cents > 0n);
   const sumCents = (/** @type {Band[]} */ summands) => summands.reduce((sum, band) => sum + band.cents, 0n);
   const namedBands = bands.slice(0, MAX_NAMED_BAND_COUNT);
-  const cents = (next_cursor ? parseCents(total) : sumCents(bands)) - sumCents(namedBands);
+  const cents =
+    (next_cursor && bands.length === items.length ? parseCents(total) : sumCents(bands)) - sumCents(namedBands);
   const label = createElement("a", { href: "#/trustlines" }, "All others");
   return cents > 0n ? [...namedBands, { label, cents, isOthers: true }] : namedBands;
 }
@@ -67,10 +68,11 @@ function createLabels(bands) {
 
 /**
  * @param {import("../types.js").Status} status
- * @param {TrustlinePage} trustlines The largest absolute balance first.
+ * @param {TrustlinePage} debtors The highest balance first.
+ * @param {TrustlinePage} creditors The lowest balance first.
  */
-export function createTrustlineDiagram(status, trustlines) {
-  const [left, right] = [listBands(trustlines, 1n, status.receivable), listBands(trustlines, -1n, status.payable)];
+export function createTrustlineDiagram(status, debtors, creditors) {
+  const [left, right] = [listBands(debtors, 1n, status.receivable), listBands(creditors, -1n, status.payable)];
   const rowCount = Math.max(left.length, right.length);
   if (rowCount === 0) return createBox("empty", "No trustline has a balance.");
   // Among thousands of trustlines the others outweigh every single one, so their band is capped and not to scale.

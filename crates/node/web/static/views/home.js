@@ -126,11 +126,12 @@ function createAttentionList() {
 }
 
 export function createHomeView() {
-  /** @returns {Promise<[Status, Page<Trustline>]>} */
+  /** @returns {Promise<[Status, Page<Trustline>, Page<Trustline>]>} */
   const loadLargestDebts = () =>
     Promise.all([
       getJson("/v1/status"),
-      getJson("/v1/trustlines", { order: "exposure", limit: DIAGRAM_CANDIDATE_COUNT }),
+      getJson("/v1/trustlines", { order: "receivable", limit: DIAGRAM_CANDIDATE_COUNT }),
+      getJson("/v1/trustlines", { order: "payable", limit: DIAGRAM_CANDIDATE_COUNT }),
     ]);
   const chart = createLiveRegion(loadCleared, ({ cleared, intervalMs, endMs }) => [
     parseCents(cleared.total.receivable) + parseCents(cleared.total.payable) > 0n
