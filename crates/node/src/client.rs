@@ -75,7 +75,8 @@ impl Client {
 
     /// Sends a `GET` request, and returns the response body without buffering it.
     pub fn get_stream(&self, path: &str, query: &[(&str, &str)]) -> Result<impl Read + use<>, ClientError> {
-        let request = self.authorize(self.agent.get(self.url.clone() + path)).query_pairs(query.iter().copied());
+        let request =
+            self.add_authorization(self.agent.get(self.url.clone() + path)).query_pairs(query.iter().copied());
         self.check_response(request.call())
     }
 
@@ -102,7 +103,7 @@ impl Client {
 
     /// Posts a document, and returns its receipt with `repeat`, which only the status code shows.
     pub fn post_document(&self, path: &str, body: &impl Serialize) -> Result<Receipt, ClientError> {
-        let response = self.authorize(self.agent.post(self.url.clone() + path)).send(serde_json::to_vec(body)?);
+        let response = self.add_authorization(self.agent.post(self.url.clone() + path)).send(serde_json::to_vec(body)?);
         let repeat = response.as_ref().is_ok_and(|response| response.status() == StatusCode::OK);
         Ok(Receipt { repeat, ..parse_body(self.check_response(response)?)? })
     }
@@ -114,7 +115,8 @@ impl Client {
         query: &[(&str, &str)],
         body: &[u8],
     ) -> Result<T, ClientError> {
-        let request = self.authorize(self.agent.post(self.url.clone() + path)).query_pairs(query.iter().copied());
+        let request =
+            self.add_authorization(self.agent.post(self.url.clone() + path)).query_pairs(query.iter().copied());
         parse_body(self.check_response(request.send(body))?)
     }
 
@@ -125,7 +127,7 @@ impl Client {
 
     /// Sends a `DELETE` request.
     pub fn delete(&self, path: &str) -> Result<(), ClientError> {
-        self.check_response(self.authorize(self.agent.delete(self.url.clone() + path)).call()).map(drop)
+        self.check_response(self.add_authorization(self.agent.delete(self.url.clone() + path)).call()).map(drop)
     }
 
     fn send_json<T: DeserializeOwned>(
@@ -133,11 +135,11 @@ impl Client {
         request: RequestBuilder<ureq::typestate::WithBody>,
         body: &impl Serialize,
     ) -> Result<T, ClientError> {
-        let response = self.authorize(request).content_type("application/json").send(serde_json::to_vec(body)?);
+        let response = self.add_authorization(request).content_type("application/json").send(serde_json::to_vec(body)?);
         parse_body(self.check_response(response)?)
     }
 
-    fn authorize<B>(&self, request: RequestBuilder<B>) -> RequestBuilder<B> {
+    fn add_authorization<B>(&self, request: RequestBuilder<B>) -> RequestBuilder<B> {
         request.header("authorization", &self.authorization)
     }
 

@@ -76,7 +76,7 @@ pub fn run_node(data_directory: &Path, options: RunOptions) -> Result<(), RunErr
         .enable_all()
         .thread_keep_alive(BLOCKING_THREAD_IDLE_TIMEOUT)
         .build()?;
-    let result = runtime.block_on(serve(data_directory, config, options));
+    let result = runtime.block_on(serve_node(data_directory, config, options));
     runtime.shutdown_background();
     result
 }
@@ -87,7 +87,7 @@ pub fn raise_open_file_limit() -> io::Result<()> {
     Ok(setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?)
 }
 
-async fn serve(data_directory: &Path, config: Config, options: RunOptions) -> Result<(), RunError> {
+async fn serve_node(data_directory: &Path, config: Config, options: RunOptions) -> Result<(), RunError> {
     let stop_signal = watch_stop_signals()?;
     // With a handler, a write beyond the file size limit fails with an error instead of killing the process.
     drop(signal(SignalKind::from_raw(Signal::XFSZ.as_raw()))?);
@@ -95,8 +95,8 @@ async fn serve(data_directory: &Path, config: Config, options: RunOptions) -> Re
     let store = retry_until_released(|| Store::open(data_directory), |error| matches!(error, StoreError::InUse(_)))?;
     let recovery_end = find_recovery_end(data_directory)?;
     let contacts = ContactBook::open(data_directory)?;
-    let peer_listener = config.listen_address.map(|address| bind("listen_address", address)).transpose()?;
-    let api_listener = bind("api_address", config.api_address)?;
+    let peer_listener = config.listen_address.map(|address| bind_port("listen_address", address)).transpose()?;
+    let api_listener = bind_port("api_address", config.api_address)?;
 
     let (dial_sender, dial_requests) = mpsc::unbounded_channel();
     let (engine, handle) = Engine::new(data_directory, store, identity.clone(), config.clearing, dial_sender)?;
@@ -152,7 +152,7 @@ fn watch_isolation_signals(endpoint: Arc<Endpoint>) -> io::Result<impl Future<Ou
     })
 }
 
-fn bind(setting: &'static str, address: SocketAddr) -> Result<TcpListener, RunError> {
+fn bind_port(setting: &'static str, address: SocketAddr) -> Result<TcpListener, RunError> {
     retry_until_released(|| peer::bind_listener(address), |error| error.kind() == io::ErrorKind::AddrInUse)
         .map_err(|cause| RunError::Bind { setting, address, cause })
 }

@@ -58,7 +58,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         print!("{}", outcome.report.context("the run gave no report")?);
         ensure!(outcome.is_success, "the run failed a check");
         if !arguments.exit {
-            tokio::try_join!(wait_for_signal(), invite_user(&outcome.network))?;
+            tokio::try_join!(wait_for_signal(), print_page_links(&outcome.network))?;
         }
         Ok(())
     })
@@ -74,7 +74,7 @@ fn build_name(index: usize) -> String {
 }
 
 /// Switches clearing on again, and prints links to the largest firm and to one of median size.
-async fn invite_user(network: &Network) -> anyhow::Result<()> {
+async fn print_page_links(network: &Network) -> anyhow::Result<()> {
     network.for_each_node(async |node| node.set_clearing(true).await).await?;
     let mut nodes: Vec<_> = network.nodes.iter().collect();
     nodes.sort_by_key(|node| node.trustlines.len());

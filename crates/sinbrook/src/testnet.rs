@@ -66,12 +66,14 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
             println!("Started {node_count} nodes, listed in {}.", network.directory.join("nodes.csv").display());
         }
         Command::Down { directory } => println!("Stopped {} nodes.", stop_network(&directory)?),
-        Command::Run { workload, network, report, options } => run(&workload, &network, report.as_deref(), &options)?,
+        Command::Run { workload, network, report, options } => {
+            run_network(&workload, &network, report.as_deref(), &options)?
+        }
     }
     Ok(())
 }
 
-fn run(
+fn run_network(
     workload: &Path,
     network: &NetworkOptions,
     report_path: Option<&Path>,

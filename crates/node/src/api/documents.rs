@@ -137,14 +137,14 @@ impl PaymentRequest {
 }
 
 impl DocumentRequest {
-    fn resolve(self, node: &Node, links: LinkFinder) -> Result<(LinkId, Document), ApiError> {
+    fn into_submission(self, node: &Node, links: LinkFinder) -> Result<(LinkId, Document), ApiError> {
         let build_hold = |HoldRequest { trustline_id, number, amount, invoices }, reason| {
             (trustline_id, number, DocumentBody::Hold { amount, reason, invoices })
         };
         let build_release =
             |ReleaseRequest { trustline_id, number }, target| (trustline_id, number, DocumentBody::Release(target));
         let (trustline_id, number, body) = match self {
-            Self::Invoice(invoice) => return invoice.resolve(node, links),
+            Self::Invoice(invoice) => return invoice.into_submission(node, links),
             Self::CreditNote(CreditNoteRequest { trustline_id, number, amount, invoice, issue_date }) => {
                 let issue_date = issue_date.map(to_protocol_date);
                 (trustline_id, number, DocumentBody::CreditNote { amount, invoice, issue_date })
@@ -200,7 +200,8 @@ async fn issue_documents(
         }
     }
     let links = state.links;
-    let resolve_all = move |node: &Node| requests.into_iter().map(|request| request?.resolve(node, links)).collect();
+    let resolve_all =
+        move |node: &Node| requests.into_iter().map(|request| request?.into_submission(node, links)).collect();
     let items: Vec<_> = state.engine.look_up(resolve_all).await;
     let mut results = state.engine.submit_all(items.iter().flatten().cloned().collect()).await.into_iter();
     let mut receipts = Vec::with_capacity(items.len());
@@ -221,7 +222,7 @@ async fn describe_refusal(state: &AppState, link: LinkId, error: SubmitError) ->
 
 /// Starts with a new attempt, because the rest of the batch has changed the exposure since the first.
 async fn submit_with_raised_limit(state: &AppState, link: LinkId, document: Document) -> Result<Receipt, ApiError> {
-    let mut result = state.engine.submit(link, document.clone()).await;
+    let mut result = state.engine.submit_document(link, document.clone()).await;
     if let Err(SubmitError::Rejected(Rejection::OverLimit { .. })) = result {
         let (body, links) = (document.body.clone(), state.links);
         let build_limit = move |node: &Node| {
@@ -233,7 +234,7 @@ async fn submit_with_raised_limit(state: &AppState, link: LinkId, document: Docu
             change.build_document(node, links, trustline.id)
         };
         submit_changes(state, move |node| vec![build_limit(node)]).await.remove(0)?;
-        result = state.engine.submit(link, document).await;
+        result = state.engine.submit_document(link, document).await;
     }
     match result {
         Ok(document_state) => Ok(document_state.into()),

@@ -34,7 +34,7 @@ pub struct InvoiceRequest {
 }
 
 impl InvoiceRequest {
-    pub(super) fn resolve(self, node: &Node, links: LinkFinder) -> Result<(LinkId, Document), ApiError> {
+    pub(super) fn into_submission(self, node: &Node, links: LinkFinder) -> Result<(LinkId, Document), ApiError> {
         let (issue_date, due_date) = (self.issue_date.map(to_protocol_date), self.due_date.map(to_protocol_date));
         let body = DocumentBody::Invoice { amount: self.amount, issue_date, due_date };
         Ok((links.find_body_link(node, self.trustline_id)?, Document { number: self.number, body }))
@@ -53,7 +53,7 @@ pub(super) fn build_router() -> OpenApiRouter<AppState> {
     (status = 409, description = "The number is used with other content", body = super::ErrorBody),
     (status = 422, description = "It is over the limit, or invalid", body = super::ErrorBody)))]
 async fn post_invoice(State(state): State<AppState>, Json(invoice): Json<InvoiceRequest>) -> Result<Receipt, ApiError> {
-    let mut results = state.engine.submit_with(move |node| vec![invoice.resolve(node, state.links)]).await;
+    let mut results = state.engine.submit_with(move |node| vec![invoice.into_submission(node, state.links)]).await;
     results.remove(0).map(Into::into)
 }
 
@@ -68,7 +68,7 @@ async fn post_invoices(
 ) -> Result<Json<Batch<BatchResult<Receipt>>>, ApiError> {
     let invoices = batch.parse_items::<InvoiceRequest>()?;
     let resolve_all =
-        move |node: &Node| invoices.into_iter().map(|invoice| invoice?.resolve(node, state.links)).collect();
+        move |node: &Node| invoices.into_iter().map(|invoice| invoice?.into_submission(node, state.links)).collect();
     let results = state.engine.submit_with(resolve_all).await;
     Ok(Json(results.into_iter().map(|result| result.map(Into::into)).collect()))
 }

@@ -34,7 +34,7 @@ impl EngineHandle {
 
     /// Returns the result of `inspect` at once. It may rest on unwritten state, so users must not see it.
     pub async fn look_up<T: Send + 'static>(&self, inspect: impl FnOnce(&Node) -> T + Send + 'static) -> T {
-        self.call(|engine| inspect(&engine.node)).await
+        self.call_engine(|engine| inspect(&engine.node)).await
     }
 
     /// Runs `change`, dials the trustlines that it added, and returns its result once the change is durable.
@@ -53,7 +53,7 @@ impl EngineHandle {
     }
 
     /// Issues `document` on `link`.
-    pub async fn submit(&self, link: LinkId, document: Document) -> SubmitResult {
+    pub async fn submit_document(&self, link: LinkId, document: Document) -> SubmitResult {
         self.submit_all(vec![(link, document)]).await.pop().expect("each document has a result")
     }
 
@@ -70,7 +70,7 @@ impl EngineHandle {
     ) -> Vec<Result<DocumentState, E>> {
         let (check_sender, checks) = oneshot::channel::<Vec<_>>();
         let (result_sender, results) = oneshot::channel();
-        self.send(|engine| {
+        self.send_command(|engine| {
             let mut documents = Vec::new();
             let items = build(&engine.node).into_iter();
             check_sender.send(items.map(|item| item.map(|document| documents.push(document))).collect()).ok();
@@ -81,14 +81,14 @@ impl EngineHandle {
             }
         });
         // Waiting for the later message first saves a wakeup.
-        let mut results = receive(results).await.into_iter();
+        let mut results = wait_for_reply(results).await.into_iter();
         let mut take_result = || results.next().expect("each document has a result").map_err(E::from);
-        receive(checks).await.into_iter().map(|check| check.and_then(|()| take_result())).collect()
+        wait_for_reply(checks).await.into_iter().map(|check| check.and_then(|()| take_result())).collect()
     }
 
     /// Switches clearing for this run.
     pub async fn set_clearing(&self, is_enabled: bool) {
-        self.call(move |engine| engine.node.set_clearing(engine.clock.read_time(), is_enabled)).await;
+        self.call_engine(move |engine| engine.node.set_clearing(engine.clock.read_time(), is_enabled)).await;
     }
 
     /// Returns a receiver that changes after each commit.
@@ -106,17 +106,17 @@ impl EngineHandle {
         &self,
         admit: impl FnOnce(&mut Node) -> Option<LinkId> + Send + 'static,
     ) -> Option<LinkId> {
-        self.call(|engine| admit(&mut engine.node)).await
+        self.call_engine(|engine| admit(&mut engine.node)).await
     }
 
     /// Hands over an admitted connection.
-    pub(crate) fn attach(&self, link: LinkId, connection: Box<Connection>) {
-        self.send(move |engine| engine.attach(link, connection));
+    pub(crate) fn attach_connection(&self, link: LinkId, connection: Box<Connection>) {
+        self.send_command(move |engine| engine.attach_connection(link, connection));
     }
 
     /// Returns where to dial `link`. After `None` the caller must stop dialing: the engine asks again when needed.
     pub(crate) async fn get_dial_target(&self, link: LinkId) -> Option<DialTarget> {
-        self.call(move |engine| {
+        self.call_engine(move |engine| {
             let target = DialTarget::from_trustline(&engine.node.get_trustline(link));
             engine.links.set_dialing(link, target.is_some());
             target
@@ -126,24 +126,24 @@ impl EngineHandle {
 
     /// Stops or resumes all reads and writes of established connections.
     pub(crate) fn set_isolated(&self, is_isolated: bool) {
-        self.send(move |engine| engine.links.set_isolated(is_isolated));
+        self.send_command(move |engine| engine.links.set_isolated(is_isolated));
     }
 
     /// Makes the engine stop after its current turn.
     pub(crate) fn stop(&self) {
-        self.send(|engine| engine.is_stopping = true);
+        self.send_command(|engine| engine.is_stopping = true);
     }
 
-    fn send(&self, command: impl FnOnce(&mut Engine) + Send + 'static) {
+    fn send_command(&self, command: impl FnOnce(&mut Engine) + Send + 'static) {
         if self.commands.send(Box::new(command)).is_ok() {
             self.waker.wake().expect("an eventfd accepts a write");
         }
     }
 
-    async fn call<T: Send + 'static>(&self, function: impl FnOnce(&mut Engine) -> T + Send + 'static) -> T {
+    async fn call_engine<T: Send + 'static>(&self, function: impl FnOnce(&mut Engine) -> T + Send + 'static) -> T {
         let (sender, result) = oneshot::channel();
-        self.send(|engine| drop(sender.send(function(engine))));
-        receive(result).await
+        self.send_command(|engine| drop(sender.send(function(engine))));
+        wait_for_reply(result).await
     }
 
     async fn call_before_barrier<T: Send + 'static>(
@@ -153,16 +153,16 @@ impl EngineHandle {
     ) -> T {
         let (result_sender, result) = oneshot::channel();
         let (barrier_sender, barrier) = oneshot::channel();
-        self.send(move |engine| {
+        self.send_command(move |engine| {
             result_sender.send(function(engine)).ok();
             engine.node.submit_barrier(engine.requests.add_barrier(barrier_sender), is_flush);
         });
-        receive(barrier).await;
-        receive(result).await
+        wait_for_reply(barrier).await;
+        wait_for_reply(result).await
     }
 }
 
-async fn receive<T>(receiver: oneshot::Receiver<T>) -> T {
+async fn wait_for_reply<T>(receiver: oneshot::Receiver<T>) -> T {
     match receiver.await {
         Ok(value) => value,
         Err(_) => std::future::pending().await,

@@ -65,13 +65,13 @@ impl Links {
     }
 
     /// Makes `connection` the current one of `link` and returns true, unless the current one is more recent.
-    pub fn attach(&mut self, link: LinkId, mut connection: Box<Connection>) -> io::Result<bool> {
+    pub fn attach_connection(&mut self, link: LinkId, mut connection: Box<Connection>) -> io::Result<bool> {
         if self.get_connection(link).is_some_and(|current| !connection.supersedes(current)) {
             return Ok(false);
         }
         if !connection.is_selected() {
             self.selection = self.selection.get_next();
-            connection.select(self.selection)?;
+            connection.send_selection(self.selection)?;
         }
         let interests = Interest::READABLE | Interest::WRITABLE;
         self.registry.register(connection.get_socket(), Token(link.get_index()), interests)?;
@@ -83,7 +83,7 @@ impl Links {
     }
 
     /// Closes the connection of `link`.
-    pub fn detach(&mut self, link: LinkId) {
+    pub fn detach_connection(&mut self, link: LinkId) {
         self.get_slot(link).connection = None;
     }
 

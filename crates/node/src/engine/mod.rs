@@ -180,7 +180,7 @@ impl Engine {
         let mut frames = Vec::new();
         let failures: Vec<_> =
             links.iter().filter_map(|&link| Some((link, self.read_link(link, &mut frames).err()?))).collect();
-        self.verifier.prefetch(&self.node, &frames);
+        self.verifier.prefetch_signatures(&self.node, &frames);
         let now = self.clock.read_time();
         frames.into_iter().for_each(|(link, frame)| self.node.handle_frame(now, link, frame));
         failures.into_iter().for_each(|(link, error)| self.fail_link(link, &error));
@@ -219,9 +219,9 @@ impl Engine {
         }
     }
 
-    fn attach(&mut self, link: LinkId, connection: Box<Connection>) {
+    fn attach_connection(&mut self, link: LinkId, connection: Box<Connection>) {
         let is_remote = connection.is_remote();
-        match self.links.attach(link, connection) {
+        match self.links.attach_connection(link, connection) {
             Ok(true) => {
                 tracing::debug!(trustline = %self.node.get_trustline(link).id, "connected");
                 self.node.handle_connected(self.clock.read_time(), link, is_remote);
@@ -243,7 +243,7 @@ impl Engine {
 
     fn close_link(&mut self, link: LinkId, cause: &dyn Display) {
         tracing::debug!(trustline = %self.node.get_trustline(link).id, "disconnected: {cause}");
-        self.links.detach(link);
+        self.links.detach_connection(link);
         self.dial_if_idle(link, true);
     }
 

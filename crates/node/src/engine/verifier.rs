@@ -47,7 +47,7 @@ impl Verifier {
     }
 
     /// Starts to verify the signatures in `frames`, which `node` is about to handle in this order.
-    pub fn prefetch(self: &Arc<Self>, node: &Node, frames: &[(LinkId, Frame)]) {
+    pub fn prefetch_signatures(self: &Arc<Self>, node: &Node, frames: &[(LinkId, Frame)]) {
         if frames.len() < MIN_CHECK_COUNT {
             return;
         }

@@ -30,18 +30,18 @@ fn assert_error(text: &str, expected: &str) {
 }
 
 #[test]
-fn reads_a_messy_plain_file_like_a_clean_one() {
+fn reads_a_irregular_plain_file_like_a_clean_one() {
     let expected = [
         "Invoice A-1 to Café Nord: 1240.50 2027-01-04 2027-02-03",
         "Invoice A-2 to Mill Lane Deli: 2000.00 2027-01-15",
         "CreditNote C-1 to Café Nord: 40.00 2027-01-20 A-1",
     ];
     assert_content(include_str!("fixtures/plain.csv"), Layout::Plain, &expected);
-    let messy = "\u{feff}Sales, January\r\n\r\nAmount;COUNTERPARTY;Number;Issue Date;Due Date;Invoice;\r\n\
+    let irregular = "\u{feff}Sales, January\r\n\r\nAmount;COUNTERPARTY;Number;Issue Date;Due Date;Invoice;\r\n\
                  1.240,50;Café Nord;A-1;04.01.2027;03.02.2027;;\r\n;;;;;;\r\n\
                  2.000; Mill Lane Deli ;A-2;15.01.2027\r\n(40,00);Café Nord;C-1;20 Jan 2027;;A-1\r\n3.200,50;Total\r\n";
     let total = "row 8: it is a total, or has neither counterparty nor number";
-    assert_content(messy, Layout::Plain, &[&expected[..], &[total]].concat());
+    assert_content(irregular, Layout::Plain, &[&expected[..], &[total]].concat());
 }
 
 #[test]

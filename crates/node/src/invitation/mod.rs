@@ -169,7 +169,7 @@ impl Invitations {
     }
 
     /// As the inviter, binds the invitation with `proof` to `peer_key`, and opens this side.
-    pub(crate) async fn redeem(&self, peer_key: PublicKey, proof: Digest) -> Result<(), InvitationError> {
+    pub(crate) async fn redeem_invitation(&self, peer_key: PublicKey, proof: Digest) -> Result<(), InvitationError> {
         // A stranger is refused before it costs a copy of the contacts.
         let id = find_redeemable(&self.contacts.get(), peer_key, proof)?.invitation.get_id();
         let trustline = TrustlineId::from_keys(self.own_key, peer_key);
@@ -185,7 +185,7 @@ impl Invitations {
         self.open_side(peer_key, invitation.peer_address.clone(), &invitation, invitation.terms).await
     }
 
-    /// As the inviter, opens the sides that a crash or a lost ledger left unopened after [`Invitations::redeem`].
+    /// As the inviter, opens the sides of redeemed invitations that a crash or a lost ledger left unopened.
     pub(crate) async fn reopen_accepted(&self) -> Result<(), InvitationError> {
         for IssuedInvitation { invitation, accepted_by, .. } in self.contacts.get().invitations.values() {
             let Some(peer_key) = *accepted_by else { continue };
@@ -256,7 +256,7 @@ impl Invitations {
         terms: Terms,
     ) -> Result<(), InvitationError> {
         let link = self.engine.update(move |node| node.add_trustline(peer_key, dial_address)).await;
-        match self.engine.submit(link, invitation.build_open_document(self.profile.clone(), terms)).await {
+        match self.engine.submit_document(link, invitation.build_open_document(self.profile.clone(), terms)).await {
             // A conflict means that this invitation has opened the side before, with another profile or other terms.
             Ok(_) | Err(SubmitError::Rejected(Rejection::Conflict)) => Ok(()),
             Err(error) => Err(InvitationError::Invalid(error.to_string())),

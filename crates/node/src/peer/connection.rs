@@ -60,7 +60,7 @@ impl Connection {
     }
 
     /// Tells the follower that this connection is the current one.
-    pub fn select(&mut self, selection: Selection) -> io::Result<()> {
+    pub fn send_selection(&mut self, selection: Selection) -> io::Result<()> {
         self.selection = Some(selection);
         self.queue_message(&selection, &mut Vec::new())
     }

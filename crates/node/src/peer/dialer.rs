@@ -70,7 +70,7 @@ async fn dial_until_connected(request: DialRequest, endpoint: Arc<Endpoint>, att
         let permit = attempt_permits.acquire().await;
         let Some(target) = endpoint.engine.get_dial_target(request.link).await else { return };
         let address = target.address.clone();
-        let mut attempt = Box::pin(endpoint.dial(request.link, target));
+        let mut attempt = Box::pin(endpoint.dial_link(request.link, target));
         let early_result = timeout(ACTIVE_ATTEMPT_TIME, &mut attempt).await;
         drop(permit);
         let result = match early_result {

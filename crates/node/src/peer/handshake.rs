@@ -115,12 +115,12 @@ impl Endpoint {
     }
 
     /// Returns a TLS connection to `address` with the peer's key, which must be `expected_key` if that is given.
-    pub(super) async fn connect(
+    pub(super) async fn connect_tls(
         &self,
         address: &str,
         expected_key: Option<PublicKey>,
     ) -> io::Result<(Stream, PublicKey)> {
-        let stream = socket::connect(address).await?;
+        let stream = socket::connect_tcp(address).await?;
         socket::configure_stream(&stream)?;
         let server_name = ServerName::from(stream.peer_addr()?.ip());
         let stream = Stream::from(timeout(HANDSHAKE_TIMEOUT, self.connector.connect(server_name, stream)).await??);
@@ -132,24 +132,24 @@ impl Endpoint {
     }
 
     /// Makes one attempt to connect `link`.
-    pub(super) async fn dial(&self, link: LinkId, target: DialTarget) -> io::Result<()> {
-        let (mut stream, peer_key) = self.connect(&target.address, Some(target.peer_key)).await?;
+    pub(super) async fn dial_link(&self, link: LinkId, target: DialTarget) -> io::Result<()> {
+        let (mut stream, peer_key) = self.connect_tls(&target.address, Some(target.peer_key)).await?;
         let handshake = async {
             write_message(&mut stream, &target.admission).await?;
             let result: AdmissionResult = read_message(&mut stream).await?;
             result.map_err(|cause| io::Error::other(format!("the peer refused: {}", cause.escape_debug())))?;
-            self.attach(link, peer_key, stream).await
+            self.attach_stream(link, peer_key, stream).await
         };
         timeout(HANDSHAKE_TIMEOUT, handshake).await?
     }
 
     /// Accepts peers until the runtime stops.
     pub async fn accept_peers(self: Arc<Self>, listener: TcpListener) {
-        accept_connections(listener, MAX_INBOUND_HANDSHAKES, |stream| self.clone().accept(stream)).await;
+        accept_connections(listener, MAX_INBOUND_HANDSHAKES, |stream| self.clone().accept_peer(stream)).await;
     }
 
     /// Admits or refuses an inbound connection.
-    async fn accept(self: Arc<Self>, stream: TcpStream) -> io::Result<()> {
+    async fn accept_peer(self: Arc<Self>, stream: TcpStream) -> io::Result<()> {
         let handshake = async {
             self.wait_until_reachable().await;
             socket::configure_stream(&stream)?;
@@ -164,12 +164,12 @@ impl Endpoint {
             let link = self.engine.admit_peer(move |node| node.admit_peer(peer_key, credential.as_ref())).await;
             let result = link.ok_or_else(|| format!("no trustline with {peer_key}"));
             write_message(&mut stream, &result.as_ref().map(drop)).await?;
-            self.attach(result.map_err(io::Error::other)?, peer_key, stream).await
+            self.attach_stream(result.map_err(io::Error::other)?, peer_key, stream).await
         };
         timeout(HANDSHAKE_TIMEOUT, handshake).await?
     }
 
-    async fn attach(&self, link: LinkId, peer_key: PublicKey, mut stream: Stream) -> io::Result<()> {
+    async fn attach_stream(&self, link: LinkId, peer_key: PublicKey, mut stream: Stream) -> io::Result<()> {
         let selection = match Side::from_keys(self.own_key, peer_key) {
             Side::Sequencer => None,
             Side::Follower => Some(read_message(&mut stream).await?),
@@ -179,7 +179,7 @@ impl Endpoint {
             TlsStream::Server(stream) => into_parts(stream.into_inner()),
         };
         let socket = mio::net::TcpStream::from_std(socket.into_std()?);
-        self.engine.attach(link, Box::new(Connection::new(socket, tls, selection)));
+        self.engine.attach_connection(link, Box::new(Connection::new(socket, tls, selection)));
         Ok(())
     }
 }

@@ -77,7 +77,7 @@ impl Endpoint {
 
     async fn send_acceptance(&self, address: &str, invitation: &Invitation) -> io::Result<AdmissionResult> {
         let exchange = async {
-            let (mut stream, _) = self.connect(address, Some(invitation.inviter_key)).await?;
+            let (mut stream, _) = self.connect_tls(address, Some(invitation.inviter_key)).await?;
             write_message(&mut stream, &Admission::Acceptance { proof: invitation.get_proof() }).await?;
             read_message(&mut stream).await
         };
@@ -85,7 +85,7 @@ impl Endpoint {
     }
 
     async fn send_offer(&self, address: &str, id: &str) -> io::Result<()> {
-        let (mut stream, peer_key) = self.connect(address, None).await?;
+        let (mut stream, peer_key) = self.connect_tls(address, None).await?;
         write_message(&mut stream, &Admission::Offer { id: id.into() }).await?;
         match read_message(&mut stream).await? {
             Some(proof) => self.answer_acceptance(&mut stream, peer_key, proof).await,
@@ -102,7 +102,7 @@ impl Endpoint {
     ) -> io::Result<()> {
         // In a task of its own, a handshake timeout cannot stop it between its two writes.
         let invitations = self.invitations.clone();
-        let redemption = tokio::spawn(async move { invitations.redeem(peer_key, proof).await });
+        let redemption = tokio::spawn(async move { invitations.redeem_invitation(peer_key, proof).await });
         let result: AdmissionResult = redemption.await?.map_err(|error| match error {
             InvitationError::Contacts(cause) => {
                 tracing::error!("cannot redeem an invitation: {cause}");

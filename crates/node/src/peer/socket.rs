@@ -34,7 +34,7 @@ pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
 }
 
 /// Connects to the first address of `host_and_port` that answers.
-pub async fn connect(host_and_port: &str) -> io::Result<TcpStream> {
+pub async fn connect_tcp(host_and_port: &str) -> io::Result<TcpStream> {
     let mut result = Err(io::Error::other("the host name has no address"));
     for address in lookup_host(host_and_port).await? {
         let attempt = tokio::time::timeout(CONNECT_TIMEOUT, create_socket(address)?.connect(address));

@@ -14,7 +14,7 @@ use sinbrook_protocol::trustline::{
 use sinbrook_protocol::{Amount, LinkId, Time};
 
 use super::cleared::Interval;
-use super::database::{Direction, EntryId, Item, ItemKind, execute, find_row, query_row, query_rows};
+use super::database::{Direction, EntryId, Item, ItemKind, execute_statement, find_row, query_row, query_rows};
 use super::selection::index_number;
 
 /// Sorts an unapplied credit before every invoice, whose priority is its due date.
@@ -32,7 +32,7 @@ pub(super) fn allocate_entry(
     let owed_to_author = if entry.get_author() == own_side { Direction::Receivable } else { Direction::Payable };
     match &entry.operation {
         Operation::Document(document) => allocator.apply_document(owed_to_author, document, stored.is_held),
-        Operation::Reserve(reserve) => execute(
+        Operation::Reserve(reserve) => execute_statement(
             connection,
             "INSERT INTO reservations VALUES (?, ?, ?, ?)",
             params![link.0, reserve.lift_id.0, owed_to_author, reserve.amount.0],
@@ -75,7 +75,7 @@ impl Allocator<'_> {
             DocumentBody::Hold { amount, reason, invoices } => {
                 let is_payment = *reason == HoldReason::Payment;
                 let row = params![self.id.0, self.booked_at.0, owed_by_issuer, number, is_payment, amount.0];
-                execute(self.connection, "INSERT INTO holds VALUES (?, ?, ?, ?, ?, ?)", row)?;
+                execute_statement(self.connection, "INSERT INTO holds VALUES (?, ?, ?, ?, ?, ?)", row)?;
                 self.hold_invoices(owed_by_issuer, *amount, invoices)
             }
             DocumentBody::Release(ReleaseTarget::Hold) => {
@@ -94,7 +94,7 @@ impl Allocator<'_> {
         let key = params![self.link.0, settle.lift_id.0];
         let sql = "SELECT direction, amount FROM reservations WHERE link = ? AND lift_id = ?";
         let (direction, amount) = query_row(self.connection, sql, key, |row| Ok((row.get(0)?, Amount(row.get(1)?))))?;
-        execute(self.connection, "DELETE FROM reservations WHERE link = ? AND lift_id = ?", key)?;
+        execute_statement(self.connection, "DELETE FROM reservations WHERE link = ? AND lift_id = ?", key)?;
         if settle.outcome == Outcome::Aborted {
             return Ok(());
         }
@@ -174,7 +174,7 @@ impl Allocator<'_> {
             invoice.held_amount += held_amount;
             self.update_item(&invoice)?;
             let sql = "INSERT INTO held_items VALUES (?, ?, ?) ON CONFLICT DO NOTHING";
-            execute(self.connection, sql, [self.id.0, invoice.id.0, held_amount.0])?;
+            execute_statement(self.connection, sql, [self.id.0, invoice.id.0, held_amount.0])?;
         }
         Ok(())
     }
@@ -185,7 +185,7 @@ impl Allocator<'_> {
         let hold_id: i64 = query_row(self.connection, sql, params![self.link.0, number, direction], |row| row.get(0))?;
         let sql = "SELECT item_id, amount FROM held_items WHERE hold_id = ? ORDER BY item_id";
         let held = query_rows(self.connection, sql, [hold_id], |row| Ok((EntryId(row.get(0)?), Amount(row.get(1)?))))?;
-        execute(self.connection, "DELETE FROM held_items WHERE hold_id = ?", [hold_id])?;
+        execute_statement(self.connection, "DELETE FROM held_items WHERE hold_id = ?", [hold_id])?;
         for &(id, amount) in &held {
             let invoice = Item::read(self.connection, id)?;
             self.update_item(&Item { held_amount: invoice.held_amount - amount, ..invoice })?;
@@ -254,7 +254,7 @@ impl Allocator<'_> {
             self.find_item_queue(item),
             priority,
         ];
-        execute(self.connection, "INSERT INTO items VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, 0, ?, ?, ?, ?)", row)
+        execute_statement(self.connection, "INSERT INTO items VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, 0, ?, ?, ?, ?)", row)
     }
 
     fn update_item(&self, item: &Item) -> Result<()> {
@@ -262,7 +262,7 @@ impl Allocator<'_> {
             "UPDATE items SET remainder = ?, held_amount = ?, is_unapproved = ?, status = ?, queue = ? WHERE id = ?";
         let (status, queue) = (item.get_status(), self.find_item_queue(item));
         let row = params![item.remainder.0, item.held_amount.0, item.is_unapproved, status, queue, item.id.0];
-        execute(self.connection, sql, row)
+        execute_statement(self.connection, sql, row)
     }
 
     fn reduce_item(&self, source: EntryId, item: &mut Item, amount: Amount) -> Result<()> {
@@ -274,7 +274,11 @@ impl Allocator<'_> {
     fn record_allocation(&self, source: EntryId, item: &Item, amount: Amount) -> Result<()> {
         let sql = "INSERT INTO allocations VALUES (?, ?, ?, ?, ?, ?)
                    ON CONFLICT DO UPDATE SET amount = amount + excluded.amount, remainder = excluded.remainder";
-        execute(self.connection, sql, [self.id.0, source.0, item.id.0, self.booked_at.0, amount.0, item.remainder.0])
+        execute_statement(
+            self.connection,
+            sql,
+            [self.id.0, source.0, item.id.0, self.booked_at.0, amount.0, item.remainder.0],
+        )
     }
 
     /// Adds a lift of the debt in `direction`, or a bilateral set-off if it is `None`, to the totals of its minute.
@@ -283,6 +287,10 @@ impl Allocator<'_> {
             .map(|column| if column == direction { amount.0 } else { 0 });
         let sql = "INSERT INTO cleared VALUES (?1, ?2, ?3, ?4) ON CONFLICT DO UPDATE
                    SET receivable = receivable + ?2, payable = payable + ?3, bilateral = bilateral + ?4";
-        execute(self.connection, sql, [Interval::Minute.get_start(self.booked_at).0, receivable, payable, bilateral])
+        execute_statement(
+            self.connection,
+            sql,
+            [Interval::Minute.get_start(self.booked_at).0, receivable, payable, bilateral],
+        )
     }
 }

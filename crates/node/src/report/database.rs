@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 use sinbrook_protocol::{Amount, Date, LinkId, Time};
 use utoipa::ToSchema;
 
+pub(super) use crate::store::execute_statement;
+
 /// Books of any other version are rebuilt. Raise it with every change of the tables or of the allocation rule.
 pub(super) const FORMAT_VERSION: i32 = 2;
 
@@ -199,11 +201,6 @@ impl Item {
             InvoiceStatus::Open
         }
     }
-}
-
-/// Runs a cached statement.
-pub(super) fn execute(connection: &Connection, sql: &str, parameters: impl Params) -> rusqlite::Result<()> {
-    connection.prepare_cached(sql)?.execute(parameters).map(drop)
 }
 
 /// Returns the first row of a cached query, which must have one.

@@ -11,7 +11,7 @@ use utoipa::ToSchema;
 
 use super::ReportError;
 use super::cursor::Cursor;
-use super::database::{EntryId, execute, find_row, query_rows};
+use super::database::{EntryId, execute_statement, find_row, query_rows};
 use super::projection::Snapshot;
 use super::statement::{Movement, read_entry_movements};
 use crate::api::entries::LogEntry;
@@ -53,7 +53,7 @@ impl<'a> Appender<'a> {
         let digest = Digest::compute(&[&self.checksum.to_be_bytes(), &stored.hash.0]);
         self.checksum = i64::from_be_bytes(std::array::from_fn(|index| digest.0[index]));
         let row = [EntryId::new(link, stored.sequence).0, self.checksum];
-        execute(self.connection, "INSERT INTO changes (entry_id, checksum) VALUES (?, ?)", row)
+        execute_statement(self.connection, "INSERT INTO changes (entry_id, checksum) VALUES (?, ?)", row)
     }
 }
 

@@ -10,7 +10,7 @@ use sinbrook_protocol::trustline::{Head, Profile, Side};
 use sinbrook_protocol::{Digest, LinkId, PublicKey, TrustlineId};
 
 use super::allocation::allocate_entry;
-use super::database::{Direction, EntryId, FORMAT_VERSION, TABLES, execute, query_rows};
+use super::database::{Direction, EntryId, FORMAT_VERSION, TABLES, execute_statement, query_rows};
 use super::{ReportError, feed};
 use crate::store::{LEDGER_FILE_NAME, Reader, open_private_database};
 
@@ -276,6 +276,6 @@ fn apply_trustline(
         return Err(ReportError::Diverged);
     }
     let row = params![trustline.link.0, trustline.side == Side::Sequencer, head.entry_count as i64, head.hash.0];
-    execute(connection, "REPLACE INTO heads VALUES (?, ?, ?, ?)", row)?;
+    execute_statement(connection, "REPLACE INTO heads VALUES (?, ?, ?, ?)", row)?;
     Ok(head.entry_count - applied_count)
 }

@@ -12,7 +12,7 @@ use rusqlite::{Connection, Params, Result, params};
 use sinbrook_protocol::LinkId;
 
 use super::cursor::Cursor;
-use super::database::{Direction, EntryId, Item, execute, query_row};
+use super::database::{Direction, EntryId, Item, execute_statement, query_row};
 use super::projection::Snapshot;
 use crate::api::Search;
 
@@ -45,7 +45,7 @@ pub(super) fn index_number(connection: &Connection, invoice: &Item) -> Result<()
     let sql = "INSERT INTO number_blocks VALUES (?1, ?2, ?2, ?3)
                ON CONFLICT DO UPDATE SET last_booked_at = ?2, numbers = numbers || char(10) || ?3";
     let first_id = invoice.id.0 - invoice.id.0 % BLOCK_SIZE;
-    execute(connection, sql, params![first_id, invoice.booked_at.0, invoice.number.to_lowercase()])
+    execute_statement(connection, sql, params![first_id, invoice.booked_at.0, invoice.number.to_lowercase()])
 }
 
 impl<'a> Selection<'a> {

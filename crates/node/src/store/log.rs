@@ -47,7 +47,7 @@ impl Log {
     }
 
     /// Appends `batch` durably and returns true, unless it must go to the database.
-    pub(super) fn append(&mut self, batch: &WriteBatch) -> io::Result<bool> {
+    pub(super) fn append_batch(&mut self, batch: &WriteBatch) -> io::Result<bool> {
         if !batch.writes.iter().all(Overlay::is_supported) {
             return Ok(false);
         }
@@ -109,7 +109,7 @@ impl Overlay {
     }
 
     /// Adds the records that the writer in `data_directory` has appended since the last call.
-    pub(super) fn refresh(&mut self, data_directory: &Path) -> Result<(), StoreError> {
+    pub(super) fn read_new_records(&mut self, data_directory: &Path) -> Result<(), StoreError> {
         open_if_present(&get_path(data_directory))?.iter().try_for_each(|file| self.read_records(file))
     }
 

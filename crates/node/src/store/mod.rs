@@ -15,6 +15,7 @@ use std::path::PathBuf;
 pub use reader::Reader;
 pub(crate) use schema::check_ledger;
 pub use schema::{FORMAT_VERSION, LEDGER_FILE_NAME};
+pub(crate) use transaction::execute_statement;
 pub use writer::Store;
 pub(crate) use writer::{lock_directory, open_private_database};
 

@@ -163,7 +163,7 @@ impl Reader {
     fn read_visible<T>(&self, query: impl FnOnce(&Overlay) -> Result<T, StoreError>) -> Result<T, StoreError> {
         let mut overlay = self.overlay.borrow_mut();
         self.drop_applied_records(&mut overlay)?;
-        overlay.refresh(&self.data_directory)?;
+        overlay.read_new_records(&self.data_directory)?;
         let _transaction = self.connection.unchecked_transaction()?;
         // If the writer has restarted the log meanwhile, the database now has all that the log had.
         self.drop_applied_records(&mut overlay)?;

@@ -15,18 +15,19 @@ pub(super) fn run_transaction(
     overlay: Option<Overlay>,
     writes: &[Write],
 ) -> rusqlite::Result<Option<Salt>> {
-    execute(connection, "BEGIN IMMEDIATE", [])?;
+    execute_statement(connection, "BEGIN IMMEDIATE", [])?;
     let salt = overlay.is_some().then(generate_random_bytes);
     if let Some(overlay) = overlay {
         overlay.into_writes().try_for_each(|write| apply_write(connection, &write))?;
-        execute(connection, "UPDATE lift_log SET salt = ?", [salt])?;
+        execute_statement(connection, "UPDATE lift_log SET salt = ?", [salt])?;
     }
     writes.iter().try_for_each(|write| apply_write(connection, write))?;
-    execute(connection, "COMMIT", [])?;
+    execute_statement(connection, "COMMIT", [])?;
     Ok(salt)
 }
 
-fn execute(connection: &Connection, sql: &str, parameters: impl Params) -> rusqlite::Result<()> {
+/// Runs a cached statement.
+pub(crate) fn execute_statement(connection: &Connection, sql: &str, parameters: impl Params) -> rusqlite::Result<()> {
     connection.prepare_cached(sql)?.execute(parameters).map(drop)
 }
 
@@ -35,41 +36,45 @@ fn apply_write(connection: &Connection, write: &Write) -> rusqlite::Result<()> {
         Write::Trustline(link, record) => {
             // Unlike REPLACE, an update rewrites a row of unchanged size in place, which dirties one page.
             let sql = "INSERT INTO trustlines VALUES (?, ?) ON CONFLICT DO UPDATE SET record = excluded.record";
-            execute(connection, sql, params![link.0, wire::encode(record)])
+            execute_statement(connection, sql, params![link.0, wire::encode(record)])
         }
         Write::Entry(link, stored) => insert_entry(connection, *link, stored),
         Write::Truncate { link, entry_count } => {
             let keys = [get_entry_key(*link, *entry_count), get_entry_key(*link, MAX_SEQUENCE)];
-            execute(connection, "DELETE FROM entries WHERE key > ? AND key <= ?", keys)?;
+            execute_statement(connection, "DELETE FROM entries WHERE key > ? AND key <= ?", keys)?;
             let parameters = params![link.0, *entry_count as i64];
-            execute(connection, "DELETE FROM documents WHERE link = ? AND sequence > ?", parameters)
+            execute_statement(connection, "DELETE FROM documents WHERE link = ? AND sequence > ?", parameters)
         }
         Write::Outbox { link, position, document: Some(document) } => {
             let parameters = params![link.0, *position as i64, wire::encode(document)];
-            execute(connection, "REPLACE INTO outbox VALUES (?, ?, ?)", parameters)
+            execute_statement(connection, "REPLACE INTO outbox VALUES (?, ?, ?)", parameters)
         }
-        Write::Outbox { link, position, document: None } => {
-            execute(connection, "DELETE FROM outbox WHERE link = ? AND position = ?", params![link.0, *position as i64])
-        }
+        Write::Outbox { link, position, document: None } => execute_statement(
+            connection,
+            "DELETE FROM outbox WHERE link = ? AND position = ?",
+            params![link.0, *position as i64],
+        ),
         Write::Lift(lift_id, Some(record)) => {
-            execute(connection, "REPLACE INTO lifts VALUES (?, ?)", params![lift_id.0, wire::encode(record)])
+            execute_statement(connection, "REPLACE INTO lifts VALUES (?, ?)", params![lift_id.0, wire::encode(record)])
         }
-        Write::Lift(lift_id, None) => execute(connection, "DELETE FROM lifts WHERE lift_id = ?", [lift_id.0]),
+        Write::Lift(lift_id, None) => execute_statement(connection, "DELETE FROM lifts WHERE lift_id = ?", [lift_id.0]),
         Write::Refusal(refusal) => {
-            execute(connection, "INSERT INTO refusals VALUES (NULL, ?)", [wire::encode(refusal)])
+            execute_statement(connection, "INSERT INTO refusals VALUES (NULL, ?)", [wire::encode(refusal)])
         }
-        Write::Split(split) => {
-            execute(connection, "REPLACE INTO splits VALUES (?, ?)", params![split.lift_id.0, wire::encode(split)])
-        }
+        Write::Split(split) => execute_statement(
+            connection,
+            "REPLACE INTO splits VALUES (?, ?)",
+            params![split.lift_id.0, wire::encode(split)],
+        ),
     }
 }
 
 fn insert_entry(connection: &Connection, link: LinkId, stored: &StoredEntry) -> rusqlite::Result<()> {
     let key = get_entry_key(link, stored.sequence);
-    execute(connection, "INSERT INTO entries VALUES (?, ?)", params![key, wire::encode(stored)])?;
+    execute_statement(connection, "INSERT INTO entries VALUES (?, ?)", params![key, wire::encode(stored)])?;
     let Operation::Document(document) = &stored.entry.operation else { return Ok(()) };
     document.get_index_keys(stored.entry.get_author()).try_for_each(|key| {
         let parameters = params![link.0, get_namespace(key.issuer, key.kind), key.number, stored.sequence as i64];
-        execute(connection, "INSERT INTO documents VALUES (?, ?, ?, ?)", parameters)
+        execute_statement(connection, "INSERT INTO documents VALUES (?, ?, ?, ?)", parameters)
     })
 }

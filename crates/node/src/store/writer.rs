@@ -96,7 +96,7 @@ impl Store {
     /// Writes `batch` as one transaction, and returns when it is durable. After an error the process must stop.
     pub fn commit(&mut self, batch: WriteBatch) -> Result<(), StoreError> {
         self.has_failed = true;
-        if !self.log.append(&batch)? {
+        if !self.log.append_batch(&batch)? {
             self.commit_to_database(&batch.writes)?;
         }
         self.has_failed = false;

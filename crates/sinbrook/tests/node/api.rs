@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use sinbrook_node::process::raise_open_file_limit;
 use ureq::http::Request;
 
-use crate::support::{TestNode, connect, launch_pair, wait_for_agreement};
+use crate::support::{TestNode, launch_pair, open_trustline, wait_for_agreement};
 
 /// Returns the status code and the body of any response.
 fn send_request(node: &TestNode, method: &str, path: &str, token: &str, body: &str) -> (u16, String) {
@@ -139,7 +139,7 @@ fn pages_searches_and_orders_trustlines() {
     let node = TestNode::launch("Bakery");
     let peers = ["Mill", "Dairy", "Old MILL"].map(TestNode::launch);
     for (peer, amount) in peers.iter().zip(["5.00", "1.00", "9.00"]) {
-        let trustline = connect(&node, peer);
+        let trustline = open_trustline(&node, peer);
         peer.post_invoice(trustline, "1", amount).unwrap();
         wait_for_agreement(&node, peer, trustline);
     }

@@ -7,7 +7,7 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::support::{
-    TestNode, build_command, connect, create_pair, get_error, launch_pair, wait_for_agreement, wait_until,
+    TestNode, build_command, create_pair, get_error, launch_pair, open_trustline, wait_for_agreement, wait_until,
 };
 
 fn get_stdout(mut command: Command) -> String {
@@ -19,7 +19,7 @@ fn get_stdout(mut command: Command) -> String {
 #[test]
 fn a_real_lift_appears_in_statements_that_verify() {
     let nodes = ["Mill", "Bakery", "Farm"].map(TestNode::launch);
-    let trustlines = [0, 1, 2].map(|index| connect(&nodes[index], &nodes[(index + 1) % 3]));
+    let trustlines = [0, 1, 2].map(|index| open_trustline(&nodes[index], &nodes[(index + 1) % 3]));
     for (index, amount) in ["100", "60", "80"].into_iter().enumerate() {
         nodes[index].post_invoice(trustlines[index], &format!("INV-{index}"), amount).unwrap();
     }
@@ -93,7 +93,7 @@ fn books_follow_the_ledger_unless_their_file_is_absent() {
     let paths = nodes.each_ref().map(|node| node.data_directory.join("ledger.sqlite-books"));
     fs::remove_file(&paths[1]).unwrap();
     nodes.iter_mut().for_each(TestNode::start);
-    nodes[0].post_invoice(connect(&nodes[0], &nodes[1]), "INV-1234", "10").unwrap();
+    nodes[0].post_invoice(open_trustline(&nodes[0], &nodes[1]), "INV-1234", "10").unwrap();
     let wal_path = nodes[0].data_directory.join("ledger.sqlite-books-wal");
     let has_invoice = |bytes: Vec<u8>| bytes.windows(8).any(|window| window == b"INV-1234");
     wait_until("the books have the invoice", || fs::read(&wal_path).is_ok_and(has_invoice));

@@ -4,7 +4,7 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 use sinbrook_protocol::TrustlineId;
 
-use crate::support::{TestNode, connect, get_error, wait_for_agreement, wait_until};
+use crate::support::{TestNode, get_error, open_trustline, wait_for_agreement, wait_until};
 
 struct Firms {
     mill: TestNode,
@@ -16,7 +16,7 @@ impl Firms {
     /// The bakery owes the mill 100.00 for invoice A and 50.00 for invoice B.
     fn launch() -> Self {
         let [mill, bakery] = ["Mill", "Bakery"].map(TestNode::launch);
-        let trustline = connect(&mill, &bakery);
+        let trustline = open_trustline(&mill, &bakery);
         mill.run_json(&["invoice", "Bakery", "A", "100", "--due-date", "2030-01-31"]);
         mill.run_json(&["invoice", "Bakery", "B", "50"]);
         let firms = Self { mill, bakery, trustline };
@@ -87,8 +87,8 @@ fn held_debt_stays_out_of_a_lift() {
     bakery.run_json(&["dispute", "Mill", "D1", "--invoice", "B"]);
     assert_eq!(firms.get_debt_and_hold(), ["150.00", "50.00"]);
     let farm = TestNode::launch("Farm");
-    farm.post_invoice(connect(&farm, mill), "F", "500").unwrap();
-    bakery.post_invoice(connect(bakery, &farm), "K", "500").unwrap();
+    farm.post_invoice(open_trustline(&farm, mill), "F", "500").unwrap();
+    bakery.post_invoice(open_trustline(bakery, &farm), "K", "500").unwrap();
 
     wait_until("the loop is cleared", || firms.mill.get_status().receivable.0 <= 5_000);
     assert_eq!(firms.get_debt_and_hold(), ["50.00", "50.00"]);

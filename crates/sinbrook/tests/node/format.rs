@@ -12,7 +12,7 @@ use sinbrook_protocol::trustline::{Operation, Outcome};
 use sinbrook_protocol::{Amount, LinkId, Time, TrustlineId};
 
 use crate::invitations::launch_without_listener;
-use crate::support::{TestNode, build_command, connect, wait_for_agreement, wait_until};
+use crate::support::{TestNode, build_command, open_trustline, wait_for_agreement, wait_until};
 
 fn get_fixture_path(version: i32) -> String {
     format!("{}/tests/fixtures/format-{version}.backup", env!("CARGO_MANIFEST_DIR"))
@@ -72,9 +72,9 @@ fn write_fixture() {
     wait_for_agreement(&mill, &bakery, first_edge);
     let edges = [
         (&mill, first_edge),
-        (&bakery, connect(&farm, &bakery)),
-        (&farm, connect(&farm, &cafe)),
-        (&cafe, connect(&mill, &cafe)),
+        (&bakery, open_trustline(&farm, &bakery)),
+        (&farm, open_trustline(&farm, &cafe)),
+        (&cafe, open_trustline(&mill, &cafe)),
     ];
     issue_every_kind(&mill, &mut kiosk);
 
@@ -100,7 +100,7 @@ fn write_fixture() {
 
 /// Leaves the mill owing 42.00, with an open dispute, a refusal and a queued credit note.
 fn issue_every_kind(mill: &TestNode, kiosk: &mut TestNode) {
-    let trustline = connect(mill, kiosk);
+    let trustline = open_trustline(mill, kiosk);
     kiosk.stop(Signal::TERM);
     mill.run_json(&["invoice", "Kiosk", "refused", "2000000"]);
     kiosk.start();

@@ -9,7 +9,7 @@ use sinbrook_node::api::imports::{ImportReport, ImportState};
 use sinbrook_node::import::MAX_FILE_BYTES;
 use sinbrook_protocol::Amount;
 
-use crate::support::{TestNode, build_command, connect, get_error, wait_for_agreement};
+use crate::support::{TestNode, build_command, get_error, open_trustline, wait_for_agreement};
 
 /// Returns whether the command succeeded, and the error code or else the state of each item.
 fn run_import(mut command: Command, text: &str) -> (bool, Vec<String>) {
@@ -43,7 +43,7 @@ fn prints_a_very_long_cell_without_widening_the_other_rows() {
 #[test]
 fn previews_posts_and_repeats_a_file() {
     let [bakery, mill] = ["Bakery", "Mill"].map(TestNode::launch);
-    let trustline = connect(&bakery, &mill);
+    let trustline = open_trustline(&bakery, &mill);
     let text =
         "counterparty,number,amount,currency\nMILL,1,600000,\nMill,2,600000,\nMill,3,-100,EUR\nMill,4,5,SEK\nFarm,5,5,";
     let expect = |state: &str| {
@@ -62,7 +62,7 @@ fn previews_posts_and_repeats_a_file() {
 #[test]
 fn keeps_the_order_of_a_long_file_and_queues_for_a_stopped_peer() {
     let [bakery, mill, mut farm] = ["Bakery", "Mill", "Farm"].map(TestNode::launch);
-    let [mill_trustline, farm_trustline] = [&mill, &farm].map(|peer| connect(&bakery, peer));
+    let [mill_trustline, farm_trustline] = [&mill, &farm].map(|peer| open_trustline(&bakery, peer));
     farm.stop(Signal::TERM);
     let numbers: Vec<String> = (0..600).map(|number| number.to_string()).collect();
     let rows: String = numbers.iter().map(|number| format!("Farm,{number},1\nMill,{number},1\n")).collect();
@@ -86,7 +86,7 @@ fn keeps_the_order_of_a_long_file_and_queues_for_a_stopped_peer() {
 #[test]
 fn posts_nothing_of_a_malformed_or_oversized_file() {
     let [bakery, mill] = ["Bakery", "Mill"].map(TestNode::launch);
-    let trustline = connect(&bakery, &mill);
+    let trustline = open_trustline(&bakery, &mill);
     let upload = |bytes: &[u8]| get_error(bakery.client.post_bytes::<Value>("/v1/imports", &[], bytes));
     assert_eq!(upload(b"counterparty,number,amount\nMill,1,5\nMill,2,five"), (422, "invalid".into()));
     assert_eq!(upload(&vec![b' '; MAX_FILE_BYTES + 1]), (413, "too_large".into()));

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use sinbrook_node::config::Config;
 use sinbrook_protocol::{Amount, TrustlineId};
 
-use crate::support::{TestNode, connect, get_error, wait_for_agreement, wait_until};
+use crate::support::{TestNode, get_error, open_trustline, wait_for_agreement, wait_until};
 
 pub fn launch_without_listener(name: &str) -> TestNode {
     let mut node = TestNode::create(name);
@@ -142,7 +142,7 @@ fn refuses_own_revoked_expired_and_foreign_currency_invitations() {
 #[test]
 fn csv_file_invites_new_accounts_and_sets_the_limits_of_known_ones() {
     let [mill, bakery, cafe] = ["Mill", "Bakery", "Cafe"].map(TestNode::launch);
-    let known_trustline = connect(&mill, &bakery);
+    let known_trustline = open_trustline(&mill, &bakery);
     mill.run_json(&["account", "bakery", "C-1"]);
     let path = mill.data_directory.join("accounts.csv");
     let arguments = ["accounts", path.to_str().unwrap()];

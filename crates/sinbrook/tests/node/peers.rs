@@ -6,7 +6,7 @@ use std::sync::mpsc::{self, Receiver};
 
 use rustix::process::Signal;
 
-use crate::support::{TestNode, connect, create_pair, launch_pair, wait_for_agreement, wait_until};
+use crate::support::{TestNode, create_pair, launch_pair, open_trustline, wait_for_agreement, wait_until};
 
 /// Forwards connections to `target`, but never closes one towards it. The receiver keeps those sockets open.
 fn start_half_open_relay(target: SocketAddr) -> (String, Receiver<TcpStream>) {
@@ -55,7 +55,7 @@ fn admits_a_peer_beside_silent_and_malformed_connections() {
     assert!(!response.starts_with(b"HTTP"));
 
     let mut silent: Vec<_> = (0..300).map(|_| open_stream()).collect();
-    let trustline = connect(&node, &peer);
+    let trustline = open_trustline(&node, &peer);
     assert_eq!(node.post_invoice(trustline, "1", "1.00").unwrap(), "saved");
     assert_eq!(silent[0].read(&mut [0]).unwrap(), 0, "the oldest silent connection is closed");
 }
@@ -73,7 +73,7 @@ fn replaces_a_half_open_connection_of_a_node_without_an_inbound_address() {
             node.config.save(&node.data_directory).unwrap();
             node.start();
         }
-        let trustline = connect(&listener, &dialer);
+        let trustline = open_trustline(&listener, &dialer);
 
         dialer.stop(Signal::KILL);
         dialer.start();

@@ -188,7 +188,7 @@ impl Drop for TestNode {
 }
 
 /// Opens a trustline at both ends, and waits until it accepts invoices.
-pub fn connect(first: &TestNode, second: &TestNode) -> TrustlineId {
+pub fn open_trustline(first: &TestNode, second: &TestNode) -> TrustlineId {
     first.open_side(second, None);
     let trustline = second.open_side(first, first.config.advertised_address.as_deref());
     wait_for_agreement(first, second, trustline);
@@ -219,6 +219,6 @@ pub fn create_pair() -> [TestNode; 2] {
 pub fn launch_pair() -> ([TestNode; 2], TrustlineId) {
     let mut nodes = create_pair();
     nodes.iter_mut().for_each(TestNode::start);
-    let trustline = connect(&nodes[0], &nodes[1]);
+    let trustline = open_trustline(&nodes[0], &nodes[1]);
     (nodes, trustline)
 }

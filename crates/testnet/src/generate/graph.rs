@@ -24,7 +24,7 @@ type Edge = (usize, usize);
 pub(super) fn generate_edges(shape: Shape, firm_count: usize, edge_count: usize, random: &mut Random) -> Vec<Edge> {
     let mut graph = Graph { firm_count, edge_count, random, edges: Vec::new(), pairs: HashSet::new() };
     match shape {
-        Shape::Uniform => graph.fill(|random| draw_pair(random, 0..firm_count)),
+        Shape::Uniform => graph.add_remaining_edges(|random| draw_pair(random, 0..firm_count)),
         Shape::Hubs => graph.add_hubs(|random, pair| Some(reverse_randomly(random, pair, 0.5))),
         Shape::Tiers => graph.add_hubs(orient_by_tier),
         Shape::Regions => graph.add_regions(),
@@ -68,7 +68,7 @@ impl Graph<'_> {
         }
     }
 
-    fn fill(&mut self, draw_edge: impl FnMut(&mut Random) -> Option<Edge>) {
+    fn add_remaining_edges(&mut self, draw_edge: impl FnMut(&mut Random) -> Option<Edge>) {
         self.add_edges(self.edge_count.saturating_sub(self.edges.len()), draw_edge);
     }
 
@@ -83,7 +83,7 @@ impl Graph<'_> {
                 orient(random, (hub, peer))
             });
         }
-        self.fill(|random| {
+        self.add_remaining_edges(|random| {
             let [first, second] = [(); 2]
                 .map(|()| hub_count + (random.random::<f64>().powf(1.3) * (firm_count - hub_count) as f64) as usize);
             orient(random, (first, second))
@@ -93,7 +93,7 @@ impl Graph<'_> {
     fn add_regions(&mut self) {
         let firm_count = self.firm_count;
         let width = firm_count.isqrt();
-        self.fill(|random| {
+        self.add_remaining_edges(|random| {
             if random.random_bool(0.02) {
                 return draw_pair(random, 0..firm_count);
             }
@@ -108,7 +108,7 @@ impl Graph<'_> {
         let firm_count = self.firm_count;
         let cluster_count = (firm_count / CLUSTER_SIZE).max(2);
         self.add_edges(6 * cluster_count, |random| draw_pair(random, 0..firm_count));
-        self.fill(|random| {
+        self.add_remaining_edges(|random| {
             let cluster = random.random_range(0..cluster_count);
             draw_pair(random, get_layer(firm_count, cluster_count, cluster))
         });
@@ -124,7 +124,7 @@ impl Graph<'_> {
             debtors.clone().take(MAX_HUB_DEGREE / 2).for_each(|firm| self.add_edge((firm, creditors.start)));
             creditors.take(MAX_HUB_DEGREE / 2).for_each(|firm| self.add_edge((debtors.start, firm)));
         }
-        self.fill(|random| {
+        self.add_remaining_edges(|random| {
             let index = random.random_range(0..layer_count);
             Some((random.random_range(get_ring_layer(index)), random.random_range(get_ring_layer(index + 1))))
         });
@@ -143,7 +143,7 @@ impl Graph<'_> {
         self.add_edges(backward_edge_count, |random| {
             Some((random.random_range(get_layer(firm_count, 8, 7)), random.random_range(0..firm_count.div_ceil(8))))
         });
-        self.fill(|random| {
+        self.add_remaining_edges(|random| {
             let index = random.random_range(0..layer_count - 1);
             let next_index = (index + random.random_range(1..=2)).min(layer_count - 1);
             let [debtor, creditor] =
@@ -158,7 +158,9 @@ impl Graph<'_> {
         let (suppliers, customers) = (1..middle, middle..self.firm_count);
         suppliers.clone().take(MAX_HUB_DEGREE / 2).for_each(|firm| self.add_edge((0, firm)));
         customers.clone().take(MAX_HUB_DEGREE / 2).for_each(|firm| self.add_edge((firm, 0)));
-        self.fill(|random| Some((random.random_range(suppliers.clone()), random.random_range(customers.clone()))));
+        self.add_remaining_edges(|random| {
+            Some((random.random_range(suppliers.clone()), random.random_range(customers.clone())))
+        });
     }
 }
 

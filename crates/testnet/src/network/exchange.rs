@@ -132,11 +132,11 @@ impl Exchange {
     }
 
     /// Runs this host's `work` until it ends, a signal arrives or another host fails. A failure ends every host's work.
-    pub async fn supervise<T>(&self, work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+    pub async fn supervise_work<T>(&self, work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
         let result = tokio::select! {
             result = work => result,
             result = wait_for_signal() => result.and(Err(anyhow!("interrupted by a signal"))),
-            message = self.receive::<String>(ABORT_STEP) => message.and_then(|message| Err(anyhow!(message))),
+            message = self.receive_reply::<String>(ABORT_STEP) => message.and_then(|message| Err(anyhow!(message))),
         };
         if let Err(error) = &result {
             _ = self.try_send::<String>(ABORT_STEP, &format!("host {}: {error:#}", self.hosts.index)).await;
@@ -151,19 +151,19 @@ impl Exchange {
 
     /// Returns when every host has reached `step`.
     pub async fn wait_at_barrier(&self, step: &str) -> anyhow::Result<()> {
-        if self.gather(step, &()).await?.is_some() {
-            self.publish(step, &[()]);
+        if self.gather_messages(step, &()).await?.is_some() {
+            self.publish_replies(step, &[()]);
         }
-        self.receive(step).await
+        self.receive_reply(step).await
     }
 
     /// Sends `message`. The coordinator waits for every host's message, and is the only one to get them.
-    pub async fn gather<T: Serialize + DeserializeOwned>(
+    pub async fn gather_messages<T: Serialize + DeserializeOwned>(
         &self,
         step: &str,
         message: &T,
     ) -> anyhow::Result<Option<Vec<T>>> {
-        self.send(step, message).await?;
+        self.send_message(step, message).await?;
         let Role::Coordinator(mailbox) = &self.role else {
             return Ok(None);
         };
@@ -179,9 +179,9 @@ impl Exchange {
     }
 
     /// Stores `message` at the coordinator.
-    pub async fn send(&self, step: &str, message: &impl Serialize) -> anyhow::Result<()> {
+    pub async fn send_message(&self, step: &str, message: &impl Serialize) -> anyhow::Result<()> {
         let body = Bytes::from(encode(message));
-        while let Delivery::Failed = self.request(step, Some(body.clone()), TRANSFER_TIMEOUT).await? {
+        while let Delivery::Failed = self.request_mailbox(step, Some(body.clone()), TRANSFER_TIMEOUT).await? {
             sleep(RETRY_INTERVAL).await;
         }
         Ok(())
@@ -193,7 +193,7 @@ impl Exchange {
         step: &str,
         message: &impl Serialize,
     ) -> anyhow::Result<Delivery<R>> {
-        Ok(match self.request(step, Some(encode(message).into()), SHORT_TIMEOUT).await? {
+        Ok(match self.request_mailbox(step, Some(encode(message).into()), SHORT_TIMEOUT).await? {
             Delivery::Failed => Delivery::Failed,
             Delivery::Pending => Delivery::Pending,
             Delivery::Replied(reply) => Delivery::Replied(decode(&reply)?),
@@ -201,10 +201,10 @@ impl Exchange {
     }
 
     /// Waits for this host's reply in `step`.
-    pub async fn receive<R: DeserializeOwned>(&self, step: &str) -> anyhow::Result<R> {
+    pub async fn receive_reply<R: DeserializeOwned>(&self, step: &str) -> anyhow::Result<R> {
         let mut last_contact = Instant::now();
         loop {
-            match self.request(step, None, 3 * LONG_POLL_DURATION).await? {
+            match self.request_mailbox(step, None, 3 * LONG_POLL_DURATION).await? {
                 Delivery::Replied(reply) => return Ok(decode(&reply)?),
                 Delivery::Pending => last_contact = Instant::now(),
                 Delivery::Failed if last_contact.elapsed() < HOST_TIMEOUT => sleep(RETRY_INTERVAL).await,
@@ -214,7 +214,7 @@ impl Exchange {
     }
 
     /// On the coordinator, sets the `replies` of `step`: one for each host, or one for all.
-    pub fn publish(&self, step: &str, replies: &[impl Serialize]) {
+    pub fn publish_replies(&self, step: &str, replies: &[impl Serialize]) {
         if let Role::Coordinator(mailbox) = &self.role {
             mailbox.store_replies(step, replies.iter().map(|reply| encode(reply).into()).collect());
         }
@@ -229,7 +229,12 @@ impl Exchange {
         messages.get(step).into_iter().flatten().map(|(&host, message)| Ok((host, decode(message)?))).collect()
     }
 
-    async fn request(&self, step: &str, message: Option<Bytes>, timeout: Duration) -> anyhow::Result<Delivery<Bytes>> {
+    async fn request_mailbox(
+        &self,
+        step: &str,
+        message: Option<Bytes>,
+        timeout: Duration,
+    ) -> anyhow::Result<Delivery<Bytes>> {
         let client = match &self.role {
             Role::Worker(client) => client,
             Role::Coordinator(mailbox) => {

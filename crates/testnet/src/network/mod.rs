@@ -102,7 +102,7 @@ pub async fn start_network(
         exchange.wait_at_barrier("up").await?;
         Ok(network)
     };
-    let network = exchange.supervise(work).await?;
+    let network = exchange.supervise_work(work).await?;
     network.nodes.iter().for_each(|node| node.process.borrow_mut().detach());
     Ok(network.nodes.len())
 }
@@ -235,7 +235,7 @@ impl Network {
             let port = node.config.listen_address.map_or(0, |address| address.port());
             (node.firm, Contact { public_key: node.public_key, port, trustline_count: node.trustlines.len() })
         });
-        if let Some(lists) = exchange.gather("contacts", &own_contacts.collect::<Vec<_>>()).await? {
+        if let Some(lists) = exchange.gather_messages("contacts", &own_contacts.collect::<Vec<_>>()).await? {
             let contacts: HashMap<_, _> = lists.into_iter().flatten().collect();
             let mut replies = vec![HashMap::new(); self.hosts.get_count()];
             for trustline in &self.workload.trustlines {
@@ -243,9 +243,9 @@ impl Network {
                     replies[host].extend(trustline.firms.map(|firm| (firm, contacts[&firm])));
                 }
             }
-            exchange.publish("contacts", &replies);
+            exchange.publish_replies("contacts", &replies);
         }
-        exchange.receive("contacts").await
+        exchange.receive_reply("contacts").await
     }
 
     /// Opens the ends at which `node` dials, or those at which it accepts. The firm with fewer trustlines dials.

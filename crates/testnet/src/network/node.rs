@@ -39,7 +39,7 @@ pub struct Node {
 
 impl Node {
     /// Repeats `attempt` until it succeeds. Fails if the process exits by itself, or after `timeout`.
-    pub(crate) async fn retry<T>(
+    pub(crate) async fn retry_request<T>(
         &self,
         timeout: Duration,
         mut attempt: impl AsyncFnMut() -> anyhow::Result<T>,
@@ -62,7 +62,7 @@ impl Node {
 
     /// Waits until the node answers.
     pub(crate) async fn wait_until_started(&self) -> anyhow::Result<Status> {
-        self.retry(REQUEST_TIMEOUT, async || self.fetch_status().await).await
+        self.retry_request(REQUEST_TIMEOUT, async || self.fetch_status().await).await
     }
 
     /// Returns whether every trustline is open and synced, and no document waits.
@@ -82,14 +82,14 @@ impl Node {
             );
             Ok(())
         };
-        self.retry(REQUEST_TIMEOUT, attempt).await
+        self.retry_request(REQUEST_TIMEOUT, attempt).await
     }
 
     /// Switches clearing, as soon as the node answers.
     pub async fn set_clearing(&self, is_enabled: bool) -> anyhow::Result<()> {
         let body = serde_json::json!({ "enabled": is_enabled });
         let attempt = async || self.api.send(Method::PUT, "/v1/clearing", Some(&body)).await;
-        let (status, response) = self.retry(Duration::MAX, attempt).await?;
+        let (status, response) = self.retry_request(Duration::MAX, attempt).await?;
         let response = String::from_utf8_lossy(&response);
         anyhow::ensure!(status.is_success(), "firm {} cannot switch clearing: {status}: {response}", self.config.name);
         Ok(())
@@ -112,7 +112,7 @@ impl Node {
         let (mut items, mut cursor) = (Vec::new(), Some(String::new()));
         while let Some(parameter) = cursor {
             let path = format!("{path}?limit={MAX_BATCH_ITEMS}{parameter}");
-            let page: Page<_> = self.retry(REQUEST_TIMEOUT, async || self.api.get(&path).await).await?;
+            let page: Page<_> = self.retry_request(REQUEST_TIMEOUT, async || self.api.get(&path).await).await?;
             items.extend(page.items);
             cursor = page.next_cursor.map(|cursor| format!("&cursor={cursor}"));
         }

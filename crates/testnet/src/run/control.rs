@@ -87,9 +87,10 @@ impl Run<'_> {
         let directive = watch::Sender::new(Directive::Continue);
         let send_snapshot = async {
             directive.subscribe().wait_for(|directive| *directive == Directive::SendSnapshot).await?;
-            self.exchange.send(SNAPSHOT_STEP, &Snapshot::take_complete(self.network).await?).await
+            self.exchange.send_message(SNAPSHOT_STEP, &Snapshot::take_complete(self.network).await?).await
         };
-        let coordinate = async { if self.exchange.hosts.index == 0 { self.coordinate(backlog).await } else { Ok(()) } };
+        let coordinate =
+            async { if self.exchange.hosts.index == 0 { self.coordinate_hosts(backlog).await } else { Ok(()) } };
         tokio::select! {
             is_silent = self.send_heartbeats(done_at, &directive) => is_silent,
             Err(error) = async { tokio::try_join!(self.record_samples(), send_snapshot, coordinate) } => Err(error),
@@ -150,7 +151,7 @@ impl Run<'_> {
     }
 
     /// Shows the progress of all hosts, and stops them at silence, at the target or at the timeout.
-    async fn coordinate(&self, backlog: Option<&StartingPoint>) -> anyhow::Result<()> {
+    async fn coordinate_hosts(&self, backlog: Option<&StartingPoint>) -> anyhow::Result<()> {
         let (workload, options) = (&self.network.workload, self.options);
         let live_count = workload.get_live_invoices().len();
         let deadline = self.get_schedule_end() + Duration::from_secs(options.timeout_seconds.into());
@@ -174,7 +175,7 @@ impl Run<'_> {
             let is_done = is_complete && total.done_at.is_some();
             let is_silent = is_done && total.is_silent();
             if is_silent || (is_done && target.is_some() && percent >= target) || get_now() > deadline {
-                self.exchange.publish(HEARTBEAT_STEP, &[Directive::Stop { is_silent }]);
+                self.exchange.publish_replies(HEARTBEAT_STEP, &[Directive::Stop { is_silent }]);
                 return Ok(());
             }
         }
@@ -182,7 +183,7 @@ impl Run<'_> {
 
     /// Asks the hosts for their balances, and returns them with their optimum once all have answered.
     async fn request_starting_point(&self) -> anyhow::Result<Option<StartingPoint>> {
-        self.exchange.publish(HEARTBEAT_STEP, &[Directive::SendSnapshot]);
+        self.exchange.publish_replies(HEARTBEAT_STEP, &[Directive::SendSnapshot]);
         let snapshots: Vec<_> = self.exchange.read_messages(SNAPSHOT_STEP)?.into_values().collect();
         if snapshots.len() < self.exchange.hosts.get_count() {
             return Ok(None);

@@ -95,7 +95,7 @@ async fn post_batch(network: &Network, node: &Node, indexes: &[usize]) -> anyhow
         ensure!(open_indexes.is_empty(), "{} backlog invoices are still queued", open_indexes.len());
         Ok(())
     };
-    node.retry(BATCH_TIMEOUT, attempt).await?;
+    node.retry_request(BATCH_TIMEOUT, attempt).await?;
     Ok(refused_indexes)
 }
 
@@ -124,7 +124,7 @@ pub async fn post_live_invoices(network: &Network, start: Time, journal: &Journa
         }
         requests.push(async move {
             let request = build_request(network, index);
-            let outcome = node.retry(Duration::MAX, async || post_invoice(node, &request).await).await?;
+            let outcome = node.retry_request(Duration::MAX, async || post_invoice(node, &request).await).await?;
             journal.append(Record::Answer(InvoiceResult { index, outcome, latency: get_now() - send_time }))
         });
     }

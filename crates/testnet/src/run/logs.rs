@@ -54,7 +54,8 @@ pub async fn summarize_logs(network: &Network, journal: &Journal) -> anyhow::Res
         });
         ledgers.collect()
     };
-    let summarize = |ledger: Ledger| ledger.summarize().with_context(|| ledger.data_directory.display().to_string());
+    let summarize =
+        |ledger: Ledger| ledger.summarize_ends().with_context(|| ledger.data_directory.display().to_string());
     let summaries =
         run_blocking(move || ledgers.into_par_iter().map(summarize).collect::<Result<Vec<_>, _>>()).await??;
     Ok(summaries.into_iter().flatten().collect())
@@ -110,7 +111,7 @@ fn list_client_records<'a>(
 }
 
 impl Ledger {
-    fn summarize(&self) -> anyhow::Result<Vec<LogSummary>> {
+    fn summarize_ends(&self) -> anyhow::Result<Vec<LogSummary>> {
         let reader = Reader::open(&self.data_directory)?;
         let mut links = HashMap::new();
         for (link, record) in (0..).map(LinkId).zip(reader.read_trustlines()?) {

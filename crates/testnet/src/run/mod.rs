@@ -85,7 +85,7 @@ pub async fn run_workload(
     options: &RunOptions,
 ) -> anyhow::Result<RunOutcome> {
     let exchange = network_options.open_exchange(&workload).await?;
-    exchange.supervise(run_phases(Arc::new(workload), network_options, options, &exchange)).await
+    exchange.supervise_work(run_phases(Arc::new(workload), network_options, options, &exchange)).await
 }
 
 async fn run_phases(
@@ -117,9 +117,9 @@ async fn run_phases(
         journal.append(Record::Setup(setup.clone()))?;
     }
     let run = Run { network: &network, exchange, options, progress, journal, monitor, start: setup.start };
-    let digest = run.measure(backlog.as_ref()).await?;
-    let report = run.check(digest, backlog).await?;
-    Ok(RunOutcome { report, is_success: exchange.receive("digest").await?, network })
+    let digest = run.measure_clearing(backlog.as_ref()).await?;
+    let report = run.check_logs(digest, backlog).await?;
+    Ok(RunOutcome { report, is_success: exchange.receive_reply("digest").await?, network })
 }
 
 /// Returns the wall-clock time, which the hosts share.
@@ -176,16 +176,16 @@ async fn set_up(
     let (snapshot, shown_heads) = Snapshot::take(network).await?;
     let setup =
         Setup { trustline_ids: network.trustline_ids.clone(), refused_indexes, shown_heads, ..Setup::default() };
-    Ok((setup, exchange.gather("snapshot", &snapshot).await?))
+    Ok((setup, exchange.gather_messages("snapshot", &snapshot).await?))
 }
 
 async fn agree_on_start(exchange: &Exchange, options: &RunOptions) -> anyhow::Result<Time> {
-    if exchange.gather("start", &()).await?.is_some() {
+    if exchange.gather_messages("start", &()).await?.is_some() {
         let earliest = get_now() + START_DELAY_PER_HOST * exchange.hosts.get_count() as u32;
         let requested = Time::default() + Duration::from_secs(options.start_seconds.unwrap_or(0).into());
-        exchange.publish("start", &[earliest.max(requested)]);
+        exchange.publish_replies("start", &[earliest.max(requested)]);
     }
-    exchange.receive("start").await
+    exchange.receive_reply("start").await
 }
 
 /// One host's part in the measured phase and the checks.
@@ -202,7 +202,7 @@ struct Run<'a> {
 
 impl Run<'_> {
     /// Switches clearing on, and drives invoices and faults until the coordinator ends the phase.
-    async fn measure(&self, backlog: Option<&StartingPoint>) -> anyhow::Result<HostDigest> {
+    async fn measure_clearing(&self, backlog: Option<&StartingPoint>) -> anyhow::Result<HostDigest> {
         self.progress.print_line(&format!("clearing starts at Unix time {:.3}", self.start.0 as f64 / 1e6));
         let mut earliest_fault = self.start;
         if self.options.is_resumed {
@@ -250,7 +250,11 @@ impl Run<'_> {
     }
 
     /// Brings the network to rest and checks the logs. The coordinator returns the report.
-    async fn check(&self, mut digest: HostDigest, backlog: Option<StartingPoint>) -> anyhow::Result<Option<Report>> {
+    async fn check_logs(
+        &self,
+        mut digest: HostDigest,
+        backlog: Option<StartingPoint>,
+    ) -> anyhow::Result<Option<Report>> {
         self.progress.start_phase("settle");
         self.network.for_each_node(async |node| node.set_clearing(false).await).await?;
         let deadline = Instant::now() + 2 * get_deadline_period(12);
@@ -269,14 +273,14 @@ impl Run<'_> {
         digest.backlog_refused_count = self.journal.get_contents().setup.refused_indexes.len();
         digest.samples.clone_from(&self.journal.get_contents().samples);
         digest.outages.clone_from(&self.journal.get_contents().outages);
-        let Some(digests) = self.exchange.gather("digest", &digest).await? else {
+        let Some(digests) = self.exchange.gather_messages("digest", &digest).await? else {
             return Ok(None);
         };
         let (workload, start) = (self.network.workload.clone(), self.start);
         let mut report = run_blocking(move || digest::build_report(&workload, start, backlog, digests)).await?;
         self.check_score(&mut report);
         report.phase_seconds = self.progress.list_phase_seconds();
-        self.exchange.publish("digest", &[report.is_success()]);
+        self.exchange.publish_replies("digest", &[report.is_success()]);
         Ok(Some(report))
     }
 

@@ -123,8 +123,9 @@ impl<'a> Monitor<'a> {
     }
 
     /// Polls each node once.
-    pub async fn poll_all(&self) -> anyhow::Result<()> {
-        let poll = async |node: &Node| node.retry(Duration::from_secs(60), async || self.poll_node(node).await).await;
+    async fn poll_all_nodes(&self) -> anyhow::Result<()> {
+        let poll =
+            async |node: &Node| node.retry_request(Duration::from_secs(60), async || self.poll_node(node).await).await;
         self.network.for_each_node(poll).await.map(drop)
     }
 
@@ -139,7 +140,7 @@ impl<'a> Monitor<'a> {
                 );
                 Ok(())
             };
-            node.retry(deadline - Instant::now(), attempt).await
+            node.retry_request(deadline - Instant::now(), attempt).await
         };
         self.network.wait_for_each_node(wait).await
     }
@@ -190,12 +191,12 @@ impl<'a> Monitor<'a> {
     pub async fn observe_silence(&self) -> anyhow::Result<SilenceReport> {
         let read_cpu_time =
             || self.network.nodes.iter().map(|node| node.process.borrow().read_cpu_time()).sum::<Duration>();
-        self.poll_all().await?;
+        self.poll_all_nodes().await?;
         sleep(SILENCE_OBSERVATION / 10).await;
         let (message_count, cpu_time) = (self.get_sample().message_count, read_cpu_time());
         sleep(SILENCE_OBSERVATION).await;
         let cpu_seconds = read_cpu_time().saturating_sub(cpu_time).as_secs_f64();
-        self.poll_all().await?;
+        self.poll_all_nodes().await?;
         let message_count = self.get_sample().message_count - message_count;
         let observed_seconds = SILENCE_OBSERVATION.as_secs_f64();
         Ok(SilenceReport { observed_seconds, message_count, cpu_seconds, ..SilenceReport::default() })

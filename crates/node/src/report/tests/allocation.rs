@@ -11,8 +11,8 @@ use crate::report::statement::{Format, verify_statement};
 
 fn create_network() -> Network {
     let mut network = Network::new(&["Mill", "Bakery"]);
-    network.issue(0, 1, "late", build_invoice(100, 30));
-    network.issue(0, 1, "early", build_invoice(100, 10));
+    network.issue_document(0, 1, "late", build_invoice(100, 30));
+    network.issue_document(0, 1, "early", build_invoice(100, 10));
     network
 }
 
@@ -25,44 +25,44 @@ fn assert_invoices(network: &Network, expected: &[&str]) {
 #[test]
 fn lifts_pay_the_oldest_due_invoice_from_its_remainder() {
     let mut network = create_network();
-    network.lift(0, 1, 1, 60);
+    network.append_lift(0, 1, 1, 60);
     assert_invoices(&network, &["late 100.00 0.00 open", "early 40.00 0.00 partly_paid"]);
     network.append_entry(0, 1, build_reserve(2, 10)).unwrap();
     network.append_entry(0, 1, build_settle(2, false)).unwrap();
-    network.lift(0, 1, 3, 60);
+    network.append_lift(0, 1, 3, 60);
     assert_invoices(&network, &["late 80.00 0.00 partly_paid", "early 0.00 0.00 paid"]);
 }
 
 #[test]
 fn credits_pay_the_named_invoice_first_and_carry_the_rest_forward() {
     let mut network = create_network();
-    network.issue(0, 1, "C1", build_credit_note(110, Some("late")));
+    network.issue_document(0, 1, "C1", build_credit_note(110, Some("late")));
     assert_invoices(&network, &["late 0.00 0.00 paid", "early 90.00 0.00 partly_paid"]);
-    network.issue(0, 1, "P1", build_payment(120, &["late"], None));
-    network.issue(0, 1, "next", build_invoice(50, 40));
+    network.issue_document(0, 1, "P1", build_payment(120, &["late"], None));
+    network.issue_document(0, 1, "next", build_invoice(50, 40));
     assert_invoices(&network, &["late 0.00 0.00 paid", "early 0.00 0.00 paid", "next 20.00 0.00 partly_paid"]);
 }
 
 #[test]
 fn set_offs_skip_a_disputed_amount_until_its_release() {
     let mut network = create_network();
-    network.issue(1, 0, "D1", build_hold(30, HoldReason::Dispute, &["early"]));
-    network.lift(0, 1, 1, 150);
+    network.issue_document(1, 0, "D1", build_hold(30, HoldReason::Dispute, &["early"]));
+    network.append_lift(0, 1, 1, 150);
     assert_invoices(&network, &["late 20.00 0.00 partly_paid", "early 30.00 30.00 held"]);
-    network.issue(1, 0, "bread", build_invoice(45, 0));
-    network.issue(0, 1, "C1", build_credit_note(10, Some("early")));
+    network.issue_document(1, 0, "bread", build_invoice(45, 0));
+    network.issue_document(0, 1, "C1", build_credit_note(10, Some("early")));
     assert_invoices(&network, &["late 0.00 0.00 paid", "early 20.00 20.00 held", "bread 25.00 0.00 partly_paid"]);
-    network.issue(1, 0, "D1", DocumentBody::Release(ReleaseTarget::Hold));
+    network.issue_document(1, 0, "D1", DocumentBody::Release(ReleaseTarget::Hold));
     assert_invoices(&network, &["late 0.00 0.00 paid", "early 0.00 0.00 paid", "bread 5.00 0.00 partly_paid"]);
 }
 
 #[test]
 fn a_confirmed_payment_pays_what_its_announcement_held() {
     let mut network = create_network();
-    network.issue(1, 0, "T1", build_hold(100, HoldReason::Payment, &["late"]));
-    network.lift(0, 1, 1, 30);
+    network.issue_document(1, 0, "T1", build_hold(100, HoldReason::Payment, &["late"]));
+    network.append_lift(0, 1, 1, 30);
     assert_invoices(&network, &["late 100.00 100.00 held", "early 70.00 0.00 partly_paid"]);
-    network.issue(0, 1, "P1", build_payment(95, &[], Some("T1")));
+    network.issue_document(0, 1, "P1", build_payment(95, &[], Some("T1")));
     assert_invoices(&network, &["late 5.00 0.00 partly_paid", "early 70.00 0.00 partly_paid"]);
 }
 
@@ -70,21 +70,21 @@ fn a_confirmed_payment_pays_what_its_announcement_held() {
 fn a_lift_that_was_reserved_before_a_hold_becomes_credit() {
     let mut network = create_network();
     network.append_entry(0, 1, build_reserve(1, 150)).unwrap();
-    network.issue(1, 0, "D1", build_hold(100, HoldReason::Dispute, &[]));
+    network.issue_document(1, 0, "D1", build_hold(100, HoldReason::Dispute, &[]));
     network.append_entry(0, 1, build_settle(1, true)).unwrap();
     assert_invoices(&network, &["late 0.00 0.00 paid", "early 100.00 100.00 held"]);
-    network.issue(1, 0, "D1", DocumentBody::Release(ReleaseTarget::Hold));
+    network.issue_document(1, 0, "D1", DocumentBody::Release(ReleaseTarget::Hold));
     assert_invoices(&network, &["late 0.00 0.00 paid", "early 50.00 0.00 partly_paid"]);
 }
 
 #[test]
 fn an_unapproved_invoice_is_not_set_off() {
     let mut network = Network::new(&["Mill", "Bakery"]);
-    network.issue(1, 0, "terms", DocumentBody::Limit(build_terms(Some(50))));
-    network.issue(0, 1, "large", build_invoice(80, 0));
-    network.issue(1, 0, "bread", build_invoice(30, 0));
+    network.issue_document(1, 0, "terms", DocumentBody::Limit(build_terms(Some(50))));
+    network.issue_document(0, 1, "large", build_invoice(80, 0));
+    network.issue_document(1, 0, "bread", build_invoice(30, 0));
     assert_invoices(&network, &["large 80.00 80.00 awaiting_approval", "bread 30.00 0.00 open"]);
-    network.issue(1, 0, "large", DocumentBody::Release(ReleaseTarget::Invoice));
+    network.issue_document(1, 0, "large", DocumentBody::Release(ReleaseTarget::Invoice));
     assert_invoices(&network, &["large 50.00 0.00 partly_paid", "bread 0.00 0.00 paid"]);
 }
 
@@ -118,7 +118,7 @@ proptest! {
         operations in proptest::collection::vec((0..2usize, generate_operation()), 1..200),
     ) {
         let mut network = Network::new(&["Mill", "Bakery"]);
-        network.issue(1, 0, "terms", DocumentBody::Limit(build_terms(Some(200))));
+        network.issue_document(1, 0, "terms", DocumentBody::Limit(build_terms(Some(200))));
         for (index, (author, operation)) in operations.into_iter().enumerate() {
             // The trustline refuses the invalid ones.
             network.append_entry(author, 1 - author, operation).ok();

@@ -16,20 +16,20 @@ const NAMES: [&str; 3] = ["Mill", "Bakery", "Farm"];
 
 fn create_network(names: [&str; 3], first_number: &str) -> Network {
     let mut network = Network::new(&names);
-    network.issue(0, 1, first_number, build_invoice(100, 10));
-    network.issue(0, 1, "S2", build_invoice(200, 20));
-    network.issue(2, 0, "F1", build_invoice(500, 10));
-    network.lift(0, 1, 1, 60);
-    network.lift(2, 0, 1, 60);
+    network.issue_document(0, 1, first_number, build_invoice(100, 10));
+    network.issue_document(0, 1, "S2", build_invoice(200, 20));
+    network.issue_document(2, 0, "F1", build_invoice(500, 10));
+    network.append_lift(0, 1, 1, 60);
+    network.append_lift(2, 0, 1, 60);
     network.advance_days(1);
-    network.lift(0, 1, 2, 70);
-    network.issue(1, 0, "B1", build_invoice(25, 10));
-    network.lift(2, 0, 2, 70);
-    network.issue(0, 1, "S3", build_invoice(40, 30));
-    network.issue(0, 1, "C1", build_credit_note(5, Some("S3")));
-    network.issue(0, 1, "P1", build_payment(50, &[], None));
+    network.append_lift(0, 1, 2, 70);
+    network.issue_document(1, 0, "B1", build_invoice(25, 10));
+    network.append_lift(2, 0, 2, 70);
+    network.issue_document(0, 1, "S3", build_invoice(40, 30));
+    network.issue_document(0, 1, "C1", build_credit_note(5, Some("S3")));
+    network.issue_document(0, 1, "P1", build_payment(50, &[], None));
     network.advance_days(1);
-    network.issue(0, 1, "P2", build_payment(140, &[], None));
+    network.issue_document(0, 1, "P2", build_payment(140, &[], None));
     network
 }
 

@@ -57,7 +57,7 @@ impl Network {
             network.logs.push(Log { firms: [0, peer], state, entries: Vec::new(), documents: BTreeMap::new() });
             for (issuer, other) in [(0, peer), (peer, 0)] {
                 let profile = Box::new(network.firms[issuer].profile.clone());
-                network.issue(issuer, other, "open", DocumentBody::Open { profile, terms: build_terms(None) });
+                network.issue_document(issuer, other, "open", DocumentBody::Open { profile, terms: build_terms(None) });
             }
         }
         network
@@ -96,11 +96,11 @@ impl Network {
         Ok(())
     }
 
-    pub fn issue(&mut self, issuer: usize, peer: usize, number: &str, body: DocumentBody) {
+    pub fn issue_document(&mut self, issuer: usize, peer: usize, number: &str, body: DocumentBody) {
         self.append_entry(issuer, peer, Operation::Document(Document { number: number.into(), body })).unwrap();
     }
 
-    pub fn lift(&mut self, creditor: usize, debtor: usize, lift_index: u8, units: i64) {
+    pub fn append_lift(&mut self, creditor: usize, debtor: usize, lift_index: u8, units: i64) {
         self.append_entry(creditor, debtor, build_reserve(lift_index, units)).unwrap();
         self.append_entry(creditor, debtor, build_settle(lift_index, true)).unwrap();
     }

@@ -24,11 +24,11 @@ use crate::store::Store;
 
 fn create_network() -> Network {
     let mut network = Network::new(&["Mill", "Bäckerei", "Farm"]);
-    network.issue(0, 1, "S_1", build_invoice(100, 10));
-    network.issue(2, 0, "F-1", build_invoice(500, 10));
-    network.issue(0, 1, "S-2", build_invoice(200, 20));
-    network.lift(0, 1, 1, 100);
-    network.lift(2, 0, 1, 100);
+    network.issue_document(0, 1, "S_1", build_invoice(100, 10));
+    network.issue_document(2, 0, "F-1", build_invoice(500, 10));
+    network.issue_document(0, 1, "S-2", build_invoice(200, 20));
+    network.append_lift(0, 1, 1, 100);
+    network.append_lift(2, 0, 1, 100);
     network
 }
 
@@ -72,9 +72,14 @@ fn filters_and_pages_invoices() {
 fn merges_pages_across_statuses_and_search_blocks() {
     let mut network = Network::new(&["Mill", "Bakery", "Farm"]);
     for index in 0..400 {
-        network.issue(0, 1 + usize::from(index % 3 == 0), &format!("N{index}"), build_invoice(1, index * 7 % 11));
+        network.issue_document(
+            0,
+            1 + usize::from(index % 3 == 0),
+            &format!("N{index}"),
+            build_invoice(1, index * 7 % 11),
+        );
     }
-    network.lift(0, 1, 1, 100);
+    network.append_lift(0, 1, 1, 100);
     let snapshot = network.read_books(0).1;
     for search in ["", "n", "1", "37"] {
         let filter = parse_query(&format!("search={search}"));
@@ -83,8 +88,8 @@ fn merges_pages_across_statuses_and_search_blocks() {
         let expected: Vec<_> = numbers.filter(|number| number.to_lowercase().contains(search)).collect();
         assert_eq!(read_all(&["number"], list), expected, "{search}");
     }
-    network.issue(1, 0, "D1", build_hold(1, HoldReason::Dispute, &["N14"]));
-    network.issue(2, 0, "D1", build_hold(2, HoldReason::Dispute, &["N15", "N33"]));
+    network.issue_document(1, 0, "D1", build_hold(1, HoldReason::Dispute, &["N14"]));
+    network.issue_document(2, 0, "D1", build_hold(2, HoldReason::Dispute, &["N15", "N33"]));
     let snapshot = network.read_books(0).1;
     let query = format!("status=held&search=n1&trustline_id={}", network.get_trustline_id(2));
     let list = |cursor| list_invoices(&snapshot, &parse_query(&query), &parse_query(&query), cursor, 7);
@@ -94,10 +99,10 @@ fn merges_pages_across_statuses_and_search_blocks() {
 #[test]
 fn lists_only_open_holds() {
     let mut network = create_network();
-    network.issue(1, 0, "T1", build_hold(50, HoldReason::Payment, &[]));
-    network.issue(1, 0, "T2", build_hold(60, HoldReason::Payment, &[]));
-    network.issue(0, 2, "D1", build_hold(70, HoldReason::Dispute, &["F-1"]));
-    network.issue(0, 1, "P1", build_payment(50, &[], Some("T1")));
+    network.issue_document(1, 0, "T1", build_hold(50, HoldReason::Payment, &[]));
+    network.issue_document(1, 0, "T2", build_hold(60, HoldReason::Payment, &[]));
+    network.issue_document(0, 2, "D1", build_hold(70, HoldReason::Dispute, &["F-1"]));
+    network.issue_document(0, 1, "P1", build_payment(50, &[], Some("T1")));
     let snapshot = network.read_books(0).1;
     let list = |query, cursor| list_holds(&snapshot, &parse_query(query), &parse_query(query), cursor, 1);
     let fields = ["number", "reason", "direction", "amount"];
@@ -112,9 +117,9 @@ fn lists_only_open_holds() {
 fn sums_cleared_debt_by_interval() {
     let mut network = create_network();
     network.advance_days(1);
-    network.lift(0, 1, 2, 7);
+    network.append_lift(0, 1, 2, 7);
     network.advance_days(30);
-    network.issue(1, 0, "B-1", build_invoice(3, 0));
+    network.issue_document(1, 0, "B-1", build_invoice(3, 0));
     let snapshot = network.read_books(0).1;
     let list = |cursor| list_cleared(&snapshot, Interval::Month, Period::default(), cursor, 1);
     let expected = ["2027-02-01T00:00:00Z 0.00 0.00 3.00", "2027-01-01T00:00:00Z 107.00 100.00 0.00"];
@@ -138,7 +143,7 @@ fn the_feed_continues_after_its_cursor_or_refuses_it() {
     let empty_page = read_feed(&network, &first_page).unwrap();
     assert_eq!((&empty_page["items"], &empty_page["next_cursor"]), (&json!([]), &first_page["next_cursor"]));
 
-    network.issue(0, 1, "P1", build_payment(50, &[], None));
+    network.issue_document(0, 1, "P1", build_payment(50, &[], None));
     let second_page = read_feed(&network, &first_page).unwrap();
     assert_eq!(second_page["items"].as_array().unwrap().len(), 1);
     assert_eq!(second_page["items"][0]["movements"][0]["allocations"][0]["remainder"], "150.00");
@@ -161,7 +166,7 @@ fn the_books_follow_a_ledger_that_was_replaced() {
     replace_logs(Network::new(&["Mill"]), &[]);
     for numbers in [&["A"][..], &["B"], &["C", "D"]] {
         let mut other = Network::new(&["Mill", "Bäckerei"]);
-        numbers.iter().for_each(|number| other.issue(0, 1, number, build_invoice(1, 0)));
+        numbers.iter().for_each(|number| other.issue_document(0, 1, number, build_invoice(1, 0)));
         replace_logs(other, &numbers.iter().map(|number| format!("{number} 1.00 0.00 open")).collect::<Vec<_>>());
     }
 }
@@ -187,8 +192,13 @@ fn corrupt_books_are_rebuilt() {
 fn lists_what_needs_attention() {
     let mut network = create_network();
     network.append_entry(0, 1, build_reserve(2, 20)).unwrap();
-    network.issue(0, 2, "D1", build_hold(70, HoldReason::Dispute, &[]));
-    network.issue(0, 1, "terms", DocumentBody::Limit(Terms { granted_limit: Amount(15_000), ..build_terms(None) }));
+    network.issue_document(0, 2, "D1", build_hold(70, HoldReason::Dispute, &[]));
+    network.issue_document(
+        0,
+        1,
+        "terms",
+        DocumentBody::Limit(Terms { granted_limit: Amount(15_000), ..build_terms(None) }),
+    );
     let (ledger, snapshot) = network.read_books(0);
     let now = snapshot.trustlines[0].record.state.booked_at + Duration::from_secs(60);
     let build_refusal = |number: &str, age_days: u32| {
