@@ -7,7 +7,7 @@ use sinbrook_protocol::Time;
 
 use super::START_TIME;
 use super::host::Host;
-use super::scheduler::{NEVER, Packets};
+use super::scheduler::{NEVER, Packets, Totals};
 
 /// The indexes below a length, ordered by a due time that can change.
 pub(super) struct DueQueue {
@@ -74,12 +74,13 @@ impl Machine {
     }
 
     /// Runs every turn that begins before `end`, and appends the packets that they send.
-    pub fn run_until(&mut self, end: Time, packets: &mut Packets) {
+    pub fn run_until(&mut self, end: Time, packets: &mut Packets, totals: &mut Totals) {
         while let now = self.get_due_time()
             && now < end
         {
             let index = self.queue.get_first().1;
             self.core_free_times[0] = self.hosts[index].run_turn(now, &mut self.disk_free_time, packets);
+            *totals = *totals + self.hosts[index].turn_totals;
             self.queue.set_due_time(index, self.hosts[index].get_due_time());
             self.core_free_times.sort_unstable();
         }

@@ -270,7 +270,7 @@ impl Simulation {
 
     /// Returns the sum of |balance| over all trustlines, in the entries that both ends have.
     pub fn get_total_debt(&self) -> Amount {
-        self.get_hosts().map(|host| host.followed_debt).sum()
+        self.scheduler.get_totals().debt
     }
 
     /// Returns when a node last sent a frame.

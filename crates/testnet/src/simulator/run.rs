@@ -92,6 +92,7 @@ struct Run<'a> {
     start_time: Time,
     /// The counters of each firm at `start_time`.
     setup_statistics: Vec<Statistics>,
+    setup_message_count: u64,
     /// The firm and submission index of each live invoice.
     live_submissions: Vec<(u32, usize)>,
     /// Their times count from `start_time`.
@@ -103,12 +104,21 @@ impl<'a> Run<'a> {
         let (start_time, firms) = (simulation.now, 0..simulation.firm_count);
         let setup_statistics = firms.clone().flat_map(|firm| simulation.get_statistics(firm)).cloned().collect();
         firms.for_each(|firm| simulation.scheduler.update_host(firm, |host| host.traffic = Traffic::default()));
+        let setup_message_count = simulation.scheduler.get_totals().message_count;
         simulation.switch_clearing(true);
         workload.faults.iter().for_each(|fault| simulation.add_fault(convert_fault(fault, start_time)));
         let live_invoices = workload.get_live_invoices().iter();
         let live_submissions =
             live_invoices.map(|invoice| submit_invoice(&mut simulation, workload, invoice)).collect();
-        Self { workload, simulation, start_time, setup_statistics, live_submissions, samples: Vec::new() }
+        Self {
+            workload,
+            simulation,
+            start_time,
+            setup_statistics,
+            setup_message_count,
+            live_submissions,
+            samples: Vec::new(),
+        }
     }
 
     fn get_live_submissions(&self) -> impl Iterator<Item = &Submission> {
@@ -122,7 +132,7 @@ impl<'a> Run<'a> {
     fn take_next_sample(&mut self, deadline: Time) -> &Sample {
         let simulation = &mut self.simulation;
         simulation.run_until(deadline.min(simulation.scheduler.get_next_time() + SAMPLE_INTERVAL));
-        let message_count = simulation.get_hosts().map(|host| host.traffic.sent_message_count).sum();
+        let message_count = simulation.scheduler.get_totals().message_count - self.setup_message_count;
         let (elapsed, total_debt) = (simulation.now - self.start_time, simulation.get_total_debt());
         self.samples.push_mut(Sample { elapsed, total_debt, message_count })
     }

@@ -3,10 +3,11 @@
 //! Machines affect each other only through packets, which take at least the link delay. Within a window of that length
 //! they are therefore independent: each shard runs its machines to the end of the window, then packets are exchanged.
 
+use std::ops::Add;
 use std::time::Duration;
 
 use rayon::prelude::*;
-use sinbrook_protocol::Time;
+use sinbrook_protocol::{Amount, Time};
 
 use super::Options;
 use super::event::Event;
@@ -22,6 +23,22 @@ const MIN_PARALLEL_PACKET_COUNT: usize = 64;
 
 /// Packets with the firms that they are for.
 pub(super) type Packets = Vec<(u32, Event)>;
+
+/// Sums over hosts, which every turn updates so that a sample visits no host.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Totals {
+    /// The sum of |balance| at the followers, which write each entry last.
+    pub debt: Amount,
+    pub message_count: u64,
+}
+
+impl Add for Totals {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self { debt: self.debt + other.debt, message_count: self.message_count + other.message_count }
+    }
+}
 
 pub(super) struct Scheduler {
     shards: Vec<Shard>,
@@ -48,6 +65,7 @@ struct Shard {
     outboxes: Vec<Packets>,
     /// The earliest arrival of the packets that this shard sent in the last window.
     first_arrival: Time,
+    totals: Totals,
 }
 
 impl Layout {
@@ -102,6 +120,10 @@ impl Scheduler {
         results.into_iter().map(|(_, result)| result).collect()
     }
 
+    pub fn get_totals(&self) -> Totals {
+        self.shards.iter().map(|shard| shard.totals).fold(Totals::default(), Add::add)
+    }
+
     /// Returns the time of the next event or timer, or [`NEVER`].
     pub fn get_next_time(&self) -> Time {
         self.shards.iter().map(|shard| shard.queue.get_first().0.min(shard.first_arrival)).min().unwrap_or(NEVER)
@@ -150,7 +172,14 @@ impl Shard {
     fn new(machines: Vec<Machine>, shard_count: u32) -> Self {
         let create_boxes = || (0..shard_count).map(|_| Packets::new()).collect();
         let queue = DueQueue::new(machines.iter().map(Machine::get_due_time));
-        Self { machines, queue, inboxes: create_boxes(), outboxes: create_boxes(), first_arrival: NEVER }
+        Self {
+            machines,
+            queue,
+            inboxes: create_boxes(),
+            outboxes: create_boxes(),
+            first_arrival: NEVER,
+            totals: Totals::default(),
+        }
     }
 
     fn update_machine<T>(&mut self, index: usize, change: impl FnOnce(&mut Machine) -> T) -> T {
@@ -171,7 +200,8 @@ impl Shard {
         while let (time, index) = self.queue.get_first()
             && time < end
         {
-            self.update_machine(index, |machine| machine.run_until(end, &mut packets));
+            self.machines[index].run_until(end, &mut packets, &mut self.totals);
+            self.queue.set_due_time(index, self.machines[index].get_due_time());
             for (firm, event) in packets.drain(..) {
                 self.first_arrival = self.first_arrival.min(event.time);
                 self.outboxes[layout.locate_firm(firm)[0]].push((firm, event));

@@ -11,7 +11,7 @@ use rand::{RngExt, SeedableRng};
 use sinbrook_protocol::node::{NodeOptions, Output, Statistics};
 use sinbrook_protocol::storage::{Write, WriteBatch};
 use sinbrook_protocol::trustline::Side;
-use sinbrook_protocol::{Amount, Digest, Node, PublicKey, Time};
+use sinbrook_protocol::{Digest, Node, PublicKey, Time};
 
 pub use client::{Reply, Submission};
 pub use network::{Direction, Interceptor};
@@ -20,7 +20,7 @@ pub(super) use network::{Neighbour, Traffic};
 use super::disk::{Disk, SharedDisk};
 use super::event::{Event, Input};
 use super::fault::CrashKind;
-use super::scheduler::{NEVER, Packets};
+use super::scheduler::{NEVER, Packets, Totals};
 use super::signer::CheapSigner;
 use super::{Options, START_TIME};
 
@@ -38,8 +38,8 @@ pub(super) struct Host {
     pub interceptor: Option<Interceptor>,
     /// The counters of the runs of the node that have ended.
     pub earlier_statistics: Vec<Statistics>,
-    /// The sum of |balance| over the trustlines on which this firm is the follower, which writes each entry last.
-    pub followed_debt: Amount,
+    /// What the last turn added to the network's totals.
+    pub turn_totals: Totals,
     pub traffic: Traffic,
     pub options: Options,
     random: Xoshiro256PlusPlus,
@@ -78,7 +78,7 @@ impl Host {
             submissions: Vec::new(),
             interceptor: None,
             earlier_statistics: Vec::new(),
-            followed_debt: Amount::ZERO,
+            turn_totals: Totals::default(),
             traffic: Traffic::default(),
             options,
             now: START_TIME,
@@ -109,6 +109,7 @@ impl Host {
     /// Takes one turn at `now`, and appends the packets that it sends. Returns when it stops computing.
     pub fn run_turn(&mut self, now: Time, disk_free_time: &mut Time, packets: &mut Packets) -> Time {
         (self.now, self.busy_until) = (now, now.shift(1) + self.options.cpu_times.turn);
+        self.turn_totals = Totals::default();
         std::mem::swap(&mut self.packets, packets);
         self.handle_inputs(disk_free_time);
         std::mem::swap(&mut self.packets, packets);
@@ -222,7 +223,7 @@ impl Host {
                 if record.state.head.entry_count > neighbour.shown_head.entry_count {
                     let debt = record.state.get_debt(neighbour.side);
                     if neighbour.side == Side::Follower {
-                        self.followed_debt += debt.abs() - neighbour.shown_debt.abs();
+                        self.turn_totals.debt += debt.abs() - neighbour.shown_debt.abs();
                     }
                     (neighbour.shown_head, neighbour.shown_debt) = (record.state.head, debt);
                 }

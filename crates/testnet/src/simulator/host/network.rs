@@ -37,7 +37,6 @@ pub enum Direction {
 #[derive(Default)]
 pub(in crate::simulator) struct Traffic {
     pub last_sent_at: Time,
-    pub sent_message_count: u64,
     /// The most messages that were sent and received in one second.
     pub peak_message_rate: u64,
     second_end: Time,
@@ -167,7 +166,7 @@ impl Host {
             interceptor(self.now, Direction::Outgoing, firm, &mut frame);
         }
         self.traffic.last_sent_at = self.now;
-        self.traffic.sent_message_count += frame.messages.len() as u64;
+        self.turn_totals.message_count += frame.messages.len() as u64;
         self.spend_time_on(&frame);
         self.send_packet(slot, connection, Payload::Frame(frame));
     }
