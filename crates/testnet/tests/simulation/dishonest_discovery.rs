@@ -2,7 +2,7 @@
 
 use serde_json::Value;
 use sinbrook_protocol::Amount;
-use sinbrook_protocol::discovery::DiscoveryMessage;
+use sinbrook_protocol::discovery::{ClaimId, DiscoveryMessage, Loop, Probe, Role, Terms};
 use sinbrook_protocol::wire::{Frame, Message};
 use sinbrook_testnet::simulator::{Direction, Options, Simulation, build_invoice};
 
@@ -114,4 +114,35 @@ fn probe_flood_stays_within_a_quota() {
     );
     simulation.set_interceptor(LIAR, None);
     simulation.assert_promises(&[]);
+}
+
+#[test]
+fn claim_flood_stays_within_a_quota() {
+    // The liar's node only plans. Its probe goes to firm 2 and on to firm 1, where its claims then start.
+    let mut simulation =
+        start_lying(|message| Vec::from_iter(matches!(message, DiscoveryMessage::Plan(_)).then_some(message)));
+    simulation.run_for(60 * SECOND);
+    let terms = Terms { search_id: 1, floor: Amount(1), budget: 8, branch_budget: 1 };
+    let probe = Probe { terms, role: Role::Debtor, width: DEBT, budget: 4, branch: 0, hop_count: 1 };
+    simulation.inject_messages(
+        simulation.get_time(),
+        LIAR,
+        2,
+        vec![Message::Discovery(DiscoveryMessage::Probe(probe))],
+    );
+    simulation.run_for(SECOND / 20);
+
+    let count_claims = |simulation: &Simulation| -> u64 {
+        simulation.get_statistics(1).filter_map(|run| run.sent_messages.get("claim")).sum()
+    };
+    let build_claim = |id| {
+        let found =
+            Loop { search_id: 1, claim_id: ClaimId(id), amount: Amount(1), needed_budget: 1, branch: 0, hop_count: 3 };
+        Message::Discovery(DiscoveryMessage::Claim(found))
+    };
+    let earlier_count = count_claims(&simulation);
+    simulation.inject_messages(simulation.get_time(), LIAR, 1, (0..1000).map(build_claim).collect());
+    simulation.run_for(SECOND / 100);
+    assert_eq!(count_claims(&simulation) - earlier_count, 48);
+    assert_eq!(simulation.request(1, 2, build_invoice("during the flood", Amount(1))), SAVED);
 }

@@ -9,8 +9,8 @@ use rayon::prelude::*;
 use sinbrook_protocol::Time;
 use sinbrook_protocol::identity::{LiftId, Secret};
 use sinbrook_protocol::lift::{Schedule, Verdict};
-use sinbrook_protocol::wire::{Frame, Message, Signal};
-use sinbrook_testnet::simulator::{Direction, FaultKind, Options};
+use sinbrook_protocol::wire::{Message, Signal};
+use sinbrook_testnet::simulator::{FaultKind, Options};
 
 use crate::campaign::get_seeds;
 use crate::support::{Ring, SECOND, SimulationExt};
@@ -24,14 +24,6 @@ fn learn_secret(options: Options) -> Secret {
     ring.simulation.run_until_condition(10 * SECOND, |_| !withheld.lock().unwrap().is_empty());
     let (_, Message::Lift(_, Signal::Reveal(secret))) = withheld.lock().unwrap()[0] else { panic!("no reveal") };
     secret
-}
-
-/// Makes the node at `position` neither send nor hear lift signals, so that the test can speak for it.
-fn mute_signals(ring: &mut Ring, position: u8) {
-    let drop_signals = |_, _: Direction, _, frame: &mut Frame| {
-        frame.messages.retain(|message| !matches!(message, Message::Lift(..)));
-    };
-    ring.simulation.set_interceptor(ring.get_firm(position), Some(Box::new(drop_signals)));
 }
 
 fn send_signal(ring: &mut Ring, time: Time, [sender, receiver]: [u8; 2], lift_id: LiftId, signal: Signal) {
@@ -65,7 +57,7 @@ fn run_liar(seed: u64) {
     let mut ring = Ring::start(HOP_COUNT, options);
     // A relay knows the secret only if the initiator is its accomplice, so the initiator's role is the stronger one.
     let liar = if random.random() { 0 } else { random.random_range(1..HOP_COUNT) };
-    mute_signals(&mut ring, liar);
+    ring.mute_signals(liar);
     let schedule = ring.run_until_reserved(0);
     let verdicts = [Verdict::Abort, Verdict::PunctualAbort, Verdict::Commit(secret), Verdict::LateCommit(secret)];
     let mut signals = vec![Signal::Reveal(secret), Signal::Cancel, Signal::Poll];
@@ -100,7 +92,7 @@ fn liar_can_split_only_a_firm_that_pauses_for_two_seconds_at_that_moment() {
     for (pause, expected_losers) in [(Duration::from_millis(1800), vec![]), (3 * SECOND, vec![3])] {
         let secret = learn_secret(Options::default());
         let mut ring = Ring::start(HOP_COUNT, Options::default());
-        mute_signals(&mut ring, 0);
+        ring.mute_signals(0);
         ring.run_until_reserved(HOP_COUNT - 1);
         ring.simulation.switch_clearing(false);
         ring.simulation.start_fault(FaultKind::Pause(ring.get_firm(3)), pause);

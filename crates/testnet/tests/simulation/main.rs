@@ -2,6 +2,7 @@
 
 mod campaign;
 mod commit_wave;
+mod contention;
 mod cutoffs;
 mod dishonest_discovery;
 mod dishonest_lifts;

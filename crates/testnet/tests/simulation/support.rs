@@ -173,6 +173,14 @@ impl Ring {
         self.simulation.withhold(self.get_firm(sender), is_withheld)
     }
 
+    /// Makes the node at `position` neither send nor hear lift signals.
+    pub fn mute_signals(&mut self, position: u8) {
+        let drop_signals = |_, _: Direction, _, frame: &mut Frame| {
+            frame.messages.retain(|message| !matches!(message, Message::Lift(..)));
+        };
+        self.simulation.set_interceptor(self.get_firm(position), Some(Box::new(drop_signals)));
+    }
+
     /// Returns whether the debt on the downstream edge of `position` is cancelled.
     pub fn is_cancelled(&self, position: u8) -> bool {
         self.simulation.get_debt(self.get_firm(position + 1), self.get_firm(position)) == Amount::ZERO

@@ -1,0 +1,76 @@
+//! Lifts and claims that compete for edges, or that a neighbour holds, delay no invoice and no other loop.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use sinbrook_protocol::Amount;
+use sinbrook_protocol::discovery::DiscoveryMessage;
+use sinbrook_protocol::wire::{Frame, Message};
+use sinbrook_testnet::simulator::{Direction, Options, Simulation, build_invoice};
+
+use crate::invariants::REST_TIMEOUT;
+use crate::support::{DEBT, Ring, SAVED, SECOND, SimulationExt, add_loop};
+
+/// Two round trips and two syncs of the default options.
+const MAX_INVOICE_LATENCY: Duration = Duration::from_millis(50);
+
+#[track_caller]
+fn assert_saved_at_once(simulation: &mut Simulation, creditor: u32, debtor: u32) {
+    let start = simulation.get_time();
+    assert_eq!(simulation.request(creditor, debtor, build_invoice(start.0, Amount(1))), SAVED);
+    assert!(simulation.get_time() - start <= MAX_INVOICE_LATENCY);
+}
+
+#[test]
+fn origins_that_claim_the_same_loop_at_once_cancel_it_once() {
+    let count_claims = |seed| {
+        let mut simulation = Simulation::new(8, Options { seed, ..Options::default() });
+        add_loop(&mut simulation, &Vec::from_iter(0..8));
+        let claim_ids = Arc::new(Mutex::new(BTreeSet::new()));
+        for firm in 0..8 {
+            let claim_ids = Arc::clone(&claim_ids);
+            let record = move |_, _: Direction, _, frame: &mut Frame| {
+                for message in &frame.messages {
+                    if let Message::Discovery(DiscoveryMessage::Claim(found)) = message {
+                        claim_ids.lock().unwrap().insert(found.claim_id);
+                    }
+                }
+            };
+            simulation.set_interceptor(firm, Some(Box::new(record)));
+        }
+        simulation.switch_clearing(true);
+        let history = simulation.assert_promises(&[]);
+        assert_eq!((history.total_debt, history.committed_lift_counts.values().sum::<u64>()), (Amount::ZERO, 1));
+        claim_ids.lock().unwrap().len()
+    };
+    assert!((0..50).map(count_claims).filter(|&count| count > 1).count() > 0, "no two claims have competed");
+}
+
+#[test]
+fn hub_on_two_thousand_loops_clears_them_and_saves_invoices_as_usual() {
+    const LOOP_COUNT: u32 = 2000;
+    let mut simulation = Simulation::new(2 * LOOP_COUNT + 1, Options::default());
+    (1..=LOOP_COUNT).for_each(|firm| add_loop(&mut simulation, &[0, firm, LOOP_COUNT + firm]));
+    assert!(simulation.run_until_idle(REST_TIMEOUT));
+    simulation.switch_clearing(true);
+    let has_open_lifts = |simulation: &Simulation| simulation.get_statistics(0).any(|run| run.open_lift_count >= 10);
+    assert!(simulation.run_until_condition(REST_TIMEOUT, has_open_lifts));
+    (1..=20).for_each(|firm| assert_saved_at_once(&mut simulation, 0, firm));
+    assert_eq!(simulation.assert_promises(&[]).total_debt, Amount(20));
+}
+
+#[test]
+fn neighbour_that_holds_a_reservation_forever_affects_no_other_trustline() {
+    let mut ring = Ring::start(4, Options::default());
+    let [victim, holder] = [1, 2].map(|position| ring.get_firm(position));
+    ring.mute_signals(2);
+    let simulation = &mut ring.simulation;
+    simulation.run_for(SECOND);
+    add_loop(simulation, &[victim, 4, 5]);
+    simulation.run_for(60 * SECOND);
+    assert_eq!((simulation.get_debt(4, victim), simulation.get_debt(holder, victim)), (Amount::ZERO, DEBT));
+    assert_saved_at_once(simulation, victim, 4);
+    assert_saved_at_once(simulation, victim, holder);
+    assert!(ring.find_reservation(1).is_some() && ring.is_cancelled(0) && ring.is_cancelled(3));
+}
