@@ -48,6 +48,7 @@ const LAYOUTS: [LayoutDefinition; 5] = [
             (Field::DueDate, &["due_date"]),
             (Field::Kind, &["kind", "type"]),
             (Field::Currency, &["currency"]),
+            (Field::Status, &["status"]),
             (Field::Invoice, &["invoice"]),
         ],
     },
@@ -74,7 +75,12 @@ const LAYOUTS: [LayoutDefinition; 5] = [
             (Field::Amount, &["Open Balance", "Amount"]),
             (Field::Kind, &["Transaction Type", "Type"]),
         ],
-        optional: &[(Field::IssueDate, &["Date"]), (Field::DueDate, &["Due Date"]), (Field::Currency, &["Currency"])],
+        optional: &[
+            (Field::IssueDate, &["Date"]),
+            (Field::DueDate, &["Due Date"]),
+            (Field::Status, &["Status"]),
+            (Field::Currency, &["Currency"]),
+        ],
     },
     LayoutDefinition {
         layout: Layout::Sage,
@@ -131,7 +137,7 @@ pub(super) fn is_status_open(text: &str) -> Option<bool> {
         "" | "open" | "posted" | "sent" | "authorised" | "authorized" | "approved" | "awaitingpayment" | "unpaid"
         | "notpaid" | "partiallypaid" | "overdue" => Some(true),
         "draft" | "submitted" | "awaitingapproval" | "paid" | "inpayment" | "reversed" | "void" | "voided"
-        | "deleted" | "cancel" | "cancelled" | "canceled" => Some(false),
+        | "closed" | "deleted" | "cancel" | "cancelled" | "canceled" => Some(false),
         _ => None,
     }
 }

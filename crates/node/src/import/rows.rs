@@ -45,8 +45,11 @@ pub(super) fn parse_csv(text: Cow<str>, options: &ImportOptions) -> Result<Parse
     reader.date_order = (options.date_order)
         .or((layout == Layout::Sage).then_some(DateOrder::DayFirst))
         .or_else(|| reader.find_evidence(&table, [Field::IssueDate, Field::DueDate], DateOrder::infer));
-    reader.decimal_separator = (options.decimal_separator)
-        .or_else(|| reader.find_evidence(&table, [Field::Amount, Field::Tax], DecimalSeparator::infer));
+    reader.decimal_separator = (options.decimal_separator).or_else(|| {
+        reader.find_evidence(&table, [Field::Amount, Field::Tax], |text| {
+            DecimalSeparator::infer(split_currency_code(text).0)
+        })
+    });
 
     let mut file = ParsedFile::new(layout);
     let mut items: Vec<ImportItem> = Vec::new();
@@ -141,6 +144,8 @@ impl RowReader<'_> {
         match is_status_open(status) {
             Some(true) => {}
             Some(false) => return Ok(RowContent::Skipped(format!("its status is {status:?}"))),
+            // These two have free text in that column, such as "Due in 5 days".
+            None if matches!(self.layout, Layout::Plain | Layout::Quickbooks) => {}
             None => {
                 let cause = format!("status {status:?} is unknown; to post rows of any status, set --columns status=");
                 return Err(self.create_error(row, Field::Status, cause));
@@ -177,7 +182,8 @@ impl RowReader<'_> {
             let cause = format!("a spreadsheet has rounded {number:?}; format the column as text and export again");
             return Err(self.create_error(row, Field::Number, cause));
         }
-        let symbol = get_required(Field::Amount)?.matches(CURRENCY_SYMBOLS).next();
+        let (amount_text, code) = split_currency_code(get_required(Field::Amount)?);
+        let symbol = code.or(amount_text.matches(CURRENCY_SYMBOLS).next());
         let tax = get_optional(Field::Tax).map(|_| self.read_amount(row, Field::Tax)).transpose()?;
         Ok(ImportItem {
             row: Some(row.number),
@@ -194,7 +200,7 @@ impl RowReader<'_> {
     }
 
     fn read_amount(&self, row: &Row, field: Field) -> Result<Amount, TableError> {
-        let text = self.get_text(row, field);
+        let (text, _) = split_currency_code(self.get_text(row, field));
         parse_decimal(text, self.decimal_separator).map_err(|error| {
             let depends_on_separator = matches!(error, DecimalError::Ambiguous(_)) || parse_decimal(text, None).is_ok();
             let advice = match self.decimal_separator {
@@ -212,6 +218,18 @@ impl RowReader<'_> {
             text => parse_date(text, self.date_order).map(Some).map_err(|error| self.create_error(row, field, error)),
         }
     }
+}
+
+/// Separates a currency code from an amount such as `EUR 12.50` or `12.50 EUR`.
+fn split_currency_code(text: &str) -> (&str, Option<&str>) {
+    let splits =
+        [text.rsplit_once(char::is_whitespace), text.split_once(char::is_whitespace).map(|(code, rest)| (rest, code))];
+    let is_code = |code: &str| code.len() == 3 && code.bytes().all(|byte| byte.is_ascii_uppercase());
+    splits
+        .into_iter()
+        .flatten()
+        .find(|(_, code)| is_code(code))
+        .map_or((text, None), |(amount, code)| (amount, Some(code)))
 }
 
 fn is_total_label(cell: &str) -> bool {

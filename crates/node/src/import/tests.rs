@@ -45,6 +45,15 @@ fn reads_a_irregular_plain_file_like_a_clean_one() {
 }
 
 #[test]
+fn reads_a_status_a_type_and_a_currency_code_in_a_plain_file() {
+    let text = "counterparty;number;amount;type;status\nNord;1;EUR 1.240;;Due in 5 days\nNord;2;7,50 CHF;Credit note;\n\
+                Nord;3;5;;Paid\n";
+    let expected =
+        ["Invoice 1 to Nord: 1240.00 EUR", "CreditNote 2 to Nord: 7.50 CHF", "row 4: its status is \"Paid\""];
+    assert_content(text, Layout::Plain, &expected);
+}
+
+#[test]
 fn takes_the_open_amount_of_a_xero_invoice_once() {
     let expected = [
         "Invoice INV-101 to Café Nord: 400.00 GBP 2027-01-04 2027-01-18",
