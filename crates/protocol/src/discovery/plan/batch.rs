@@ -111,6 +111,10 @@ impl Planner {
             Topic::Invoicing => self.handle_invoicing(now),
             Topic::Planning if self.level.is_fine() => {
                 self.pacer.hold_until(now, self.leases[topic as usize].get_expiry_time());
+                // Another node's grace period may have been shorter.
+                if self.leases[Topic::Invoicing as usize].get_expiry_time() <= now {
+                    self.start_batch(now);
+                }
             }
             Topic::Planning => return,
         }
