@@ -18,9 +18,14 @@ const CHOSEN_LINK_COUNT: usize = 2;
 /// While invoicing does not pause, a batch starts when no node has been busy for this many heartbeats.
 const IDLE_HEARTBEATS_PER_BATCH: u64 = 12;
 /// It also starts after this many in any case, so that a node that is always busy cannot stop the others.
-const MAX_HEARTBEATS_PER_BATCH: u64 = 64;
+const MAX_HEARTBEATS_PER_BATCH: u64 = 96;
 /// The hops for which a batch waits for a late heartbeat.
 const GRACE_HOP_COUNT: u32 = 8;
+/// While the network is busy, it waits this multiple of the queueing delay longer. Heartbeats can then be seconds late,
+/// and one node that starts a batch by mistake disturbs the lifts of all.
+const BUSY_GRACE_FACTOR: u32 = 32;
+/// The network counts as busy for this many heartbeats after a node has said so.
+const MAX_BUSY_IDLE_COUNT: u64 = 2;
 /// The longest time for which lifts wait for a lost link.
 const MAX_OUTAGE_WAIT: Duration = Duration::from_secs(120);
 
@@ -42,14 +47,6 @@ impl Planner {
         let may_be_on_cycle = self.get_edge(link).is_some_and(|edge| !edge.is_pruned && edge.get_role().is_some());
         if may_be_on_cycle && self.level.is_fine() {
             self.outages.insert(link, now + MAX_OUTAGE_WAIT);
-        }
-    }
-
-    /// Notes that `link` has new debt, which waits for the next batch.
-    pub(super) fn defer_link(&mut self, now: Time, link: LinkId) {
-        self.deferred_links.insert(link);
-        if self.get_edge(link).is_some_and(|edge| !edge.is_pruned) {
-            self.renew_lease(now, Topic::Invoicing);
         }
     }
 
@@ -91,12 +88,16 @@ impl Planner {
     }
 
     fn get_batch_time(&self) -> Option<Time> {
-        let expires_at = self.leases[Topic::Invoicing as usize].get_expiry_time();
-        (!self.deferred_links.is_empty()).then(|| expires_at + self.pacer.get_travel_time(GRACE_HOP_COUNT))
+        let lease = &self.leases[Topic::Invoicing as usize];
+        let mut grace_period = self.pacer.get_travel_time(GRACE_HOP_COUNT);
+        if lease.get_idle_count() <= MAX_BUSY_IDLE_COUNT {
+            grace_period += self.pacer.get_peak_queueing_delay() * BUSY_GRACE_FACTOR;
+        }
+        (!self.deferred_links.is_empty()).then(|| lease.get_expiry_time() + grace_period)
     }
 
     fn start_batch(&mut self, now: Time) {
-        if self.is_outdated {
+        if self.has_outdated_plan(now) {
             self.pacer.record_activity(now, 0);
         }
         for link in std::mem::take(&mut self.deferred_links) {
@@ -133,6 +134,7 @@ impl Planner {
 
     /// Starts a batch although invoicing goes on, or puts it off while this node is busy with more than it has deferred.
     fn handle_invoicing(&mut self, now: Time) {
+        self.pacer.decay_peak_queueing_delay();
         let lease = &mut self.leases[Topic::Invoicing as usize];
         let idle_count = lease.get_idle_count();
         let unconverged_plan = if self.pacer.get_convergence_time().is_some() { self.throughput } else { 0 };

@@ -5,9 +5,8 @@ use super::activity::Activity;
 use crate::{Amount, Time};
 
 /// Excess delays a node's lifts if it is above this share of the node's planned payables.
-const SIGNIFICANT_PERCENT: i128 = 3;
-/// The same where loops are long, and each unit of excess stands for more of the optimum: in a deep graph, and among the
-/// debts that earlier lifts have left.
+const SIGNIFICANT_PERCENT: i128 = 30;
+/// The same in a graph of long loops, where each unit of excess stands for more of the optimum.
 const SIGNIFICANT_DEEP_PERCENT: i128 = 1;
 /// The weight of recently lifted plan in that comparison, so that lifts rarely stop once they have begun.
 const LIFTED_WEIGHT: i128 = 16;
@@ -17,11 +16,6 @@ const MIN_WARNING_AGE: u16 = 24;
 const OUTDATED_PERCENT: i128 = 200;
 
 impl Planner {
-    /// Returns whether this node's plan may be lifted.
-    pub(super) fn is_liftable(&self) -> bool {
-        !self.is_outdated && self.pacer.get_convergence_time().is_none()
-    }
-
     /// Returns whether the next batch would replace most of this node's plan, so that lifts should wait for it.
     pub(super) fn has_outdated_plan(&self, now: Time) -> bool {
         self.deferred * 100 > (self.throughput + self.lifted.get_amount(now)) * OUTDATED_PERCENT
@@ -31,7 +25,7 @@ impl Planner {
     pub(super) fn is_significant(&self, now: Time, activity: Activity) -> bool {
         let percent = if self.level.is_fine() {
             0
-        } else if self.is_deep() || activity.is_live {
+        } else if self.is_deep() {
             SIGNIFICANT_DEEP_PERCENT
         } else {
             SIGNIFICANT_PERCENT

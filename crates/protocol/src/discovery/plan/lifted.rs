@@ -9,8 +9,6 @@ use crate::{Amount, Time};
 
 /// A node's lifts are over when it has had none for this many half-lives.
 const MAX_HALF_LIFE_COUNT: u32 = 4;
-/// No excess above this share of the plan before the lifts is parked.
-const MAX_PARKED_PERCENT: i128 = 25;
 
 /// An exponentially decaying sum of the payables that were reserved.
 #[derive(Debug, Default)]
@@ -34,11 +32,5 @@ impl Lifted {
 
     pub fn get_half_life(&self) -> Duration {
         self.half_life
-    }
-
-    /// Returns the most excess that a node parks whose planned payables are `throughput`.
-    pub fn get_parking_limit(&self, now: Time, throughput: i128) -> i128 {
-        let amount = self.get_amount(now);
-        amount.min((throughput + amount) * MAX_PARKED_PERCENT / 100)
     }
 }

@@ -31,6 +31,7 @@ use serde::{Deserialize, Serialize};
 use super::{Debts, Role};
 use crate::{Amount, LinkId, Time};
 use activity::Activity;
+use batch::Topic;
 use edge::{Edge, Residual};
 use lease::{Heartbeat, Lease};
 use level::Level;
@@ -53,7 +54,7 @@ pub struct PlanMessage {
     activity: Activity,
     /// Present if it has changed.
     labels: Option<LabelUpdate>,
-    /// By [`batch::Topic`].
+    /// By [`Topic`].
     heartbeats: [Option<Heartbeat>; 2],
 }
 
@@ -124,6 +125,8 @@ pub struct Planner {
     excess: i128,
     /// The sum of the planned payables.
     throughput: i128,
+    /// The plan has converged, and is not outdated.
+    is_liftable: bool,
     lifted: Lifted,
     /// When to look again at the excess or the target that the last round left because of the node's lifts.
     parked_until: Option<Time>,
@@ -132,14 +135,12 @@ pub struct Planner {
     heard_activity: Activity,
     received_activity: Activity,
 
-    /// By [`batch::Topic`].
+    /// By [`Topic`].
     leases: [Lease; 2],
     /// The links with debt that waits for the next batch.
     deferred_links: BTreeSet<LinkId>,
     /// The sum of that debt.
     deferred: i128,
-    /// The last result of [`Planner::has_outdated_plan`].
-    is_outdated: bool,
     /// The lost links for which lifts wait, and until when.
     outages: BTreeMap<LinkId, Time>,
 
@@ -168,7 +169,7 @@ impl Planner {
             excess: 0,
             throughput: 0,
             deferred: 0,
-            is_outdated: false,
+            is_liftable: false,
             lifted: Lifted::default(),
             parked_until: None,
             residuals: BTreeSet::new(),
@@ -227,7 +228,7 @@ impl Planner {
         if let Some((Role::Debtor, change)) = plan_change.filter(|(_, change)| *change < Amount::ZERO) {
             self.lifted.add(now, -change, self.pacer.get_lift_half_life());
         }
-        let old_deferred = self.get_edge(link).map_or(Amount::ZERO, |edge| edge.deferred);
+        let Some(old) = self.get_edge(link).cloned() else { return };
         self.update_edge(link, |edge| {
             match plan_change {
                 Some((role, amount)) => edge.outflow += orient_amount(role, amount),
@@ -236,8 +237,12 @@ impl Planner {
             edge.deferred = edge.deferred.min(debts.payable).max(Amount::ZERO);
             edge.debts = debts;
         });
-        if self.get_edge(link).is_some_and(|edge| edge.deferred > old_deferred) {
-            self.defer_link(now, link);
+        if self.get_edge(link).is_some_and(|edge| edge.deferred > old.deferred) {
+            self.deferred_links.insert(link);
+            // More debt on a pruned edge closes no cycle, so other invoices need not wait for it.
+            if !old.is_pruned || old.get_role() != Some(Role::Debtor) {
+                self.renew_lease(now, Topic::Invoicing);
+            }
         }
     }
 
@@ -290,7 +295,7 @@ impl Planner {
 
     /// Returns the unclaimed plan of an edge that has converged enough to be lifted.
     pub fn get_available(&self, link: LinkId, role: Role) -> Amount {
-        let edge = self.get_edge(link).filter(|_| self.is_liftable());
+        let edge = self.get_edge(link).filter(|_| self.is_liftable);
         edge.map_or(Amount::ZERO, |edge| {
             let debt = if role == Role::Debtor { edge.debts.payable } else { edge.debts.receivable };
             (orient_amount(role, edge.outflow).min(debt) - edge.claimed).max(Amount::ZERO)
@@ -304,7 +309,6 @@ impl Planner {
 
     /// Does the work that inputs and timers have made due.
     pub fn advance(&mut self, now: Time) {
-        let was_liftable = self.is_liftable();
         self.advance_leases(now);
         if self.get_round_time().is_some_and(|round_at| round_at <= now) {
             self.run_round(now);
@@ -312,9 +316,9 @@ impl Planner {
         if self.may_converge() {
             self.pacer.advance(now);
         }
-        self.is_outdated = self.has_outdated_plan(now);
-        if was_liftable != self.is_liftable() {
-            if !was_liftable {
+        let is_liftable = self.pacer.get_convergence_time().is_none() && !self.has_outdated_plan(now);
+        if is_liftable != std::mem::replace(&mut self.is_liftable, is_liftable) {
+            if is_liftable {
                 self.level.drop_target();
             }
             let is_planned = |link: &LinkId| self.get_edge(*link).is_some_and(|edge| edge.outflow != Amount::ZERO);

@@ -39,6 +39,7 @@ const LIFT_WINDOW_DURATION: Duration = Duration::from_secs(20);
 pub struct Pacer {
     round_trip: Option<Duration>,
     queueing_delay: Duration,
+    peak_queueing_delay: Duration,
     next_round_at: Time,
     /// The smoothed part of the pauses after this node's rounds that is due to load.
     mean_pause: Duration,
@@ -59,6 +60,16 @@ impl Pacer {
     pub fn set_queueing_delay(&mut self, delay: Duration) {
         // Long links have jitter, which slower rounds would not remove.
         self.queueing_delay = delay.min(MAX_DELAY).saturating_sub(self.round_trip.unwrap_or_default() / 4);
+        self.peak_queueing_delay = self.peak_queueing_delay.max(self.queueing_delay);
+    }
+
+    pub fn get_peak_queueing_delay(&self) -> Duration {
+        self.peak_queueing_delay
+    }
+
+    /// Moves the peak halfway to the current queueing delay.
+    pub fn decay_peak_queueing_delay(&mut self) {
+        self.peak_queueing_delay = (self.peak_queueing_delay + self.queueing_delay) / 2;
     }
 
     /// Returns the pause between rounds without load. Near one transit time, a round merges most neighbours' answers.

@@ -45,7 +45,7 @@ impl Planner {
     pub(super) fn run_round(&mut self, now: Time) {
         self.update_stage(now);
         let heard = std::mem::take(&mut self.heard_activity);
-        let parking_limit = self.lifted.get_parking_limit(now, self.throughput);
+        let parking_limit = self.lifted.get_amount(now);
         let may_park = parking_limit > 0 && self.excess <= parking_limit && !heard.exceeds(parking_limit);
         let pushed = self.discharge(may_park);
         // In a large graph of short loops, plain announcements are cheaper for the bulk of the starting debts.
@@ -57,6 +57,7 @@ impl Planner {
         if !may_park {
             self.pursue_target(pushed.exceeds(0));
         }
+        self.has_input = false;
         let is_parked = may_park && (self.excess > 0 || self.level.get_target() > self.level.get_value());
         self.parked_until = is_parked.then(|| now + self.lifted.get_half_life());
 
@@ -66,7 +67,6 @@ impl Planner {
             self.renew_lease(now, Topic::Planning);
         }
         self.send_messages(now, activity.decay());
-        self.has_input = false;
     }
 
     fn update_stage(&mut self, now: Time) {

@@ -48,6 +48,12 @@ impl Network {
         });
     }
 
+    fn disconnect(&mut self, debtor: u32, creditor: u32) {
+        self.debts.remove(&(debtor, creditor));
+        self.planners[debtor as usize].handle_link_down(LinkId(creditor));
+        self.planners[creditor as usize].handle_link_down(LinkId(debtor));
+    }
+
     fn add_invoice(&mut self, debtor: u32, creditor: u32, amount: i64) {
         let (now, total) = (self.now, self.debts[&(debtor, creditor)] + amount);
         self.update_ends(debtor, creditor, total, |planner, link, debts| planner.handle_debts(now, link, debts, None));
@@ -132,13 +138,76 @@ fn labels_prune_a_long_path_until_an_invoice_closes_it() {
     assert_eq!(network.converge(), 10_000);
 }
 
+/// Returns a ring of four firms with a chord, and one edge that lacks a debt for each of the two loops.
+fn build_open_loops() -> Network {
+    let mut network = Network::new([build_path(&[0, 1, 2], 100), vec![(2, 0, 0), (2, 3, 100), (3, 0, 0)]].concat());
+    assert_eq!(network.converge(), 0);
+    network
+}
+
+#[test]
+fn lone_invoice_is_liftable_within_two_seconds() {
+    let mut network = build_open_loops();
+    network.add_invoice(2, 0, 100);
+    network.run_for(Duration::from_secs(2));
+    assert_eq!(network.sum_available(), 300);
+}
+
+#[test]
+fn invoices_elsewhere_defer_new_debt_until_they_pause() {
+    let mut network = build_open_loops();
+    network.add_invoice(2, 0, 100);
+    for _ in 0..50 {
+        network.run_for(Duration::from_millis(100));
+        network.add_invoice(3, 0, 2);
+        assert_eq!(network.planners[2].get_plan(LinkId(0), Role::Debtor), Amount::ZERO);
+    }
+    assert_eq!(network.converge(), 400);
+}
+
+#[test]
+fn endless_invoicing_starts_batches() {
+    let mut network = build_open_loops();
+    network.add_invoice(2, 0, 100);
+    for _ in 0..150 {
+        network.run_for(Duration::from_millis(100));
+        network.add_invoice(2, 0, 1);
+    }
+    assert_eq!(network.sum_available(), 300);
+}
+
+#[test]
+fn small_network_waits_two_minutes_for_a_lost_link() {
+    let mut network = Network::new([build_path(&[0, 1, 2, 3, 4, 0], 100), vec![(2, 0, 100)]].concat());
+    assert_eq!(network.converge(), 500);
+    network.planners[3].handle_outage(network.now, LinkId(4));
+    network.disconnect(3, 4);
+    network.run_for(Duration::from_secs(119));
+    assert_eq!(network.sum_available(), 0);
+    assert_eq!(network.converge(), 300);
+}
+
+#[test]
+fn claims_on_a_converged_plan_move_no_level() {
+    let debts = (0..60).flat_map(|node| [1, 2].map(|hop| (node, (node + hop) % 60, i64::from(node * 37 % 50 + hop))));
+    let mut network = Network::new(debts.chain((0..60).map(|node| (node, 60 + node % 2, 100))));
+    network.converge();
+    let message_count = network.message_count;
+    for sign in [1, -1] {
+        for &(debtor, creditor) in network.debts.keys() {
+            let planner = &mut network.planners[creditor as usize];
+            planner.adjust_claimed(LinkId(debtor), Amount(sign * planner.get_plan(LinkId(debtor), Role::Creditor).0));
+        }
+        network.run_for(Duration::from_secs(1));
+    }
+    assert_eq!(network.message_count, message_count);
+}
+
 #[test]
 fn plan_repairs_itself_after_a_link_goes_down_and_returns() {
     let mut network = Network::new([build_path(&[0, 1, 2, 3, 0], 100), vec![(2, 0, 100)]].concat());
     assert_eq!(network.converge(), 400);
-    network.debts.remove(&(2, 3));
-    network.planners[2].handle_link_down(LinkId(3));
-    network.planners[3].handle_link_down(LinkId(2));
+    network.disconnect(2, 3);
     assert_eq!(network.converge(), 300);
     network.connect(2, 3, 100);
     assert_eq!(network.converge(), 400);
