@@ -25,7 +25,13 @@ tenth of the traffic stays on the machine, and the tunnel has fewer peers. Commi
 So the network of 100 machines carries 1.1 to 1.6 messages per trustline and second, and **the time to 90% is the
 message count divided by that rate**. Thirty seconds allow under 50 messages per trustline.
 
-The first guess was that the harness's polls mattered. They take 2 to 3% of a machine.
+I suspected the harness's polls. The harness and the nodes' HTTP threads together had under 6% of a profile's samples.
+
+Delaying the bare acknowledgements ([runtime.md](runtime.md)) was expected to pay behind a tunnel. It did not. Two groups of
+ten machines ran `uniform` with 4,000 firms once with and once without it: 1.50 and 1.60 messages per trustline and
+second with, 1.55 and 1.49 without. A link carries about one frame a second, so an acknowledgement rarely finds a frame
+to travel with. The times to 90% (51 and 56 s against 57 and 96 s) followed the number of messages that planning
+happened to need, which shows how much one run can differ from the next.
 
 ## Placing the firms
 
@@ -50,11 +56,11 @@ shed probes: 390 probes for each lift. Every machine sheds by its own delay, so 
 each hop, and two such trees rarely meet. The simulator reproduces the real machines with `--firms-per-host 400
 --frame-ms 0.22 --sync-ms 1`, so the sweep ran there (`uniform`, 40,000 firms):
 
-| Change (score at 110 s) | Score | Seconds to 70% |
+| Change | Score at 110 s | Seconds to 70% |
 |---|---|---|
-| None (the score at 120 s) | 67% | not reached |
+| None (120 s) | 67% | not reached |
 | Peak delay capped at 60 ms rather than 28; or an eighth of the search rate; or claims down to 30% of the floor (120 s) | 64 to 68% | not reached |
-| Shed from 100 ms of queueing rather than 25 | 81% | 85 |
+| Shed from 100 ms of queueing rather than 25 (120 s); **chosen** | 84% | 85 |
 | The same from 200 ms, peak capped at 60 ms (100 s) | 75%, with 3,400 aborts | 92 |
 | 100 ms, and a search rate divided by the budget | 81% | 87 |
 | The same with an eighth of the rate, and a budget margin of 5 rather than 3.5 | 86% | 78 |
