@@ -13,6 +13,8 @@ const MAX_PAUSE: Duration = Duration::from_millis(500);
 /// The weight of one sample. A delay that fell as fast as it rose would make the disk's queue oscillate.
 const RISING_WEIGHT: f64 = 0.5;
 const FALLING_WEIGHT: f64 = 0.15;
+/// A node that has not written for this long forgets a higher delay.
+const MEMORY_DURATION: Duration = Duration::from_secs(3);
 
 #[derive(Debug, Default)]
 pub(super) struct WritePacer {
@@ -26,7 +28,8 @@ impl WritePacer {
     pub fn handle_write_done(&mut self, now: Time, duration: Duration) {
         let min_duration = *self.min_duration.insert(self.min_duration.unwrap_or(duration).min(duration));
         let sample = duration.saturating_sub(2 * min_duration);
-        let weight = if sample > self.queueing_delay { RISING_WEIGHT } else { FALLING_WEIGHT };
+        let falling_weight = (now - self.pause_end).div_duration_f64(MEMORY_DURATION).clamp(FALLING_WEIGHT, 1.0);
+        let weight = if sample > self.queueing_delay { RISING_WEIGHT } else { falling_weight };
         self.queueing_delay = self.queueing_delay.mul_f64(1.0 - weight) + sample.mul_f64(weight);
         self.pause_end = now + self.get_pause();
     }
