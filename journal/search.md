@@ -101,6 +101,13 @@ and other half-lives each changed under 2 points.
 A learned tree depth feeds on itself: with branches as deep as the mean loop less 10 hops, loops on 4,000 real processes
 averaged 20 hops instead of 13. The offset is now 16.
 
+## The last cents
+
+From a typical amount down to one cent the threshold halves 20 times. On links with a round trip of 400 ms that took over 600 s
+in 2 of 10,000 fault seeds, which therefore did not fall silent. A half-life of 25 ticks after the first 7 halvings cured that,
+but cost 40 to 50% more frames on 1,000 firms, and silence came no sooner there: concurrent searches cut the plan into more
+loops. After 12 halvings it still cost 10 to 40%, so it applies only on links with a round trip above 100 ms.
+
 ## Giving up
 
 Origins must stop on a cycle of over 255 hops. With a plain failure limit, 4 of 1,500 fault seeds left a cycle: all

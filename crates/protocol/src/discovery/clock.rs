@@ -27,6 +27,8 @@ const SAMPLE_HALF_LIFE: f64 = 0.5;
 const MAX_TIMER: f64 = 1.0;
 /// The lateness of a timer that does not count as queueing.
 const TIMER_SLACK: Duration = Duration::from_millis(3);
+/// The one-way delay in seconds above which links count as slow.
+const SLOW_LINK_DELAY: f64 = 0.05;
 /// The largest delay that counts, in seconds.
 const MAX_DELAY: f64 = 0.5;
 
@@ -56,6 +58,10 @@ impl Clock {
         self.link_sample_count += 1.0;
         let delay = (round_trip.as_secs_f64() / 2.0).min(MAX_DELAY);
         self.link_delay += (delay - self.link_delay) / self.link_sample_count;
+    }
+
+    pub fn has_slow_links(&self) -> bool {
+        self.link_delay > SLOW_LINK_DELAY
     }
 
     /// Takes one sample, and returns the smoothed queueing delay.

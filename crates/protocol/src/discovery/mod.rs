@@ -127,6 +127,7 @@ impl Discovery {
     pub fn handle_link_up(&mut self, now: Time, link: LinkId, debts: Debts, round_trip: Duration) {
         self.edges.handle_link_up(now, link, debts, round_trip);
         self.clock.handle_round_trip(round_trip);
+        self.search.origin.has_slow_links = self.clock.has_slow_links();
     }
 
     /// Takes the news that the connection of `link` is lost, before its epoch ends.

@@ -16,6 +16,9 @@ use crate::Amount;
 
 /// The ticks in which the threshold halves. About five halvings clear 90% of a backlog.
 const THRESHOLD_HALF_LIFE: f64 = 100.0;
+/// After this many halvings only small amounts are left. On slow links they would take many minutes at that half-life.
+const BULK_HALVINGS: f64 = 7.0;
+const TAIL_HALF_LIFE: f64 = 25.0;
 /// The halvings by which the threshold starts below newly available plan.
 const THRESHOLD_OFFSET: f64 = 1.5;
 /// How far one probe moves the threshold toward its floor.
@@ -27,8 +30,6 @@ const PROBE_BIAS: f64 = 30.0;
 const BASE_HEADROOM: f64 = 5.0;
 /// The search rate grows with this power of the capacity over the threshold.
 const RATE_EXPONENT: f64 = 2.0;
-/// The logarithm of the factor by which the search rate grows in one tick, as the threshold falls.
-const RATE_GROWTH: f64 = RATE_EXPONENT * LN_2 / THRESHOLD_HALF_LIFE;
 /// Keeps the rate finite after a long time without an update.
 const MAX_EXPONENT: f64 = 20.0;
 /// The search rate stops growing when the capacity is this many halvings above the threshold.
@@ -60,6 +61,9 @@ pub struct Origin {
     tick: f64,
     /// The binary logarithm of the threshold in minor units. Below zero it still raises the search rate.
     log_threshold: f64,
+    /// `log_threshold` when new plan last raised it.
+    log_start: f64,
+    pub has_slow_links: bool,
     /// The binary logarithm of the budget that recent loops through this node needed.
     log_budget: f64,
     /// The mean length of those loops.
@@ -92,6 +96,8 @@ impl Origin {
         Self {
             tick: 0.0,
             log_threshold: 0.0,
+            log_start: 0.0,
+            has_slow_links: false,
             log_budget: INITIAL_BUDGET.log2(),
             hop_count: 0.0,
             credit: draw_exponential(random),
@@ -105,9 +111,9 @@ impl Origin {
 
     /// Lowers the threshold and uses up credit for the ticks that have passed.
     pub fn update(&mut self, tick: f64) {
-        let halvings = (tick - self.tick) / THRESHOLD_HALF_LIFE;
+        let (halvings, rate_growth) = ((tick - self.tick) / self.get_half_life(), self.get_rate_growth());
         let active_ticks = (tick - self.tick.max(self.resume_tick)).max(0.0);
-        self.credit -= self.rate * (active_ticks * RATE_GROWTH).min(MAX_EXPONENT).exp_m1() / RATE_GROWTH;
+        self.credit -= self.rate * (active_ticks * rate_growth).min(MAX_EXPONENT).exp_m1() / rate_growth;
         self.rate *= (RATE_EXPONENT * halvings).min(MAX_EXPONENT).exp2();
         self.log_threshold = (self.log_threshold - halvings).max(-MAX_HEADROOM);
         self.tick = tick;
@@ -157,7 +163,10 @@ impl Origin {
     pub fn poll_search(&mut self, edges: &mut Edges, random: &mut Xoshiro256PlusPlus) -> Option<Terms> {
         let width = edges.get_width();
         if let Some(growth) = edges.take_growth() {
-            self.log_threshold = self.log_threshold.max(get_log(growth.min(width)) - THRESHOLD_OFFSET);
+            let log_start = get_log(growth.min(width)) - THRESHOLD_OFFSET;
+            if log_start > self.log_threshold {
+                (self.log_threshold, self.log_start) = (log_start, log_start);
+            }
             self.is_exhausted = false;
             if growth + growth >= width {
                 self.resume_tick = self.resume_tick.min(self.tick + SEARCH_TIMEOUT);
@@ -179,8 +188,19 @@ impl Origin {
 
     /// Returns the tick at which the next search is due, if the plan does not change.
     pub fn get_due_tick(&self) -> Option<f64> {
-        let wait = (self.credit.max(0.0) * RATE_GROWTH / self.rate).ln_1p() / RATE_GROWTH;
+        let rate_growth = self.get_rate_growth();
+        let wait = (self.credit.max(0.0) * rate_growth / self.rate).ln_1p() / rate_growth;
         (self.rate > 0.0).then(|| self.tick.max(self.resume_tick) + wait)
+    }
+
+    fn get_half_life(&self) -> f64 {
+        let is_tail = self.log_start - self.log_threshold >= BULK_HALVINGS;
+        if is_tail && self.has_slow_links { TAIL_HALF_LIFE } else { THRESHOLD_HALF_LIFE }
+    }
+
+    /// Returns the logarithm of the factor by which the search rate grows in one tick, as the threshold falls.
+    fn get_rate_growth(&self) -> f64 {
+        RATE_EXPONENT * LN_2 / self.get_half_life()
     }
 
     fn start_search(&mut self, width: Amount, random: &mut Xoshiro256PlusPlus) -> Terms {
