@@ -43,8 +43,11 @@ fn choose<T: Copy>(random: &mut Random, values: &[T]) -> T {
 fn draw_options(random: &mut Random) -> Options {
     let link_delay =
         Duration::from_micros(choose(random, &[200, 200, 2_000, 2_000, 10_000, 10_000, 10_000, 30_000, 200_000]));
+    let seed = random.random();
     Options {
-        seed: random.random(),
+        seed,
+        // A disk with a queue makes the nodes pace their transactions.
+        sync_interval: Duration::from_millis(if seed % 5 == 0 { 2 } else { 0 }),
         link_delay,
         link_jitter: link_delay / choose(random, &[1, 10]),
         sync_time: Duration::from_micros(choose(random, &[100, 2_000, 2_000, 15_000])),
