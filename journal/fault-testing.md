@@ -26,6 +26,13 @@ threads. Outages are stored at the receiving end of each link, which keeps even 
 | 4,000 firms, hubs, first search design, 4 threads | 66 million frames in 309 s, 13 µs of CPU each |
 | Share of the simulator's own queues in that profile | about 16%; most of the rest is the node, mostly first touches of cold memory |
 | Transparent huge pages through `GLIBC_TUNABLES`, one pair of runs | 641 → 564 s of CPU, the same wall time; not adopted |
+| 4,000 firms, 14 simulated seconds, 6 threads: mimalloc in place of glibc, three alternating pairs | 70.9, 70.1, 70.0 → 39.8, 33.2, 34.1 s of CPU; 26.3, 25.5, 27.9 → 14.5, 13.8, 12.6 s of wall time; not adopted |
+| The same: each shard pinned to a thread, without and with stealing, three runs each | 49 to 55 s and 50 to 64 s of CPU, against 51 to 57 s; no gain |
+| 8,000 firms: visiting every host for each sample | 0.64% of the CPU, all on one thread; replaced by running totals |
+
+The threads free each other's memory, and queue for glibc's arena locks. But the allocator belongs to the whole binary, and
+nodes should keep glibc's. An allocator that switches at run time worked, and cost a node 0.06 MB, but would have been the only
+unsafe code in a program that holds money. `LD_PRELOAD=libmimalloc.so.2 sinbrook simulate` has the same effect.
 
 The time is proportional to the frames that the protocol sends, and most of them came after 99% was cancelled. Wrong
 guess: that the event queue would dominate. The first version also gave every node a core of its own, and so showed
@@ -47,6 +54,9 @@ spread, gave 134. A seed takes about 15 ms of CPU.
 | 1 seed in 20,000 | A node restarted between seeing its aborted edge and catching up on the committed one, and never reported the split | Keep such records for 30 days |
 | 500 ms round trip | No loop of 12 or more hops came back before the reveal deadline, or before its claims expired | The initiator extends the deadlines by its own round trip |
 | False levels | One neighbour's level of 1,000,000 stopped an honest loop beside it | In the planner |
+| Common power losses, 2 seeds in 20,000 | A restarted node took a lift's start from a neighbour whose clock had stepped ahead, found the deadline passed, and aborted within seconds | The deadline of an inherited lift counts only after 120 s of this run |
+| 400 ms round trips, about 1 seed in 5,000 | Some links took clocks that may be equal as equal, and others did not. The errors added up to over 0.5 s, so the initiator refused its own reservation at every retry | After such a refusal, an initiator has all links use midpoints |
+| Ten real machines, two of them away for 240 s | One timer of a reachable node was 208 ms late on a saturated machine, so it counted as away and lost to a late commit | Short gaps, below |
 | Reading, for the fuzzer | A 4 MiB frame of one-byte messages decoded to hundreds of megabytes, and each repeated `Fetch` queued another batch | At most 2,048 messages; no entry is fetched twice |
 
 Mutated frames found no panic. Raw random bytes hardly ever decode, so the fuzzer replaces one variable-length integer
@@ -76,9 +86,52 @@ running. The same 30,000 seeds, with the pause fix in the second column too:
 The cost is more splits at nodes that were away: two late commits used to overrule the abort between them, which healed the
 lift by chance. Letting a late commit yield to *every* abort would add more of those and protect nobody else.
 
+### Short gaps
+
+The simulator's nodes never stalled unless they were told to, and the campaign excuses a split at any node with a fault of its
+own. So only real machines showed that a stall is normal there, and that a node was exposed to it for as long as its neighbour
+stayed away. The `outages` tests reproduce it. Three changes:
+
+- A pause under 2 s no longer makes a commit late or an abort plain. That covers the case that was seen, a *paused* neighbour.
+- A node fixes the kind of its abort at its deadline, and stops pinging its sample there.
+- A *cut-off* neighbour's commit is timely, and beats every abort but a punctual one. So a short gap now forfeits punctuality
+  only if the upstream neighbour has committed, or the downstream one answers and has no verdict. Counting short gaps only
+  near the cutoff and the deadline would merely have halved the exposure.
+
+The same real run afterwards: 2 splits, both at unreachable nodes.
+
+### Offsets that add up
+
+Midpoints everywhere fail under queueing, and equal clocks where possible fail on slow links. One link cannot tell the two
+cases apart, since both show the same pair of lowest transit times. So the method has to change between retries.
+
+| Option | Why not |
+|---|---|
+| Draw the method for each lift | Aborts half of the lifts on congested hosts |
+| Use midpoints from the first link on that needed one | One host with a small offset switches whole congested loops |
+| Let the initiator accept a larger difference | Needs two time bases in the rules that protect the money |
+
+The lift id carries the initiator's choice, because a new field would have changed the log format. Before, some of the 60 seeds of
+the directed test never cleared; now all do.
+
+## Must a commit be synced before it is signalled?
+
+Syncs limit a host with thousands of nodes. The proposal: signal a commit at once if it is reached before the reveal deadline,
+since forgetting it equals having crashed just before it arrived. It does not, in two ways. `commit_wave` finds both when that
+one sync is removed; 4,000 seeds of the campaign find neither, even with common power losses.
+
+1. A follower's signal carries its consent. The sequencer settles with it, and both lose power. The follower is back within
+   seconds and has forgotten; the sequencer is back after 5 minutes. The follower aborts its other edge at its deadline, and is
+   split although it was reachable.
+2. The initiator and node n − 1 commit, signal, crash and forget, while a slow link still holds the initiator's commit. Node 1
+   polls, node n − 1 aborts, and then node 1 commits. That is a split within 10 s.
+
+Withholding the consent until the sync, and always syncing at the initiator, would probably close both. It was not built:
+[pacing the transactions](commits.md) saves syncs without changing a rule.
+
 ## Removing one rule
 
-Each row is a temporary change of the source, with 4,000 seeds and the directed tests. P5 and silence failures that the
+Each row is a temporary change of the source, before pacing and the `commit_wave` tests, with 4,000 seeds and the directed tests. P5 and silence failures that the
 unchanged source had at the time are left out.
 
 | Removed | Failed seeds | Failed directed tests |
@@ -101,10 +154,8 @@ unchanged source had at the time are left out.
 | Reservations in the limit check | 31 (P2) | 1 |
 | Holds in the liftable amount | 2,020 (P2) | 0 |
 
-Three removals survived everything at first, and got the directed tests marked "then". The sync of a verdict is caught only
-by a test of that order itself, and by no promise: forgetting a verdict is a mild case of an old disk, which the rules survive. It
-may therefore be a sync to save. We kept it, because a power loss would make neighbours forget at the same moment, which
-old disks are assumed never to do, and 4,000 seeds are too few to show that this is harmless.
+Three removals survived everything at first, and got the directed tests marked "then". From the row for the sync of a verdict we
+guessed that it might be a sync to save. That was wrong, as the section above shows: the faults had struck one node each.
 
 ## The two limits
 
