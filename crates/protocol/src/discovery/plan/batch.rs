@@ -15,8 +15,9 @@ use crate::{Amount, LinkId, Time};
 /// A node sends heartbeats on this many random links, and on those that its neighbours have chosen. Two connect
 /// almost every graph.
 const CHOSEN_LINK_COUNT: usize = 2;
-/// While invoicing does not pause, a batch starts when no node has been busy for this many heartbeats.
-const IDLE_HEARTBEATS_PER_BATCH: u64 = 12;
+/// While invoicing does not pause, a batch starts when no node has been busy for this many heartbeats, and for half of
+/// the run. Each batch costs about the same, so a long run has few.
+const MIN_IDLE_HEARTBEAT_COUNT: u64 = 12;
 /// It also starts after this many in any case, so that a node that is always busy cannot stop the others.
 const MAX_HEARTBEATS_PER_BATCH: u64 = 96;
 /// The hops for which a batch waits for a late heartbeat.
@@ -89,10 +90,12 @@ impl Planner {
 
     fn get_batch_time(&self) -> Option<Time> {
         let lease = &self.leases[Topic::Invoicing as usize];
-        let mut grace_period = self.pacer.get_travel_time(GRACE_HOP_COUNT);
-        if lease.get_idle_count() <= MAX_BUSY_IDLE_COUNT {
-            grace_period += self.pacer.get_peak_queueing_delay() * BUSY_GRACE_FACTOR;
-        }
+        let busy_factor = if lease.get_idle_count() <= MAX_BUSY_IDLE_COUNT { BUSY_GRACE_FACTOR } else { 0 };
+        let grace_period = match self.level.is_fine() {
+            // An early batch costs a small network little, but one node's late batch can cost it the best loop.
+            true => Duration::ZERO,
+            false => self.pacer.get_travel_time(GRACE_HOP_COUNT) + self.pacer.get_peak_queueing_delay() * busy_factor,
+        };
         (!self.deferred_links.is_empty()).then(|| lease.get_expiry_time() + grace_period)
     }
 
@@ -112,10 +115,6 @@ impl Planner {
             Topic::Invoicing => self.handle_invoicing(now),
             Topic::Planning if self.level.is_fine() => {
                 self.pacer.hold_until(now, self.leases[topic as usize].get_expiry_time());
-                // Another node's grace period may have been shorter.
-                if self.leases[Topic::Invoicing as usize].get_expiry_time() <= now {
-                    self.start_batch(now);
-                }
             }
             Topic::Planning => return,
         }
@@ -136,10 +135,10 @@ impl Planner {
     fn handle_invoicing(&mut self, now: Time) {
         self.pacer.decay_peak_queueing_delay();
         let lease = &mut self.leases[Topic::Invoicing as usize];
-        let idle_count = lease.get_idle_count();
+        let (number, idle_count) = (lease.get_number(now), lease.get_idle_count());
+        let idle_period = MIN_IDLE_HEARTBEAT_COUNT.max(number - idle_count);
         let unconverged_plan = if self.pacer.get_convergence_time().is_some() { self.throughput } else { 0 };
-        if lease.get_number(now).is_multiple_of(MAX_HEARTBEATS_PER_BATCH)
-            || (idle_count > 0 && idle_count.is_multiple_of(IDLE_HEARTBEATS_PER_BATCH))
+        if number.is_multiple_of(MAX_HEARTBEATS_PER_BATCH) || (idle_count > 0 && idle_count.is_multiple_of(idle_period))
         {
             self.start_batch(now);
         } else if self.lifted.get_amount(now).max(unconverged_plan) > self.deferred {
