@@ -28,6 +28,7 @@ const REST_TIMEOUT: Duration = Duration::from_secs(600);
 
 #[derive(Debug)]
 struct Measurements {
+    /// From the start of the final part until silence, because nodes defer planning while invoices keep coming.
     joint_messages_per_invoice: f64,
     /// The score from the last invoice on.
     percent: f64,
@@ -108,8 +109,11 @@ impl Soak {
 fn run_soak(idle_period: Duration) -> (Vec<f64>, Measurements) {
     let mut soak = Soak::new();
     let message_rates = (0..10).map(|_| soak.trade(FIRM_COUNT / 2, idle_period / 10).round()).collect();
-    let joint_messages_per_invoice = soak.trade(FIRM_COUNT, JOINT_PERIOD);
+    let earlier_count = soak.count_messages();
+    soak.trade(FIRM_COUNT, JOINT_PERIOD);
     let percent = soak.measure_score();
+    let joint_messages_per_invoice =
+        (soak.count_messages() - earlier_count) as f64 / JOINT_PERIOD.div_duration_f64(INVOICE_INTERVAL);
     assert_eq!(check_history(&soak.simulation.summarize_logs(), &FaultHistory::default()).violations, []);
     (message_rates, Measurements { joint_messages_per_invoice, percent, bytes_per_node: soak.measure_memory() })
 }
