@@ -26,8 +26,14 @@ because the heads roll back with them. An old, empty or foreign ledger shows as 
 continue, and the file is then rebuilt whole.
 
 Catching up only on demand would make the first page after a busy day wait for 20,000 entries, about 220 ms. So once
-the file exists, a task follows the commits, without a tick, and waits while lifts are frequent. The very first read
-misses the 100 ms target by design: building ahead would cost every node of a test network.
+the file exists, a task follows the commits, without a tick, and waits while lifts are frequent. That left the very
+first read, which took 6.6 to 9.6 s:
+
+| When the file is created | Result |
+|---|---|
+| At the first read | The first version. |
+| When the logs reach 5,000 entries | Built and removed. Books take 30 to 45 MB on a hub, and the largest hub of a test network, whose books nobody reads, is already at 127 of its 150 MB. |
+| By `init` and `restore` | Chosen. The first read takes 29 to 65 ms. A test network does not run `init`, so its figures leave out the books' cost. |
 
 ## The rule
 
@@ -76,6 +82,9 @@ Rejected:
 - A limit on the rows that one page scans (not built) bounds the time, but an empty first page looks like "no such
   invoice".
 
+A page of 1,000 changes took 62 to 87 ms, with one ledger transaction for each entry and a sync after each concurrent
+commit. Entries that a durable record covers need neither, and now share one transaction.
+
 Not shown: that other invoices keep their p99 exactly. It was 3 to 4 ms during the heaviest exports in the quietest
 minutes, as without any, but up to 78 ms during cheap list pages, and 4 to 604 ms with no reads at all. In two later runs
 at a load average of several hundred it was 103 and 132 ms during the journal export, against 12 to 21 ms without reads.
@@ -95,9 +104,16 @@ from the first entry to the head. Verification computes the statement again and 
 fields that are added later. Signed checkpoints of the open invoices would make files smaller and disclose less, but need
 a new protocol message. Only JSON is verified: comparing HTML bytes would break with each change of the layout.
 
+Verification first parsed the file and its own result into two trees, which took 820 MB and 14 s for 100 MB. Three passes
+over the file (header, logs, movements) take 33 MB and 17 s, and accept the keys in any order.
+
 ## Stale trustlines
 
 An export from an old disk would be wrong without looking so, and is refused until the trustlines have caught up. A peer
 that is gone for good is exactly when a firm needs its statement, hence `allow_stale`. The first version exempted
 trustlines that were not open and had no balance. That was wrong for a node with an empty disk, which knows its peers
 before their logs. Only a trustline that both sides opened, and that is closed and settled, is exempt now.
+
+A node that has only its key does not know which trustlines it lacks, and answered 422, on which an ERP drops the invoice.
+A 503 for the first minutes of every start would also hide a wrong id on a new node, and a flag in memory would end with a
+restart. So a missing list of peers starts a recovery of one day, which a marker file records.

@@ -13,6 +13,8 @@ costs more than a refusal. The target for speed was 10,000 rows saved within 5 s
 | Separator | Count characters, or score headers | Parse the first 50 rows with each separator and take the row with the most known columns. That also skips title rows |
 | Encoding | Detect, or one decoder call and an option | One call. A Latin-1 e-invoice therefore needs the option although it declares its encoding |
 | Name or account code first | | Code. A peer can rename itself to another customer's name. Codes keep their punctuation, so `1-23` is not `12-3` |
+| An Odoo row without `Type` | Invoice unless the number starts with `RINV` or `BILL` (the first version), or only known prefixes | Known prefixes, else an error. `Amount Due` is positive for every type, and public Odoo modules renumber credit notes as `CN…` or `NC…`, which the first version posted as debt |
+| A corrected e-invoice | Post it (the first version), credit the original and post it, or skip it | Skip, with the reason. The file does not say whether its amount replaces the original or adds to it |
 | XML parser | `quick-xml` events, or a `roxmltree` tree | The tree makes both syntaxes one table of paths. It refuses DTDs, and a 32 MB file of empty elements stops at the node limit after 180 MB |
 
 ## Checks
@@ -22,11 +24,21 @@ BR-CL-01, UBL-CR-412). Two points there are easy to miss: twelve codes besides 3
 keeps its due date under `PaymentMeans`. Of that project's 34 example files, 33 give their payable amount, and one is skipped
 because it is 0.00.
 
+A second reading of those rules confirmed the paths and the 13 credit note codes, and found two mismatches. BR-CL-01 allows
+the corrections 384 and 471 to 473, which were posted as new debt. BR-04 requires a type code, and a CII file without one was
+read as an invoice, although that syntax has no other sign of a credit note.
+
 About 400 respelled copies of the fixtures found one silent misread: a type cell in full-width letters dropped one line of
 a Sage invoice, which gave 38.00 for 158.00. Keywords and names are now compared in NFKC. Looking for more of that kind
 found that `NORD01` and `Nord01` split one Sage invoice in two. Two forms stay refused on purpose: `1.2405E+03`, because a
 spreadsheet that writes an exponent has usually dropped digits, and a value in an unnamed last column, because an unquoted
 `1,240.00` looks the same.
+
+About 650 further copies, which included the four workload files, found no misread. Files written by hand found one: the
+plain and QuickBooks layouts ignored a `Status` column, and posted paid invoices.
+
+A row of 32 MiB of commas took 630 MB, because the parser keeps the offset of every cell. A limit of 256 KiB on what it may
+read for one row makes that 57 MB and 0.06 s. A limit on the length of a line would miss line breaks inside quotes.
 
 ## Speed
 
@@ -42,9 +54,9 @@ trustlines, in file order:
 | 10,000 | 0.45, 0.44, 0.44 | 199, 206, 200 |
 | 1,000 | 0.49, 0.51, 0.49 | 92, 104, 102 |
 | 250 | 0.73, 1.12, 0.78 | 60, 117, 66 |
-| **100** | 0.97, 1.79, 1.07 | 35, 103, 38 |
+| 100 | 0.97, 1.79, 1.07 | 35, 103, 38 |
 
-Waiting for each chunk's answers would let one silent peer cost 2 s a chunk, so the next chunk waits only for the local commit.
+Waiting for each chunk's answers would let one silent peer cost 2 s a chunk, so the next chunk waited only for the local commit.
 
 That looked finished, but the first run on a hub with 3,000 real peers took 23.3, 6.0 and 2.9 s. In file order nearly every
 row is its own frame, signature and commit at a peer. A stable sort by trustline makes that 3,000 instead of 10,000:
@@ -52,12 +64,25 @@ row is its own frame, signature and commit at a peer. A stable sort by trustline
 | Variant | Import (s) | Longest wait (ms) |
 |---|---|---|
 | 100, file order | 11.03, 2.19, 1.93 | 1,360, 100, 88 |
-| **100, sorted** | 8.78, 1.52, 0.91 | 1,369, 99, 38 |
+| 100, sorted | 8.78, 1.52, 0.91 | 1,369, 99, 38 |
 | 250, sorted | 0.96, 0.89, 0.89 | 103, 76, 69 |
 
 The slow first runs began seconds after 3,001 databases were created on that disk, one of them beside a build. With a pause
-of 50 s first, the chosen variant took 2.31, 2.21 and 2.23 s at a load average of 290, its first run included, with longest
+of 50 s first, "100, sorted" took 2.31, 2.21 and 2.23 s at a load average of 290, its first run included, with longest
 waits of 106 to 119 ms. So the start-up is the likely cause; it was not isolated further.
 
-Other invoices do not keep their latency during an import: their median rose from about 4 ms to between 13 and 40 ms,
-because they share commits with the chunks. Smaller chunks would trade import time for that.
+Other invoices did not keep their latency: chunks followed each other without a gap, so every invoice waited behind one.
+Two runs each of 10,000 rows over 2,699 trustlines, with 200 other invoices a second, the peers' data in memory and a load
+average of 60 to 100. Without an import the other invoices had a p50 of 4 to 6 ms and a p99 of 31 ms:
+
+| Documents per chunk, and what follows the commit | Import (s) | p50 of other invoices (ms) | p99 (ms) |
+|---|---|---|---|
+| 100, nothing | 1.3, 2.2 | 19, 148 | 52, 298 |
+| 32, nothing | 1.5, 3.0 | 8, 250 | 29, 948 |
+| 100, a pause as long as the chunk took | 1.7, 1.9 | 10, 11 | 37, 36 |
+| 32, the same pause | 1.8, 2.9 | 4, 7 | 15, 37 |
+| 32, up to 10 ms for the peers' answers | 3.8, 4.7 | 10, 17 | 101, 246 |
+
+The pause matters more than the size. But by calculation 313 commits with equal pauses take over 6 s on a disk whose sync
+takes 10 ms. So the chosen variant sends 32 documents, waits for the engine and not for the disk, and pauses for 4 ms: a slow
+disk then gets larger commits. The price is that an idle node also takes 2 s, where 15 trustlines took 0.6 s.
