@@ -19,6 +19,7 @@ Each has a regression test, unless it says otherwise.
 | Closing the store after a failed sync applied the lift log again | Older trustline records replaced newer ones | No write after a failure |
 | The sequencer stored any longer head that the follower signed | The follower could replace the only proof of its consent with a signature of a log that does not exist | Only a head of the confirmed log is stored |
 | The follower did not enforce the window | A sequencer could fill a hub's memory faster than its disk took entries | More than 1,024 unsynced entries are a violation |
+| Each ping queued a pong behind the current sync | A neighbour's pings took memory without bound while the disk stalled | Pings share the pending pong |
 | A rejection's text was stored as it came | Megabytes in the ledger, and control characters on the terminal | At most 2 KiB, without control characters |
 | The books were created with mode 0644 | Other users of the host could read every invoice, if the data directory existed before `init` | Mode 0600, from one module for all private files |
 | A conflict with the outbox was final before catching up (independent check) | The repeat of a saved invoice got 409 | 503 until the trustline has caught up |

@@ -73,6 +73,8 @@ pub(crate) struct Connection {
     outbound_transit: Option<MinTransit>,
     /// When the unanswered ping was sent.
     pub ping_sent_at: Option<Time>,
+    /// A pong waits for the disk. It also answers further pings, so that a peer cannot queue pongs without bound.
+    pub is_pong_pending: bool,
 }
 
 impl Connection {
@@ -89,10 +91,12 @@ impl Connection {
             inbound_transit: None,
             outbound_transit: None,
             ping_sent_at: None,
+            is_pong_pending: false,
         }
     }
 
     pub fn send(&mut self, message: Message) {
+        self.is_pong_pending &= !matches!(message, Message::Pong);
         let is_congested = self.sent_count - self.acknowledged_count >= CONGESTION_FRAME_COUNT;
         if !(is_congested && matches!(&message, Message::Discovery(message) if message.is_droppable())) {
             self.outgoing.push(message);

@@ -132,8 +132,9 @@ impl Effects {
         (self.required_batch, self.sync_deadline) = (self.filling_batch, self.sync_deadline.min(deadline));
     }
 
-    /// Adds an entry, for which the caller has required a sync.
+    /// Adds an entry that later effects wait for. The caller sets its deadline with [`Self::require_sync_by`].
     pub fn write_entry(&mut self, link: LinkId, stored: StoredEntry) {
+        self.require_sync_by(Time::MAX);
         for (key, record) in stored.get_index_items() {
             self.recent_documents.insert((link, key), (self.filling_batch, Some(record)));
         }

@@ -81,7 +81,11 @@ impl Node {
             }
             // The answer waits for the disk, so that a node that cannot sync a verdict counts as unreachable.
             Message::Ping => {
-                self.effects.emit_when_durable(Effect::Send(state.replica.get_connection_id(), Message::Pong))
+                if let Some(connection) = &mut state.connection
+                    && !std::mem::replace(&mut connection.is_pong_pending, true)
+                {
+                    self.effects.emit_when_durable(Effect::Send(state.replica.get_connection_id(), Message::Pong));
+                }
             }
             Message::Pong => state.handle_pong(now),
             message => {

@@ -304,6 +304,20 @@ fn neighbour_can_hold_only_its_quota_of_reservations() {
     assert_eq!(attack.read_log().len(), 4 + 64);
 }
 
+#[test]
+fn pings_during_a_sync_share_one_pong() {
+    let mut attack = Attack::new(Side::Follower);
+    attack.simulation.start_fault(FaultKind::SlowDisk(attack.victim, SECOND), SECOND);
+    attack.simulation.submit(Time::default(), attack.victim, attack.attacker, build_invoice("2", Amount(100)));
+    attack.simulation.run_for(SECOND / 10);
+    let pongs = attack.simulation.withhold(attack.victim, |_, message| matches!(message, Message::Pong));
+    for (ping_count, expected_count) in [(1000, 1), (1, 2)] {
+        attack.send(vec![Message::Ping; ping_count]);
+        attack.simulation.run_for(2 * SECOND);
+        assert_eq!(pongs.lock().unwrap().len(), expected_count);
+    }
+}
+
 struct EmptyArchive;
 
 impl Archive for EmptyArchive {
