@@ -133,9 +133,9 @@ impl Planner {
 
     /// Starts a batch although invoicing goes on, or puts it off while this node is busy with more than it has deferred.
     fn handle_invoicing(&mut self, now: Time) {
-        self.pacer.decay_peak_queueing_delay();
         let lease = &mut self.leases[Topic::Invoicing as usize];
         let (number, idle_count) = (lease.get_number(now), lease.get_idle_count());
+        self.pacer.decay_peak_queueing_delay(number == 1);
         let idle_period = MIN_IDLE_HEARTBEAT_COUNT.max(number - idle_count);
         let unconverged_plan = if self.pacer.get_convergence_time().is_some() { self.throughput } else { 0 };
         if number.is_multiple_of(MAX_HEARTBEATS_PER_BATCH) || (idle_count > 0 && idle_count.is_multiple_of(idle_period))

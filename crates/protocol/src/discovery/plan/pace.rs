@@ -67,9 +67,10 @@ impl Pacer {
         self.peak_queueing_delay
     }
 
-    /// Moves the peak halfway to the current queueing delay.
-    pub fn decay_peak_queueing_delay(&mut self) {
-        self.peak_queueing_delay = (self.peak_queueing_delay + self.queueing_delay) / 2;
+    /// Moves the peak halfway to the current queueing delay, or all the way if it `is_stale`.
+    pub fn decay_peak_queueing_delay(&mut self, is_stale: bool) {
+        let peak = if is_stale { self.queueing_delay } else { self.peak_queueing_delay };
+        self.peak_queueing_delay = (peak + self.queueing_delay) / 2;
     }
 
     /// Returns the pause between rounds without load. Near one transit time, a round merges most neighbours' answers.
