@@ -63,9 +63,9 @@ Simulated, with 2.3 syncs a second for each firm on one disk. The rows do not sh
 | Deadline ignores the pause → follows it (long loops, 1,000) | 34.8 → 18.0 s | yes |
 | No reservation is ever urgent → urgent when behind (long loops, 1,000) | 34.0 → 18.4 s | yes |
 | Claims live 0.1 → 1 s for each hop (uniform, 1,000) | 114 → 23 aborts | 0.5 s |
-| The tick grows by 0 → 0.2 → 0.5 → 1 × the delay (uniform, 1,000) | 16.4, 18.0, 19.3, 20.8 s; 91, 66, 63, 61 messages for each trustline | 0.5, for the invoices' p99 |
+| The tick grows by 0 → 0.2 → 0.5 → 1 × the delay (uniform, 1,000) | 16.4, 18.0, 19.3, 20.8 s; 91, 66, 63, 61 messages for each trustline | 0.75, for the invoices' p99 |
 | The delay falls with weight 0.5 → 0.15 (hubs, 2,000, live invoices) | invoice p50 78 → 10 ms | yes |
-| Urgent from 50% → 70% of the deadline (the same) | invoice p99 633 → 163 ms | yes |
+| Urgent from 50% → 70% of the deadline (the same) | invoice p99 633 → 163 ms | 80% |
 | Longest pause 0.5 → 0.4 s | 1 s sooner, p99 110 → 230 to 400 ms | no |
 | Longest pause 0.5 → 0.7 s | 2 s later, p99 163 → 140 ms | no |
 | `settle` entries wait for two or four pauses | within noise | no |
@@ -80,8 +80,10 @@ They came from switching clearing off at the timeout.
 
 ## The cost
 
-A lift that starts while the disk is congested has a later reveal deadline, by up to 1.5 s for each hop and more if syncs take
-longer than the pause. If a node on it fails, the other edges are released that much later.
+At first every lift that started on a congested disk had a later reveal deadline. One fault seed in 20,000 then released a short
+loop after 10.6 s, against the promised 10 s. Now only loops of over 12 hops are extended, by about 1.5 s for each hop, and shorter
+ones become urgent sooner. That changed the simulated time to 90% by under 0.5 s, and the invoices' p99 from 108 and 117 ms to 102
+and 126 ms.
 
 ## The switch
 

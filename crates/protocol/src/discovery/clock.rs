@@ -11,7 +11,7 @@ const QUEUEING_UNIT: f64 = 0.0015;
 /// The highest peak delay in seconds, which limits how far load or a lying neighbour can slow the clock.
 const MAX_PEAK_DELAY: f64 = 0.028;
 /// The share of the disk's queueing delay that adds to a tick, so that searches do not outrun the lifts.
-const WRITE_DELAY_WEIGHT: f64 = 0.5;
+const WRITE_DELAY_WEIGHT: f64 = 0.75;
 /// Above this queueing delay in seconds, a node drops a growing share of all searches.
 const SHEDDING_DELAY: f64 = 0.1;
 /// A node takes part in one search in this interval at any delay, which may have another cause than searches.

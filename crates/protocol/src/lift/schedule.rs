@@ -17,9 +17,14 @@ pub(crate) const CANCEL_GRACE: Duration = Duration::from_secs(2);
 /// At its deadline, a node aborts only after its upstream neighbour has answered pings for this long.
 pub(crate) const UPSTREAM_GRACE: Duration = Duration::from_secs(4);
 
-// One failed node on a 12-hop loop releases the other edges within 10 s, with a stagger left for the signals.
+/// One failed node on a loop of up to this length releases the other edges within 10 s, with a stagger left for the
+/// signals.
+const SHORT_LOOP_HOP_COUNT: u8 = 12;
 const _: () = assert!(
-    REVEAL_BASE.as_millis() + 12 * REVEAL_PER_HOP.as_millis() + CANCEL_GRACE.as_millis() + STAGGER.as_millis()
+    REVEAL_BASE.as_millis()
+        + SHORT_LOOP_HOP_COUNT as u128 * REVEAL_PER_HOP.as_millis()
+        + CANCEL_GRACE.as_millis()
+        + STAGGER.as_millis()
         <= 10_000
 );
 // On the shortest loop, pings start 5 staggers before the base, which covers the grace before every deadline.
@@ -39,11 +44,20 @@ pub struct Schedule {
 }
 
 impl Schedule {
-    /// Returns the initiator's schedule. It allows every hop twice the `hop_time` of the first one, and the whole loop
-    /// eight times what its claim took, so that a lift under load is slow rather than aborted.
-    pub(crate) fn for_initiator(start: Time, hop_count: u8, hop_time: Duration, claim_duration: Duration) -> Self {
+    /// Returns the initiator's schedule. It allows every hop twice the `round_trip` of the first link, and the whole
+    /// loop eight times what its claim took, so that a lift under load is slow rather than aborted. Only a long loop
+    /// also gets three times the `write_delay` of a paced write for every hop.
+    pub(crate) fn for_initiator(
+        start: Time,
+        hop_count: u8,
+        round_trip: Duration,
+        write_delay: Duration,
+        claim_duration: Duration,
+    ) -> Self {
         let schedule = Self { start, position: 0, hop_count, extension_seconds: 0 };
-        let allowance = (2 * u32::from(hop_count) * hop_time.min(STAGGER)).max(8 * claim_duration);
+        let write_time = if hop_count > SHORT_LOOP_HOP_COUNT { 3 * write_delay } else { Duration::ZERO };
+        let hop_time = (2 * round_trip + write_time).min(2 * STAGGER);
+        let allowance = (u32::from(hop_count) * hop_time).max(8 * claim_duration);
         let extension = start + allowance - schedule.get_reveal_deadline();
         Self { extension_seconds: extension.as_secs().try_into().unwrap_or(u8::MAX), ..schedule }
     }
@@ -59,9 +73,9 @@ impl Schedule {
         self.start + REVEAL_BASE + REVEAL_PER_HOP * u32::from(self.hop_count) + extension
     }
 
-    /// A reservation whose downstream edge is written by this time comes back with 30% of its time to spare.
+    /// A reservation whose downstream edge is written by this time comes back with a fifth of its time to spare.
     pub(crate) fn get_reserve_target(&self) -> Time {
-        let allowance = (self.get_reveal_deadline() - self.start) * 7 / 10;
+        let allowance = (self.get_reveal_deadline() - self.start) * 4 / 5;
         self.start + allowance * (u32::from(self.position) + 1) / u32::from(self.hop_count)
     }
 
@@ -88,5 +102,19 @@ impl Schedule {
     /// The node's own deadline.
     pub fn get_deadline(&self) -> Time {
         self.get_base() + STAGGER * u32::from(self.hop_count - self.position)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn paced_writes_extend_only_long_loops() {
+        let get_extension = |hop_count| {
+            let write_delay = Duration::from_millis(500);
+            Schedule::for_initiator(Time(0), hop_count, Duration::ZERO, write_delay, Duration::ZERO).extension_seconds
+        };
+        assert_eq!([12, 20].map(get_extension), [0, 23]);
     }
 }

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use super::Node;
+use super::write_pacer::WritePacer;
 use crate::discovery::ClaimId;
 use crate::effects::Effect;
 use crate::identity::{LiftId, Secret};
@@ -36,8 +37,8 @@ impl Node {
             secret = Secret(Digest::compute(&[b"secret", &self.seed, &secret.0]).0);
         }
         let round_trip = self.links[downstream.get_index()].get_round_trip(now);
-        let hop_time = round_trip + self.get_pacer().map_or(Duration::ZERO, |pacer| pacer.get_delay() * 3 / 2);
-        let schedule = Schedule::for_initiator(now, hop_count, hop_time, claim_duration);
+        let write_delay = self.get_pacer().map_or(Duration::ZERO, WritePacer::get_delay);
+        let schedule = Schedule::for_initiator(now, hop_count, round_trip, write_delay, claim_duration);
         let mut lift = Lift::new(now, LiftRecord::new(amount, schedule), false);
         lift.secret = Some(secret);
         self.offer_downstream(now, secret.get_lift_id(), &mut lift, claim_id, downstream);
