@@ -62,7 +62,7 @@ Simulated, with 2.3 syncs a second for each firm on one disk. The rows do not sh
 | No pause → 20 × the queueing delay (uniform, 1,000) | 86% at 40 s → 90% at 19.3 s | yes |
 | Deadline ignores the pause → follows it (long loops, 1,000) | 34.8 → 18.0 s | yes |
 | No reservation is ever urgent → urgent when behind (long loops, 1,000) | 34.0 → 18.4 s | yes |
-| Claims live 0.1 → 1 s for each hop (uniform, 1,000) | 114 → 23 aborts | 0.5 s |
+| Claims live 0.1 → 1 s for each hop (uniform, 1,000) | 114 → 23 aborts | 1.5 s |
 | The tick grows by 0 → 0.2 → 0.5 → 1 × the delay (uniform, 1,000) | 16.4, 18.0, 19.3, 20.8 s; 91, 66, 63, 61 messages for each trustline | 0.75, for the invoices' p99 |
 | The delay falls with weight 0.5 → 0.15 (hubs, 2,000, live invoices) | invoice p50 78 → 10 ms | yes |
 | Urgent from 50% → 70% of the deadline (the same) | invoice p99 633 → 163 ms | 80% |
@@ -84,6 +84,21 @@ At first every lift that started on a congested disk had a later reveal deadline
 loop after 10.6 s, against the promised 10 s. Now only loops of over 12 hops are extended, by about 1.5 s for each hop, and shorter
 ones become urgent sooner. That changed the simulated time to 90% by under 0.5 s, and the invoices' p99 from 108 and 117 ms to 102
 and 126 ms.
+
+## A slower disk
+
+With 1 sync a second for each firm in place of 2.3, the simulated network collapsed for good: 6% after 600 s, and 55,287 aborts.
+The first lifts missed their deadline, the queue drained, every node forgot it, and the next attempt did the same. A tick that grows
+with the square of the delay did not help, because the first half second of searches is enough to fill the queue.
+
+| Uniform, 500 firms: syncs a second for each firm | 0.3 | 0.5 | 1 | 1.5 | 2.3 |
+|---|---|---|---|---|---|
+| Before: score after 100 s, or time to 90% | 2% | 18% | 72% | 57 s | 14.6 s |
+| Deadlines and claims follow the peak delay, which halves in 30 s | 247 s | 142 s | 70 s | 45 s | 14.1 s |
+
+Allowing long loops a fixed 1.5 s for each hop, in place of a multiple of the current pause, also saves their first attempt: 57 → 27 s
+on long loops at 1.5 syncs. Short loops still lose theirs, which is why the time grows faster than the disk slows. A longer deadline
+would avoid that, and break the 10 s release in every burst. As it is, the release is later only after a disk has queued for over 50 ms.
 
 ## The switch
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::edges::Edges;
 use super::{ClaimId, DiscoveryMessage, ReservationEvent, ReservationStage, Role};
+use crate::lift::PACED_HOP_TIME;
 use crate::{Amount, LinkId, Time};
 
 const ROLES: [Role; 2] = [Role::Debtor, Role::Creditor];
@@ -12,7 +13,7 @@ const ROLES: [Role; 2] = [Role::Debtor, Role::Creditor];
 /// Returns how long a claim lasts without progress: until no reservation can follow it. Failures release a claim
 /// explicitly, so it expires only if a node on the loop misbehaves or stalls.
 fn get_lifetime(hop_count: u8, round_trip: Duration) -> Duration {
-    let hop_time = round_trip.saturating_mul(3).clamp(Duration::from_millis(500), Duration::from_secs(3));
+    let hop_time = round_trip.saturating_mul(3).clamp(PACED_HOP_TIME, Duration::from_secs(3));
     Duration::from_secs(6) + hop_time * u32::from(hop_count)
 }
 
@@ -56,6 +57,8 @@ pub struct Claims {
     expiries: BTreeSet<(Time, ClaimId)>,
     /// The node's smoothed queueing delay, which extends the lifetime of new claims.
     pub queueing_delay: Duration,
+    /// What an overloaded disk adds to that lifetime for each hop.
+    pub overload_hop_time: Duration,
 }
 
 impl Claims {
@@ -84,7 +87,8 @@ impl Claims {
         amount: Amount,
     ) {
         let round_trip = edges.get_round_trip(links[0]).max(edges.get_round_trip(links[1]));
-        let lifetime = get_lifetime(hop_count, round_trip.saturating_add(4 * self.queueing_delay));
+        let lifetime = get_lifetime(hop_count, round_trip.saturating_add(4 * self.queueing_delay))
+            + self.overload_hop_time * u32::from(hop_count);
         self.renew(now, claim_id, lifetime).edges = links.map(|link| Some(ClaimedEdge { link, amount, stage: None }));
         for (link, role) in links.into_iter().zip(ROLES) {
             edges.adjust_claimed(link, role, amount, 1);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use crate::Time;
 
 /// The shortest tick in seconds. It bounds the rate of searches on fast links until the first delays are measured.
-const MIN_TICK: f64 = 0.004;
+const MIN_TICK: f64 = 0.006;
 /// The queueing delay in seconds that adds its own length to a tick. Twice that delay adds four times as much.
 const QUEUEING_UNIT: f64 = 0.0015;
 /// The highest peak delay in seconds, which limits how far load or a lying neighbour can slow the clock.

@@ -190,8 +190,10 @@ impl Discovery {
         self.claims.queueing_delay = smoothed_delay;
     }
 
-    /// Takes the time for which the node's transactions wait for the disk. Searches slow down with it.
-    pub fn handle_write_delay(&mut self, delay: Duration) {
+    /// Takes the time for which the node's transactions wait for the disk. Searches slow down with it. Claims live
+    /// longer by `overload_hop_time` for each hop.
+    pub fn handle_write_delay(&mut self, delay: Duration, overload_hop_time: Duration) {
+        self.claims.overload_hop_time = overload_hop_time;
         self.clock.handle_write_delay(delay);
     }
 

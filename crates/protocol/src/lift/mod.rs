@@ -17,7 +17,7 @@ use crate::trustline::Outcome;
 use crate::wire::Signal;
 use crate::{Amount, LinkId, Time};
 pub(crate) use rules::Observations;
-pub(crate) use schedule::UPSTREAM_GRACE;
+pub(crate) use schedule::{PACED_HOP_TIME, UPSTREAM_GRACE};
 pub use schedule::{RECOVERY_PERIOD, STAGGER, Schedule};
 pub(crate) use table::LiftTable;
 

@@ -12,6 +12,8 @@ pub const STAGGER: Duration = Duration::from_secs(1);
 pub const RECOVERY_PERIOD: Duration = Duration::from_secs(120);
 const REVEAL_BASE: Duration = Duration::from_secs(5);
 const REVEAL_PER_HOP: Duration = Duration::from_millis(100);
+/// The time that a long loop allows for the two paced writes of one hop.
+pub(crate) const PACED_HOP_TIME: Duration = Duration::from_millis(1500);
 /// After a cancel, a node aborts once its downstream neighbour has left pings unanswered for this long.
 pub(crate) const CANCEL_GRACE: Duration = Duration::from_secs(2);
 /// At its deadline, a node aborts only after its upstream neighbour has answered pings for this long.
@@ -44,20 +46,19 @@ pub struct Schedule {
 }
 
 impl Schedule {
-    /// Returns the initiator's schedule. It allows every hop twice the `round_trip` of the first link, and the whole
+    /// Returns the initiator's schedule. It allows every hop `hop_time`, and the whole
     /// loop eight times what its claim took, so that a lift under load is slow rather than aborted. Only a long loop
-    /// also gets three times the `write_delay` of a paced write for every hop.
+    /// also gets time for writes that are paced.
     pub(crate) fn for_initiator(
         start: Time,
         hop_count: u8,
-        round_trip: Duration,
-        write_delay: Duration,
+        hop_time: Duration,
+        is_paced: bool,
         claim_duration: Duration,
     ) -> Self {
         let schedule = Self { start, position: 0, hop_count, extension_seconds: 0 };
-        let write_time = if hop_count > SHORT_LOOP_HOP_COUNT { 3 * write_delay } else { Duration::ZERO };
-        let hop_time = (2 * round_trip + write_time).min(2 * STAGGER);
-        let allowance = (u32::from(hop_count) * hop_time).max(8 * claim_duration);
+        let write_time = if is_paced && hop_count > SHORT_LOOP_HOP_COUNT { PACED_HOP_TIME } else { Duration::ZERO };
+        let allowance = (u32::from(hop_count) * (hop_time + write_time)).max(8 * claim_duration);
         let extension = start + allowance - schedule.get_reveal_deadline();
         Self { extension_seconds: extension.as_secs().try_into().unwrap_or(u8::MAX), ..schedule }
     }
@@ -112,8 +113,7 @@ mod tests {
     #[test]
     fn paced_writes_extend_only_long_loops() {
         let get_extension = |hop_count| {
-            let write_delay = Duration::from_millis(500);
-            Schedule::for_initiator(Time(0), hop_count, Duration::ZERO, write_delay, Duration::ZERO).extension_seconds
+            Schedule::for_initiator(Time(0), hop_count, Duration::ZERO, true, Duration::ZERO).extension_seconds
         };
         assert_eq!([12, 20].map(get_extension), [0, 23]);
     }

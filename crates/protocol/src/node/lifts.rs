@@ -6,7 +6,6 @@
 use std::time::Duration;
 
 use super::Node;
-use super::write_pacer::WritePacer;
 use crate::discovery::ClaimId;
 use crate::effects::Effect;
 use crate::identity::{LiftId, Secret};
@@ -37,8 +36,8 @@ impl Node {
             secret = Secret(Digest::compute(&[b"secret", &self.seed, &secret.0]).0);
         }
         let round_trip = self.links[downstream.get_index()].get_round_trip(now);
-        let write_delay = self.get_pacer().map_or(Duration::ZERO, WritePacer::get_delay);
-        let schedule = Schedule::for_initiator(now, hop_count, round_trip, write_delay, claim_duration);
+        let hop_time = 2 * round_trip.min(STAGGER) + self.write_state.pacer.get_overload_hop_time(now);
+        let schedule = Schedule::for_initiator(now, hop_count, hop_time, self.is_paced(), claim_duration);
         let mut lift = Lift::new(now, LiftRecord::new(amount, schedule), false);
         lift.secret = Some(secret);
         self.offer_downstream(now, secret.get_lift_id(), &mut lift, claim_id, downstream);

@@ -15,11 +15,17 @@ const RISING_WEIGHT: f64 = 0.5;
 const FALLING_WEIGHT: f64 = 0.15;
 /// A node that has not written for this long forgets a higher delay.
 const MEMORY_DURATION: Duration = Duration::from_secs(3);
+/// Above this queueing delay the disk is overloaded, and each hop of a lift is allowed a multiple of the excess.
+const OVERLOAD_DELAY: Duration = Duration::from_millis(50);
+const OVERLOAD_FACTOR: u32 = 16;
+const PEAK_HALF_LIFE: Duration = Duration::from_secs(30);
 
 #[derive(Debug, Default)]
 pub(super) struct WritePacer {
     min_duration: Option<Duration>,
     queueing_delay: Duration,
+    /// The highest recent queueing delay, and when it was reached.
+    peak: (Duration, Time),
     pause_end: Time,
 }
 
@@ -31,6 +37,7 @@ impl WritePacer {
         let falling_weight = (now - self.pause_end).div_duration_f64(MEMORY_DURATION).clamp(FALLING_WEIGHT, 1.0);
         let weight = if sample > self.queueing_delay { RISING_WEIGHT } else { falling_weight };
         self.queueing_delay = self.queueing_delay.mul_f64(1.0 - weight) + sample.mul_f64(weight);
+        self.peak = (self.get_peak_delay(now).max(self.queueing_delay), now);
         self.pause_end = now + self.get_pause();
     }
 
@@ -39,9 +46,16 @@ impl WritePacer {
         self.queueing_delay
     }
 
-    /// Returns how much longer a paced write can take than on an idle disk.
-    pub fn get_delay(&self) -> Duration {
-        self.get_pause() + self.queueing_delay
+    /// Returns the time to allow for one hop of a lift if the disk was recently overloaded, and otherwise zero.
+    ///
+    /// The memory is long, because the queue drains whenever lifts have aborted, and returns with their next attempt.
+    pub fn get_overload_hop_time(&self, now: Time) -> Duration {
+        self.get_peak_delay(now).saturating_sub(OVERLOAD_DELAY) * OVERLOAD_FACTOR
+    }
+
+    fn get_peak_delay(&self, now: Time) -> Duration {
+        let (delay, time) = self.peak;
+        delay.mul_f64((-(now - time).div_duration_f64(PEAK_HALF_LIFE)).exp2())
     }
 
     pub fn get_pause_end(&self) -> Time {
@@ -63,6 +77,19 @@ mod tests {
         let mut pacer = WritePacer::default();
         milliseconds.iter().for_each(|&value| pacer.handle_write_done(Time(0), Duration::from_millis(value)));
         pacer.get_pause_end() - Time(0)
+    }
+
+    #[test]
+    fn remembers_an_overload_after_the_queue_has_drained() {
+        let mut pacer = WritePacer::default();
+        [1, 60, 60].into_iter().for_each(|value| pacer.handle_write_done(Time(0), Duration::from_millis(value)));
+        assert_eq!(pacer.get_overload_hop_time(Time(0)), Duration::ZERO);
+        pacer.handle_write_done(Time(0), Duration::from_secs(1));
+        let later = Time(0) + Duration::from_secs(10);
+        pacer.handle_write_done(later, Duration::from_millis(1));
+        assert_eq!(pacer.get_queueing_delay(), Duration::ZERO);
+        assert!(pacer.get_overload_hop_time(later) > Duration::from_secs(4));
+        assert_eq!(pacer.get_overload_hop_time(later + Duration::from_mins(3)), Duration::ZERO);
     }
 
     #[test]

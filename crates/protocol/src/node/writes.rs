@@ -25,7 +25,7 @@ pub(super) struct WriteState {
     flush_at: Option<Time>,
     /// The last advance without a transaction in flight, at which the next one may have started.
     idle_at: Time,
-    pacer: WritePacer,
+    pub pacer: WritePacer,
 }
 
 impl Node {
@@ -60,7 +60,8 @@ impl Node {
     /// Takes the news that the batch from [`Node::poll_write`] is durable.
     pub fn handle_write_done(&mut self, now: Time) {
         self.write_state.pacer.handle_write_done(now, now - self.write_state.idle_at);
-        self.discovery.handle_write_delay(self.write_state.pacer.get_queueing_delay());
+        let pacer = &self.write_state.pacer;
+        self.discovery.handle_write_delay(pacer.get_queueing_delay(), pacer.get_overload_hop_time(now));
         // Entries and acknowledgements leave first, because the effects that waited may refer to them.
         for (link, head) in self.write_state.in_flight_heads.drain(..) {
             self.links[link.get_index()].replica.handle_durable(head, &mut self.effects);
@@ -69,15 +70,15 @@ impl Node {
         self.process_effects(now);
     }
 
-    /// Returns the pacer, unless the node has at most one lift, which has no other to share a sync with.
-    pub(super) fn get_pacer(&self) -> Option<&WritePacer> {
-        (self.discovery.get_claim_count() > 1).then_some(&self.write_state.pacer)
+    /// Returns whether the writes of lifts are paced. A lone lift has no other to share a sync with.
+    pub(super) fn is_paced(&self) -> bool {
+        self.discovery.get_claim_count() > 1
     }
 
     /// Returns when the next transaction is due.
     fn get_write_time(&self) -> Option<Time> {
         let deadline = self.effects.get_sync_deadline().filter(|_| !self.effects.is_write_in_flight())?;
-        Some(deadline.min(self.get_pacer().map_or(Time::default(), WritePacer::get_pause_end)))
+        Some(deadline.min(if self.is_paced() { self.write_state.pacer.get_pause_end() } else { Time::default() }))
     }
 
     pub(super) fn get_write_timeout(&self) -> Option<Time> {
