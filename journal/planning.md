@@ -64,6 +64,37 @@ With 1,000 firms (busy), no other constant moved the time to 90% by more than th
 announcing after three steps, longer or shorter pauses, targets from age 32. Without targets for the first plan it was better there, but
 tiers 4,000 was worse. A cap on parked excess had no effect and was removed. The first lifts come after 4 to 5 s of the 15.
 
+## An avalanche under load
+
+With 40,000 real processes and live invoices, all lifts stopped at about 80 s, in two runs. The first guess, batches
+started by mistake, was a real fault but not this one. The two-core model (uniform 4,800, 0.3 ms a frame) then stalled
+without any invoice. The likely mechanism: as lifts thin out, nodes forget them and unpark their excess, which stops
+more lifts.
+
+| Half-life of a node's lifts | Seconds to 90% | Score at 120 s |
+|---|---|---|
+| 0.3 s and 12 hop times | Not reached | 89.1% |
+| 3 s and 12 hop times | 81 | 95.9% |
+| The first, and 32 queueing delays | 82 | 95.8% |
+| The first, and 96 queueing delays | 78 | 95.1% |
+
+64 was kept. It changes nothing on idle hosts, and costs a live run on the busy model up to 3 s.
+
+## 40,000 firms
+
+Wide model, backlog, stopped after 70 s or more. Rows marked * are from d58ad2e, with 3% as significant.
+
+| Shape | Seconds to 90% | To 99% | Score | Messages until 90% |
+|---|---|---|---|---|
+| hubs * | 17.1 | 42.9 | 99.8% | 174 |
+| regions * | 26.4 | 62.8 | 99.8% | 159 |
+| tiers | 15.2 | 30.1 | 99.5% | 132 |
+| bridges | 14.2 | 52.0 | 99.3% | 113 |
+| deep | 7.0 | 18.0 | 99.6% | 36 |
+| deep-backward | 14.9 | 35.6 | 99.6% | 156 |
+
+With 3%, the last four scored 0.1 to 0.25 points more, and tiers took 21.5 s to 90%.
+
 ## Small networks
 
 One in a few thousand campaign seeds missed P5, mostly at 84 to 90%. There were three causes.
@@ -109,7 +140,7 @@ links for each node cost 0.3. Each of these steps followed from a measurement:
 | Stop lifting when deferred debt exceeds twice the remaining plan | If the last invoice came in the tail of earlier lifts, 6 of 24 runs with 20 firms ended under 90%; now none. With a factor of 1, a backlog with 500 firms and 75 invoices/s (busy) needed 27 s instead of 17 |
 | Let the memory of lifts decay, with the hop time | Scraps kept the next batch parked: 100 firms 95% → 97 to 98.5% on average. A fixed half-life of 0.25 s cost the two-core model 7 points at 45 s |
 | Start no batch while any node is busy | A batch at a fixed heartbeat landed in the middle of slow backlogs |
-| Wait 32 queueing delays longer while busy | 40,000 real processes stopped lifting at 71%. The two-core model showed 81 and 47 batches started by mistake; now 5 and 0 |
+| Wait 32 queueing delays longer while busy | The two-core model showed 81 and 47 batches started by mistake; now 5 and 0 |
 | Forget lifts, or stop them, at every batch | No gain; dropped |
 
 In a steady state of 1,000 s (tiers 1,500, wide, at the rate per firm of 150/s for 40,000), the second half cost 139

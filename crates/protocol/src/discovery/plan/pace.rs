@@ -23,7 +23,10 @@ const AGE_PER_QUIET_HOP: u32 = 4;
 const MAX_QUIET_HOP_COUNT: u32 = 64;
 /// A node that hears nothing gets no samples, and assumes that congestion decays with this time constant.
 const CONGESTION_TIME_CONSTANT: Duration = Duration::from_millis(300);
+/// The half-life of a node's memory of its lifts, and the multiple of the queueing delay that adds to it. Under load
+/// lifts are seconds apart. A node that forgot them in between would unpark excess, which stops other nodes' lifts.
 const MIN_LIFT_HALF_LIFE: Duration = Duration::from_millis(300);
+const LIFT_HALF_LIFE_GAIN: u32 = 64;
 /// A pause in activity that is longer ends a period of activity.
 const MAX_ACTIVITY_GAP: Duration = Duration::from_secs(32);
 /// The highest round trip or queueing delay that is taken into account.
@@ -93,7 +96,7 @@ impl Pacer {
 
     /// Returns the time after which a lift counts half as much as a new one.
     pub fn get_lift_half_life(&self) -> Duration {
-        MIN_LIFT_HALF_LIFE + self.get_travel_time(QUIET_HOP_COUNT)
+        MIN_LIFT_HALF_LIFE + self.get_travel_time(QUIET_HOP_COUNT) + self.queueing_delay * LIFT_HALF_LIFE_GAIN
     }
 
     pub fn get_next_round_time(&self) -> Time {
