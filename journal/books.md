@@ -33,7 +33,7 @@ first read, which took 6.6 to 9.6 s:
 |---|---|
 | At the first read | The first version. |
 | When the logs reach 5,000 entries | Built and removed. Books take 30 to 45 MB on a hub, and the largest hub of a test network, whose books nobody reads, is already at 127 of its 150 MB. |
-| By `init` and `restore` | Chosen. The first read takes 29 to 65 ms. A test network does not run `init`, so its figures leave out the books' cost. |
+| By `init` and `restore` | Chosen. The first read takes 23 to 65 ms. A test network does not run `init`, so its figures leave out the books' cost. |
 
 ## The rule
 
