@@ -93,7 +93,8 @@ Wide model, backlog, stopped after 70 s or more. Rows marked * are from d58ad2e,
 | deep | 7.0 | 18.0 | 99.6% | 36 |
 | deep-backward | 14.9 | 35.6 | 99.6% | 156 |
 
-With 3%, the last four scored 0.1 to 0.25 points more, and tiers took 21.5 s to 90%.
+With 3%, the last four scored 0.1 to 0.25 points more, and tiers took 21.5 s to 90%. Uniform and long-loops were not
+measured: their simulations had not finished after 21 minutes.
 
 ## Small networks
 
