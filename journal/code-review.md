@@ -2,7 +2,7 @@
 
 ## Problem
 
-The simulator tests the core against faults, and against the lies that its author thought of. It cannot see the process
+The simulator tests the core against faults, and against the attacks that its author thought of. It cannot see the process
 around the core, nor a promise that no test states. So a model that had written none of the code read all of the product
 code, first for anything that loses money or data, gives a wrong answer, panics, grows without bound or leaks, and then
 for structure. [Assumptions](assumptions.md) has the part on SQLite and rustls.
@@ -64,6 +64,9 @@ a reservation does not change. It now counts reservations.
   copies), the creation of private files (seven) and the names of a trustline's sides (three).
 - `config.rs` also held the random number generator and the file helpers, and depended on the engine through the list of peers.
   Each is now a module.
+- Functions have a verb and a noun, and technical terms replace metaphors: a search's *trail* is a visit, *parked* excess is
+  suspended, a *stray* reservation is unmatched, and *witnesses* are sampled links. Loop detection's `Terms` had the name of a
+  trustline's, and is `SearchTerms`.
 
 ## Declined
 

@@ -159,12 +159,12 @@ guessed that it might be a sync to save. That was wrong, as the section above sh
 
 ## The two limits
 
-**A lying Cancel.** We found no way to close it while the other edges are released within 10 s. When node X is away, the
-arcs on its two sides can reach each other only through the liar, and each must settle for good without X. So they can be told
+**A false Cancel.** We found no way to close it while the other edges are released within 10 s. When node X is away, the
+arcs on its two sides can reach each other only through the dishonest node, and each must settle for good without X. So they can be told
 different things, and one of X and its neighbours pays.
 
 - A second hash lock, whose secret a Cancel must show, proves the lie once both secrets meet at X. But both arcs have settled
-  by then. Moving the loss back to the liar needs a second lift over debt that may be gone.
+  by then. Moving the loss back to the dishonest node needs a second lift over debt that may be gone.
 - Dropping the rule closes the limit, and lets one paused node hold the whole loop for over two minutes.
 - A relay can tell the same lie as an initiator, by sending Cancel after it has forwarded the reservation.
 

@@ -35,7 +35,7 @@ These were compared by counting commits and messages on paper. Only the chosen o
   follower's push, which does not wait for the disk, arrives before the debt that it plans, and is pushed back.
 - **A sequencer could hold back a follower's reservation and append it on a later connection,** when the follower has
   forgotten the lift, and then commit it with the secret. So a downstream reservation without a lift is inherited only during
-  the first catching up of a run. Later it is a stray, which is always aborted.
+  the first catching up of a run. Later it is unmatched, and is always aborted.
 - **A wiped node replays old lifts one trustline at a time.** A lift whose one edge committed is kept, without a timer,
   until the other edge turns up, because that edge may still be open. The alternative, an index of all entries by lift id,
   would add a random page write to every commit.

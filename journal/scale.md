@@ -93,4 +93,4 @@ That firm sat between a cut-off and a paused neighbour. It aborted after its dea
 commit prevailed. By the rules that is only possible if the firm took itself for paused too, for which one timer that was
 208 ms late sufficed, at any time in about 100 s. The pings of the overdue lifts, 73 per trustline, made such a delay
 likely. The simulator had not found this, because it took two long outages and a short one on one loop. Now a short gap counts only if it can have caused
-the disagreement, and the pings to witnesses stop at the deadline.
+the disagreement, and the pings to sampled peers stop at the deadline.

@@ -72,7 +72,7 @@ Considered and not built:
 
 On a ring of 200 every node found the same loop, and their claims blocked each other: 20 s and 1,114 messages. Now a
 probe that has come 32 hops along a chain suppresses lower ids and pauses the nodes that it passes: 10 s and 11 to 31
-messages. Rings of 255 failed while trails lived 600 ticks, because nodes' ticks differ; they now live 1,000.
+messages. Rings of 255 failed while nodes remembered a search for 600 ticks, because nodes' ticks differ; it is now 1,000.
 
 ## Overload
 

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 const EVICTION_AGE: Duration = Duration::from_secs(2);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(200);
 
-/// Runs `admit` for each connection, at most `max_admissions` at once. Further connections wait in the kernel's backlog.
+/// Runs `admit` for each connection, at most `max_admissions` at once. Others wait in the kernel's backlog.
 ///
 /// `admit` must return once it has refused the connection or handed it on.
 pub(crate) async fn accept_connections<F: Future<Output = io::Result<()>> + Send + 'static>(

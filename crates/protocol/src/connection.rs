@@ -95,7 +95,7 @@ impl Connection {
         }
     }
 
-    pub fn send(&mut self, message: Message) {
+    pub fn send_message(&mut self, message: Message) {
         self.is_pong_pending &= !matches!(message, Message::Pong);
         let is_congested = self.sent_count - self.acknowledged_count >= CONGESTION_FRAME_COUNT;
         if !(is_congested && matches!(&message, Message::Discovery(message) if message.is_droppable())) {

@@ -58,7 +58,7 @@ impl Soak {
     }
 
     /// Makes the first `firm_count` firms trade among themselves for `period`. Returns the messages per invoice.
-    fn trade(&mut self, firm_count: usize, period: Duration) -> f64 {
+    fn run_trading(&mut self, firm_count: usize, period: Duration) -> f64 {
         let mut trustlines = self.workload.trustlines.clone();
         trustlines.retain(|trustline| trustline.firms.iter().all(|&firm| firm < firm_count));
         let (earlier_count, invoice_count) = (self.count_messages(), period.div_duration_f64(INVOICE_INTERVAL));
@@ -108,9 +108,9 @@ impl Soak {
 /// Returns the messages per invoice in each tenth of the first part, and the measurements of the rest.
 fn run_soak(idle_period: Duration) -> (Vec<f64>, Measurements) {
     let mut soak = Soak::new();
-    let message_rates = (0..10).map(|_| soak.trade(FIRM_COUNT / 2, idle_period / 10).round()).collect();
+    let message_rates = (0..10).map(|_| soak.run_trading(FIRM_COUNT / 2, idle_period / 10).round()).collect();
     let earlier_count = soak.count_messages();
-    soak.trade(FIRM_COUNT, JOINT_PERIOD);
+    soak.run_trading(FIRM_COUNT, JOINT_PERIOD);
     let percent = soak.measure_score();
     let joint_messages_per_invoice =
         (soak.count_messages() - earlier_count) as f64 / JOINT_PERIOD.div_duration_f64(INVOICE_INTERVAL);

@@ -26,7 +26,7 @@ pub(crate) struct Books {
     background_start: Once,
 }
 
-/// Creates empty books, so that the node keeps them up to date from its start instead of building them at the first read.
+/// Creates empty books, so that the node keeps them up to date from its start instead of building them on a read.
 pub fn create_books(data_directory: &Path) -> Result<(), FileError> {
     create_private_file(&get_books_path(data_directory, ""))
 }

@@ -77,7 +77,7 @@ impl Claims {
     }
 
     /// Sets `amount` aside on the upstream and the downstream link, for a claim that is new to this node.
-    pub fn hold(
+    pub fn hold_amount(
         &mut self,
         now: Time,
         edges: &mut Edges,
@@ -89,7 +89,8 @@ impl Claims {
         let round_trip = edges.get_round_trip(links[0]).max(edges.get_round_trip(links[1]));
         let lifetime = get_lifetime(hop_count, round_trip.saturating_add(4 * self.queueing_delay))
             + self.overload_hop_time * u32::from(hop_count);
-        self.renew(now, claim_id, lifetime).edges = links.map(|link| Some(ClaimedEdge { link, amount, stage: None }));
+        self.renew_claim(now, claim_id, lifetime).edges =
+            links.map(|link| Some(ClaimedEdge { link, amount, stage: None }));
         for (link, role) in links.into_iter().zip(ROLES) {
             edges.adjust_claimed(link, role, amount, 1);
         }
@@ -107,10 +108,12 @@ impl Claims {
         let ReservationEvent { claim_id, role, amount, stage } = event;
         if stage == ReservationStage::Reserved {
             // A reservation without a claim will be aborted soon, and must not disturb the plan until then either.
-            self.renew(now, claim_id, get_lifetime(0, Duration::ZERO)).edges[role as usize].get_or_insert_with(|| {
-                edges.adjust_claimed(link, role, Amount::ZERO, 1);
-                ClaimedEdge { link, amount: Amount::ZERO, stage: None }
-            });
+            self.renew_claim(now, claim_id, get_lifetime(0, Duration::ZERO)).edges[role as usize].get_or_insert_with(
+                || {
+                    edges.adjust_claimed(link, role, Amount::ZERO, 1);
+                    ClaimedEdge { link, amount: Amount::ZERO, stage: None }
+                },
+            );
         }
         let Some(claim) = self.claims.get_mut(&claim_id) else { return };
         let old_offset = claim.get_excess_offset();
@@ -133,7 +136,7 @@ impl Claims {
     }
 
     /// Frees the edges of a claim that are not reserved, and tells the neighbours on them.
-    pub fn release(&mut self, edges: &mut Edges, claim_id: ClaimId) {
+    pub fn release_claim(&mut self, edges: &mut Edges, claim_id: ClaimId) {
         self.release_except(edges, claim_id, None);
     }
 
@@ -146,7 +149,7 @@ impl Claims {
         }
     }
 
-    pub fn expire(&mut self, now: Time, edges: &mut Edges) {
+    pub fn remove_expired(&mut self, now: Time, edges: &mut Edges) {
         while let Some(&(_, claim_id)) = self.expiries.first().filter(|expiry| expiry.0 <= now) {
             self.remove(edges, claim_id, None);
         }
@@ -157,7 +160,7 @@ impl Claims {
     }
 
     /// Returns the claim, which it creates if needed, with a full lifetime.
-    fn renew(&mut self, now: Time, claim_id: ClaimId, lifetime: Duration) -> &mut Claim {
+    fn renew_claim(&mut self, now: Time, claim_id: ClaimId, lifetime: Duration) -> &mut Claim {
         let claim = self.claims.entry(claim_id).or_insert(Claim { edges: [None; 2], lifetime, expires_at: now });
         self.expiries.remove(&(claim.expires_at, claim_id));
         claim.expires_at = now + claim.lifetime;
@@ -193,7 +196,7 @@ fn free_held_edges(edges: &mut Edges, claim_id: ClaimId, claim: &mut Claim, info
         if let Some(edge) = slot.take_if(|edge| edge.stage.is_none()) {
             edges.adjust_claimed(edge.link, role, -edge.amount, -1);
             if Some(edge.link) != informed_link {
-                edges.send(edge.link, DiscoveryMessage::Release(claim_id));
+                edges.send_message(edge.link, DiscoveryMessage::Release(claim_id));
             }
         }
     }

@@ -8,7 +8,7 @@ use crate::Time;
 const MIN_TICK: f64 = 0.006;
 /// The queueing delay in seconds that adds its own length to a tick. Twice that delay adds four times as much.
 const QUEUEING_UNIT: f64 = 0.0015;
-/// The highest peak delay in seconds, which limits how far load or a lying neighbour can slow the clock.
+/// The highest peak delay in seconds, which limits how far load or a dishonest neighbour can slow the clock.
 const MAX_PEAK_DELAY: f64 = 0.028;
 /// The share of the disk's queueing delay that adds to a tick, so that searches do not outrun the lifts.
 const WRITE_DELAY_WEIGHT: f64 = 0.75;
@@ -66,7 +66,7 @@ impl Clock {
 
     /// Takes one sample, and returns the smoothed queueing delay.
     pub fn handle_queueing_delay(&mut self, now: Time, delay: Duration) -> Duration {
-        self.update(now);
+        self.advance_to(now);
         self.add_sample(now, delay);
         self.get_queueing_delay()
     }
@@ -97,7 +97,7 @@ impl Clock {
     }
 
     /// Moves the clock to `now`, and returns the tick count.
-    pub fn update(&mut self, now: Time) -> f64 {
+    pub fn advance_to(&mut self, now: Time) -> f64 {
         if now > self.now {
             if let Some(timeout) = self.timeout.take_if(|timeout| *timeout <= now) {
                 self.add_sample(now, (now - timeout).saturating_sub(TIMER_SLACK));
@@ -151,8 +151,8 @@ mod tests {
 
     /// Returns the ticks that `clock` counts in the 100 ms after `start`.
     fn count_ticks(clock: &mut Clock, start: Time) -> f64 {
-        let first_tick = clock.update(start);
-        (clock.update(start + Duration::from_millis(100)) - first_tick).round()
+        let first_tick = clock.advance_to(start);
+        (clock.advance_to(start + Duration::from_millis(100)) - first_tick).round()
     }
 
     #[test]
@@ -168,10 +168,10 @@ mod tests {
     #[test]
     fn late_timer_counts_as_queueing() {
         let mut clock = Clock::default();
-        let tick = clock.update(START);
+        let tick = clock.advance_to(START);
         clock.set_timer(Some(tick + 100.0));
         assert!(clock.admit_search(u64::MAX));
-        clock.update(clock.poll_timeout().expect("the timer is set") + Duration::from_millis(500));
+        clock.advance_to(clock.poll_timeout().expect("the timer is set") + Duration::from_millis(500));
         assert!(clock.admit_search(u64::MAX / 100) && !clock.admit_search(u64::MAX / 2));
     }
 }

@@ -157,7 +157,7 @@ impl Edges {
     }
 
     /// Brings the index up to date with the planner.
-    pub fn refresh(&mut self) {
+    pub fn refresh_index(&mut self) {
         while let Some(link) = self.planner.poll_changed_link() {
             let previous = self.get_link(link).map(|state| state.available);
             self.refresh_link(link);
@@ -174,7 +174,7 @@ impl Edges {
     }
 
     /// Queues `message`, unless the epoch of `link` has ended.
-    pub fn send(&mut self, link: LinkId, message: DiscoveryMessage) {
+    pub fn send_message(&mut self, link: LinkId, message: DiscoveryMessage) {
         if self.is_up(link) {
             self.push_output(DiscoveryOutput::Send(link, message));
         }

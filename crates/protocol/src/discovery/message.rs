@@ -53,7 +53,7 @@ impl DiscoveryMessage {
         match self {
             Self::Plan(message) => message.needs_acknowledgement(),
             Self::Claim(_) => true,
-            // Otherwise origins would give up on a loop through a paused node without its links leaving the plan.
+            // Otherwise origins would abandon a loop through a paused node while its links stay in the plan.
             Self::Probe(probe) => probe.terms.branch_budget == DEEP_BRANCH_BUDGET,
             Self::DeadEnd(_) | Self::Congestion(_) | Self::Match(_) | Self::Release(_) => false,
         }
@@ -67,7 +67,7 @@ impl DiscoveryMessage {
 
 /// What the origin fixes for all probes of a search.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Terms {
+pub struct SearchTerms {
     /// A random number.
     pub search_id: u64,
     /// Probes use only edges on which at least this is available.
@@ -82,7 +82,7 @@ pub struct Terms {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Probe {
     /// The search.
-    pub terms: Terms,
+    pub terms: SearchTerms,
     /// The sender's role on the edge. Probes from creditors travel downstream.
     pub role: Role,
     /// The least available amount on the path from the origin.
@@ -98,7 +98,7 @@ pub struct Probe {
 impl Probe {
     /// Returns whether all values are in range.
     pub fn is_valid(&self) -> bool {
-        let Terms { floor, budget, .. } = self.terms;
+        let SearchTerms { floor, budget, .. } = self.terms;
         floor.is_positive_in_range() && floor <= self.width && self.budget < budget && budget <= MAX_BUDGET
     }
 }
@@ -119,7 +119,7 @@ pub struct DeadEnd {
 /// A loop that a search has found.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Loop {
-    /// The search whose trails the loop follows.
+    /// The search whose trees the loop follows.
     pub search_id: u64,
     /// A random number.
     pub claim_id: ClaimId,

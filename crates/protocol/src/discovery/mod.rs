@@ -20,7 +20,7 @@ use crate::{Amount, LinkId, Time};
 use claim::Claims;
 use clock::Clock;
 use edges::Edges;
-pub use message::{DeadEnd, DiscoveryMessage, Loop, Probe, Terms};
+pub use message::{DeadEnd, DiscoveryMessage, Loop, Probe, SearchTerms};
 use search::Search;
 
 /// Identifies a claim around one loop. The reservations of the lift that follows carry it.
@@ -130,7 +130,7 @@ impl Discovery {
         self.search.origin.has_slow_links = self.clock.has_slow_links();
     }
 
-    /// Takes the news that the connection of `link` is lost, before its epoch ends.
+    /// Handles the loss of the connection of `link`, before its epoch ends.
     pub fn handle_outage(&mut self, now: Time, link: LinkId) {
         self.edges.planner.handle_outage(now, link);
     }
@@ -169,10 +169,10 @@ impl Discovery {
         match message {
             DiscoveryMessage::Plan(message) => edges.planner.handle_message(now, link, message),
             DiscoveryMessage::Probe(probe) => {
-                if search.has_trail(probe.terms.search_id) || clock.admit_search(probe.terms.search_id) {
+                if search.has_visit(probe.terms.search_id) || clock.admit_search(probe.terms.search_id) {
                     search.handle_probe(now, edges, claims, link, probe);
                 } else if edges.admit_probe(now, link, 0) {
-                    edges.send(link, DiscoveryMessage::Congestion(clock.get_queueing_delay()));
+                    edges.send_message(link, DiscoveryMessage::Congestion(clock.get_queueing_delay()));
                 }
             }
             DiscoveryMessage::Congestion(delay) => clock.handle_congestion(delay),
@@ -207,14 +207,14 @@ impl Discovery {
         self.claims.get_route(claim_id, upstream, amount)
     }
 
-    /// Takes the news that a downstream reservation for `claim_id` was refused or will not be offered.
+    /// Records that a downstream reservation for `claim_id` was refused or will not be offered.
     pub fn handle_lift_refused(&mut self, claim_id: ClaimId) {
-        self.claims.release(&mut self.edges, claim_id);
+        self.claims.release_claim(&mut self.edges, claim_id);
     }
 
     /// Does the work that inputs and timers have made due. The node calls it once after each batch of inputs.
     pub fn advance(&mut self, now: Time) {
-        self.claims.expire(now, &mut self.edges);
+        self.claims.remove_expired(now, &mut self.edges);
         self.edges.planner.advance(now);
         self.update_search(now);
         self.search.advance(&mut self.edges, &mut self.clock);
@@ -240,7 +240,7 @@ impl Discovery {
     }
 
     fn update_search(&mut self, now: Time) {
-        self.edges.refresh();
-        self.search.update(self.clock.update(now), &self.edges);
+        self.edges.refresh_index();
+        self.search.set_tick(self.clock.advance_to(now), &self.edges);
     }
 }

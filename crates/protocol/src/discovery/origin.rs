@@ -11,7 +11,7 @@ use rand::RngExt;
 use rand::rngs::Xoshiro256PlusPlus;
 
 use super::edges::Edges;
-use super::message::{DEEP_BRANCH_BUDGET, MAX_BUDGET, Probe, Terms};
+use super::message::{DEEP_BRANCH_BUDGET, MAX_BUDGET, Probe, SearchTerms};
 use crate::Amount;
 
 /// The ticks in which the threshold halves. About five halvings clear 90% of a backlog.
@@ -76,9 +76,9 @@ pub struct Origin {
     resume_tick: f64,
     /// The searches since the last progress. A search counts as failed until it starts a lift.
     failure_count: u32,
-    /// The highest id of the searches that have passed on a long chain, and the tick until which lower ids yield to it.
-    rival: (u64, f64),
-    /// The node has given up until its plan changes or a loop is found.
+    /// The highest id of the searches that have passed on a long chain, and the tick until which it preempts lower ids.
+    competing_search: (u64, f64),
+    /// The node stops searching until its plan changes or a loop is found.
     is_exhausted: bool,
 }
 
@@ -104,13 +104,13 @@ impl Origin {
             rate: 0.0,
             resume_tick: 0.0,
             failure_count: 0,
-            rival: (0, 0.0),
+            competing_search: (0, 0.0),
             is_exhausted: false,
         }
     }
 
     /// Lowers the threshold and uses up credit for the ticks that have passed.
-    pub fn update(&mut self, tick: f64) {
+    pub fn set_tick(&mut self, tick: f64) {
         let (halvings, rate_growth) = ((tick - self.tick) / self.get_half_life(), self.get_rate_growth());
         let active_ticks = (tick - self.tick.max(self.resume_tick)).max(0.0);
         self.credit -= self.rate * (active_ticks * rate_growth).min(MAX_EXPONENT).exp_m1() / rate_growth;
@@ -119,21 +119,21 @@ impl Origin {
         self.tick = tick;
     }
 
-    /// Follows the first probe of a search. Returns `false` if that search yields to another on a long chain.
+    /// Follows the first probe of a search. Returns `false` if another search preempts it on a long chain.
     pub fn handle_probe(&mut self, edges: &Edges, probe: &Probe) -> bool {
         let target = get_log(probe.terms.floor) + PROBE_BIAS / f64::from(probe.terms.budget).max(MIN_BUDGET);
         self.log_threshold += (target - self.log_threshold).clamp(-2.0, 2.0) * PROBE_WEIGHT;
         if probe.hop_count < LONG_PATH_HOPS || !edges.is_chain() {
             return true;
         }
-        let is_winner = !self.yields(probe.terms.search_id);
-        if is_winner {
-            self.rival = (probe.terms.search_id, self.tick + 2.0 * f64::from(probe.hop_count));
-            self.pause(4.0 * f64::from(probe.hop_count));
-            // The search stands in for this node's own, so that all nodes on too long a cycle give up together.
+        let has_priority = !self.is_preempted(probe.terms.search_id);
+        if has_priority {
+            self.competing_search = (probe.terms.search_id, self.tick + 2.0 * f64::from(probe.hop_count));
+            self.delay_search(4.0 * f64::from(probe.hop_count));
+            // The search counts as this node's own, so that all nodes on too long a cycle stop together.
             self.count_attempt(probe.terms.floor);
         }
-        is_winner
+        has_priority
     }
 
     /// Learns from a claim that passes this node.
@@ -146,9 +146,9 @@ impl Origin {
 
     /// Returns whether this node claims a loop that its search `search_id` found, and if so waits for that claim.
     pub fn accept_match(&mut self, search_id: u64, hop_count: u8) -> bool {
-        let is_accepted = !self.yields(search_id);
+        let is_accepted = !self.is_preempted(search_id);
         if is_accepted {
-            self.pause(1.5 * f64::from(hop_count));
+            self.delay_search(1.5 * f64::from(hop_count));
             self.is_exhausted = false;
         }
         is_accepted
@@ -160,7 +160,7 @@ impl Origin {
     }
 
     /// Returns the terms of a search that is due.
-    pub fn poll_search(&mut self, edges: &mut Edges, random: &mut Xoshiro256PlusPlus) -> Option<Terms> {
+    pub fn poll_search(&mut self, edges: &mut Edges, random: &mut Xoshiro256PlusPlus) -> Option<SearchTerms> {
         let width = edges.get_width();
         if let Some(growth) = edges.take_growth() {
             let log_start = get_log(growth.min(width)) - THRESHOLD_OFFSET;
@@ -203,7 +203,7 @@ impl Origin {
         RATE_EXPONENT * LN_2 / self.get_half_life()
     }
 
-    fn start_search(&mut self, width: Amount, random: &mut Xoshiro256PlusPlus) -> Terms {
+    fn start_search(&mut self, width: Amount, random: &mut Xoshiro256PlusPlus) -> SearchTerms {
         let failures = f64::from(self.failure_count.min(MAX_FAILURES));
         let floor = Amount(self.log_threshold.exp2() as i64).clamp(Amount(1), width);
         let budget = ((self.log_budget + failures * BUDGET_GROWTH).exp2() as u16).min(MAX_BUDGET);
@@ -212,11 +212,11 @@ impl Origin {
             3 => DEEP_BRANCH_BUDGET,
             step => ((learned * BRANCH_BUDGET_GROWTH.powi(step as i32)) as u8).min(DEEP_BRANCH_BUDGET),
         };
-        self.pause(
+        self.delay_search(
             SEARCH_TIMEOUT * (1.0 + random.random::<f64>() * (failures.min(MAX_BACKOFF_DOUBLINGS).exp2() - 1.0)),
         );
         self.count_attempt(floor);
-        Terms { search_id: random.random(), floor, budget, branch_budget }
+        SearchTerms { search_id: random.random(), floor, budget, branch_budget }
     }
 
     fn count_attempt(&mut self, floor: Amount) {
@@ -224,11 +224,11 @@ impl Origin {
         self.is_exhausted = self.failure_count > MAX_FAILURES && floor == Amount(1);
     }
 
-    fn yields(&self, search_id: u64) -> bool {
-        search_id < self.rival.0 && self.tick < self.rival.1
+    fn is_preempted(&self, search_id: u64) -> bool {
+        search_id < self.competing_search.0 && self.tick < self.competing_search.1
     }
 
-    fn pause(&mut self, ticks: f64) {
+    fn delay_search(&mut self, ticks: f64) {
         self.resume_tick = self.resume_tick.max(self.tick + ticks);
     }
 }

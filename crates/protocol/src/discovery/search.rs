@@ -34,14 +34,14 @@ const MIN_CLAIM_RATIO: f64 = 0.7;
 const BUDGET_MARGIN: f64 = 4.5;
 /// The most matches of one search that pass a node.
 const MAX_ROUTES: usize = 16;
-/// The ticks for which a node keeps a trail: twice what probe, match and claim take on the longest loop.
-const TRAIL_LIFETIME: f64 = 1000.0;
-/// A node keeps this many trails, and four more for each link.
-const BASE_TRAIL_COUNT: usize = 1024;
+/// The ticks for which a node keeps a visit: twice what probe, match and claim take on the longest loop.
+const VISIT_LIFETIME: f64 = 1000.0;
+/// A node keeps this many visits, and four more for each link.
+const BASE_VISIT_COUNT: usize = 1024;
 
 /// What a node remembers of the first probe of a search.
 #[derive(Debug)]
-struct Trail {
+struct Visit {
     probe: Probe,
     /// The link toward the origin; `None` at the origin.
     parent: Option<LinkId>,
@@ -51,14 +51,14 @@ struct Trail {
     routes: Vec<Route>,
 }
 
-impl Trail {
+impl Visit {
     fn take_route(&mut self, claim_id: ClaimId) -> Option<Route> {
         let index = self.routes.iter().position(|route| route.claim_id == claim_id)?;
         Some(self.routes.swap_remove(index))
     }
 
-    /// Returns whether a loop of `amount` is still worth a lift.
-    fn is_enough(&self, amount: Amount) -> bool {
+    /// Returns whether a loop of `amount` is large enough for a lift.
+    fn is_sufficient(&self, amount: Amount) -> bool {
         amount.0 as f64 >= self.probe.terms.floor.0 as f64 * MIN_CLAIM_RATIO
     }
 }
@@ -76,8 +76,8 @@ struct Route {
 pub struct Search {
     pub origin: Origin,
     random: Xoshiro256PlusPlus,
-    trails: BTreeMap<u64, Trail>,
-    /// The tick at which each trail expires, and its search. Trails expire lazily, without a timer.
+    visits: BTreeMap<u64, Visit>,
+    /// The tick at which each visit expires, and its search. Visits expire lazily, without a timer.
     expiries: VecDeque<(f64, u64)>,
     tick: f64,
 }
@@ -85,24 +85,24 @@ pub struct Search {
 impl Search {
     pub fn new(seed: u64) -> Self {
         let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
-        Self { origin: Origin::new(&mut random), random, trails: BTreeMap::new(), expiries: VecDeque::new(), tick: 0.0 }
+        Self { origin: Origin::new(&mut random), random, visits: BTreeMap::new(), expiries: VecDeque::new(), tick: 0.0 }
     }
 
-    /// Moves to `tick`, and drops the trails that have expired or are too many.
-    pub fn update(&mut self, tick: f64, edges: &Edges) {
+    /// Moves to `tick`, and drops the visits that have expired or are too many.
+    pub fn set_tick(&mut self, tick: f64, edges: &Edges) {
         self.tick = tick;
-        self.origin.update(tick);
-        let max_count = BASE_TRAIL_COUNT + 4 * edges.get_link_count();
+        self.origin.set_tick(tick);
+        let max_count = BASE_VISIT_COUNT + 4 * edges.get_link_count();
         while let Some((_, search_id)) =
-            self.expiries.pop_front_if(|expiry| expiry.0 <= tick || self.trails.len() > max_count)
+            self.expiries.pop_front_if(|expiry| expiry.0 <= tick || self.visits.len() > max_count)
         {
-            self.trails.remove(&search_id);
+            self.visits.remove(&search_id);
         }
     }
 
     /// Returns whether this node already takes part in a search.
-    pub fn has_trail(&self, search_id: u64) -> bool {
-        self.trails.contains_key(&search_id)
+    pub fn has_visit(&self, search_id: u64) -> bool {
+        self.visits.contains_key(&search_id)
     }
 
     /// Starts a search if one is due.
@@ -111,7 +111,7 @@ impl Search {
         let Some(terms) = terms.filter(|terms| clock.admit_search(terms.search_id)) else { return };
         let budget = terms.budget;
         let probe = Probe { terms, role: Role::Creditor, width: Amount::MAX, budget, branch: 0, hop_count: 0 };
-        self.insert_trail(probe, None);
+        self.insert_visit(probe, None);
         for role in [Role::Debtor, Role::Creditor] {
             self.forward_probe(edges, terms.search_id, role, budget);
         }
@@ -124,21 +124,23 @@ impl Search {
         if !probe.is_valid() || !edges.admit_probe(now, link, probe.budget) {
             return;
         }
-        let Some(trail) = self.trails.get(&probe.terms.search_id) else {
+        let Some(visit) = self.visits.get(&probe.terms.search_id) else {
             if self.origin.handle_probe(edges, &probe) {
-                self.insert_trail(probe, Some(link));
+                self.insert_visit(probe, Some(link));
                 self.forward_probe(edges, probe.terms.search_id, probe.role, probe.budget);
             }
             return;
         };
-        let Some(parent) = trail.parent.filter(|_| trail.probe.role != probe.role) else { return };
-        let Some(mut found) = join_paths(&probe, &trail.probe, ClaimId(self.random.random())) else { return };
+        let Some(parent) = visit.parent.filter(|_| visit.probe.role != probe.role) else { return };
+        let Some(mut found) = join_paths(&probe, &visit.probe, ClaimId(self.random.random())) else { return };
         found.amount = found.amount.min(edges.get_available(parent, probe.role));
         match probe.role {
             Role::Debtor => self.forward_match(now, edges, claims, link, found),
             // The probes have crossed on this link, and the creditor reports the loop.
-            Role::Creditor if trail.children.contains(&link) => {}
-            Role::Creditor if trail.is_enough(found.amount) => edges.send(link, DiscoveryMessage::Match(found)),
+            Role::Creditor if visit.children.contains(&link) => {}
+            Role::Creditor if visit.is_sufficient(found.amount) => {
+                edges.send_message(link, DiscoveryMessage::Match(found))
+            }
             Role::Creditor => {}
         }
     }
@@ -146,8 +148,8 @@ impl Search {
     /// Spends the budget of a probe that has come back on another edge.
     pub fn handle_dead_end(&mut self, now: Time, edges: &mut Edges, link: LinkId, dead_end: DeadEnd) {
         let DeadEnd { search_id, role, reach, budget } = dead_end;
-        let Some(trail) = self.trails.get(&search_id).filter(|trail| trail.children.contains(&link)) else { return };
-        let is_valid = budget < trail.probe.budget && (trail.parent.is_none() || role == trail.probe.role);
+        let Some(visit) = self.visits.get(&search_id).filter(|visit| visit.children.contains(&link)) else { return };
+        let is_valid = budget < visit.probe.budget && (visit.parent.is_none() || role == visit.probe.role);
         if is_valid && edges.admit_probe(now, link, budget) {
             edges.set_reach(link, reach.max(Amount::ZERO), self.tick + REACH_LIFETIME);
             self.forward_probe(edges, search_id, role, budget);
@@ -156,8 +158,8 @@ impl Search {
 
     /// Takes a match from a node to which this one sent a probe.
     pub fn handle_match(&mut self, now: Time, edges: &mut Edges, claims: &mut Claims, link: LinkId, found: Loop) {
-        let is_expected = |trail: &Trail| trail.probe.role == Role::Creditor && trail.children.contains(&link);
-        if found.is_valid() && self.trails.get(&found.search_id).is_some_and(is_expected) {
+        let is_expected = |visit: &Visit| visit.probe.role == Role::Creditor && visit.children.contains(&link);
+        if found.is_valid() && self.visits.get(&found.search_id).is_some_and(is_expected) {
             self.forward_match(now, edges, claims, link, found);
         }
     }
@@ -165,7 +167,7 @@ impl Search {
     /// Passes a claim on, or starts the lift if it has returned to its origin. Otherwise releases it.
     pub fn handle_claim(&mut self, now: Time, edges: &mut Edges, claims: &mut Claims, link: LinkId, found: Loop) {
         if self.grant_claim(now, edges, claims, link, found).is_none() {
-            edges.send(link, DiscoveryMessage::Release(found.claim_id));
+            edges.send_message(link, DiscoveryMessage::Release(found.claim_id));
         }
     }
 
@@ -178,80 +180,83 @@ impl Search {
         found: Loop,
     ) -> Option<()> {
         let Loop { claim_id, hop_count, .. } = found;
-        let trail = self.trails.get_mut(&found.search_id).filter(|_| found.is_valid())?;
-        let route = trail.take_route(claim_id);
-        if trail.parent.is_none() {
+        let visit = self.visits.get_mut(&found.search_id).filter(|_| found.is_valid())?;
+        let route = visit.take_route(claim_id);
+        if visit.parent.is_none() {
             let Route { downstream, matched_at, .. } = route?;
             let (_, amount) = claims.get_held(claim_id, Role::Debtor).filter(|held| held.0 == link)?;
             let (amount, claim_duration) = (amount.min(found.amount), now - matched_at);
             edges.push_output(DiscoveryOutput::StartLift { claim_id, downstream, amount, hop_count, claim_duration });
             self.origin.handle_lift();
         } else {
-            let downstream = if trail.probe.role == Role::Creditor { route?.downstream } else { trail.parent? };
-            send_claim(now, edges, claims, trail, [link, downstream], found)?;
+            let downstream = if visit.probe.role == Role::Creditor { route?.downstream } else { visit.parent? };
+            send_claim(now, edges, claims, visit, [link, downstream], found)?;
         }
         self.origin.handle_claim(found.needed_budget, hop_count);
         Some(())
     }
 
-    fn insert_trail(&mut self, probe: Probe, parent: Option<LinkId>) {
-        self.expiries.push_back((self.tick + TRAIL_LIFETIME, probe.terms.search_id));
-        self.trails.insert(probe.terms.search_id, Trail { probe, parent, children: Vec::new(), routes: Vec::new() });
+    fn insert_visit(&mut self, probe: Probe, parent: Option<LinkId>) {
+        self.expiries.push_back((self.tick + VISIT_LIFETIME, probe.terms.search_id));
+        self.visits.insert(probe.terms.search_id, Visit { probe, parent, children: Vec::new(), routes: Vec::new() });
     }
 
     /// Draws unused edges and divides `budget` among them in proportion to their reach, or reports a dead end.
     fn forward_probe(&mut self, edges: &mut Edges, search_id: u64, role: Role, budget: u16) {
-        let Some(trail) = self.trails.get_mut(&search_id).filter(|_| budget > 0) else { return };
-        let Some(hop_count) = trail.probe.hop_count.checked_add(1) else { return };
-        let (terms, tick) = (trail.probe.terms, self.tick);
+        let Some(visit) = self.visits.get_mut(&search_id).filter(|_| budget > 0) else { return };
+        let Some(hop_count) = visit.probe.hop_count.checked_add(1) else { return };
+        let (terms, tick) = (visit.probe.terms, self.tick);
         let mut chosen: Vec<_> = (edges.get_at_least(role, terms.floor).sample(&mut self.random, SAMPLE_SIZE))
             .map(|&edge| (edges.get_reach(edge, tick), edge))
-            .filter(|&(reach, (_, link))| reach >= terms.floor && !trail.children.contains(&link))
+            .filter(|&(reach, (_, link))| reach >= terms.floor && !visit.children.contains(&link))
             .map(|(reach, edge)| {
                 (draw_exponential(&mut self.random) / (reach.0 as f64).powf(WEIGHT_EXPONENT), reach, edge)
             })
             .collect();
-        if let Some(parent) = trail.parent.filter(|_| chosen.is_empty()) {
+        if let Some(parent) = visit.parent.filter(|_| chosen.is_empty()) {
             let widest = edges.get_at_least(role, Amount::ZERO).iter().rev().take(SAMPLE_SIZE);
             let reach = widest.map(|&edge| edges.get_reach(edge, tick)).max().unwrap_or_default();
             if reach < terms.floor {
-                edges.send(parent, DiscoveryMessage::DeadEnd(DeadEnd { search_id, role, reach, budget: budget - 1 }));
+                edges.send_message(
+                    parent,
+                    DiscoveryMessage::DeadEnd(DeadEnd { search_id, role, reach, budget: budget - 1 }),
+                );
             }
         }
-        let max_fanout = if trail.parent.is_none() { MAX_ORIGIN_FANOUT } else { MAX_FANOUT };
+        let max_fanout = if visit.parent.is_none() { MAX_ORIGIN_FANOUT } else { MAX_FANOUT };
         let fanout = usize::from(budget / (u16::from(terms.branch_budget) + 1)).clamp(1, max_fanout);
         chosen.sort_by(|left, right| left.0.total_cmp(&right.0));
-        chosen.truncate(fanout.min(MAX_CHILDREN - trail.children.len()));
+        chosen.truncate(fanout.min(MAX_CHILDREN - visit.children.len()));
         let total: Amount = chosen.iter().map(|edge| edge.1).sum();
         let spare_budget = i64::from(budget) - chosen.len() as i64;
         for (_, reach, (available, link)) in chosen {
             let budget = (spare_budget * reach.0 / total.0) as u16;
-            let branch = if trail.parent.is_none() { trail.children.len() as u8 } else { trail.probe.branch };
-            let width = trail.probe.width.min(available);
-            trail.children.push(link);
-            edges.send(link, DiscoveryMessage::Probe(Probe { terms, role, width, budget, branch, hop_count }));
+            let branch = if visit.parent.is_none() { visit.children.len() as u8 } else { visit.probe.branch };
+            let width = visit.probe.width.min(available);
+            visit.children.push(link);
+            edges.send_message(link, DiscoveryMessage::Probe(Probe { terms, role, width, budget, branch, hop_count }));
         }
     }
 
     /// Passes a match toward the origin, which claims the loop at once.
     fn forward_match(&mut self, now: Time, edges: &mut Edges, claims: &mut Claims, downstream: LinkId, found: Loop) {
-        let Some(trail) = self.trails.get_mut(&found.search_id) else { return };
-        let Some(upstream) = trail.parent.or(trail.children.get(usize::from(found.branch)).copied()) else { return };
+        let Some(visit) = self.visits.get_mut(&found.search_id) else { return };
+        let Some(upstream) = visit.parent.or(visit.children.get(usize::from(found.branch)).copied()) else { return };
         let payable = edges.get_available(upstream, Role::Debtor);
         let amount = found.amount.min(payable).min(edges.get_available(downstream, Role::Creditor));
         // A match is dropped if wider ones already add up to twice the upstream edge.
-        let wider: Amount = trail.routes.iter().map(|route| route.amount).filter(|&other| other >= amount).sum();
-        if !trail.is_enough(amount) || trail.routes.len() == MAX_ROUTES {
+        let wider: Amount = visit.routes.iter().map(|route| route.amount).filter(|&other| other >= amount).sum();
+        if !visit.is_sufficient(amount) || visit.routes.len() == MAX_ROUTES {
             return;
         }
         let found = Loop { amount, ..found };
-        match trail.parent {
-            Some(parent) if wider < payable + payable => edges.send(parent, DiscoveryMessage::Match(found)),
+        match visit.parent {
+            Some(parent) if wider < payable + payable => edges.send_message(parent, DiscoveryMessage::Match(found)),
             None if self.origin.accept_match(found.search_id, found.hop_count)
-                && send_claim(now, edges, claims, trail, [upstream, downstream], found).is_some() => {}
+                && send_claim(now, edges, claims, visit, [upstream, downstream], found).is_some() => {}
             _ => return,
         }
-        trail.routes.push(Route { claim_id: found.claim_id, downstream, amount, matched_at: now });
+        visit.routes.push(Route { claim_id: found.claim_id, downstream, amount, matched_at: now });
     }
 }
 
@@ -275,16 +280,16 @@ fn send_claim(
     now: Time,
     edges: &mut Edges,
     claims: &mut Claims,
-    trail: &Trail,
+    visit: &Visit,
     [upstream, downstream]: [LinkId; 2],
     found: Loop,
 ) -> Option<()> {
     let available = edges.get_available(upstream, Role::Debtor).min(edges.get_available(downstream, Role::Creditor));
     let found = Loop { amount: found.amount.min(available), ..found };
-    if !trail.is_enough(found.amount) || claims.contains(found.claim_id) {
+    if !visit.is_sufficient(found.amount) || claims.contains(found.claim_id) {
         return None;
     }
-    claims.hold(now, edges, found.claim_id, found.hop_count, [upstream, downstream], found.amount);
-    edges.send(downstream, DiscoveryMessage::Claim(found));
+    claims.hold_amount(now, edges, found.claim_id, found.hop_count, [upstream, downstream], found.amount);
+    edges.send_message(downstream, DiscoveryMessage::Claim(found));
     Some(())
 }

@@ -89,31 +89,31 @@ impl Network {
                     self.nodes[node].handle_lift_refused(claim_id);
                 }
                 DiscoveryOutput::StartLift { claim_id, downstream, amount, hop_count, .. } => {
-                    self.lift(claim_id, downstream, amount, hop_count);
+                    self.commit_lift(claim_id, downstream, amount, hop_count);
                 }
             }
         }
     }
 
     /// Follows the routes of a claim, checks that they form a simple loop of `hop_count` edges, and commits it.
-    fn lift(&mut self, claim_id: ClaimId, first_link: LinkId, amount: Amount, hop_count: u8) {
+    fn commit_lift(&mut self, claim_id: ClaimId, first_link: LinkId, amount: Amount, hop_count: u8) {
         let (mut links, mut debtors) = (vec![first_link], Vec::new());
         for index in 0..usize::from(hop_count) {
             let (link, edge) = (links[index], &mut self.edges[links[index].get_index()]);
             assert!(amount <= edge.debt && !debtors.contains(&edge.debtor));
             edge.debt -= amount;
             debtors.push(edge.debtor);
-            self.report(link, claim_id, amount, ReservationStage::Reserved);
+            self.report_reservation(link, claim_id, amount, ReservationStage::Reserved);
             links.extend(self.nodes[debtors[index]].take_route(claim_id, link, amount));
         }
         assert_eq!(links.len(), usize::from(hop_count));
         assert_eq!(debtors.last(), Some(&self.edges[first_link.get_index()].creditor));
-        links.into_iter().for_each(|link| self.report(link, claim_id, amount, ReservationStage::Committed));
+        links.into_iter().for_each(|link| self.report_reservation(link, claim_id, amount, ReservationStage::Committed));
         debtors.into_iter().for_each(|node| self.advance(node));
         self.lifts.push(amount);
     }
 
-    fn report(&mut self, link: LinkId, claim_id: ClaimId, amount: Amount, stage: ReservationStage) {
+    fn report_reservation(&mut self, link: LinkId, claim_id: ClaimId, amount: Amount, stage: ReservationStage) {
         let edge = &self.edges[link.get_index()];
         for (node, role) in [(edge.debtor, Role::Debtor), (edge.creditor, Role::Creditor)] {
             let event = ReservationEvent { claim_id, role, amount, stage };
@@ -187,7 +187,7 @@ fn overloaded_node_reports_its_delay_instead_of_forwarding_a_probe() {
     let mut node = Discovery::new(1);
     node.handle_link_up(now, link, Debts::default(), LINK_DELAY);
     node.handle_queueing_delay(now, delay);
-    let terms = Terms { search_id: u64::MAX / 2, floor: Amount(1), budget: 64, branch_budget: 6 };
+    let terms = SearchTerms { search_id: u64::MAX / 2, floor: Amount(1), budget: 64, branch_budget: 6 };
     let probe = Probe { terms, role: Role::Debtor, width: Amount(1), budget: 8, branch: 0, hop_count: 1 };
     node.handle_message(now, link, DiscoveryMessage::Probe(probe));
     assert_eq!(node.poll_output(), None, "the first search in an interval is admitted");

@@ -36,7 +36,7 @@ pub enum Verdict {
     /// Keep the debt. The node was running around the deadlines, but cannot confirm that it was reachable, so this
     /// overrides only a [`Verdict::LateCommit`].
     UnconfirmedAbort,
-    /// Cancel the debt. The node was paused or down when the neighbour had to hear of it.
+    /// Cancel the debt. The node was paused or down when the neighbour had to receive the verdict.
     LateCommit(Secret),
 }
 
@@ -129,7 +129,7 @@ pub(crate) struct Lift {
     /// Only the initiator has it, and only in the run that drew it.
     pub secret: Option<Secret>,
     pub cancelled_at: Option<Time>,
-    /// The kind of abort that the node had earned at its deadline. Later gaps do not change it.
+    /// The kind of abort that applied at its deadline. Later gaps do not change it.
     pub deadline_abort: Option<Verdict>,
     /// The latest signals on the current connections, indexed by [`Direction`].
     pub received_signals: [Option<Signal>; 2],

@@ -9,7 +9,7 @@ use crate::effects::Effects;
 use crate::identity::LiftId;
 use crate::storage::Write;
 
-/// How long a dormant lift with an aborted edge is kept. Its other edge usually never existed, but a trustline that
+/// How long an inactive lift with an aborted edge is kept. Its other edge usually never existed, but a trustline that
 /// catches up later may show it as committed, which is a split to report.
 const ABORTED_RECORD_LIFETIME: Duration = Duration::from_hours(30 * 24);
 
@@ -17,7 +17,7 @@ const ABORTED_RECORD_LIFETIME: Duration = Duration::from_hours(30 * 24);
 pub(crate) struct LiftTable {
     active: BTreeMap<LiftId, Box<Lift>>,
     /// Inherited lifts with one settled edge, whose other edge may be on a trustline that has not caught up.
-    dormant: BTreeMap<LiftId, Box<Lift>>,
+    inactive: BTreeMap<LiftId, Box<Lift>>,
     changed: BTreeSet<LiftId>,
     /// Lifts whose record differs from the stored one, and whether there is a stored one.
     dirty: BTreeMap<LiftId, bool>,
@@ -28,7 +28,7 @@ pub(crate) struct LiftTable {
 }
 
 impl LiftTable {
-    pub fn restore(&mut self, now: Time, lift_id: LiftId, record: LiftRecord) {
+    pub fn restore_lift(&mut self, now: Time, lift_id: LiftId, record: LiftRecord) {
         let mut lift = Lift::new(now, record, true);
         lift.record.schedule.start = lift.record.schedule.start.min(now);
         lift.is_stored = true;
@@ -46,7 +46,7 @@ impl LiftTable {
     }
 
     pub fn get(&self, lift_id: LiftId) -> Option<&Lift> {
-        self.active.get(&lift_id).or_else(|| self.dormant.get(&lift_id)).map(Box::as_ref)
+        self.active.get(&lift_id).or_else(|| self.inactive.get(&lift_id)).map(Box::as_ref)
     }
 
     pub fn iter_active(&self) -> impl Iterator<Item = (LiftId, &Lift)> {
@@ -64,13 +64,13 @@ impl LiftTable {
 
     /// Returns a lift for a change, after which it is evaluated.
     pub fn modify(&mut self, lift_id: LiftId) -> Option<&mut Lift> {
-        self.active.extend(self.dormant.remove_entry(&lift_id));
+        self.active.extend(self.inactive.remove_entry(&lift_id));
         let lift = self.active.get_mut(&lift_id)?;
         self.changed.insert(lift_id);
         Some(lift)
     }
 
-    /// Takes a changed lift out for evaluation. [`LiftTable::put_back`] or [`LiftTable::finish`] must follow.
+    /// Removes a changed lift to evaluate it. [`LiftTable::reinsert_lift`] or [`LiftTable::finish_lift`] must follow.
     pub fn pop_changed(&mut self) -> Option<(LiftId, Box<Lift>)> {
         while let Some(lift_id) = self.changed.pop_first() {
             if let Some(mut lift) = self.active.remove(&lift_id) {
@@ -84,12 +84,12 @@ impl LiftTable {
         None
     }
 
-    pub fn put_back(&mut self, now: Time, lift_id: LiftId, mut lift: Box<Lift>) {
+    pub fn reinsert_lift(&mut self, now: Time, lift_id: LiftId, mut lift: Box<Lift>) {
         if std::mem::take(&mut lift.is_dirty) {
             self.dirty.insert(lift_id, lift.is_stored);
         }
         if !lift.has_open_edge() {
-            self.dormant.insert(lift_id, lift);
+            self.inactive.insert(lift_id, lift);
             return;
         }
         let deadline = match lift.record.verdict {
@@ -106,7 +106,7 @@ impl LiftTable {
         self.active.insert(lift_id, lift);
     }
 
-    pub fn finish(&mut self, lift_id: LiftId, lift: &Lift) {
+    pub fn finish_lift(&mut self, lift_id: LiftId, lift: &Lift) {
         self.dirty.insert(lift_id, lift.is_stored);
     }
 
@@ -119,12 +119,12 @@ impl LiftTable {
     }
 
     /// Marks the watched lifts for evaluation.
-    pub fn touch_watched(&mut self) {
+    pub fn mark_watched_changed(&mut self) {
         self.changed.extend(&self.watched);
     }
 
     /// Marks the lifts that have become overdue for evaluation.
-    pub fn touch_overdue(&mut self, now: Time) {
+    pub fn mark_overdue_changed(&mut self, now: Time) {
         self.changed
             .extend(self.deadlines.iter().take_while(|(deadline, _)| *deadline <= now).map(|(_, lift_id)| lift_id));
     }
@@ -140,7 +140,7 @@ impl LiftTable {
     /// Adds the changed records to the filling batch, so that they match the trustline records in it.
     pub fn write_records(&mut self, effects: &mut Effects) {
         while let Some((lift_id, is_stored)) = self.dirty.pop_first() {
-            let lift = self.active.get_mut(&lift_id).or_else(|| self.dormant.get_mut(&lift_id));
+            let lift = self.active.get_mut(&lift_id).or_else(|| self.inactive.get_mut(&lift_id));
             let record = lift.map(|lift| {
                 lift.is_stored = true;
                 Box::new(lift.record.clone())

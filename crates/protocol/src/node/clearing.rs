@@ -14,7 +14,7 @@ use crate::{LinkId, Time};
 pub(super) struct ClearingLink {
     /// The epoch in which the link is in the plan.
     pub epoch: Option<u32>,
-    /// The length of the log when the connection synced. Earlier reservations do not touch the plan.
+    /// The length of the log when the connection synced. Earlier reservations do not affect the plan.
     pub synced_count: u64,
     /// The debts after the entries that the peer sees before this node's next message.
     pub debts: Debts,

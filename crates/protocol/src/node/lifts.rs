@@ -1,6 +1,6 @@
 //! Connects the lift rules to the trustlines: reservations in, offers, signals and settlements out.
 //!
-//! A reservation that belongs to no edge of a lift, such as one with a repeated lift id, is a *stray*. The node
+//! A reservation that belongs to no edge of a lift, such as one with a repeated lift id, is *unmatched*. The node
 //! forwards nothing for it, so its verdict there is always to abort.
 
 use std::time::Duration;
@@ -15,7 +15,7 @@ use crate::trustline::{Outcome, Reservation, Reserve, Side, Sides, Violation};
 use crate::wire::{Message, Signal};
 use crate::{Amount, Digest, LinkId, Time};
 
-const STRAY_SIGNAL: Signal = Signal::Decided(Verdict::PunctualAbort, None);
+const UNMATCHED_SIGNAL: Signal = Signal::Decided(Verdict::PunctualAbort, None);
 /// How long before the debtor's clock a sequencer may book a reservation of that debtor's debt.
 const MAX_BOOKING_LAG: Duration = Duration::from_hours(24);
 
@@ -44,7 +44,7 @@ impl Node {
         self.lifts.insert(secret.get_lift_id(), lift);
     }
 
-    /// Offers the reservation, unless it is too late or the neighbour's deadlines cannot be placed safely.
+    /// Offers the reservation, unless it is too late or the neighbour's deadlines cannot be converted safely.
     fn offer_downstream(&mut self, now: Time, lift_id: LiftId, lift: &mut Lift, claim_id: ClaimId, link: LinkId) {
         let state = &mut self.links[link.get_index()];
         let Schedule { start, position, hop_count, extension_seconds } = lift.record.schedule;
@@ -83,7 +83,7 @@ impl Node {
         let is_inherited = !replica.has_caught_up;
         match self.lifts.get(lift_id) {
             Some(lift) if is_backdated && !lift.is_inherited => {
-                self.send_signal(now, link, lift_id, STRAY_SIGNAL, None)
+                self.send_signal(now, link, lift_id, UNMATCHED_SIGNAL, None)
             }
             Some(lift) if is_edge_of(lift, direction, link, amount, schedule) => {
                 if let Some(lift) = self.lifts.modify(lift_id) {
@@ -105,7 +105,7 @@ impl Node {
                 if direction == Direction::Upstream && lift.is_some_and(|lift| lift.secret.is_some()) {
                     self.prefers_midpoints = !uses_midpoints(lift_id);
                 }
-                self.send_signal(now, link, lift_id, STRAY_SIGNAL, None);
+                self.send_signal(now, link, lift_id, UNMATCHED_SIGNAL, None);
             }
         }
     }
@@ -178,7 +178,7 @@ impl Node {
         for reservation in self.links[link.get_index()].replica.record.state.reservations.clone() {
             let (lift_id, start) = (reservation.reserve.lift_id, self.estimate_start(now, link, &reservation));
             let Some((lift, direction)) = self.find_reserved_lift(lift_id, link) else {
-                self.send_signal(now, link, lift_id, STRAY_SIGNAL, None);
+                self.send_signal(now, link, lift_id, UNMATCHED_SIGNAL, None);
                 continue;
             };
             (lift.received_signals[direction as usize], lift.sent_signals[direction as usize]) = (None, None);
@@ -211,7 +211,7 @@ impl Node {
         match self.find_reserved_lift(lift_id, link) {
             Some((lift, direction)) => lift.received_signals[direction as usize] = Some(signal),
             None => {
-                self.settle_edge(now, link, lift_id, STRAY_SIGNAL, Some(signal));
+                self.settle_edge(now, link, lift_id, UNMATCHED_SIGNAL, Some(signal));
             }
         }
         Ok(())
@@ -226,10 +226,10 @@ impl Node {
                     self.statistics.split_lift_count += 1;
                     self.effects.write(Write::Split(Box::new(split)));
                 }
-                self.lifts.finish(lift_id, &lift);
+                self.lifts.finish_lift(lift_id, &lift);
             } else {
                 self.evaluate_lift(now, lift_id, &mut lift);
-                self.lifts.put_back(now, lift_id, lift);
+                self.lifts.reinsert_lift(now, lift_id, lift);
             }
         }
         self.schedule_monitor(now);
@@ -242,7 +242,7 @@ impl Node {
             lift.update_progress(now);
             if let Some(verdict) = lift.choose_verdict(&observations) {
                 lift.set_verdict(verdict);
-                // The signals below wait for this write, so no neighbour hears of a verdict that a crash could undo.
+                // The signals below wait for this write, so no neighbour receives a verdict that a crash could undo.
                 if let Verdict::Commit(_) = verdict {
                     self.effects.require_sync_by(lift.record.schedule.get_reveal_deadline());
                     self.statistics.committed_lift_count += 1;

@@ -92,7 +92,7 @@ impl Node {
             node.links[link.get_index()].replica.restore_document(position, document);
         }
         for (lift_id, record) in snapshot.lifts {
-            node.lifts.restore(now, lift_id, record);
+            node.lifts.restore_lift(now, lift_id, record);
         }
         node.advance(now);
         node

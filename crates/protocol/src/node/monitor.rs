@@ -14,9 +14,9 @@ const GAP: Duration = STAGGER.checked_div(3).unwrap();
 const OUTAGE: Duration = STAGGER.checked_mul(2).unwrap();
 const TICK_INTERVAL: Duration = Duration::from_millis(125);
 /// The number of peers whose answers tell the node that it is reachable.
-const WITNESS_COUNT: usize = 7;
+const SAMPLED_PEER_COUNT: usize = 7;
 /// A peer that has been away for longer says nothing about this node's reachability.
-const WITNESS_MAX_ABSENCE: Duration = Duration::from_mins(10);
+const MAX_SAMPLED_PEER_ABSENCE: Duration = Duration::from_mins(10);
 
 /// A neighbour's answers to pings, across connections.
 #[derive(Debug, Default)]
@@ -36,7 +36,7 @@ pub(super) struct Monitor {
     running_since: Time,
     gap_end: Option<Time>,
     outage_end: Option<Time>,
-    witnesses: Vec<LinkId>,
+    sampled_links: Vec<LinkId>,
 }
 
 impl Monitor {
@@ -48,7 +48,7 @@ impl Monitor {
             running_since: now,
             gap_end: None,
             outage_end: None,
-            witnesses: Vec::new(),
+            sampled_links: Vec::new(),
         }
     }
 }
@@ -93,35 +93,35 @@ impl Node {
     /// Notices gaps, pings the neighbours that the rules ask about, and marks the lifts that time has changed.
     pub(super) fn run_monitor(&mut self, now: Time) {
         self.detect_pause(now);
-        self.lifts.touch_overdue(now);
+        self.lifts.mark_overdue_changed(now);
         if self.monitor.next_tick.take_if(|tick| *tick <= now).is_none() {
             return;
         }
-        let (mut targets, mut needs_witnesses) = (Vec::new(), false);
+        let (mut targets, mut needs_sample) = (Vec::new(), false);
         for lift in self.lifts.iter_watched() {
             let is_near_deadline = now >= lift.record.schedule.get_punctuality_start();
             let may_be_punctual = !lift.is_inherited && lift.deadline_abort.is_none();
-            needs_witnesses |= may_be_punctual && (is_near_deadline || lift.record.schedule.is_last());
+            needs_sample |= may_be_punctual && (is_near_deadline || lift.record.schedule.is_last());
             let pings_downstream = lift.cancelled_at.is_some() || (may_be_punctual && is_near_deadline);
             targets.extend(lift.get_edge(Direction::Upstream).filter(|_| is_near_deadline).map(|edge| edge.link));
             targets.extend(lift.get_edge(Direction::Downstream).filter(|_| pings_downstream).map(|edge| edge.link));
         }
-        if !needs_witnesses {
-            self.monitor.witnesses.clear();
-        } else if self.monitor.witnesses.is_empty() {
-            self.monitor.witnesses = self.choose_witnesses(now);
+        if !needs_sample {
+            self.monitor.sampled_links.clear();
+        } else if self.monitor.sampled_links.is_empty() {
+            self.monitor.sampled_links = self.sample_links(now);
         }
-        let witnesses = &self.monitor.witnesses;
+        let sampled_links = &self.monitor.sampled_links;
         for (gap, end) in [(GAP, &mut self.monitor.gap_end), (OUTAGE, &mut self.monitor.outage_end)] {
             let overdue_count =
-                witnesses.iter().filter(|link| self.links[link.get_index()].is_ping_overdue(now, gap)).count();
-            if 2 * overdue_count > witnesses.len() {
+                sampled_links.iter().filter(|link| self.links[link.get_index()].is_ping_overdue(now, gap)).count();
+            if 2 * overdue_count > sampled_links.len() {
                 *end = Some(now);
             }
         }
-        targets.extend(witnesses);
+        targets.extend(sampled_links);
         targets.into_iter().for_each(|link| self.send_ping(now, link));
-        self.lifts.touch_watched();
+        self.lifts.mark_watched_changed();
     }
 
     pub(super) fn schedule_monitor(&mut self, now: Time) {
@@ -129,21 +129,22 @@ impl Node {
             self.monitor.next_tick.get_or_insert(now + TICK_INTERVAL);
         } else {
             self.monitor.next_tick = None;
-            self.monitor.witnesses.clear();
+            self.monitor.sampled_links.clear();
         }
     }
 
     /// Returns an even sample of the recently connected peers, on other hosts if there are any.
-    fn choose_witnesses(&self, now: Time) -> Vec<LinkId> {
+    fn sample_links(&self, now: Time) -> Vec<LinkId> {
         let is_recent = |link: &Link| {
-            link.connection.is_some() || link.pings.disconnected_at.is_some_and(|time| now - time < WITNESS_MAX_ABSENCE)
+            link.connection.is_some()
+                || link.pings.disconnected_at.is_some_and(|time| now - time < MAX_SAMPLED_PEER_ABSENCE)
         };
         let has_remote = self.links.iter().any(|link| is_recent(link) && link.pings.is_remote);
         let candidates: Vec<LinkId> = (self.links.iter().zip(0..))
             .filter(|(link, _)| is_recent(link) && link.pings.is_remote == has_remote)
             .map(|(_, index)| LinkId(index))
             .collect();
-        let count = candidates.len().min(WITNESS_COUNT);
+        let count = candidates.len().min(SAMPLED_PEER_COUNT);
         (0..count).map(|index| candidates[index * candidates.len() / count]).collect()
     }
 

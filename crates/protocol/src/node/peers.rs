@@ -103,7 +103,7 @@ impl Node {
 
     pub(super) fn send_message(&mut self, link: LinkId, message: Message) {
         if let Some(connection) = &mut self.links[link.get_index()].connection {
-            connection.send(message);
+            connection.send_message(message);
             self.activate_link(link);
         }
     }

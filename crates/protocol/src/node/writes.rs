@@ -57,7 +57,7 @@ impl Node {
         Some(self.effects.take_batch())
     }
 
-    /// Takes the news that the batch from [`Node::poll_write`] is durable.
+    /// Records that the batch from [`Node::poll_write`] is durable.
     pub fn handle_write_done(&mut self, now: Time) {
         self.write_state.pacer.handle_write_done(now, now - self.write_state.idle_at);
         let pacer = &self.write_state.pacer;

@@ -143,12 +143,12 @@ pub fn summarize_log(end: LogEnd<'_>, entries: impl IntoIterator<Item = impl Bor
         let head = replay.summary.head;
         while let Some(shown_head) = shown_heads.pop_if(|shown_head| shown_head.entry_count == head.entry_count) {
             if shown_head != head {
-                replay.report(Promise::P1, format!("entry {} changed after it was shown", head.entry_count));
+                replay.report_violation(Promise::P1, format!("entry {} changed after it was shown", head.entry_count));
             }
         }
     }
     if let Some(shown_head) = shown_heads.first() {
-        replay.report(Promise::P1, format!("entry {} was shown and is missing", shown_head.entry_count));
+        replay.report_violation(Promise::P1, format!("entry {} was shown and is missing", shown_head.entry_count));
     }
     replay.check_records();
     let balance = replay.account.get_debt(end.side.get_opposite());
@@ -190,7 +190,7 @@ impl<'a> Replay<'a> {
         }
     }
 
-    fn report(&mut self, promise: Promise, problem: String) {
+    fn report_violation(&mut self, promise: Promise, problem: String) {
         if self.summary.violations.len() < MAX_VIOLATION_COUNT {
             let message = format!("log of firm {} with firm {}: {problem}", self.end.firm, self.end.peer);
             self.summary.violations.push(Violation::new(promise, message));
@@ -211,7 +211,10 @@ impl<'a> Replay<'a> {
             if exposure > limit.max(earlier_exposure) {
                 let sequence = self.summary.head.entry_count;
                 let (exposure, limit) = (Amount(exposure as i64), Amount(limit as i64));
-                self.report(Promise::P2, format!("entry {sequence} raises an exposure to {exposure}, above {limit}"));
+                self.report_violation(
+                    Promise::P2,
+                    format!("entry {sequence} raises an exposure to {exposure}, above {limit}"),
+                );
             }
         }
     }
@@ -221,7 +224,10 @@ impl<'a> Replay<'a> {
         self.summary.invoice_count += u64::from(key.issuer == self.end.side && key.kind == DocumentKind::Invoice);
         self.account.apply_document(key.issuer, document, entry.booked_at.get_date());
         if self.document_amounts.insert(key, get_amount(document)).is_some() {
-            self.report(Promise::P1, format!("{:?} {:?} is saved twice", document.get_kind(), document.number));
+            self.report_violation(
+                Promise::P1,
+                format!("{:?} {:?} is saved twice", document.get_kind(), document.number),
+            );
         }
     }
 
@@ -229,7 +235,7 @@ impl<'a> Replay<'a> {
         let (debtor, lift) = (entry.get_author().get_opposite(), LiftKey::from(reserve.lift_id));
         let &Reserve { amount, position, hop_count, .. } = reserve;
         if amount <= Amount::ZERO || i128::from(amount.0) > self.account.get_free_debt(debtor) {
-            self.report(Promise::P2, format!("lift {lift} reserves {amount}, which is not free debt"));
+            self.report_violation(Promise::P2, format!("lift {lift} reserves {amount}, which is not free debt"));
         }
         self.account.reserve(debtor, amount.0.into());
         let edges = &mut self.summary.lift_edges;
@@ -238,17 +244,17 @@ impl<'a> Replay<'a> {
             edges.len() - 1
         });
         if self.reservations.insert(reserve.lift_id, OpenReservation { debtor, amount, edge_index }).is_some() {
-            self.report(Promise::P3, format!("lift {lift} has two open reservations"));
+            self.report_violation(Promise::P3, format!("lift {lift} has two open reservations"));
         }
     }
 
     fn apply_settle(&mut self, entry: &Entry, settle: &Settle) {
         let lift = LiftKey::from(settle.lift_id);
         let Some(reservation) = self.reservations.remove(&settle.lift_id) else {
-            return self.report(Promise::P3, format!("lift {lift} is settled without a reservation"));
+            return self.report_violation(Promise::P3, format!("lift {lift} is settled without a reservation"));
         };
         if matches!(settle.outcome, Outcome::Committed(secret) if secret.get_lift_id() != settle.lift_id) {
-            self.report(Promise::P3, format!("lift {lift} is committed without its secret"));
+            self.report_violation(Promise::P3, format!("lift {lift} is committed without its secret"));
         }
         let is_committed = settle.outcome != Outcome::Aborted;
         self.account.settle(reservation.debtor, reservation.amount.0.into(), is_committed);
@@ -267,11 +273,11 @@ impl<'a> Replay<'a> {
                 (Some(saved), _) if saved != *amount => format!("was sent as {amount} and is saved as {saved}"),
                 _ => continue,
             };
-            self.report(Promise::P1, format!("{kind:?} {number:?} {problem}"));
+            self.report_violation(Promise::P1, format!("{kind:?} {number:?} {problem}"));
         }
         for key in std::mem::take(&mut self.document_amounts).into_keys() {
             if key.issuer == side && key.kind == DocumentKind::Invoice {
-                self.report(Promise::P1, format!("Invoice {:?} is saved, but no client sent it", key.number));
+                self.report_violation(Promise::P1, format!("Invoice {:?} is saved, but no client sent it", key.number));
             }
         }
     }

@@ -90,7 +90,7 @@ impl Ring {
         Self { logs, records, shown_heads: Vec::new(), faults: FaultHistory::default() }
     }
 
-    fn summarize(&self) -> Vec<LogSummary> {
+    fn summarize_logs(&self) -> Vec<LogSummary> {
         let summarize_ends = |(firm, log): (u32, &Vec<Entry>)| {
             let (peer, records, shown_heads) = ((firm + 1) % 3, &self.records[..], &self.shown_heads[..]);
             let creditor = LogEnd { trustline: TRUSTLINE, firm, peer, side: Side::Sequencer, records, shown_heads };
@@ -105,7 +105,7 @@ impl Ring {
 fn assert_broken(promise: Promise, text: &str, change: impl FnOnce(&mut Ring)) {
     let mut ring = Ring::new();
     change(&mut ring);
-    let violations = check_history(&ring.summarize(), &ring.faults).violations;
+    let violations = check_history(&ring.summarize_logs(), &ring.faults).violations;
     let is_reported = violations.iter().any(|found| found.promise == promise && found.message.contains(text));
     assert!(is_reported, "{violations:#?}");
 }
@@ -115,7 +115,7 @@ fn accepts_a_correct_history() {
     let mut ring = Ring::new();
     ring.logs[0].extend([build_limit(Side::Sequencer, "lowered below the debt", 10), build_payment(5)]);
     ring.records.extend([build_record("2", 1, Answer::Refused), build_record("3", 1, Answer::Unknown)]);
-    let report = check_history(&ring.summarize(), &ring.faults);
+    let report = check_history(&ring.summarize_logs(), &ring.faults);
     assert_eq!(report.violations, []);
     assert_eq!((report.total_debt, report.lifted_amount, report.invoice_count), (Amount(85), Amount(150), 3));
     assert_eq!(report.committed_lift_counts, [(3, 1)].into());
@@ -139,8 +139,8 @@ fn reports_logs_that_contradict_the_clients() {
 fn reports_ends_that_differ() {
     let mut other_ring = Ring::new();
     other_ring.logs[0][0].booked_at = Time(-1);
-    let mut summaries = Ring::new().summarize();
-    summaries[0] = other_ring.summarize().swap_remove(0);
+    let mut summaries = Ring::new().summarize_logs();
+    summaries[0] = other_ring.summarize_logs().swap_remove(0);
     summaries.pop();
     let violations = check_history(&summaries, &FaultHistory::default()).violations;
     assert!(violations[0].message.contains("differ") && violations[1].message.contains("no log"), "{violations:?}");
@@ -172,7 +172,7 @@ fn allows_splits_only_at_unreachable_firms() {
     let mut ring = Ring::new();
     ring.logs[1][SETTLE_INDEX] = build_settle(Outcome::Aborted);
     ring.faults.unreachable_firms.insert(1);
-    let report = check_history(&ring.summarize(), &ring.faults);
+    let report = check_history(&ring.summarize_logs(), &ring.faults);
     let gains: Vec<_> = report.splits.iter().map(|split| (split.firm, split.gain)).collect();
     assert_eq!(gains, [(1, Amount(50)), (2, Amount(-50))]);
     assert!(matches!(&report.violations[..], [violation] if violation.message.contains("reachable firm 2")));

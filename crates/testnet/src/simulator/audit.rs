@@ -30,7 +30,7 @@ fn summarize_end(host: &Host, neighbour: &Neighbour, submissions: &[&Submission]
     let records: Vec<ClientRecord> = submissions.iter().map(create_record).collect();
     let shown_heads: Vec<Head> = neighbour.earlier_heads.iter().copied().chain([neighbour.shown_head]).collect();
     let end = LogEnd { trustline, firm: host.firm, peer, side, records: &records, shown_heads: &shown_heads };
-    // A sequencer stores the news of an acknowledgement lazily, so the running node knows more than its disk.
+    // A sequencer stores an acknowledgement lazily, so the running node knows more than its disk.
     let entry_count = match (&host.node, link) {
         (Some(node), Some(link)) => node.get_trustline(link).record.state.head.entry_count,
         _ => neighbour.shown_head.entry_count,

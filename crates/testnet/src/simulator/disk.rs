@@ -28,11 +28,6 @@ struct Log {
 }
 
 impl Disk {
-    /// Returns the stored record of `link`.
-    pub fn get_record(&self, link: LinkId) -> Option<&TrustlineRecord> {
-        self.logs.get(link.get_index())?.record.as_deref()
-    }
-
     /// Returns the entries of `link` from `first_sequence` on, including an unacknowledged tail.
     pub fn read_entries(&self, link: LinkId, first_sequence: u64) -> impl Iterator<Item = StoredEntry> {
         let entries = self.logs.get(link.get_index()).map_or(&[][..], |log| &log.entries);

@@ -28,7 +28,7 @@ use host::Host;
 pub use host::{Direction, Interceptor, Reply, Submission};
 pub use run::{load_workload, run_workload};
 use scheduler::{NEVER, Scheduler};
-pub use signer::CheapSigner;
+pub use signer::MockSigner;
 
 /// The true clock at the start of every simulation: 2030-01-01 00:00 UTC.
 pub const START_TIME: Time = Time(1_893_456_000_000_000);
@@ -247,8 +247,8 @@ impl Simulation {
     }
 
     /// Returns the signer of `firm`.
-    pub fn get_signer(&self, firm: u32) -> CheapSigner {
-        CheapSigner(self.scheduler.get_host(firm).key)
+    pub fn get_signer(&self, firm: u32) -> MockSigner {
+        MockSigner(self.scheduler.get_host(firm).key)
     }
 
     /// Returns what the clients of `firm` have sent and got back.

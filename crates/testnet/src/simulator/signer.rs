@@ -10,7 +10,7 @@ use sinbrook_protocol::{PublicKey, Signature, Signer};
 /// A signature fails for any other key or message, as a real one does. Anyone could compute it, so a simulated
 /// dishonest node must use only its own signer.
 #[derive(Clone, Copy, Debug)]
-pub struct CheapSigner(pub PublicKey);
+pub struct MockSigner(pub PublicKey);
 
 fn compute_code<const LENGTH: usize>(key: &PublicKey, message: &[u8]) -> [u8; LENGTH] {
     let mut hasher = DefaultHasher::new();
@@ -19,7 +19,7 @@ fn compute_code<const LENGTH: usize>(key: &PublicKey, message: &[u8]) -> [u8; LE
     std::array::from_fn(|index| code[index % code.len()])
 }
 
-impl Signer for CheapSigner {
+impl Signer for MockSigner {
     fn get_public_key(&self) -> PublicKey {
         self.0
     }

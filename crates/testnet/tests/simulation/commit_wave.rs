@@ -1,4 +1,4 @@
-//! Several nodes of a loop crash together and lose their unsynced writes, at each step from the reveal to the last write.
+//! Several nodes of a loop crash together and lose their unsynced writes, at each step from the reveal onward.
 //!
 //! Only a node that stays down past the deadlines may be split. That is stricter than the campaign, which also excuses
 //! a short outage, and it fails if a node acts on a verdict that it can forget.

@@ -18,7 +18,7 @@ const MAX_INVOICE_LATENCY: Duration = Duration::from_millis(50);
 #[track_caller]
 fn assert_saved_at_once(simulation: &mut Simulation, creditor: u32, debtor: u32) {
     let start = simulation.get_time();
-    assert_eq!(simulation.request(creditor, debtor, build_invoice(start.0, Amount(1))), SAVED);
+    assert_eq!(simulation.post_document(creditor, debtor, build_invoice(start.0, Amount(1))), SAVED);
     assert!(simulation.get_time() - start <= MAX_INVOICE_LATENCY);
 }
 
@@ -64,7 +64,7 @@ fn hub_on_two_thousand_loops_clears_them_and_saves_invoices_as_usual() {
 fn neighbour_that_holds_a_reservation_forever_affects_no_other_trustline() {
     let mut ring = Ring::start(4, Options::default());
     let [victim, holder] = [1, 2].map(|position| ring.get_firm(position));
-    ring.mute_signals(2);
+    ring.drop_signals(2);
     let simulation = &mut ring.simulation;
     simulation.run_for(SECOND);
     add_loop(simulation, &[victim, 4, 5]);

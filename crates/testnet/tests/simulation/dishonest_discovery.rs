@@ -1,22 +1,22 @@
-//! A neighbour lies in loop detection. That may cost time while it lies, but no money and no lasting traffic.
+//! A neighbour forges loop detection messages. That may cost time while it lasts, but no money and no lasting traffic.
 
 use serde_json::Value;
 use sinbrook_protocol::Amount;
-use sinbrook_protocol::discovery::{ClaimId, DiscoveryMessage, Loop, Probe, Role, Terms};
+use sinbrook_protocol::discovery::{ClaimId, DiscoveryMessage, Loop, Probe, Role, SearchTerms};
 use sinbrook_protocol::wire::{Frame, Message};
 use sinbrook_testnet::simulator::{Direction, Options, Simulation, build_invoice};
 
 use crate::invariants::REST_TIMEOUT;
 use crate::support::{DEBT, SAVED, SECOND, SimulationExt, add_loop};
 
-const LIAR: u32 = 0;
-/// The liar's only loop shares firm 2 with this one.
+const ATTACKER: u32 = 0;
+/// The attacker's only loop shares firm 2 with this one.
 const HONEST_LOOP: [u32; 4] = [2, 3, 4, 5];
 
-/// Returns two loops with clearing on, in which `rewrite` replaces each discovery message of the liar.
+/// Returns two loops with clearing on, in which `rewrite` replaces each discovery message of the attacker.
 fn start_lying(mut rewrite: impl FnMut(DiscoveryMessage) -> Vec<DiscoveryMessage> + Send + 'static) -> Simulation {
     let mut simulation = Simulation::new(6, Options::default());
-    add_loop(&mut simulation, &[LIAR, 1, 2]);
+    add_loop(&mut simulation, &[ATTACKER, 1, 2]);
     add_loop(&mut simulation, &HONEST_LOOP);
     simulation.run_until_idle(REST_TIMEOUT);
     let intercept = move |_, direction, _, frame: &mut Frame| {
@@ -28,23 +28,23 @@ fn start_lying(mut rewrite: impl FnMut(DiscoveryMessage) -> Vec<DiscoveryMessage
         };
         frame.messages = std::mem::take(&mut frame.messages).into_iter().flat_map(rewrite_message).collect();
     };
-    simulation.set_interceptor(LIAR, Some(Box::new(intercept)));
+    simulation.set_interceptor(ATTACKER, Some(Box::new(intercept)));
     simulation.switch_clearing(true);
     simulation
 }
 
 /// Returns `message` with `new_value` in every field called `name`, if it has such a field.
 fn replace_field(message: &DiscoveryMessage, name: &str, new_value: Value) -> Option<DiscoveryMessage> {
-    fn replace(value: &mut Value, name: &str, new_value: &Value) -> bool {
+    fn replace_value(value: &mut Value, name: &str, new_value: &Value) -> bool {
         let Value::Object(fields) = value else { return false };
         if let Some(field) = fields.get_mut(name) {
             *field = new_value.clone();
             return true;
         }
-        fields.values_mut().any(|field| replace(field, name, new_value))
+        fields.values_mut().any(|field| replace_value(field, name, new_value))
     }
     let mut value = serde_json::to_value(message).unwrap();
-    replace(&mut value, name, &new_value).then(|| serde_json::from_value(value).unwrap())
+    replace_value(&mut value, name, &new_value).then(|| serde_json::from_value(value).unwrap())
 }
 
 fn count_honest_messages(simulation: &Simulation) -> u64 {
@@ -56,13 +56,13 @@ fn count_honest_messages(simulation: &Simulation) -> u64 {
 fn false_levels_cause_no_lasting_traffic() {
     for level in [i64::MIN, -1_000_000, 1_000_000, 1 << 40, i64::MAX] {
         let mut simulation = start_lying(move |message| {
-            let lie = replace_field(&message, "level", level.into());
-            assert!(lie.is_some() || message.get_kind() != "push", "a push has no field called level");
-            vec![lie.unwrap_or(message)]
+            let forged = replace_field(&message, "level", level.into());
+            assert!(forged.is_some() || message.get_kind() != "push", "a push has no field called level");
+            vec![forged.unwrap_or(message)]
         });
         simulation.run_for(60 * SECOND);
         assert_eq!(simulation.get_debt(3, 2), Amount::ZERO, "level {level} stops the honest loop");
-        simulation.set_interceptor(LIAR, None);
+        simulation.set_interceptor(ATTACKER, None);
         for (&creditor, &debtor) in HONEST_LOOP.iter().zip(HONEST_LOOP.iter().cycle().skip(1)) {
             simulation.submit(simulation.get_time(), creditor, debtor, build_invoice("later", DEBT));
         }
@@ -81,7 +81,7 @@ fn false_send_times_do_not_stop_other_loops() {
             frame.sent_at = frame.sent_at - 3600 * SECOND;
         }
     };
-    simulation.set_interceptor(LIAR, Some(Box::new(backdate)));
+    simulation.set_interceptor(ATTACKER, Some(Box::new(backdate)));
     simulation.run_for(REST_TIMEOUT);
     assert_eq!(simulation.get_debt(3, 2), Amount::ZERO);
 }
@@ -98,13 +98,13 @@ fn probe_flood_stays_within_a_quota() {
             search_id += 1;
             Some(replace_field(template.as_ref()?, "search_id", search_id.into()).expect("a probe has an id"))
         };
-        // The liar takes no part in claims, so that its loop and its searches stay.
+        // The attacker takes no part in claims, so that its loop and its searches stay.
         let is_sent = message.get_kind() != "claim";
         (0..PROBES_PER_MESSAGE).filter_map(build_probe).chain(is_sent.then_some(message)).collect()
     });
     simulation.run_for(30 * SECOND);
     assert_eq!(simulation.get_debt(3, 2), Amount::ZERO);
-    assert_eq!(simulation.request(2, 1, build_invoice("during the flood", Amount(1))), SAVED);
+    assert_eq!(simulation.post_document(2, 1, build_invoice("during the flood", Amount(1))), SAVED);
     let received_count: u64 =
         [1, 2].iter().flat_map(|&firm| simulation.get_statistics(firm)).map(|run| run.received_message_count).sum();
     let sent_count = count_honest_messages(&simulation);
@@ -112,21 +112,21 @@ fn probe_flood_stays_within_a_quota() {
         received_count > 10 * PROBES_PER_MESSAGE && sent_count < received_count / 4,
         "{sent_count} for {received_count}"
     );
-    simulation.set_interceptor(LIAR, None);
+    simulation.set_interceptor(ATTACKER, None);
     simulation.assert_promises(&[]);
 }
 
 #[test]
 fn claim_flood_stays_within_a_quota() {
-    // The liar's node only plans. Its probe goes to firm 2 and on to firm 1, where its claims then start.
+    // The attacker's node only plans. Its probe goes to firm 2 and on to firm 1, where its claims then start.
     let mut simulation =
         start_lying(|message| Vec::from_iter(matches!(message, DiscoveryMessage::Plan(_)).then_some(message)));
     simulation.run_for(60 * SECOND);
-    let terms = Terms { search_id: 1, floor: Amount(1), budget: 8, branch_budget: 1 };
+    let terms = SearchTerms { search_id: 1, floor: Amount(1), budget: 8, branch_budget: 1 };
     let probe = Probe { terms, role: Role::Debtor, width: DEBT, budget: 4, branch: 0, hop_count: 1 };
     simulation.inject_messages(
         simulation.get_time(),
-        LIAR,
+        ATTACKER,
         2,
         vec![Message::Discovery(DiscoveryMessage::Probe(probe))],
     );
@@ -141,8 +141,8 @@ fn claim_flood_stays_within_a_quota() {
         Message::Discovery(DiscoveryMessage::Claim(found))
     };
     let earlier_count = count_claims(&simulation);
-    simulation.inject_messages(simulation.get_time(), LIAR, 1, (0..1000).map(build_claim).collect());
+    simulation.inject_messages(simulation.get_time(), ATTACKER, 1, (0..1000).map(build_claim).collect());
     simulation.run_for(SECOND / 100);
     assert_eq!(count_claims(&simulation) - earlier_count, 48);
-    assert_eq!(simulation.request(1, 2, build_invoice("during the flood", Amount(1))), SAVED);
+    assert_eq!(simulation.post_document(1, 2, build_invoice("during the flood", Amount(1))), SAVED);
 }

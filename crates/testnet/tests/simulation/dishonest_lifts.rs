@@ -44,20 +44,20 @@ fn draw_time(random: &mut Random, schedule: Schedule) -> Time {
     times.choose(random).unwrap().shift(random.random_range(-150_000..150_000))
 }
 
-/// Returns the positions, other than the liar and its neighbours, that gave up a receivable and kept their payable.
-fn list_losers(ring: &Ring, liar: u8) -> Vec<u8> {
-    let positions = (liar + 2..liar + HOP_COUNT - 1).map(|position| position % HOP_COUNT);
+/// Returns the positions, except the attacker and its neighbours, that cancelled a receivable and kept their payable.
+fn list_shortfalls(ring: &Ring, attacker: u8) -> Vec<u8> {
+    let positions = (attacker + 2..attacker + HOP_COUNT - 1).map(|position| position % HOP_COUNT);
     positions.filter(|&position| ring.is_cancelled(position) && !ring.is_cancelled(position + HOP_COUNT - 1)).collect()
 }
 
-fn run_liar(seed: u64) {
+fn run_attacker(seed: u64) {
     let mut random = Random::seed_from_u64(seed);
     let options = Options { seed, ..Options::default() };
     let secret = learn_secret(options);
     let mut ring = Ring::start(HOP_COUNT, options);
     // A relay knows the secret only if the initiator is its accomplice, so the initiator's role is the stronger one.
-    let liar = if random.random() { 0 } else { random.random_range(1..HOP_COUNT) };
-    ring.mute_signals(liar);
+    let attacker = if random.random() { 0 } else { random.random_range(1..HOP_COUNT) };
+    ring.drop_signals(attacker);
     let schedule = ring.run_until_reserved(0);
     let verdicts = [Verdict::Abort, Verdict::PunctualAbort, Verdict::Commit(secret), Verdict::LateCommit(secret)];
     let mut signals = vec![Signal::Reveal(secret), Signal::Cancel, Signal::Poll];
@@ -66,33 +66,33 @@ fn run_liar(seed: u64) {
     for _ in 0..random.random_range(1..=4) {
         time =
             if random.random() { draw_time(&mut random, schedule) } else { time.shift(random.random_range(0..50_000)) };
-        let receiver = liar + if random.random() { 1 } else { HOP_COUNT - 1 };
+        let receiver = attacker + if random.random() { 1 } else { HOP_COUNT - 1 };
         let signal = *signals.choose(&mut random).unwrap();
         // Before this, an honest initiator has not revealed, and no relay can know the secret.
-        let earliest_time = if liar == 0 { schedule.start } else { schedule.start + SECOND / 2 };
-        send_signal(&mut ring, time.max(earliest_time), [liar, receiver], secret.get_lift_id(), signal);
+        let earliest_time = if attacker == 0 { schedule.start } else { schedule.start + SECOND / 2 };
+        send_signal(&mut ring, time.max(earliest_time), [attacker, receiver], secret.get_lift_id(), signal);
     }
     ring.simulation.run_for(SECOND / 2);
     ring.simulation.switch_clearing(false);
     ring.simulation.run_until(schedule.get_deadline() + 10 * SECOND);
-    for edge in (liar + 1..liar + HOP_COUNT - 1).map(|edge| edge % HOP_COUNT) {
-        assert_eq!(ring.find_reservation(edge), None, "seed {seed}: the liar holds an edge between honest firms");
+    for edge in (attacker + 1..attacker + HOP_COUNT - 1).map(|edge| edge % HOP_COUNT) {
+        assert_eq!(ring.find_reservation(edge), None, "seed {seed}: the attacker holds an edge between honest firms");
     }
-    assert_eq!(list_losers(&ring, liar), Vec::<u8>::new(), "seed {seed}");
+    assert_eq!(list_shortfalls(&ring, attacker), Vec::<u8>::new(), "seed {seed}");
 }
 
 #[test]
 fn lying_initiator_or_relay_takes_nothing_from_a_reachable_firm_with_honest_neighbours() {
-    get_seeds().into_par_iter().for_each(run_liar);
+    get_seeds().into_par_iter().for_each(run_attacker);
 }
 
-/// This is the first limit in `docs/promises.md`. It shows that `list_losers` can fail, and whom the limit affects.
+/// This is the first limit in `docs/promises.md`. It shows that `list_shortfalls` can fail, and whom the limit affects.
 #[test]
-fn liar_can_split_only_a_firm_that_pauses_for_two_seconds_at_that_moment() {
-    for (pause, expected_losers) in [(Duration::from_millis(1800), vec![]), (3 * SECOND, vec![3])] {
+fn attacker_can_split_only_a_firm_that_pauses_for_two_seconds_at_that_moment() {
+    for (pause, expected_positions) in [(Duration::from_millis(1800), vec![]), (3 * SECOND, vec![3])] {
         let secret = learn_secret(Options::default());
         let mut ring = Ring::start(HOP_COUNT, Options::default());
-        ring.mute_signals(0);
+        ring.drop_signals(0);
         ring.run_until_reserved(HOP_COUNT - 1);
         ring.simulation.switch_clearing(false);
         ring.simulation.start_fault(FaultKind::Pause(ring.get_firm(3)), pause);
@@ -100,6 +100,6 @@ fn liar_can_split_only_a_firm_that_pauses_for_two_seconds_at_that_moment() {
         send_signal(&mut ring, now, [0, 1], secret.get_lift_id(), Signal::Cancel);
         send_signal(&mut ring, now, [0, HOP_COUNT - 1], secret.get_lift_id(), Signal::Reveal(secret));
         ring.simulation.run_for(10 * SECOND);
-        assert_eq!(list_losers(&ring, 0), expected_losers);
+        assert_eq!(list_shortfalls(&ring, 0), expected_positions);
     }
 }

@@ -30,8 +30,8 @@ struct Attack {
 impl Attack {
     fn new(attacker_side: Side) -> Self {
         let (mut simulation, attacker, victim) = build_pair(attacker_side);
-        assert_eq!(simulation.request(attacker, victim, build_invoice("1", DEBT + Amount(100))), SAVED);
-        assert_eq!(simulation.request(victim, attacker, build_invoice("1", Amount(100))), SAVED);
+        assert_eq!(simulation.post_document(attacker, victim, build_invoice("1", DEBT + Amount(100))), SAVED);
+        assert_eq!(simulation.post_document(victim, attacker, build_invoice("1", Amount(100))), SAVED);
         simulation.run_until_idle(REST_TIMEOUT);
         Self { simulation, attacker, victim }
     }
@@ -74,7 +74,8 @@ impl Attack {
 
     /// Makes the follower propose two invoices, and returns them as entries without appending them.
     fn collect_proposals(&mut self) -> Vec<Entry> {
-        let withheld = self.simulation.withhold(self.victim, |_, message| matches!(message, Message::Propose { .. }));
+        let withheld =
+            self.simulation.withhold_messages(self.victim, |_, message| matches!(message, Message::Propose { .. }));
         for number in ["2", "3"] {
             self.simulation.submit(Time::default(), self.victim, self.attacker, build_invoice(number, Amount(100)));
         }
@@ -89,7 +90,7 @@ impl Attack {
         withheld.lock().unwrap().drain(..).map(build_entry).collect()
     }
 
-    fn send(&mut self, messages: Vec<Message>) {
+    fn send_messages(&mut self, messages: Vec<Message>) {
         self.simulation.inject_messages(self.simulation.get_time(), self.attacker, self.victim, messages);
         self.simulation.run_for(SECOND / 1000);
     }
@@ -98,12 +99,12 @@ impl Attack {
     #[track_caller]
     fn assert_refused(mut self, message: Message, expected: &str) {
         let head = self.get_head();
-        self.send(vec![message]);
+        self.send_messages(vec![message]);
         let accusation = self.simulation.get_accusation(self.victim, self.attacker).expect("the victim objects");
         assert!(accusation.contains(expected), "{accusation}");
         assert_eq!(self.get_head(), head);
         self.simulation.run_until_idle(REST_TIMEOUT);
-        assert_eq!(self.simulation.request(self.victim, self.attacker, build_invoice("later", Amount(1))), SAVED);
+        assert_eq!(self.simulation.post_document(self.victim, self.attacker, build_invoice("later", Amount(1))), SAVED);
     }
 
     #[track_caller]
@@ -174,12 +175,12 @@ fn sequencer_cannot_roll_back_or_skip_its_signature() {
 fn sequencer_cannot_fetch_one_batch_over_and_over() {
     let mut attack = Attack::new(Side::Sequencer);
     let (attacker, victim) = (attack.attacker, attack.victim);
-    attack.simulation.withhold(attacker, |_, message| !matches!(message, Message::Hello { .. }));
+    attack.simulation.withhold_messages(attacker, |_, message| !matches!(message, Message::Hello { .. }));
     attack.simulation.start_fault(FaultKind::ResetConnection(attacker, victim), SECOND);
     attack.simulation.run_for(SECOND);
     assert!(attack.simulation.get_view(victim, attacker).is_connected);
     attack.simulation.set_interceptor(attacker, None);
-    attack.send(vec![Message::Fetch { first_sequence: 1 }]);
+    attack.send_messages(vec![Message::Fetch { first_sequence: 1 }]);
     attack.assert_refused(Message::Fetch { first_sequence: 1 }, "asked for entry 1");
 }
 
@@ -195,7 +196,7 @@ fn sequencer_cannot_send_entries_faster_than_the_followers_disk_takes_them() {
         let next_head = entries.iter().fold(head, |head, entry| head.chain_entry(entry));
         batches.push(attack.build_batch(std::mem::replace(&mut head, next_head), entries));
     }
-    attack.send(batches);
+    attack.send_messages(batches);
     let accusation = attack.simulation.get_accusation(attack.victim, attack.attacker);
     assert_eq!(accusation, Some("the sequencer sent more than 1024 unacknowledged entries"));
     assert_eq!(attack.get_head().entry_count, first_head.entry_count + 1024);
@@ -260,7 +261,7 @@ fn sequencer_that_books_days_in_the_past_is_paid_by_no_lift() {
         assert_eq!(simulation.get_debt(customer, supplier), expected_debt, "seed {seed}");
         let view = simulation.get_view(customer, supplier);
         assert_eq!((view.record.state.reservations.len(), view.violation.is_some()), (0, expected_debt == DEBT));
-        assert_eq!(simulation.request(supplier, customer, build_invoice("later", Amount(1))), SAVED);
+        assert_eq!(simulation.post_document(supplier, customer, build_invoice("later", Amount(1))), SAVED);
     }
 }
 
@@ -283,7 +284,7 @@ fn neighbour_cannot_feed_a_forged_history_to_an_empty_disk() {
         };
         simulation.set_interceptor(attacker, Some(Box::new(forge)));
         simulation.start_fault(FaultKind::Crash(victim, CrashKind::EmptyDisk), SECOND);
-        assert_eq!(simulation.request(victim, attacker, build_invoice("2", Amount(1))), QUEUED);
+        assert_eq!(simulation.post_document(victim, attacker, build_invoice("2", Amount(1))), QUEUED);
         simulation.run_for(10 * SECOND);
         let view = simulation.get_view(victim, attacker);
         assert!(!view.has_caught_up && view.violation.is_some() && view.record.state.head.entry_count == 0);
@@ -299,7 +300,7 @@ fn neighbour_can_hold_only_its_quota_of_reservations() {
         let operation = attack.build_reserve(Secret([index; 32]), Amount(1));
         Message::Propose { nonce: 10 + u64::from(index), authenticator, operation }
     };
-    attack.send((0..200).map(propose).collect());
+    attack.send_messages((0..200).map(propose).collect());
     attack.simulation.run_for(SECOND);
     assert_eq!(attack.read_log().len(), 4 + 64);
 }
@@ -310,9 +311,9 @@ fn pings_during_a_sync_share_one_pong() {
     attack.simulation.start_fault(FaultKind::SlowDisk(attack.victim, SECOND), SECOND);
     attack.simulation.submit(Time::default(), attack.victim, attack.attacker, build_invoice("2", Amount(100)));
     attack.simulation.run_for(SECOND / 10);
-    let pongs = attack.simulation.withhold(attack.victim, |_, message| matches!(message, Message::Pong));
+    let pongs = attack.simulation.withhold_messages(attack.victim, |_, message| matches!(message, Message::Pong));
     for (ping_count, expected_count) in [(1000, 1), (1, 2)] {
-        attack.send(vec![Message::Ping; ping_count]);
+        attack.send_messages(vec![Message::Ping; ping_count]);
         attack.simulation.run_for(2 * SECOND);
         assert_eq!(pongs.lock().unwrap().len(), expected_count);
     }

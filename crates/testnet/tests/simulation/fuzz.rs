@@ -15,9 +15,9 @@ use sinbrook_testnet::simulator::{CrashKind, Direction, FaultKind, Interceptor, 
 use crate::invariants::REST_TIMEOUT;
 use crate::support::{DEBT, SECOND, SimulationExt, add_loop};
 
-const LIAR: u32 = 0;
+const ATTACKER: u32 = 0;
 const FIRM_COUNT: u32 = 4;
-/// About the number of frames that the liar sends in [`run_network`].
+/// About the number of frames that the attacker sends in [`run_network`].
 const FRAME_COUNT: usize = 100;
 
 /// Replaces one variable-length integer of an encoded frame. Tags, lengths and most fields are such integers.
@@ -47,7 +47,7 @@ fn draw_mutation() -> impl Strategy<Value = Mutation> {
 fn run_network(seed: u64, create_interceptor: impl FnOnce(&Simulation) -> Interceptor) -> Simulation {
     let mut simulation = Simulation::new(FIRM_COUNT, Options { seed, ..Options::default() });
     add_loop(&mut simulation, &Vec::from_iter(0..FIRM_COUNT));
-    simulation.set_interceptor(LIAR, Some(create_interceptor(&simulation)));
+    simulation.set_interceptor(ATTACKER, Some(create_interceptor(&simulation)));
     simulation.switch_clearing(true);
     simulation.run_for(5 * SECOND);
     simulation.start_fault(FaultKind::Crash(1, CrashKind::EmptyDisk), SECOND);
@@ -58,11 +58,11 @@ fn run_network(seed: u64, create_interceptor: impl FnOnce(&Simulation) -> Interc
     simulation
 }
 
-/// Returns an interceptor that mutates the liar's frames by index, and signs the entries in them anew.
+/// Returns an interceptor that mutates the attacker's frames by index, and signs the entries in them anew.
 fn create_mutator(simulation: &Simulation, mutations: Vec<(usize, Vec<Mutation>)>) -> Interceptor {
-    let signer = simulation.get_signer(LIAR);
+    let signer = simulation.get_signer(ATTACKER);
     let trustlines: HashMap<u32, TrustlineId> =
-        simulation.get_peers(LIAR).into_iter().map(|peer| (peer, simulation.get_view(LIAR, peer).id)).collect();
+        simulation.get_peers(ATTACKER).into_iter().map(|peer| (peer, simulation.get_view(ATTACKER, peer).id)).collect();
     let mut heads: HashMap<(u32, u64), Head> =
         trustlines.iter().map(|(&peer, &trustline)| ((peer, 1), Head::from_trustline(trustline))).collect();
     let mut frame_index = 0;
@@ -124,8 +124,8 @@ proptest! {
         mutations in vec((1..FRAME_COUNT, vec(draw_mutation(), 1..4)), 1..40),
     ) {
         let mut simulation = run_network(seed, |simulation| create_mutator(simulation, mutations));
-        // The liar leaves for good. The others must settle their own edges, and keep all of their logs valid.
-        simulation.start_fault(FaultKind::Crash(LIAR, CrashKind::Kill), 10 * REST_TIMEOUT);
+        // The attacker leaves permanently. The others must settle their own edges, and keep all of their logs valid.
+        simulation.start_fault(FaultKind::Crash(ATTACKER, CrashKind::Kill), 10 * REST_TIMEOUT);
         let is_free = |simulation: &Simulation| {
             (1..FIRM_COUNT - 1).all(|firm| simulation.get_view(firm, firm + 1).record.state.reservations.is_empty())
         };
@@ -134,7 +134,7 @@ proptest! {
         simulation.run_for(SECOND);
         let mut summaries = simulation.summarize_logs();
         prop_assert!(summaries.iter().flat_map(|summary| &summary.violations).all(|found| found.promise != Promise::P2));
-        summaries.retain(|summary| summary.firm != LIAR && summary.peer != LIAR);
+        summaries.retain(|summary| summary.firm != ATTACKER && summary.peer != ATTACKER);
         summaries.iter_mut().for_each(|summary| summary.lift_edges.clear());
         prop_assert_eq!(check_history(&summaries, &FaultHistory::default()).violations, []);
     }

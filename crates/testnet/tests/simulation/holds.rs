@@ -21,7 +21,7 @@ fn announcement_is_saved_or_its_debt_is_lifted_but_never_both() {
             let mut ring = Ring::start(HOP_COUNT, Options::default());
             let (creditor, debtor) = (ring.get_firm(position), ring.get_firm(position + 1));
             (0..step_count).for_each(|_| _ = ring.simulation.run_step([debtor]));
-            let reply = ring.simulation.request(debtor, creditor, build_hold("1", DEBT, HoldReason::Payment));
+            let reply = ring.simulation.post_document(debtor, creditor, build_hold("1", DEBT, HoldReason::Payment));
             ring.simulation.assert_promises(&[]);
             let is_lifted = ring.is_cancelled(position);
             assert!(if is_lifted { is_refusal(&reply) } else { reply == SAVED }, "{position} {step_count}: {reply:?}");
@@ -41,10 +41,13 @@ fn hold_waits_only_if_it_needs_reserved_debt_and_no_new_lift_passes_it() {
         ring.withhold_signals(1, &[0]);
         ring.run_until_reserved(0);
         let simulation = &mut ring.simulation;
-        assert_eq!(simulation.request(creditor, debtor, build_invoice("new", NEW_DEBT)), SAVED);
-        assert_eq!(simulation.request(debtor, creditor, build_hold("covered", Amount(1), HoldReason::Dispute)), SAVED);
+        assert_eq!(simulation.post_document(creditor, debtor, build_invoice("new", NEW_DEBT)), SAVED);
         assert_eq!(
-            simulation.request(debtor, creditor, build_hold("all", DEBT + NEW_DEBT, HoldReason::Dispute)),
+            simulation.post_document(debtor, creditor, build_hold("covered", Amount(1), HoldReason::Dispute)),
+            SAVED
+        );
+        assert_eq!(
+            simulation.post_document(debtor, creditor, build_hold("all", DEBT + NEW_DEBT, HoldReason::Dispute)),
             QUEUED
         );
         // A second loop shares the edge.
@@ -67,9 +70,10 @@ fn hold_waits_only_if_it_needs_reserved_debt_and_no_new_lift_passes_it() {
 fn announcements_add_up_to_at_most_the_debt_and_can_be_repeated() {
     for side in Side::ALL {
         let (mut simulation, debtor, creditor) = build_pair(side);
-        assert_eq!(simulation.request(creditor, debtor, build_invoice("1", DEBT)), SAVED);
-        let mut announce =
-            |number, amount| simulation.request(debtor, creditor, build_hold(number, amount, HoldReason::Payment));
+        assert_eq!(simulation.post_document(creditor, debtor, build_invoice("1", DEBT)), SAVED);
+        let mut announce = |number, amount| {
+            simulation.post_document(debtor, creditor, build_hold(number, amount, HoldReason::Payment))
+        };
         assert_eq!(announce("1", DEBT), SAVED);
         assert_eq!(announce("1", DEBT), Reply::Answered(Ok(DocumentState::AlreadySaved)));
         assert!(is_refusal(&announce("2", Amount(1))));

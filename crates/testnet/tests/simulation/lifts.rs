@@ -214,10 +214,10 @@ fn credit_is_not_reused_while_a_late_commit_can_arrive() {
     }
     // Each of these fits the limit for only one outcome of the open reservation.
     let simulation = &mut ring.simulation;
-    assert_eq!(simulation.request(creditor, debtor, build_invoice("if committed", LIMIT)), QUEUED);
-    assert_eq!(simulation.request(debtor, creditor, build_invoice("if aborted", LIMIT + DEBT)), QUEUED);
-    assert_eq!(simulation.request(creditor, debtor, build_invoice("either way", Amount(1))), SAVED);
-    assert!(is_refusal(&simulation.request(creditor, debtor, build_invoice("neither way", LIMIT + DEBT))));
+    assert_eq!(simulation.post_document(creditor, debtor, build_invoice("if committed", LIMIT)), QUEUED);
+    assert_eq!(simulation.post_document(debtor, creditor, build_invoice("if aborted", LIMIT + DEBT)), QUEUED);
+    assert_eq!(simulation.post_document(creditor, debtor, build_invoice("either way", Amount(1))), SAVED);
+    assert!(is_refusal(&simulation.post_document(creditor, debtor, build_invoice("neither way", LIMIT + DEBT))));
     simulation.assert_promises(&[]);
 }
 
@@ -226,8 +226,8 @@ fn lift_resolves_on_a_trustline_that_closes_at_any_step() {
     sweep_lift(3, Options::default(), |ring, position| {
         let (firm, peer) = (ring.get_firm(position), ring.get_firm(position + 1));
         let close = Document { number: "close".into(), body: DocumentBody::Close };
-        assert_eq!(ring.simulation.request(firm, peer, close), SAVED);
-        assert!(is_refusal(&ring.simulation.request(firm, peer, build_invoice("late", DEBT))));
+        assert_eq!(ring.simulation.post_document(firm, peer, close), SAVED);
+        assert!(is_refusal(&ring.simulation.post_document(firm, peer, build_invoice("late", DEBT))));
         assert_eq!(ring.simulation.assert_promises(&[]).total_debt, Amount::ZERO);
     });
 }

@@ -29,11 +29,15 @@ pub trait SimulationExt {
     fn get_view(&self, firm: u32, peer: u32) -> TrustlineView<'_>;
     fn start_fault(&mut self, kind: FaultKind, duration: Duration);
     /// Submits `document` and waits for the first answer.
-    fn request(&mut self, firm: u32, peer: u32, document: Document) -> Reply;
+    fn post_document(&mut self, firm: u32, peer: u32, document: Document) -> Reply;
     /// Runs until one of `firms` has sent a frame, received a message or started a write. Returns false if none does.
     fn run_step(&mut self, firms: impl IntoIterator<Item = u32> + Clone) -> bool;
     /// Makes `firm` withhold the outgoing messages that `is_withheld` selects by recipient, and collects them.
-    fn withhold(&mut self, firm: u32, is_withheld: impl Fn(u32, &Message) -> bool + Send + 'static) -> Withheld;
+    fn withhold_messages(
+        &mut self,
+        firm: u32,
+        is_withheld: impl Fn(u32, &Message) -> bool + Send + 'static,
+    ) -> Withheld;
     /// Runs until silence, and asserts every invariant. Only `unreachable_firms` may be split.
     fn assert_promises(&mut self, unreachable_firms: &[u32]) -> HistoryReport;
 }
@@ -50,7 +54,7 @@ impl SimulationExt for Simulation {
         self.add_fault(Fault { start: self.get_time(), duration, kind });
     }
 
-    fn request(&mut self, firm: u32, peer: u32, document: Document) -> Reply {
+    fn post_document(&mut self, firm: u32, peer: u32, document: Document) -> Reply {
         let index = self.submit(self.get_time(), firm, peer, document);
         let get_reply = |simulation: &Self| simulation.get_submissions(firm)[index].reply.clone();
         self.run_until_condition(REST_TIMEOUT, |simulation| matches!(get_reply(simulation), Reply::Answered(_)));
@@ -66,7 +70,11 @@ impl SimulationExt for Simulation {
         self.run_until_condition(REST_TIMEOUT, |simulation| count_steps(simulation) > earlier_count)
     }
 
-    fn withhold(&mut self, firm: u32, is_withheld: impl Fn(u32, &Message) -> bool + Send + 'static) -> Withheld {
+    fn withhold_messages(
+        &mut self,
+        firm: u32,
+        is_withheld: impl Fn(u32, &Message) -> bool + Send + 'static,
+    ) -> Withheld {
         let withheld = Withheld::default();
         let collected = Arc::clone(&withheld);
         let intercept = move |_, direction, peer, frame: &mut Frame| {
@@ -170,11 +178,11 @@ impl Ring {
         let receivers: Vec<u32> = receivers.iter().map(|&position| self.get_firm(position)).collect();
         let is_withheld =
             move |peer, message: &Message| receivers.contains(&peer) && matches!(message, Message::Lift(..));
-        self.simulation.withhold(self.get_firm(sender), is_withheld)
+        self.simulation.withhold_messages(self.get_firm(sender), is_withheld)
     }
 
-    /// Makes the node at `position` neither send nor hear lift signals.
-    pub fn mute_signals(&mut self, position: u8) {
+    /// Makes the node at `position` neither send nor receive lift signals.
+    pub fn drop_signals(&mut self, position: u8) {
         let drop_signals = |_, _: Direction, _, frame: &mut Frame| {
             frame.messages.retain(|message| !matches!(message, Message::Lift(..)));
         };

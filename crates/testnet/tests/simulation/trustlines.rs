@@ -52,7 +52,7 @@ fn node_with_an_old_or_empty_disk_catches_up_before_it_appends() {
         let kind = if is_empty { CrashKind::EmptyDisk } else { CrashKind::OldDisk(backup) };
         simulation.start_fault(FaultKind::Crash(firm, kind), SECOND);
         simulation.start_fault(FaultKind::CutLink(firm, peer), 30 * SECOND);
-        simulation.request(firm, peer, build_invoice("new", CENT));
+        simulation.post_document(firm, peer, build_invoice("new", CENT));
         assert!(!simulation.get_view(firm, peer).has_caught_up || is_empty);
         simulation.assert_promises(&[]);
         assert_eq!(list_numbers(&simulation, firm), [history, vec!["new".into()]].concat());
@@ -113,7 +113,7 @@ fn nothing_is_answered_while_a_sync_hangs() {
         let (mut simulation, firm, peer) = build_pair(side);
         simulation.start_fault(FaultKind::SlowDisk(firm, 100 * SECOND), 30 * SECOND);
         let index = simulation.submit(simulation.get_time(), firm, peer, build_invoice("own", CENT));
-        assert_eq!(simulation.request(peer, firm, build_invoice("peer", CENT)), QUEUED);
+        assert_eq!(simulation.post_document(peer, firm, build_invoice("peer", CENT)), QUEUED);
         simulation.run_for(28 * SECOND);
         assert_eq!(simulation.get_submissions(firm)[index].reply, Reply::Pending);
         simulation.start_fault(FaultKind::Crash(firm, CrashKind::Kill), 10 * SECOND);
@@ -129,7 +129,7 @@ fn firms_on_one_machine_queue_for_its_disk() {
         simulation.open_trustline([0, 1], [LIMIT; 2]);
         simulation.run_for(REST_TIMEOUT);
         let start = simulation.get_time();
-        assert_eq!(simulation.request(0, 1, build_invoice("1", CENT)), SAVED);
+        assert_eq!(simulation.post_document(0, 1, build_invoice("1", CENT)), SAVED);
         assert_eq!((simulation.get_time() - start).as_secs(), expected_seconds);
     }
 }
@@ -146,13 +146,13 @@ fn full_windows_in_both_directions_do_not_deadlock() {
 fn repeat_is_harmless_and_other_content_is_a_conflict() {
     for side in Side::ALL {
         let (mut simulation, firm, peer) = build_pair(side);
-        assert_eq!(simulation.request(firm, peer, build_invoice("1", CENT)), SAVED);
+        assert_eq!(simulation.post_document(firm, peer, build_invoice("1", CENT)), SAVED);
         simulation.start_fault(FaultKind::Crash(firm, CrashKind::EmptyDisk), SECOND);
         let already_saved = Reply::Answered(Ok(DocumentState::AlreadySaved));
-        let reply = simulation.request(firm, peer, build_invoice("1", CENT));
+        let reply = simulation.post_document(firm, peer, build_invoice("1", CENT));
         assert!(reply == SAVED || reply == already_saved, "{reply:?}");
         let conflict = Reply::Answered(Err(Rejection::Conflict.into()));
-        assert_eq!(simulation.request(firm, peer, build_invoice("1", LIMIT)), conflict);
+        assert_eq!(simulation.post_document(firm, peer, build_invoice("1", LIMIT)), conflict);
         assert_eq!(simulation.get_debt(peer, firm), CENT);
     }
 }
@@ -162,15 +162,15 @@ fn repeat_of_a_saved_document_is_not_refused_before_catching_up() {
     for side in Side::ALL {
         let (mut simulation, firm, peer) = build_pair(side);
         let backup = simulation.take_backup(firm);
-        assert_eq!(simulation.request(firm, peer, build_invoice("1", CENT)), SAVED);
+        assert_eq!(simulation.post_document(firm, peer, build_invoice("1", CENT)), SAVED);
         simulation.start_fault(FaultKind::Crash(peer, CrashKind::Kill), 20 * SECOND);
         simulation.start_fault(FaultKind::Crash(firm, CrashKind::OldDisk(backup)), SECOND);
         simulation.run_for(2 * SECOND);
-        assert_eq!(simulation.request(firm, peer, build_invoice("1", LIMIT)), QUEUED);
-        let reply = simulation.request(firm, peer, build_invoice("1", CENT));
+        assert_eq!(simulation.post_document(firm, peer, build_invoice("1", LIMIT)), QUEUED);
+        let reply = simulation.post_document(firm, peer, build_invoice("1", CENT));
         assert_eq!(reply, Reply::Answered(Err(SubmitError::CatchingUp)));
         simulation.run_until_idle(REST_TIMEOUT);
-        let reply = simulation.request(firm, peer, build_invoice("1", CENT));
+        let reply = simulation.post_document(firm, peer, build_invoice("1", CENT));
         assert_eq!(reply, Reply::Answered(Ok(DocumentState::AlreadySaved)));
     }
 }
@@ -179,13 +179,13 @@ fn repeat_of_a_saved_document_is_not_refused_before_catching_up() {
 fn limit_below_the_balance_stops_new_debt_but_not_repayment() {
     for side in Side::ALL {
         let (mut simulation, firm, peer) = build_pair(side);
-        assert_eq!(simulation.request(firm, peer, build_invoice("all", LIMIT)), SAVED);
-        assert!(is_refusal(&simulation.request(firm, peer, build_invoice("over", CENT))));
+        assert_eq!(simulation.post_document(firm, peer, build_invoice("all", LIMIT)), SAVED);
+        assert!(is_refusal(&simulation.post_document(firm, peer, build_invoice("over", CENT))));
         let terms = Terms { granted_limit: Amount(100), accepted_limit: LIMIT, daily_approval_limit: None };
         let limit = Document { number: "lower".into(), body: DocumentBody::Limit(terms) };
-        assert_eq!(simulation.request(firm, peer, limit), SAVED);
-        assert_eq!(simulation.request(peer, firm, build_invoice("back", Amount(500))), SAVED);
-        assert!(is_refusal(&simulation.request(firm, peer, build_invoice("again", CENT))));
+        assert_eq!(simulation.post_document(firm, peer, limit), SAVED);
+        assert_eq!(simulation.post_document(peer, firm, build_invoice("back", Amount(500))), SAVED);
+        assert!(is_refusal(&simulation.post_document(firm, peer, build_invoice("again", CENT))));
         simulation.assert_promises(&[]);
     }
 }

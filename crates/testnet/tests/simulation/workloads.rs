@@ -8,7 +8,7 @@ use sinbrook_testnet::simulator::{Options, run_workload};
 use crate::invariants::REST_TIMEOUT;
 use crate::support::SECOND;
 
-fn simulate(workload_options: &GenerateOptions, thread_count: usize) -> Report {
+fn simulate_workload(workload_options: &GenerateOptions, thread_count: usize) -> Report {
     let (workload, options) =
         (generate_workload(workload_options).unwrap(), Options { thread_count, ..Options::default() });
     let report = run_workload(&workload, options, REST_TIMEOUT, |_| ()).unwrap();
@@ -23,9 +23,9 @@ fn build_options(shape: Shape, firm_count: usize) -> GenerateOptions {
 #[test]
 fn workload_with_faults_gives_one_report_on_any_number_of_threads() {
     let options = GenerateOptions { live_rate: Some(20.0), fault_count: 8, ..build_options(Shape::Hubs, 60) };
-    let report = simulate(&options, 1);
+    let report = simulate_workload(&options, 1);
     assert!(report.lifts.committed_count > 0 && report.invoices.saved_count == 200, "{report}");
-    assert_eq!(report, simulate(&options, 3));
+    assert_eq!(report, simulate_workload(&options, 3));
 }
 
 #[test]
@@ -48,7 +48,7 @@ fn run_that_times_out_in_the_middle_of_its_lifts_breaks_only_p5() {
 #[test]
 fn contention_at_a_hub_and_probe_storms_neither_refuse_nor_delay_invoices() {
     for shape in [Shape::HubContention, Shape::ProbeStorm] {
-        let report = simulate(&build_options(shape, 100), 1);
+        let report = simulate_workload(&build_options(shape, 100), 1);
         assert_eq!(report.invoices.saved_count, report.workload.live_invoice_count, "{report}");
         assert!(report.invoices.latency_ms.all.max < 100.0, "{report}");
     }

@@ -1,4 +1,4 @@
-//! Gossip about excess that is still in motion, from which a node judges whether the plan has converged.
+//! Gossip about excess that is still in motion, from which a node estimates whether the plan has converged.
 
 use serde::{Deserialize, Serialize};
 
@@ -6,7 +6,7 @@ use crate::Amount;
 
 /// The units of [`Activity::magnitude`] for a factor of 2.
 const UNITS_PER_DOUBLING: u16 = 16;
-/// The age at which the magnitude halves on each hop. Older excess is heard farther away.
+/// The age at which the magnitude halves on each hop. Older excess propagates farther.
 const HALVING_AGE: u16 = 16;
 
 /// The largest excess that has recently moved near a node.
@@ -26,7 +26,7 @@ impl Activity {
         Self { magnitude: get_magnitude(amount.0.into()), ..self }
     }
 
-    pub fn grow_older(self) -> Self {
+    pub fn increment_age(self) -> Self {
         Self { age: self.age.saturating_add(1), ..self }
     }
 

@@ -42,7 +42,7 @@ pub enum Topic {
 pub const TOPICS: [Topic; 2] = [Topic::Invoicing, Topic::Planning];
 
 impl Planner {
-    /// Takes the news that the connection of `link` is lost, before [`Planner::handle_link_down`]. In a small network
+    /// Handles the loss of the connection of `link`, before [`Planner::handle_link_down`]. In a small network
     /// the best plan without one firm can be far from the best with it, so lifts wait for its return.
     pub fn handle_outage(&mut self, now: Time, link: LinkId) {
         let may_be_on_cycle = self.get_edge(link).is_some_and(|edge| !edge.is_pruned && edge.get_role().is_some());
@@ -59,8 +59,8 @@ impl Planner {
         }
         self.update_edge(link, |edge| {
             // A neighbour that is new to the run gets its number.
-            edge.needs_heartbeat[topic as usize] = order == Ordering::Less && !edge.has_heard_heartbeat;
-            edge.has_heard_heartbeat = true;
+            edge.needs_heartbeat[topic as usize] = order == Ordering::Less && !edge.has_received_heartbeat;
+            edge.has_received_heartbeat = true;
         });
     }
 
@@ -125,13 +125,13 @@ impl Planner {
         }
         for link in self.list_links() {
             if let Some(edge) = &mut self.edges[link.get_index()] {
-                edge.needs_heartbeat[topic as usize] = edge.is_chosen || edge.has_heard_heartbeat;
+                edge.needs_heartbeat[topic as usize] = edge.is_chosen || edge.has_received_heartbeat;
                 self.queue_message(link);
             }
         }
     }
 
-    /// Starts a batch although invoicing goes on, or puts it off while this node is busy with more than it has deferred.
+    /// Starts a batch during invoicing, or postpones it while this node is busy with more than it has deferred.
     fn handle_invoicing(&mut self, now: Time) {
         let lease = &mut self.leases[Topic::Invoicing as usize];
         let (number, idle_count) = (lease.get_number(now), lease.get_idle_count());

@@ -34,7 +34,7 @@ impl Planner {
     }
 
     /// Postpones lifts if the largest `activity` of a round is significant.
-    pub(super) fn judge_convergence(&mut self, now: Time, activity: Activity) {
+    pub(super) fn update_convergence(&mut self, now: Time, activity: Activity) {
         if !self.is_significant(now, activity) {
             return;
         }
@@ -47,11 +47,11 @@ impl Planner {
     }
 
     /// Passes the activity on along the planned receivables. The excess may be pushed back that way, and on long loops
-    /// the nodes there hear nothing else for seconds.
+    /// the nodes there receive nothing else for seconds.
     fn warn_debtors(&mut self) {
         for link in self.list_links() {
             if let Some(edge) = self.edges[link.get_index()].as_mut().filter(|edge| edge.outflow < Amount::ZERO) {
-                edge.has_news = true;
+                edge.has_pending_update = true;
                 self.outbox.add_announcement(link);
             }
         }

@@ -44,12 +44,12 @@ pub struct Edge {
     /// The highest target that this end has asked the peer to rise to, and that the peer has asked of this end.
     pub request: i64,
     pub peer_request: i64,
-    /// The peer has not yet been sent `request`, or is due to hear of this node's activity.
-    pub has_news: bool,
+    /// The peer has not yet been sent `request`, or must be sent this node's activity.
+    pub has_pending_update: bool,
     pub has_sent_labels: bool,
     /// This end has chosen the link for heartbeats, or the peer has.
     pub is_chosen: bool,
-    pub has_heard_heartbeat: bool,
+    pub has_received_heartbeat: bool,
     /// By topic: the peer is due to get this node's last heartbeat.
     pub needs_heartbeat: [bool; 2],
 }
@@ -99,7 +99,7 @@ impl Edge {
     /// Returns the same, but without regard to heartbeats.
     pub fn needs_update(&self, level: &Level) -> bool {
         self.unsent_push > Amount::ZERO
-            || self.has_news
+            || self.has_pending_update
             || (!self.has_sent_labels && self.get_role().is_some())
             || self.needs_level(level)
     }

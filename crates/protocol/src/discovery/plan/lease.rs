@@ -60,7 +60,7 @@ impl Lease {
         let is_due = now >= self.get_renewal_time();
         if is_due {
             let number = self.get_number(now);
-            self.adopt(
+            self.apply_heartbeat(
                 now,
                 Heartbeat { number: number + 1, busy_number: self.heartbeat.busy_number.min(number), hop_count: 0 },
             );
@@ -74,7 +74,10 @@ impl Lease {
         let number = heartbeat.number.min(MAX_ADOPTED_NUMBER.max(own_number + 1));
         let busy_number = heartbeat.busy_number.min(number).max(self.heartbeat.busy_number.min(own_number));
         if number > own_number {
-            self.adopt(now, Heartbeat { number, busy_number, hop_count: heartbeat.hop_count.saturating_add(1) });
+            self.apply_heartbeat(
+                now,
+                Heartbeat { number, busy_number, hop_count: heartbeat.hop_count.saturating_add(1) },
+            );
         }
         self.heartbeat.busy_number = busy_number;
         number.cmp(&own_number)
@@ -100,7 +103,7 @@ impl Lease {
         self.heartbeat.busy_number = self.heartbeat.number;
     }
 
-    fn adopt(&mut self, now: Time, heartbeat: Heartbeat) {
+    fn apply_heartbeat(&mut self, now: Time, heartbeat: Heartbeat) {
         self.heartbeat = heartbeat;
         self.expires_at = now + self.get_duration();
     }

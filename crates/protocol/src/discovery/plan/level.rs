@@ -23,7 +23,7 @@ pub struct Level {
     value: i64,
     /// The level up to which the node rises as soon as its neighbours' levels allow.
     target: i64,
-    /// One random bit for each node that this one has heard of, which shows whether the network is small.
+    /// One random bit for each node that this one knows of, which shows whether the network is small.
     size_sketch: u64,
 }
 
@@ -79,7 +79,7 @@ impl Level {
         }
     }
 
-    /// Gives up the rest of the target. A claim hides the residual that has kept the node below it, and after a rise
+    /// Discards the rest of the target. A claim hides the residual that has kept the node below it, and after a rise
     /// the node would have to push back whatever the claim releases.
     pub fn drop_target(&mut self) {
         self.target = self.target.min(self.value);

@@ -1,7 +1,7 @@
 //! The plan that lifts have recently taken from a node.
 //!
 //! Lifts remove the short ways back for any excess that is left. It would then raise the whole network, and count as
-//! large against the shrinking plan. So a node parks excess that is small against its recent lifts.
+//! large against the shrinking plan. So a node suspends excess that is small against its recent lifts.
 
 use std::time::Duration;
 

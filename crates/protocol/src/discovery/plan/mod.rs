@@ -129,10 +129,10 @@ pub struct Planner {
     is_liftable: bool,
     lifted: Lifted,
     /// When to look again at the excess or the target that the last round left because of the node's lifts.
-    parked_until: Option<Time>,
+    suspended_until: Option<Time>,
     residuals: BTreeSet<(Residual, LinkId)>,
     /// The largest activity, and that of the largest push, since the last round.
-    heard_activity: Activity,
+    neighbour_activity: Activity,
     received_activity: Activity,
 
     /// By [`Topic`].
@@ -171,9 +171,9 @@ impl Planner {
             deferred: 0,
             is_liftable: false,
             lifted: Lifted::default(),
-            parked_until: None,
+            suspended_until: None,
             residuals: BTreeSet::new(),
-            heard_activity: Activity::default(),
+            neighbour_activity: Activity::default(),
             received_activity: Activity::default(),
             leases: Default::default(),
             deferred_links: BTreeSet::new(),
@@ -252,9 +252,9 @@ impl Planner {
         let peer_level = self.level.handle_peer_level(message.level, push > Amount::ZERO);
         let request = message.request.unwrap_or_default();
         self.level.handle_request(request);
-        self.heard_activity = self.heard_activity.max(message.activity);
+        self.neighbour_activity = self.neighbour_activity.max(message.activity);
         if push > Amount::ZERO {
-            self.received_activity = self.received_activity.max(message.activity.with_amount(push).grow_older());
+            self.received_activity = self.received_activity.max(message.activity.with_amount(push).increment_age());
         }
         self.update_edge(link, |edge| {
             edge.outflow = (edge.outflow - push).max(-MAX_OUTFLOW);

@@ -18,10 +18,10 @@ const MIN_PACED_LINK_COUNT: u32 = 8;
 /// The pause for each message of a round: twice its CPU time, which leaves a hub half of its core.
 const PAUSE_PER_MESSAGE: Duration = Duration::from_micros(60);
 /// The plan has converged after no significant activity for this many hops, and more for old excess.
-const QUIET_HOP_COUNT: u32 = 12;
-const AGE_PER_QUIET_HOP: u32 = 4;
-const MAX_QUIET_HOP_COUNT: u32 = 64;
-/// A node that hears nothing gets no samples, and assumes that congestion decays with this time constant.
+const IDLE_HOP_COUNT: u32 = 12;
+const AGE_PER_IDLE_HOP: u32 = 4;
+const MAX_IDLE_HOP_COUNT: u32 = 64;
+/// A node that receives nothing gets no samples, and assumes that congestion decays with this time constant.
 const CONGESTION_TIME_CONSTANT: Duration = Duration::from_millis(300);
 /// The half-life of a node's memory of its lifts, and the multiple of the queueing delay that adds to it. Under load
 /// lifts are seconds apart. A node that forgot them in between would unpark excess, which stops other nodes' lifts.
@@ -96,7 +96,7 @@ impl Pacer {
 
     /// Returns the time after which a lift counts half as much as a new one.
     pub fn get_lift_half_life(&self) -> Duration {
-        MIN_LIFT_HALF_LIFE + self.get_travel_time(QUIET_HOP_COUNT) + self.queueing_delay * LIFT_HALF_LIFE_GAIN
+        MIN_LIFT_HALF_LIFE + self.get_travel_time(IDLE_HOP_COUNT) + self.queueing_delay * LIFT_HALF_LIFE_GAIN
     }
 
     pub fn get_next_round_time(&self) -> Time {
@@ -125,9 +125,9 @@ impl Pacer {
             self.active_since = now;
         }
         self.last_active_at = now;
-        let hop_count = (QUIET_HOP_COUNT + u32::from(age) / AGE_PER_QUIET_HOP).min(MAX_QUIET_HOP_COUNT);
-        let quiet_time = self.get_travel_time(hop_count);
-        self.converges_at = self.converges_at.max(Some(now + quiet_time));
+        let hop_count = (IDLE_HOP_COUNT + u32::from(age) / AGE_PER_IDLE_HOP).min(MAX_IDLE_HOP_COUNT);
+        let idle_time = self.get_travel_time(hop_count);
+        self.converges_at = self.converges_at.max(Some(now + idle_time));
     }
 
     /// Postpones convergence until a warning could have gone twice around a loop of `hop_count` hops.
@@ -135,10 +135,10 @@ impl Pacer {
         self.converges_at = self.converges_at.max(Some(now + self.get_travel_time(2 * u32::from(hop_count))));
     }
 
-    /// Postpones convergence until activity that starts at `time` would have been heard of.
+    /// Postpones convergence until activity that starts at `time` would have arrived.
     pub fn hold_until(&mut self, now: Time, time: Time) {
         self.record_activity(now, 0);
-        self.converges_at = self.converges_at.max(Some(time + self.get_travel_time(QUIET_HOP_COUNT)));
+        self.converges_at = self.converges_at.max(Some(time + self.get_travel_time(IDLE_HOP_COUNT)));
     }
 
     /// Returns whether `activity` is due to be passed on, and notes that it is. It recurs three times in a wait.

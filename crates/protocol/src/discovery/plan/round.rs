@@ -31,7 +31,7 @@ impl Planner {
             Stage::Starting { deadline } if self.edge_count < self.link_count => Some(deadline),
             _ if self.has_input || !self.outbox.is_empty() => Some(next_round_at),
             Stage::Pruning { changed_at } => Some(self.get_stable_time(changed_at).max(next_round_at)),
-            _ => self.parked_until.map(|parked_until| parked_until.max(next_round_at)),
+            _ => self.suspended_until.map(|suspended_until| suspended_until.max(next_round_at)),
         }
     }
 
@@ -44,25 +44,26 @@ impl Planner {
 
     pub(super) fn run_round(&mut self, now: Time) {
         self.update_stage(now);
-        let heard = std::mem::take(&mut self.heard_activity);
-        let parking_limit = self.lifted.get_amount(now);
-        let may_park = parking_limit > 0 && self.excess <= parking_limit && !heard.exceeds(parking_limit);
-        let pushed = self.discharge(may_park);
+        let reported = std::mem::take(&mut self.neighbour_activity);
+        let suspension_limit = self.lifted.get_amount(now);
+        let may_suspend =
+            suspension_limit > 0 && self.excess <= suspension_limit && !reported.exceeds(suspension_limit);
+        let pushed = self.discharge_excess(may_suspend);
         // In a large graph of short loops, plain announcements are cheaper for the bulk of the starting debts.
         let needs_target =
             self.is_deep() || pushed.is_live || self.level.is_fine() || pushed.age >= MIN_SHALLOW_TARGET_AGE;
         if needs_target && self.is_significant(now, pushed) && self.level.get_value() > self.announced_level {
-            self.level.extend_target(pushed.age.max(heard.age));
+            self.level.extend_target(pushed.age.max(reported.age));
         }
-        if !may_park {
-            self.pursue_target(pushed.exceeds(0));
+        if !may_suspend {
+            self.raise_toward_target(pushed.exceeds(0));
         }
         self.has_input = false;
-        let is_parked = may_park && (self.excess > 0 || self.level.get_target() > self.level.get_value());
-        self.parked_until = is_parked.then(|| now + self.lifted.get_half_life());
+        let is_suspended = may_suspend && (self.excess > 0 || self.level.get_target() > self.level.get_value());
+        self.suspended_until = is_suspended.then(|| now + self.lifted.get_half_life());
 
-        let activity = heard.max(pushed);
-        self.judge_convergence(now, activity);
+        let activity = reported.max(pushed);
+        self.update_convergence(now, activity);
         if self.level.is_fine() && pushed.exceeds(0) {
             self.renew_lease(now, Topic::Planning);
         }
@@ -100,9 +101,9 @@ impl Planner {
         }
     }
 
-    /// Pushes every residual that the level forces. Unless `may_park`, it then pushes the excess at the lowest level.
-    fn discharge(&mut self, may_park: bool) -> Activity {
-        if let Some((highest, _)) = self.residuals.last().filter(|_| self.excess > 0 && !may_park) {
+    /// Pushes every residual that the level forces. Unless `may_suspend`, then pushes the excess at the lowest level.
+    fn discharge_excess(&mut self, may_suspend: bool) -> Activity {
+        if let Some((highest, _)) = self.residuals.last().filter(|_| self.excess > 0 && !may_suspend) {
             self.level.skip_climb(highest.level);
         }
         let mut total = Amount::ZERO;
@@ -110,7 +111,7 @@ impl Planner {
             let push_level = residual.level + self.level.get_step();
             let amount = match push_level < self.level.get_value() {
                 true => residual.amount,
-                false if self.excess > 0 && !may_park => Amount(self.excess.min(residual.amount.0.into()) as i64),
+                false if self.excess > 0 && !may_suspend => Amount(self.excess.min(residual.amount.0.into()) as i64),
                 false => break,
             };
             self.level.raise_to(push_level);
@@ -125,7 +126,7 @@ impl Planner {
 
     /// Rises toward the target, and asks the neighbours that are too low for it to rise too. A region without a deficit
     /// then rises in parallel, where otherwise the excess would have to visit each of its nodes for every step.
-    fn pursue_target(&mut self, has_pushed: bool) {
+    fn raise_toward_target(&mut self, has_pushed: bool) {
         let (target, step) = (self.level.get_target(), self.level.get_step());
         if self.excess != 0 || target <= self.level.get_value() {
             return;
@@ -140,7 +141,7 @@ impl Planner {
             let Some(edge) = &mut self.edges[link.get_index()] else { continue };
             let request = edge.peer_level + target - residual.level - step;
             if request >= edge.request + min_rise {
-                (edge.request, edge.has_news) = (request, true);
+                (edge.request, edge.has_pending_update) = (request, true);
                 self.outbox.add_announcement(link);
             }
         }
@@ -169,7 +170,7 @@ impl Planner {
                 // Heartbeats would carry the activity far from the excess that it stands for.
                 let activity = if needs_update { activity } else { Activity::default() };
                 let push = std::mem::take(&mut edge.unsent_push);
-                let request = std::mem::take(&mut edge.has_news).then_some(edge.request);
+                let request = std::mem::take(&mut edge.has_pending_update).then_some(edge.request);
                 let labels = labels.filter(|_| !edge.has_sent_labels);
                 (edge.sent_level, edge.has_sent_labels) = (level, true);
                 self.messages.push_back((link, PlanMessage { push, level, request, activity, labels, heartbeats }));
@@ -177,7 +178,7 @@ impl Planner {
             }
         }
         if !self.outbox.is_empty() {
-            self.heard_activity = activity;
+            self.neighbour_activity = activity;
         }
         self.pacer.finish_round(now, message_count, self.edge_count as u32);
     }

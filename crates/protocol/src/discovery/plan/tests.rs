@@ -87,7 +87,7 @@ impl Network {
     }
 
     /// Runs until no message or timer is left, checks that the plan is an available circulation, and returns its sum.
-    fn converge(&mut self) -> i64 {
+    fn run_until_converged(&mut self) -> i64 {
         for _ in 0..MAX_EVENT_COUNT {
             let Some(time) = self.get_next_time() else { break };
             self.advance_to(time);
@@ -117,31 +117,31 @@ fn build_path(nodes: &[u32], amount: i64) -> Vec<(u32, u32, i64)> {
 fn ring_is_planned_at_its_smallest_debt() {
     for hop_count in [3, 12, 60] {
         let debts = (0..hop_count).map(|node| (node, (node + 1) % hop_count, 100 + i64::from(node * 37 % 50)));
-        assert_eq!(Network::new(debts).converge(), 100 * i64::from(hop_count));
+        assert_eq!(Network::new(debts).run_until_converged(), 100 * i64::from(hop_count));
     }
 }
 
 #[test]
 fn loop_that_is_one_hop_longer_gets_the_shared_edge() {
     let debts = [build_path(&[0, 1, 2, 3, 4, 0], 100), build_path(&[1, 5, 6, 7, 8, 0], 100)].concat();
-    assert_eq!(Network::new(debts).converge(), 600);
+    assert_eq!(Network::new(debts).run_until_converged(), 600);
 }
 
 #[test]
 fn labels_prune_a_long_path_until_an_invoice_closes_it() {
     let nodes: Vec<_> = (0..100).collect();
     let mut network = Network::new([build_path(&nodes, 100), vec![(99, 0, 0)]].concat());
-    assert_eq!(network.converge(), 0);
+    assert_eq!(network.run_until_converged(), 0);
     let edges = network.planners.iter().flat_map(|planner| planner.edges.iter().flatten());
     assert!(edges.filter(|edge| edge.is_pruned).count() > 100);
     network.add_invoice(99, 0, 100);
-    assert_eq!(network.converge(), 10_000);
+    assert_eq!(network.run_until_converged(), 10_000);
 }
 
 /// Returns a ring of four firms with a chord, and one edge that lacks a debt for each of the two loops.
 fn build_open_loops() -> Network {
     let mut network = Network::new([build_path(&[0, 1, 2], 100), vec![(2, 0, 0), (2, 3, 100), (3, 0, 0)]].concat());
-    assert_eq!(network.converge(), 0);
+    assert_eq!(network.run_until_converged(), 0);
     network
 }
 
@@ -162,7 +162,7 @@ fn invoices_elsewhere_defer_new_debt_until_they_pause() {
         network.add_invoice(3, 0, 2);
         assert_eq!(network.planners[2].get_plan(LinkId(0), Role::Debtor), Amount::ZERO);
     }
-    assert_eq!(network.converge(), 400);
+    assert_eq!(network.run_until_converged(), 400);
 }
 
 #[test]
@@ -179,19 +179,19 @@ fn endless_invoicing_starts_batches() {
 #[test]
 fn small_network_waits_two_minutes_for_a_lost_link() {
     let mut network = Network::new([build_path(&[0, 1, 2, 3, 4, 0], 100), vec![(2, 0, 100)]].concat());
-    assert_eq!(network.converge(), 500);
+    assert_eq!(network.run_until_converged(), 500);
     network.planners[3].handle_outage(network.now, LinkId(4));
     network.disconnect(3, 4);
     network.run_for(Duration::from_secs(119));
     assert_eq!(network.sum_available(), 0);
-    assert_eq!(network.converge(), 300);
+    assert_eq!(network.run_until_converged(), 300);
 }
 
 #[test]
 fn claims_on_a_converged_plan_move_no_level() {
     let debts = (0..60).flat_map(|node| [1, 2].map(|hop| (node, (node + hop) % 60, i64::from(node * 37 % 50 + hop))));
     let mut network = Network::new(debts.chain((0..60).map(|node| (node, 60 + node % 2, 100))));
-    network.converge();
+    network.run_until_converged();
     let message_count = network.message_count;
     for sign in [1, -1] {
         for &(debtor, creditor) in network.debts.keys() {
@@ -206,23 +206,23 @@ fn claims_on_a_converged_plan_move_no_level() {
 #[test]
 fn plan_repairs_itself_after_a_link_goes_down_and_returns() {
     let mut network = Network::new([build_path(&[0, 1, 2, 3, 0], 100), vec![(2, 0, 100)]].concat());
-    assert_eq!(network.converge(), 400);
+    assert_eq!(network.run_until_converged(), 400);
     network.disconnect(2, 3);
-    assert_eq!(network.converge(), 300);
+    assert_eq!(network.run_until_converged(), 300);
     network.connect(2, 3, 100);
-    assert_eq!(network.converge(), 400);
+    assert_eq!(network.run_until_converged(), 400);
 }
 
 #[test]
 fn claimed_plan_is_not_pushed_back() {
     let mut network = Network::new(build_path(&[0, 1, 2, 0], 100));
-    network.converge();
+    network.run_until_converged();
     network.planners[1].adjust_claimed(LinkId(0), Amount(30));
     network.add_invoice(1, 2, -100);
     network.run_for(Duration::from_secs(5));
     assert_eq!(network.planners[0].get_plan(LinkId(1), Role::Debtor), Amount(30));
     network.planners[1].adjust_claimed(LinkId(0), Amount(-30));
-    assert_eq!(network.converge(), 0);
+    assert_eq!(network.run_until_converged(), 0);
 }
 
 #[test]
@@ -232,7 +232,7 @@ fn nothing_is_available_while_a_neighbour_awaits_its_other_links() {
     network.run_for(Duration::from_secs(2));
     assert_eq!(network.planners[1].get_available(LinkId(2), Role::Debtor), Amount::ZERO);
     network.connect(3, 2, 100);
-    assert_eq!(network.converge(), 400);
+    assert_eq!(network.run_until_converged(), 400);
 }
 
 #[test]
@@ -241,10 +241,10 @@ fn idle_group_joins_a_much_higher_one_without_climbing_to_it() {
         let paths = [build_path(&[0, 1, 2], 100), build_path(&[3, 4, 5], 100), vec![(2, 3, 0), (5, 0, 0)]];
         let mut network = Network::new(paths.concat());
         network.planners[..3].iter_mut().for_each(|planner| planner.level.raise_to(level));
-        network.converge();
+        network.run_until_converged();
         network.add_invoice(2, 3, 70);
         network.add_invoice(5, 0, 50);
-        assert_eq!(network.converge(), 300);
+        assert_eq!(network.run_until_converged(), 300);
         network.message_count
     };
     assert!(count_messages(1 << 40) < 3 * count_messages(0));
@@ -269,17 +269,17 @@ fn hub_spreads_its_messages_over_several_rounds() {
     let mut network = Network::new((1..=1000).map(|leaf| (0, leaf, 100)));
     network.planners[0].advance(network.now);
     assert!((1..=256).contains(&network.planners[0].messages.len()));
-    assert_eq!(network.converge(), 0);
+    assert_eq!(network.run_until_converged(), 0);
 }
 
 proptest! {
     #[test]
     fn arbitrary_values_cause_no_panic_and_no_lasting_traffic(
-        lies in prop::collection::vec(any::<(i64, i64, Option<i64>, u16, bool, [u8; 17], (u64, u64, u8))>(), 1..5),
+        forgeries in prop::collection::vec(any::<(i64, i64, Option<i64>, u16, bool, [u8; 17], (u64, u64, u8))>(), 1..5),
     ) {
         let mut network = Network::new([build_path(&[0, 1, 2, 0], 100), build_path(&[2, 3, 0], 50)].concat());
-        network.converge();
-        for (push, level, request, age, is_live, label_bytes, heartbeat) in lies {
+        network.run_until_converged();
+        for (push, level, request, age, is_live, label_bytes, heartbeat) in forgeries {
             let mut activity = Activity::default().with_amount(Amount(push));
             (activity.age, activity.is_live) = (age, is_live);
             // Each byte below 128 is one complete integer.
@@ -292,7 +292,7 @@ proptest! {
         // A new epoch ends the disagreement about the plan that the false pushes have caused.
         network.in_flight.retain(|&(_, sender, receiver, _)| ![(0, 3), (3, 0)].contains(&(sender, receiver)));
         network.connect(3, 0, 50);
-        prop_assert!(network.converge() >= 300);
+        prop_assert!(network.run_until_converged() >= 300);
         prop_assert!(network.message_count < 20_000, "{} messages", network.message_count);
     }
 }

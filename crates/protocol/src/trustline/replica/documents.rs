@@ -113,8 +113,8 @@ impl Replica {
     ) {
         let has_peer_opened = self.record.state.parties[self.side.get_opposite()].has_opened();
         let result = match rejection {
-            Rejection::Blocked => return self.outbox.block(position),
-            Rejection::NotOpen if !has_peer_opened => return self.outbox.block(position),
+            Rejection::Blocked => return self.outbox.block_document(position),
+            Rejection::NotOpen if !has_peer_opened => return self.outbox.block_document(position),
             // Only this node's own log proves that a document is saved.
             Rejection::Duplicate => self.find_saved_result(position, effects).unwrap_or(Err(Rejection::Conflict)),
             rejection => Err(rejection),
@@ -130,7 +130,7 @@ impl Replica {
         effects: &mut Effects,
     ) {
         if document.get_kind() != DocumentKind::Invoice {
-            self.outbox.unblock();
+            self.outbox.unblock_documents();
         }
         if stored.entry.get_author() != self.side {
             return;

@@ -31,7 +31,7 @@ impl Replica {
     pub fn send_hello(&mut self, effects: &mut Effects) {
         (self.phase, self.sent_count) = (Phase::CatchingUp, 0);
         let follower_head = Some(self.sign_head(self.record.state.head, effects));
-        self.send(Message::Hello { version: PROTOCOL_VERSION, follower_head }, effects);
+        self.send_message(Message::Hello { version: PROTOCOL_VERSION, follower_head }, effects);
     }
 
     /// Sends the next batch that ends at an entry whose head the sequencer signed. No entry is sent twice on one
@@ -43,7 +43,7 @@ impl Replica {
             if let Some(signature) = batch.last().and_then(|stored| stored.sequencer_signature) {
                 self.sent_count = first_sequence + batch.len() as u64 - 1;
                 let entries = batch.into_iter().map(|stored| stored.entry).collect();
-                self.send(Message::Entries { first_sequence, entries, signature }, effects);
+                self.send_message(Message::Entries { first_sequence, entries, signature }, effects);
                 return Ok(());
             }
         }

@@ -148,7 +148,9 @@ impl Replica {
     pub fn handle_connected(&mut self, effects: &mut Effects) {
         self.phase = Phase::Connected;
         match self.side {
-            Side::Sequencer => self.send(Message::Hello { version: PROTOCOL_VERSION, follower_head: None }, effects),
+            Side::Sequencer => {
+                self.send_message(Message::Hello { version: PROTOCOL_VERSION, follower_head: None }, effects)
+            }
             Side::Follower => effects.emit_when_durable(Effect::SendHello(self.connection)),
         }
     }
@@ -202,11 +204,11 @@ impl Replica {
     pub fn finish_sync(&mut self, effects: &mut Effects) {
         (self.phase, self.has_caught_up) = (Phase::Synced, true);
         if self.side == Side::Sequencer {
-            self.send(Message::Synced(self.record.state.head), effects);
+            self.send_message(Message::Synced(self.record.state.head), effects);
         }
     }
 
-    /// Takes the news that this end's log is durable up to `head`, and tells the peer.
+    /// Records that this end's log is durable up to `head`, and tells the peer.
     pub fn handle_durable(&mut self, head: Head, effects: &mut Effects) {
         let has_grown = std::mem::replace(&mut self.durable_head, head) != head;
         if !has_grown || !matches!(self.phase, Phase::CatchingUp | Phase::Synced) {
@@ -214,7 +216,7 @@ impl Replica {
         }
         match self.side {
             Side::Sequencer => self.send_entries(effects),
-            Side::Follower => self.send(Message::Acknowledge(self.sign_head(head, effects)), effects),
+            Side::Follower => self.send_message(Message::Acknowledge(self.sign_head(head, effects)), effects),
         }
     }
 
@@ -229,7 +231,7 @@ impl Replica {
         }
     }
 
-    fn send(&self, message: Message, effects: &mut Effects) {
+    fn send_message(&self, message: Message, effects: &mut Effects) {
         effects.emit(Effect::Send(self.connection, message));
     }
 
@@ -294,7 +296,7 @@ impl Replica {
         match (&stored.entry.operation, applied.reservation) {
             (Operation::Settle(settle), Some(reservation)) => {
                 effects.emit(Effect::Settled(link, reservation, stored.sequence, settle.outcome));
-                self.outbox.unblock();
+                self.outbox.unblock_documents();
             }
             (_, Some(reservation)) => effects.emit(Effect::Reserved(link, reservation)),
             (Operation::Document(document), _) => self.handle_confirmed_document(stored, document, clocks, effects),

@@ -80,8 +80,8 @@ impl Outbox {
         None
     }
 
-    /// Sets a document aside until [`Outbox::unblock`], unless that has happened since it was proposed.
-    pub fn block(&mut self, position: u64) {
+    /// Blocks a document until [`Outbox::unblock_documents`], unless that was called since it was proposed.
+    pub fn block_document(&mut self, position: u64) {
         if self.get(position).is_some_and(|pending| pending.unblock_count == self.unblock_count) {
             self.blocked.push(position);
         } else {
@@ -89,7 +89,7 @@ impl Outbox {
         }
     }
 
-    pub fn unblock(&mut self) {
+    pub fn unblock_documents(&mut self) {
         self.unblock_count += 1;
         self.unsent.extend(self.blocked.drain(..));
     }

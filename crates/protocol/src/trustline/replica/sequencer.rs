@@ -110,7 +110,7 @@ impl Replica {
         }
         let origin = Origin::Follower { nonce, authenticator };
         if let Err(rejection) = self.append_new_entry(origin, operation, clocks, effects) {
-            self.send(Message::Reject { nonce, rejection }, effects);
+            self.send_message(Message::Reject { nonce, rejection }, effects);
         }
         Ok(())
     }
@@ -131,7 +131,7 @@ impl Replica {
             self.sent_count = head.entry_count;
             let entries = batch.into_iter().map(|stored| stored.entry).collect();
             let signature = self.sign_head(head, effects).signature;
-            self.send(Message::Entries { first_sequence, entries, signature }, effects);
+            self.send_message(Message::Entries { first_sequence, entries, signature }, effects);
         }
     }
 
@@ -148,7 +148,7 @@ impl Replica {
         let (target, confirmed) = (signed.head, self.record.state.head);
         if target.entry_count > confirmed.entry_count {
             self.phase = Phase::Fetching(signed);
-            self.send(Message::Fetch { first_sequence: confirmed.entry_count + 1 }, effects);
+            self.send_message(Message::Fetch { first_sequence: confirmed.entry_count + 1 }, effects);
             return Ok(());
         }
         if target.entry_count == confirmed.entry_count && target != confirmed {

@@ -21,7 +21,7 @@ use super::disk::{Disk, SharedDisk};
 use super::event::{Event, Input};
 use super::fault::CrashKind;
 use super::scheduler::{NEVER, Packets, Totals};
-use super::signer::CheapSigner;
+use super::signer::MockSigner;
 use super::{Options, START_TIME};
 
 pub(super) struct Host {
@@ -254,7 +254,7 @@ impl Host {
         let snapshot = self.disk.lock().load_snapshot();
         let mut peer_keys: Vec<PublicKey> = snapshot.trustlines.iter().map(|record| record.peer_key).collect();
         let options = NodeOptions { seed: self.random.random(), is_clearing_enabled: self.is_clearing_enabled };
-        let (signer, archive) = (Box::new(CheapSigner(self.key)), Box::new(self.disk.clone()));
+        let (signer, archive) = (Box::new(MockSigner(self.key)), Box::new(self.disk.clone()));
         let mut node = Node::new(self.now.shift(self.clock_offset), options, signer, archive, snapshot);
         let has_peer_list = self.random.random();
         for neighbour in self.neighbours.iter().filter(|_| has_peer_list) {

@@ -149,12 +149,12 @@ impl Host {
         self.close_connection(slot, false);
     }
 
-    /// Ends the connection in `slot` at both ends. The node is told if `is_news`.
-    pub(super) fn close_connection(&mut self, slot: u32, is_news: bool) {
+    /// Ends the connection in `slot` at both ends. The node is told if `notifies_node`.
+    pub(super) fn close_connection(&mut self, slot: u32, notifies_node: bool) {
         let Neighbour { connection, is_connected, .. } = self.neighbours[slot as usize];
         if is_connected {
             self.send_packet(slot, connection, Payload::Close);
-            self.end_connection(slot, is_news);
+            self.end_connection(slot, notifies_node);
         }
     }
 
@@ -226,10 +226,10 @@ impl Host {
         }
     }
 
-    fn end_connection(&mut self, slot: u32, is_news: bool) {
+    fn end_connection(&mut self, slot: u32, notifies_node: bool) {
         let neighbour = &mut self.neighbours[slot as usize];
         neighbour.is_connected = false;
-        if let (true, Some(link), Some((node, now))) = (is_news, neighbour.link, self.get_node()) {
+        if let (true, Some(link), Some((node, now))) = (notifies_node, neighbour.link, self.get_node()) {
             node.handle_disconnected(now, link);
         }
         let delay = self.draw_duration(FIRST_REDIAL_DELAY);

@@ -7,7 +7,7 @@ use sinbrook_protocol::Time;
 use sinbrook_testnet::simulator::{CrashKind, Fault, FaultKind, START_TIME, Simulation};
 
 use super::recorder::is_tracing;
-use super::{Random, choose, count_open_lifts, draw_duration};
+use super::{Random, choose_value, count_open_lifts, draw_duration};
 
 /// How much fails in one run. Each level is the condition of a different promise.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,7 +57,7 @@ fn add_fault(simulation: &mut Simulation, fault: Fault) {
 impl FaultInjector {
     pub fn new(random: &mut Random, simulation: &mut Simulation) -> Self {
         let latest_backups = (0..simulation.get_firm_count()).map(|firm| simulation.take_backup(firm)).collect();
-        let severity = choose(random, &[Severity::Single, Severity::Short, Severity::Long, Severity::Long]);
+        let severity = choose_value(random, &[Severity::Single, Severity::Short, Severity::Long, Severity::Long]);
         Self { severity, latest_backups }
     }
 
@@ -102,7 +102,7 @@ impl FaultInjector {
 
     fn draw_period(&self, random: &mut Random, now: Time, spread: Duration) -> (Time, Duration) {
         let mut draw_seconds = |ranges: &[(f64, f64)]| {
-            let (low, high) = choose(random, ranges);
+            let (low, high) = choose_value(random, ranges);
             Duration::from_secs_f64(random.random_range(low..=high))
         };
         // The reveal deadline is about 6 s after the start of a lift, and the other deadlines 125 to 155 s.
@@ -129,8 +129,8 @@ impl FaultInjector {
         let mut targets = firms.clone();
         targets.retain(|&firm| count_open_lifts(simulation, firm) > 0);
         let is_aimed = !targets.is_empty() && random.random_bool(0.7);
-        let firm = choose(random, if is_aimed { &targets } else { &firms });
-        let peer = choose(random, &simulation.get_peers(firm));
+        let firm = choose_value(random, if is_aimed { &targets } else { &firms });
+        let peer = choose_value(random, &simulation.get_peers(firm));
         let latest_backup = self.latest_backups[firm as usize];
         match random.random_range(0..15) {
             0 => FaultKind::Crash(firm, CrashKind::Kill),

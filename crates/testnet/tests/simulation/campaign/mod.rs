@@ -27,7 +27,7 @@ use recorder::Recorder;
 use trade::Trade;
 
 type Random = rand::rngs::Xoshiro256PlusPlus;
-/// How often each kind of thing happened.
+/// How often each kind of event occurred.
 type Counts = BTreeMap<String, u64>;
 
 const DEFAULT_SEED_COUNT: u64 = 300;
@@ -36,23 +36,23 @@ fn draw_duration(random: &mut Random, max_duration: Duration) -> Duration {
     max_duration.mul_f64(random.random())
 }
 
-fn choose<T: Copy>(random: &mut Random, values: &[T]) -> T {
+fn choose_value<T: Copy>(random: &mut Random, values: &[T]) -> T {
     *values.choose(random).expect("values is not empty")
 }
 
 fn draw_options(random: &mut Random) -> Options {
     let link_delay =
-        Duration::from_micros(choose(random, &[200, 200, 2_000, 2_000, 10_000, 10_000, 10_000, 30_000, 200_000]));
+        Duration::from_micros(choose_value(random, &[200, 200, 2_000, 2_000, 10_000, 10_000, 10_000, 30_000, 200_000]));
     let seed = random.random();
     Options {
         seed,
         // A disk with a queue makes the nodes pace their transactions.
         sync_interval: Duration::from_millis(if seed % 5 == 0 { 2 } else { 0 }),
         link_delay,
-        link_jitter: link_delay / choose(random, &[1, 10]),
-        sync_time: Duration::from_micros(choose(random, &[100, 2_000, 2_000, 15_000])),
-        max_clock_offset: Duration::from_secs(choose(random, &[0, 1, 300])),
-        firms_per_machine: choose(random, &[1, 1, 3, 100]),
+        link_jitter: link_delay / choose_value(random, &[1, 10]),
+        sync_time: Duration::from_micros(choose_value(random, &[100, 2_000, 2_000, 15_000])),
+        max_clock_offset: Duration::from_secs(choose_value(random, &[0, 1, 300])),
+        firms_per_machine: choose_value(random, &[1, 1, 3, 100]),
         repeats_queued_documents: random.random_bool(0.3),
         ..Options::default()
     }
@@ -83,7 +83,7 @@ impl Scenario {
     fn new(seed: u64, thread_count: usize) -> Self {
         let mut random = Random::seed_from_u64(seed);
         let options = Options { thread_count, ..draw_options(&mut random) };
-        let max_firm_count = choose(&mut random, &[6, 12, 12, 12, 24]);
+        let max_firm_count = choose_value(&mut random, &[6, 12, 12, 12, 24]);
         let mut simulation = Simulation::new(random.random_range(3..=max_firm_count), options);
         let recorder = Recorder::install(&mut simulation);
         let trade = Trade::open(&mut random, &mut simulation);
@@ -93,7 +93,7 @@ impl Scenario {
         Self { random, simulation, trade, injector, recorder }
     }
 
-    /// Creates cyclic debt in waves, and strikes while each wave's lifts are on their way around.
+    /// Creates cyclic debt in waves, and injects faults while each wave's lifts are on their way around.
     fn run_fault_phase(&mut self) {
         let Self { random, simulation, trade, injector, .. } = self;
         let hop_time = 2 * (simulation.get_options().link_delay + simulation.get_options().sync_time);
@@ -111,7 +111,7 @@ impl Scenario {
                 run_until_increase(simulation, |statistics| statistics.committed_lift_count);
             }
             injector.take_backups(random, simulation);
-            let spread = hop_time * choose(random, &[0, 1, 3]);
+            let spread = hop_time * choose_value(random, &[0, 1, 3]);
             injector.inject_faults(random, simulation, spread);
             simulation.run_for(draw_duration(random, Duration::from_secs(6)));
             injector.take_backups(random, simulation);
@@ -142,8 +142,8 @@ impl Scenario {
 
     /// Checks that the healed network has left no cycle behind, and that it keeps P5 on new debt.
     fn check_progress(&mut self) -> anyhow::Result<()> {
-        let leftover = compute_optimum(&self.simulation);
-        ensure!(leftover.0 == 0, "leftover: the silent network could still cancel {leftover}");
+        let residual = compute_optimum(&self.simulation);
+        ensure!(residual.0 == 0, "residual: the silent network could still cancel {residual}");
         self.trade.post_cycles(&mut self.random, &mut self.simulation);
         self.simulation.run_until_condition(REST_TIMEOUT, has_resolved_all);
         let (debt_before, optimum) = (self.simulation.get_total_debt(), compute_optimum(&self.simulation));

@@ -62,11 +62,11 @@ fn list_faults(simulation: &Simulation, period: Range<Time>) -> impl Iterator<It
 fn is_known_limit(simulation: &Simulation, period: Range<Time>, firm: u32) -> bool {
     let (peers, faults, options) =
         (simulation.get_peers(firm), list_faults(simulation, period), simulation.get_options());
-    let mut witnesses = peers.clone();
-    witnesses.retain(|&peer| options.get_machine(peer) != options.get_machine(firm));
-    let witnesses = if witnesses.is_empty() { &peers } else { &witnesses };
+    let mut sampled_peers = peers.clone();
+    sampled_peers.retain(|&peer| options.get_machine(peer) != options.get_machine(firm));
+    let sampled_peers = if sampled_peers.is_empty() { &peers } else { &sampled_peers };
     let is_away = |peer: &&u32| faults.clone().any(|fault| is_separating(fault, firm, **peer));
-    let seems_isolated = 2 * witnesses.iter().filter(is_away).count() > witnesses.len();
+    let seems_isolated = 2 * sampled_peers.iter().filter(is_away).count() > sampled_peers.len();
     faults.clone().any(|fault| match fault.kind {
         FaultKind::Freeze(other) => peers.contains(&other),
         FaultKind::Partition(ref firms) => seems_isolated && peers.iter().any(|peer| firms.contains(peer)),

@@ -9,7 +9,7 @@ use sinbrook_protocol::Amount;
 use sinbrook_protocol::trustline::{Document, DocumentBody, HoldReason, ReleaseTarget, Terms};
 use sinbrook_testnet::simulator::{Simulation, build_invoice};
 
-use super::{Random, choose, draw_duration};
+use super::{Random, choose_value, draw_duration};
 use crate::invariants::list_ends;
 
 /// Invoices run into this limit now and then.
@@ -33,7 +33,7 @@ fn draw_amount(random: &mut Random) -> Amount {
 }
 
 fn draw_limit(random: &mut Random) -> Amount {
-    choose(random, &[TIGHT_LIMIT, Amount::MAX, Amount::MAX])
+    choose_value(random, &[TIGHT_LIMIT, Amount::MAX, Amount::MAX])
 }
 
 impl Trade {
@@ -71,7 +71,7 @@ impl Trade {
     pub fn post_documents(&mut self, random: &mut Random, simulation: &mut Simulation, period: Duration) {
         let ends = list_ends(simulation);
         for _ in 0..random.random_range(0..=2 * simulation.get_firm_count()) {
-            let (firm, peer) = choose(random, &ends);
+            let (firm, peer) = choose_value(random, &ends);
             let (firm, peer, document) = self.draw_document(random, firm, peer);
             let time = simulation.get_time() + draw_duration(random, period);
             let index = simulation.submit(time, firm, peer, document);
@@ -91,7 +91,7 @@ impl Trade {
                 self.holds.push((firm, peer, number.clone(), amount));
                 DocumentBody::Hold {
                     amount,
-                    reason: choose(random, &[HoldReason::Payment, HoldReason::Dispute]),
+                    reason: choose_value(random, &[HoldReason::Payment, HoldReason::Dispute]),
                     invoices,
                 }
             }
@@ -103,9 +103,9 @@ impl Trade {
                 return (creditor, debtor, Document { number, body });
             }
             7 => DocumentBody::Limit(Terms {
-                granted_limit: choose(random, &[amount, Amount::MAX]),
+                granted_limit: choose_value(random, &[amount, Amount::MAX]),
                 accepted_limit: draw_limit(random),
-                daily_approval_limit: choose(random, &[None, Some(TIGHT_LIMIT)]),
+                daily_approval_limit: choose_value(random, &[None, Some(TIGHT_LIMIT)]),
             }),
             8 if random.random_bool(0.1) => DocumentBody::Close,
             _ => DocumentBody::Invoice { amount, issue_date: None, due_date: None },
