@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use rand::seq::IteratorRandom;
 
-use super::Planner;
 use super::lease::Heartbeat;
+use super::{Planner, Stage};
 use crate::{Amount, LinkId, Time};
 
 /// A node sends heartbeats on this many random links, and on those that its neighbours have chosen. Two connect
@@ -73,19 +73,24 @@ impl Planner {
 
     /// Returns when [`Planner::advance_leases`] is due.
     pub(super) fn get_lease_timeout(&self) -> Option<Time> {
-        let renews_at = (!self.outages.is_empty()).then(|| self.leases[Topic::Planning as usize].get_renewal_time());
+        let renews_at = self.is_plan_incomplete().then(|| self.leases[Topic::Planning as usize].get_renewal_time());
         self.get_batch_time().into_iter().chain(renews_at).min()
     }
 
-    /// Starts a batch if invoicing has paused, and keeps lifts waiting for this node's lost links.
+    /// Starts a batch if invoicing has paused, and keeps lifts waiting while this node's plan is incomplete.
     pub(super) fn advance_leases(&mut self, now: Time) {
         if self.get_batch_time().is_some_and(|batch_at| batch_at <= now) {
             self.start_batch(now);
         }
         self.outages.retain(|_, deadline| now < *deadline);
-        if !self.outages.is_empty() {
+        if self.is_plan_incomplete() {
             self.renew_lease(now, Topic::Planning);
         }
+    }
+
+    /// Returns whether the plan of a small network lacks a lost link, or an edge that pruning may still restore.
+    fn is_plan_incomplete(&self) -> bool {
+        !self.outages.is_empty() || (self.level.is_fine() && matches!(self.stage, Stage::Pruning { .. }))
     }
 
     fn get_batch_time(&self) -> Option<Time> {
