@@ -85,7 +85,8 @@ impl Lift {
 
     fn find_commit(&self, now: Time) -> Option<Verdict> {
         let schedule = &self.record.schedule;
-        let accepts_reveal = now < schedule.get_reveal_cutoff();
+        // An earlier run may have aborted, and an initiator whose clock stood still can reveal after that.
+        let accepts_reveal = !self.is_inherited && now < schedule.get_reveal_cutoff();
         let find_secret = |direction, accepts_commit: bool, is_initiator: bool| match self.get_peer_signal(direction)? {
             Signal::Decided(verdict, _) if accepts_commit => verdict.get_secret(),
             Signal::Reveal(secret) if accepts_reveal && is_initiator => Some(secret),

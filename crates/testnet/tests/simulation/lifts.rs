@@ -280,3 +280,24 @@ fn loop_of_slow_links_clears_although_offsets_within_the_link_delay_add_up() {
         assert_eq!(ring.simulation.assert_promises(&[]).total_debt, Amount::ZERO, "seed {seed}");
     });
 }
+
+#[test]
+fn node_that_lost_its_abort_ignores_the_reveal_of_an_initiator_whose_clock_stood_still() {
+    for seed in 0..8 {
+        let mut ring = Ring::start(3, Options { seed, ..Options::default() });
+        let [initiator, first, last] = [0, 1, 2].map(|position| ring.get_firm(position));
+        ring.run_until_reserved(0);
+        // The lift is aborted during the freeze, after which the initiator finds its reservation back and in time.
+        ring.simulation.start_fault(FaultKind::Freeze(initiator), 30 * SECOND);
+        ring.withhold_signals(1, &[0]);
+        ring.withhold_signals(2, &[0]);
+        ring.simulation.run_for(20 * SECOND);
+        ring.simulation.set_interceptor(first, None);
+        ring.simulation.start_fault(FaultKind::Crash(first, CrashKind::EmptyDisk), SECOND);
+        ring.simulation.start_fault(FaultKind::CutLink(first, last), 30 * SECOND);
+        ring.simulation.run_for(12 * SECOND);
+        ring.simulation.set_interceptor(last, None);
+        ring.simulation.start_fault(FaultKind::ResetConnection(last, initiator), Duration::ZERO);
+        assert_eq!(ring.simulation.assert_promises(&[]).total_debt, Amount::ZERO, "seed {seed}");
+    }
+}
