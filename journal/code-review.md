@@ -20,6 +20,7 @@ Each has a regression test, unless it says otherwise.
 | The sequencer stored any longer head that the follower signed | The follower could replace the only proof of its consent with a signature of a log that does not exist | Only a head of the confirmed log is stored |
 | The follower did not enforce the window | A sequencer could fill a hub's memory faster than its disk took entries | More than 1,024 unsynced entries are a violation |
 | Each ping queued a pong behind the current sync | A neighbour's pings took memory without bound while the disk stalled | Pings share the pending pong |
+| One slow sync counted as an overloaded disk | Simulated on 12 hops: 10 s after one sync of 1 s, a lift's reveal deadline was 91 s later, and with it the release after a failure | Two slow syncs in a row are needed |
 | A rejection's text was stored as it came | Megabytes in the ledger, and control characters on the terminal | At most 2 KiB, without control characters |
 | The books were created with mode 0644 | Other users of the host could read every invoice, if the data directory existed before `init` | Mode 0600, from one module for all private files |
 | A conflict with the outbox was final before catching up (independent check) | The repeat of a saved invoice got 409 | 503 until the trustline has caught up |
@@ -39,6 +40,11 @@ Each has a regression test, unless it says otherwise.
 Aborting alone would make two honest nodes with a wrong clock retry for ever, so the follower also switches clearing off
 on that connection. A sequencer still gains the approval limits of the days since the last reservation, once and within the
 accepted limit.
+
+### One slow sync
+
+Requiring a second slow sync did not slow a sustained overload. On 500 simulated firms with 0.5, 1 and 1.5 syncs a second each, the
+time to 90% went from 154, 77 and 40 s to 157, 79 and 40 s, and a second seed differed by up to 3 s.
 
 ### Holds: options
 
@@ -76,6 +82,7 @@ a reservation does not change. It now counts reservations.
 | A neighbour can grow the shared log with entries that move no money | The signed log shows it. A quota would also limit honest bursts |
 | The tests with real processes expect `saved`, which a node answers only within 2 s | It normally takes milliseconds. The alternative is a setting that exists only for tests |
 | The API repeats the core's `Statistics`, and the checker repeats the arithmetic and the deadlines | The first keeps OpenAPI out of the core. The second is the point of the checker |
+| Two slow syncs in a row still extend a node's lifts, by up to 255 s and for minutes | Without that memory a very slow shared disk [collapses](commits.md#a-slower-disk). It costs time only if a node on such a lift also fails |
 | Two HTTP clients | The command line blocks and streams, while the harness drives thousands of nodes from one thread |
 | The ledger and the books each pack a link and a sequence number into a row id | The ledger's format is released, while the books may change with any release |
 | An announcement names an invoice that a set-off has paid, but other debt covers its amount | The payment then pays the oldest due invoices, so nothing is paid twice |

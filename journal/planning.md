@@ -28,10 +28,10 @@ These are from real processes and from the commits named; the raw runs were not 
 | A message for every change, lifts after a fixed delay (711abf9) | 4,000 firms on ten two-core machines collapsed: 0.2% after 120 s |
 | Paced rounds, targets, a convergence test (8a7dccf) | First lifts at 15 s there, but lifts stopped for 20 s at a time; 84 level messages |
 | Labels with the first pushes; pauses follow the queueing delay (9643865) | Half the frames |
-| Park small excess while a node's lifts run (e7f8353) | Hubs 1,200, two-core: 81% at 90 s → 90% at 55 to 63 s; level messages 29 → 7 |
+| Suspend small excess while a node's lifts run (e7f8353) | Hubs 1,200, two-core: 81% at 90 s → 90% at 55 to 63 s; level messages 29 → 7 |
 | All of these, 1,000 real firms on 8 cores | 90% after 11 to 28 s → 5.7 to 13 s on the seven shapes other than deep |
 
-Parking is still needed: without it tiers 500 (busy) takes 20.3 s instead of 13.4, and uniform 800 (two-core) stands at 73%
+Suspending it is still needed: without it tiers 500 (busy) takes 20.3 s instead of 13.4, and uniform 800 (two-core) stands at 73%
 instead of 94% after 45 s.
 
 ## Excess out of nothing
@@ -62,13 +62,13 @@ With that fixed, the test of convergence could be much looser.
 
 With 1,000 firms (busy), no other constant moved the time to 90% by more than the noise: half the quiet time,
 announcing after three steps, longer or shorter pauses, targets from age 32. Without targets for the first plan it was better there, but
-tiers 4,000 was worse. A cap on parked excess had no effect and was removed. The first lifts come after 4 to 5 s of the 15.
+tiers 4,000 was worse. A cap on suspended excess had no effect and was removed. The first lifts come after 4 to 5 s of the 15.
 
 ## An avalanche under load
 
 With 40,000 real processes and live invoices, all lifts stopped at about 80 s, in two runs. The first guess, batches
 started by mistake, was a real fault but not this one. The two-core model (uniform 4,800, 0.3 ms a frame) then stalled
-without any invoice. The likely mechanism: as lifts thin out, nodes forget them and unpark their excess, which stops
+without any invoice. The likely mechanism: as lifts thin out, nodes forget them and resume their excess, which stops
 more lifts.
 
 | Half-life of a node's lifts | Seconds to 90% | Score at 120 s |
@@ -139,7 +139,7 @@ links for each node cost 0.3. Each of these steps followed from a measurement:
 | Step | Reason |
 |---|---|
 | Stop lifting when deferred debt exceeds twice the remaining plan | If the last invoice came in the tail of earlier lifts, 6 of 24 runs with 20 firms ended under 90%; now none. With a factor of 1, a backlog with 500 firms and 75 invoices/s (busy) needed 27 s instead of 17 |
-| Let the memory of lifts decay, with the hop time | Scraps kept the next batch parked: 100 firms 95% → 97 to 98.5% on average. A fixed half-life of 0.25 s cost the two-core model 7 points at 45 s |
+| Let the memory of lifts decay, with the hop time | Scraps kept the next batch suspended: 100 firms 95% → 97 to 98.5% on average. A fixed half-life of 0.25 s cost the two-core model 7 points at 45 s |
 | Start no batch while any node is busy | A batch at a fixed heartbeat landed in the middle of slow backlogs |
 | Wait 32 queueing delays longer while busy | The two-core model showed 81 and 47 batches started by mistake; now 5 and 0 |
 | Forget lifts, or stop them, at every batch | No gain; dropped |

@@ -46,9 +46,8 @@ pub struct Schedule {
 }
 
 impl Schedule {
-    /// Returns the initiator's schedule. It allows every hop `hop_time`, and the whole
-    /// loop eight times what its claim took, so that a lift under load is slow rather than aborted. Only a long loop
-    /// also gets time for writes that are paced.
+    /// Returns the initiator's schedule. It allows every hop `hop_time`, and the whole loop eight times what its claim
+    /// took, so that a lift under load is slow rather than aborted. Only a long loop also gets time for paced writes.
     pub(crate) fn for_initiator(
         start: Time,
         hop_count: u8,

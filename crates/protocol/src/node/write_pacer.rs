@@ -24,8 +24,9 @@ const PEAK_HALF_LIFE: Duration = Duration::from_secs(30);
 pub(super) struct WritePacer {
     min_duration: Option<Duration>,
     queueing_delay: Duration,
-    /// The highest recent queueing delay, and when it was reached.
+    /// The highest recent queueing delay during an overload, and when it was reached.
     peak: (Duration, Time),
+    previous_sample: Duration,
     pause_end: Time,
 }
 
@@ -37,7 +38,10 @@ impl WritePacer {
         let falling_weight = (now - self.pause_end).div_duration_f64(MEMORY_DURATION).clamp(FALLING_WEIGHT, 1.0);
         let weight = if sample > self.queueing_delay { RISING_WEIGHT } else { falling_weight };
         self.queueing_delay = self.queueing_delay.mul_f64(1.0 - weight) + sample.mul_f64(weight);
-        self.peak = (self.get_peak_delay(now).max(self.queueing_delay), now);
+        // One slow sync is no overload. It would delay the release of this node's lifts for minutes.
+        if sample.min(std::mem::replace(&mut self.previous_sample, sample)) > OVERLOAD_DELAY {
+            self.peak = (self.get_peak_delay(now).max(self.queueing_delay), now);
+        }
         self.pause_end = now + self.get_pause();
     }
 
@@ -90,6 +94,15 @@ mod tests {
         assert_eq!(pacer.get_queueing_delay(), Duration::ZERO);
         assert!(pacer.get_overload_hop_time(later) > Duration::from_secs(4));
         assert_eq!(pacer.get_overload_hop_time(later + Duration::from_mins(3)), Duration::ZERO);
+    }
+
+    #[test]
+    fn single_slow_syncs_are_no_overload() {
+        let mut pacer = WritePacer::default();
+        for milliseconds in [1, 5000, 1, 5000, 1] {
+            pacer.handle_write_done(Time(0), Duration::from_millis(milliseconds));
+            assert_eq!(pacer.get_overload_hop_time(Time(0)), Duration::ZERO);
+        }
     }
 
     #[test]

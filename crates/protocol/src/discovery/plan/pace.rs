@@ -24,7 +24,7 @@ const MAX_IDLE_HOP_COUNT: u32 = 64;
 /// A node that receives nothing gets no samples, and assumes that congestion decays with this time constant.
 const CONGESTION_TIME_CONSTANT: Duration = Duration::from_millis(300);
 /// The half-life of a node's memory of its lifts, and the multiple of the queueing delay that adds to it. Under load
-/// lifts are seconds apart. A node that forgot them in between would unpark excess, which stops other nodes' lifts.
+/// lifts are seconds apart. A node that forgot them in between would resume excess, which stops other nodes' lifts.
 const MIN_LIFT_HALF_LIFE: Duration = Duration::from_millis(300);
 const LIFT_HALF_LIFE_GAIN: u32 = 64;
 /// A pause in activity that is longer ends a period of activity.
