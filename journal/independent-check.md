@@ -1,0 +1,116 @@
+# The independent promise check
+
+The problem: the node, its simulator and its checker share their authors' assumptions. A model that wrote none of them
+therefore listed the promises and tested them on real processes, through the command line and the HTTP API alone, with
+its own checker and optimum solver. It read the product's code only to name the cause of a violation. Its harness,
+about 1,400 lines of Python and C, is not in this repository.
+
+The last full check was of `c6301cd`, as a release build, and the last short one of `31152b1`. Of seven [findings](#findings),
+four are fixed, two are stated limits, and one, a wrong status code, is open.
+
+## What was checked
+
+The list comes from the requirements and from [promises](../docs/promises.md), [api](../docs/api.md),
+[backup](../docs/backup.md), [bookkeeping](../docs/bookkeeping.md), [operations](../docs/operations.md) and
+[statements](../docs/statements.md).
+
+| Promise | Check on the record |
+|---|---|
+| P1, saved | A `saved` document is in both logs once, with its amount. No entry was never sent or always refused. Nothing is saved while the peer is down or cut off |
+| P1, same order forever | Both final logs are equal. Every page of entries, head, balance and held amount that either end ever showed belongs to a prefix of that log |
+| Catching up | After a restart a node shows at least what it had shown, and what its peer had shown before the restart, or answers 503 |
+| Queued | A `queued` document is later saved or listed as refused, unless its issuer lost its disk |
+| Idempotence | At most one 201; a repeat gets 200 and other content 409; a batch keeps its order; each 422 is justified by a state of the log during the request |
+| P2 | After every entry, an exposure has risen only to within the limit, for every outcome of the reservations. No invoice follows a close |
+| Limit changes | Each is logged at most once and in order, also when a restored backup still has it queued |
+| Holds | No reservation covers held debt, no commit clears debt under a saved hold, and no set-off pays an invoice that a hold names |
+| P3 | A committed lift is one whole loop with one amount, and no net position changes: for one failure of 160 s, and for any number of failures within 120 s |
+| Splits | After two failures of 160 to 170 s, only those two nodes may be split, and `/v1/splits` gives the exact amount |
+| P4 | Every reservation settles within two deadline periods of the last fault |
+| Release | With one failed node on 12 hops, the other edges settle within 10 s |
+| P5 | At least 90% of the maximum circulation of the unheld debts is cancelled after the last document |
+| Books | Counterparty statements are equal at both ends, pass `sinbrook verify` and close at the replayed balance. The change feed skips and repeats nothing across restarts and restores |
+| Operation | The clearing switch survives restarts; SIGTERM exits with 0 and a disk error with 1; a second process on a directory is refused; no node exits by itself or accuses a peer; afterwards no byte is sent for 3 s |
+
+Not checked here: dishonest peers, networks of more than 100 nodes, latency, imports, invitations and the exact
+microsecond of each cutoff. Power loss is emulated, and keeps a prefix of each file's unsynced writes; it neither reorders
+them nor drops directory entries.
+
+## Method
+
+Clients post invoices, batches, concurrent and late repeats, conflicting repeats, credit notes, payments, announcements,
+disputes, approvals, releases and limit changes, and keep reading logs, balances and the feed. Every request and response
+is recorded with its times. The networks are rings of 3 to 100 firms, dense and layered graphs of 12 to 24, and 30 firms
+around three hubs.
+
+| Fault | How |
+|---|---|
+| Pause, kill, stop | Signals |
+| Power loss, of one node up to all | A preloaded library keeps an undo log of the writes since each file's last sync. After the kill they are undone, and the peers see no close |
+| Slow disk, full disk, failed sync, clock steps of up to 10 minutes | The same library |
+| Empty disk, old disk, key only, backup restore | Files and commands, sometimes with a second crash while catching up. Two neighbours never lose their disks together |
+| Isolation, one-way and cut links, resets, round trips of up to 500 ms | A loopback proxy in front of each node |
+
+Hitting a lift was the hard part, because one lasts milliseconds.
+
+| Aiming | Faults inside a lift |
+|---|---|
+| Poll the API for a reservation, on a fast disk (one network) | 5 of 26 |
+| Slow each sync to 5 to 40 ms, and wait a random time after the lift's first sync | 668 of 1,398 |
+| Wait for the k-th sync of the lift, with k random | 1,093 of 1,451 |
+
+The last two rows are whole campaigns on different commits, with some faults that are not aimed. Counting syncs
+went wrong twice, because deferred writes and checkpoints sync too; only the count of faults by phase of the lift showed it. The first 20 runs with two long
+failures split nothing, and so tested nothing, until the victims were placed ahead of the two commit waves.
+
+## The checker can fail
+
+- Two control runs break P1 on real nodes: both ends return to an old disk, or the disks ignore syncs and all nodes lose
+  power. Both are reported.
+- Twenty corruptions of a clean record, such as one aborted edge, a missing invoice, a shorter log or a skipped feed entry,
+  are each reported by the expected check.
+- The solver (successive shortest paths) agrees with NetworkX's network simplex on 300 random graphs.
+
+## Findings
+
+| | Found at | Violation | Cause | Fix |
+|---|---|---|---|---|
+| 1 | `a396eb8` | A payer announced its whole debt and got `saved`; a lift then cleared that debt, so it would have paid twice. 4 of 6 aimed tries, and by chance under load | A hold ignored open reservations | `c352732`: such a hold waits, and an announcement beyond the unheld debt is refused |
+| 2 | `a396eb8` | A node with an old disk answered 409 to the exact repeat of a saved invoice, after other content was queued under its number | It compared with its outbox before it had caught up | `c352732`: 503 until then |
+| 3 | `a396eb8` | Confirming a saved announcement got 422, "the peer has announced no payment": after a restore, and without any fault while an acknowledgement was in flight | The API looked only in the confirmed log, caught up or not | `3cb494c` |
+| 4 | `c352732` | On an idle 12-hop ring with syncs of 10 to 20 ms, one paused node kept all other edges reserved for its whole 20 s | Write pacing took a slow disk for a congested one, and extended the reveal deadline. A lone 8-hop lift also took about 4 s instead of 0.5 s | `b792c0d`: a lone lift is not paced |
+| 5 | `8208113` | With syncs of 10 to 20 ms and 10 to 60 documents a second, 2 of 15 releases took 10.1 and 10.9 s | Either an extended reveal deadline or stalls of the machine, which reached 1.2 s; the record cannot tell | The extension is a stated limit. The longest release at `c6301cd` was 9.1 s |
+| 6 | `be92520` | After two failures of 160 s or more, one of them an isolation after the commit, a running node was split: 6 times in all | In 5, the failed nodes were its only two peers, which it cannot tell from its own isolation. In the other, the machine stalled for 2.4 s, which probably counted as an outage | None: [limits 2 and 3](../docs/promises.md#limits). Each node reported its split. The check stays strict |
+| 7 | `c6301cd` | The repeat of a saved invoice got 201 instead of 200, if it arrived while a restored node was catching up. The log has the invoice once | A fetched entry answers the waiting request as newly saved | Open |
+
+No run lost a saved document, showed different logs or exceeded a limit. No single failure split a lift, and neither did
+failures that ended within 120 s. At `c6301cd` the lowest P5 score was 96.7%.
+
+Within the promises, but slow: if the initiator and the node at the front of the reservations both restart, even for
+0.3 s, the lift stays reserved until its deadline, about 133 s.
+
+Five kinds of report were errors of the harness:
+
+- The kernel resumed paused nodes, apparently when the harness's shell exited, which looked like a document saved by a
+  paused peer. That also cut short some pauses at `a396eb8`. The harness now has its own process session.
+- A backup taken before clearing was switched on restored it as off, which looked like three misses of P5.
+- A client released an announcement that had been refused.
+- Requests got 500 with the disk's error while that error was being injected. That is the promised behaviour, so the
+  checks allow it during such a fault only.
+- A final read timed out while the harness was stalled for 18 s; both ends' heads were equal. That read is now repeated.
+
+## Counts
+
+The machine was shared, at load averages of up to 450, and the harness ran at the lowest priority. It was stalled for up
+to 54 s at a time.
+
+| Commit | Networks | Faults | Inside a lift | Documents logged | Lifts | Findings |
+|---|---|---|---|---|---|---|
+| `a396eb8` | 127 | 1,835 | 839 | 35,652 | 1,017 | 1, 2, 3 |
+| `93a3658` | 79 | 1,609 | 576 | 16,753 | 435 | 1, 3 |
+| `8c8dfe9` | 86 | 1,451 | 1,093 | 18,198 | 676 | 1, 3 |
+| `c352732` | 61 | 1,167 | 286 | 25,086 | 628 | 4 |
+| `8208113` | 41 | 596 | 367 | 34,895 | 787 | 5 |
+| `be92520` | 130 | 1,220 | 738 | 38,563 | 956 | 6 |
+| `c6301cd` | 121 | 1,605 | 890 | 39,045 | 1,239 | 6, 7 |
+| `31152b1` | 38 | 436 | 147 | 13,477 | 242 | None |
