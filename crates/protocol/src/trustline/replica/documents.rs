@@ -137,7 +137,9 @@ impl Replica {
         }
         let Some(position) = self.outbox.find_position(document) else { return };
         let is_same = self.outbox.get(position).is_some_and(|pending| pending.document == *document);
-        let result = if is_same { Ok(DocumentState::Saved) } else { Err(Rejection::Conflict) };
+        // This run appends nothing before it has caught up, so such an entry stems from an earlier request.
+        let state = if self.has_caught_up { DocumentState::Saved } else { DocumentState::AlreadySaved };
+        let result = if is_same { Ok(state) } else { Err(Rejection::Conflict) };
         self.resolve_document(position, result, clocks, effects);
     }
 
