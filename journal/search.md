@@ -98,6 +98,19 @@ each tree, and the failures raised the budgets: 390 probes for each lift. The si
 3 to 5 points, and 7 cost 20% at 4,000 firms, so it is 4.5. A search rate that falls with the budget, a higher cap on the tick,
 and other half-lives each changed under 2 points.
 
+A hub with 10,000 links then drowned in probes: it can slow only its neighbours' searches, and three quarters of the origins are
+further away. Simulated, hubs, 40,000 firms, each on its own machine, one run each:
+
+| The hub sheds from | Its neighbours | Score after 20 s | Messages that it received |
+|---|---|---|---|
+| 100 ms | keep sending | 84.5% | 1.67 million |
+| 25 ms | keep sending | 83.6% | 1.74 million |
+| 100 ms | avoid it for half a tick | 91.0% | 1.32 million |
+| 25 ms | avoid it for half a tick (**chosen**) | 96.8% | 1.06 million |
+
+Avoiding every congested node for two ticks lost on two-core machines (hubs, 1,200 firms: 84% after 80 s instead of 93%), where
+the whole host is slow and loops need the hub. So the rule applies above 2,000 links, a threshold that is a guess.
+
 A learned tree depth feeds on itself: with branches as deep as the mean loop less 10 hops, loops on 4,000 real processes
 averaged 20 hops instead of 13. The offset is now 16.
 

@@ -14,6 +14,8 @@ const MAX_PEAK_DELAY: f64 = 0.028;
 const WRITE_DELAY_WEIGHT: f64 = 0.75;
 /// Above this queueing delay in seconds, a node drops a growing share of all searches.
 const SHEDDING_DELAY: f64 = 0.1;
+/// The same at a large hub, whose delay stems from its own probes and holds up its invoices.
+const HUB_SHEDDING_DELAY: f64 = 0.025;
 /// A node takes part in one search in this interval at any delay, which may have another cause than searches.
 const ADMISSION_INTERVAL: Duration = Duration::from_secs(1);
 /// The seconds in which the peak delay halves. Queues fill and drain quickly, and a tick that followed them down would
@@ -37,6 +39,7 @@ const MAX_DELAY: f64 = 0.5;
 /// Every rate and timeout of searching is in ticks, which makes it delay-based congestion control.
 #[derive(Debug, Default)]
 pub struct Clock {
+    pub is_large_hub: bool,
     now: Time,
     ticks: f64,
     /// The mean one-way delay of the links, in seconds.
@@ -89,7 +92,8 @@ impl Clock {
     pub fn admit_search(&mut self, search_id: u64) -> bool {
         let delay = self.subtract_jitter(self.queueing_delay);
         let is_idle = self.now - self.admitted_at >= ADMISSION_INTERVAL;
-        let is_admitted = is_idle || search_id as f64 / u64::MAX as f64 * delay.powi(2) <= SHEDDING_DELAY.powi(2);
+        let limit = if self.is_large_hub { HUB_SHEDDING_DELAY } else { SHEDDING_DELAY };
+        let is_admitted = is_idle || search_id as f64 / u64::MAX as f64 * delay.powi(2) <= limit.powi(2);
         if is_admitted {
             self.admitted_at = self.now;
         }
@@ -163,6 +167,16 @@ mod tests {
         let later = START + Duration::from_secs(60);
         clock.handle_queueing_delay(later, Duration::from_millis(15));
         assert!(count_ticks(&mut clock, later) <= 2.0);
+    }
+
+    #[test]
+    fn large_hub_sheds_searches_earlier() {
+        let admits_search = |is_large_hub| {
+            let mut clock = Clock { is_large_hub, ..Clock::default() };
+            clock.handle_queueing_delay(START, Duration::from_millis(50));
+            clock.admit_search(u64::MAX) && clock.admit_search(u64::MAX)
+        };
+        assert_eq!([false, true].map(admits_search), [true, false]);
     }
 
     #[test]

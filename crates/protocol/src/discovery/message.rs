@@ -24,8 +24,13 @@ pub enum DiscoveryMessage {
     Probe(Probe),
     /// Returns a probe that no edge lets continue.
     DeadEnd(DeadEnd),
-    /// The sender has dropped a probe, because its queueing delay is this high.
-    Congestion(Duration),
+    /// The sender has dropped a probe.
+    Congestion {
+        /// The sender's queueing delay.
+        delay: Duration,
+        /// The sender has so many links that probes alone can overload it.
+        is_large_hub: bool,
+    },
     /// Reports a loop to the origin, from debtor to creditor.
     Match(Loop),
     /// Sets an amount aside on the next edge of a loop, from creditor to debtor.
@@ -41,7 +46,7 @@ impl DiscoveryMessage {
             Self::Plan(message) => message.get_kind(),
             Self::Probe(_) => "probe",
             Self::DeadEnd(_) => "dead_end",
-            Self::Congestion(_) => "congestion",
+            Self::Congestion { .. } => "congestion",
             Self::Match(_) => "match",
             Self::Claim(_) => "claim",
             Self::Release(_) => "release",
@@ -55,7 +60,7 @@ impl DiscoveryMessage {
             Self::Claim(_) => true,
             // Otherwise origins would abandon a loop through a paused node while its links stay in the plan.
             Self::Probe(probe) => probe.terms.branch_budget == DEEP_BRANCH_BUDGET,
-            Self::DeadEnd(_) | Self::Congestion(_) | Self::Match(_) | Self::Release(_) => false,
+            Self::DeadEnd(_) | Self::Congestion { .. } | Self::Match(_) | Self::Release(_) => false,
         }
     }
 

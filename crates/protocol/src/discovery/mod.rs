@@ -23,6 +23,9 @@ use edges::Edges;
 pub use message::{DeadEnd, DiscoveryMessage, Loop, Probe, SearchTerms};
 use search::Search;
 
+/// A node with more links gets the probes of so many origins that it must shed them early.
+const LARGE_HUB_LINK_COUNT: usize = 2000;
+
 /// Identifies a claim around one loop. The reservations of the lift that follows carry it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ClaimId(pub u64);
@@ -121,6 +124,7 @@ impl Discovery {
     /// Takes the number of the node's links, for which planning waits briefly when clearing is switched on.
     pub fn set_link_count(&mut self, link_count: usize) {
         self.edges.planner.set_link_count(link_count);
+        self.clock.is_large_hub = link_count > LARGE_HUB_LINK_COUNT;
     }
 
     /// Starts an epoch: `link` is synced, and clearing is on at both ends.
@@ -172,10 +176,16 @@ impl Discovery {
                 if search.has_visit(probe.terms.search_id) || clock.admit_search(probe.terms.search_id) {
                     search.handle_probe(now, edges, claims, link, probe);
                 } else if edges.admit_probe(now, link, 0) {
-                    edges.send_message(link, DiscoveryMessage::Congestion(clock.get_queueing_delay()));
+                    let (delay, is_large_hub) = (clock.get_queueing_delay(), clock.is_large_hub);
+                    edges.send_message(link, DiscoveryMessage::Congestion { delay, is_large_hub });
                 }
             }
-            DiscoveryMessage::Congestion(delay) => clock.handle_congestion(delay),
+            DiscoveryMessage::Congestion { delay, is_large_hub } => {
+                clock.handle_congestion(delay);
+                if is_large_hub {
+                    search.avoid_link(edges, link);
+                }
+            }
             DiscoveryMessage::DeadEnd(dead_end) => search.handle_dead_end(now, edges, link, dead_end),
             DiscoveryMessage::Match(found) => search.handle_match(now, edges, claims, link, found),
             DiscoveryMessage::Claim(found) => search.handle_claim(now, edges, claims, link, found),

@@ -26,6 +26,8 @@ const SAMPLE_SIZE: usize = 16;
 const MAX_CHILDREN: usize = 32;
 /// The ticks for which a node avoids an edge to a dead end.
 const REACH_LIFETIME: f64 = 150.0;
+/// The same for an edge to an overloaded hub, whose delay has just made those ticks long.
+const CONGESTION_LIFETIME: f64 = 0.5;
 /// Edges are drawn in proportion to this power of their reach.
 const WEIGHT_EXPONENT: f64 = 2.0;
 /// A claim continues while its amount is at least this fraction of the floor.
@@ -154,6 +156,11 @@ impl Search {
             edges.set_reach(link, reach.max(Amount::ZERO), self.tick + REACH_LIFETIME);
             self.forward_probe(edges, search_id, role, budget);
         }
+    }
+
+    /// Briefly stops probes to an overloaded hub, which cannot slow the distant origins that most of them come from.
+    pub fn avoid_link(&self, edges: &mut Edges, link: LinkId) {
+        edges.set_reach(link, Amount::ZERO, self.tick + CONGESTION_LIFETIME);
     }
 
     /// Takes a match from a node to which this one sent a probe.

@@ -192,5 +192,8 @@ fn overloaded_node_reports_its_delay_instead_of_forwarding_a_probe() {
     node.handle_message(now, link, DiscoveryMessage::Probe(probe));
     assert_eq!(node.poll_output(), None, "the first search in an interval is admitted");
     node.handle_message(now, link, DiscoveryMessage::Probe(probe));
-    assert_eq!(node.poll_output(), Some(DiscoveryOutput::Send(link, DiscoveryMessage::Congestion(delay))));
+    assert_eq!(
+        node.poll_output(),
+        Some(DiscoveryOutput::Send(link, DiscoveryMessage::Congestion { delay, is_large_hub: false }))
+    );
 }
