@@ -5,8 +5,8 @@ therefore listed the promises and tested them on real processes, through the com
 its own checker and optimum solver. It read the product's code only to name the cause of a violation. Its harness,
 about 1,400 lines of Python and C, is not in this repository.
 
-The last full check was of `c6301cd`, as a release build, and the last short one of `31152b1`. Of seven [findings](#findings),
-four are fixed, two are stated limits, and one, a wrong status code, is open.
+The last full check was of `c6301cd`, as a release build. The last commit checked is `4742175`, in a shorter run without
+the long double failures, and it had no violation. Of seven [findings](#findings), five are fixed and two are stated limits.
 
 ## What was checked
 
@@ -79,9 +79,9 @@ failures split nothing, and so tested nothing, until the victims were placed ahe
 | 2 | `a396eb8` | A node with an old disk answered 409 to the exact repeat of a saved invoice, after other content was queued under its number | It compared with its outbox before it had caught up | `c352732`: 503 until then |
 | 3 | `a396eb8` | Confirming a saved announcement got 422, "the peer has announced no payment": after a restore, and without any fault while an acknowledgement was in flight | The API looked only in the confirmed log, caught up or not | `3cb494c` |
 | 4 | `c352732` | On an idle 12-hop ring with syncs of 10 to 20 ms, one paused node kept all other edges reserved for its whole 20 s | Write pacing took a slow disk for a congested one, and extended the reveal deadline. A lone 8-hop lift also took about 4 s instead of 0.5 s | `b792c0d`: a lone lift is not paced |
-| 5 | `8208113` | With syncs of 10 to 20 ms and 10 to 60 documents a second, 2 of 15 releases took 10.1 and 10.9 s | Either an extended reveal deadline or stalls of the machine, which reached 1.2 s; the record cannot tell | The extension is a stated limit. The longest release at `c6301cd` was 9.1 s |
+| 5 | `8208113` | With syncs of 10 to 20 ms and 10 to 60 documents a second, 2 of 16 releases took 10.1 and 10.9 s | Either an extended reveal deadline or stalls of the machine, which reached 1.2 s; the record cannot tell | The extension is a stated limit. The longest release at `c6301cd` was 9.1 s |
 | 6 | `be92520` | After two failures of 160 s or more, one of them an isolation after the commit, a running node was split: 6 times in all | In 5, the failed nodes were its only two peers, which it cannot tell from its own isolation. In the other, the machine stalled for 2.4 s, which probably counted as an outage | None: [limits 2 and 3](../docs/promises.md#limits). Each node reported its split. The check stays strict |
-| 7 | `c6301cd` | The repeat of a saved invoice got 201 instead of 200, if it arrived while a restored node was catching up. The log has the invoice once | A fetched entry answers the waiting request as newly saved | Open |
+| 7 | `c6301cd` | The repeat of a saved invoice got 201 instead of 200, if it arrived while a restored node was catching up. The log has the invoice once | A fetched entry answers the waiting request as newly saved | `3e6f39a`. An aimed test fails before it and passes after it |
 
 No run lost a saved document, showed different logs or exceeded a limit. No single failure split a lift, and neither did
 failures that ended within 120 s. At `c6301cd` the lowest P5 score was 96.7%.
@@ -114,3 +114,4 @@ to 54 s at a time.
 | `be92520` | 130 | 1,220 | 738 | 38,563 | 956 | 6 |
 | `c6301cd` | 121 | 1,605 | 890 | 39,045 | 1,239 | 6, 7 |
 | `31152b1` | 38 | 436 | 147 | 13,477 | 242 | None |
+| `4742175` | 42 | 652 | 347 | 11,493 | 535 | None |
