@@ -57,6 +57,7 @@ spread, gave 134. A seed takes about 15 ms of CPU.
 | Common power losses, 2 seeds in 20,000 | A restarted node took a lift's start from a neighbour whose clock had stepped ahead, found the deadline passed, and aborted within seconds | The deadline of an inherited lift counts only after 120 s of this run |
 | 400 ms round trips, about 1 seed in 5,000 | Some links took clocks that may be equal as equal, and others did not. The errors added up to over 0.5 s, so the initiator refused its own reservation at every retry | After such a refusal, an initiator has all links use midpoints |
 | Ten real machines, two of them away for 240 s | One timer of a reachable node was 208 ms late on a saturated machine, so it counted as away and lost to a late commit | Short gaps, below |
+| 1 seed in 100,000 | An initiator that had been frozen with its clocks revealed 30 s after the abort. Its neighbour had lost its disk, took the start from that clock, and committed | An inherited lift accepts no Reveal |
 | Reading, for the fuzzer | A 4 MiB frame of one-byte messages decoded to hundreds of megabytes, and each repeated `Fetch` queued another batch | At most 2,048 messages; no entry is fetched twice |
 
 Mutated frames found no panic. Raw random bytes hardly ever decode, so the fuzzer replaces one variable-length integer
@@ -66,6 +67,8 @@ of a real frame by a boundary value, and signs the entries anew so that they rea
 
 - P5 took its starting balances before every invoice was at both ends, twice: after a fixed wait, and then after `queued`
   answers. Scores of −800% gave it away. It now waits for equal heads.
+- The soak compared the messages of one fixed minute. Once planning was deferred during invoicing, that gave 11 to 79 per
+  invoice with no trend over run lengths of 2 minutes to 12 hours. Counted until silence, it gives 95 to 153, under the same bound.
 - A partition of several firms was counted as one failure. It cuts a loop twice, so it is several.
 - The 10 s release failed in 4 of 30,000 seeds (10.1 to 10.9 s), all with one disk that took 1.8 to 2.7 s per sync. Such
   a node answers pings in time, so its neighbour must wait. Counting slow answers as silence only moves the threshold, and
