@@ -63,6 +63,22 @@ spread, gave 134. A seed takes about 15 ms of CPU.
 Mutated frames found no panic. Raw random bytes hardly ever decode, so the fuzzer replaces one variable-length integer
 of a real frame by a boundary value, and signs the entries anew so that they reach validation.
 
+### Runs of 100,000 seeds
+
+Each row adds to the one above. Any change of the protocol moves the lifts of a seed, so a failure that disappears is not
+thereby fixed.
+
+| Source | Failed seeds | Split firms without a fault of their own |
+|---|---|---|
+| Paced transactions | 3 P5, 1 release, 1 split within 120 s | 4 |
+| No Reveal for inherited lifts | 4 P5, 1 release | 4 |
+| Small networks wait for stable labels; one slow sync is no overload | 1 P5, 1 silence | 5 |
+| Gaps need over 3/4 of the sample; overloaded hubs are avoided | 1 P5, 1 silence | 2 |
+
+The late release (10.006 s on 10 hops) is not fixed. A node restarted just before its neighbour would have given up on it,
+answered pings, and then waited its own 2 s for a downstream neighbour that it did not know. Aborting at once would give a lying
+Cancel more to work with. On links of 200 ms, the last small loops take 10 to 50 s each, which explains the silence failures.
+
 ### Checks that were wrong
 
 - P5 took its starting balances before every invoice was at both ends, twice: after a fixed wait, and then after `queued`
@@ -101,7 +117,10 @@ stayed away. The `outages` tests reproduce it. Three changes:
   only if the upstream neighbour has committed, or the downstream one answers and has no verdict. Counting short gaps only
   near the cutoff and the deadline would merely have halved the exposure.
 
-The same real run afterwards: 2 splits, both at unreachable nodes.
+The same real run afterwards: 2 splits, both at unreachable nodes. A repeat in full lift traffic had 164, two of them at
+reachable firms with about half of their peers on the two failed machines. A gap then needed only a majority of the sample to be
+silent, and now needs over 3/4. That costs no pings, unlike a larger sample. In return, a node that is cut off together with a
+quarter to a half of its sample no longer notices. The real run was not repeated after this change.
 
 ### Offsets that add up
 

@@ -1,6 +1,6 @@
 //! Watches this node and its neighbours while a lift is overdue or cancelled. Otherwise it has no timer.
 //!
-//! A *gap* is a third of a stagger in which the node was paused, or most of a sample of its peers did not answer. One
+//! A *gap* is a third of a stagger in which the node was paused, or over 3/4 of a sample of its peers did not answer. One
 //! of two staggers is an *outage*. The protocol clock never steps, so a step of the wall clock is no gap.
 
 use std::time::Duration;
@@ -115,7 +115,8 @@ impl Node {
         for (gap, end) in [(GAP, &mut self.monitor.gap_end), (OUTAGE, &mut self.monitor.outage_end)] {
             let overdue_count =
                 sampled_links.iter().filter(|link| self.links[link.get_index()].is_ping_overdue(now, gap)).count();
-            if 2 * overdue_count > sampled_links.len() {
+            // A node that is cut off loses nearly all of its peers, while two failed hosts can hold half of a sample.
+            if 4 * overdue_count > 3 * sampled_links.len() {
                 *end = Some(now);
             }
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use rayon::prelude::*;
 use sinbrook_testnet::simulator::{Fault, FaultKind, Options};
 
-use crate::support::{LIMIT, LONG_OUTAGE, Ring, SECOND, SPARE_FIRM_COUNT, SimulationExt};
+use crate::support::{LIMIT, LONG_OUTAGE, Ring, SECOND, SimulationExt};
 
 const HOP_COUNT: u8 = 7;
 const OUTAGE_KINDS: [fn(u32) -> FaultKind; 2] = [FaultKind::Pause, |firm| FaultKind::Partition([firm].into())];
@@ -18,8 +18,7 @@ fn assert_pause_is_harmless(failed_positions: [u8; 2], position: u8, delay: Dura
         ring.run_until_reserved(HOP_COUNT - 1);
         let (firm, failed_firms) = (ring.get_firm(position), failed_positions.map(|position| ring.get_firm(position)));
         let simulation = &mut ring.simulation;
-        (0..SPARE_FIRM_COUNT)
-            .for_each(|spare| simulation.open_trustline([firm, u32::from(HOP_COUNT) + spare], [LIMIT; 2]));
+        simulation.open_trustline([firm, HOP_COUNT.into()], [LIMIT; 2]);
         simulation.start_fault(kinds[0](failed_firms[0]), LONG_OUTAGE);
         simulation.start_fault(kinds[1](failed_firms[1]), LONG_OUTAGE + 20 * SECOND);
         simulation.add_fault(Fault {
