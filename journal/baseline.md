@@ -62,3 +62,8 @@ the harness, and its times come from the logs. The baseline has none of that, so
 
 With a 20 ms round trip, the baseline collapsed: 0.2% of the optimum after 120 s, with 127 lifts committed and 14,715
 aborted. That is the load per machine of 40,000 firms on 100 machines, so the baseline was not run at that size.
+
+## 4,000 processes on one idle 32-core machine
+
+After 75 s the baseline had cancelled 12 to 30% of the optimum in six runs of `uniform` and `hubs`. Each run had at most
+1,300 committed lifts and about 90,000 aborted ones. [docs/performance.md](../docs/performance.md) has the command.

@@ -77,7 +77,25 @@ shorter half-life and wider fan-out at hubs gained nothing. Shedding from 100 ms
 at 0.00% after 103 s, with two lifts. The machines were saturated with 144 `level` and `request` messages per trustline,
 and the invoice p99 was 1.3 s. With invoices deferred under a lease (commit d58ad2e, shedding from 100 ms), `hubs` went from 0
 to 71% between 40 and 88 s. Then a second plan began although invoices still flowed, and stopped all lifts until the
-run was ended at 130 s. [planning.md](planning.md) has the design.
+run was ended at 130 s. With leases that allow for queueing (142f306) it reached 83% at 82 s.
+[planning.md](planning.md) has the design.
+
+**The tail comes in waves, which is not solved.** In every backlog of `hubs`, `tiers` and `uniform` since d58ad2e, with or without
+invoices, lifts stopped about 85 s after the switch, at scores from 65 to 87%, and the whole network planned again. My guesses of an expired lease and of a scheduled
+batch were wrong for the runs without invoices. A longer memory of lifts (7eba9cf) cured a similar stall in the simulator,
+but not this one. Counters from every tenth node of that run showed what the simulator's equal machines lack. Six of the
+100 machines sent nearly all `Congestion` messages, up to 8,300 for each node against a median of about 6, and about 22,000 links
+had timed out. Each of those drops its plan, which makes new excess. The run with shedding from 25 ms had no waves up to
+its end at 92%, so the faster start probably has this price.
+
+| `hubs`, seed 101 | To 90% | Score at 300 s | `level` and `request` per trustline | Aborts | Oldest reservation | Hub's memory |
+|---|---|---|---|---|---|---|
+| 7eba9cf, run for 600 s | 151 s | 95% | 210 | 5,011 | 56 s | 128 MB |
+| Links time out after 30 s rather than 7, and lifts are remembered four times as long under load; run for 300 s | 133 s | 97.1% | 20 | 14,932 | 125 s | 204 MB |
+
+Both changes were in one run, for lack of machine time. It was not adopted: it exceeds the hub's 150 MB, and a paused node
+would stay in the plan for 30 s. It does show that the re-planning is avoidable. What is missing is a way for a few slow
+machines to slow everyone's searches before their queues reach seconds.
 
 ## Faults on ten machines
 
@@ -87,10 +105,28 @@ run was ended at 130 s. [planning.md](planning.md) has the design.
 |---|---|---|
 | About 560bc47 | 75 invoices a second; a power loss, a machine paused for 30 s, a partition into halves for 30 s | P1 to P5 held. 8,250 of 8,250 invoices saved, no split, live score 96.96%, 90% after 94.6 s, p99 1,224 ms |
 | 0214c8c | One machine paused and another cut off, both for 240 s, 13 s into a backlog | **P3 broken.** 56 splits, all shown by their nodes, but one at a reachable firm |
-| 4558b53 | The same, 12 s into the backlog | P1 to P5 held. 2 splits, both at unreachable firms and shown by their nodes |
+| 4558b53 | The same, 12 s into the backlog | P1 to P5 held. 2 splits, both at unreachable firms and shown by their nodes. Hardly any lift had begun, so this shows little |
+| 7eba9cf | The same, once lifts were under way | **P3 broken.** 164 splits, all shown, but two at reachable firms |
+| 461f6c4 | The same | P1 to P5 held. 58 splits, all at unreachable firms and shown |
 
-That firm sat between a cut-off and a paused neighbour. It aborted after its deadline, and the paused neighbour's late
+In the first of these outages, the firm sat between a cut-off and a paused neighbour. It aborted after its deadline, and the paused neighbour's late
 commit prevailed. By the rules that is only possible if the firm took itself for paused too, for which one timer that was
 208 ms late sufficed, at any time in about 100 s. The pings of the overdue lifts, 73 per trustline, made such a delay
 likely. The simulator had not found this, because it took two long outages and a short one on one loop. Now a short gap counts only if it can have caused
 the disagreement, and the pings to sampled peers stop at the deadline.
+
+The two firms of the run on 7eba9cf are another case. Each had a downstream neighbour that was cut off after its commit, and 6 of
+its 13 or 11 remote peers were on the failed machines. Presumably four of its seven sampled peers were among them, so it could
+not tell that it was reachable, and the neighbour's commit prevailed. That is the documented limit, but it needs only about
+half of a firm's peers, and it hit 2 of about 80 split lifts with a fifth of the machines down. A gap now needs over three quarters of the
+sample to be silent. The one run since then passed, but its 29 or so split lifts would often have done so at the old rate too.
+
+## Measuring live runs
+
+With `--target-percent`, a live run lists every trustline after its last invoice and computes an optimum on host 0. On
+saturated machines the hosts' heartbeats then stalled for over 10 s, and hosts counted as faulted. The live runs of 40,000
+firms therefore end by a timeout; their score comes from the logs either way.
+
+A steady state needs debts that are already cleared, which would take ten minutes of clearing before each run. So the
+generator can subtract the optimum from the backlog. Those debts have no cycle at all, which makes the test easier than a
+network that is 99% cleared, and 90 s of invoices close few loops.
