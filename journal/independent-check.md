@@ -5,8 +5,9 @@ therefore listed the promises and tested them on real processes, through the com
 its own checker and optimum solver. It read the product's code only to name the cause of a violation. Its harness,
 about 1,400 lines of Python and C, is not in this repository.
 
-The last full check was of `c6301cd`, as a release build. The last commit checked is `4742175`, in a shorter run without
-the long double failures, and it had no violation. Of seven [findings](#findings), five are fixed and two are stated limits.
+The last commit checked is `461f6c4`, as a profiling build, with the full scenario set and a test of [the gap rule](#the-gap-rule).
+In 3 of its 68 long double failures a running node was split, against P3 (finding 6). Every other check passed. Of seven
+[findings](#findings), five are fixed and two are stated limits.
 
 ## What was checked
 
@@ -80,11 +81,11 @@ failures split nothing, and so tested nothing, until the victims were placed ahe
 | 3 | `a396eb8` | Confirming a saved announcement got 422, "the peer has announced no payment": after a restore, and without any fault while an acknowledgement was in flight | The API looked only in the confirmed log, caught up or not | `3cb494c` |
 | 4 | `c352732` | On an idle 12-hop ring with syncs of 10 to 20 ms, one paused node kept all other edges reserved for its whole 20 s | Write pacing took a slow disk for a congested one, and extended the reveal deadline. A lone 8-hop lift also took about 4 s instead of 0.5 s | `b792c0d`: a lone lift is not paced |
 | 5 | `8208113` | With syncs of 10 to 20 ms and 10 to 60 documents a second, 2 of 16 releases took 10.1 and 10.9 s | Either an extended reveal deadline or stalls of the machine, which reached 1.2 s; the record cannot tell | The extension is a stated limit. The longest release at `c6301cd` was 9.1 s |
-| 6 | `be92520` | After two failures of 160 s or more, one of them an isolation after the commit, a running node was split: 6 times in all | In 5, the failed nodes were its only two peers, which it cannot tell from its own isolation. In the other, the machine stalled for 2.4 s, which probably counted as an outage | None: [limits 2 and 3](../docs/promises.md#limits). Each node reported its split. The check stays strict |
+| 6 | `be92520` | After two failures of 160 s or more, one of them an isolation after the commit, a running node was split: 9 times in all, 3 of them at `461f6c4`, not counting the old rule's run [below](#the-gap-rule) | In 6, the failed nodes were its only two peers, which it cannot tell from its own isolation. In the other 3, the machine or the proxies stalled for 1.7 to 2.4 s, which probably counted as an outage | None: [limits 2 and 3](../docs/promises.md#limits). Each node reported its split. The check stays strict |
 | 7 | `c6301cd` | The repeat of a saved invoice got 201 instead of 200, if it arrived while a restored node was catching up. The log has the invoice once | A fetched entry answers the waiting request as newly saved | `3e6f39a`. An aimed test fails before it and passes after it |
 
 No run lost a saved document, showed different logs or exceeded a limit. No single failure split a lift, and neither did
-failures that ended within 120 s. At `c6301cd` the lowest P5 score was 96.7%.
+failures that ended within 120 s. At `461f6c4` the lowest P5 score was 97.3%, and the longest release took 9.0 s.
 
 Within the promises, but slow: if the initiator and the node at the front of the reservations both restart, even for
 0.3 s, the lift stays reserved until its deadline, about 133 s.
@@ -99,10 +100,28 @@ Five kinds of report were errors of the harness:
   checks allow it during such a fault only.
 - A final read timed out while the harness was stalled for 18 s; both ends' heads were equal. That read is now repeated.
 
+## The gap rule
+
+Since `461f6c4`, a gap needs over 3/4 of the sampled peers to be silent, not over half. The long double failures of the full set
+cannot tell the two rules apart, because each node of a ring has two peers. An added scenario gives each node of an 8-hop ring a
+third peer that stays up, and fails both ring neighbours of one node for 160 to 170 s.
+
+| Commit | Networks | Longest harness stall | Networks with a split | With a split at the running node |
+|---|---|---|---|---|
+| `4742175`, over half | 32 | 2.1 s | 6 | 6 |
+| `461f6c4`, same seeds, at the same time | 32 | 2.3 s | 6 | 2 |
+| `461f6c4`, new seeds, alone and at normal priority | 24 | Under 0.1 s | 7 | 0 |
+
+All 64 networks of the first two rows stalled at the same moment, about 127 s into their lifts, when nodes watch for gaps. The
+proxies of the new rule's two failures stalled for 1.7 and 2.0 s, which silences the third peer too. The third row was run to test
+that explanation and agrees with it, but the record does not contain the nodes' verdicts, so the cause is inferred. The rule
+therefore helps, but a stall of about 2 s can still move a split to a running node (limit 3). Its cost, a node that is cut off
+together with a quarter to a half of its sample, was not tested here.
+
 ## Counts
 
-The machine was shared, at load averages of up to 450, and the harness ran at the lowest priority. It was stalled for up
-to 54 s at a time.
+The machine was shared, at load averages of up to 450, and the harness ran at the lowest priority except in one run
+above. It was stalled for up to 54 s at a time.
 
 | Commit | Networks | Faults | Inside a lift | Documents logged | Lifts | Findings |
 |---|---|---|---|---|---|---|
@@ -115,3 +134,5 @@ to 54 s at a time.
 | `c6301cd` | 121 | 1,605 | 890 | 39,045 | 1,239 | 6, 7 |
 | `31152b1` | 38 | 436 | 147 | 13,477 | 242 | None |
 | `4742175` | 42 | 652 | 347 | 11,493 | 535 | None |
+| `461f6c4`, full set | 103 | 1,414 | 815 | 50,385 | 986 | 6 (once) |
+| `461f6c4`, third peer | 56 | 112 | 112 | 523 | 56 | 6 (twice) |
