@@ -93,3 +93,13 @@ and the invoice is then sent again, so its loss by the node would go unnoticed.
 
 The backlog keeps the file order on a trustline even when both ends issue invoices. That costs one barrier each time
 the issuer changes on the busiest trustline. Without it, a workload with tight limits gets refusals that depend on timing.
+
+## Stopping a live run at its target
+
+The test of two hosts failed in 32 of 480 parallel runs, with 93.75% against a target of 100. The nodes were right; the
+harness had stopped them early. It estimated the score from one snapshot, which it reads node by node while lifts run.
+A snapshot with half of a lift gave an optimum of 20 and then counted the other half, 150, as progress.
+
+Counting open reservations as settled was considered, but it fails in the same way for a half-reserved lift. Instead a
+second snapshot now confirms the estimate: its optimum is an upper bound of what is left, however the reads interleave.
+That costs one more solver run. The test then passed 960 of 960 runs.

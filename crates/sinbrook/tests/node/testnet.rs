@@ -172,8 +172,9 @@ fn two_hosts_give_one_report_after_one_is_killed_and_resumed() {
     worker.wait().unwrap();
     wait_until("the nodes die with the harness", || fixture.count_running_nodes("host1") == 0);
 
-    assert_success(&spawn_host(1, "--resume").wait_with_output().unwrap());
-    assert_success(&coordinator.wait_with_output().unwrap());
+    // The coordinator comes first, because only its output holds the report.
+    let resumed = spawn_host(1, "--resume");
+    [coordinator, resumed].map(|run| run.wait_with_output().unwrap()).iter().for_each(assert_success);
     let report = fixture.read_report();
     assert_eq!((report.invoices.saved_count, report.score.hindsight_percent), (3, Some(100.0)));
     assert_eq!(report.resources.unwrap().cpu_seconds.count, 4);

@@ -10,12 +10,12 @@ use tokio::time::sleep;
 
 use super::journal::{HostSample, Record};
 use super::snapshot::{Snapshot, StartingPoint};
+use super::target::{LiveTarget, Step};
 use super::{Run, faults, get_now, invoices};
 use crate::network::exchange::Delivery;
 use crate::report::compute_percent;
 
 const HEARTBEAT_STEP: &str = "heartbeat";
-const SNAPSHOT_STEP: &str = "live-snapshot";
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 /// Limits the coordinator to 500 heartbeats a second.
 const HEARTBEAT_INTERVAL_PER_HOST: Duration = Duration::from_millis(2);
@@ -70,11 +70,15 @@ impl Heartbeat {
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 enum Directive {
     Continue,
-    /// Send a [`Snapshot`], because the last live invoice is saved.
-    SendSnapshot,
+    /// Send the [`Snapshot`] with this index. The first one follows the last live invoice.
+    SendSnapshot(usize),
     Stop {
         is_silent: bool,
     },
+}
+
+fn get_snapshot_step(index: usize) -> String {
+    format!("live-snapshot-{index}")
 }
 
 impl Run<'_> {
@@ -85,15 +89,23 @@ impl Run<'_> {
         backlog: Option<&StartingPoint>,
     ) -> anyhow::Result<bool> {
         let directive = watch::Sender::new(Directive::Continue);
-        let send_snapshot = async {
-            directive.subscribe().wait_for(|directive| *directive == Directive::SendSnapshot).await?;
-            self.exchange.send_message(SNAPSHOT_STEP, &Snapshot::take_complete(self.network).await?).await
-        };
+        let send_snapshots = self.send_snapshots(directive.subscribe());
         let coordinate =
             async { if self.exchange.hosts.index == 0 { self.coordinate_hosts(backlog).await } else { Ok(()) } };
         tokio::select! {
             is_silent = self.send_heartbeats(done_at, &directive) => is_silent,
-            Err(error) = async { tokio::try_join!(self.record_samples(), send_snapshot, coordinate) } => Err(error),
+            Err(error) = async { tokio::try_join!(self.record_samples(), send_snapshots, coordinate) } => Err(error),
+        }
+    }
+
+    async fn send_snapshots(&self, mut directives: watch::Receiver<Directive>) -> anyhow::Result<()> {
+        let mut served = Directive::Continue;
+        loop {
+            served = *directives.wait_for(|directive| *directive != served).await?;
+            if let Directive::SendSnapshot(index) = served {
+                let snapshot = Snapshot::take_complete(self.network).await?;
+                self.exchange.send_message(&get_snapshot_step(index), &snapshot).await?;
+            }
         }
     }
 
@@ -155,26 +167,34 @@ impl Run<'_> {
         let (workload, options) = (&self.network.workload, self.options);
         let live_count = workload.get_live_invoices().len();
         let deadline = self.get_schedule_end() + Duration::from_secs(options.timeout_seconds.into());
-        // A live estimate starts from balances that were read while lifts ran, so it needs a margin.
-        let target = options.target_percent.map(|target| if live_count == 0 { target } else { target.midpoint(100.0) });
-        let mut live = None;
+        let mut live_target = options.target_percent.filter(|_| live_count > 0).map(LiveTarget::new);
         loop {
             sleep(SAMPLE_INTERVAL).await;
             let heartbeats: Vec<_> = self.exchange.read_messages(HEARTBEAT_STEP)?.into_values().collect();
             let is_complete = heartbeats.len() == self.exchange.hosts.get_count();
             let Some(total) = heartbeats.into_iter().reduce(Heartbeat::merge) else { continue };
-            if live_count > 0 && total.answer_count == live_count && live.is_none() && target.is_some() {
-                live = self.request_starting_point().await?;
-            }
             let lifted_amount = Amount(total.sample.lifted_amount.0 / 2);
-            let percent = backlog
-                .or(live.as_ref())
-                .map(|point| compute_percent(lifted_amount - point.lifted_amount, point.optimum));
+            let (percent, is_target_reached) = match &mut live_target {
+                Some(target) if total.answer_count == live_count => {
+                    let step = target.choose_step(lifted_amount);
+                    if let Step::TakeSnapshot(index) = step
+                        && let Some(point) = self.request_snapshot(index).await?
+                    {
+                        target.add_snapshot(&point);
+                    }
+                    (target.estimate_percent(lifted_amount), step == Step::Stop)
+                }
+                _ => {
+                    let percent =
+                        backlog.map(|point| compute_percent(lifted_amount - point.lifted_amount, point.optimum));
+                    (percent, options.target_percent.is_some() && percent >= options.target_percent)
+                }
+            };
             self.show_progress(&total, lifted_amount, percent);
 
             let is_done = is_complete && total.done_at.is_some();
             let is_silent = is_done && total.is_silent();
-            if is_silent || (is_done && target.is_some() && percent >= target) || get_now() > deadline {
+            if is_silent || (is_done && is_target_reached) || get_now() > deadline {
                 self.exchange.publish_replies(HEARTBEAT_STEP, &[Directive::Stop { is_silent }]);
                 return Ok(());
             }
@@ -182,9 +202,9 @@ impl Run<'_> {
     }
 
     /// Asks the hosts for their balances, and returns them with their optimum once all have answered.
-    async fn request_starting_point(&self) -> anyhow::Result<Option<StartingPoint>> {
-        self.exchange.publish_replies(HEARTBEAT_STEP, &[Directive::SendSnapshot]);
-        let snapshots: Vec<_> = self.exchange.read_messages(SNAPSHOT_STEP)?.into_values().collect();
+    async fn request_snapshot(&self, index: usize) -> anyhow::Result<Option<StartingPoint>> {
+        self.exchange.publish_replies(HEARTBEAT_STEP, &[Directive::SendSnapshot(index)]);
+        let snapshots: Vec<_> = self.exchange.read_messages(&get_snapshot_step(index))?.into_values().collect();
         if snapshots.len() < self.exchange.hosts.get_count() {
             return Ok(None);
         }

@@ -11,6 +11,7 @@ mod journal;
 mod logs;
 mod monitor;
 mod snapshot;
+mod target;
 
 use std::cell::Cell;
 use std::sync::Arc;
