@@ -140,6 +140,10 @@ pub trait Signer: Send {
     fn get_public_key(&self) -> PublicKey;
     /// Signs `message`.
     fn sign(&self, message: &[u8]) -> Signature;
+    /// Signs each of `messages`. A driver may do that in parallel.
+    fn sign_all(&self, messages: Vec<Vec<u8>>) -> Vec<Signature> {
+        messages.iter().map(|message| self.sign(message)).collect()
+    }
     /// Returns whether `signature` is the signature of `message` by `key`.
     fn verify(&self, key: &PublicKey, message: &[u8], signature: &Signature) -> bool;
     /// Computes a code for `message` that depends only on the private key, so it survives an empty disk.

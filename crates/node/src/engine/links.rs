@@ -6,6 +6,7 @@ use mio::{Interest, Registry, Token};
 use sinbrook_protocol::LinkId;
 use sinbrook_protocol::wire::Frame;
 
+use super::workers::filter_map_in_parallel;
 use crate::peer::{Connection, Selection};
 
 #[derive(Default)]
@@ -141,11 +142,18 @@ impl Links {
         if self.is_isolated {
             return Vec::new();
         }
-        let flush_link = |link: LinkId| {
+        let take_connection = |link: LinkId| {
             let slot = &mut self.slots[link.get_index()];
             slot.is_unflushed = false;
-            Some((link, slot.connection.as_mut()?.flush().err()?))
+            Some((link, slot.connection.take()?))
         };
-        self.unflushed.drain(..).filter_map(flush_link).collect()
+        let mut connections: Vec<_> = self.unflushed.drain(..).filter_map(take_connection).collect();
+        let failures = filter_map_in_parallel(connections.iter_mut().collect(), |(link, connection)| {
+            Some((*link, connection.flush().err()?))
+        });
+        for (link, connection) in connections {
+            self.slots[link.get_index()].connection = Some(connection);
+        }
+        failures
     }
 }

@@ -3,14 +3,15 @@
 //! It owns the [`Node`] and every established connection, and sleeps in one `epoll_wait`. A turn reads every ready
 //! socket, advances the node once, and writes each link once. Handshakes and HTTP run on another thread, which
 //! reaches the engine through an [`EngineHandle`], so neither delays a frame. A node with many links also has a
-//! storage thread and threads that verify signatures.
+//! storage thread and worker threads.
 
 mod clock;
 mod handle;
 mod links;
 mod requests;
+mod signer;
 mod storage;
-mod verifier;
+mod workers;
 
 use std::fmt::Display;
 use std::io;
@@ -25,13 +26,13 @@ pub use handle::{EngineHandle, SubmitResult};
 use links::Links;
 use mio::{Events, Poll, Token, Waker};
 use requests::Requests;
+use signer::ParallelSigner;
 use sinbrook_protocol::node::{DisconnectReason, NodeOptions, Output};
 use sinbrook_protocol::wire::Frame;
 use sinbrook_protocol::{Identity, LinkId, Node, Signer};
 use storage::Storage;
 use tokio::sync::mpsc::UnboundedSender;
 use tokio::sync::watch;
-use verifier::{PrefetchingSigner, Verifier};
 
 use crate::peer::{Connection, DialRequest};
 use crate::peer_list::PeerList;
@@ -72,7 +73,7 @@ pub(crate) struct Engine {
     links: Links,
     peer_list: PeerList,
     storage: Storage,
-    verifier: Arc<Verifier>,
+    signer: ParallelSigner,
     requests: Requests,
     commands: Receiver<Command>,
     dial_requests: UnboundedSender<DialRequest>,
@@ -101,9 +102,8 @@ impl Engine {
         let (command_sender, commands) = mpsc::channel();
         let commit_signal = watch::Sender::new(());
         let own_key = identity.get_public_key();
-        let verifier = Verifier::new();
-        let signer = Box::new(PrefetchingSigner { identity, verifier: verifier.clone() });
-        let mut node = Node::new(clock.read_time(), options, signer, archive, snapshot);
+        let signer = ParallelSigner::new(identity);
+        let mut node = Node::new(clock.read_time(), options, Box::new(signer.clone()), archive, snapshot);
         let engine = Self {
             peer_list: PeerList::restore(data_directory, &mut node, own_key),
             node,
@@ -111,7 +111,7 @@ impl Engine {
             links: Links::new(poll.registry().try_clone()?),
             poll,
             storage: Storage::new(store, waker.clone()),
-            verifier,
+            signer,
             requests: Requests::default(),
             commands,
             dial_requests,
@@ -137,10 +137,14 @@ impl Engine {
             }
             self.handle_inputs(&events)?;
             self.node.advance(self.clock.read_time());
+            // The storage thread commits while the frames leave. A commit on this thread would delay them.
+            let inline_batch = match self.node.poll_write() {
+                Some(batch) => self.storage.offload_commit(batch, self.node.get_link_count())?,
+                None => None,
+            };
             self.handle_outputs();
-            if let Some(batch) = self.node.poll_write()
-                && self.storage.start_commit(batch, self.node.get_link_count())?
-            {
+            if let Some(batch) = inline_batch {
+                self.storage.commit_inline(batch)?;
                 self.handle_commit_done();
             }
         }
@@ -180,7 +184,7 @@ impl Engine {
         let mut frames = Vec::new();
         let failures: Vec<_> =
             links.iter().filter_map(|&link| Some((link, self.read_link(link, &mut frames).err()?))).collect();
-        self.verifier.prefetch_signatures(&self.node, &frames);
+        self.signer.verify_frames(&self.node, &frames);
         let now = self.clock.read_time();
         frames.into_iter().for_each(|(link, frame)| self.node.handle_frame(now, link, frame));
         failures.into_iter().for_each(|(link, error)| self.fail_link(link, &error));

@@ -56,21 +56,24 @@ impl Storage {
         Self { store: Some(store), worker: None, waker }
     }
 
-    /// Starts to commit `batch` for a node with `link_count` links. Returns whether it is durable already; otherwise
-    /// [`Storage::poll_commit`] reports that. The previous batch must be durable.
-    pub fn start_commit(&mut self, batch: WriteBatch, link_count: usize) -> Result<bool, EngineError> {
-        let mut store = self.store.take().expect("the core has one batch in flight");
+    /// Passes `batch` of a node with `link_count` links to the storage thread, or returns it for
+    /// [`Storage::commit_inline`]. The previous batch must be durable.
+    pub fn offload_commit(&mut self, batch: WriteBatch, link_count: usize) -> io::Result<Option<WriteBatch>> {
         if link_count <= MAX_INLINE_LINKS && batch.writes.len() <= MAX_INLINE_WRITES {
-            store.commit(batch).map_err(EngineError::Commit)?;
-            self.store = Some(store);
-            return Ok(true);
+            return Ok(Some(batch));
         }
+        let store = self.store.take().expect("the core has one batch in flight");
         let worker = match &mut self.worker {
             Some(worker) => worker,
             worker => worker.insert(Worker::start(self.waker.clone())?),
         };
         worker.jobs.send((store, batch)).expect("the storage thread outlives the engine");
-        Ok(false)
+        Ok(None)
+    }
+
+    /// Returns when `batch` is durable.
+    pub fn commit_inline(&mut self, batch: WriteBatch) -> Result<(), EngineError> {
+        self.store.as_mut().expect("the core has one batch in flight").commit(batch).map_err(EngineError::Commit)
     }
 
     /// Returns true once when the storage thread's commit has become durable.

@@ -10,7 +10,7 @@ use super::write_pacer::WritePacer;
 use super::{Node, Output, RequestId};
 use crate::effects::Effect;
 use crate::storage::{Write, WriteBatch};
-use crate::trustline::Head;
+use crate::trustline::{Head, SignedHead};
 use crate::{LinkId, Time};
 
 const DEFERRED_WRITE_DELAY: Duration = Duration::from_secs(1);
@@ -63,11 +63,20 @@ impl Node {
         let pacer = &self.write_state.pacer;
         self.discovery.handle_write_delay(pacer.get_queueing_delay(), pacer.get_overload_hop_time(now));
         // Entries and acknowledgements leave first, because the effects that waited may refer to them.
-        for (link, head) in self.write_state.in_flight_heads.drain(..) {
-            self.links[link.get_index()].replica.handle_durable(head, &mut self.effects);
-        }
+        self.announce_durable_heads();
         self.effects.handle_batch_durable();
         self.process_effects(now);
+    }
+
+    fn announce_durable_heads(&mut self) {
+        let heads = &mut self.write_state.in_flight_heads;
+        heads.retain(|&(link, head)| self.links[link.get_index()].replica.set_durable_head(head));
+        let messages =
+            heads.iter().map(|(link, head)| head.get_signed_message(self.links[link.get_index()].replica.id));
+        let signatures = self.effects.signer.sign_all(messages.collect());
+        for ((link, head), signature) in heads.drain(..).zip(signatures) {
+            self.links[link.get_index()].replica.announce_head(SignedHead { head, signature }, &mut self.effects);
+        }
     }
 
     /// Returns whether the writes of lifts are paced. A lone lift has no other to share a sync with.

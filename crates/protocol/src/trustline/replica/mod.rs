@@ -208,15 +208,17 @@ impl Replica {
         }
     }
 
-    /// Records that this end's log is durable up to `head`, and tells the peer.
-    pub fn handle_durable(&mut self, head: Head, effects: &mut Effects) {
+    /// Records that this end's log is durable up to `head`. Returns whether [`Self::announce_head`] must follow.
+    pub fn set_durable_head(&mut self, head: Head) -> bool {
         let has_grown = std::mem::replace(&mut self.durable_head, head) != head;
-        if !has_grown || !matches!(self.phase, Phase::CatchingUp | Phase::Synced) {
-            return;
-        }
+        has_grown && matches!(self.phase, Phase::CatchingUp | Phase::Synced)
+    }
+
+    /// Tells the peer of the durable head, which this node has signed.
+    pub fn announce_head(&mut self, signed: SignedHead, effects: &mut Effects) {
         match self.side {
-            Side::Sequencer => self.send_entries(effects),
-            Side::Follower => self.send_message(Message::Acknowledge(self.sign_head(head, effects)), effects),
+            Side::Sequencer => self.send_entries(Some(signed), effects),
+            Side::Follower => self.send_message(Message::Acknowledge(signed), effects),
         }
     }
 

@@ -115,8 +115,9 @@ impl Replica {
         Ok(())
     }
 
-    /// Sends the durable entries that the follower lacks, as far as the window allows.
-    pub(super) fn send_entries(&mut self, effects: &mut Effects) {
+    /// Sends the durable entries that the follower lacks, as far as the window allows. A batch that ends at the head
+    /// of `signed` uses that signature.
+    pub(super) fn send_entries(&mut self, signed: Option<SignedHead>, effects: &mut Effects) {
         let last_count = self.durable_head.entry_count.min(self.acknowledged_count + WINDOW_ENTRIES as u64);
         while self.sent_count < last_count {
             let first_sequence = self.sent_count + 1;
@@ -130,7 +131,8 @@ impl Replica {
             let Some(head) = batch.last().map(StoredEntry::get_head) else { return };
             self.sent_count = head.entry_count;
             let entries = batch.into_iter().map(|stored| stored.entry).collect();
-            let signature = self.sign_head(head, effects).signature;
+            let SignedHead { signature, .. } =
+                signed.filter(|signed| signed.head == head).unwrap_or_else(|| self.sign_head(head, effects));
             self.send_message(Message::Entries { first_sequence, entries, signature }, effects);
         }
     }
@@ -166,7 +168,7 @@ impl Replica {
     }
 
     fn continue_catching_up(&mut self, effects: &mut Effects) {
-        self.send_entries(effects);
+        self.send_entries(None, effects);
         if self.phase == Phase::CatchingUp && self.acknowledged_count == self.get_latest_state().head.entry_count {
             self.phase = Phase::Finishing;
             effects.emit_when_durable(Effect::Synced(self.connection));

@@ -1,0 +1,120 @@
+//! The core's signer, which signs and verifies on several cores when a turn has many signatures.
+//!
+//! The core verifies one signature at a time, so the engine predicts those of the received frames and verifies them
+//! first. A wrong prediction only wastes time: a result counts only for the same key, message and signature.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use sinbrook_protocol::identity::Authenticator;
+use sinbrook_protocol::node::TrustlineView;
+use sinbrook_protocol::trustline::SignedHead;
+use sinbrook_protocol::wire::{Frame, Message};
+use sinbrook_protocol::{Identity, LinkId, Node, PublicKey, Signature, Signer};
+
+use super::workers::{MIN_PARALLEL_ITEM_COUNT, filter_map_in_parallel};
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Check {
+    signature: Signature,
+    key: PublicKey,
+    message: Vec<u8>,
+}
+
+/// The node's key pair, and the predicted checks that were valid. Clones share those checks.
+#[derive(Clone)]
+pub struct ParallelSigner {
+    identity: Identity,
+    valid_checks: Arc<Mutex<BTreeSet<Check>>>,
+}
+
+impl ParallelSigner {
+    /// Returns a signer for `identity`.
+    pub fn new(identity: Identity) -> Self {
+        Self { identity, valid_checks: Arc::default() }
+    }
+
+    /// Verifies the signatures in `frames`, which `node` is about to handle.
+    pub fn verify_frames(&self, node: &Node, frames: &[(LinkId, Frame)]) {
+        if frames.len() >= MIN_PARALLEL_ITEM_COUNT {
+            let messages =
+                frames.iter().flat_map(|(link, frame)| frame.messages.iter().map(|message| (*link, message)));
+            self.run_checks(
+                messages.filter_map(|(link, message)| predict_check(&node.get_trustline(link), message)).collect(),
+            );
+        }
+    }
+
+    fn run_checks(&self, checks: Vec<Check>) {
+        let verify = |check: Check| check.key.verify(&check.message, &check.signature).then_some(check);
+        *self.lock_valid_checks() = BTreeSet::from_iter(filter_map_in_parallel(checks, verify));
+    }
+
+    fn lock_valid_checks(&self) -> MutexGuard<'_, BTreeSet<Check>> {
+        self.valid_checks.lock().expect("no holder of the lock panics")
+    }
+}
+
+fn predict_check(trustline: &TrustlineView<'_>, message: &Message) -> Option<Check> {
+    let current_head = trustline.record.state.head;
+    let SignedHead { head, signature } = match message {
+        Message::Acknowledge(signed_head) => *signed_head,
+        Message::Entries { first_sequence, entries, signature } if *first_sequence == current_head.entry_count + 1 => {
+            let head = entries.iter().fold(current_head, |head, entry| head.chain_entry(entry));
+            SignedHead { head, signature: *signature }
+        }
+        _ => return None,
+    };
+    Some(Check { signature, key: trustline.record.peer_key, message: head.get_signed_message(trustline.id) })
+}
+
+impl Signer for ParallelSigner {
+    fn get_public_key(&self) -> PublicKey {
+        self.identity.get_public_key()
+    }
+
+    fn sign(&self, message: &[u8]) -> Signature {
+        self.identity.sign(message)
+    }
+
+    fn sign_all(&self, messages: Vec<Vec<u8>>) -> Vec<Signature> {
+        filter_map_in_parallel(messages, |message| Some(self.sign(&message)))
+    }
+
+    fn verify(&self, key: &PublicKey, message: &[u8], signature: &Signature) -> bool {
+        let check = Check { signature: *signature, key: *key, message: message.into() };
+        self.lock_valid_checks().remove(&check) || self.identity.verify(key, message, signature)
+    }
+
+    fn authenticate(&self, message: &[u8]) -> Authenticator {
+        self.identity.authenticate(message)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn uses_a_result_only_for_the_same_key_message_and_signature() {
+        let [peer, other] = [[1; 32], [2; 32]].map(Identity::from_seed);
+        let (key, signature) = (peer.get_public_key(), peer.sign(b"head"));
+        let signer = ParallelSigner::new(other.clone());
+        signer.run_checks([b"head", b"fake"].map(|message| Check { signature, key, message: message.into() }).into());
+
+        assert!(!signer.verify(&key, b"fake", &signature));
+        assert!(!signer.verify(&other.get_public_key(), b"head", &signature));
+        assert!(!signer.verify(&key, b"head", &other.sign(b"head")));
+        assert_eq!(signer.lock_valid_checks().len(), 1);
+        assert!(signer.verify(&key, b"head", &signature));
+        assert!(signer.lock_valid_checks().is_empty(), "the predicted result was used");
+    }
+
+    #[test]
+    fn returns_parallel_signatures_in_the_order_of_the_messages() {
+        let identity = Identity::from_seed([1; 32]);
+        let messages: Vec<_> = (0..2 * MIN_PARALLEL_ITEM_COUNT).map(|index| index.to_be_bytes().to_vec()).collect();
+        let expected: Vec<_> = messages.iter().map(|message| identity.sign(message)).collect();
+        assert_eq!(ParallelSigner::new(identity).sign_all(messages), expected);
+    }
+}
