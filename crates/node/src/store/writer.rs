@@ -21,9 +21,13 @@ const SETTINGS: &str = "
     PRAGMA page_size = 1024;
     PRAGMA journal_mode = WAL;
     PRAGMA synchronous = NORMAL;
-    PRAGMA cache_size = -256;
     PRAGMA wal_autocheckpoint = 32768;
     PRAGMA journal_size_limit = 67108864;";
+
+/// The page cache grows with the most trustlines in one batch, so that such a batch reads and writes each page once.
+const CACHE_KIB_PER_TRUSTLINE: usize = 8;
+const MIN_CACHE_KIB: usize = 256;
+const MAX_CACHE_KIB: usize = 8192;
 
 /// A checkpoint is due after this many writes, whose pages about fill the preallocated WAL.
 const WRITES_PER_CHECKPOINT: usize = 600;
@@ -37,6 +41,7 @@ pub struct Store {
     pub(super) wal: Wal,
     log: Log,
     data_directory: PathBuf,
+    cache_kib: usize,
     /// The writes since the last checkpoint.
     write_count: usize,
     /// The database's transactions since the last checkpoint.
@@ -76,6 +81,7 @@ impl Store {
             wal,
             log,
             data_directory,
+            cache_kib: 0,
             write_count: 0,
             commit_count: 0,
             has_failed: false,
@@ -108,12 +114,23 @@ impl Store {
         if self.write_count >= WRITES_PER_CHECKPOINT && self.commit_count >= MIN_COMMITS_PER_CHECKPOINT {
             self.run_checkpoint()?;
         }
+        self.grow_cache(writes)?;
         let overlay = (!self.log.is_empty()).then(|| self.log.read_overlay()).transpose()?;
         self.write_count += writes.len() + overlay.as_ref().map_or(0, |overlay| overlay.entries.len());
         self.commit_count += 1;
         let salt = run_transaction(&self.connection, overlay, writes)?;
         self.wal.sync()?;
         salt.into_iter().for_each(|salt| self.log.restart(salt));
+        Ok(())
+    }
+
+    fn grow_cache(&mut self, writes: &[Write]) -> rusqlite::Result<()> {
+        let trustline_count = writes.iter().filter(|write| matches!(write, Write::Trustline(..))).count();
+        let cache_kib = (trustline_count * CACHE_KIB_PER_TRUSTLINE).clamp(MIN_CACHE_KIB, MAX_CACHE_KIB);
+        if cache_kib > self.cache_kib {
+            self.connection.pragma_update(None, "cache_size", -(cache_kib as i64))?;
+            self.cache_kib = cache_kib;
+        }
         Ok(())
     }
 
