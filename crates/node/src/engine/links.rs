@@ -1,5 +1,6 @@
 //! The current connection of each trustline.
 
+use std::cell::RefCell;
 use std::io;
 
 use mio::{Interest, Registry, Token};
@@ -8,6 +9,15 @@ use sinbrook_protocol::wire::Frame;
 
 use super::workers::filter_map_in_parallel;
 use crate::peer::{Connection, Selection};
+
+/// The most that one turn reads from one link, so that a bulk transfer cannot starve the others.
+const READ_BUFFER_BYTES: usize = 256 << 10;
+
+thread_local! {
+    static READ_BUFFER: RefCell<Vec<u8>> = vec![0; READ_BUFFER_BYTES].into();
+}
+
+type Failures = Vec<(LinkId, io::Error)>;
 
 #[derive(Default)]
 struct Slot {
@@ -44,8 +54,7 @@ impl Links {
         &mut self.slots[link.get_index()]
     }
 
-    /// Returns the current connection of `link`.
-    pub fn get_connection(&mut self, link: LinkId) -> Option<&mut Connection> {
+    fn get_connection(&mut self, link: LinkId) -> Option<&mut Connection> {
         self.get_slot(link).connection.as_deref_mut()
     }
 
@@ -111,7 +120,7 @@ impl Links {
     }
 
     /// Lists `link` for [`Links::take_readable`].
-    pub fn mark_readable(&mut self, link: LinkId) {
+    fn mark_readable(&mut self, link: LinkId) {
         if !std::mem::replace(&mut self.get_slot(link).is_readable, true) {
             self.readable.push(link);
         }
@@ -137,23 +146,50 @@ impl Links {
         std::mem::take(&mut self.readable)
     }
 
+    /// Reads each of `links` once. Returns the frames in order, and the links that failed after them.
+    pub fn read_frames(&mut self, links: &[LinkId]) -> (Vec<(LinkId, Frame)>, Failures) {
+        let inputs = self.filter_map_connections(links, |link, connection| {
+            let mut frames = Vec::new();
+            let has_more = READ_BUFFER
+                .with_borrow_mut(|buffer| connection.read_socket(buffer))
+                .and_then(|has_more| connection.drain_frames(|frame| frames.push((link, frame))).map(|()| has_more));
+            Some((link, frames, has_more))
+        });
+        let (mut all_frames, mut failures) = (Vec::new(), Vec::new());
+        for (link, frames, has_more) in inputs {
+            all_frames.extend(frames);
+            match has_more {
+                Ok(true) => self.mark_readable(link),
+                Ok(false) => {}
+                Err(error) => failures.push((link, error)),
+            }
+        }
+        (all_frames, failures)
+    }
+
     /// Writes the buffered output of every link once, and returns the links that failed.
-    pub fn flush(&mut self) -> Vec<(LinkId, io::Error)> {
+    pub fn flush(&mut self) -> Failures {
         if self.is_isolated {
             return Vec::new();
         }
-        let take_connection = |link: LinkId| {
-            let slot = &mut self.slots[link.get_index()];
-            slot.is_unflushed = false;
-            Some((link, slot.connection.take()?))
-        };
-        let mut connections: Vec<_> = self.unflushed.drain(..).filter_map(take_connection).collect();
-        let failures = filter_map_in_parallel(connections.iter_mut().collect(), |(link, connection)| {
-            Some((*link, connection.flush().err()?))
-        });
+        let links = std::mem::take(&mut self.unflushed);
+        links.iter().for_each(|link| self.slots[link.get_index()].is_unflushed = false);
+        self.filter_map_connections(&links, |link, connection| Some((link, connection.flush().err()?)))
+    }
+
+    /// Calls `function` for those of `links` that have a connection, in parallel if they are many.
+    fn filter_map_connections<R: Send>(
+        &mut self,
+        links: &[LinkId],
+        function: impl Fn(LinkId, &mut Connection) -> Option<R> + Send + Sync,
+    ) -> Vec<R> {
+        let mut connections: Vec<_> =
+            links.iter().filter_map(|&link| Some((link, self.get_slot(link).connection.take()?))).collect();
+        let results =
+            filter_map_in_parallel(connections.iter_mut().collect(), |(link, connection)| function(*link, connection));
         for (link, connection) in connections {
-            self.slots[link.get_index()].connection = Some(connection);
+            self.get_slot(link).connection = Some(connection);
         }
-        failures
+        results
     }
 }

@@ -28,7 +28,6 @@ use mio::{Events, Poll, Token, Waker};
 use requests::Requests;
 use signer::ParallelSigner;
 use sinbrook_protocol::node::{DisconnectReason, NodeOptions, Output};
-use sinbrook_protocol::wire::Frame;
 use sinbrook_protocol::{Identity, LinkId, Node, Signer};
 use storage::Storage;
 use tokio::sync::mpsc::UnboundedSender;
@@ -42,8 +41,6 @@ use crate::store::{Store, StoreError};
 const WAKER_TOKEN: Token = Token(usize::MAX);
 /// Enough for every socket of the largest hub. Only the used part is resident.
 const MAX_EVENTS_PER_TURN: usize = 32_768;
-/// The most that one turn reads from one link, so that a bulk transfer cannot starve the others.
-const READ_BUFFER_BYTES: usize = 256 << 10;
 /// Bounds the memory of the frames that are decoded but not handled yet.
 const MAX_LINKS_PER_READ: usize = 256;
 /// How late a timer may fire. The timers of many nodes on one host then share an interrupt.
@@ -78,7 +75,6 @@ pub(crate) struct Engine {
     commands: Receiver<Command>,
     dial_requests: UnboundedSender<DialRequest>,
     commit_signal: watch::Sender<()>,
-    read_buffer: Vec<u8>,
     encode_buffer: Vec<u8>,
     /// The node has had input since its last `advance`.
     has_late_input: bool,
@@ -116,7 +112,6 @@ impl Engine {
             commands,
             dial_requests,
             commit_signal: commit_signal.clone(),
-            read_buffer: vec![0; READ_BUFFER_BYTES],
             encode_buffer: Vec::new(),
             has_late_input: true,
             is_stopping: false,
@@ -181,23 +176,11 @@ impl Engine {
     }
 
     fn read_links(&mut self, links: &[LinkId]) {
-        let mut frames = Vec::new();
-        let failures: Vec<_> =
-            links.iter().filter_map(|&link| Some((link, self.read_link(link, &mut frames).err()?))).collect();
+        let (frames, failures) = self.links.read_frames(links);
         self.signer.verify_frames(&self.node, &frames);
         let now = self.clock.read_time();
         frames.into_iter().for_each(|(link, frame)| self.node.handle_frame(now, link, frame));
         failures.into_iter().for_each(|(link, error)| self.fail_link(link, &error));
-    }
-
-    fn read_link(&mut self, link: LinkId, frames: &mut Vec<(LinkId, Frame)>) -> io::Result<()> {
-        let Some(connection) = self.links.get_connection(link) else { return Ok(()) };
-        let has_more = connection.read_socket(&mut self.read_buffer)?;
-        connection.drain_frames(|frame| frames.push((link, frame)))?;
-        if has_more {
-            self.links.mark_readable(link);
-        }
-        Ok(())
     }
 
     fn handle_outputs(&mut self) {
