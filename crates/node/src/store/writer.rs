@@ -1,5 +1,6 @@
 //! Durable writes.
 
+use std::collections::BTreeSet;
 use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 
@@ -125,7 +126,8 @@ impl Store {
     }
 
     fn grow_cache(&mut self, writes: &[Write]) -> rusqlite::Result<()> {
-        let trustline_count = writes.iter().filter(|write| matches!(write, Write::Trustline(..))).count();
+        let get_link = |write: &Write| if let Write::Entry(link, _) = write { Some(*link) } else { None };
+        let trustline_count = writes.iter().filter_map(get_link).collect::<BTreeSet<_>>().len();
         let cache_kib = (trustline_count * CACHE_KIB_PER_TRUSTLINE).clamp(MIN_CACHE_KIB, MAX_CACHE_KIB);
         if cache_kib > self.cache_kib {
             self.connection.pragma_update(None, "cache_size", -(cache_kib as i64))?;

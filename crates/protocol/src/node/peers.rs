@@ -121,7 +121,9 @@ impl Node {
         if !std::mem::replace(&mut state.is_active, true) {
             self.active_links.push(link);
         }
-        if state.replica.is_dirty && !std::mem::replace(&mut state.is_listed_dirty, true) {
+        if (state.replica.is_dirty || state.replica.has_appended)
+            && !std::mem::replace(&mut state.is_listed_dirty, true)
+        {
             self.write_state.dirty_links.push(link);
         }
     }

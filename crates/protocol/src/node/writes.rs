@@ -17,7 +17,7 @@ const DEFERRED_WRITE_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Default)]
 pub(super) struct WriteState {
-    /// The links whose record has changed.
+    /// The links whose record or log has changed.
     pub dirty_links: Vec<LinkId>,
     /// The end of each changed log in the batch in flight.
     in_flight_heads: Vec<(LinkId, Head)>,
@@ -47,9 +47,11 @@ impl Node {
         }
         for link in self.write_state.dirty_links.drain(..) {
             let state = &mut self.links[link.get_index()];
-            (state.is_listed_dirty, state.replica.is_dirty) = (false, false);
+            (state.is_listed_dirty, state.replica.has_appended) = (false, false);
             self.write_state.in_flight_heads.push((link, state.replica.get_latest_state().head));
-            self.effects.write_deferred(Write::Trustline(link, Box::new(state.replica.record.clone())));
+            if std::mem::take(&mut state.replica.is_dirty) {
+                self.effects.write_deferred(Write::Trustline(link, Box::new(state.replica.record.clone())));
+            }
         }
         self.lifts.write_records(&mut self.effects);
         self.write_state.flush_at = None;

@@ -77,6 +77,8 @@ pub(crate) struct Replica {
     pub record: TrustlineRecord,
     /// `record` differs from the stored one.
     pub is_dirty: bool,
+    /// The sequencer has appended since the last batch, which leaves `record` unchanged.
+    pub has_appended: bool,
     /// The trustline has been synced in this run.
     pub has_caught_up: bool,
     connection: ConnectionId,
@@ -103,6 +105,7 @@ impl Replica {
             id: TrustlineId::from_keys(own_key, record.peer_key),
             side: Side::from_keys(own_key, record.peer_key),
             is_dirty: false,
+            has_appended: false,
             has_caught_up: false,
             connection: ConnectionId { link, generation: 0 },
             phase: Phase::Disconnected,

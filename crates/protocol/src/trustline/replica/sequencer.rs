@@ -56,7 +56,7 @@ impl Replica {
         let debts_effect = self.is_synced().then(|| self.build_debts_effect(&stored.entry, applied));
         self.require_sync(&stored.entry, effects);
         effects.write_entry(self.connection.link, stored);
-        self.is_dirty = true;
+        self.has_appended = true;
         debts_effect.into_iter().for_each(|effect| effects.emit_when_durable(effect));
         Ok(())
     }
