@@ -26,6 +26,8 @@ pub(super) struct Link {
     pub is_active: bool,
     /// The link is in the node's list of changed records.
     pub is_listed_dirty: bool,
+    /// The link is in the node's list of links with documents to send.
+    pub is_listed_sending: bool,
     /// The link's earliest entry in the node's timers.
     pub timer: Option<Time>,
 }
@@ -42,6 +44,7 @@ impl Link {
             violation: None,
             is_active: false,
             is_listed_dirty: false,
+            is_listed_sending: false,
             timer: None,
         }
     }

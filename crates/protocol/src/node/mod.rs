@@ -33,6 +33,9 @@ use writes::WriteState;
 
 /// A document that is not saved after this long is answered as queued.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
+/// The most links that send documents in one advance. The first links of a large batch then reach the disk and the
+/// peers while the node validates the documents of the others. `journal/hub-throughput.md` has the measurements.
+const MAX_SENDING_LINKS: usize = 128;
 
 /// One firm's node, without IO.
 pub struct Node {
@@ -43,6 +46,8 @@ pub struct Node {
     links: Vec<Link>,
     link_ids: BTreeMap<TrustlineId, LinkId>,
     active_links: Vec<LinkId>,
+    /// The links whose documents wait for their turn.
+    sending_links: VecDeque<LinkId>,
     link_timers: BinaryHeap<Reverse<(Time, LinkId)>>,
     /// The timeout, link and outbox position of each submission, oldest first.
     reply_timers: VecDeque<(Time, LinkId, u64)>,
@@ -74,6 +79,7 @@ impl Node {
             links: Vec::with_capacity(snapshot.trustlines.len()),
             link_ids: BTreeMap::new(),
             active_links: Vec::new(),
+            sending_links: VecDeque::new(),
             link_timers: BinaryHeap::new(),
             reply_timers: VecDeque::new(),
             discovery: Discovery::new(u64::from_be_bytes(std::array::from_fn(|index| discovery_seed[index]))),
@@ -159,13 +165,7 @@ impl Node {
     pub fn advance(&mut self, now: Time) {
         self.expire_connection_timers(now);
         self.run_monitor(now);
-        for index in 0..self.active_links.len() {
-            let link = self.active_links[index];
-            let state = &mut self.links[link.get_index()];
-            let clocks = state.get_clocks(now, self.wall_clock_offset);
-            state.replica.send_documents(clocks, &mut self.effects);
-            self.activate_link(link);
-        }
+        self.send_documents(now);
         self.expire_reply_timers(now);
         self.process_effects(now);
         self.discovery.advance(now);
@@ -178,6 +178,25 @@ impl Node {
         self.schedule_monitor(now);
         self.schedule_writes(now);
         self.assemble_frames(now);
+    }
+
+    fn send_documents(&mut self, now: Time) {
+        for index in 0..self.active_links.len() {
+            let link = self.active_links[index];
+            let state = &mut self.links[link.get_index()];
+            if state.replica.can_send_documents() && !std::mem::replace(&mut state.is_listed_sending, true) {
+                self.sending_links.push_back(link);
+            }
+            self.activate_link(link);
+        }
+        for _ in 0..MAX_SENDING_LINKS {
+            let Some(link) = self.sending_links.pop_front() else { return };
+            let state = &mut self.links[link.get_index()];
+            state.is_listed_sending = false;
+            let clocks = state.get_clocks(now, self.wall_clock_offset);
+            state.replica.send_documents(clocks, &mut self.effects);
+            self.activate_link(link);
+        }
     }
 
     fn expire_reply_timers(&mut self, now: Time) {
@@ -246,6 +265,7 @@ impl Node {
         let timeouts = [
             link_timeout,
             reply_timeout,
+            (!self.sending_links.is_empty()).then(Time::default),
             self.get_lift_timeout(),
             self.get_write_timeout(),
             self.discovery.poll_timeout(),

@@ -91,9 +91,14 @@ impl Replica {
         }
     }
 
+    /// Returns whether [`Self::send_documents`] has work.
+    pub fn can_send_documents(&self) -> bool {
+        self.outbox.has_unsent() && self.is_synced() && self.tail.len() + self.proposals.len() < WINDOW_ENTRIES
+    }
+
     /// Appends or proposes unsent documents, as far as the window allows.
     pub fn send_documents(&mut self, clocks: Clocks, effects: &mut Effects) {
-        while self.is_synced() && self.tail.len() + self.proposals.len() < WINDOW_ENTRIES {
+        while self.can_send_documents() {
             let Some((position, document)) = self.outbox.pop_unsent() else { return };
             let operation = Operation::Document(document);
             if self.side == Side::Follower {

@@ -69,6 +69,10 @@ impl Outbox {
         Some(pending)
     }
 
+    pub fn has_unsent(&self) -> bool {
+        !self.unsent.is_empty()
+    }
+
     /// Takes the first unsent document.
     pub fn pop_unsent(&mut self) -> Option<(u64, Document)> {
         while let Some(position) = self.unsent.pop_first() {
