@@ -17,7 +17,7 @@ use crate::trustline::Outcome;
 use crate::wire::Signal;
 use crate::{Amount, LinkId, Time};
 pub(crate) use rules::Observations;
-pub(crate) use schedule::{PACED_HOP_TIME, UPSTREAM_GRACE};
+pub(crate) use schedule::{OUTAGE, PACED_HOP_TIME, UPSTREAM_GRACE};
 pub use schedule::{RECOVERY_PERIOD, STAGGER, Schedule};
 pub(crate) use table::LiftTable;
 
@@ -36,7 +36,7 @@ pub enum Verdict {
     /// Keep the debt. The node was running around the deadlines, but cannot confirm that it was reachable, so this
     /// overrides only a [`Verdict::LateCommit`].
     UnconfirmedAbort,
-    /// Cancel the debt. The node was paused or down when the neighbour had to receive the verdict.
+    /// Cancel the debt. The node cannot confirm that it was reachable when the neighbour had to receive the verdict.
     LateCommit(Secret),
 }
 
@@ -106,15 +106,15 @@ pub struct LiftRecord {
     pub(crate) amount: Amount,
     pub(crate) schedule: Schedule,
     pub(crate) verdict: Option<Verdict>,
-    /// The node held its commit verdict in the punctuality window before it was ever paused or down in it.
-    pub(crate) is_commit_timely: bool,
+    /// The node had no outage in the punctuality window until it held a commit there, or until its deadline.
+    pub(crate) was_reachable: bool,
     /// Indexed by [`Direction`].
     pub(crate) edges: [Option<Edge>; 2],
 }
 
 impl LiftRecord {
     pub(crate) fn new(amount: Amount, schedule: Schedule) -> Self {
-        Self { amount, schedule, verdict: None, is_commit_timely: false, edges: [None; 2] }
+        Self { amount, schedule, verdict: None, was_reachable: false, edges: [None; 2] }
     }
 }
 
@@ -131,6 +131,8 @@ pub(crate) struct Lift {
     pub cancelled_at: Option<Time>,
     /// The kind of abort that applied at its deadline. Later gaps do not change it.
     pub deadline_abort: Option<Verdict>,
+    /// One of its trustlines has had a new connection, as each has after this node's clock stood still.
+    pub has_reconnected: bool,
     /// The latest signals on the current connections, indexed by [`Direction`].
     pub received_signals: [Option<Signal>; 2],
     pub sent_signals: [Option<Signal>; 2],
@@ -150,6 +152,7 @@ impl Lift {
             secret: None,
             cancelled_at: None,
             deadline_abort: None,
+            has_reconnected: false,
             received_signals: [None; 2],
             sent_signals: [None; 2],
             created_at: now,

@@ -14,18 +14,18 @@ pub(crate) struct Observations {
     pub has_caught_up: bool,
     /// One of the trustlines is delivering them now.
     pub is_catching_up: bool,
+    /// The downstream trustline has delivered them on its current connection.
+    pub is_downstream_resumed: bool,
     /// The downstream neighbour has had no chance to leave a ping unanswered before this time.
     pub downstream_silent_since: Time,
-    /// The downstream neighbour has left pings unanswered for longer than a gap of this node can explain.
-    pub is_downstream_away: bool,
     /// The upstream neighbour has answered pings for the upstream grace. Without one, this node has run that long.
     pub is_upstream_responsive: bool,
     /// The end of this node's last pause that was an outage, or its start.
     pub running_since: Time,
+    /// Since when its sampled peers have answered without an outage. It is `None` during one, or without a sample.
+    pub reachable_since: Option<Time>,
     /// The end of this node's last pause or isolation.
     pub gap_end: Option<Time>,
-    /// The end of its last gap that was long enough to be an outage.
-    pub outage_end: Option<Time>,
 }
 
 impl Lift {
@@ -63,18 +63,17 @@ impl Lift {
 
     /// Records how reachable the node was: up to its commit in the punctuality window, or else up to its deadline.
     pub(crate) fn update_timeliness(&mut self, observations: &Observations) {
-        if !self.is_inherited && observations.now >= self.record.schedule.get_deadline() {
+        let (now, window_start) = (observations.now, self.record.schedule.get_punctuality_start());
+        let is_past_deadline = now >= self.record.schedule.get_deadline();
+        if !self.is_inherited && is_past_deadline {
             self.deadline_abort = Some(self.build_abort(observations));
         }
-        let is_committed = matches!(self.record.verdict, Some(Verdict::Commit(_)));
-        if is_committed && !self.record.is_commit_timely && self.has_run_since_window_start(observations) {
-            (self.record.is_commit_timely, self.is_dirty) = (true, true);
+        let is_due =
+            is_past_deadline || (now >= window_start && matches!(self.record.verdict, Some(Verdict::Commit(_))));
+        let is_reachable = observations.reachable_since.is_some_and(|since| since < window_start);
+        if is_due && is_reachable && !self.record.was_reachable {
+            (self.record.was_reachable, self.is_dirty) = (true, true);
         }
-    }
-
-    fn has_run_since_window_start(&self, observations: &Observations) -> bool {
-        let window_start = self.record.schedule.get_punctuality_start();
-        observations.running_since < window_start && window_start <= observations.now
     }
 
     /// The first table. Commit takes precedence.
@@ -105,16 +104,23 @@ impl Lift {
         let (now, schedule) = (observations.now, &self.record.schedule);
         let has_refused = !self.is_inherited && self.get_edge(Direction::Downstream).is_none();
         let has_missed_reveal = self.secret.is_some() && !self.is_revealed && now >= schedule.get_reveal_deadline();
-        let is_downstream_silent = self
-            .cancelled_at
-            .is_some_and(|since| now >= since.max(observations.downstream_silent_since) + CANCEL_GRACE);
+        // Without a downstream edge the node has restarted. Its grace must not add to that of its upstream neighbour.
+        let latest_grace_start =
+            self.get_edge(Direction::Downstream).map_or(schedule.get_reveal_deadline(), |_| Time::MAX);
+        let is_downstream_silent = self.cancelled_at.is_some_and(|since| {
+            now >= since.max(observations.downstream_silent_since).min(latest_grace_start) + CANCEL_GRACE
+        });
         let has_poll_ended = schedule.is_last()
             && self.get_peer_signal(Direction::Upstream) == Some(Signal::Poll)
             && now >= schedule.get_reveal_cutoff()
             && observations.has_caught_up;
         // An inherited start comes from clocks that may have stepped, so only this run can measure the recovery period.
         let has_waited = !self.is_inherited || now >= self.created_at + RECOVERY_PERIOD;
-        let has_expired = now >= schedule.get_deadline() && has_waited && observations.is_upstream_responsive;
+        // An abort against a commit upstream splits someone, which a commit from downstream can still prevent.
+        let awaits_downstream = !observations.is_downstream_resumed
+            && self.get_peer_verdict(Direction::Upstream).and_then(Verdict::get_secret).is_some();
+        let has_expired =
+            now >= schedule.get_deadline() && has_waited && observations.is_upstream_responsive && !awaits_downstream;
         self.has_peer_aborted(Direction::Downstream)
             || has_refused
             || has_missed_reveal
@@ -130,16 +136,9 @@ impl Lift {
         let punctuality_start = self.record.schedule.get_punctuality_start();
         let is_whole_lift = self.record.schedule.is_last() || observations.now < punctuality_start;
         let window_start = if is_whole_lift { self.created_at } else { punctuality_start };
-        // A short gap can make the node miss a commit from upstream, or delay the verdict downstream. If it did
-        // neither, only an outage counts, so that a stall on a busy machine does not move a split to this node.
-        let has_missed_commit =
-            self.get_peer_verdict(Direction::Upstream).is_some_and(|verdict| verdict.get_secret().is_some());
-        let has_delayed_downstream =
-            self.get_peer_verdict(Direction::Downstream).is_none() && !observations.is_downstream_away;
-        let gap_end =
-            if has_missed_commit || has_delayed_downstream { observations.gap_end } else { observations.outage_end };
-        let has_gap = self.is_inherited || gap_end.is_some_and(|end| end >= window_start);
-        let was_running = self.has_run_since_window_start(observations);
+        let has_gap = self.is_inherited || observations.gap_end.is_some_and(|end| end >= window_start);
+        let was_running = self.record.was_reachable
+            || (observations.running_since < punctuality_start && punctuality_start <= observations.now);
         match (has_gap, was_running) {
             (false, _) => Verdict::PunctualAbort,
             (true, true) => Verdict::UnconfirmedAbort,
@@ -154,7 +153,9 @@ impl Lift {
         let polls = (starts_poll || self.get_peer_signal(Direction::Upstream) == Some(Signal::Poll))
             && schedule.position != 0
             && observations.has_caught_up;
-        let is_late = observations.now >= schedule.get_punctuality_start() && !self.record.is_commit_timely;
+        // If this node's clock stood still, the neighbour's window may be over before its own has started.
+        let may_be_due = self.has_reconnected || observations.now >= schedule.get_punctuality_start();
+        let is_late = may_be_due && !self.record.was_reachable;
         match (self.record.verdict, self.secret) {
             (Some(Verdict::Commit(secret)), _) if is_late => Some(Signal::Decided(Verdict::LateCommit(secret), None)),
             (Some(verdict), _) => Some(Signal::Decided(verdict, None)),

@@ -18,6 +18,8 @@ pub(crate) const PACED_HOP_TIME: Duration = Duration::from_millis(1500);
 pub(crate) const CANCEL_GRACE: Duration = Duration::from_secs(2);
 /// At its deadline, a node aborts only after its upstream neighbour has answered pings for this long.
 pub(crate) const UPSTREAM_GRACE: Duration = Duration::from_secs(4);
+/// A node that is paused or isolated for this long has an outage. A busy machine stalls for up to a few seconds.
+pub(crate) const OUTAGE: Duration = Duration::from_secs(10);
 
 /// One failed node on a loop of up to this length releases the other edges within 10 s, with a stagger left for the
 /// signals.
@@ -91,6 +93,11 @@ impl Schedule {
     /// A gap from this time on makes a later abort unpunctual. It precedes every forward cutoff of the loop.
     pub fn get_punctuality_start(&self) -> Time {
         self.get_base() - STAGGER * (u32::from(self.hop_count) + 2)
+    }
+
+    /// The node pings a sample of its peers from this time on, to notice an outage that reaches the punctuality window.
+    pub(crate) fn get_sampling_start(&self) -> Time {
+        self.get_punctuality_start() - OUTAGE
     }
 
     /// A commit from upstream counts only before this time.

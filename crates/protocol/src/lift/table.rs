@@ -21,9 +21,10 @@ pub(crate) struct LiftTable {
     changed: BTreeSet<LiftId>,
     /// Lifts whose record differs from the stored one, and whether there is a stored one.
     dirty: BTreeMap<LiftId, bool>,
-    /// Timers: the reveal deadline of an undecided lift, or the start of the punctuality window of a committed one.
+    /// Timers: the reveal deadline of an undecided lift, or the sampling start of a committed one.
     deadlines: BTreeSet<(Time, LiftId)>,
-    /// Undecided lifts that are overdue or cancelled. Only these need the monitor.
+    /// The lifts that need the monitor: undecided ones that are overdue or cancelled, and committed ones from the
+    /// sampling start to the punctuality window.
     watched: BTreeSet<LiftId>,
 }
 
@@ -88,19 +89,20 @@ impl LiftTable {
         if std::mem::take(&mut lift.is_dirty) {
             self.dirty.insert(lift_id, lift.is_stored);
         }
-        if !lift.has_open_edge() {
+        let (schedule, has_open_edge) = (&lift.record.schedule, lift.has_open_edge());
+        let watch_start = match lift.record.verdict {
+            None if has_open_edge => Some(lift.cancelled_at.map_or(schedule.get_reveal_deadline(), |_| now)),
+            Some(Verdict::Commit(_)) if now < schedule.get_punctuality_start() => Some(schedule.get_sampling_start()),
+            _ => None,
+        };
+        if !has_open_edge && watch_start.is_none() {
             self.inactive.insert(lift_id, lift);
             return;
         }
-        let deadline = match lift.record.verdict {
-            None if lift.cancelled_at.is_none() => Some(lift.record.schedule.get_reveal_deadline()),
-            Some(Verdict::Commit(_)) => Some(lift.record.schedule.get_punctuality_start()),
-            _ => None,
-        };
-        lift.scheduled_at = deadline.filter(|&deadline| now < deadline);
+        lift.scheduled_at = watch_start.filter(|&start| now < start);
         if let Some(deadline) = lift.scheduled_at {
             self.deadlines.insert((deadline, lift_id));
-        } else if lift.record.verdict.is_none() {
+        } else if watch_start.is_some() {
             self.watched.insert(lift_id);
         }
         self.active.insert(lift_id, lift);

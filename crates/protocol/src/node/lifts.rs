@@ -182,6 +182,7 @@ impl Node {
                 continue;
             };
             (lift.received_signals[direction as usize], lift.sent_signals[direction as usize]) = (None, None);
+            lift.has_reconnected = true;
             if lift.is_inherited {
                 lift.record.schedule.start = start;
             }

@@ -1,17 +1,18 @@
 //! Watches this node and its neighbours while a lift is overdue or cancelled. Otherwise it has no timer.
 //!
-//! A *gap* is a third of a stagger in which the node was paused, or over 3/4 of a sample of its peers did not answer. One
-//! of two staggers is an *outage*. The protocol clock never steps, so a step of the wall clock is no gap.
+//! A *gap* is a third of a stagger in which the node was paused, or most of a sample of its peers did not answer. In an
+//! *outage*, it was paused, or over 3/4 of the sample did not answer, for [`OUTAGE`]. The protocol clock never steps, so a
+//! step of the wall clock is neither.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use super::Node;
 use super::link::Link;
-use crate::lift::{Direction, EdgeStage, Lift, Observations, STAGGER, UPSTREAM_GRACE};
+use crate::lift::{Direction, EdgeStage, Lift, OUTAGE, Observations, STAGGER, UPSTREAM_GRACE};
 use crate::{LinkId, Time};
 
 const GAP: Duration = STAGGER.checked_div(3).unwrap();
-const OUTAGE: Duration = STAGGER.checked_mul(2).unwrap();
 const TICK_INTERVAL: Duration = Duration::from_millis(125);
 /// The number of peers whose answers tell the node that it is reachable.
 const SAMPLED_PEER_COUNT: usize = 7;
@@ -35,7 +36,8 @@ pub(super) struct Monitor {
     pause_end: Time,
     running_since: Time,
     gap_end: Option<Time>,
-    outage_end: Option<Time>,
+    /// The ticks from the first to the last at which enough sampled peers answered, with no outage between them.
+    reachable_period: Range<Time>,
     sampled_links: Vec<LinkId>,
 }
 
@@ -47,7 +49,7 @@ impl Monitor {
             pause_end: now,
             running_since: now,
             gap_end: None,
-            outage_end: None,
+            reachable_period: Range::default(),
             sampled_links: Vec::new(),
         }
     }
@@ -68,9 +70,9 @@ impl Link {
         self.pings.last_pong_at.is_some_and(|time| now - time <= TICK_INTERVAL + STAGGER / 2 + self.get_round_trip(now))
     }
 
-    fn is_ping_overdue(&self, now: Time, gap: Duration) -> bool {
+    fn is_ping_overdue(&self, now: Time) -> bool {
         let Some(connection) = &self.connection else { return true };
-        connection.ping_sent_at.is_some_and(|time| now - time >= gap - TICK_INTERVAL + self.get_round_trip(now))
+        connection.ping_sent_at.is_some_and(|time| now - time >= GAP - TICK_INTERVAL + self.get_round_trip(now))
     }
 }
 
@@ -86,7 +88,7 @@ impl Node {
             (self.monitor.pause_end, self.monitor.gap_end) = (now, Some(now));
         }
         if max_pause >= OUTAGE {
-            (self.monitor.running_since, self.monitor.outage_end) = (now, Some(now));
+            self.monitor.running_since = now;
         }
     }
 
@@ -99,30 +101,37 @@ impl Node {
         }
         let (mut targets, mut needs_sample) = (Vec::new(), false);
         for lift in self.lifts.iter_watched() {
-            let is_near_deadline = now >= lift.record.schedule.get_punctuality_start();
-            let may_be_punctual = !lift.is_inherited && lift.deadline_abort.is_none();
-            needs_sample |= may_be_punctual && (is_near_deadline || lift.record.schedule.is_last());
-            let pings_downstream = lift.cancelled_at.is_some() || (may_be_punctual && is_near_deadline);
-            targets.extend(lift.get_edge(Direction::Upstream).filter(|_| is_near_deadline).map(|edge| edge.link));
-            targets.extend(lift.get_edge(Direction::Downstream).filter(|_| pings_downstream).map(|edge| edge.link));
+            let schedule = &lift.record.schedule;
+            let is_in_window = now >= schedule.get_punctuality_start();
+            let has_sampling_started =
+                now >= schedule.get_sampling_start() || (schedule.is_last() && !lift.is_inherited);
+            needs_sample |= has_sampling_started && now < schedule.get_deadline() + STAGGER;
+            targets.extend(lift.get_edge(Direction::Upstream).filter(|_| is_in_window).map(|edge| edge.link));
+            targets.extend(lift.cancelled_at.and(lift.get_edge(Direction::Downstream)).map(|edge| edge.link));
         }
         if !needs_sample {
             self.monitor.sampled_links.clear();
         } else if self.monitor.sampled_links.is_empty() {
             self.monitor.sampled_links = self.sample_links(now);
         }
-        let sampled_links = &self.monitor.sampled_links;
-        for (gap, end) in [(GAP, &mut self.monitor.gap_end), (OUTAGE, &mut self.monitor.outage_end)] {
-            let overdue_count =
-                sampled_links.iter().filter(|link| self.links[link.get_index()].is_ping_overdue(now, gap)).count();
-            // A node that is cut off loses nearly all of its peers, while two failed hosts can hold half of a sample.
-            if 4 * overdue_count > 3 * sampled_links.len() {
-                *end = Some(now);
-            }
-        }
-        targets.extend(sampled_links);
+        self.evaluate_sample(now);
+        targets.extend(&self.monitor.sampled_links);
         targets.into_iter().for_each(|link| self.send_ping(now, link));
         self.lifts.mark_watched_changed();
+    }
+
+    /// Notes a gap or an outage from the answers of the sampled peers.
+    fn evaluate_sample(&mut self, now: Time) {
+        let Monitor { sampled_links, gap_end, reachable_period, .. } = &mut self.monitor;
+        let links = sampled_links.iter().map(|link| &self.links[link.get_index()]);
+        if 2 * links.clone().filter(|link| link.is_ping_overdue(now)).count() > sampled_links.len() {
+            *gap_end = Some(now);
+        }
+        // A node that is cut off loses nearly all of its peers, while two failed hosts can hold half of a sample.
+        if 4 * links.filter(|link| link.is_answering(now)).count() >= sampled_links.len().max(1) {
+            let start = if now - reachable_period.end < OUTAGE { reachable_period.start } else { now };
+            *reachable_period = start..now;
+        }
     }
 
     pub(super) fn schedule_monitor(&mut self, now: Time) {
@@ -160,16 +169,17 @@ impl Node {
             None => Some(self.monitor.started_at),
         };
         let last_pong_at = downstream.and_then(|link| link.pings.last_pong_at).unwrap_or_default();
+        let reachable_period = &self.monitor.reachable_period;
         Observations {
             now,
             has_caught_up: links.iter().all(|link| link.is_some_and(|link| link.has_resumed)),
             is_catching_up: links.iter().flatten().any(|link| link.connection.is_some() && !link.is_resumed),
+            is_downstream_resumed: downstream.is_some_and(|link| link.is_resumed),
             downstream_silent_since: last_pong_at.max(self.monitor.pause_end),
-            is_downstream_away: now - last_pong_at >= 2 * OUTAGE,
             is_upstream_responsive: responsive_since.is_some_and(|since| now - since >= UPSTREAM_GRACE),
             running_since: self.monitor.running_since,
+            reachable_since: (now - reachable_period.end < OUTAGE).then_some(reachable_period.start),
             gap_end: self.monitor.gap_end,
-            outage_end: self.monitor.outage_end,
         }
     }
 }

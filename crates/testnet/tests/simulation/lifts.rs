@@ -46,6 +46,18 @@ fn twelve_hop_lift_survives_a_pause_at_each_position_and_step() {
 }
 
 #[test]
+fn restart_just_before_the_neighbour_stops_waiting_does_not_delay_the_release() {
+    (140..180).into_par_iter().map(|step| 50 * step).for_each(|milliseconds| {
+        let mut ring = Ring::start(12, Options { link_delay: Duration::from_millis(30), ..Options::default() });
+        let schedule = ring.run_until_reserved(9);
+        let duration = schedule.start + Duration::from_millis(milliseconds) - ring.simulation.get_time();
+        ring.simulation.start_fault(FaultKind::Crash(ring.get_firm(10), CrashKind::EmptyDisk), duration);
+        ring.simulation.run_until(schedule.start + 10 * SECOND);
+        assert_eq!(ring.find_reservation(0), None, "restart after {milliseconds} ms");
+    });
+}
+
+#[test]
 fn one_node_that_is_away_past_every_deadline_never_splits_a_lift() {
     let faults: [fn(u32) -> FaultKind; 4] = [
         FaultKind::Pause,

@@ -25,12 +25,12 @@ fn observe_at(now: Time) -> Observations {
         now,
         has_caught_up: true,
         is_catching_up: false,
+        is_downstream_resumed: true,
         downstream_silent_since: now,
-        is_downstream_away: false,
         is_upstream_responsive: true,
         running_since: Time(0),
+        reachable_since: Some(Time(0)),
         gap_end: None,
-        outage_end: None,
     }
 }
 
@@ -71,6 +71,13 @@ fn deadline_waits_for_a_responsive_upstream_neighbour() {
 }
 
 #[test]
+fn deadline_waits_for_the_downstream_trustline_only_after_a_commit_upstream() {
+    let disconnected = Observations { is_downstream_resumed: false, ..observe_at(Time(135_500_000)) };
+    assert_eq!(build_lift(2, Some(COMMIT), None).choose_verdict(&disconnected), None);
+    assert_eq!(build_lift(2, None, None).choose_verdict(&disconnected), Some(Verdict::PunctualAbort));
+}
+
+#[test]
 fn gap_forfeits_punctuality_only_within_the_window() {
     let choose = |position, gap_end, is_pause| {
         let (running_since, gap_end) = (Time(if is_pause { gap_end } else { 0 }), Some(Time(gap_end)));
@@ -87,29 +94,27 @@ fn gap_forfeits_punctuality_only_within_the_window() {
 }
 
 #[test]
-fn short_gap_counts_only_if_it_can_have_caused_a_disagreement() {
-    let now = Time(135_500_000);
-    let stalled = Observations { gap_end: Some(now), is_downstream_away: true, ..observe_at(now) };
-    let cases = [
-        (None, stalled, Verdict::PunctualAbort),
-        (Some(COMMIT), stalled, Verdict::UnconfirmedAbort),
-        (None, Observations { is_downstream_away: false, ..stalled }, Verdict::UnconfirmedAbort),
-        (None, Observations { outage_end: Some(now), ..stalled }, Verdict::UnconfirmedAbort),
-    ];
-    for (upstream, observations, expected) in cases {
-        assert_eq!(build_lift(2, upstream, None).choose_verdict(&observations), Some(expected));
+fn node_that_was_reachable_until_its_deadline_aborts_as_unconfirmed_after_a_restart() {
+    let restarted = Observations { running_since: Time(150_000_000), ..observe_at(Time(300_000_000)) };
+    for (reachable_since, expected) in [(Some(Time(0)), Verdict::UnconfirmedAbort), (None, Verdict::Abort)] {
+        let mut lift = build_lift(2, None, None);
+        lift.update_timeliness(&Observations { reachable_since, ..observe_at(Time(135_500_000)) });
+        assert_eq!(Lift::new(Time(150_000_000), lift.record, true).choose_verdict(&restarted), Some(expected));
     }
 }
 
 #[test]
-fn commit_is_late_only_if_the_node_was_away_when_the_window_started() {
-    for (first_running_since, verdict) in [(0, Verdict::Commit(SECRET)), (126_000_000, Verdict::LateCommit(SECRET))] {
+fn commit_is_late_only_if_the_node_had_an_outage_when_the_window_started() {
+    let late_commit = Signal::Decided(Verdict::LateCommit(SECRET), None);
+    for (first_reachable_since, expected) in
+        [(Some(Time(0)), COMMIT), (Some(Time(126_000_000)), late_commit), (None, late_commit)]
+    {
         let mut lift = build_lift(2, None, None);
         lift.set_verdict(Verdict::Commit(SECRET));
-        for running_since in [first_running_since, 200_000_000].map(Time) {
-            let observations = Observations { running_since, ..observe_at(running_since.max(Time(126_000_000))) };
+        for reachable_since in [first_reachable_since, Some(Time(130_000_000))] {
+            let observations = Observations { reachable_since, ..observe_at(Time(130_000_000)) };
             lift.update_timeliness(&observations);
-            assert_eq!(lift.choose_signal(Direction::Upstream, &observations), Some(Signal::Decided(verdict, None)));
+            assert_eq!(lift.choose_signal(Direction::Upstream, &observations), Some(expected));
         }
     }
 }

@@ -57,8 +57,8 @@ fn list_faults(simulation: &Simulation, period: Range<Time>) -> impl Iterator<It
     simulation.get_faults().iter().filter(move |fault| fault.start <= period.end && fault.get_end() >= period.start)
 }
 
-/// Returns whether the second limit of `docs/promises.md` applies to `firm` in `period`: a neighbour was frozen, or
-/// one was cut off while most of the peers that `firm` asks were away too.
+/// Returns whether the second limit of `docs/promises.md` applies to `firm` in `period`: a neighbour was cut off
+/// while most of the peers that `firm` samples were away too.
 fn is_known_limit(simulation: &Simulation, period: Range<Time>, firm: u32) -> bool {
     let (peers, faults, options) =
         (simulation.get_peers(firm), list_faults(simulation, period), simulation.get_options());
@@ -67,11 +67,8 @@ fn is_known_limit(simulation: &Simulation, period: Range<Time>, firm: u32) -> bo
     let sampled_peers = if sampled_peers.is_empty() { &peers } else { &sampled_peers };
     let is_away = |peer: &&u32| faults.clone().any(|fault| is_separating(fault, firm, **peer));
     let seems_isolated = 2 * sampled_peers.iter().filter(is_away).count() > sampled_peers.len();
-    faults.clone().any(|fault| match fault.kind {
-        FaultKind::Freeze(other) => peers.contains(&other),
-        FaultKind::Partition(ref firms) => seems_isolated && peers.iter().any(|peer| firms.contains(peer)),
-        _ => false,
-    })
+    let isolates_peer = |fault: &Fault| matches!(&fault.kind, FaultKind::Partition(firms) if peers.iter().any(|peer| firms.contains(peer)));
+    seems_isolated && faults.clone().any(isolates_peer)
 }
 
 /// Checks P3 and the stronger promises for every split, and counts the splits by cause.
@@ -95,7 +92,7 @@ pub fn check_splits(
         } else if faults.any(|fault| is_own_fault(simulation, fault, firm)) {
             "split firms: unreachable only earlier"
         } else if is_known_limit(simulation, start + RECOVERY_PERIOD..end, firm) {
-            "split firms: reachable, next to a firm that could not know that it was away"
+            "split firms: reachable, with most peers away"
         } else {
             bail!("P3: {split}");
         };
