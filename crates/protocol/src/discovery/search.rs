@@ -213,8 +213,10 @@ impl Search {
         let Some(visit) = self.visits.get_mut(&search_id).filter(|_| budget > 0) else { return };
         let Some(hop_count) = visit.probe.hop_count.checked_add(1) else { return };
         let (terms, tick) = (visit.probe.terms, self.tick);
+        // Dead ends renew each other around a lone loop, so a search with the lowest floor treats them as expired.
+        let reach_tick = if terms.floor == Amount(1) { f64::INFINITY } else { tick };
         let mut chosen: Vec<_> = (edges.get_at_least(role, terms.floor).sample(&mut self.random, SAMPLE_SIZE))
-            .map(|&edge| (edges.get_reach(edge, tick), edge))
+            .map(|&edge| (edges.get_reach(edge, reach_tick), edge))
             .filter(|&(reach, (_, link))| reach >= terms.floor && !visit.children.contains(&link))
             .map(|(reach, edge)| {
                 (draw_exponential(&mut self.random) / (reach.0 as f64).powf(WEIGHT_EXPONENT), reach, edge)

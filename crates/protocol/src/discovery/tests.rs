@@ -146,6 +146,28 @@ fn gives_up_on_a_ring_that_is_too_long() {
 }
 
 #[test]
+fn remembered_dead_end_does_not_stop_a_search_with_the_lowest_floor() {
+    let mut network = Network::create_ring(256, 2);
+    network.run_until_silent();
+    let (now, node, role) = (network.now, &mut network.nodes[1], Role::Debtor);
+    let build_probe = |search_id, floor| {
+        let terms = SearchTerms { search_id, floor: Amount(floor), budget: 64, branch_budget: 6 };
+        DiscoveryMessage::Probe(Probe { terms, role, width: Amount(2), budget: 8, branch: 0, hop_count: 1 })
+    };
+    let dead_end = DiscoveryMessage::DeadEnd(DeadEnd { search_id: 1, role, reach: Amount::ZERO, budget: 4 });
+    let (parent, child) = (LinkId(0), LinkId(1));
+    for (link, message, expected_link) in [
+        (parent, build_probe(1, 2), child),
+        (child, dead_end, parent),
+        (parent, build_probe(2, 2), parent),
+        (parent, build_probe(3, 1), child),
+    ] {
+        node.handle_message(now, link, message);
+        assert!(matches!(node.poll_output(), Some(DiscoveryOutput::Send(link, _)) if link == expected_link));
+    }
+}
+
+#[test]
 fn clears_a_dense_graph_of_equal_amounts() {
     let mut network = Network::new((0..21).flat_map(|node| (1..=10).map(move |step| (node, (node + step) % 21, 100))));
     network.run_until_silent();

@@ -45,7 +45,9 @@ impl Planner {
     pub(super) fn run_round(&mut self, now: Time) {
         self.update_stage(now);
         let reported = std::mem::take(&mut self.neighbour_activity);
-        let suspension_limit = self.lifted.get_amount(now);
+        // While a small network plans, no lift runs, and suspended excess would make a wrong plan look converged.
+        let is_planning = self.level.is_fine() && self.pacer.get_convergence_time().is_some();
+        let suspension_limit = if is_planning { 0 } else { self.lifted.get_amount(now) };
         let may_suspend =
             suspension_limit > 0 && self.excess <= suspension_limit && !reported.exceeds(suspension_limit);
         let pushed = self.discharge_excess(may_suspend);

@@ -146,6 +146,15 @@ fn build_open_loops() -> Network {
 }
 
 #[test]
+fn recent_lifts_do_not_suspend_the_excess_of_a_small_network_that_is_planning() {
+    let mut network = build_open_loops();
+    network.planners[0].lifted.add(network.now, Amount(1_000_000), Duration::from_secs(60));
+    network.add_invoice(3, 0, 150);
+    network.run_for(Duration::from_secs(5));
+    assert_eq!(network.sum_available(), 400);
+}
+
+#[test]
 fn lone_invoice_is_liftable_within_two_seconds() {
     let mut network = build_open_loops();
     network.add_invoice(2, 0, 100);
