@@ -162,10 +162,6 @@ impl Effects {
         self.archive.read_entries(link, first_sequence, limit)
     }
 
-    pub fn get_write_count(&self) -> usize {
-        self.writes.len()
-    }
-
     pub fn has_writes(&self) -> bool {
         !self.writes.is_empty()
     }

@@ -24,14 +24,3 @@ pub use amount::Amount;
 pub use identity::{Digest, Identity, LinkId, PublicKey, Signature, Signer, TrustlineId};
 pub use node::Node;
 pub use time::{Date, Time};
-
-/// Returns the value of an environment variable that compares designs, or `$default`.
-#[macro_export]
-macro_rules! read_switch {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
-            std::env::var($name).ok().and_then(|text| text.parse().ok()).unwrap_or($default)
-        });
-        *VALUE
-    }};
-}

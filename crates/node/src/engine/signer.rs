@@ -36,7 +36,7 @@ impl ParallelSigner {
 
     /// Verifies the signatures in `frames`, which `node` is about to handle.
     pub fn verify_frames(&self, node: &Node, frames: &[(LinkId, Frame)]) {
-        if frames.len() >= sinbrook_protocol::read_switch!("X_ITEMS", MIN_PARALLEL_ITEM_COUNT) {
+        if frames.len() >= MIN_PARALLEL_ITEM_COUNT {
             let messages =
                 frames.iter().flat_map(|(link, frame)| frame.messages.iter().map(|message| (*link, message)));
             self.run_checks(

@@ -16,8 +16,7 @@ const MAX_THREAD_COUNT: usize = 8;
 /// The engine thread is a member, so it does the items that no worker has started, and waits only for started ones.
 static POOL: LazyLock<Option<ThreadPool>> = LazyLock::new(|| {
     // The storage thread needs one core.
-    let thread_count = (thread::available_parallelism().ok()?.get() - 1)
-        .min(sinbrook_protocol::read_switch!("X_THREADS", MAX_THREAD_COUNT));
+    let thread_count = (thread::available_parallelism().ok()?.get() - 1).min(MAX_THREAD_COUNT);
     let builder = ThreadPoolBuilder::new().num_threads(thread_count).thread_name(|_| "worker".into());
     (thread_count > 1).then(|| builder.use_current_thread().build().ok())?
 });
@@ -27,7 +26,7 @@ pub fn filter_map_in_parallel<T: Send, R: Send>(
     items: Vec<T>,
     function: impl Fn(T) -> Option<R> + Send + Sync,
 ) -> Vec<R> {
-    if items.len() >= sinbrook_protocol::read_switch!("X_ITEMS", MIN_PARALLEL_ITEM_COUNT)
+    if items.len() >= MIN_PARALLEL_ITEM_COUNT
         && let Some(pool) = &*POOL
     {
         return pool.install(|| items.into_par_iter().filter_map(function).collect());

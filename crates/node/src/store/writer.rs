@@ -112,9 +112,7 @@ impl Store {
 
     /// Moves the lift log's records into the database, in one durable transaction with `writes`.
     fn commit_to_database(&mut self, writes: &[Write]) -> Result<(), StoreError> {
-        if self.write_count >= WRITES_PER_CHECKPOINT
-            && self.commit_count >= sinbrook_protocol::read_switch!("X_COMMITS", MIN_COMMITS_PER_CHECKPOINT)
-        {
+        if self.write_count >= WRITES_PER_CHECKPOINT && self.commit_count >= MIN_COMMITS_PER_CHECKPOINT {
             self.run_checkpoint()?;
         }
         self.grow_cache(writes)?;
@@ -130,8 +128,7 @@ impl Store {
     fn grow_cache(&mut self, writes: &[Write]) -> rusqlite::Result<()> {
         let get_link = |write: &Write| if let Write::Entry(link, _) = write { Some(*link) } else { None };
         let trustline_count = writes.iter().filter_map(get_link).collect::<BTreeSet<_>>().len();
-        let cache_kib = (trustline_count * sinbrook_protocol::read_switch!("X_KIB", CACHE_KIB_PER_TRUSTLINE))
-            .clamp(MIN_CACHE_KIB, sinbrook_protocol::read_switch!("X_CACHE", MAX_CACHE_KIB));
+        let cache_kib = (trustline_count * CACHE_KIB_PER_TRUSTLINE).clamp(MIN_CACHE_KIB, MAX_CACHE_KIB);
         if cache_kib > self.cache_kib {
             self.connection.pragma_update(None, "cache_size", -(cache_kib as i64))?;
             self.cache_kib = cache_kib;

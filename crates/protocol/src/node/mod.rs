@@ -189,10 +189,7 @@ impl Node {
             }
             self.activate_link(link);
         }
-        for _ in 0..crate::read_switch!("X_SLICE", MAX_SENDING_LINKS) {
-            if self.is_batch_full() {
-                return;
-            }
+        for _ in 0..MAX_SENDING_LINKS {
             let Some(link) = self.sending_links.pop_front() else { return };
             let state = &mut self.links[link.get_index()];
             state.is_listed_sending = false;
@@ -200,10 +197,6 @@ impl Node {
             state.replica.send_documents(clocks, &mut self.effects);
             self.activate_link(link);
         }
-    }
-
-    fn is_batch_full(&self) -> bool {
-        self.effects.is_write_in_flight() && self.effects.get_write_count() >= crate::read_switch!("X_FULL", usize::MAX)
     }
 
     fn expire_reply_timers(&mut self, now: Time) {
@@ -272,7 +265,7 @@ impl Node {
         let timeouts = [
             link_timeout,
             reply_timeout,
-            (!self.sending_links.is_empty() && !self.is_batch_full()).then(Time::default),
+            (!self.sending_links.is_empty()).then(Time::default),
             self.get_lift_timeout(),
             self.get_write_timeout(),
             self.discovery.poll_timeout(),

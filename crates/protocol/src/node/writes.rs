@@ -49,7 +49,7 @@ impl Node {
             let state = &mut self.links[link.get_index()];
             (state.is_listed_dirty, state.replica.has_appended) = (false, false);
             self.write_state.in_flight_heads.push((link, state.replica.get_latest_state().head));
-            if std::mem::take(&mut state.replica.is_dirty) || crate::read_switch!("X_RECORDS", 0) == 1 {
+            if std::mem::take(&mut state.replica.is_dirty) {
                 self.effects.write_deferred(Write::Trustline(link, Box::new(state.replica.record.clone())));
             }
         }
@@ -99,9 +99,6 @@ impl Node {
     pub(super) fn schedule_writes(&mut self, now: Time) {
         if !self.effects.is_write_in_flight() {
             self.write_state.idle_at = now;
-        }
-        if self.write_state.dirty_links.len() >= crate::read_switch!("X_FLUSH", usize::MAX) {
-            self.effects.require_sync();
         }
         if self.write_state.flush_at.take_if(|time| *time <= now).is_some() {
             self.effects.require_sync();
