@@ -28,13 +28,16 @@ const SETTINGS: &str = "
 /// The page cache grows with the most trustlines in one batch, so that such a batch reads and writes each page once.
 const CACHE_KIB_PER_TRUSTLINE: usize = 8;
 const MIN_CACHE_KIB: usize = 256;
-const MAX_CACHE_KIB: usize = 8192;
+const MAX_CACHE_KIB: usize = 4096;
 
 /// A checkpoint is due after this many writes, whose pages about fill the preallocated WAL.
 const WRITES_PER_CHECKPOINT: usize = 600;
 
-/// Large batches share a checkpoint, which writes a page once however many commits changed it.
+/// Large batches share a checkpoint, which writes a page once however many commits changed it. Commits that average
+/// over [`LARGE_WRITE_COUNT`] writes share one up to the maximum.
 const MIN_COMMITS_PER_CHECKPOINT: usize = 16;
+const MAX_COMMITS_PER_CHECKPOINT: usize = 96;
+const LARGE_WRITE_COUNT: usize = 100;
 
 /// The only writer of a ledger.
 pub struct Store {
@@ -112,7 +115,9 @@ impl Store {
 
     /// Moves the lift log's records into the database, in one durable transaction with `writes`.
     fn commit_to_database(&mut self, writes: &[Write]) -> Result<(), StoreError> {
-        if self.write_count >= WRITES_PER_CHECKPOINT && self.commit_count >= MIN_COMMITS_PER_CHECKPOINT {
+        let min_commit_count =
+            (self.write_count / LARGE_WRITE_COUNT).clamp(MIN_COMMITS_PER_CHECKPOINT, MAX_COMMITS_PER_CHECKPOINT);
+        if self.write_count >= WRITES_PER_CHECKPOINT && self.commit_count >= min_commit_count {
             self.run_checkpoint()?;
         }
         self.grow_cache(writes)?;
