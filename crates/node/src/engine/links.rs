@@ -137,13 +137,14 @@ impl Links {
         !self.is_isolated && !self.readable.is_empty()
     }
 
-    /// Returns the links that may have input, in the order in which they got it.
-    pub fn take_readable(&mut self) -> Vec<LinkId> {
+    /// Returns up to `max_count` links that may have input, in the order in which they got it.
+    pub fn take_readable(&mut self, max_count: usize) -> Vec<LinkId> {
         if self.is_isolated {
             return Vec::new();
         }
+        let later_links = self.readable.split_off(max_count.min(self.readable.len()));
         self.readable.iter().for_each(|link| self.slots[link.get_index()].is_readable = false);
-        std::mem::take(&mut self.readable)
+        std::mem::replace(&mut self.readable, later_links)
     }
 
     /// Reads each of `links` once. Returns the frames in order, and the links that failed after them.

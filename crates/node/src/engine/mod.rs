@@ -1,7 +1,7 @@
 //! The thread that drives the protocol core.
 //!
-//! It owns the [`Node`] and every established connection, and sleeps in one `epoll_wait`. A turn reads every ready
-//! socket, advances the node once, and writes each link once. Handshakes and HTTP run on another thread, which
+//! It owns the [`Node`] and every established connection, and sleeps in one `epoll_wait`. A turn reads the ready
+//! sockets, advances the node once, and writes each link once. Handshakes and HTTP run on another thread, which
 //! reaches the engine through an [`EngineHandle`], so neither delays a frame. A node with many links also has a
 //! storage thread and worker threads.
 
@@ -43,6 +43,9 @@ const WAKER_TOKEN: Token = Token(usize::MAX);
 const MAX_EVENTS_PER_TURN: usize = 32_768;
 /// Bounds the memory of the frames that are decoded but not handled yet.
 const MAX_LINKS_PER_READ: usize = 256;
+/// While more documents than this wait for a reply, a turn reads only this many links. The storage thread then commits
+/// their entries while the next turn reads. Other turns read all links, so that clearing merges its messages.
+const PIPELINE_LINK_COUNT: usize = 128;
 /// How late a timer may fire. The timers of many nodes on one host then share an interrupt.
 const TIMER_SLACK: Duration = Duration::from_millis(2);
 
@@ -124,13 +127,17 @@ impl Engine {
         let mut events = Events::with_capacity(MAX_EVENTS_PER_TURN);
         rustix::thread::set_current_timer_slack(NonZeroU64::new(TIMER_SLACK.as_nanos() as u64)).ok();
         self.dial_idle_links();
+        let mut was_paused = false;
         while !self.is_stopping {
             match self.poll.poll(&mut events, self.get_timeout()) {
                 // A pause interrupts the wait. The input that arrived meanwhile must precede the expired timers.
-                Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {
+                    was_paused = true;
+                    continue;
+                }
                 result => result?,
             }
-            self.handle_inputs(&events)?;
+            self.handle_inputs(&events, std::mem::take(&mut was_paused))?;
             self.node.advance(self.clock.read_time());
             // The storage thread commits while the frames leave. A commit on this thread would delay them.
             let inline_batch = match self.node.poll_write() {
@@ -154,7 +161,7 @@ impl Engine {
         self.node.poll_timeout().map(|time| time - self.clock.read_time())
     }
 
-    fn handle_inputs(&mut self, events: &Events) -> Result<(), EngineError> {
+    fn handle_inputs(&mut self, events: &Events, was_paused: bool) -> Result<(), EngineError> {
         self.node.set_wall_clock_offset(self.clock.read_wall_clock_offset());
         events.iter().filter(|event| event.token() != WAKER_TOKEN).for_each(|event| self.links.handle_event(event));
         if self.storage.poll_commit()? {
@@ -164,7 +171,9 @@ impl Engine {
             command(self);
             self.peer_list.append_new_peers(&self.node);
         }
-        self.links.take_readable().chunks(MAX_LINKS_PER_READ).for_each(|links| self.read_links(links));
+        let is_pipelined = self.requests.get_document_count() > PIPELINE_LINK_COUNT && !was_paused;
+        let max_count = if is_pipelined { PIPELINE_LINK_COUNT } else { usize::MAX };
+        self.links.take_readable(max_count).chunks(MAX_LINKS_PER_READ).for_each(|links| self.read_links(links));
         self.has_late_input = false;
         Ok(())
     }

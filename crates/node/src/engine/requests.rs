@@ -18,6 +18,7 @@ struct Submission {
 #[derive(Default)]
 pub struct Requests {
     next_id: u64,
+    document_count: usize,
     /// By the id of the first document.
     submissions: BTreeMap<u64, Submission>,
     barriers: BTreeMap<u64, oneshot::Sender<()>>,
@@ -32,12 +33,18 @@ impl Requests {
     ) -> impl Iterator<Item = RequestId> + use<> {
         let first_id = self.next_id;
         self.next_id += count as u64;
+        self.document_count += count;
         if count == 0 {
             sender.send(Vec::new()).ok();
         } else {
             self.submissions.insert(first_id, Submission { results: vec![None; count], missing_count: count, sender });
         }
         (first_id..self.next_id).map(RequestId)
+    }
+
+    /// Returns the number of documents that wait for a reply.
+    pub fn get_document_count(&self) -> usize {
+        self.document_count
     }
 
     /// Returns the id of a barrier that signals `sender`.
@@ -53,6 +60,7 @@ impl Requests {
             self.submissions.range_mut(..=id).next_back().expect("the core answers each document once");
         submission.results[(id - first_id) as usize] = Some(result);
         submission.missing_count -= 1;
+        self.document_count -= 1;
         if submission.missing_count == 0
             && let Some(Submission { results, sender, .. }) = self.submissions.remove(&first_id)
         {
