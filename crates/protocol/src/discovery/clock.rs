@@ -12,8 +12,18 @@ const QUEUEING_UNIT: f64 = 0.0015;
 const MAX_PEAK_DELAY: f64 = 0.028;
 /// The share of the disk's queueing delay that adds to a tick, so that searches do not outrun the lifts.
 const WRITE_DELAY_WEIGHT: f64 = 0.75;
-/// Above this queueing delay in seconds, a node drops a growing share of all searches.
-const SHEDDING_DELAY: f64 = 0.1;
+/// A node's load is this multiple of its queueing delay above [`UNLOADED_DELAY`] seconds. It is large because the few
+/// slowest hosts must slow all origins, and their share of a path is small.
+const LOAD_GAIN: f64 = 80.0;
+const UNLOADED_DELAY: f64 = 0.008;
+/// The weight of one probe in the smoothed path load, and the seconds in which that halves without probes.
+const PATH_LOAD_WEIGHT: f64 = 0.08;
+const PATH_LOAD_HALF_LIFE: f64 = 10.0;
+/// The most seconds that the path load adds to a tick, which limits the effect of a false one.
+const MAX_PATH_DELAY: f64 = 0.6;
+/// Above this queueing delay in seconds, a node drops a growing share of all searches. That is the last resort: the
+/// remaining plan then gathers at the slow nodes, and dropped probes report no load.
+const SHEDDING_DELAY: f64 = 0.35;
 /// The same at a large hub, whose delay stems from its own probes and holds up its invoices.
 const HUB_SHEDDING_DELAY: f64 = 0.025;
 /// A node takes part in one search in this interval at any delay, which may have another cause than searches.
@@ -34,9 +44,10 @@ const SLOW_LINK_DELAY: f64 = 0.05;
 /// The largest delay that counts, in seconds.
 const MAX_DELAY: f64 = 0.5;
 
-/// Converts time to *ticks*: one tick is the link delay plus terms for the queueing delays of frames and writes.
+/// Converts time to *ticks*: one tick is the link delay plus a delay for load.
 ///
-/// Every rate and timeout of searching is in ticks, which makes it delay-based congestion control.
+/// Every rate and timeout of searching is in ticks, which makes it delay-based congestion control. A search loads nodes
+/// far from its origin, so the load is the larger of this node's own and of that on the paths of recent probes.
 #[derive(Debug, Default)]
 pub struct Clock {
     pub is_large_hub: bool,
@@ -51,6 +62,8 @@ pub struct Clock {
     peak_delay: f64,
     /// The recent peak of the disk's queueing delay, in seconds.
     write_delay: f64,
+    /// The smoothed path load of received probes, in seconds.
+    path_load: f64,
     sampled_at: Time,
     admitted_at: Time,
     timeout: Option<Time>,
@@ -83,6 +96,21 @@ impl Clock {
         self.write_delay = self.write_delay.max(delay.as_secs_f64().min(MAX_DELAY));
     }
 
+    pub fn handle_path_load(&mut self, milliseconds: u16) {
+        self.path_load += (f64::from(milliseconds) / 1000.0 - self.path_load) * PATH_LOAD_WEIGHT;
+    }
+
+    /// Returns the milliseconds that this node asks other nodes to add to their ticks.
+    pub fn get_own_load(&self) -> u16 {
+        ((self.subtract_jitter(self.queueing_delay) - UNLOADED_DELAY) * LOAD_GAIN * 1000.0) as u16
+    }
+
+    /// Returns the part of a tick that is due to load.
+    pub fn get_load_delay(&self) -> Duration {
+        let local_delay = self.peak_delay.powi(2) / QUEUEING_UNIT + self.write_delay * WRITE_DELAY_WEIGHT;
+        Duration::from_secs_f64(local_delay.max(self.path_load.min(MAX_PATH_DELAY)))
+    }
+
     pub fn get_queueing_delay(&self) -> Duration {
         Duration::from_secs_f64(self.queueing_delay)
     }
@@ -111,6 +139,7 @@ impl Clock {
             self.ticks += elapsed.min(3600.0) / self.get_tick();
             let decay = (-elapsed / PEAK_HALF_LIFE).exp2();
             (self.peak_delay, self.write_delay) = (self.peak_delay * decay, self.write_delay * decay);
+            self.path_load *= (-elapsed / PATH_LOAD_HALF_LIFE).exp2();
             self.now = now;
         }
         self.ticks
@@ -143,7 +172,7 @@ impl Clock {
     }
 
     fn get_tick(&self) -> f64 {
-        self.link_delay.max(MIN_TICK) + self.peak_delay.powi(2) / QUEUEING_UNIT + self.write_delay * WRITE_DELAY_WEIGHT
+        self.link_delay.max(MIN_TICK) + self.get_load_delay().as_secs_f64()
     }
 }
 
@@ -170,6 +199,16 @@ mod tests {
     }
 
     #[test]
+    fn path_load_slows_an_idle_node_up_to_a_limit_and_decays() {
+        let mut clock = Clock::default();
+        clock.advance_to(START);
+        (0..100).for_each(|_| clock.handle_path_load(u16::MAX));
+        assert_eq!((clock.get_load_delay(), clock.get_own_load()), (Duration::from_secs_f64(MAX_PATH_DELAY), 0));
+        clock.advance_to(START + Duration::from_mins(3));
+        assert!(clock.get_load_delay() < Duration::from_millis(1));
+    }
+
+    #[test]
     fn large_hub_sheds_searches_earlier() {
         let admits_search = |is_large_hub| {
             let mut clock = Clock { is_large_hub, ..Clock::default() };
@@ -186,6 +225,6 @@ mod tests {
         clock.set_timer(Some(tick + 100.0));
         assert!(clock.admit_search(u64::MAX));
         clock.advance_to(clock.poll_timeout().expect("the timer is set") + Duration::from_millis(500));
-        assert!(clock.admit_search(u64::MAX / 100) && !clock.admit_search(u64::MAX / 2));
+        assert!(clock.admit_search(u64::MAX / 100) && !clock.admit_search(u64::MAX));
     }
 }

@@ -98,9 +98,17 @@ pub struct Probe {
     pub branch: u8,
     /// The length of the path.
     pub hop_count: u8,
+    /// The mean load of the nodes on the path: the milliseconds that they ask to add to a tick.
+    pub path_load: u16,
 }
 
 impl Probe {
+    /// Returns the path load after one more node, whose own load is `load` milliseconds.
+    pub(super) fn extend_path_load(&self, load: u16) -> u16 {
+        let node_count = u32::from(self.hop_count) + 1;
+        ((u32::from(self.path_load) * (node_count - 1) + u32::from(load)) / node_count) as u16
+    }
+
     /// Returns whether all values are in range.
     pub fn is_valid(&self) -> bool {
         let SearchTerms { floor, budget, .. } = self.terms;

@@ -161,6 +161,12 @@ impl Discovery {
         self.edges.planner.handle_debts(now, link, debts, plan_change);
     }
 
+    /// Takes the debts of `link` after an entry of a lift from an earlier epoch. Debt that its abort restores is not
+    /// deferred like an invoice, which would make the whole network start a batch.
+    pub fn handle_earlier_lift(&mut self, now: Time, link: LinkId, debts: Debts) {
+        self.edges.planner.handle_debts(now, link, debts, Some((Role::Debtor, Amount::ZERO)));
+    }
+
     /// Takes a neighbour's message, whose values may be arbitrary.
     pub fn handle_message(&mut self, now: Time, link: LinkId, message: DiscoveryMessage) {
         if !self.edges.is_up(link) {
@@ -173,6 +179,7 @@ impl Discovery {
         match message {
             DiscoveryMessage::Plan(message) => edges.planner.handle_message(now, link, message),
             DiscoveryMessage::Probe(probe) => {
+                clock.handle_path_load(probe.path_load);
                 if search.has_visit(probe.terms.search_id) || clock.admit_search(probe.terms.search_id) {
                     search.handle_probe(now, edges, claims, link, probe);
                 } else if edges.admit_probe(now, link, 0) {
@@ -252,5 +259,7 @@ impl Discovery {
     fn update_search(&mut self, now: Time) {
         self.edges.refresh_index();
         self.search.set_tick(self.clock.advance_to(now), &self.edges);
+        self.search.own_load = self.clock.get_own_load();
+        self.edges.planner.set_search_delay(self.clock.get_load_delay());
     }
 }

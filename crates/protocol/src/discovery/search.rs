@@ -77,6 +77,8 @@ struct Route {
 #[derive(Debug)]
 pub struct Search {
     pub origin: Origin,
+    /// This node's share in the path load of the probes that it sends.
+    pub own_load: u16,
     random: Xoshiro256PlusPlus,
     visits: BTreeMap<u64, Visit>,
     /// The tick at which each visit expires, and its search. Visits expire lazily, without a timer.
@@ -87,7 +89,8 @@ pub struct Search {
 impl Search {
     pub fn new(seed: u64) -> Self {
         let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
-        Self { origin: Origin::new(&mut random), random, visits: BTreeMap::new(), expiries: VecDeque::new(), tick: 0.0 }
+        let origin = Origin::new(&mut random);
+        Self { origin, own_load: 0, random, visits: BTreeMap::new(), expiries: VecDeque::new(), tick: 0.0 }
     }
 
     /// Moves to `tick`, and drops the visits that have expired or are too many.
@@ -112,7 +115,8 @@ impl Search {
         let terms = self.origin.poll_search(edges, &mut self.random);
         let Some(terms) = terms.filter(|terms| clock.admit_search(terms.search_id)) else { return };
         let budget = terms.budget;
-        let probe = Probe { terms, role: Role::Creditor, width: Amount::MAX, budget, branch: 0, hop_count: 0 };
+        let probe =
+            Probe { terms, role: Role::Creditor, width: Amount::MAX, budget, branch: 0, hop_count: 0, path_load: 0 };
         self.insert_visit(probe, None);
         for role in [Role::Debtor, Role::Creditor] {
             self.forward_probe(edges, terms.search_id, role, budget);
@@ -215,6 +219,7 @@ impl Search {
         let (terms, tick) = (visit.probe.terms, self.tick);
         // Dead ends renew each other around a lone loop, so a search with the lowest floor treats them as expired.
         let reach_tick = if terms.floor == Amount(1) { f64::INFINITY } else { tick };
+        let path_load = visit.probe.extend_path_load(self.own_load);
         let mut chosen: Vec<_> = (edges.get_at_least(role, terms.floor).sample(&mut self.random, SAMPLE_SIZE))
             .map(|&edge| (edges.get_reach(edge, reach_tick), edge))
             .filter(|&(reach, (_, link))| reach >= terms.floor && !visit.children.contains(&link))
@@ -243,7 +248,8 @@ impl Search {
             let branch = if visit.parent.is_none() { visit.children.len() as u8 } else { visit.probe.branch };
             let width = visit.probe.width.min(available);
             visit.children.push(link);
-            edges.send_message(link, DiscoveryMessage::Probe(Probe { terms, role, width, budget, branch, hop_count }));
+            let probe = Probe { terms, role, width, budget, branch, hop_count, path_load };
+            edges.send_message(link, DiscoveryMessage::Probe(probe));
         }
     }
 

@@ -152,7 +152,15 @@ fn remembered_dead_end_does_not_stop_a_search_with_the_lowest_floor() {
     let (now, node, role) = (network.now, &mut network.nodes[1], Role::Debtor);
     let build_probe = |search_id, floor| {
         let terms = SearchTerms { search_id, floor: Amount(floor), budget: 64, branch_budget: 6 };
-        DiscoveryMessage::Probe(Probe { terms, role, width: Amount(2), budget: 8, branch: 0, hop_count: 1 })
+        DiscoveryMessage::Probe(Probe {
+            terms,
+            role,
+            width: Amount(2),
+            budget: 8,
+            branch: 0,
+            hop_count: 1,
+            path_load: 0,
+        })
     };
     let dead_end = DiscoveryMessage::DeadEnd(DeadEnd { search_id: 1, role, reach: Amount::ZERO, budget: 4 });
     let (parent, child) = (LinkId(0), LinkId(1));
@@ -204,13 +212,26 @@ fn frees_the_claims_of_refused_and_lost_lifts() {
 }
 
 #[test]
+fn probes_carry_the_load_of_a_node_beyond_its_neighbours() {
+    let measure_distant_delay = |queueing_delay| {
+        let mut network = Network::create_ring(6, 100);
+        network.nodes[0].handle_queueing_delay(Time(60_000_000), queueing_delay);
+        network.run_until_silent();
+        assert_eq!(network.lifts, [Amount(100)]);
+        [2, 4].map(|node| network.nodes[node].clock.get_load_delay()).into_iter().max().unwrap()
+    };
+    assert!(measure_distant_delay(Duration::ZERO) < Duration::from_millis(10));
+    assert!(measure_distant_delay(Duration::from_millis(300)) > Duration::from_millis(50));
+}
+
+#[test]
 fn overloaded_node_reports_its_delay_instead_of_forwarding_a_probe() {
     let (now, link, delay) = (Time(60_000_000), LinkId(0), Duration::from_millis(400));
     let mut node = Discovery::new(1);
     node.handle_link_up(now, link, Debts::default(), LINK_DELAY);
     node.handle_queueing_delay(now, delay);
-    let terms = SearchTerms { search_id: u64::MAX / 2, floor: Amount(1), budget: 64, branch_budget: 6 };
-    let probe = Probe { terms, role: Role::Debtor, width: Amount(1), budget: 8, branch: 0, hop_count: 1 };
+    let terms = SearchTerms { search_id: u64::MAX, floor: Amount(1), budget: 64, branch_budget: 6 };
+    let probe = Probe { terms, role: Role::Debtor, width: Amount(1), budget: 8, branch: 0, hop_count: 1, path_load: 0 };
     node.handle_message(now, link, DiscoveryMessage::Probe(probe));
     assert_eq!(node.poll_output(), None, "the first search in an interval is admitted");
     node.handle_message(now, link, DiscoveryMessage::Probe(probe));

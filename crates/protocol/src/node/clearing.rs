@@ -120,15 +120,15 @@ impl Node {
         let state = &mut self.links[link.get_index()];
         state.clearing.debts = debts;
         let Some(epoch) = state.clearing.epoch else { return };
-        let event = change
-            .filter(|(reservation, _)| {
-                reservation.sequence > state.clearing.synced_count && reservation.reserve.plan_epoch == epoch
-            })
-            .map(|(Reservation { debtor, reserve, .. }, stage)| {
-                let role = if debtor == state.replica.side { Role::Debtor } else { Role::Creditor };
-                ReservationEvent { claim_id: reserve.claim_id, role, amount: reserve.amount, stage }
-            });
-        self.discovery.handle_debts(now, link, debts, event);
+        let Some((Reservation { sequence, debtor, reserve, .. }, stage)) = change else {
+            return self.discovery.handle_debts(now, link, debts, None);
+        };
+        if sequence <= state.clearing.synced_count || reserve.plan_epoch != epoch {
+            return self.discovery.handle_earlier_lift(now, link, debts);
+        }
+        let role = if debtor == state.replica.side { Role::Debtor } else { Role::Creditor };
+        let event = ReservationEvent { claim_id: reserve.claim_id, role, amount: reserve.amount, stage };
+        self.discovery.handle_debts(now, link, debts, Some(event));
     }
 
     pub(super) fn drain_discovery(&mut self, now: Time) {

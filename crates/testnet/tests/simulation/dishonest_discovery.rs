@@ -123,7 +123,7 @@ fn claim_flood_stays_within_a_quota() {
         start_lying(|message| Vec::from_iter(matches!(message, DiscoveryMessage::Plan(_)).then_some(message)));
     simulation.run_for(60 * SECOND);
     let terms = SearchTerms { search_id: 1, floor: Amount(1), budget: 8, branch_budget: 1 };
-    let probe = Probe { terms, role: Role::Debtor, width: DEBT, budget: 4, branch: 0, hop_count: 1 };
+    let probe = Probe { terms, role: Role::Debtor, width: DEBT, budget: 4, branch: 0, hop_count: 1, path_load: 0 };
     simulation.inject_messages(
         simulation.get_time(),
         ATTACKER,

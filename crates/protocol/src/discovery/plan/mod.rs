@@ -277,6 +277,11 @@ impl Planner {
         self.pacer.set_queueing_delay(delay);
     }
 
+    /// Takes the time that load adds to a tick of the search. The intervals between lifts grow with it.
+    pub fn set_search_delay(&mut self, delay: Duration) {
+        self.pacer.search_delay = delay;
+    }
+
     /// Adds to the node's excess, to offset a lift that has changed only one of its two edges so far.
     pub fn adjust_excess(&mut self, change: Amount) {
         self.excess += i128::from(change.0);

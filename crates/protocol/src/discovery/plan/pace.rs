@@ -23,10 +23,12 @@ const AGE_PER_IDLE_HOP: u32 = 4;
 const MAX_IDLE_HOP_COUNT: u32 = 64;
 /// A node that receives nothing gets no samples, and assumes that congestion decays with this time constant.
 const CONGESTION_TIME_CONSTANT: Duration = Duration::from_millis(300);
-/// The half-life of a node's memory of its lifts, and the multiple of the queueing delay that adds to it. Under load
-/// lifts are seconds apart. A node that forgot them in between would resume excess, which stops other nodes' lifts.
+/// The half-life of a node's memory of its lifts, and the multiples of the queueing and the search delay that add to
+/// it. Under load lifts are seconds apart. A node that forgot them in between would resume excess, which stops other
+/// nodes' lifts. A longer memory also suspends the excess of the next batch.
 const MIN_LIFT_HALF_LIFE: Duration = Duration::from_millis(300);
-const LIFT_HALF_LIFE_GAIN: u32 = 64;
+const LIFT_QUEUEING_GAIN: u32 = 64;
+const LIFT_SEARCH_GAIN: u32 = 8;
 /// A pause in activity that is longer ends a period of activity.
 const MAX_ACTIVITY_GAP: Duration = Duration::from_secs(32);
 /// The highest round trip or queueing delay that is taken into account.
@@ -40,6 +42,7 @@ const LIFT_WINDOW_DURATION: Duration = Duration::from_secs(20);
 /// The timers of one planner.
 #[derive(Debug, Default)]
 pub struct Pacer {
+    pub search_delay: Duration,
     round_trip: Option<Duration>,
     queueing_delay: Duration,
     peak_queueing_delay: Duration,
@@ -96,7 +99,8 @@ impl Pacer {
 
     /// Returns the time after which a lift counts half as much as a new one.
     pub fn get_lift_half_life(&self) -> Duration {
-        MIN_LIFT_HALF_LIFE + self.get_travel_time(IDLE_HOP_COUNT) + self.queueing_delay * LIFT_HALF_LIFE_GAIN
+        let load_time = self.queueing_delay * LIFT_QUEUEING_GAIN + self.search_delay * LIFT_SEARCH_GAIN;
+        MIN_LIFT_HALF_LIFE + self.get_travel_time(IDLE_HOP_COUNT) + load_time
     }
 
     pub fn get_next_round_time(&self) -> Time {
