@@ -28,8 +28,8 @@ struct LinkState {
     /// The part of the plan that has been available.
     known_plan: Amount,
     round_trip: Duration,
-    /// The neighbour's last [`DeadEnd::reach`](super::DeadEnd::reach), and the tick until which it holds.
-    reach: (Amount, f64),
+    /// The tick until which the neighbour gets no probes.
+    avoided_until: f64,
     /// The time until which the neighbour has used up its quota of probes.
     quota_time: Time,
 }
@@ -87,17 +87,15 @@ impl Edges {
         &sorted[sorted.partition_point(|&(available, _)| available < floor)..]
     }
 
-    /// Remembers until `tick` that probes to the neighbour end there if their floor is above `reach`.
-    pub fn set_reach(&mut self, link: LinkId, reach: Amount, tick: f64) {
+    /// Sends no probes on `link` until `tick`.
+    pub fn avoid_link(&mut self, link: LinkId, tick: f64) {
         if let Some(Some(state)) = self.links.get_mut(link.get_index()) {
-            state.reach = (reach, tick);
+            state.avoided_until = tick;
         }
     }
 
-    /// Returns the highest floor with which a probe can cross an edge and continue, as far as this node knows.
-    pub fn get_reach(&self, (available, link): (Amount, LinkId), tick: f64) -> Amount {
-        let reach = self.get_link(link).map(|state| state.reach).filter(|reach| tick < reach.1);
-        reach.map_or(available, |reach| reach.0.min(available))
+    pub fn is_avoided(&self, link: LinkId, tick: f64) -> bool {
+        self.get_link(link).is_some_and(|state| tick < state.avoided_until)
     }
 
     pub fn get_round_trip(&self, link: LinkId) -> Duration {

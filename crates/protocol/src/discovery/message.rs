@@ -123,8 +123,6 @@ pub struct DeadEnd {
     pub search_id: u64,
     /// The probe's [`Probe::role`].
     pub role: Role,
-    /// The highest floor with which a probe could continue, as far as the sender knows.
-    pub reach: Amount,
     /// The budget that is left for another edge.
     pub budget: u16,
 }

@@ -24,11 +24,9 @@ const MAX_ORIGIN_FANOUT: usize = 8;
 const SAMPLE_SIZE: usize = 16;
 /// The most probes that a node sends for one search, counting those after dead ends.
 const MAX_CHILDREN: usize = 32;
-/// The ticks for which a node avoids an edge to a dead end.
-const REACH_LIFETIME: f64 = 150.0;
-/// The same for an edge to an overloaded hub, whose delay has just made those ticks long.
+/// The ticks for which a node avoids an edge to an overloaded hub, whose delay has just made those ticks long.
 const CONGESTION_LIFETIME: f64 = 0.5;
-/// Edges are drawn in proportion to this power of their reach.
+/// Edges are drawn in proportion to this power of their available amount.
 const WEIGHT_EXPONENT: f64 = 2.0;
 /// A claim continues while its amount is at least this fraction of the floor.
 const MIN_CLAIM_RATIO: f64 = 0.7;
@@ -151,20 +149,20 @@ impl Search {
         }
     }
 
-    /// Spends the budget of a probe that has come back on another edge.
+    /// Spends the budget of a probe that has come back on another edge. Later searches try the edge again, because
+    /// remembered dead ends renew each other around a loop.
     pub fn handle_dead_end(&mut self, now: Time, edges: &mut Edges, link: LinkId, dead_end: DeadEnd) {
-        let DeadEnd { search_id, role, reach, budget } = dead_end;
+        let DeadEnd { search_id, role, budget } = dead_end;
         let Some(visit) = self.visits.get(&search_id).filter(|visit| visit.children.contains(&link)) else { return };
         let is_valid = budget < visit.probe.budget && (visit.parent.is_none() || role == visit.probe.role);
         if is_valid && edges.admit_probe(now, link, budget) {
-            edges.set_reach(link, reach.max(Amount::ZERO), self.tick + REACH_LIFETIME);
             self.forward_probe(edges, search_id, role, budget);
         }
     }
 
     /// Briefly stops probes to an overloaded hub, which cannot slow the distant origins that most of them come from.
     pub fn avoid_link(&self, edges: &mut Edges, link: LinkId) {
-        edges.set_reach(link, Amount::ZERO, self.tick + CONGESTION_LIFETIME);
+        edges.avoid_link(link, self.tick + CONGESTION_LIFETIME);
     }
 
     /// Takes a match from a node to which this one sent a probe.
@@ -212,30 +210,19 @@ impl Search {
         self.visits.insert(probe.terms.search_id, Visit { probe, parent, children: Vec::new(), routes: Vec::new() });
     }
 
-    /// Draws unused edges and divides `budget` among them in proportion to their reach, or reports a dead end.
+    /// Draws unused edges and divides `budget` among them in proportion to their amounts, or reports a dead end.
     fn forward_probe(&mut self, edges: &mut Edges, search_id: u64, role: Role, budget: u16) {
         let Some(visit) = self.visits.get_mut(&search_id).filter(|_| budget > 0) else { return };
         let Some(hop_count) = visit.probe.hop_count.checked_add(1) else { return };
-        let (terms, tick) = (visit.probe.terms, self.tick);
-        // Dead ends renew each other around a lone loop, so a search with the lowest floor treats them as expired.
-        let reach_tick = if terms.floor == Amount(1) { f64::INFINITY } else { tick };
-        let path_load = visit.probe.extend_path_load(self.own_load);
+        let (terms, path_load) = (visit.probe.terms, visit.probe.extend_path_load(self.own_load));
         let mut chosen: Vec<_> = (edges.get_at_least(role, terms.floor).sample(&mut self.random, SAMPLE_SIZE))
-            .map(|&edge| (edges.get_reach(edge, reach_tick), edge))
-            .filter(|&(reach, (_, link))| reach >= terms.floor && !visit.children.contains(&link))
-            .map(|(reach, edge)| {
-                (draw_exponential(&mut self.random) / (reach.0 as f64).powf(WEIGHT_EXPONENT), reach, edge)
+            .filter(|(_, link)| !edges.is_avoided(*link, self.tick) && !visit.children.contains(link))
+            .map(|&(available, link)| {
+                (draw_exponential(&mut self.random) / (available.0 as f64).powf(WEIGHT_EXPONENT), available, link)
             })
             .collect();
         if let Some(parent) = visit.parent.filter(|_| chosen.is_empty()) {
-            let widest = edges.get_at_least(role, Amount::ZERO).iter().rev().take(SAMPLE_SIZE);
-            let reach = widest.map(|&edge| edges.get_reach(edge, tick)).max().unwrap_or_default();
-            if reach < terms.floor {
-                edges.send_message(
-                    parent,
-                    DiscoveryMessage::DeadEnd(DeadEnd { search_id, role, reach, budget: budget - 1 }),
-                );
-            }
+            edges.send_message(parent, DiscoveryMessage::DeadEnd(DeadEnd { search_id, role, budget: budget - 1 }));
         }
         let max_fanout = if visit.parent.is_none() { MAX_ORIGIN_FANOUT } else { MAX_FANOUT };
         let fanout = usize::from(budget / (u16::from(terms.branch_budget) + 1)).clamp(1, max_fanout);
@@ -243,8 +230,8 @@ impl Search {
         chosen.truncate(fanout.min(MAX_CHILDREN - visit.children.len()));
         let total: Amount = chosen.iter().map(|edge| edge.1).sum();
         let spare_budget = i64::from(budget) - chosen.len() as i64;
-        for (_, reach, (available, link)) in chosen {
-            let budget = (spare_budget * reach.0 / total.0) as u16;
+        for (_, available, link) in chosen {
+            let budget = (spare_budget * available.0 / total.0) as u16;
             let branch = if visit.parent.is_none() { visit.children.len() as u8 } else { visit.probe.branch };
             let width = visit.probe.width.min(available);
             visit.children.push(link);

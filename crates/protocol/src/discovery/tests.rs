@@ -146,7 +146,7 @@ fn gives_up_on_a_ring_that_is_too_long() {
 }
 
 #[test]
-fn remembered_dead_end_does_not_stop_a_search_with_the_lowest_floor() {
+fn dead_end_does_not_stop_a_later_search() {
     let mut network = Network::create_ring(256, 2);
     network.run_until_silent();
     let (now, node, role) = (network.now, &mut network.nodes[1], Role::Debtor);
@@ -162,12 +162,12 @@ fn remembered_dead_end_does_not_stop_a_search_with_the_lowest_floor() {
             path_load: 0,
         })
     };
-    let dead_end = DiscoveryMessage::DeadEnd(DeadEnd { search_id: 1, role, reach: Amount::ZERO, budget: 4 });
+    let dead_end = DiscoveryMessage::DeadEnd(DeadEnd { search_id: 1, role, budget: 4 });
     let (parent, child) = (LinkId(0), LinkId(1));
     for (link, message, expected_link) in [
         (parent, build_probe(1, 2), child),
         (child, dead_end, parent),
-        (parent, build_probe(2, 2), parent),
+        (parent, build_probe(2, 2), child),
         (parent, build_probe(3, 1), child),
     ] {
         node.handle_message(now, link, message);
