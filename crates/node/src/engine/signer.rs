@@ -94,6 +94,7 @@ impl Signer for ParallelSigner {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::engine::workers::START_ITEM_COUNT;
 
     #[test]
     fn uses_a_result_only_for_the_same_key_message_and_signature() {
@@ -113,7 +114,7 @@ mod tests {
     #[test]
     fn returns_parallel_signatures_in_the_order_of_the_messages() {
         let identity = Identity::from_seed([1; 32]);
-        let messages: Vec<_> = (0..2 * MIN_PARALLEL_ITEM_COUNT).map(|index| index.to_be_bytes().to_vec()).collect();
+        let messages: Vec<_> = (0..2 * START_ITEM_COUNT).map(|index| index.to_be_bytes().to_vec()).collect();
         let expected: Vec<_> = messages.iter().map(|message| identity.sign(message)).collect();
         assert_eq!(ParallelSigner::new(identity).sign_all(messages), expected);
     }

@@ -9,8 +9,10 @@ use std::thread;
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
-/// Fewer items do not pay for waking a worker. An ordinary node never has as many, so it starts no thread.
-pub const MIN_PARALLEL_ITEM_COUNT: usize = 64;
+/// Fewer items do not pay for waking a worker.
+pub const MIN_PARALLEL_ITEM_COUNT: usize = 16;
+/// The workers start at this many items. An ordinary node never has as many, so it starts no thread.
+pub const START_ITEM_COUNT: usize = 64;
 const MAX_THREAD_COUNT: usize = 8;
 
 /// The engine thread is a member, so it does the items that no worker has started, and waits only for started ones.
@@ -26,7 +28,8 @@ pub fn filter_map_in_parallel<T: Send, R: Send>(
     items: Vec<T>,
     function: impl Fn(T) -> Option<R> + Send + Sync,
 ) -> Vec<R> {
-    if items.len() >= MIN_PARALLEL_ITEM_COUNT
+    let min_count = if LazyLock::get(&POOL).is_some() { MIN_PARALLEL_ITEM_COUNT } else { START_ITEM_COUNT };
+    if items.len() >= min_count
         && let Some(pool) = &*POOL
     {
         return pool.install(|| items.into_par_iter().filter_map(function).collect());
