@@ -133,8 +133,11 @@ test("disputes, releases, announces and confirms", async () => {
   await clickButton(invoiceRow, "Dispute");
   await submitDialog(bakery.page, { Amount: "150" }, "Send");
   await waitForText(bakery, ".figure", "150.00 held");
+  await invoiceRow.getByText("Held", { exact: true }).waitFor();
   await clickButton(bakery.page, "Release");
   await waitForText(bakery, ".figure", /999\.50\s*0\.00 held/);
+  // The row refreshes independently of the figure, and a held invoice gets no default amount.
+  await invoiceRow.getByText("Open", { exact: true }).waitFor();
 
   await clickButton(invoiceRow, "Announce payment");
   await submitDialog(bakery.page, { "Bank reference": "T-1" }, "Send");

@@ -85,8 +85,9 @@ export async function submitDialog(page, values, buttonName) {
   await clickButton(dialog, buttonName);
 }
 
-/** A node process with its own data directory. */
+/** A node process with its own data directory and loopback address, so that no other node draws its ports. */
 export class TestNode {
+  static #count = 0;
   /** @type {import("node:child_process").ChildProcess | undefined} */
   #process;
   #root = mkdtempSync(join(tmpdir(), "sinbrook-"));
@@ -95,7 +96,8 @@ export class TestNode {
   /** @param {string} name */
   constructor(name) {
     this.name = name;
-    this.runCommand("init", "--name", name, "--currency", "EUR", "--listen-address", "127.0.0.1:0");
+    const address = `127.0.0.${++TestNode.#count}:0`;
+    this.runCommand("init", "--name", name, "--currency", "EUR", "--listen-address", address, "--api-address", address);
     this.link = this.runCommand("page");
   }
 
@@ -105,7 +107,8 @@ export class TestNode {
   }
 
   async start() {
-    this.#process = spawn(BINARY, ["run", "--supervised", ...this.#directoryArguments], { stdio: "ignore" });
+    const runArguments = ["run", "--supervised", "--log-level", "error", ...this.#directoryArguments];
+    this.#process = spawn(BINARY, runArguments, { stdio: ["ignore", "ignore", "inherit"] });
     await waitUntil(`${this.name} answers`, () => fetch(new URL("/health", this.link)));
   }
 
