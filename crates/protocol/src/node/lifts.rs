@@ -18,6 +18,8 @@ use crate::{Amount, Digest, LinkId, Time};
 const UNMATCHED_SIGNAL: Signal = Signal::Decided(Verdict::PunctualAbort, None);
 /// How long before the debtor's clock a sequencer may book a reservation of that debtor's debt.
 const MAX_BOOKING_LAG: Duration = Duration::from_hours(24);
+/// From this round trip on, a few links that take their clocks as equal can shift a lift's start by half a stagger.
+const SLOW_ROUND_TRIP: Duration = Duration::from_millis(200);
 
 impl Node {
     pub(super) fn start_lift(
@@ -30,12 +32,13 @@ impl Node {
         claim_duration: Duration,
     ) {
         self.statistics.started_lift_count += 1;
+        let round_trip = self.links[downstream.get_index()].get_round_trip(now);
+        let prefers_midpoints = self.prefers_midpoints.unwrap_or(round_trip >= SLOW_ROUND_TRIP);
         let mut secret =
             Secret(Digest::compute(&[b"secret", &self.seed, &self.statistics.started_lift_count.to_be_bytes()]).0);
-        while uses_midpoints(secret.get_lift_id()) != self.prefers_midpoints {
+        while uses_midpoints(secret.get_lift_id()) != prefers_midpoints {
             secret = Secret(Digest::compute(&[b"secret", &self.seed, &secret.0]).0);
         }
-        let round_trip = self.links[downstream.get_index()].get_round_trip(now);
         let hop_time = 2 * round_trip.min(STAGGER) + self.write_state.pacer.get_overload_hop_time(now);
         let schedule = Schedule::for_initiator(now, hop_count, hop_time, self.is_paced(), claim_duration);
         let mut lift = Lift::new(now, LiftRecord::new(amount, schedule), false);
@@ -103,7 +106,7 @@ impl Node {
             }
             lift => {
                 if direction == Direction::Upstream && lift.is_some_and(|lift| lift.secret.is_some()) {
-                    self.prefers_midpoints = !uses_midpoints(lift_id);
+                    self.prefers_midpoints = Some(!uses_midpoints(lift_id));
                 }
                 self.send_signal(now, link, lift_id, UNMATCHED_SIGNAL, None);
             }
@@ -312,7 +315,8 @@ impl Node {
 /// Returns whether the links convert the start of a lift by the midpoints of their offsets.
 ///
 /// Around a loop, the errors of midpoints add up under queueing, and those of taking clocks as equal add up on slow
-/// links. An initiator that has to refuse its own reservation therefore draws its next ids for the other method.
+/// links. An initiator therefore begins with the method for its first link, and switches if it has to refuse its own
+/// reservation.
 fn uses_midpoints(lift_id: LiftId) -> bool {
     lift_id.0[0] % 2 == 1
 }

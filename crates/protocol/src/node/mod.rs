@@ -53,8 +53,8 @@ pub struct Node {
     reply_timers: VecDeque<(Time, LinkId, u64)>,
     discovery: Discovery,
     lifts: LiftTable,
-    /// The lifts that this node starts convert their times by the midpoints of the clock offsets.
-    prefers_midpoints: bool,
+    /// Whether this node's lifts convert their times by the midpoints of the clock offsets, once it has refused one.
+    prefers_midpoints: Option<bool>,
     monitor: Monitor,
     effects: Effects,
     write_state: WriteState,
@@ -84,7 +84,7 @@ impl Node {
             reply_timers: VecDeque::new(),
             discovery: Discovery::new(u64::from_be_bytes(std::array::from_fn(|index| discovery_seed[index]))),
             lifts: LiftTable::default(),
-            prefers_midpoints: false,
+            prefers_midpoints: None,
             monitor: Monitor::new(now),
             effects: Effects::new(signer, archive),
             write_state: WriteState::default(),

@@ -289,7 +289,8 @@ fn loop_of_slow_links_clears_although_offsets_within_the_link_delay_add_up() {
         let link_delay = Duration::from_millis(250);
         let mut ring =
             Ring::start(12, Options { seed, link_delay, max_clock_offset: link_delay, ..Options::default() });
-        assert_eq!(ring.simulation.assert_promises(&[]).total_debt, Amount::ZERO, "seed {seed}");
+        let history = ring.simulation.assert_promises(&[]);
+        assert_eq!((history.total_debt, history.aborted_lift_count), (Amount::ZERO, 0), "seed {seed}");
     });
 }
 
