@@ -58,6 +58,8 @@ spread, gave 134. A seed takes about 15 ms of CPU.
 | 400 ms round trips, about 1 seed in 5,000 | Some links took clocks that may be equal as equal, and others did not. The errors added up to over 0.5 s, so the initiator refused its own reservation at every retry | After such a refusal, an initiator has all links use midpoints |
 | Ten real machines, two of them away for 240 s | One timer of a reachable node was 208 ms late on a saturated machine, so it counted as away and lost to a late commit | Short gaps, below |
 | 1 seed in 100,000 | An initiator that had been frozen with its clocks revealed 30 s after the abort. Its neighbour had lost its disk, took the start from that clock, and committed | An inherited lift accepts no Reveal |
+| 1 seed in 100,000, not silent after 600 s | A node answers a probe with a dead end that it only remembers, and the receiver remembers that anew. On a lone loop, one such entry circled forever, and the loop was never found | A search with the lowest floor ignores remembered dead ends |
+| 1 seed in 100,000, P5 at 70% | A node suspended 9.73 of excess because of a lift 3 s earlier, so the others lifted an unfinished plan. Wrong guess: a race with the first heartbeat | A small network suspends nothing while it plans. Seeds below the optimum fell from 68 to 5, and below 95% from 9 to 0 |
 | Reading, for the fuzzer | A 4 MiB frame of one-byte messages decoded to hundreds of megabytes, and each repeated `Fetch` queued another batch | At most 2,048 messages; no entry is fetched twice |
 
 Mutated frames found no panic. Raw random bytes hardly ever decode, so the fuzzer replaces one variable-length integer
@@ -74,10 +76,13 @@ thereby fixed.
 | No Reveal for inherited lifts | 4 P5, 1 release | 4 |
 | Small networks wait for stable labels; one slow sync is no overload | 1 P5, 1 silence | 5 |
 | Gaps need over 3/4 of the sample; overloaded hubs are avoided | 1 P5, 1 silence | 2 |
+| [Committed nodes ping too](#outages-at-both-ends) | The same two | 2 |
+| Waiting for the downstream trustline; the two fixes in loop detection | None | 1 |
 
-The late release (10.006 s on 10 hops) is not fixed. A node restarted just before its neighbour would have given up on it,
-answered pings, and then waited its own 2 s for a downstream neighbour that it did not know. Aborting at once would give a lying
-Cancel more to work with. On links of 200 ms, the last small loops take 10 to 50 s each, which explains the silence failures.
+The late release took 10.006 s on 10 hops. A node restarted just before its neighbour would have given up on it, answered pings,
+and then waited its own 2 s for a downstream neighbour that it did not know. Any fix must give that node less than 2 s, and so gives a
+lying Cancel more to work with. Its 2 s now count from the reveal deadline at the latest, which affects only a node that has just
+restarted without a record of its downstream edge. On links of 200 ms, the last small loops take 10 to 50 s each.
 
 ### Checks that were wrong
 
@@ -122,6 +127,62 @@ reachable firms with about half of their peers on the two failed machines. A gap
 silent, and now needs over 3/4. That costs no pings, unlike a larger sample. In return, a node that is cut off together with a
 quarter to a half of its sample no longer notices. The real run was not repeated after this change.
 
+### Outages at both ends
+
+That rule still split a running node in 3 of 68 double failures on real processes, and 14 firms in 100,000 seeds that had no
+fault after 120 s. The traces of those 14 gave three causes:
+
+| Cases | Cause |
+|---|---|
+| 9 | The neighbour was cut off or frozen, but its commit counted as timely, because committed nodes checked only for their own pauses. It beat every abort that a stall, an earlier restart or silent peers had made unconfirmed |
+| 4 | The node had lost its disk, and with it an edge that was committed, whose other end was away |
+| 1 | The node had restarted early, and a slow disk delayed its neighbour's commit past the deadline |
+
+The three real cases have the first cause: each had a neighbour that was cut off after its commit. We had dismissed pings by
+committed nodes, since an isolated committer beside a node with dead peers looks exactly like the reverse. It does, but the
+two are not equally likely. The two failures beside an aborting node are also the two that stop both commit waves. A
+committing node between two failures needs a third failure, or a reveal that reached only one side. So a tie goes to the abort.
+
+With that evidence at both ends, an unconfirmed abort beats an absent committer, and three things followed. The special rule for
+short gaps could go. A gap could return to half of the sample, which undoes the widening of limit 2. And an outage could take
+10 s instead of 2, so that stalls no longer count as one. A freeze leaves no evidence, so after a new connection a commit is
+late until its node has seen the window start.
+
+The campaign excuses any fault after 120 s, so a temporary change sorted the split firms by their own worst fault between 120 s
+and their deadline. Each column adds to the one before; the last also has the two fixes in loop detection, which move the lifts.
+
+| Split firms in 100,000 seeds | Before | Evidence at both ends | Restarted nodes wait for downstream | All nodes wait | Final |
+|---|---|---|---|---|---|
+| Away for 10 s or more | 1,519 | 1,547 | 1,512 | 1,408 | 1,412 |
+| On the smaller side of a partition | 160 | 182 | 172 | 147 | 141 |
+| On the larger side | 101 | 90 | 84 | 74 | 74 |
+| A cut link or a slow disk | 36 | 42 | 38 | 30 | 31 |
+| Away for under 10 s | 4 | 2 | 2 | 2 | 2 |
+| A fault only after its deadline | 14 | 13 | 14 | 12 | 12 |
+| A fault only before 120 s | 12 | 8 | 6 | 6 | 7 |
+| No fault | 2 | 2 | 2 | 1 | 1 |
+
+The campaign has few stalls and few firms with two peers, so it understates the gain. Two other runs have them:
+
+| Run | Before | Final |
+|---|---|---|
+| 50,000 seeds, with a pause or isolation of up to 4 s added for every firm near the deadlines: split firms that were away for under 10 s | 45 | 8 |
+| Real processes under the independent check's harness, 32 rings of 8 with two failures of 160 to 170 s. In 16, the node between them also stalls for 3 s: networks with a split at a running node | 6, of 8 with a split | 0, of 10 |
+
+*Waiting* means that a node which gets the commit from upstream too late does not abort until its downstream trustline has caught
+up. That abort would certainly split someone, while downstream may hold a commit. It removes about a tenth of all splits, and holds
+the upstream edge for as long as the downstream neighbour is away. Most of what remains in the last four rows is at nodes that lost
+their disk, and so the evidence.
+
+| Not built | Why not |
+|---|---|
+| Each end sends how long it was away, and from how many peers | Needs a new wire and log format. A frozen node would report no absence at all, and win |
+| Punctual aborts for inherited lifts | Their start comes from clocks that may have stepped, so the window can be wrong. It would gain about 1 case in 100,000 seeds |
+| The initiator aborts at once after node n − 1 has aborted at its deadline | Another rule, for a period of 2 s that 1 seed in 100,000 hit |
+
+The run with added stalls also showed a weakness of the campaign, which is not fixed. It dates a settlement by its first arrival,
+so it once took a legitimate split, whose first settlement both ends had lost, for one after a single fault.
+
 ### Offsets that add up
 
 Midpoints everywhere fail under queueing, and equal clocks where possible fail on slow links. One link cannot tell the two
@@ -135,6 +196,10 @@ cases apart, since both show the same pair of lowest transit times. So the metho
 
 The lift id carries the initiator's choice, because a new field would have changed the log format. Before, some of the 60 seeds of
 the directed test never cleared; now all do.
+
+That was still slow, because each retry usually has another initiator, which begins with equal clocks again. Two seeds with round
+trips of 400 ms spent 300 and 400 s on one loop, and missed the silence check. An initiator whose first link takes 200 ms or more now
+begins with midpoints, and the directed test allows no aborted lift.
 
 ## Must a commit be synced before it is signalled?
 
@@ -194,9 +259,32 @@ A test shows the limit exactly: a pause of 1.8 s loses nothing, and one of 3 s l
 
 **An unnoticed partition.** The two sides of a partition have the same view: their own peers answer and the other side does
 not. No rule can tell which side is "unreachable". What can be known is a node's own pause or restart, and the graded verdicts
-use all of that. Having committed nodes ping their peers as well gains nothing: an isolated committer beside a reachable node
-with dead peers looks exactly like the reverse.
+use all of that, and [how many peers answered](#outages-at-both-ends).
 
 Not built: aborting an inherited lift early once *all* trustlines have caught up without its reservation. It would free the
 first edge sooner when the initiator and node 1 lose power together, which now takes until the deadline. It is unsafe for a node
-that has only its key, because that node does not know when it has all of its trustlines.
+that has only its key, or a disk from before a trustline was opened, because that node does not know when it has all of its
+trustlines. The same holds when the initiator and the node at the front of the reservations both restart, which takes about 133 s:
+neither can tell "I did not forward or reveal" from "I lost the record of it", and an abort could split a lift within the 120 s.
+
+## Intermittent tests
+
+Each suite ran repeatedly, with several copies sharing two cores. *Slow syncs* are a preloaded library that delays each sync by
+up to 40 ms, and one in 50 by 400 ms.
+
+| Suite | Runs | Copies on two cores | Failures |
+|---|---|---|---|
+| Real processes | 70, and 8 with slow syncs | 4 to 12 | 0 |
+| Unit tests of the node | 40, and 4 with slow syncs | 4 | 0 |
+| Unit tests of the protocol, and of the test network | 200 and 40 | 2 | 0 |
+| Property tests with fresh seeds: frames, plan messages, allocation | 180,000, 300,000 and 3,840 cases | | 0 |
+| Browser | 24, and 46 with slow syncs | 2 or 3 | 2, with slow syncs |
+
+The browser test announced a payment as soon as the page's total showed a dispute as released. The invoice's row refreshes
+independently, and a row that is still held opens the form without an amount. The test now waits for the row, and that failure did not recur in 40 runs.
+
+In the other failure a node never answered, and its output was discarded. The test created three nodes before starting any, so two
+could draw the same port, about once in 1,000 runs. That is only the likeliest cause; 960 single starts with slow syncs all worked.
+Each node now has its own loopback address, and its errors are shown.
+
+Some process tests expect `saved`, which becomes `queued` if a machine stalls for 2 s. None of these runs did.
