@@ -45,8 +45,9 @@ impl Planner {
     pub(super) fn run_round(&mut self, now: Time) {
         self.update_stage(now);
         let reported = std::mem::take(&mut self.neighbour_activity);
-        // While a small network plans, no lift runs, and suspended excess would make a wrong plan look converged.
-        let is_planning = self.level.is_fine() && self.pacer.get_convergence_time().is_some();
+        // Suspended excess protects no lift while a small network plans, and would leave a wrong plan to be lifted.
+        let is_planning =
+            self.level.is_fine() && (self.pacer.get_convergence_time().is_some() || self.pacer.is_overdue());
         let suspension_limit = if is_planning { 0 } else { self.lifted.get_amount(now) };
         let may_suspend =
             suspension_limit > 0 && self.excess <= suspension_limit && !reported.exceeds(suspension_limit);

@@ -147,11 +147,18 @@ fn build_open_loops() -> Network {
 
 #[test]
 fn recent_lifts_do_not_suspend_the_excess_of_a_small_network_that_is_planning() {
-    let mut network = build_open_loops();
-    network.planners[0].lifted.add(network.now, Amount(1_000_000), Duration::from_secs(60));
-    network.add_invoice(3, 0, 150);
-    network.run_for(Duration::from_secs(5));
-    assert_eq!(network.sum_available(), 400);
+    // After 256 s of activity, the node is in a lift window.
+    for active_seconds in [0, 256] {
+        let mut network = build_open_loops();
+        for _ in 0..active_seconds {
+            network.planners[0].pacer.record_activity(network.now, 0);
+            network.run_for(Duration::from_secs(1));
+        }
+        network.planners[0].lifted.add(network.now, Amount(1_000_000), Duration::from_secs(60));
+        network.add_invoice(3, 0, 150);
+        network.run_for(Duration::from_secs(5));
+        assert_eq!(network.sum_available(), 400, "{active_seconds} s of activity");
+    }
 }
 
 #[test]
