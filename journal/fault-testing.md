@@ -58,8 +58,8 @@ spread, gave 134. A seed takes about 15 ms of CPU.
 | 400 ms round trips, about 1 seed in 5,000 | Some links took clocks that may be equal as equal, and others did not. The errors added up to over 0.5 s, so the initiator refused its own reservation at every retry | After such a refusal, an initiator has all links use midpoints |
 | Ten real machines, two of them away for 240 s | One timer of a reachable node was 208 ms late on a saturated machine, so it counted as away and lost to a late commit | Short gaps, below |
 | 1 seed in 100,000 | An initiator that had been frozen with its clocks revealed 30 s after the abort. Its neighbour had lost its disk, took the start from that clock, and committed | An inherited lift accepts no Reveal |
-| 1 seed in 100,000, not silent after 600 s | A node answers a probe with a dead end that it only remembers, and the receiver remembers that anew. On a lone loop, one such entry circled forever, and the loop was never found | A search with the lowest floor ignores remembered dead ends |
-| 1 seed in 100,000, P5 at 70% | A node suspended 9.73 of excess because of a lift 3 s earlier, so the others lifted an unfinished plan. Wrong guess: a race with the first heartbeat | A small network suspends nothing while it plans. Seeds below the optimum fell from 68 to 5, and below 95% from 9 to 0 |
+| 1 seed in 100,000, not silent after 600 s | A node answers a probe with a dead end that it only remembers, and the receiver remembers that anew. On a lone loop, one such entry circled forever, and the loop was never found | A search with the lowest floor ignored remembered dead ends. They have since been removed altogether |
+| 1 seed in 100,000, P5 at 70% | A node suspended 9.73 of excess because of a lift 3 s earlier, so the others lifted an unfinished plan. Wrong guess: a race with the first heartbeat | A small network suspends nothing while it plans. Seeds below the optimum fell from 68 to 5, and below 95% from 9 to 0. A later seed (89.6%) showed the same in a lift window, which now counts too |
 | Reading, for the fuzzer | A 4 MiB frame of one-byte messages decoded to hundreds of megabytes, and each repeated `Fetch` queued another batch | At most 2,048 messages; no entry is fetched twice |
 
 Mutated frames found no panic. Raw random bytes hardly ever decode, so the fuzzer replaces one variable-length integer
@@ -78,6 +78,8 @@ thereby fixed.
 | Gaps need over 3/4 of the sample; overloaded hubs are avoided | 1 P5, 1 silence | 2 |
 | [Committed nodes ping too](#outages-at-both-ends) | The same two | 2 |
 | Waiting for the downstream trustline; the two fixes in loop detection | None | 1 |
+| Searches are paced by the load on their paths | 1 P5, 1 silence | 1 |
+| Midpoints first on slow links; no dead end is remembered; no suspension in a lift window | None | 1 |
 
 The late release took 10.006 s on 10 hops. A node restarted just before its neighbour would have given up on it, answered pings,
 and then waited its own 2 s for a downstream neighbour that it did not know. Any fix must give that node less than 2 s, and so gives a
@@ -151,7 +153,7 @@ late until its node has seen the window start.
 The campaign excuses any fault after 120 s, so a temporary change sorted the split firms by their own worst fault between 120 s
 and their deadline. Each column adds to the one before; the last also has the two fixes in loop detection, which move the lifts.
 
-| Split firms in 100,000 seeds | Before | Evidence at both ends | Restarted nodes wait for downstream | All nodes wait | Final |
+| Split firms in 100,000 seeds | Before | Evidence at both ends | Restarted nodes wait for downstream | All nodes wait | With loop detection fixes |
 |---|---|---|---|---|---|
 | Away for 10 s or more | 1,519 | 1,547 | 1,512 | 1,408 | 1,412 |
 | On the smaller side of a partition | 160 | 182 | 172 | 147 | 141 |
@@ -164,7 +166,7 @@ and their deadline. Each column adds to the one before; the last also has the tw
 
 The campaign has few stalls and few firms with two peers, so it understates the gain. Two other runs have them:
 
-| Run | Before | Final |
+| Run | Before | After |
 |---|---|---|
 | 50,000 seeds, with a pause or isolation of up to 4 s added for every firm near the deadlines: split firms that were away for under 10 s | 45 | 8 |
 | Real processes under the independent check's harness, 32 rings of 8 with two failures of 160 to 170 s. In 16, the node between them also stalls for 3 s: networks with a split at a running node | 6, of 8 with a split | 0, of 10 |
