@@ -172,6 +172,7 @@ impl Engine {
             self.peer_list.append_new_peers(&self.node);
         }
         let is_pipelined = self.requests.get_document_count() > PIPELINE_LINK_COUNT && !was_paused;
+        workers::set_pipelined(is_pipelined);
         let max_count = if is_pipelined { PIPELINE_LINK_COUNT } else { usize::MAX };
         self.links.take_readable(max_count).chunks(MAX_LINKS_PER_READ).for_each(|links| self.read_links(links));
         self.has_late_input = false;

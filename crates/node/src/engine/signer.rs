@@ -12,7 +12,7 @@ use sinbrook_protocol::trustline::SignedHead;
 use sinbrook_protocol::wire::{Frame, Message};
 use sinbrook_protocol::{Identity, LinkId, Node, PublicKey, Signature, Signer};
 
-use super::workers::{MIN_PARALLEL_ITEM_COUNT, filter_map_in_parallel};
+use super::workers::{filter_map_in_parallel, is_parallel};
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Check {
@@ -36,7 +36,7 @@ impl ParallelSigner {
 
     /// Verifies the signatures in `frames`, which `node` is about to handle.
     pub fn verify_frames(&self, node: &Node, frames: &[(LinkId, Frame)]) {
-        if frames.len() >= MIN_PARALLEL_ITEM_COUNT {
+        if is_parallel(frames.len()) {
             let messages =
                 frames.iter().flat_map(|(link, frame)| frame.messages.iter().map(|message| (*link, message)));
             self.run_checks(
@@ -94,7 +94,7 @@ impl Signer for ParallelSigner {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::engine::workers::START_ITEM_COUNT;
+    use crate::engine::workers::MIN_ITEM_COUNT;
 
     #[test]
     fn uses_a_result_only_for_the_same_key_message_and_signature() {
@@ -114,7 +114,7 @@ mod tests {
     #[test]
     fn returns_parallel_signatures_in_the_order_of_the_messages() {
         let identity = Identity::from_seed([1; 32]);
-        let messages: Vec<_> = (0..2 * START_ITEM_COUNT).map(|index| index.to_be_bytes().to_vec()).collect();
+        let messages: Vec<_> = (0..2 * MIN_ITEM_COUNT).map(|index| index.to_be_bytes().to_vec()).collect();
         let expected: Vec<_> = messages.iter().map(|message| identity.sign(message)).collect();
         assert_eq!(ParallelSigner::new(identity).sign_all(messages), expected);
     }
