@@ -7,6 +7,7 @@ use sinbrook_protocol::{Amount, Date, LinkId, Time};
 use utoipa::ToSchema;
 
 pub(super) use crate::store::execute_statement;
+use crate::store::{MAX_SEQUENCE, SEQUENCE_BITS, get_entry_key};
 
 /// Books of any other version are rebuilt. Raise it with every change of the tables or of the allocation rule.
 pub(super) const FORMAT_VERSION: i32 = 2;
@@ -30,31 +31,29 @@ pub(super) const TABLES: &str = "
     CREATE TABLE reservations (link, lift_id, direction, amount, PRIMARY KEY (link, lift_id)) WITHOUT ROWID;
     CREATE TABLE cleared (minute INTEGER PRIMARY KEY, receivable, payable, bilateral);";
 
-/// A link and a sequence number in one row id, which keeps each log contiguous. In SQL, `id >> 40` is the link.
+/// The key that an entry has in the ledger. In SQL, `id >> 40` is the link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct EntryId(pub i64);
 
 impl EntryId {
     /// The `source_id` of the allocations of a bilateral set-off, which has no item of its own.
     pub const BILATERAL: Self = Self(0);
-    const SEQUENCE_BITS: u32 = 40;
-    const MAX_SEQUENCE: u64 = (1 << Self::SEQUENCE_BITS) - 1;
 
     pub fn new(link: LinkId, sequence: u64) -> Self {
-        Self(i64::from(link.0) << Self::SEQUENCE_BITS | sequence as i64)
+        Self(get_entry_key(link, sequence))
     }
 
     /// Returns the lowest and the highest id of `link`, or of all links.
     pub fn get_range(link: Option<LinkId>) -> (i64, i64) {
-        link.map_or((0, i64::MAX), |link| (Self::new(link, 0).0, Self::new(link, Self::MAX_SEQUENCE).0))
+        link.map_or((0, i64::MAX), |link| (get_entry_key(link, 0), get_entry_key(link, MAX_SEQUENCE)))
     }
 
     pub fn get_link(self) -> LinkId {
-        LinkId((self.0 >> Self::SEQUENCE_BITS) as u32)
+        LinkId((self.0 >> SEQUENCE_BITS) as u32)
     }
 
     pub fn get_sequence(self) -> u64 {
-        self.0 as u64 & Self::MAX_SEQUENCE
+        self.0 as u64 & MAX_SEQUENCE
     }
 }
 

@@ -19,10 +19,11 @@ pub const FORMAT_VERSION: i32 = 1;
 /// "Sinb", which marks the file as a ledger.
 const APPLICATION_ID: i32 = 0x5369_6e62;
 
-const SEQUENCE_BITS: u32 = 40;
+/// The low bits of an entry key, which hold the sequence number. The others hold the link.
+pub(crate) const SEQUENCE_BITS: u32 = 40;
 
 /// The highest sequence number that an entry key can hold.
-pub(super) const MAX_SEQUENCE: u64 = (1 << SEQUENCE_BITS) - 1;
+pub(crate) const MAX_SEQUENCE: u64 = (1 << SEQUENCE_BITS) - 1;
 
 /// Every `record` is a postcard-encoded value of [`sinbrook_protocol::storage`].
 const TABLES: &str = "
@@ -75,7 +76,7 @@ pub(super) fn read_salt(connection: &Connection) -> rusqlite::Result<Salt> {
 }
 
 /// Returns the row id of an entry, which keeps each log contiguous and in order.
-pub(super) fn get_entry_key(link: LinkId, sequence: u64) -> i64 {
+pub(crate) fn get_entry_key(link: LinkId, sequence: u64) -> i64 {
     i64::from(link.0) << SEQUENCE_BITS | sequence.min(MAX_SEQUENCE) as i64
 }
 
