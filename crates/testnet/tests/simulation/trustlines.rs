@@ -189,3 +189,16 @@ fn limit_below_the_balance_stops_new_debt_but_not_repayment() {
         simulation.assert_promises(&[]);
     }
 }
+
+#[test]
+fn saves_a_batch_that_spans_more_trustlines_than_one_advance_sends() {
+    let peers = 1..=300;
+    let mut simulation = Simulation::new(peers.end() + 1, Options::default());
+    peers.clone().for_each(|peer| simulation.open_trustline([0, peer], [LIMIT; 2]));
+    assert!(simulation.run_until_idle(REST_TIMEOUT));
+    let indexes: Vec<_> =
+        peers.map(|peer| simulation.submit(simulation.get_time(), 0, peer, build_invoice("batch", CENT))).collect();
+    simulation.run_for(SECOND);
+    assert!(indexes.into_iter().all(|index| simulation.get_submissions(0)[index].reply == SAVED));
+    simulation.assert_promises(&[]);
+}
