@@ -86,3 +86,11 @@ a reservation does not change. It now counts reservations.
 | Two HTTP clients | The command line blocks and streams, while the harness drives thousands of nodes from one thread |
 | The ledger and the books each pack a link and a sequence number into a row id | The ledger's format is released, while the books may change with any release |
 | An announcement names an invoice that a set-off has paid, but other debt covers its amount | The payment then pays the oldest due invoices, so nothing is paid twice |
+
+## Duplicates that stay
+
+| Duplicate | Why |
+|---|---|
+| The three limits of the two invitation requests | Their defaults differ, and serde's `flatten` does not work with `deny_unknown_fields`, which catches a misspelt limit |
+| `Statistics` in the core and in the API | One type would make the core depend on `utoipa`, and turn each new counter into an API change |
+| Two HTTP clients | The command line blocks and streams exports. The test network drives thousands of nodes from one thread |

@@ -98,7 +98,8 @@ and one invoice on each per batch, old and new alternately:
 
 The rates themselves (1,800 to 10,800 a second) followed the load on the shared disk, and prove nothing either way. What
 remains on the engine is the kernel's send and wakeup (45%) and signing. Signing on the workers would need a core that
-takes signatures asynchronously.
+takes signatures asynchronously. [A hub's batches](hub-throughput.md) later replaced these threads with a pool
+that also signs and sends.
 
 ## Memory
 A node starts with 1.4 MB of private memory. That rose to 2.9 MB as routes were added, because building the router held
@@ -106,6 +107,20 @@ the OpenAPI schemas of all modules at once and the heap never shrank. Dropping e
 from 2.4 to 1.1 MB, and the median node of a clearing run from 3.3 to 1.95 MB. A link costs a hub about 11 KB, of which
 4 KB are rustls's read buffer. Its unbuffered API would save those, for a hand-written handshake loop; the budget of 15 KB
 does not need it.
+
+## Memory and history
+Ten times the backlog raised the median node from 2.0 to 2.8 MB, a hundred times to 4.0 MB, and a thousand times to 4.5 MB
+(largest 6.7 MB; 280 firms, and 60 for the last). The guess was SQLite's cache. But a larger backlog also means larger
+batches. At a fixed batch size, for a node with 15 trustlines, in MB of dirty private pages, two runs each:
+
+| Invoices so far | 0 | 1,000 | 10,000 | 100,000 | 1,000,000 |
+|---|---|---|---|---|---|
+| Batches of 50 | 1.8; 1.9 | 2.2; 2.2 | 2.2; 2.3 | 2.3; 2.4 | 2.3; 2.4 |
+| Batches of 1,000 | 1.9; 1.8 | 4.0; 3.8 | 4.5; 4.2 | 4.8; 4.0 | 4.9; 4.7 |
+
+So history fills two caches of 0.4 MB and no more. The rest is the peak of the largest batch, which glibc keeps: one
+batch of 1,000 leaves 1.2 MB in the engine's arena and 0.35 MB of read buffers. A `malloc_trim` from a debugger returned
+1.0 of 4.2 MB. It would be the only unsafe code, and the result would still not be flat, so it is not in the product.
 
 ## Isolation
 A test network must cut a node off from its peers without privileges. A relay in front of a hub would need two

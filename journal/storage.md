@@ -102,7 +102,8 @@ One process, 1,000 invoices per commit with a duplicate check each, 60,000 to 10
 | Checkpoint after 600 writes *and* 16 commits, or at 32 MB (**chosen**) | 18,700; 22,600; 20,500 (defaults in turn: 15,000; 18,900; 16,900) |
 
 The chosen rule keeps checkpoints short under ordinary traffic, which protects latency, and shares them under batches.
-Over 600,000 invoices it averages 14,200 a second. The cache stays at 256 KiB, so memory is flat.
+Over 600,000 invoices it averages 14,200 a second. [A hub's batches](hub-throughput.md) later let the cache and the
+checkpoint interval grow with the batch.
 
 A real hub with 4 concurrent batches saved 15,400 to 19,700 invoices/s over 290 trustlines. Over 3,000 trustlines, at a load
 average near 1,000, it saved 5,400 to 8,100, with 44 MB of private memory throughout 240,000 invoices. Storage took 40 µs
