@@ -190,7 +190,7 @@ impl Discovery {
             DiscoveryMessage::Congestion { delay, is_large_hub } => {
                 clock.handle_congestion(delay);
                 if is_large_hub {
-                    search.avoid_link(edges, link);
+                    search.avoid_link(edges, link, delay);
                 }
             }
             DiscoveryMessage::DeadEnd(dead_end) => search.handle_dead_end(now, edges, link, dead_end),

@@ -3,6 +3,7 @@
 //! A node joins only one tree of a search, so a loop along both trees visits no node twice.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::IndexedRandom;
@@ -24,8 +25,10 @@ const MAX_ORIGIN_FANOUT: usize = 8;
 const SAMPLE_SIZE: usize = 16;
 /// The most probes that a node sends for one search, counting those after dead ends.
 const MAX_CHILDREN: usize = 32;
-/// The ticks for which a node avoids an edge to an overloaded hub, whose delay has just made those ticks long.
-const CONGESTION_LIFETIME: f64 = 0.5;
+/// The ticks for which a node avoids an overloaded hub, for each second of its queueing delay. With a fixed time, the
+/// answers to dropped probes alone can keep the hub overloaded.
+const AVOIDED_TICKS_PER_SECOND: f64 = 20.0;
+const MAX_AVOIDED_TICKS: f64 = 10.0;
 /// Edges are drawn in proportion to this power of their available amount.
 const WEIGHT_EXPONENT: f64 = 2.0;
 /// A claim continues while its amount is at least this fraction of the floor.
@@ -161,8 +164,8 @@ impl Search {
     }
 
     /// Briefly stops probes to an overloaded hub, which cannot slow the distant origins that most of them come from.
-    pub fn avoid_link(&self, edges: &mut Edges, link: LinkId) {
-        edges.avoid_link(link, self.tick + CONGESTION_LIFETIME);
+    pub fn avoid_link(&self, edges: &mut Edges, link: LinkId, delay: Duration) {
+        edges.avoid_link(link, self.tick + (delay.as_secs_f64() * AVOIDED_TICKS_PER_SECOND).min(MAX_AVOIDED_TICKS));
     }
 
     /// Takes a match from a node to which this one sent a probe.
