@@ -80,7 +80,7 @@ to 71% between 40 and 88 s. Then a second plan began although invoices still flo
 run was ended at 130 s. With leases that allow for queueing (142f306) it reached 83% at 82 s.
 [planning.md](planning.md) has the design.
 
-**The tail comes in waves, which is not solved.** In every backlog of `hubs`, `tiers` and `uniform` since d58ad2e, with or without
+**The tail came in waves,** which [congestion.md](congestion.md) later solved. In every backlog of `hubs`, `tiers` and `uniform` since d58ad2e, with or without
 invoices, lifts stopped about 85 s after the switch, at scores from 65 to 87%, and the whole network planned again. My guesses of an expired lease and of a scheduled
 batch were wrong for the runs without invoices. A longer memory of lifts (7eba9cf) cured a similar stall in the simulator,
 but not this one. Counters from every tenth node of that run showed what the simulator's equal machines lack. Six of the

@@ -92,7 +92,7 @@ machines are still saturated in this model while a backlog is cleared; the gain 
 That pacing then read the jitter of 200 ms links as overload, and 40 of 20,000 fault seeds did not finish in 600 s. So
 a third of the link delay does not count, the peak is capped, and a node admits one search a second at any delay.
 
-Shedding from 25 ms was too early at 40,000 firms. It dropped 14% of the probes, which at a depth of six destroys most of
+[congestion.md](congestion.md) later replaced most shedding. Shedding from 25 ms was too early at 40,000 firms. It dropped 14% of the probes, which at a depth of six destroys most of
 each tree, and the failures raised the budgets: 390 probes for each lift. The simulated score after 110 s on two-core machines
 (uniform) was 64%, and 81% with shedding from 100 ms; 200 ms made lifts abort. A budget margin of 5 in place of 3.5 added
 3 to 5 points, and 7 cost 20% at 4,000 firms, so it is 4.5. A search rate that falls with the budget, a higher cap on the tick,
@@ -126,3 +126,20 @@ loops. After 12 halvings it still cost 10 to 40%, so it applies only on links wi
 Origins must stop on a cycle of over 255 hops. With a plain failure limit, 4 of 1,500 fault seeds left a cycle: all
 origins gave up while one node was paused, and no plan changed afterwards. Deep probes now need an acknowledgement, so
 the paused node's links leave the plan and return as new plan.
+
+## Remembering dead ends
+
+A node used to avoid an edge to a dead end for 150 ticks, and to report a dead end itself if it avoided all of its edges.
+In a sparse plan those entries renewed each other around a loop, so a passing gap hid the loop for good. A trace of a live run
+showed wide loops that were found only when the floor reached one cent, 20 s late.
+
+| Seconds to 90%, simulated, 2,000 firms | Remembered | Only direct dead ends remembered | Not remembered (**chosen**) |
+|---|---|---|---|
+| `hubs`, live, shared disk | 26.5 | 20.6 | 19.4 |
+| `tiers`, live, shared disk | 22.3 | 17.6 | 17.9 |
+| `uniform`, live, shared disk | 21.5 | 20.3 | 18.8 |
+| `regions`, backlog, shared disk | 18.7 | 18.6 | 19.3 |
+| `deep-backward`, backlog, a machine for each firm | 29.4 | 25.1 (for 40 ticks) | 24.5 |
+
+The cost is about a quarter more probes in a whole live run, mostly after 90%. Returning a budget further than one hop made
+no difference, and is the simpler rule.
