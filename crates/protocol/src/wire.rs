@@ -10,7 +10,7 @@ use crate::trustline::{Entry, Head, Operation, Rejection, SignedHead};
 use crate::{Signature, Time};
 
 /// The version in [`Message::Hello`]. Peers with different versions do not connect.
-pub const PROTOCOL_VERSION: u32 = 1;
+pub const PROTOCOL_VERSION: u32 = 2;
 /// The largest encoded [`Frame`] that a node sends or accepts.
 pub const MAX_FRAME_BYTES: usize = 4 << 20;
 

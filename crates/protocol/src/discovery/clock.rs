@@ -225,6 +225,7 @@ mod tests {
         clock.set_timer(Some(tick + 100.0));
         assert!(clock.admit_search(u64::MAX));
         clock.advance_to(clock.poll_timeout().expect("the timer is set") + Duration::from_millis(500));
-        assert!(clock.admit_search(u64::MAX / 100) && !clock.admit_search(u64::MAX));
+        assert!(clock.admit_search(u64::MAX), "the first search in an interval is admitted");
+        assert!(clock.admit_search(u64::MAX / 5 * 2) && !clock.admit_search(u64::MAX / 5 * 3));
     }
 }

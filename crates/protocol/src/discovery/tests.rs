@@ -230,7 +230,7 @@ fn overloaded_node_reports_its_delay_instead_of_forwarding_a_probe() {
     let mut node = Discovery::new(1);
     node.handle_link_up(now, link, Debts::default(), LINK_DELAY);
     node.handle_queueing_delay(now, delay);
-    let terms = SearchTerms { search_id: u64::MAX, floor: Amount(1), budget: 64, branch_budget: 6 };
+    let terms = SearchTerms { search_id: u64::MAX / 5 * 4, floor: Amount(1), budget: 64, branch_budget: 6 };
     let probe = Probe { terms, role: Role::Debtor, width: Amount(1), budget: 8, branch: 0, hop_count: 1, path_load: 0 };
     node.handle_message(now, link, DiscoveryMessage::Probe(probe));
     assert_eq!(node.poll_output(), None, "the first search in an interval is admitted");
