@@ -3,11 +3,11 @@
 The problem: the node, its simulator and its checker share their authors' assumptions. A model that wrote none of them
 therefore listed the promises and tested them on real processes, through the command line and the HTTP API alone, with
 its own checker and optimum solver. It read the product's code only to name the cause of a violation. Its harness,
-about 1,400 lines of Python and C, is not in this repository.
+about 1,500 lines of Python and C, is not in this repository.
 
-The last commit checked is `461f6c4`, as a profiling build, with the full scenario set and a test of [the gap rule](#the-gap-rule).
-In 3 of its 68 long double failures a running node was split, against P3 (finding 6). Every other check passed. Of seven
-[findings](#findings), five are fixed and two are stated limits.
+The last full check was of `2b9faa6`, as a release build, with added scenarios for [a hub's batches](#a-hubs-batches) and for stalls.
+No promise was broken in 190 networks of that build alone. `dee372b` then raised the wire version (finding 8), and passed 17 more. Of eight
+[findings](#findings), six are fixed and two are stated limits.
 
 ## What was checked
 
@@ -33,7 +33,7 @@ The list comes from the requirements and from [promises](../docs/promises.md), [
 | Books | Counterparty statements are equal at both ends, pass `sinbrook verify` and close at the replayed balance. The change feed skips and repeats nothing across restarts and restores |
 | Operation | The clearing switch survives restarts; SIGTERM exits with 0 and a disk error with 1; a second process on a directory is refused; no node exits by itself or accuses a peer; afterwards no byte is sent for 3 s |
 
-Not checked here: dishonest peers, networks of more than 100 nodes, latency, imports, invitations and the exact
+Not checked here: dishonest peers, networks of more than 281 nodes, latency, imports, invitations and the exact
 microsecond of each cutoff. Power loss is emulated, and keeps a prefix of each file's unsynced writes; it neither reorders
 them nor drops directory entries.
 
@@ -41,8 +41,8 @@ them nor drops directory entries.
 
 Clients post invoices, batches, concurrent and late repeats, conflicting repeats, credit notes, payments, announcements,
 disputes, approvals, releases and limit changes, and keep reading logs, balances and the feed. Every request and response
-is recorded with its times. The networks are rings of 3 to 100 firms, dense and layered graphs of 12 to 24, and 30 firms
-around three hubs.
+is recorded with its times. The networks are rings of 3 to 100 firms, dense and layered graphs of 12 to 24, 30 firms
+around three hubs, and one hub with 280 peers.
 
 | Fault | How |
 |---|---|
@@ -81,14 +81,17 @@ failures split nothing, and so tested nothing, until the victims were placed ahe
 | 3 | `a396eb8` | Confirming a saved announcement got 422, "the peer has announced no payment": after a restore, and without any fault while an acknowledgement was in flight | The API looked only in the confirmed log, caught up or not | `3cb494c` |
 | 4 | `c352732` | On an idle 12-hop ring with syncs of 10 to 20 ms, one paused node kept all other edges reserved for its whole 20 s | Write pacing took a slow disk for a congested one, and extended the reveal deadline. A lone 8-hop lift also took about 4 s instead of 0.5 s | `b792c0d`: a lone lift is not paced |
 | 5 | `8208113` | With syncs of 10 to 20 ms and 10 to 60 documents a second, 2 of 16 releases took 10.1 and 10.9 s | Either an extended reveal deadline or stalls of the machine, which reached 1.2 s; the record cannot tell | The extension is a stated limit. The longest release at `c6301cd` was 9.1 s |
-| 6 | `be92520` | After two failures of 160 s or more, one of them an isolation after the commit, a running node was split: 9 times in all, 3 of them at `461f6c4`, not counting the old rule's run [below](#the-gap-rule) | In 6, the failed nodes were its only two peers, which it cannot tell from its own isolation. In the other 3, the machine or the proxies stalled for 1.7 to 2.4 s, which probably counted as an outage | None: [limits 2 and 3](../docs/promises.md#limits). Each node reported its split. The check stays strict |
+| 6 | `be92520` | After two failures of 160 s or more, one of them an isolation after the commit, a running node was split: 9 times in all, 3 of them at `461f6c4`, not counting the old rule's run [below](#the-gap-rule) | In 6, the failed nodes were its only two peers, which it cannot tell from its own isolation. In the other 3, the machine or the proxies stalled for 1.7 to 2.4 s, which probably counted as an outage | `14e6c6a` changed the ranking, and it [did not recur](#the-gap-rule). [Limits 2 and 3](../docs/promises.md#limits) remain. Each node reported its split |
 | 7 | `c6301cd` | The repeat of a saved invoice got 201 instead of 200, if it arrived while a restored node was catching up. The log has the invoice once | A fetched entry answers the waiting request as newly saved | `3e6f39a`. An aimed test fails before it and passes after it |
+| 8 | `2b9faa6` | A ring of five with one node of `461f6c4` cancelled nothing and never went idle. That node's links kept closing with "malformed binary value" | Probes and dead ends had a new layout under the same protocol version | `dee372b`: version 2. The links now close with the version error, so such nodes exchange no invoices until both are upgraded |
 
 No run lost a saved document, showed different logs or exceeded a limit. No single failure split a lift, and neither did
-failures that ended within 120 s. At `461f6c4` the lowest P5 score was 97.3%, and the longest release took 9.0 s.
+failures that ended within 120 s. At `2b9faa6` the lowest P5 score was 99.2%, and the longest release took 9.3 s. Nine rings of
+`461f6c4` that were killed at a lift and restarted on `2b9faa6` or `dee372b` kept every promise.
 
 Within the promises, but slow: if the initiator and the node at the front of the reservations both restart, even for
-0.3 s, the lift stays reserved until its deadline, about 133 s.
+0.3 s, the lift stays reserved until its deadline, about 133 s. Each further restart begins the recovery period again: a hub
+that failed 11 times in 83 s held one reservation for 205 s, which was 120 s after its last restart.
 
 Five kinds of report were errors of the harness:
 
@@ -102,7 +105,7 @@ Five kinds of report were errors of the harness:
 
 ## The gap rule
 
-Since `461f6c4`, a gap needs over 3/4 of the sampled peers to be silent, not over half. The long double failures of the full set
+At `461f6c4`, a gap needed over 3/4 of the sampled peers to be silent, not over half. The long double failures of the full set
 cannot tell the two rules apart, because each node of a ring has two peers. An added scenario gives each node of an 8-hop ring a
 third peer that stays up, and fails both ring neighbours of one node for 160 to 170 s.
 
@@ -118,10 +121,75 @@ that explanation and agrees with it, but the record does not contain the nodes' 
 therefore helps, but a stall of about 2 s can still move a split to a running node (limit 3). Its cost, a node that is cut off
 together with a quarter to a half of its sample, was not tested here.
 
+`14e6c6a` replaced that rule: a gap again needs half of the sample, and only an outage of 10 s makes a commit late. These runs are
+of `2b9faa6`, with harness stalls of at most 0.5 s. The deliberate pause stands in for the stalls above.
+
+| Two failures of 160 to 170 s | Networks | Networks with a split | With a split at a running node |
+|---|---|---|---|
+| Ring of 8 | 20 | 5 | 0 |
+| With a third peer | 12 | 2 | 0 |
+| Either, and a third node pauses for 1, 3 or 5 s, 120 to 138 s after the failures | 60 | 17 | 0 |
+
+## A hub's batches
+
+A hub has paths that no smaller network reaches: worker threads from 64 items, and pipelining from 128 documents or links. One
+hub with 280 peers therefore takes three concurrent streams of batches, of 280 or 840 invoices over all its trustlines. The peers
+invoice it too, holds and payments run beside that, and 30 triangles pass through it. A fault follows a batch's answer at once or
+within 0.1 s, while the other batches are in flight. In 33 of the 69 rounds the batches start when the hub holds a reservation.
+
+A power loss at one end cannot show an early `saved`, because the other end restores the entry. The first two faults therefore
+destroy the other copy, and slow the syncs of the remaining one to 60 or 150 ms.
+
+| Fault | Rounds |
+|---|---|
+| The hub loses power, and 250 peers lose their disks | 13 |
+| All peers lose power, and the hub loses its disk | 13 |
+| All nodes lose power | 6 |
+| The hub loses power | 7 |
+| The hub is killed, is paused, is restored from a backup, has a full disk, or has a failed sync | 6 each |
+
+All 171,075 `saved` answers were in both final logs, after 15,434 unsynced writes were undone. The hub had worker threads in every
+round, and 147 batches got no answer. With syncs ignored at the hub, or at the peers, the first two faults do lose saved invoices, and
+the checker reports it. The first control of the peers failed for another reason: it kept a random part of each file's writes, and a
+node then never caught up. The controls now drop all of them.
+
+Reading the write path found no early `saved` either:
+
+- A head is signed and announced only after the commit that contains it, and the sequencer confirms only on the follower's
+  acknowledgement. A follower's reply waits for its own write.
+- An append no longer writes the trustline record, which holds only the confirmed state. A restart reads the tail from the entries.
+- Every database commit still syncs the WAL, however rare the checkpoints are.
+- A worker's verification counts only for the same key, message and signature.
+
+## Changed tests
+
+The tests that changed between `f603331` and `2b9faa6` were compared with their predecessors.
+
+| Test | At least as strict | Reason for the change |
+|---|---|---|
+| `campaign/splits.rs` | Yes. A frozen neighbour no longer excuses a split | Legitimate: the product now handles that case |
+| `outages.rs` | Yes. The old cases remain with the same assertion, with 6 pairs of faults instead of 4, and 7 tests are new | Legitimate |
+| The two shedding tests of `discovery` | No, until `dee372b`. The highest search id is dropped at any share, so they passed with thresholds of 60 to 390 ms, and with a mutant that drops only 1% of searches | Legitimate: the threshold rose from 100 to 350 ms. The new assertion fails at 100, 300 and 390 ms and with the mutant |
+| `dead_end_does_not_stop_a_later_search` | Yes. One expectation is reversed, so that no floor may be blocked | Legitimate: the cache that it described is removed |
+| The browser test | Yes. It removes no assertion and adds two waits for the invoice's status. It passed 5 of 5 runs | Legitimate: both races were in the test |
+| `two_hosts_give_one_report_after_one_is_killed_and_resumed` | Yes. Its workload, target and assertions are the same | Legitimate: the fix is in `run/target.rs`, and only adds a condition for stopping |
+
+The first proposal for the shedding assertion still passed at 100 ms, because an idle node admits its first search at any delay. Only
+the mutations showed that.
+
+The test of two hosts never missed its target in 1,640 runs, but 17 failed otherwise. It derives its ports from its process id, out
+of 190 ranges, so parallel copies can collide. When it times out, it neither shows its children's errors nor ends them.
+
+| Runs, 16 to 32 at a time | Failures | Cause |
+|---|---|---|
+| 200, as written | 15 | 2 report a port in use. 13 time out, which fits the expected collision rate of 8% |
+| 800, with distinct ranges among them | 2 | One probably got the error of a child that the first row left behind, whose timeout of 300 s ended just then. In the other, the coordinator was gone, for an unknown cause; the machine's other test runs use the same ranges |
+| 640, patched to use ports that nothing else uses | 0 | |
+
 ## Counts
 
-The machine was shared, at load averages of up to 450, and the harness ran at the lowest priority except in one run
-above. It was stalled for up to 54 s at a time.
+The machine was shared. Up to `461f6c4`, load averages reached 450, the harness ran at the lowest priority except in one run
+above, and it was stalled for up to 54 s at a time. Later runs had normal priority, and stalls of up to 2.2 s.
 
 | Commit | Networks | Faults | Inside a lift | Documents logged | Lifts | Findings |
 |---|---|---|---|---|---|---|
@@ -136,3 +204,8 @@ above. It was stalled for up to 54 s at a time.
 | `4742175` | 42 | 652 | 347 | 11,493 | 535 | None |
 | `461f6c4`, full set | 103 | 1,414 | 815 | 50,385 | 986 | 6 (once) |
 | `461f6c4`, third peer | 56 | 112 | 112 | 523 | 56 | 6 (twice) |
+| `2b9faa6`, full set and third peer | 123 | 1,524 | 945 | 33,144 | 1,026 | None |
+| `2b9faa6`, a third node pauses | 60 | 180 | 180 | 565 | 60 | None |
+| `2b9faa6`, hub | 7 | 9,029 | 86 | 198,485 | 663 | None |
+| `2b9faa6`, with nodes of `461f6c4` | 7 | 61 | 25 | 47 | 6 | 8 |
+| `dee372b`, a sample of each | 17 | 927 | 181 | 16,608 | 282 | None |
