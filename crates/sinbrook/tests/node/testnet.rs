@@ -2,10 +2,9 @@
 
 use std::fs;
 use std::io::{BufRead, BufReader, Read};
-use std::net::TcpStream;
+use std::net::{TcpListener, TcpStream};
 use std::path::PathBuf;
 use std::process::{Child, Command, Output, Stdio};
-use std::sync::atomic::{AtomicU32, Ordering};
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
@@ -23,11 +22,13 @@ use crate::support::{build_command, wait_until};
 const BACKLOG: &str =
     ",1,b,a,100.00\n,2,c,b,80.00\n,2,c,b,80.00\n,3,d,c,90.00\n,4,a,d,95.00\n,5,b,c,10.00\n,6,d,c,999.00\n";
 
-/// Returns the start of a range of 50 ports that no other test is likely to use.
+/// Returns the start of a range of 49 ports. A listener on the port before them locks the range until this process
+/// ends, also against other runs of these tests.
 fn allocate_ports() -> String {
-    static RANGE_COUNT: AtomicU32 = AtomicU32::new(0);
-    let index = 7 * std::process::id() + RANGE_COUNT.fetch_add(1, Ordering::Relaxed);
-    (23_000 + 50 * (index % 190)).to_string()
+    let lock_range = |port| TcpListener::bind(("127.0.0.1", port)).ok().map(|listener| (port, listener));
+    let (port, listener) = (23_000..32_500).step_by(50).find_map(lock_range).expect("a port range is free");
+    std::mem::forget(listener);
+    (port + 1).to_string()
 }
 
 /// A temporary working directory with a workload of four firms.
