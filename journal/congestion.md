@@ -85,10 +85,26 @@ With a machine for each firm, one seed of `hubs` with 40,000 firms then stalled 
 after a dropped probe, which still let enough through to keep it overloaded. The wait now grows with the hub's delay, and
 three seeds took 12.0 to 14.1 s. Leaving the hub out of the path load changed nothing.
 
+## Result
+
+Commit 2b9faa6, on other machines and seeds than the earlier runs, with 2 million invoices. It also forgets dead ends
+([search.md](search.md)).
+
+| 40,000 processes | To 90% | To 99% | Messages per trustline until 90% |
+|---|---|---|---|
+| `hubs` | 151 → 77 s | not in 600 s → 144 s | 188 → 80 |
+| `tiers` | 94 → 68 s | not in 420 s → 130 s | 124 → 71 |
+| `uniform` | 260 → 125 s | not in 330 s → 372 s | 357 → 120 |
+| `hubs` with 150 invoices a second, from the last one | not in 360 s → 86 s | | |
+
+At 4,000 processes on one machine the backlog's median time rose by 0.6 s, within the range of three runs. A burst's fell
+from 19.5 to 16.6 s.
+
 ## Not solved
 
 - The first plan takes 15 to 25 s on `hubs`, 35 s on `uniform` and 65 s on `long-loops`. A looser test of convergence, and other
   ages and steps for targets, changed less than a new seed does (21 to 32 s on 12,800 simulated firms).
 - Invoices wait in the same queues as probes, on hosts that are still saturated. A higher gain would trade clearing time
   for latency; none that I tried came near 100 ms.
+- `bridges` stood at 98% from 150 to 270 s, probably because suspended excess waits until even the smallest lifts are over.
 - The path load cannot tell load from permanent jitter.

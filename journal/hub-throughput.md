@@ -80,3 +80,10 @@ gave 9.6, 10.2 and 10.4 against 9.0, 9.6 and 9.5. But clearing 2,000 firms took 
   need a large overlay in every reader.
 - A checkpoint stalls the hub for about 100 ms every eight batches. Another thread could do about half of it.
 - With one or two cores there are no workers, because the storage thread needs the second.
+
+## A second measurement
+
+A later benchmark of commit 2b9faa6 against f603331 ran only the phases with 1,000 trustlines in a batch, three times each. One
+client got 4.4 to 6.0 thousand invoices a second before and 6.0 to 8.4 after; four clients 6.5 to 7.5 and 9.1 to 11.2. So the
+gain holds, but the target of 10 with one client does not. Both commits were slower than above; the VM and the missing earlier
+phases are possible causes.
