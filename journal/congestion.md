@@ -76,7 +76,8 @@ A long memory also suspends the excess of the next batch, which is then lifted o
 3,200 firms) 90% came 59 s after the last invoice without it, 57 s with 8 ticks and 151 s with 25. On tiers it was 46, 32
 and 32 s. So it is 8. Forgetting all lifts when invoicing pauses repaired most of the loss at 25 ticks, and gained nothing at 8.
 
-Not treating restored debt as an invoice changed no simulated score by itself. It removed the heartbeats from real backlogs.
+Not treating restored debt as an invoice changed no simulated score by itself. A directed test shows that it starts no
+heartbeat. Its gain on real machines is unknown, because the later backlogs had too few link timeouts to show it.
 
 ## The largest hub
 
