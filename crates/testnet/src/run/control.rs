@@ -13,7 +13,6 @@ use super::snapshot::{Snapshot, StartingPoint};
 use super::target::{LiveTarget, Step};
 use super::{Run, faults, get_now, invoices};
 use crate::network::exchange::Delivery;
-use crate::report::compute_percent;
 
 const HEARTBEAT_STEP: &str = "heartbeat";
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
@@ -180,13 +179,12 @@ impl Run<'_> {
                     if let Step::TakeSnapshot(index) = step
                         && let Some(point) = self.request_snapshot(index).await?
                     {
-                        target.add_snapshot(&point);
+                        target.add_snapshot(point);
                     }
                     (target.estimate_percent(lifted_amount), step == Step::Stop)
                 }
                 _ => {
-                    let percent =
-                        backlog.map(|point| compute_percent(lifted_amount - point.lifted_amount, point.optimum));
+                    let percent = backlog.map(|point| point.compute_score(lifted_amount));
                     (percent, options.target_percent.is_some() && percent >= options.target_percent)
                 }
             };

@@ -11,15 +11,13 @@ use super::invoices::get_send_time;
 use super::journal::HostSample;
 use super::monitor::NodeUsage;
 use super::snapshot::StartingPoint;
-use crate::checker::{FaultHistory, HistoryReport, LogSummary, check_history};
+use crate::checker::{FaultHistory, HistoryReport, LogSummary, MAX_HARMLESS_OUTAGE, check_history};
 use crate::report::{
     InvoiceOutcome, InvoiceReport, InvoiceResult, LiftIndex, Report, ResourceReport, Sample, ScoreReport,
     SilenceReport, TrafficReport, compute_balances_at, index_lifts,
 };
 use crate::workload::{Workload, compute_total_debt};
 
-/// No failures split a lift if all of them end within this time.
-const MAX_HARMLESS_OUTAGE: Duration = Duration::from_secs(120);
 const EARLIEST_TIME: Time = Time(i64::MIN);
 const TIMELINE_RESOLUTION: Duration = Duration::from_millis(100);
 

@@ -10,6 +10,7 @@ use sinbrook_protocol::trustline::Head;
 use sinbrook_protocol::{Amount, TrustlineId};
 
 use crate::network::{Network, Node, run_blocking};
+use crate::report::compute_percent;
 use crate::workload::Workload;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -76,7 +77,7 @@ impl StartingPoint {
         Self { balances, optimum, lifted_amount: Amount::ZERO }
     }
 
-    /// Does the same for the balances in every host's snapshot.
+    /// Does what [`StartingPoint::new`] does for the balances in every host's snapshot.
     pub async fn from_snapshots(
         workload: &Arc<Workload>,
         snapshots: Vec<Snapshot>,
@@ -90,5 +91,10 @@ impl StartingPoint {
         let lifted_amount = Amount(snapshots.iter().map(|snapshot| snapshot.lifted_amount.0).sum::<i64>() / 2);
         let workload = workload.clone();
         run_blocking(move || Self { lifted_amount, ..Self::new(&workload, balances, known) }).await
+    }
+
+    /// Returns the score when the lifts of the whole run sum to `lifted_amount`.
+    pub fn compute_score(&self, lifted_amount: Amount) -> f64 {
+        compute_percent(lifted_amount - self.lifted_amount, self.optimum)
     }
 }

@@ -8,13 +8,6 @@ use sinbrook_protocol::Amount;
 use super::snapshot::StartingPoint;
 use crate::report::compute_percent;
 
-/// What a snapshot showed.
-#[derive(Clone, Copy)]
-struct Measurement {
-    optimum: Amount,
-    lifted_amount: Amount,
-}
-
 /// What the coordinator does next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Step {
@@ -27,27 +20,26 @@ pub enum Step {
 /// The target of a live run, and the snapshots since its last invoice.
 pub struct LiveTarget {
     percent: f64,
-    measurements: Vec<Measurement>,
+    snapshots: Vec<StartingPoint>,
 }
 
 impl LiveTarget {
     pub fn new(percent: f64) -> Self {
-        Self { percent, measurements: Vec::new() }
+        Self { percent, snapshots: Vec::new() }
     }
 
-    pub fn add_snapshot(&mut self, &StartingPoint { optimum, lifted_amount, .. }: &StartingPoint) {
-        self.measurements.push(Measurement { optimum, lifted_amount });
+    pub fn add_snapshot(&mut self, snapshot: StartingPoint) {
+        self.snapshots.push(snapshot);
     }
 
     /// Estimates the score when the lifts of the whole run sum to `lifted_amount`.
     pub fn estimate_percent(&self, lifted_amount: Amount) -> Option<f64> {
-        let first = self.measurements.first()?;
-        Some(compute_percent(lifted_amount - first.lifted_amount, first.optimum))
+        self.snapshots.first().map(|first| first.compute_score(lifted_amount))
     }
 
     /// Stops once the estimate is halfway from the target to 100, and a snapshot confirms that little enough is left.
     pub fn choose_step(&self, lifted_amount: Amount) -> Step {
-        let (Some(first), Some(last)) = (self.measurements.first(), self.measurements.last()) else {
+        let (Some(first), Some(last)) = (self.snapshots.first(), self.snapshots.last()) else {
             return Step::TakeSnapshot(0);
         };
         let is_within_target = |left: Amount| compute_percent(first.optimum - left, first.optimum) >= self.percent;
@@ -56,7 +48,7 @@ impl LiveTarget {
         } else if is_within_target(last.optimum) {
             Step::Stop
         } else if is_within_target(last.optimum - (lifted_amount - last.lifted_amount)) {
-            Step::TakeSnapshot(self.measurements.len())
+            Step::TakeSnapshot(self.snapshots.len())
         } else {
             Step::Wait
         }
@@ -69,7 +61,7 @@ mod tests {
 
     fn add_snapshot(target: &mut LiveTarget, optimum: i64, lifted_amount: i64) {
         let (optimum, lifted_amount) = (Amount(optimum), Amount(lifted_amount));
-        target.add_snapshot(&StartingPoint { balances: Vec::new(), optimum, lifted_amount });
+        target.add_snapshot(StartingPoint { balances: Vec::new(), optimum, lifted_amount });
     }
 
     #[test]

@@ -9,7 +9,7 @@ use sinbrook_protocol::node::Statistics;
 
 use super::host::Traffic;
 use super::{CpuTimes, CrashKind, Fault, FaultKind, Options, Simulation, Submission, build_invoice};
-use crate::checker::{FaultHistory, check_history};
+use crate::checker::{FaultHistory, MAX_HARMLESS_OUTAGE, check_history};
 use crate::report::{
     InvoiceOutcome, InvoiceReport, InvoiceResult, NodeCounters, Report, Sample, ScoreReport, SilenceReport,
     TrafficReport, compute_balances_at,
@@ -21,8 +21,6 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(600);
 /// The most backlog invoices that one trustline gets in one round, as in a request to the batch API.
 const MAX_ROUND_LENGTH: usize = 1000;
-/// Faults that end within this time never split a lift.
-const MAX_HARMLESS_OUTAGE: Duration = Duration::from_secs(120);
 
 /// Opens the trustlines of `workload` and posts its backlog, with clearing off. Nodes then wait for no core or disk.
 pub fn load_workload(workload: &Workload, options: Options) -> anyhow::Result<Simulation> {
