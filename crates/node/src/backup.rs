@@ -6,12 +6,12 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use rusqlite::Connection;
+use sinbrook_books::report::create_books;
 use tempfile::NamedTempFile;
 
 use crate::config::{CONFIG_FILE_NAME, Config, ConfigError, IDENTITY_FILE_NAME};
 use crate::contacts::{CONTACTS_FILE_NAME, Contacts};
 use crate::files::{FileError, attach_path, create_private_directory, read_text_file, write_private_file};
-use crate::report::create_books;
 use crate::store::{self, LEDGER_FILE_NAME, Reader, StoreError};
 
 /// Why a backup cannot be written or restored.
@@ -95,7 +95,7 @@ pub fn restore_backup(path: &Path, data_directory: &Path) -> Result<Config, Back
             write_private_file(data_directory, name, get_content(name)?)?;
         }
     }
-    create_books(data_directory)?;
+    create_books(data_directory).map_err(attach_path(data_directory))?;
     // The ledger comes last, so an interrupted restore can be repeated.
     persist_file(ledger, data_directory, &data_directory.join(LEDGER_FILE_NAME))?;
     Ok(Config::load(data_directory)?)

@@ -2,13 +2,12 @@
 
 pub mod api;
 pub mod backup;
-pub mod calendar;
+mod books;
 pub mod client;
 pub mod config;
 pub mod contacts;
 pub mod engine;
 pub mod files;
-pub mod import;
 pub mod invitation;
 mod listener;
 mod peer;
@@ -17,6 +16,6 @@ pub mod process;
 pub mod profile;
 pub mod random;
 mod recovery;
-pub mod report;
 pub mod store;
-pub mod table;
+
+pub use sinbrook_books::calendar;

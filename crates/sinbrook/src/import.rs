@@ -9,7 +9,7 @@ use anyhow::{Context, bail};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use serde::Serialize;
 use serde_json::Value;
-use sinbrook_node::import::{MAX_FILE_BYTES, parse_file};
+use sinbrook_books::import::{MAX_FILE_BYTES, parse_file};
 
 use crate::connection::ConnectionArguments;
 use crate::listing::{borrow_query, build_query, print_table};

@@ -5,9 +5,9 @@ use std::ops::Range;
 use std::path::PathBuf;
 
 use anyhow::Context;
+use sinbrook_books::report::create_books;
 use sinbrook_node::config::{self, Config};
 use sinbrook_node::random::generate_random_bytes;
-use sinbrook_node::report::create_books;
 
 /// Ports below the range from which Linux assigns ports to outbound sockets.
 const DEFAULT_PORTS: Range<u16> = 20_000..32_000;

@@ -8,8 +8,8 @@ use anyhow::{Context, bail, ensure};
 use clap::{Args, Subcommand};
 use serde::Serialize;
 use serde_json::{Value, json};
+use sinbrook_books::report::protect_cell;
 use sinbrook_node::calendar::{read_wall_clock, to_timestamp};
-use sinbrook_node::report::protect_cell;
 
 use crate::action::ActionArguments;
 use crate::listing::{ListArguments, format_cell};

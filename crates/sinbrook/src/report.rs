@@ -8,7 +8,7 @@ use clap::{Args, Subcommand, ValueEnum};
 use jiff::civil::Date;
 use serde::Serialize;
 use serde_json::json;
-use sinbrook_node::report::verify_statement;
+use sinbrook_books::report::verify_statement;
 use sinbrook_protocol::TrustlineId;
 
 use crate::action::find_trustline;

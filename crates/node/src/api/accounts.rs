@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
+use sinbrook_books::table::{Column, Row, Table, TableError};
 use sinbrook_protocol::trustline::Terms;
 use sinbrook_protocol::{Node, TrustlineId};
 use utoipa::ToSchema;
@@ -16,7 +17,6 @@ use super::terms::{LimitChange, submit_changes};
 use super::{ApiError, AppState, Batch, Json, Path, SaveState};
 use crate::contacts::{Contacts, validate_label};
 use crate::invitation::Draft;
-use crate::table::{Column, Row, Table, TableError};
 
 const MAX_ROWS: usize = 10_000;
 

@@ -9,6 +9,10 @@ use axum::extract::{DefaultBodyLimit, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
+use sinbrook_books::import::{
+    CounterpartyIndex, ImportError, ImportItem, ImportOptions, ItemKind, Layout, MAX_FILE_BYTES, MatchError,
+    SkippedItem, parse_file,
+};
 use sinbrook_protocol::node::{DocumentState, SubmitError, TrustlineView};
 use sinbrook_protocol::trustline::{Document, DocumentBody, DocumentKey, Operation, Rejection, Side};
 use sinbrook_protocol::{Amount, LinkId, Node, TrustlineId};
@@ -20,10 +24,6 @@ use super::documents::explain_refusal;
 use super::trustlines::Trustline;
 use super::{ApiError, AppState, ErrorDetail, Json, Query};
 use crate::contacts::Contacts;
-use crate::import::{
-    CounterpartyIndex, ImportError, ImportItem, ImportOptions, ItemKind, Layout, MAX_FILE_BYTES, MatchError,
-    SkippedItem, parse_file,
-};
 use crate::store::Reader;
 
 /// The documents that enter the engine in one turn, which other invoices wait for. See `journal/import.md`.

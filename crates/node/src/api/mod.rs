@@ -18,7 +18,7 @@ mod openapi;
 pub mod opening;
 mod outbox;
 mod page;
-mod search;
+mod reports;
 mod server;
 mod splits;
 pub mod status;
@@ -36,17 +36,17 @@ pub use batch::{Batch, BatchResult, MAX_BATCH_ITEMS, Receipt, SaveState, Unparse
 pub use error::{ApiError, ErrorBody, ErrorDetail};
 pub use extract::{Json, Path, Query, RawBody};
 pub(crate) use links::LinkFinder;
-pub use page::{Page, PageQuery};
-pub use search::Search;
+pub use page::PageQuery;
 pub(crate) use server::serve_api;
+pub use sinbrook_books::report::{Page, Search};
 use sinbrook_protocol::{Identity, Signer};
 use utoipa_axum::router::OpenApiRouter;
 
+use crate::books::Books;
 use crate::config::Config;
 use crate::contacts::ContactBook;
 use crate::engine::EngineHandle;
 use crate::peer::Endpoint;
-use crate::report::{self, Books};
 use crate::store::Reader;
 
 const MAX_BODY_BYTES: usize = 2 << 20;
@@ -119,7 +119,7 @@ const PROTECTED_MODULES: &[BuildRouter] = &[
     metrics::build_router,
     opening::build_router,
     outbox::build_router,
-    report::build_router,
+    reports::build_router,
     splits::build_router,
     status::build_router,
     terms::build_router,

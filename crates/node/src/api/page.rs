@@ -2,10 +2,10 @@
 
 use std::str::FromStr;
 
-use serde::{Deserialize, Serialize};
-use utoipa::{IntoParams, ToSchema};
+use serde::Deserialize;
+use utoipa::IntoParams;
 
-use super::ApiError;
+use super::{ApiError, Page};
 
 const DEFAULT_LIMIT: usize = 100;
 const MAX_LIMIT: usize = 1000;
@@ -48,13 +48,4 @@ impl PageQuery {
         let items = rest.by_ref().take(limit).map(convert).collect();
         Ok(Page { items, next_cursor: rest.next().map(|_| (offset + limit).to_string()) })
     }
-}
-
-/// One page of a list.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct Page<T> {
-    /// The items.
-    pub items: Vec<T>,
-    /// The `cursor` of the next page, or null on the last page.
-    pub next_cursor: Option<String>,
 }

@@ -13,11 +13,10 @@ mod writer;
 use std::path::PathBuf;
 
 pub use reader::Reader;
+pub(crate) use schema::check_ledger;
 pub use schema::{FORMAT_VERSION, LEDGER_FILE_NAME};
-pub(crate) use schema::{MAX_SEQUENCE, SEQUENCE_BITS, check_ledger, get_entry_key};
-pub(crate) use transaction::execute_statement;
 pub use writer::Store;
-pub(crate) use writer::{lock_directory, open_private_database};
+pub(crate) use writer::lock_directory;
 
 /// Why the ledger cannot be read or written.
 #[derive(Debug, thiserror::Error)]

@@ -4,9 +4,9 @@ use std::process::Command;
 
 use rustix::process::Signal;
 use serde_json::Value;
+use sinbrook_books::import::MAX_FILE_BYTES;
 use sinbrook_node::api::entries::EntryContent;
 use sinbrook_node::api::imports::{ImportReport, ImportState};
-use sinbrook_node::import::MAX_FILE_BYTES;
 use sinbrook_protocol::Amount;
 
 use crate::support::{TestNode, build_command, get_error, open_trustline, wait_for_agreement};

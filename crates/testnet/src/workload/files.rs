@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use clap::ValueEnum;
 use serde::Serialize;
-use sinbrook_node::table::{Table, parse_decimal};
+use sinbrook_books::table::{Table, parse_decimal};
 use sinbrook_protocol::Amount;
 
 use super::{Fault, FaultAction, Firm, Invoice, Trustline, Workload};

@@ -37,10 +37,13 @@ const SHORT_LIFT_ID_LENGTH: usize = 12;
 /// The file format of a statement.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
-pub(in crate::report) enum Format {
+pub enum Format {
+    /// For programs, and for verification.
     #[default]
     Json,
+    /// For spreadsheets.
     Csv,
+    /// For reading and printing.
     Html,
 }
 

@@ -7,6 +7,9 @@ use axum::extract::State;
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
+use sinbrook_books::report::journal::write_journal;
+use sinbrook_books::report::statement::{Evidence, Format, Statement, StatementFile, StatementKind};
+use sinbrook_books::report::{Period, ReportError, Snapshot, Trustline};
 use sinbrook_protocol::trustline::Profile;
 use sinbrook_protocol::{LinkId, TrustlineId};
 use tokio::sync::mpsc;
@@ -16,11 +19,6 @@ use utoipa_axum::routes;
 
 use super::{find_stale_links, read_link_statuses};
 use crate::api::{ApiError, AppState, ErrorBody, Query};
-use crate::report::ReportError;
-use crate::report::journal::write_journal;
-use crate::report::period::Period;
-use crate::report::projection::{Snapshot, Trustline};
-use crate::report::statement::{Evidence, Format, Statement, StatementFile, StatementKind};
 use crate::store::Reader;
 
 const CHUNK_BYTES: usize = 64 << 10;

@@ -16,10 +16,9 @@ use sinbrook_protocol::trustline::{Profile, Side};
 use sinbrook_protocol::{Amount, Digest, LinkId, PublicKey, TrustlineId};
 use utoipa::ToSchema;
 
-pub(super) use evidence::Evidence;
+pub use evidence::Evidence;
 pub(super) use movement::{Movement, read_entry_movements};
-pub(super) use render::Format;
-pub use render::protect_cell;
+pub use render::{Format, protect_cell};
 pub use verify::{Verification, VerifyError, verify_statement};
 
 use super::database::{Direction, EntryId, Item, ItemKind, find_row, query_rows};
@@ -35,7 +34,7 @@ const STATEMENT_VERSION: u32 = 1;
 /// What a statement lists.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
-pub(super) enum StatementKind {
+pub enum StatementKind {
     /// Lifts and bilateral set-offs.
     SetOffs,
     /// Everything on one trustline, with a running balance.
@@ -43,7 +42,7 @@ pub(super) enum StatementKind {
 }
 
 /// A statement that is ready to be written.
-pub(super) struct Statement<'a> {
+pub struct Statement<'a> {
     snapshot: &'a Snapshot,
     header: Header,
     /// The trustline, unless the statement covers all.
@@ -57,7 +56,7 @@ pub(super) struct Statement<'a> {
 /// The JSON form of a statement, which is written piece by piece. This type only describes it in OpenAPI.
 #[derive(ToSchema)]
 #[expect(dead_code, reason = "only its schema is used")]
-pub(super) struct StatementFile {
+pub struct StatementFile {
     header: Header,
     movements: Vec<Movement>,
     /// `receivables`, `payables` and `bilateral`; or `opening`, `invoices`, `credit_notes`, `payments`, `set_offs`

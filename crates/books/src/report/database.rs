@@ -6,8 +6,10 @@ use serde::{Deserialize, Serialize};
 use sinbrook_protocol::{Amount, Date, LinkId, Time};
 use utoipa::ToSchema;
 
-pub(super) use crate::store::execute_statement;
-use crate::store::{MAX_SEQUENCE, SEQUENCE_BITS, get_entry_key};
+/// The low bits of an [`EntryId`], which hold the sequence number. The others hold the link.
+const SEQUENCE_BITS: u32 = 40;
+
+const MAX_SEQUENCE: u64 = (1 << SEQUENCE_BITS) - 1;
 
 /// Books of any other version are rebuilt. Raise it with every change of the tables or of the allocation rule.
 pub(super) const FORMAT_VERSION: i32 = 2;
@@ -31,7 +33,7 @@ pub(super) const TABLES: &str = "
     CREATE TABLE reservations (link, lift_id, direction, amount, PRIMARY KEY (link, lift_id)) WITHOUT ROWID;
     CREATE TABLE cleared (minute INTEGER PRIMARY KEY, receivable, payable, bilateral);";
 
-/// The key that an entry has in the ledger. In SQL, `id >> 40` is the link.
+/// The link and the sequence number of an entry. In SQL, `id >> 40` is the link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct EntryId(pub i64);
 
@@ -40,12 +42,12 @@ impl EntryId {
     pub const BILATERAL: Self = Self(0);
 
     pub fn new(link: LinkId, sequence: u64) -> Self {
-        Self(get_entry_key(link, sequence))
+        Self(i64::from(link.0) << SEQUENCE_BITS | sequence.min(MAX_SEQUENCE) as i64)
     }
 
     /// Returns the lowest and the highest id of `link`, or of all links.
     pub fn get_range(link: Option<LinkId>) -> (i64, i64) {
-        link.map_or((0, i64::MAX), |link| (get_entry_key(link, 0), get_entry_key(link, MAX_SEQUENCE)))
+        link.map_or((0, i64::MAX), |link| (Self::new(link, 0).0, Self::new(link, MAX_SEQUENCE).0))
     }
 
     pub fn get_link(self) -> LinkId {
@@ -200,6 +202,11 @@ impl Item {
             InvoiceStatus::Open
         }
     }
+}
+
+/// Runs a cached statement.
+pub(super) fn execute_statement(connection: &Connection, sql: &str, parameters: impl Params) -> rusqlite::Result<()> {
+    connection.prepare_cached(sql)?.execute(parameters).map(drop)
 }
 
 /// Returns the first row of a cached query, which must have one.

@@ -4,29 +4,30 @@
 //! Nothing here runs on the commit path. `docs/statements.md` is the manual.
 
 mod allocation;
-mod attention;
-mod books;
-mod cleared;
+pub mod attention;
+pub mod cleared;
 mod cursor;
 mod database;
-mod feed;
-mod journal;
-mod lists;
+pub mod entries;
+pub mod feed;
+pub mod journal;
+mod ledger_reader;
+pub mod lists;
 mod period;
 mod projection;
-mod routes;
+mod search;
 mod selection;
-mod statement;
+pub mod statement;
 #[cfg(test)]
 mod tests;
 
-pub(crate) use books::Books;
-pub use books::create_books;
-pub(crate) use routes::build_router;
+pub use cursor::{Cursor, Page};
+pub use ledger_reader::LedgerReader;
+pub use period::Period;
+pub use projection::{Projection, Snapshot, Trustline, create_books};
+pub use search::Search;
 use sinbrook_protocol::{Amount, TrustlineId};
 pub use statement::{Verification, VerifyError, protect_cell, verify_statement};
-
-use crate::store::StoreError;
 
 /// Why a list, statement or export cannot be produced.
 #[derive(Debug, thiserror::Error)]
@@ -67,7 +68,7 @@ pub enum ReportError {
     Overflow,
     /// The ledger cannot be read.
     #[error(transparent)]
-    Store(#[from] StoreError),
+    Ledger(Box<dyn std::error::Error + Send + Sync>),
     /// The books cannot be read or written.
     #[error("books database: {0}")]
     Database(#[from] rusqlite::Error),

@@ -5,27 +5,30 @@ use serde::{Deserialize, Serialize};
 use sinbrook_protocol::{Amount, Time};
 use utoipa::{IntoParams, ToSchema};
 
+use super::Page;
 use super::cursor::{Cursor, build_page};
 use super::period::{MICROSECONDS_PER_DAY, Period};
 use super::projection::Snapshot;
 use super::{ReportError, add_amounts};
-use crate::api::Page;
 use crate::calendar::{to_civil_date, to_timestamp};
 
 const MICROSECONDS_PER_MINUTE: i64 = 60_000_000;
 
+/// The parameter of the list of cleared debt.
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-pub(super) struct ClearedQuery {
+pub struct ClearedQuery {
     /// The length of an interval, in UTC. The default is `day`.
     #[serde(default)]
     #[param(inline)]
     pub interval: Interval,
 }
 
+/// The length of time over which cleared debt is summed.
 #[derive(Clone, Copy, Default, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
-pub(super) enum Interval {
+#[expect(missing_docs, reason = "the variants are units of time")]
+pub enum Interval {
     Minute,
     Hour,
     #[default]
@@ -34,7 +37,7 @@ pub(super) enum Interval {
 }
 
 #[derive(Default, Serialize, ToSchema)]
-pub(super) struct ClearedAmounts {
+struct ClearedAmounts {
     /// The peers' debt to this firm that lifts cancelled.
     #[schema(value_type = String)]
     receivable: Amount,
@@ -47,7 +50,7 @@ pub(super) struct ClearedAmounts {
 }
 
 #[derive(Serialize, ToSchema)]
-pub(super) struct ClearedInterval {
+struct ClearedInterval {
     #[schema(value_type = String, format = DateTime)]
     start: Timestamp,
     #[serde(flatten)]
@@ -56,7 +59,7 @@ pub(super) struct ClearedInterval {
 
 /// The latest intervals that have a set-off, oldest first. The next page has earlier ones.
 #[derive(Serialize, ToSchema)]
-pub(super) struct ClearedPage {
+pub struct ClearedPage {
     #[serde(flatten)]
     page: Page<ClearedInterval>,
     /// The sums over the whole period.
@@ -64,7 +67,7 @@ pub(super) struct ClearedPage {
 }
 
 impl Interval {
-    pub fn get_start(self, time: Time) -> Time {
+    pub(super) fn get_start(self, time: Time) -> Time {
         let round_down = |length| time.shift(-time.0.rem_euclid(length));
         match self {
             Self::Minute => round_down(MICROSECONDS_PER_MINUTE),
@@ -87,7 +90,8 @@ impl ClearedAmounts {
     }
 }
 
-pub(super) fn list_cleared(
+/// Returns up to `limit` intervals of `period` that precede `cursor`.
+pub fn list_cleared(
     snapshot: &Snapshot,
     interval: Interval,
     period: Period,

@@ -1,4 +1,4 @@
-//! Firms with real ledgers, to which a test appends entries directly.
+//! Firms with real books, to whose logs a test appends entries directly.
 
 use std::collections::BTreeMap;
 
@@ -6,16 +6,16 @@ use serde_json::Value;
 use sinbrook_protocol::discovery::ClaimId;
 use sinbrook_protocol::identity::{Authenticator, Secret};
 use sinbrook_protocol::lift::Verdict;
-use sinbrook_protocol::storage::{StoredEntry, TrustlineRecord, Write, WriteBatch};
+use sinbrook_protocol::storage::{StoredEntry, TrustlineRecord};
 use sinbrook_protocol::trustline::*;
 use sinbrook_protocol::{Amount, Date, Identity, LinkId, Signer, Time, TrustlineId};
 use tempfile::TempDir;
 
+use super::memory_ledger::MemoryLedger;
 use crate::report::lists::{Filter, InvoiceFilter, list_invoices};
 use crate::report::period::{MICROSECONDS_PER_DAY, Period};
 use crate::report::projection::{Projection, Snapshot};
 use crate::report::statement::{Evidence, Format, Statement, StatementKind};
-use crate::store::{Reader, Store};
 
 /// 2027-01-01.
 const FIRST_DATE: i32 = 20_819;
@@ -105,27 +105,21 @@ impl Network {
         self.append_entry(creditor, debtor, build_settle(lift_index, true)).unwrap();
     }
 
-    /// Replaces the ledger of `firm` with its current logs, and leaves its books alone.
-    pub fn write_ledger(&self, firm: usize) -> Reader {
-        let directory = self.firms[firm].directory.path();
-        for suffix in ["", "-wal", "-shm"] {
-            std::fs::remove_file(directory.join(format!("ledger.sqlite{suffix}"))).ok();
-        }
-        let mut writes = Vec::new();
-        for (log, index) in self.logs.iter().filter(|log| log.firms.contains(&firm)).zip(0..) {
+    /// Returns the current logs of `firm`.
+    pub fn build_ledger(&self, firm: usize) -> MemoryLedger {
+        let mut ledger = MemoryLedger::default();
+        for log in self.logs.iter().filter(|log| log.firms.contains(&firm)) {
             let (peer, head) = (&self.firms[log.firms[0] + log.firms[1] - firm].identity, log.state.head);
             let signature = peer.sign(&head.get_signed_message(self.get_trustline_id(log.firms[1])));
             let (peer_key, peer_head) = (peer.get_public_key(), Some(SignedHead { head, signature }));
             let record = TrustlineRecord { peer_key, dial_address: None, state: log.state.clone(), peer_head };
-            writes.push(Write::Trustline(LinkId(index), Box::new(record)));
-            writes.extend(log.entries.iter().map(|stored| Write::Entry(LinkId(index), Box::new(stored.clone()))));
+            ledger.logs.push((record, log.entries.clone()));
         }
-        Store::open(directory).unwrap().commit(WriteBatch { writes }).unwrap();
-        Reader::open(directory).unwrap()
+        ledger
     }
 
-    pub fn read_books(&self, firm: usize) -> (Reader, Snapshot) {
-        let ledger = self.write_ledger(firm);
+    pub fn read_books(&self, firm: usize) -> (MemoryLedger, Snapshot) {
+        let ledger = self.build_ledger(firm);
         let snapshot = self.firms[firm].projection.catch_up(&ledger).unwrap();
         (ledger, snapshot)
     }

@@ -8,13 +8,13 @@ use sinbrook_protocol::{Identity, Signature, Signer, wire};
 use utoipa::ToSchema;
 
 use super::Statement;
+use crate::report::LedgerReader;
 use crate::report::ReportError;
 use crate::report::projection::Trustline;
-use crate::store::Reader;
 
 /// What a node needs to write the evidence of a statement.
-pub(in crate::report) struct Evidence<'a> {
-    ledger: &'a Reader,
+pub struct Evidence<'a> {
+    ledger: &'a dyn LedgerReader,
     /// The sequencer's and the follower's signature of each trustline's head.
     signatures: Vec<Sides<Signature>>,
 }
@@ -31,7 +31,11 @@ pub(super) struct SignedLog {
 
 impl<'a> Evidence<'a> {
     /// Signs the heads that `statement` covers. The peers' signatures come from the ledger.
-    pub fn collect(statement: &Statement, ledger: &'a Reader, identity: &Identity) -> Result<Self, ReportError> {
+    pub fn collect(
+        statement: &Statement,
+        ledger: &'a dyn LedgerReader,
+        identity: &Identity,
+    ) -> Result<Self, ReportError> {
         let collect_signatures = |trustline: &&Trustline| {
             let head = trustline.record.state.head;
             let peer_head = trustline.record.peer_head.filter(|signed| signed.head == head);

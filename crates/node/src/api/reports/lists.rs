@@ -2,6 +2,11 @@
 
 use axum::extract::State;
 use serde::Serialize;
+use sinbrook_books::report::attention::{self, AttentionFilter, AttentionItem};
+use sinbrook_books::report::cleared::{self, ClearedPage, ClearedQuery};
+use sinbrook_books::report::feed::{self, ChangePage};
+use sinbrook_books::report::lists::{self, Filter, HoldFilter, InvoiceFilter, ListedHold, ListedInvoice};
+use sinbrook_books::report::{Cursor, LedgerReader, Period, ReportError, Snapshot, Trustline};
 use sinbrook_protocol::{Signer, TrustlineId};
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
@@ -9,14 +14,6 @@ use utoipa_axum::routes;
 
 use super::{find_stale_links, read_link_statuses};
 use crate::api::{ApiError, AppState, ErrorBody, Json, Page, PageQuery, Query};
-use crate::report::ReportError;
-use crate::report::attention::{self, AttentionFilter, AttentionItem};
-use crate::report::cleared::{self, ClearedPage, ClearedQuery};
-use crate::report::cursor::Cursor;
-use crate::report::feed::{self, ChangePage};
-use crate::report::lists::{self, Filter, HoldFilter, InvoiceFilter, ListedHold, ListedInvoice};
-use crate::report::period::Period;
-use crate::report::projection::{Snapshot, Trustline};
 use crate::store::Reader;
 
 /// A page that says whether it may be incomplete.
@@ -43,7 +40,7 @@ async fn read_page<T: Send + 'static>(
     state: AppState,
     page: PageQuery,
     trustline_id: Option<TrustlineId>,
-    list: impl FnOnce(&Snapshot, &Reader, Option<Cursor>, usize) -> Result<T, ReportError> + Send + 'static,
+    list: impl FnOnce(&Snapshot, &dyn LedgerReader, Option<Cursor>, usize) -> Result<T, ReportError> + Send + 'static,
 ) -> Result<Json<CheckedPage<T>>, ApiError> {
     let (cursor, limit) = (page.parse_cursor()?, page.get_limit()?);
     let (books, statuses) = (state.books.clone(), read_link_statuses(&state).await);

@@ -13,31 +13,32 @@ use super::cursor::{Cursor, build_page};
 use super::database::{Direction, EntryId, InvoiceStatus, Item, query_row, query_rows};
 use super::projection::Snapshot;
 use super::selection::{Criteria, Selection};
-use crate::api::{Page, Search};
+use super::{Page, Search};
 use crate::calendar::{to_civil_date, to_timestamp};
 
 /// The filters that both lists have.
 #[derive(Default, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-pub(super) struct Filter {
+pub struct Filter {
     /// Only this trustline.
     #[param(value_type = Option<String>)]
     pub trustline_id: Option<TrustlineId>,
     /// Only the peers' debts, or only this firm's.
     #[param(inline)]
-    pub direction: Option<Direction>,
+    direction: Option<Direction>,
     /// A part of the number or of the peer's name, in either letter case.
     #[serde(default)]
     #[param(value_type = Option<String>, required = false)]
     pub search: Search,
 }
 
+/// The filter that only the list of invoices has.
 #[derive(Default, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-pub(super) struct InvoiceFilter {
+pub struct InvoiceFilter {
     /// Only invoices with this status. `unpaid` is every status but `paid`.
     #[param(inline)]
-    pub status: Option<StatusFilter>,
+    status: Option<StatusFilter>,
 }
 
 #[derive(Clone, Copy, Deserialize, ToSchema)]
@@ -51,9 +52,10 @@ pub(super) enum StatusFilter {
     Paid,
 }
 
+/// The filter that only the list of holds has.
 #[derive(Default, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-pub(super) struct HoldFilter {
+pub struct HoldFilter {
     /// Only `dispute` holds, or only `payment` announcements.
     #[param(value_type = Option<String>)]
     pub reason: Option<HoldReason>,
@@ -61,7 +63,7 @@ pub(super) struct HoldFilter {
 
 /// The fields that identify a listed document.
 #[derive(Serialize, ToSchema)]
-pub(super) struct ListedDocument {
+struct ListedDocument {
     #[schema(value_type = String)]
     trustline_id: TrustlineId,
     peer_name: String,
@@ -76,7 +78,7 @@ pub(super) struct ListedDocument {
 
 /// A saved invoice.
 #[derive(Serialize, ToSchema)]
-pub(super) struct ListedInvoice {
+pub struct ListedInvoice {
     #[serde(flatten)]
     document: ListedDocument,
     #[schema(value_type = Option<String>, format = Date)]
@@ -94,7 +96,7 @@ pub(super) struct ListedInvoice {
 
 /// A dispute or an announced payment that is neither released nor confirmed.
 #[derive(Serialize, ToSchema)]
-pub(super) struct ListedHold {
+pub struct ListedHold {
     #[serde(flatten)]
     document: ListedDocument,
     /// `dispute` or `payment`.
@@ -141,7 +143,8 @@ impl Filter {
     }
 }
 
-pub(super) fn list_invoices(
+/// Returns up to `limit` invoices that follow `cursor`.
+pub fn list_invoices(
     snapshot: &Snapshot,
     filter: &Filter,
     invoice_filter: &InvoiceFilter,
@@ -172,7 +175,8 @@ pub(super) fn list_invoices(
     })
 }
 
-pub(super) fn list_holds(
+/// Returns up to `limit` open holds that follow `cursor`.
+pub fn list_holds(
     snapshot: &Snapshot,
     filter: &Filter,
     hold_filter: &HoldFilter,

@@ -1,6 +1,7 @@
-//! Tests of the books on real ledger files.
+//! Tests of the books.
 
 mod allocation;
 mod exports;
 mod fixture;
 mod lists;
+mod memory_ledger;

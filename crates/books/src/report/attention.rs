@@ -11,12 +11,12 @@ use sinbrook_protocol::trustline::{DocumentBody, Outcome, Party, Rejection, Rese
 use sinbrook_protocol::{Amount, Time, TrustlineId};
 use utoipa::{IntoParams, ToSchema};
 
+use super::LedgerReader;
 use super::ReportError;
 use super::cursor::{Cursor, build_page};
 use super::projection::Trustline;
-use crate::api::{Page, Search};
+use super::{Page, Search};
 use crate::calendar::to_timestamp;
-use crate::store::Reader;
 
 /// A lift of 255 hops reveals its secret within about this time, so an older reservation waits for a failed node.
 const OLD_RESERVATION_AGE: Duration = Duration::from_secs(30);
@@ -26,9 +26,10 @@ const DEFAULT_MAX_AGE_DAYS: u16 = 30;
 /// The number of refusals that are read from the ledger at a time.
 const REFUSAL_BATCH_SIZE: usize = 256;
 
+/// The filters of the list.
 #[derive(Default, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-pub(super) struct AttentionFilter {
+pub struct AttentionFilter {
     /// Only items of this kind.
     #[param(inline)]
     pub kind: Option<AttentionKind>,
@@ -46,18 +47,26 @@ pub(super) struct AttentionFilter {
 /// The kinds, most urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
-pub(super) enum AttentionKind {
+pub enum AttentionKind {
+    /// A set-off changed only one of this firm's two debts.
     SplitLift,
+    /// A queued document was not saved.
     RefusedDocument,
+    /// A debt exceeds its limit.
     OverLimit,
+    /// A set-off has not finished.
     OldReservation,
+    /// A part of a debt is out of clearing.
     Held,
+    /// The peer is not connected.
     PeerOffline,
+    /// The log has not been compared with the peer's since this node started.
     NotCaughtUp,
 }
 
+/// One problem of one trustline.
 #[derive(Serialize, ToSchema)]
-pub(super) struct AttentionItem {
+pub struct AttentionItem {
     kind: AttentionKind,
     #[schema(value_type = String)]
     trustline_id: TrustlineId,
@@ -72,12 +81,14 @@ pub(super) struct AttentionItem {
 
 /// What the running node knows about a trustline and the ledger does not.
 #[derive(Clone, Default)]
-pub(super) struct LinkStatus {
+pub struct LinkStatus {
     /// The peer is not connected, although the trustline is in use: it is not both closed and settled.
     pub is_offline: bool,
     /// The trustline is in use, and its log may still be that of an old disk.
     pub is_stale: bool,
+    /// The number of documents in the outbox.
     pub pending_count: usize,
+    /// The protocol violation that ended the last connection.
     pub violation: Option<String>,
 }
 
@@ -104,8 +115,8 @@ struct Collector<'a> {
 }
 
 /// `statuses` is indexed by link, like `trustlines`.
-pub(super) fn list_attention(
-    ledger: &Reader,
+pub fn list_attention(
+    ledger: &dyn LedgerReader,
     trustlines: &[Trustline],
     statuses: &[LinkStatus],
     now: Time,
@@ -143,7 +154,7 @@ impl Collector<'_> {
     /// Adds the refusals, newest first, whose document has not been saved since, until the page is full.
     fn add_refusals(
         &mut self,
-        ledger: &Reader,
+        ledger: &dyn LedgerReader,
         trustlines: &[Trustline],
         oldest_time: Time,
         limit: usize,

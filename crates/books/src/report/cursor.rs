@@ -4,11 +4,21 @@ use std::fmt;
 use std::num::ParseIntError;
 use std::str::FromStr;
 
-use crate::api::Page;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// One page of a list.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Page<T> {
+    /// The items.
+    pub items: Vec<T>,
+    /// The `cursor` of the next page, or null on the last page.
+    pub next_cursor: Option<String>,
+}
 
 /// The sort key of the last item of a page.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Cursor(pub i64, pub i64);
+pub struct Cursor(pub i64, pub i64);
 
 impl Cursor {
     /// The start of a list in descending order.

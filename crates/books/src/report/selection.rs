@@ -11,10 +11,10 @@ use std::ops::RangeInclusive;
 use rusqlite::{Connection, Params, Result, params};
 use sinbrook_protocol::LinkId;
 
+use super::Search;
 use super::cursor::Cursor;
 use super::database::{Direction, EntryId, Item, execute_statement, query_row};
 use super::projection::Snapshot;
-use crate::api::Search;
 
 const BLOCK_SIZE: i64 = 64;
 

@@ -4,11 +4,11 @@ mod exports;
 mod lists;
 
 use axum::http::StatusCode;
+use sinbrook_books::report::ReportError;
+use sinbrook_books::report::attention::LinkStatus;
 use sinbrook_protocol::{LinkId, Node};
 use utoipa_axum::router::OpenApiRouter;
 
-use super::ReportError;
-use super::attention::LinkStatus;
 use crate::api::{ApiError, AppState};
 
 pub(crate) fn build_router() -> OpenApiRouter<AppState> {

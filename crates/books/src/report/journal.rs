@@ -19,7 +19,7 @@ const BANK_ACCOUNT: &str = "assets:bank";
 const SET_OFF_ACCOUNT: &str = "assets:set-offs";
 
 /// Writes one transaction for each day, trustline and kind of document, with one posting for each document.
-pub(super) fn write_journal(snapshot: &Snapshot, period: Period, output: &mut dyn Write) -> Result<(), ReportError> {
+pub fn write_journal(snapshot: &Snapshot, period: Period, output: &mut dyn Write) -> Result<(), ReportError> {
     write_declarations(snapshot, period, output)?;
     let (first_time, last_time) = period.get_bounds();
     let sql =

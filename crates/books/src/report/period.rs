@@ -13,7 +13,7 @@ pub(super) const MICROSECONDS_PER_DAY: i64 = 86_400_000_000;
 /// A range of UTC booking dates. Both ends are inclusive, and a missing end is unbounded.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams, ToSchema)]
 #[into_params(parameter_in = Query)]
-pub(super) struct Period {
+pub struct Period {
     /// The first booking date, in UTC.
     #[param(value_type = Option<String>, format = Date)]
     #[schema(value_type = Option<String>, format = Date)]
@@ -25,6 +25,7 @@ pub(super) struct Period {
 }
 
 impl Period {
+    /// Refuses a period whose `from` is after its `to`.
     pub fn validate(self) -> Result<(), ReportError> {
         match self.from.zip(self.to) {
             Some((from, to)) if from > to => Err(ReportError::Invalid(format!("from {from} is after to {to}"))),

@@ -1,5 +1,6 @@
 //! Keeps the books in step with the ledger's confirmed entries.
 
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
 use std::{fs, io};
@@ -11,8 +12,7 @@ use sinbrook_protocol::{Digest, LinkId, PublicKey, TrustlineId};
 
 use super::allocation::allocate_entry;
 use super::database::{Direction, EntryId, FORMAT_VERSION, TABLES, execute_statement, query_rows};
-use super::{ReportError, feed};
-use crate::store::{LEDGER_FILE_NAME, Reader, open_private_database};
+use super::{LedgerReader, ReportError, feed};
 
 /// The number of entries that are read from the ledger at a time.
 const READ_BATCH_SIZE: u64 = 1_000;
@@ -21,29 +21,30 @@ const READ_BATCH_SIZE: u64 = 1_000;
 const TRANSACTION_SIZE: u64 = 50_000;
 
 /// The derived database of one node. Nothing is opened or created before the first `catch_up`.
-pub(super) struct Projection {
+pub struct Projection {
     data_directory: PathBuf,
     own_key: PublicKey,
     writer: Mutex<Option<Connection>>,
 }
 
 /// A trustline from this firm's side.
-pub(super) struct Trustline {
-    pub link: LinkId,
-    pub id: TrustlineId,
-    pub side: Side,
-    pub record: TrustlineRecord,
+pub struct Trustline {
+    pub(super) link: LinkId,
+    pub(super) id: TrustlineId,
+    pub(super) side: Side,
+    pub(super) record: TrustlineRecord,
 }
 
 /// The books at one moment, with the trustlines that they cover exactly.
-pub(super) struct Snapshot {
-    pub connection: Connection,
-    pub own_key: PublicKey,
+pub struct Snapshot {
+    pub(super) connection: Connection,
+    pub(super) own_key: PublicKey,
     /// Indexed by link.
     pub trustlines: Vec<Trustline>,
 }
 
 impl Trustline {
+    /// Returns the trustlines of the firm with `own_key`. `records` is indexed by link.
     pub fn from_records(own_key: PublicKey, records: Vec<TrustlineRecord>) -> Vec<Self> {
         let build_trustline = |(record, index): (TrustlineRecord, u32)| Self {
             link: LinkId(index),
@@ -54,11 +55,11 @@ impl Trustline {
         records.into_iter().zip(0..).map(build_trustline).collect()
     }
 
-    pub fn get_profile(&self, side: Side) -> &Profile {
+    pub(super) fn get_profile(&self, side: Side) -> &Profile {
         &self.record.state.parties[side].profile
     }
 
-    pub fn get_peer_name(&self) -> &str {
+    pub(super) fn get_peer_name(&self) -> &str {
         &self.get_profile(self.side.get_opposite()).name
     }
 
@@ -70,35 +71,35 @@ impl Trustline {
         }
     }
 
-    pub fn get_currency(&self) -> &str {
+    pub(super) fn get_currency(&self) -> &str {
         // The two are equal, or one side has not opened yet and has an empty one.
         Side::ALL.map(|side| self.get_profile(side).currency.as_str()).into_iter().max().unwrap_or_default()
     }
 
     /// Returns the direction of the debt to `creditor`.
-    pub fn get_direction(&self, creditor: Side) -> Direction {
+    pub(super) fn get_direction(&self, creditor: Side) -> Direction {
         if creditor == self.side { Direction::Receivable } else { Direction::Payable }
     }
 
-    pub fn get_creditor_side(&self, direction: Direction) -> Side {
+    pub(super) fn get_creditor_side(&self, direction: Direction) -> Side {
         if direction == Direction::Receivable { self.side } else { self.side.get_opposite() }
     }
 
-    pub fn get_creditor_name(&self, direction: Direction) -> &str {
+    pub(super) fn get_creditor_name(&self, direction: Direction) -> &str {
         &self.get_profile(self.get_creditor_side(direction)).name
     }
 
     /// Passes the entries from `first_sequence` to the record's head to `visit`, in bounded memory.
-    pub fn visit_entries(
+    pub(super) fn visit_entries(
         &self,
-        ledger: &Reader,
+        ledger: &dyn LedgerReader,
         mut first_sequence: u64,
         mut visit: impl FnMut(&StoredEntry) -> Result<(), ReportError>,
     ) -> Result<(), ReportError> {
         let entry_count = self.record.state.head.entry_count;
         while first_sequence <= entry_count {
             let last_sequence = entry_count.min(first_sequence + READ_BATCH_SIZE - 1);
-            let entries = ledger.read_entry_ranges([(self.link, first_sequence..=last_sequence)])?;
+            let entries = ledger.read_entry_ranges(vec![(self.link, first_sequence..=last_sequence)])?;
             if entries.is_empty() {
                 return Err(ReportError::Diverged);
             }
@@ -110,7 +111,7 @@ impl Trustline {
 }
 
 impl Snapshot {
-    pub fn get_trustline(&self, entry: EntryId) -> &Trustline {
+    pub(super) fn get_trustline(&self, entry: EntryId) -> &Trustline {
         &self.trustlines[entry.get_link().get_index()]
     }
 
@@ -123,6 +124,7 @@ impl Snapshot {
 }
 
 impl Projection {
+    /// Returns the books in `data_directory` of the firm with `own_key`.
     pub fn new(data_directory: &Path, own_key: PublicKey) -> Self {
         Self { data_directory: data_directory.into(), own_key, writer: Mutex::new(None) }
     }
@@ -134,7 +136,7 @@ impl Projection {
 
     /// Applies the entries that are new in `ledger`, and returns the result. Books that are corrupt, of another
     /// version or not a prefix of `ledger` are rebuilt.
-    pub fn catch_up(&self, ledger: &Reader) -> Result<Snapshot, ReportError> {
+    pub fn catch_up(&self, ledger: &dyn LedgerReader) -> Result<Snapshot, ReportError> {
         let mut writer = self.writer.lock().unwrap_or_else(PoisonError::into_inner);
         let trustlines = Trustline::from_records(self.own_key, ledger.read_trustlines()?);
         // After an error the connection is dropped, which rolls its transaction back.
@@ -175,7 +177,9 @@ impl Projection {
     }
 
     fn open_writer(&self) -> Result<Connection, ReportError> {
-        let connection = open_private_database(&self.get_path(""))?;
+        // SQLite gives its auxiliary files the permissions of the database.
+        create_books(&self.data_directory)?;
+        let connection = Connection::open(self.get_path(""))?;
         // With NORMAL a commit does not sync. A power loss may undo the last ones, but cannot corrupt the file.
         connection.execute_batch(
             "PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL; PRAGMA journal_size_limit = 4194304;
@@ -192,7 +196,7 @@ impl Projection {
     fn apply_new_entries(
         &self,
         writer: Option<Connection>,
-        ledger: &Reader,
+        ledger: &dyn LedgerReader,
         trustlines: &[Trustline],
     ) -> Result<Connection, ReportError> {
         let connection = writer.map_or_else(|| self.open_writer(), Ok)?;
@@ -213,9 +217,16 @@ impl Projection {
     }
 }
 
+/// Creates empty books with mode 0600, unless they exist. A node keeps existing books up to date from its start instead
+/// of building them on a read.
+pub fn create_books(data_directory: &Path) -> io::Result<()> {
+    let result = fs::File::options().write(true).create_new(true).mode(0o600).open(get_books_path(data_directory, ""));
+    result.err().filter(|error| error.kind() != io::ErrorKind::AlreadyExists).map_or(Ok(()), Err)
+}
+
 /// Returns the path of the books, or with a `suffix` that of an auxiliary file.
-pub(super) fn get_books_path(data_directory: &Path, suffix: &str) -> PathBuf {
-    data_directory.join(format!("{LEDGER_FILE_NAME}-books{suffix}"))
+fn get_books_path(data_directory: &Path, suffix: &str) -> PathBuf {
+    data_directory.join(format!("ledger.sqlite-books{suffix}"))
 }
 
 /// Prepares an empty database for [`allocate_entry`].
@@ -258,7 +269,7 @@ fn read_heads(connection: &Connection, trustlines: &[Trustline]) -> Result<Vec<H
 /// Applies the entries after `head`, and returns their number. The hash chain shows whether they continue it.
 fn apply_trustline(
     connection: &Connection,
-    ledger: &Reader,
+    ledger: &dyn LedgerReader,
     trustline: &Trustline,
     mut head: Head,
 ) -> Result<u64, ReportError> {

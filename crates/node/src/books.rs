@@ -1,16 +1,18 @@
 //! When the books catch up: before each read, and in the background once their file exists.
 
+use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::{Arc, Once};
 use std::time::Duration;
 
-use sinbrook_protocol::PublicKey;
+use sinbrook_books::report::{LedgerReader, Projection, ReportError, Snapshot};
+use sinbrook_protocol::lift::Split;
+use sinbrook_protocol::storage::{Refusal, StoredEntry, TrustlineRecord};
+use sinbrook_protocol::trustline::DocumentKey;
+use sinbrook_protocol::{LinkId, PublicKey};
 
-use super::ReportError;
-use super::projection::{Projection, Snapshot, get_books_path};
 use crate::engine::EngineHandle;
-use crate::files::{FileError, create_private_file};
-use crate::store::Reader;
+use crate::store::{Reader, StoreError};
 
 /// How long commits accumulate before the background task applies them.
 const CATCH_UP_DELAY: Duration = Duration::from_secs(1);
@@ -26,11 +28,6 @@ pub(crate) struct Books {
     background_start: Once,
 }
 
-/// Creates empty books, so that the node keeps them up to date from its start instead of building them on a read.
-pub fn create_books(data_directory: &Path) -> Result<(), FileError> {
-    create_private_file(&get_books_path(data_directory, ""))
-}
-
 impl Books {
     /// Must be called on the runtime.
     pub fn new(data_directory: &Path, own_key: PublicKey, engine: EngineHandle) -> Arc<Self> {
@@ -44,7 +41,7 @@ impl Books {
     }
 
     /// Runs `query` on books that have everything in `ledger`. It blocks.
-    pub(super) fn run_query<T>(
+    pub fn run_query<T>(
         self: &Arc<Self>,
         ledger: &Reader,
         query: impl FnOnce(&Snapshot) -> Result<T, ReportError>,
@@ -88,5 +85,33 @@ impl Books {
         self.engine
             .look_up(|node| node.get_statistics().committed_lift_count + node.get_statistics().aborted_lift_count)
             .await
+    }
+}
+
+impl From<StoreError> for ReportError {
+    fn from(error: StoreError) -> Self {
+        Self::Ledger(error.into())
+    }
+}
+
+impl LedgerReader for Reader {
+    fn read_trustlines(&self) -> Result<Vec<TrustlineRecord>, ReportError> {
+        Ok(Reader::read_trustlines(self)?)
+    }
+
+    fn read_entry_ranges(&self, ranges: Vec<(LinkId, RangeInclusive<u64>)>) -> Result<Vec<StoredEntry>, ReportError> {
+        Ok(Reader::read_entry_ranges(self, ranges)?)
+    }
+
+    fn find_confirmed_entry(&self, link: LinkId, key: &DocumentKey) -> Result<Option<StoredEntry>, ReportError> {
+        Ok(Reader::find_confirmed_entry(self, link, key)?)
+    }
+
+    fn read_refusals(&self, before_id: Option<i64>, limit: usize) -> Result<Vec<(i64, Refusal)>, ReportError> {
+        Ok(Reader::read_refusals(self, before_id, limit)?)
+    }
+
+    fn read_splits(&self) -> Result<Vec<Split>, ReportError> {
+        Ok(Reader::read_splits(self)?)
     }
 }

@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use sinbrook_protocol::identity::Secret;
 use sinbrook_protocol::lift::{Split, SplitEdge};
-use sinbrook_protocol::storage::{Refusal, Write, WriteBatch};
+use sinbrook_protocol::storage::Refusal;
 use sinbrook_protocol::trustline::{Document, DocumentBody, HoldReason, Outcome, Rejection, Terms};
 use sinbrook_protocol::{Amount, LinkId};
 
@@ -20,7 +20,6 @@ use crate::report::cursor::Cursor;
 use crate::report::feed::list_changes;
 use crate::report::lists::{list_holds, list_invoices};
 use crate::report::period::Period;
-use crate::store::Store;
 
 fn create_network() -> Network {
     let mut network = Network::new(&["Mill", "Bäckerei", "Farm"]);
@@ -33,7 +32,7 @@ fn create_network() -> Network {
 }
 
 fn parse_query<T: DeserializeOwned>(query: &str) -> T {
-    axum::extract::Query::try_from_uri(&format!("/?{query}").parse().unwrap()).unwrap().0
+    serde_urlencoded::from_str(query).unwrap()
 }
 
 /// Reads every page of a list, and returns `fields` of each item.
@@ -172,7 +171,7 @@ fn the_books_follow_a_ledger_that_was_replaced() {
 }
 
 #[test]
-fn only_the_owner_can_read_the_ledger_and_the_books() {
+fn only_the_owner_can_read_the_books() {
     let network = create_network();
     let (directory, _connections) = (network.firms[0].directory.path(), network.read_books(0));
     assert!(directory.join("ledger.sqlite-books-wal").exists());
@@ -199,12 +198,12 @@ fn lists_what_needs_attention() {
         "terms",
         DocumentBody::Limit(Terms { granted_limit: Amount(15_000), ..build_terms(None) }),
     );
-    let (ledger, snapshot) = network.read_books(0);
+    let (mut ledger, snapshot) = network.read_books(0);
     let now = snapshot.trustlines[0].record.state.booked_at + Duration::from_secs(60);
     let build_refusal = |number: &str, age_days: u32| {
         let document = Document { number: number.into(), body: build_invoice(9, 0) };
         let refused_at = now - Duration::from_hours(24) * age_days;
-        Write::Refusal(Box::new(Refusal { link: LinkId(0), document, rejection: Rejection::NotOpen, refused_at }))
+        Refusal { link: LinkId(0), document, rejection: Rejection::NotOpen, refused_at }
     };
     let build_edge =
         |link, outcome| Some(SplitEdge { link: LinkId(link), reserve_sequence: 5, settle_sequence: 6, outcome });
@@ -213,8 +212,7 @@ fn lists_what_needs_attention() {
     let split = Split { lift_id: secret.get_lift_id(), amount, detected_at: now, upstream, downstream };
     let refusals =
         [("expired", 31), ("S-2", 0), ("S-3", 0), ("S-4", 0)].map(|(number, age)| build_refusal(number, age));
-    let writes = refusals.into_iter().chain([Write::Split(Box::new(split))]).collect();
-    Store::open(network.firms[0].directory.path()).unwrap().commit(WriteBatch { writes }).unwrap();
+    (ledger.refusals, ledger.splits) = (refusals.into(), vec![split]);
 
     let statuses = [LinkStatus::default(), LinkStatus { is_offline: true, ..LinkStatus::default() }];
     let read_list = |query, fields| {

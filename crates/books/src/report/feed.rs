@@ -9,13 +9,13 @@ use sinbrook_protocol::storage::StoredEntry;
 use sinbrook_protocol::{Digest, LinkId, TrustlineId};
 use utoipa::ToSchema;
 
+use super::LedgerReader;
 use super::ReportError;
 use super::cursor::Cursor;
 use super::database::{EntryId, execute_statement, find_row, query_rows};
+use super::entries::LogEntry;
 use super::projection::Snapshot;
 use super::statement::{Movement, read_entry_movements};
-use crate::api::entries::LogEntry;
-use crate::store::Reader;
 
 /// One entry and its effects.
 #[derive(Serialize, ToSchema)]
@@ -28,8 +28,9 @@ pub(super) struct Change {
     movements: Vec<Movement>,
 }
 
+/// One page of the feed.
 #[derive(Serialize, ToSchema)]
-pub(super) struct ChangePage {
+pub struct ChangePage {
     items: Vec<Change>,
     /// Never null: keep it, and ask again later for what is new.
     next_cursor: String,
@@ -57,9 +58,10 @@ impl<'a> Appender<'a> {
     }
 }
 
-pub(super) fn list_changes(
+/// Returns up to `limit` changes that follow `cursor`.
+pub fn list_changes(
     snapshot: &Snapshot,
-    ledger: &Reader,
+    ledger: &dyn LedgerReader,
     cursor: Option<Cursor>,
     limit: usize,
 ) -> Result<ChangePage, ReportError> {
@@ -77,8 +79,9 @@ pub(super) fn list_changes(
     let has_more = rows.len() > limit;
     rows.truncate(limit);
     let next_cursor = rows.last().map_or(cursor, |(cursor, _)| *cursor).to_string();
-    let entries =
-        ledger.read_entry_ranges(rows.iter().map(|(_, id)| (id.get_link(), id.get_sequence()..=id.get_sequence())))?;
+    let entries = ledger.read_entry_ranges(
+        rows.iter().map(|(_, id)| (id.get_link(), id.get_sequence()..=id.get_sequence())).collect(),
+    )?;
     if entries.len() != rows.len() {
         return Err(ReportError::Diverged);
     }

@@ -1,0 +1,6 @@
+//! Sinbrook's bookkeeping: the files that a firm imports, and the lists, statements and exports that it reads.
+
+pub mod calendar;
+pub mod import;
+pub mod report;
+pub mod table;

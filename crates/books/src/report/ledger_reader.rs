@@ -1,0 +1,28 @@
+//! What the books read from a node's ledger.
+
+use std::ops::RangeInclusive;
+
+use sinbrook_protocol::LinkId;
+use sinbrook_protocol::lift::Split;
+use sinbrook_protocol::storage::{Refusal, StoredEntry, TrustlineRecord};
+use sinbrook_protocol::trustline::DocumentKey;
+
+use super::ReportError;
+
+/// Read-only access to a ledger. It shows only what is durable, and only entries that both ends have.
+pub trait LedgerReader {
+    /// Returns every trustline, indexed by [`LinkId`].
+    fn read_trustlines(&self) -> Result<Vec<TrustlineRecord>, ReportError>;
+
+    /// Returns the entries in `ranges`, in that order. Each range is within a record that was read before.
+    fn read_entry_ranges(&self, ranges: Vec<(LinkId, RangeInclusive<u64>)>) -> Result<Vec<StoredEntry>, ReportError>;
+
+    /// Returns the entry that is indexed under `key` on `link`.
+    fn find_confirmed_entry(&self, link: LinkId, key: &DocumentKey) -> Result<Option<StoredEntry>, ReportError>;
+
+    /// Returns up to `limit` refusals with their ids, newest first, that are older than the one with `before_id`.
+    fn read_refusals(&self, before_id: Option<i64>, limit: usize) -> Result<Vec<(i64, Refusal)>, ReportError>;
+
+    /// Returns every split, oldest first.
+    fn read_splits(&self) -> Result<Vec<Split>, ReportError>;
+}
