@@ -7,20 +7,15 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use crate::discovery::{Debts, ReservationStage};
-use crate::identity::{LiftId, Signer};
-use crate::node::Output;
-use crate::storage::{Archive, StoredEntry, Write, WriteBatch};
-use crate::trustline::{DocumentKey, DocumentRecord, Operation, Outcome, Reservation};
-use crate::wire::{Message, Signal};
-use crate::{LinkId, Time};
+use sinbrook_ledger::{
+    ConnectionId, Document, DocumentKey, DocumentRecord, Effect as LedgerEffect, Effects, LedgerMessage, LinkId,
+    Operation, Outcome, Side, Signer, Time,
+};
+use sinbrook_lift::{Schedule, Signal};
 
-/// One connection of a link. An effect for an earlier connection is dropped.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct ConnectionId {
-    pub link: LinkId,
-    pub generation: u32,
-}
+use crate::node::Output;
+use crate::storage::{Archive, Refusal, StoredEntry, Write, WriteBatch};
+use crate::wire::Message;
 
 /// Something that one part of the node asks of another.
 #[derive(Debug)]
@@ -29,20 +24,10 @@ pub(crate) enum Effect {
     Output(Output),
     /// Send a message.
     Send(ConnectionId, Message),
-    /// The follower's log is durable, so it can announce its head.
-    SendHello(ConnectionId),
-    /// Both ends have the same log.
-    Synced(ConnectionId),
     /// The repeated lift signals have left, so the clearing switch can follow.
     AnnounceClearing(ConnectionId),
-    /// The peer sees an entry before any later message from this node, so loop detection may act on it.
-    Debts(ConnectionId, Debts, Option<(Reservation, ReservationStage)>),
-    /// Both ends have a `reserve` entry.
-    Reserved(LinkId, Reservation),
-    /// Both ends have a `settle` entry with this sequence number.
-    Settled(LinkId, Reservation, u64, Outcome),
-    /// The sequencer refused this node's reservation.
-    ReserveRefused(LinkId, LiftId),
+    /// An effect of a replica.
+    Ledger(LedgerEffect),
 }
 
 impl Effect {
@@ -50,16 +35,16 @@ impl Effect {
     fn may_wait(&self) -> bool {
         matches!(
             self,
-            Self::Debts(..)
-                | Self::Send(
-                    _,
-                    Message::Lift(_, Signal::Decided(..)) | Message::Propose { operation: Operation::Reserve(_), .. }
+            Self::Send(_, Message::Lift(_, Signal::Decided(..)))
+                | Self::Ledger(
+                    LedgerEffect::Debts(..)
+                        | LedgerEffect::Send(_, LedgerMessage::Propose { operation: Operation::Reserve(_), .. })
                 )
         )
     }
 }
 
-pub(crate) struct Effects {
+pub(crate) struct EffectQueue {
     pub signer: Box<dyn Signer>,
     archive: Box<dyn Archive>,
     writes: Vec<Write>,
@@ -76,7 +61,7 @@ pub(crate) struct Effects {
     ready: VecDeque<Effect>,
 }
 
-impl Effects {
+impl EffectQueue {
     pub fn new(signer: Box<dyn Signer>, archive: Box<dyn Archive>) -> Self {
         Self {
             signer,
@@ -90,10 +75,6 @@ impl Effects {
             waiting: VecDeque::new(),
             ready: VecDeque::new(),
         }
-    }
-
-    pub fn emit(&mut self, effect: Effect) {
-        self.ready.push_back(effect);
     }
 
     pub fn emit_when_durable(&mut self, effect: Effect) {
@@ -132,36 +113,6 @@ impl Effects {
         (self.required_batch, self.sync_deadline) = (self.filling_batch, self.sync_deadline.min(deadline));
     }
 
-    /// Adds an entry that later effects wait for. The caller sets its deadline with [`Self::require_sync_by`].
-    pub fn write_entry(&mut self, link: LinkId, stored: StoredEntry) {
-        self.require_sync_by(Time::MAX);
-        for (key, record) in stored.get_index_items() {
-            self.recent_documents.insert((link, key), (self.filling_batch, Some(record)));
-        }
-        self.writes.push(Write::Entry(link, Box::new(stored)));
-    }
-
-    /// Deletes `dropped`, which are all entries of `link` after the first `entry_count`.
-    pub fn truncate_log<'a>(&mut self, link: LinkId, entry_count: u64, dropped: impl Iterator<Item = &'a StoredEntry>) {
-        for (key, _) in dropped.flat_map(StoredEntry::get_index_items) {
-            self.recent_documents.insert((link, key), (self.filling_batch, None));
-        }
-        self.write(Write::Truncate { link, entry_count });
-    }
-
-    /// Looks up a document among all entries that were written, durable or not.
-    pub fn find_document(&self, link: LinkId, key: &DocumentKey) -> Option<DocumentRecord> {
-        match self.recent_documents.get(&(link, key.clone())) {
-            Some((_, record)) => record.clone(),
-            None => self.archive.find_document(link, key),
-        }
-    }
-
-    /// Reads durable entries.
-    pub fn read_entries(&self, link: LinkId, first_sequence: u64, limit: usize) -> Vec<StoredEntry> {
-        self.archive.read_entries(link, first_sequence, limit)
-    }
-
     pub fn has_writes(&self) -> bool {
         !self.writes.is_empty()
     }
@@ -197,5 +148,71 @@ impl Effects {
     pub fn shrink_queues(&mut self) {
         self.waiting.shrink_to(16);
         self.ready.shrink_to(16);
+    }
+}
+
+impl Effects for EffectQueue {
+    fn get_signer(&self) -> &dyn Signer {
+        self.signer.as_ref()
+    }
+
+    fn emit(&mut self, effect: LedgerEffect) {
+        self.ready.push_back(Effect::Ledger(effect));
+    }
+
+    fn emit_when_durable(&mut self, effect: LedgerEffect) {
+        EffectQueue::emit_when_durable(self, Effect::Ledger(effect));
+    }
+
+    fn require_sync(&mut self) {
+        EffectQueue::require_sync(self);
+    }
+
+    fn require_paced_sync(&mut self, operation: &Operation, side: Side) {
+        match operation {
+            Operation::Reserve(reserve) => {
+                self.require_sync_by(Schedule::from_reserve(reserve, side).get_reserve_target())
+            }
+            Operation::Settle(settle) if settle.outcome != Outcome::Aborted => self.require_sync_by(Time::MAX),
+            _ => self.require_sync(),
+        }
+    }
+
+    fn write_queued_document(&mut self, link: LinkId, position: u64, document: Document) {
+        self.write(Write::Outbox { link, position, document: Some(Box::new(document)) });
+    }
+
+    fn delete_queued_document(&mut self, link: LinkId, position: u64) {
+        self.write_deferred(Write::Outbox { link, position, document: None });
+    }
+
+    fn write_refusal(&mut self, refusal: Refusal) {
+        self.write(Write::Refusal(Box::new(refusal)));
+    }
+
+    fn write_entry(&mut self, link: LinkId, stored: StoredEntry) {
+        self.require_sync_by(Time::MAX);
+        for (key, record) in stored.get_index_items() {
+            self.recent_documents.insert((link, key), (self.filling_batch, Some(record)));
+        }
+        self.writes.push(Write::Entry(link, Box::new(stored)));
+    }
+
+    fn truncate_log(&mut self, link: LinkId, entry_count: u64, index_keys: Vec<DocumentKey>) {
+        for key in index_keys {
+            self.recent_documents.insert((link, key), (self.filling_batch, None));
+        }
+        self.write(Write::Truncate { link, entry_count });
+    }
+
+    fn find_document(&self, link: LinkId, key: &DocumentKey) -> Option<DocumentRecord> {
+        match self.recent_documents.get(&(link, key.clone())) {
+            Some((_, record)) => record.clone(),
+            None => self.archive.find_document(link, key),
+        }
+    }
+
+    fn read_entries(&self, link: LinkId, first_sequence: u64, limit: usize) -> Vec<StoredEntry> {
+        self.archive.read_entries(link, first_sequence, limit)
     }
 }

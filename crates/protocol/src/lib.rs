@@ -8,19 +8,16 @@
 //! - [`lift`]: the hash-locked commit that cancels one cycle.
 //! - [`wire`] and [`storage`]: what a node sends and what it writes.
 
-pub mod amount;
 mod connection;
-pub mod discovery;
 mod effects;
-pub mod identity;
-pub mod lift;
 pub mod node;
 pub mod storage;
-pub mod time;
-pub mod trustline;
 pub mod wire;
 
-pub use amount::Amount;
-pub use identity::{Digest, Identity, LinkId, PublicKey, Signature, Signer, TrustlineId};
 pub use node::Node;
-pub use time::{Date, Time};
+pub use sinbrook_discovery as discovery;
+pub use sinbrook_ledger as trustline;
+pub use sinbrook_ledger::{
+    Amount, Date, Digest, Identity, LinkId, PublicKey, Signature, Signer, Time, TrustlineId, amount, identity, time,
+};
+pub use sinbrook_lift as lift;

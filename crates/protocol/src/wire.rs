@@ -1,16 +1,13 @@
 //! What neighbours send each other.
 
-use serde::de::{DeserializeOwned, SeqAccess, Visitor};
+use serde::de::{SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
+use sinbrook_discovery::DiscoveryMessage;
+pub use sinbrook_ledger::LedgerMessage;
+pub use sinbrook_ledger::encoding::{DecodeError, decode, encode};
+use sinbrook_ledger::{LiftId, Operation, Time};
+pub use sinbrook_lift::Signal;
 
-use crate::discovery::DiscoveryMessage;
-use crate::identity::{Authenticator, LiftId, Secret};
-use crate::lift::Verdict;
-use crate::trustline::{Entry, Head, Operation, Rejection, SignedHead};
-use crate::{Signature, Time};
-
-/// The version in [`Message::Hello`]. Peers with different versions do not connect.
-pub const PROTOCOL_VERSION: u32 = 2;
 /// The largest encoded [`Frame`] that a node sends or accepts.
 pub const MAX_FRAME_BYTES: usize = 4 << 20;
 
@@ -37,47 +34,8 @@ pub struct Frame {
 /// One message of a [`Frame`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Message {
-    /// The first message of a connection.
-    Hello {
-        /// The sender's [`PROTOCOL_VERSION`].
-        version: u32,
-        /// From the follower: its signed head.
-        follower_head: Option<SignedHead>,
-    },
-    /// The sequencer asks for a batch of the follower's entries.
-    Fetch {
-        /// The first entry that it needs.
-        first_sequence: u64,
-    },
-    /// Consecutive entries: new ones from the sequencer, or the follower's answer to [`Message::Fetch`].
-    Entries {
-        /// The sequence number of the first entry.
-        first_sequence: u64,
-        /// The entries.
-        entries: Vec<Entry>,
-        /// The sequencer's signature of the head after the last entry.
-        signature: Signature,
-    },
-    /// The follower has this head durably.
-    Acknowledge(SignedHead),
-    /// The sequencer has found that both ends have this head, and starts to append.
-    Synced(Head),
-    /// The follower asks the sequencer to append an entry.
-    Propose {
-        /// See [`Origin::Follower`](crate::trustline::Origin::Follower).
-        nonce: u64,
-        /// See [`Origin::Follower`](crate::trustline::Origin::Follower).
-        authenticator: Authenticator,
-        /// The operation.
-        operation: Operation,
-    },
-    /// The sequencer refuses a proposal.
-    Reject {
-        /// The nonce of the proposal.
-        nonce: u64,
-        /// The cause.
-        rejection: Rejection,
-    },
+    /// Replication of the trustline's log.
+    Ledger(LedgerMessage),
     /// The sender's current signal for a lift that is reserved on this trustline.
     Lift(LiftId, Signal),
     /// The sender's clearing switch. The first one on a connection also marks the end of the repeated lift signals.
@@ -95,15 +53,17 @@ pub enum Message {
     Pong,
 }
 
+impl From<LedgerMessage> for Message {
+    fn from(message: LedgerMessage) -> Self {
+        Self::Ledger(message)
+    }
+}
+
 impl Message {
     /// Returns the name under which statistics count this message.
     pub fn get_kind(&self) -> &'static str {
         match self {
-            Self::Hello { .. } | Self::Fetch { .. } | Self::Synced(_) => "sync",
-            Self::Entries { .. } => "entries",
-            Self::Acknowledge(_) => "acknowledge",
-            Self::Propose { .. } => "propose",
-            Self::Reject { .. } => "reject",
+            Self::Ledger(message) => message.get_kind(),
             Self::Lift(..) => "lift",
             Self::Clearing { .. } => "clearing",
             Self::Discovery(message) => message.get_kind(),
@@ -115,7 +75,8 @@ impl Message {
     pub(crate) fn needs_acknowledgement(&self) -> bool {
         match self {
             Self::Discovery(message) => message.needs_acknowledgement(),
-            Self::Acknowledge(_) | Self::Reject { .. } | Self::Clearing { .. } | Self::Pong => false,
+            Self::Ledger(message) => message.needs_acknowledgement(),
+            Self::Clearing { .. } | Self::Pong => false,
             _ => true,
         }
     }
@@ -130,30 +91,14 @@ impl Message {
             _ => FIXED_BYTES,
         };
         match self {
-            Self::Entries { entries, .. } => entries.iter().map(|entry| get_operation_bound(&entry.operation)).sum(),
-            Self::Propose { operation, .. } => get_operation_bound(operation),
+            Self::Ledger(LedgerMessage::Entries { entries, .. }) => {
+                entries.iter().map(|entry| get_operation_bound(&entry.operation)).sum()
+            }
+            Self::Ledger(LedgerMessage::Propose { operation, .. }) => get_operation_bound(operation),
             _ => FIXED_BYTES,
         }
     }
 }
-
-/// What a node tells a neighbour about a lift. It is state, and is repeated on every new connection.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Signal {
-    /// The initiator got its reservation back in time.
-    Reveal(Secret),
-    /// No upstream node has seen the secret by the reveal cutoff.
-    Poll,
-    /// An upstream node has aborted.
-    Cancel,
-    /// The sender's verdict. A follower adds its [`Settle::consent`](crate::trustline::Settle::consent).
-    Decided(Verdict, Option<Authenticator>),
-}
-
-/// Bytes are not the binary form of the expected type.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("malformed binary value: {0}")]
-pub struct DecodeError(String);
 
 /// Reads a sequence of messages, and stops at the first one beyond [`MAX_FRAME_MESSAGES`].
 fn deserialize_messages<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Message>, D::Error> {
@@ -177,14 +122,4 @@ fn deserialize_messages<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Ve
         }
     }
     deserializer.deserialize_seq(MessagesVisitor)
-}
-
-/// Returns the binary form of `value`, which frames, hashes and stores use.
-pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
-    postcard::to_vec(value).expect("protocol types serialize without error")
-}
-
-/// Parses the result of [`encode`].
-pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
-    postcard::from_bytes_exact(bytes).map_err(|error| DecodeError(error.to_string()))
 }

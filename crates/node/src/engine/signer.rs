@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use sinbrook_protocol::identity::Authenticator;
 use sinbrook_protocol::node::TrustlineView;
 use sinbrook_protocol::trustline::SignedHead;
-use sinbrook_protocol::wire::{Frame, Message};
+use sinbrook_protocol::wire::{Frame, LedgerMessage, Message};
 use sinbrook_protocol::{Identity, LinkId, Node, PublicKey, Signature, Signer};
 
 use super::workers::{filter_map_in_parallel, is_parallel};
@@ -58,8 +58,10 @@ impl ParallelSigner {
 fn predict_check(trustline: &TrustlineView<'_>, message: &Message) -> Option<Check> {
     let current_head = trustline.record.state.head;
     let SignedHead { head, signature } = match message {
-        Message::Acknowledge(signed_head) => *signed_head,
-        Message::Entries { first_sequence, entries, signature } if *first_sequence == current_head.entry_count + 1 => {
+        Message::Ledger(LedgerMessage::Acknowledge(signed_head)) => *signed_head,
+        Message::Ledger(LedgerMessage::Entries { first_sequence, entries, signature })
+            if *first_sequence == current_head.entry_count + 1 =>
+        {
             let head = entries.iter().fold(current_head, |head, entry| head.chain_entry(entry));
             SignedHead { head, signature: *signature }
         }

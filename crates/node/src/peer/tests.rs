@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rustls::{ClientConfig, ClientConnection, ServerConnection};
 use sinbrook_protocol::trustline::Rejection;
-use sinbrook_protocol::wire::{Frame, MAX_FRAME_BYTES, Message};
+use sinbrook_protocol::wire::{Frame, LedgerMessage, MAX_FRAME_BYTES, Message};
 use sinbrook_protocol::{Identity, Signer, Time};
 
 use super::{Connection, Selection, tls};
@@ -47,7 +47,10 @@ fn refuses_a_peer_that_names_no_protocol() {
 }
 
 fn build_frame(byte_count: usize) -> Frame {
-    let messages = vec![Message::Reject { nonce: 1, rejection: Rejection::Invalid("x".repeat(byte_count)) }];
+    let messages = vec![Message::Ledger(LedgerMessage::Reject {
+        nonce: 1,
+        rejection: Rejection::Invalid("x".repeat(byte_count)),
+    })];
     Frame { sent_at: Time(1), min_transit: None, received_count: 0, needs_acknowledgement: false, messages }
 }
 

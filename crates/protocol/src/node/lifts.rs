@@ -81,7 +81,7 @@ impl Node {
             true => (Direction::Upstream, (position + 1) % hop_count),
             false => (Direction::Downstream, position),
         };
-        let schedule = Schedule { position, ..reservation.reserve.get_schedule(replica.side) };
+        let schedule = Schedule { position, ..Schedule::from_reserve(&reservation.reserve, replica.side) };
         // Only the first catching up of a run can show a reservation that an earlier run acted on.
         let is_inherited = !replica.has_caught_up;
         match self.lifts.get(lift_id) {

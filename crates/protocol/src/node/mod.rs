@@ -22,10 +22,10 @@ use std::time::Duration;
 pub use types::*;
 
 use crate::discovery::Discovery;
-use crate::effects::{ConnectionId, Effect, Effects};
+use crate::effects::{Effect, EffectQueue};
 use crate::lift::LiftTable;
 use crate::storage::{Archive, Snapshot, TrustlineRecord};
-use crate::trustline::{Document, Replica, SignedHead, TrustlineState};
+use crate::trustline::{ConnectionId, Document, Effect as LedgerEffect, Replica, SignedHead, TrustlineState};
 use crate::{Digest, LinkId, PublicKey, Signer, Time, TrustlineId};
 use link::Link;
 use monitor::Monitor;
@@ -56,7 +56,7 @@ pub struct Node {
     /// Whether this node's lifts convert their times by the midpoints of the clock offsets, once it has refused one.
     prefers_midpoints: Option<bool>,
     monitor: Monitor,
-    effects: Effects,
+    effects: EffectQueue,
     write_state: WriteState,
     outputs: VecDeque<Output>,
     statistics: Statistics,
@@ -86,7 +86,7 @@ impl Node {
             lifts: LiftTable::default(),
             prefers_midpoints: None,
             monitor: Monitor::new(now),
-            effects: Effects::new(signer, archive),
+            effects: EffectQueue::new(signer, archive),
             write_state: WriteState::default(),
             outputs: VecDeque::new(),
             statistics: Statistics::default(),
@@ -218,24 +218,31 @@ impl Node {
         while let Some(effect) = self.effects.poll_effect() {
             match effect {
                 Effect::Output(output) => self.outputs.push_back(output),
-                Effect::Reserved(link, reservation) => self.handle_reserved(now, link, reservation),
-                Effect::Settled(link, reservation, sequence, outcome) => {
-                    self.handle_settled(link, reservation, sequence, outcome)
-                }
-                Effect::ReserveRefused(link, lift_id) => self.handle_reserve_refused(link, lift_id),
-                Effect::Send(id, _)
-                | Effect::SendHello(id)
-                | Effect::Synced(id)
-                | Effect::AnnounceClearing(id)
-                | Effect::Debts(id, ..)
-                    if id != self.links[id.link.get_index()].replica.get_connection_id() => {}
+                Effect::Ledger(effect) => self.process_ledger_effect(now, effect),
+                Effect::Send(id, _) | Effect::AnnounceClearing(id) if !self.is_current_connection(id) => {}
                 Effect::Send(id, message) => self.send_message(id.link, message),
-                Effect::SendHello(id) => self.links[id.link.get_index()].replica.send_hello(&mut self.effects),
-                Effect::Synced(id) => self.handle_synced(now, id),
                 Effect::AnnounceClearing(id) => self.update_epoch(now, id.link),
-                Effect::Debts(id, debts, change) => self.handle_debts(now, id.link, debts, change),
             }
         }
+    }
+
+    fn process_ledger_effect(&mut self, now: Time, effect: LedgerEffect) {
+        use LedgerEffect::*;
+        match effect {
+            Reply(request, result) => self.outputs.push_back(Output::Reply(request, result)),
+            Reserved(link, reservation) => self.handle_reserved(now, link, reservation),
+            Settled(link, reservation, sequence, outcome) => self.handle_settled(link, reservation, sequence, outcome),
+            ReserveRefused(link, lift_id) => self.handle_reserve_refused(link, lift_id),
+            Send(id, _) | SendHello(id) | Synced(id) | Debts(id, ..) if !self.is_current_connection(id) => {}
+            Send(id, message) => self.send_message(id.link, message.into()),
+            SendHello(id) => self.links[id.link.get_index()].replica.send_hello(&mut self.effects),
+            Synced(id) => self.handle_synced(now, id),
+            Debts(id, debts, change) => self.handle_debts(now, id.link, debts, change),
+        }
+    }
+
+    fn is_current_connection(&self, id: ConnectionId) -> bool {
+        id == self.links[id.link.get_index()].replica.get_connection_id()
     }
 
     fn handle_synced(&mut self, now: Time, id: ConnectionId) {

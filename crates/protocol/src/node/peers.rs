@@ -88,7 +88,10 @@ impl Node {
                 }
             }
             Message::Pong => state.handle_pong(now),
-            message => {
+            Message::Lift(..) | Message::Clearing { .. } => {
+                return Err(Violation(format!("unexpected {} message before the logs are equal", message.get_kind())));
+            }
+            Message::Ledger(message) => {
                 let clocks = state.get_clocks(now, self.wall_clock_offset);
                 state.replica.handle_message(message, clocks, &mut self.effects)?;
             }

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use crate::storage::TrustlineRecord;
-use crate::trustline::{Rejection, Side};
+use crate::trustline::Side;
+pub use crate::trustline::{DocumentState, RequestId, SubmitError};
 use crate::wire::Frame;
 use crate::{Amount, LinkId, TrustlineId};
 
@@ -15,10 +16,6 @@ pub struct NodeOptions {
     /// Whether the node takes part in clearing.
     pub is_clearing_enabled: bool,
 }
-
-/// The driver's identifier for a submission.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct RequestId(pub u64);
 
 /// What a node asks its driver to do.
 #[derive(Clone, Debug, PartialEq)]
@@ -45,31 +42,6 @@ pub enum DisconnectReason {
     /// The peer broke the protocol, or its log differs from this one.
     #[error("protocol violation: {0}")]
     Violation(String),
-}
-
-/// The result of an accepted document.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum DocumentState {
-    /// Both ends have written it durably.
-    Saved,
-    /// The same document was saved by an earlier request.
-    AlreadySaved,
-    /// It waits in the durable outbox.
-    Queued,
-}
-
-/// Why a document is not accepted.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum SubmitError {
-    /// The trustline refuses it. The cause is never `Duplicate` or `Blocked`.
-    #[error(transparent)]
-    Rejected(#[from] Rejection),
-    /// Too many documents of this trustline are not saved yet.
-    #[error("the trustline's outbox is full ({0} documents)")]
-    OutboxFull(usize),
-    /// The result depends on entries that an old disk may lack.
-    #[error("a queued document has this number with other content, and the trustline has not caught up with the peer")]
-    CatchingUp,
 }
 
 /// A trustline as its node sees it.

@@ -53,7 +53,7 @@ impl Node {
                 self.effects.write_deferred(Write::Trustline(link, Box::new(state.replica.record.clone())));
             }
         }
-        self.lifts.write_records(&mut self.effects);
+        self.lifts.write_records(|lift_id, record| self.effects.write_deferred(Write::Lift(lift_id, record)));
         self.write_state.flush_at = None;
         self.statistics.commit_count += 1;
         Some(self.effects.take_batch())

@@ -11,7 +11,7 @@ use sinbrook_protocol::trustline::{
     DocumentBody, DocumentKey, DocumentRecord, Entry, Head, Operation, Origin, Outcome, Rejection, Reserve, Settle,
     Side, Sides, SignedHead,
 };
-use sinbrook_protocol::wire::{Frame, Message};
+use sinbrook_protocol::wire::{Frame, LedgerMessage, Message};
 use sinbrook_protocol::{Amount, Identity, LinkId, Node, Signer, Time, TrustlineId};
 use sinbrook_testnet::simulator::{CrashKind, Direction, FaultKind, Options, Simulation, build_invoice};
 
@@ -56,7 +56,7 @@ impl Attack {
     /// Returns a batch with a valid signature that continues the log after `head`.
     fn build_batch(&self, head: Head, entries: Vec<Entry>) -> Message {
         let signature = self.sign_head(entries.iter().fold(head, |head, entry| head.chain_entry(entry))).signature;
-        Message::Entries { first_sequence: head.entry_count + 1, entries, signature }
+        Message::Ledger(LedgerMessage::Entries { first_sequence: head.entry_count + 1, entries, signature })
     }
 
     fn build_reserve(&self, secret: Secret, amount: Amount) -> Operation {
@@ -74,15 +74,16 @@ impl Attack {
 
     /// Makes the follower propose two invoices, and returns them as entries without appending them.
     fn collect_proposals(&mut self) -> Vec<Entry> {
-        let withheld =
-            self.simulation.withhold_messages(self.victim, |_, message| matches!(message, Message::Propose { .. }));
+        let withheld = self.simulation.withhold_messages(self.victim, |_, message| {
+            matches!(message, Message::Ledger(LedgerMessage::Propose { .. }))
+        });
         for number in ["2", "3"] {
             self.simulation.submit(Time::default(), self.victim, self.attacker, build_invoice(number, Amount(100)));
         }
         self.simulation.run_for(SECOND / 10);
         self.simulation.set_interceptor(self.victim, None);
         let build_entry = |(_, message)| match message {
-            Message::Propose { nonce, authenticator, operation } => {
+            Message::Ledger(LedgerMessage::Propose { nonce, authenticator, operation }) => {
                 self.build_entry(Origin::Follower { nonce, authenticator }, operation)
             }
             _ => unreachable!(),
@@ -168,20 +169,25 @@ fn sequencer_cannot_roll_back_or_skip_its_signature() {
 
     let attack = Attack::new(Side::Sequencer);
     let signature = attack.sign_head(attack.get_head()).signature;
-    attack.assert_refused(Message::Entries { first_sequence: 5, entries: vec![entry], signature }, "signature");
+    attack.assert_refused(
+        Message::Ledger(LedgerMessage::Entries { first_sequence: 5, entries: vec![entry], signature }),
+        "signature",
+    );
 }
 
 #[test]
 fn sequencer_cannot_fetch_one_batch_over_and_over() {
     let mut attack = Attack::new(Side::Sequencer);
     let (attacker, victim) = (attack.attacker, attack.victim);
-    attack.simulation.withhold_messages(attacker, |_, message| !matches!(message, Message::Hello { .. }));
+    attack
+        .simulation
+        .withhold_messages(attacker, |_, message| !matches!(message, Message::Ledger(LedgerMessage::Hello { .. })));
     attack.simulation.start_fault(FaultKind::ResetConnection(attacker, victim), SECOND);
     attack.simulation.run_for(SECOND);
     assert!(attack.simulation.get_view(victim, attacker).is_connected);
     attack.simulation.set_interceptor(attacker, None);
-    attack.send_messages(vec![Message::Fetch { first_sequence: 1 }]);
-    attack.assert_refused(Message::Fetch { first_sequence: 1 }, "asked for entry 1");
+    attack.send_messages(vec![Message::Ledger(LedgerMessage::Fetch { first_sequence: 1 })]);
+    attack.assert_refused(Message::Ledger(LedgerMessage::Fetch { first_sequence: 1 }), "asked for entry 1");
 }
 
 #[test]
@@ -206,12 +212,13 @@ fn sequencer_cannot_send_entries_faster_than_the_followers_disk_takes_them() {
 fn follower_cannot_acknowledge_what_was_not_sent_or_propose_a_settlement() {
     let attack = Attack::new(Side::Follower);
     let head = attack.sign_head(Head { entry_count: 5, ..attack.get_head() });
-    attack.assert_refused(Message::Acknowledge(head), "was not sent");
+    attack.assert_refused(Message::Ledger(LedgerMessage::Acknowledge(head)), "was not sent");
 
     let (lift_id, authenticator) = (SECRET.get_lift_id(), Authenticator([0; 16]));
     let settle =
         Settle { lift_id, outcome: Outcome::Aborted, follower_verdict: Verdict::Abort, consent: authenticator };
-    let proposal = Message::Propose { nonce: 9, authenticator, operation: Operation::Settle(settle) };
+    let proposal =
+        Message::Ledger(LedgerMessage::Propose { nonce: 9, authenticator, operation: Operation::Settle(settle) });
     Attack::new(Side::Follower).assert_refused(proposal, "proposed a settlement");
 }
 
@@ -223,7 +230,7 @@ fn follower_cannot_replace_its_stored_signature_by_announcing_a_longer_log() {
     let announced = attack.sign_head(Head { entry_count: 5, ..attack.get_head() });
     let announce = move |_, _, _, frame: &mut Frame| {
         for message in &mut frame.messages {
-            if let Message::Hello { follower_head: Some(head), .. } = message {
+            if let Message::Ledger(LedgerMessage::Hello { follower_head: Some(head), .. }) = message {
                 *head = announced;
             }
         }
@@ -241,7 +248,10 @@ fn sequencer_cannot_pass_control_characters_or_bulk_text_in_a_rejection() {
     for cause in ["\x1b[2J".into(), "x".repeat(1 << 20)] {
         let mut attack = Attack::new(Side::Sequencer);
         let Origin::Follower { nonce, .. } = attack.collect_proposals()[0].origin else { unreachable!() };
-        attack.assert_refused(Message::Reject { nonce, rejection: Rejection::Invalid(cause) }, "a rejection has over");
+        attack.assert_refused(
+            Message::Ledger(LedgerMessage::Reject { nonce, rejection: Rejection::Invalid(cause) }),
+            "a rejection has over",
+        );
     }
 }
 
@@ -273,7 +283,7 @@ fn neighbour_cannot_feed_a_forged_history_to_an_empty_disk() {
         let signer = simulation.get_signer(attacker);
         let forge = move |_, direction, _, frame: &mut Frame| {
             for message in frame.messages.iter_mut().filter(|_| direction == Direction::Outgoing) {
-                if let Message::Entries { entries, signature, .. } = message {
+                if let Message::Ledger(LedgerMessage::Entries { entries, signature, .. }) = message {
                     // The last entry is the victim's invoice.
                     set_invoice_amount(entries.last_mut().unwrap(), Amount(1));
                     let head =
@@ -298,7 +308,7 @@ fn neighbour_can_hold_only_its_quota_of_reservations() {
     let authenticator = Authenticator([0; 16]);
     let propose = |index: u8| {
         let operation = attack.build_reserve(Secret([index; 32]), Amount(1));
-        Message::Propose { nonce: 10 + u64::from(index), authenticator, operation }
+        Message::Ledger(LedgerMessage::Propose { nonce: 10 + u64::from(index), authenticator, operation })
     };
     attack.send_messages((0..200).map(propose).collect());
     attack.simulation.run_for(SECOND);

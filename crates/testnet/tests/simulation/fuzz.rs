@@ -7,7 +7,7 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
 use sinbrook_protocol::trustline::Head;
-use sinbrook_protocol::wire::{self, Frame, Message};
+use sinbrook_protocol::wire::{self, Frame, LedgerMessage, Message};
 use sinbrook_protocol::{Signer, Time, TrustlineId};
 use sinbrook_testnet::checker::{FaultHistory, Promise, check_history};
 use sinbrook_testnet::simulator::{CrashKind, Direction, FaultKind, Interceptor, Options, Simulation, build_invoice};
@@ -79,7 +79,9 @@ fn create_mutator(simulation: &Simulation, mutations: Vec<(usize, Vec<Mutation>)
             is_mutated |= wire::decode(&bytes).map(|mutated| *frame = mutated).is_ok();
         }
         for message in &mut frame.messages {
-            let Message::Entries { first_sequence, entries, signature } = message else { continue };
+            let Message::Ledger(LedgerMessage::Entries { first_sequence, entries, signature }) = message else {
+                continue;
+            };
             let Some(mut head) = heads.get(&(peer, *first_sequence)).copied() else { continue };
             for entry in entries {
                 head = head.chain_entry(entry);

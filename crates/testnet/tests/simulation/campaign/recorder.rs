@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock, Mutex};
 
 use sinbrook_protocol::Time;
 use sinbrook_protocol::trustline::Operation;
-use sinbrook_protocol::wire::{self, Frame, Message};
+use sinbrook_protocol::wire::{self, Frame, LedgerMessage, Message};
 use sinbrook_testnet::checker::{LiftKey, LogSummary};
 use sinbrook_testnet::simulator::{Direction, START_TIME, Simulation};
 
@@ -60,7 +60,8 @@ impl Recorder {
 }
 
 fn list_lift_entries(message: &Message) -> impl Iterator<Item = (LiftKey, bool)> {
-    let entries = if let Message::Entries { entries, .. } = message { entries.as_slice() } else { &[] };
+    let entries =
+        if let Message::Ledger(LedgerMessage::Entries { entries, .. }) = message { entries.as_slice() } else { &[] };
     entries.iter().filter_map(|entry| match entry.operation {
         Operation::Reserve(reserve) => Some((reserve.lift_id.into(), false)),
         Operation::Settle(settle) => Some((settle.lift_id.into(), true)),

@@ -1,0 +1,87 @@
+//! What a [`Replica`](crate::Replica) asks of the node around it.
+//!
+//! State in memory runs ahead of the disk. That is safe because whatever depends on a write goes through
+//! [`Effects::emit_when_durable`].
+
+use crate::{
+    Amount, Document, DocumentKey, DocumentRecord, DocumentState, LedgerMessage, LiftId, LinkId, Operation, Outcome,
+    Refusal, RequestId, Reservation, Side, Signer, StoredEntry, SubmitError,
+};
+
+/// One connection of a link. An effect for an earlier connection is dropped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ConnectionId {
+    /// The trustline.
+    pub link: LinkId,
+    /// The number of earlier connections in this run.
+    pub generation: u32,
+}
+
+/// A trustline's debts less holds and open reservations. At most one of them is above zero.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Debts {
+    /// What this node owes the peer.
+    pub payable: Amount,
+    /// What the peer owes this node.
+    pub receivable: Amount,
+}
+
+/// What happened to a reservation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReservationStage {
+    /// It was opened, which lowered the edge's debt.
+    Reserved,
+    /// It was committed, which left the edge's debt as it was.
+    Committed,
+    /// It was aborted, which restored the edge's debt.
+    Aborted,
+}
+
+/// Something that a replica asks of its node, or reports to it.
+#[derive(Debug)]
+pub enum Effect {
+    /// Answer a submitted document.
+    Reply(RequestId, Result<DocumentState, SubmitError>),
+    /// Send a message.
+    Send(ConnectionId, LedgerMessage),
+    /// The follower's log is durable, so it can announce its head.
+    SendHello(ConnectionId),
+    /// Both ends have the same log.
+    Synced(ConnectionId),
+    /// The peer sees an entry before any later message from this node, so loop detection may act on it.
+    Debts(ConnectionId, Debts, Option<(Reservation, ReservationStage)>),
+    /// Both ends have a `reserve` entry.
+    Reserved(LinkId, Reservation),
+    /// Both ends have a `settle` entry with this sequence number.
+    Settled(LinkId, Reservation, u64, Outcome),
+    /// The sequencer refused this node's reservation.
+    ReserveRefused(LinkId, LiftId),
+}
+
+/// The node's key, store and effect queue, which all of its replicas share.
+pub trait Effects {
+    /// Returns the node's private key operations.
+    fn get_signer(&self) -> &dyn Signer;
+    /// Emits `effect` at once.
+    fn emit(&mut self, effect: Effect);
+    /// Emits `effect` once every write that effects wait for is durable.
+    fn emit_when_durable(&mut self, effect: Effect);
+    /// Makes the writes so far due at once, and makes later effects wait for them.
+    fn require_sync(&mut self);
+    /// Does the same for an entry of a synced trustline, but may delay the write of a lift's entry.
+    fn require_paced_sync(&mut self, operation: &Operation, side: Side);
+    /// Adds an entry that later effects wait for. The caller makes it due.
+    fn write_entry(&mut self, link: LinkId, stored: StoredEntry);
+    /// Deletes the entries of `link` after the first `entry_count`. `index_keys` are the keys of their documents.
+    fn truncate_log(&mut self, link: LinkId, entry_count: u64, index_keys: Vec<DocumentKey>);
+    /// Inserts a document into the stored outbox. Later effects wait for it.
+    fn write_queued_document(&mut self, link: LinkId, position: u64, document: Document);
+    /// Deletes a document from the stored outbox with the next transaction. A crash may lose that without harm.
+    fn delete_queued_document(&mut self, link: LinkId, position: u64);
+    /// Keeps a refusal for the node's owner. Later effects wait for it.
+    fn write_refusal(&mut self, refusal: Refusal);
+    /// Looks up a document among all entries that were written, durable or not.
+    fn find_document(&self, link: LinkId, key: &DocumentKey) -> Option<DocumentRecord>;
+    /// Reads up to `limit` durable entries.
+    fn read_entries(&self, link: LinkId, first_sequence: u64, limit: usize) -> Vec<StoredEntry>;
+}

@@ -1,0 +1,88 @@
+//! Log entries and the hash chain over them.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Authenticator, Digest, Document, Reserve, Settle, Side, Signature, Time, TrustlineId, encoding};
+
+/// One change of a trustline. Its hash covers its [`encoding::encode`] form.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    /// The sequencer's wall clock. It never decreases along a log.
+    pub booked_at: Time,
+    /// Who proposed it.
+    pub origin: Origin,
+    /// What it does.
+    pub operation: Operation,
+}
+
+/// The proposer of an [`Entry`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Origin {
+    /// The sequencer, whose signature on the chain head covers the entry.
+    Sequencer,
+    /// The follower.
+    Follower {
+        /// Increases along the log, so the sequencer can neither repeat nor reorder proposals.
+        nonce: u64,
+        /// The follower's code over the nonce and the operation, so the sequencer cannot forge one.
+        authenticator: Authenticator,
+    },
+}
+
+/// The effect of an [`Entry`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Operation {
+    /// A document that the proposer issues.
+    Document(Document),
+    /// The proposer, as creditor, reserves part of its receivable for a lift.
+    Reserve(Reserve),
+    /// Ends a reservation. Only the sequencer proposes it.
+    Settle(Settle),
+}
+
+/// The length of a log and the hash of its last entry. Sequence numbers start at 1, so the last one is `entry_count`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Head {
+    /// The number of entries.
+    pub entry_count: u64,
+    /// The chain hash.
+    pub hash: Digest,
+}
+
+/// A [`Head`] with one side's signature of [`Head::get_signed_message`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignedHead {
+    /// The head.
+    pub head: Head,
+    /// The signature.
+    pub signature: Signature,
+}
+
+impl Entry {
+    /// Returns the side that proposed the entry: a document's issuer, or a reservation's creditor.
+    pub fn get_author(&self) -> Side {
+        match self.origin {
+            Origin::Sequencer => Side::Sequencer,
+            Origin::Follower { .. } => Side::Follower,
+        }
+    }
+}
+
+impl Head {
+    /// Returns the head of the empty log of `trustline`.
+    pub fn from_trustline(trustline: TrustlineId) -> Self {
+        Self { entry_count: 0, hash: Digest::compute(&[b"sinbrook log 1", &trustline.0]) }
+    }
+
+    /// Returns the head after `entry`.
+    pub fn chain_entry(&self, entry: &Entry) -> Self {
+        Self { entry_count: self.entry_count + 1, hash: Digest::compute(&[&self.hash.0, &encoding::encode(entry)]) }
+    }
+
+    /// Returns the bytes that a side signs for this head of `trustline`.
+    pub fn get_signed_message(&self, trustline: TrustlineId) -> Vec<u8> {
+        [b"sinbrook head 1".as_slice(), &trustline.0, &self.entry_count.to_be_bytes(), &self.hash.0].concat()
+    }
+}

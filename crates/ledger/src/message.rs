@@ -1,0 +1,72 @@
+//! The messages that keep both copies of a log equal.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Authenticator, Entry, Head, Operation, Rejection, Signature, SignedHead};
+
+/// The version in [`LedgerMessage::Hello`]. Peers with different versions do not connect.
+pub const PROTOCOL_VERSION: u32 = 2;
+
+/// One message of the log protocol.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum LedgerMessage {
+    /// The first message of a connection.
+    Hello {
+        /// The sender's [`PROTOCOL_VERSION`].
+        version: u32,
+        /// From the follower: its signed head.
+        follower_head: Option<SignedHead>,
+    },
+    /// The sequencer asks for a batch of the follower's entries.
+    Fetch {
+        /// The first entry that it needs.
+        first_sequence: u64,
+    },
+    /// Consecutive entries: new ones from the sequencer, or the follower's answer to [`LedgerMessage::Fetch`].
+    Entries {
+        /// The sequence number of the first entry.
+        first_sequence: u64,
+        /// The entries.
+        entries: Vec<Entry>,
+        /// The sequencer's signature of the head after the last entry.
+        signature: Signature,
+    },
+    /// The follower has this head durably.
+    Acknowledge(SignedHead),
+    /// The sequencer has found that both ends have this head, and starts to append.
+    Synced(Head),
+    /// The follower asks the sequencer to append an entry.
+    Propose {
+        /// See [`Origin::Follower`](crate::Origin::Follower).
+        nonce: u64,
+        /// See [`Origin::Follower`](crate::Origin::Follower).
+        authenticator: Authenticator,
+        /// The operation.
+        operation: Operation,
+    },
+    /// The sequencer refuses a proposal.
+    Reject {
+        /// The nonce of the proposal.
+        nonce: u64,
+        /// The cause.
+        rejection: Rejection,
+    },
+}
+
+impl LedgerMessage {
+    /// Returns the name under which statistics count this message.
+    pub fn get_kind(&self) -> &'static str {
+        match self {
+            Self::Hello { .. } | Self::Fetch { .. } | Self::Synced(_) => "sync",
+            Self::Entries { .. } => "entries",
+            Self::Acknowledge(_) => "acknowledge",
+            Self::Propose { .. } => "propose",
+            Self::Reject { .. } => "reject",
+        }
+    }
+
+    /// Returns whether the sender waits for a reaction.
+    pub fn needs_acknowledgement(&self) -> bool {
+        !matches!(self, Self::Acknowledge(_) | Self::Reject { .. })
+    }
+}

@@ -1,0 +1,184 @@
+//! The follower's half of the log protocol.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::{Clocks, MAX_BATCH_ENTRIES, Phase, Replica, Violation, WINDOW_ENTRIES};
+use crate::{
+    Authenticator, Effect, Effects, Entry, Head, LedgerMessage, LiftId, Operation, Origin, PROTOCOL_VERSION, Rejection,
+    Reservation, Signature, SignedHead, StoredEntry, Verdict, encoding,
+};
+
+/// How far a booking time may be ahead of the follower's clock. It bounds how many daily approval limits a dishonest
+/// sequencer can use up at once.
+const MAX_BOOKING_LEAD: Duration = Duration::from_hours(24);
+/// The longest cause of a rejection. An honest one quotes at most one escaped document number.
+const MAX_CAUSE_BYTES: usize = 2048;
+
+/// What an unanswered proposal asks for.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Proposal {
+    /// The document at this outbox position.
+    Document(u64),
+    Reserve(LiftId),
+}
+
+impl Replica {
+    /// Completes [`Effect::SendHello`].
+    pub fn send_hello(&mut self, effects: &mut dyn Effects) {
+        (self.phase, self.sent_count) = (Phase::CatchingUp, 0);
+        let follower_head = Some(self.sign_head(self.record.state.head, effects));
+        self.send_message(LedgerMessage::Hello { version: PROTOCOL_VERSION, follower_head }, effects);
+    }
+
+    /// Sends the next batch that ends at an entry whose head the sequencer signed. No entry is sent twice on one
+    /// connection, so a frame of requests cannot make this node read and queue more than its log.
+    pub(super) fn answer_fetch(&mut self, first_sequence: u64, effects: &mut dyn Effects) -> Result<(), Violation> {
+        if (self.sent_count + 1..=self.durable_head.entry_count).contains(&first_sequence) {
+            let mut batch = effects.read_entries(self.connection.link, first_sequence, MAX_BATCH_ENTRIES);
+            while batch.pop_if(|stored| stored.sequencer_signature.is_none()).is_some() {}
+            if let Some(signature) = batch.last().and_then(|stored| stored.sequencer_signature) {
+                self.sent_count = first_sequence + batch.len() as u64 - 1;
+                let entries = batch.into_iter().map(|stored| stored.entry).collect();
+                self.send_message(LedgerMessage::Entries { first_sequence, entries, signature }, effects);
+                return Ok(());
+            }
+        }
+        Err(Violation(format!("the sequencer asked for entry {first_sequence}, which is missing or was sent before")))
+    }
+
+    pub(super) fn handle_sequencer_head(&mut self, head: Head, effects: &mut dyn Effects) -> Result<(), Violation> {
+        if head != self.durable_head || head != self.record.state.head {
+            return Err(Violation(format!("the logs differ at or before entry {}", head.entry_count)));
+        }
+        self.phase = Phase::Finishing;
+        effects.emit(Effect::Synced(self.connection));
+        Ok(())
+    }
+
+    /// Validates and writes a batch whose head the sequencer signed. An invalid entry voids the whole batch, so the
+    /// log always ends at a signed head.
+    pub(super) fn follow_entries(
+        &mut self,
+        entries: Vec<Entry>,
+        signature: Signature,
+        clocks: Clocks,
+        effects: &mut dyn Effects,
+    ) -> Result<(), Violation> {
+        // The window bounds the entries that wait in memory for the disk.
+        let unsynced_count = self.record.state.head.entry_count - self.durable_head.entry_count;
+        if unsynced_count as usize + entries.len() > WINDOW_ENTRIES {
+            return Err(Violation(format!("the sequencer sent more than {WINDOW_ENTRIES} unacknowledged entries")));
+        }
+        let link = self.connection.link;
+        let original_state = self.record.state.clone();
+        let mut batch_documents = BTreeMap::new();
+        let mut accepted = Vec::with_capacity(entries.len());
+        for entry in entries {
+            let result = self.check_authenticity(&entry, clocks, effects).and_then(|()| {
+                let mut find_document =
+                    |key: &_| batch_documents.get(key).cloned().or_else(|| effects.find_document(link, key));
+                Ok(self.record.state.apply(&entry, &mut find_document)?)
+            });
+            let applied = result.inspect_err(|_| self.record.state = original_state.clone())?;
+            let debts_effect = self.is_synced().then(|| self.build_debts_effect(&entry, applied));
+            let Head { entry_count: sequence, hash } = self.record.state.head;
+            let stored = StoredEntry { sequence, hash, entry, is_held: applied.is_held, sequencer_signature: None };
+            batch_documents.extend(stored.get_index_items());
+            accepted.push((stored, applied, debts_effect));
+        }
+        let head = self.record.state.head;
+        self.record.peer_head = Some(SignedHead { head, signature });
+        accepted.iter().for_each(|(stored, ..)| self.require_sync(&stored.entry, effects));
+        for (mut stored, applied, debts_effect) in accepted {
+            stored.sequencer_signature = (stored.sequence == head.entry_count).then_some(signature);
+            if let Origin::Follower { nonce, .. } = stored.entry.origin {
+                self.take_proposal(nonce);
+            }
+            debts_effect.into_iter().for_each(|effect| effects.emit(effect));
+            self.handle_confirmed(&stored, applied, clocks, effects);
+            effects.write_entry(link, stored);
+        }
+        Ok(())
+    }
+
+    /// Checks that whatever `entry` attributes to this node carries its code.
+    fn check_authenticity(&self, entry: &Entry, clocks: Clocks, effects: &dyn Effects) -> Result<(), Violation> {
+        if entry.booked_at > clocks.wall_time + MAX_BOOKING_LEAD {
+            return Err("a booking time is more than a day ahead of this node's clock".into());
+        }
+        let is_authentic = match (entry.origin, &entry.operation) {
+            (origin, Operation::Settle(settle)) => {
+                let reservation = self.record.state.find_reservation(settle.lift_id);
+                let consent =
+                    reservation.map(|reservation| self.compute_consent(reservation, settle.follower_verdict, effects));
+                origin == Origin::Sequencer && consent == Some(settle.consent)
+            }
+            (Origin::Follower { nonce, authenticator }, operation) => {
+                authenticator == self.authenticate_proposal(nonce, operation, effects)
+            }
+            (Origin::Sequencer, _) => true,
+        };
+        if is_authentic {
+            Ok(())
+        } else {
+            Err("an entry claims a proposal or verdict that this node did not make".into())
+        }
+    }
+
+    /// Returns the code with which the sequencer can prove this node's `verdict` to it later.
+    pub fn compute_consent(&self, reservation: &Reservation, verdict: Verdict, effects: &dyn Effects) -> Authenticator {
+        effects.get_signer().authenticate(&encoding::encode(&(
+            "consent",
+            self.id,
+            reservation.sequence,
+            reservation.reserve.lift_id,
+            verdict,
+        )))
+    }
+
+    fn authenticate_proposal(&self, nonce: u64, operation: &Operation, effects: &dyn Effects) -> Authenticator {
+        effects.get_signer().authenticate(&encoding::encode(&("proposal", self.id, nonce, operation)))
+    }
+
+    /// Proposals wait for the disk in order: a reservation must not leave before the upstream one is durable.
+    pub(super) fn send_proposal(&mut self, operation: Operation, proposal: Proposal, effects: &mut dyn Effects) {
+        let nonce = self.last_nonce.max(self.record.state.follower_nonce) + 1;
+        self.last_nonce = nonce;
+        self.proposals.insert(nonce, proposal);
+        let authenticator = self.authenticate_proposal(nonce, &operation, effects);
+        effects.emit_when_durable(Effect::Send(
+            self.connection,
+            LedgerMessage::Propose { nonce, authenticator, operation },
+        ));
+    }
+
+    fn take_proposal(&mut self, nonce: u64) -> Option<Proposal> {
+        let proposal = self.proposals.remove(&nonce);
+        if self.proposals.is_empty() {
+            self.proposals = BTreeMap::new();
+        }
+        proposal
+    }
+
+    pub(super) fn handle_rejection(
+        &mut self,
+        nonce: u64,
+        rejection: Rejection,
+        clocks: Clocks,
+        effects: &mut dyn Effects,
+    ) -> Result<(), Violation> {
+        // The cause is stored, and reaches the user's terminal.
+        if let Rejection::Invalid(cause) = &rejection
+            && (cause.len() > MAX_CAUSE_BYTES || cause.contains(char::is_control))
+        {
+            return Err(Violation(format!("a rejection has over {MAX_CAUSE_BYTES} bytes or a control character")));
+        }
+        match self.take_proposal(nonce) {
+            Some(Proposal::Document(position)) => self.handle_document_rejection(position, rejection, clocks, effects),
+            Some(Proposal::Reserve(lift_id)) => effects.emit(Effect::ReserveRefused(self.connection.link, lift_id)),
+            None => return Err(Violation(format!("the sequencer rejected nonce {nonce}, which is not pending"))),
+        }
+        Ok(())
+    }
+}

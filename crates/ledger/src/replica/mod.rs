@@ -1,0 +1,326 @@
+//! One end's copy of a trustline's log, and the protocol that keeps both copies equal.
+//!
+//! An entry is *confirmed* at an end once that end may count on both ends having it: at the follower when it applies
+//! the entry, because every effect waits for its write, and at the sequencer when the follower acknowledges it.
+//!
+//! On a new connection the follower announces its head. The sequencer fetches what it lacks, sends what the follower
+//! lacks, and declares the trustline synced. Nothing is appended before that.
+
+mod admission;
+mod documents;
+mod follower;
+mod outbox;
+mod sequencer;
+
+use std::collections::{BTreeMap, VecDeque};
+
+use super::{Applied, Document, Entry, Head, Operation, Outcome, Rejection, Reserve, Side, SignedHead, TrustlineState};
+use crate::{
+    ConnectionId, Debts, Effect, Effects, LedgerMessage, LinkId, PROTOCOL_VERSION, PublicKey, ReservationStage,
+    Signature, StoredEntry, Time, TrustlineId, TrustlineRecord,
+};
+use admission::Admission;
+use follower::Proposal;
+use outbox::Outbox;
+use sequencer::TailEntry;
+
+/// The most entries in one [`LedgerMessage::Entries`].
+const MAX_BATCH_ENTRIES: usize = 128;
+/// The most entries or proposals that an end sends ahead of the peer's answer.
+const WINDOW_ENTRIES: usize = 1024;
+
+/// A peer broke the protocol, or its log differs. The text is for the node's owner.
+#[derive(Debug)]
+pub struct Violation(pub String);
+
+impl From<&str> for Violation {
+    fn from(text: &str) -> Self {
+        Self(text.into())
+    }
+}
+
+impl From<Rejection> for Violation {
+    fn from(rejection: Rejection) -> Self {
+        Self(format!("invalid entry: {rejection}"))
+    }
+}
+
+/// The clocks that a replica needs.
+#[derive(Clone, Copy, Debug)]
+pub struct Clocks {
+    /// This node's wall clock.
+    pub wall_time: Time,
+    /// The booking time for a new entry.
+    pub booking_time: Time,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Phase {
+    Disconnected,
+    /// The follower has not announced its head.
+    Connected,
+    /// The sequencer is behind this head of the follower.
+    Fetching(SignedHead),
+    /// The sequencer sends what the follower lacks.
+    CatchingUp,
+    /// The logs are equal, and [`Effect::Synced`] waits for the disk.
+    Finishing,
+    Synced,
+}
+
+/// One end of a trustline.
+#[derive(Debug)]
+pub struct Replica {
+    /// The identifier that both ends use.
+    pub id: TrustlineId,
+    /// This end's side.
+    pub side: Side,
+    /// The confirmed state.
+    pub record: TrustlineRecord,
+    /// `record` differs from the stored one.
+    pub is_dirty: bool,
+    /// The sequencer has appended since the last batch, which leaves `record` unchanged.
+    pub has_appended: bool,
+    /// The trustline has been synced in this run.
+    pub has_caught_up: bool,
+    connection: ConnectionId,
+    phase: Phase,
+    /// The end of this node's durable log, including the tail.
+    durable_head: Head,
+    outbox: Outbox,
+    admission: Admission,
+    /// The sequencer's unconfirmed entries, and the state after them if there are any.
+    tail: VecDeque<TailEntry>,
+    tail_state: Option<Box<TrustlineState>>,
+    /// On this connection: the last entry sent by this end, and the last one acknowledged by the follower.
+    sent_count: u64,
+    acknowledged_count: u64,
+    /// The follower's unanswered proposals by nonce, and the last nonce that it used.
+    proposals: BTreeMap<u64, Proposal>,
+    last_nonce: u64,
+}
+
+impl Replica {
+    /// Restores a disconnected replica from its stored `record`.
+    pub fn new(link: LinkId, record: TrustlineRecord, effects: &dyn Effects) -> Self {
+        let own_key = effects.get_signer().get_public_key();
+        let mut replica = Self {
+            id: TrustlineId::from_keys(own_key, record.peer_key),
+            side: Side::from_keys(own_key, record.peer_key),
+            is_dirty: false,
+            has_appended: false,
+            has_caught_up: false,
+            connection: ConnectionId { link, generation: 0 },
+            phase: Phase::Disconnected,
+            durable_head: record.state.head,
+            outbox: Outbox::default(),
+            admission: Admission::default(),
+            tail: VecDeque::new(),
+            tail_state: None,
+            sent_count: 0,
+            acknowledged_count: 0,
+            proposals: BTreeMap::new(),
+            last_nonce: 0,
+            record,
+        };
+        if replica.side == Side::Sequencer {
+            replica.load_tail(effects);
+        }
+        replica
+    }
+
+    /// Returns the current connection, or the next one while there is none.
+    pub fn get_connection_id(&self) -> ConnectionId {
+        self.connection
+    }
+
+    /// Returns whether the current connection has found both logs equal.
+    pub fn is_synced(&self) -> bool {
+        self.phase == Phase::Synced
+    }
+
+    /// Returns the state after every entry of this end, confirmed or not.
+    pub fn get_latest_state(&self) -> &TrustlineState {
+        self.tail_state.as_deref().unwrap_or(&self.record.state)
+    }
+
+    /// Returns what lifts may reserve in the latest state.
+    pub fn get_debts(&self) -> Debts {
+        let state = self.get_latest_state();
+        Debts {
+            payable: state.get_liftable_amount(self.side),
+            receivable: state.get_liftable_amount(self.side.get_opposite()),
+        }
+    }
+
+    /// Starts a connection. The previous one must have ended.
+    pub fn handle_connected(&mut self, effects: &mut dyn Effects) {
+        self.phase = Phase::Connected;
+        match self.side {
+            Side::Sequencer => {
+                self.send_message(LedgerMessage::Hello { version: PROTOCOL_VERSION, follower_head: None }, effects)
+            }
+            Side::Follower => effects.emit_when_durable(Effect::SendHello(self.connection)),
+        }
+    }
+
+    /// Ends the connection, and answers the waiting submissions as queued.
+    pub fn handle_disconnected(&mut self, clocks: Clocks, effects: &mut dyn Effects) {
+        self.connection.generation = self.connection.generation.wrapping_add(1);
+        self.phase = Phase::Disconnected;
+        self.proposals = BTreeMap::new();
+        self.requeue_documents(clocks, effects);
+    }
+
+    /// Handles a message of the log protocol.
+    pub fn handle_message(
+        &mut self,
+        message: LedgerMessage,
+        clocks: Clocks,
+        effects: &mut dyn Effects,
+    ) -> Result<(), Violation> {
+        use Side::{Follower, Sequencer};
+        match (self.side, self.phase, message) {
+            (_, _, LedgerMessage::Hello { version, .. }) if version != PROTOCOL_VERSION => {
+                Err(Violation(format!("the peer has protocol version {version}; this node has {PROTOCOL_VERSION}")))
+            }
+            (Sequencer, Phase::Connected, LedgerMessage::Hello { follower_head: Some(head), .. }) => {
+                self.handle_follower_head(head, effects)
+            }
+            (Sequencer, Phase::Fetching(target), LedgerMessage::Entries { first_sequence, entries, signature }) => {
+                self.verify_batch(first_sequence, &entries, &signature, effects)?;
+                self.adopt_entries(entries, target, clocks, effects)
+            }
+            (Sequencer, Phase::CatchingUp | Phase::Synced, LedgerMessage::Acknowledge(head)) => {
+                self.handle_acknowledgement(head, clocks, effects)
+            }
+            (Sequencer, Phase::Synced, LedgerMessage::Propose { nonce, authenticator, operation }) => {
+                self.handle_proposal(nonce, authenticator, operation, clocks, effects)
+            }
+            (Follower, Phase::Connected | Phase::CatchingUp, LedgerMessage::Hello { .. }) => Ok(()),
+            (Follower, Phase::CatchingUp, LedgerMessage::Fetch { first_sequence }) => {
+                self.answer_fetch(first_sequence, effects)
+            }
+            (
+                Follower,
+                Phase::CatchingUp | Phase::Synced,
+                LedgerMessage::Entries { first_sequence, entries, signature },
+            ) => {
+                self.verify_batch(first_sequence, &entries, &signature, effects)?;
+                self.follow_entries(entries, signature, clocks, effects)
+            }
+            (Follower, Phase::CatchingUp, LedgerMessage::Synced(head)) => self.handle_sequencer_head(head, effects),
+            (Follower, Phase::Synced, LedgerMessage::Reject { nonce, rejection }) => {
+                self.handle_rejection(nonce, rejection, clocks, effects)
+            }
+            (_, phase, message) => {
+                Err(Violation(format!("unexpected {} message in phase {phase:?}", message.get_kind())))
+            }
+        }
+    }
+
+    /// Completes [`Effect::Synced`].
+    pub fn finish_sync(&mut self, effects: &mut dyn Effects) {
+        (self.phase, self.has_caught_up) = (Phase::Synced, true);
+        if self.side == Side::Sequencer {
+            self.send_message(LedgerMessage::Synced(self.record.state.head), effects);
+        }
+    }
+
+    /// Records that this end's log is durable up to `head`. Returns whether [`Self::announce_head`] must follow.
+    pub fn set_durable_head(&mut self, head: Head) -> bool {
+        let has_grown = std::mem::replace(&mut self.durable_head, head) != head;
+        has_grown && matches!(self.phase, Phase::CatchingUp | Phase::Synced)
+    }
+
+    /// Tells the peer of the durable head, which this node has signed.
+    pub fn announce_head(&mut self, signed: SignedHead, effects: &mut dyn Effects) {
+        match self.side {
+            Side::Sequencer => self.send_entries(Some(signed), effects),
+            Side::Follower => self.send_message(LedgerMessage::Acknowledge(signed), effects),
+        }
+    }
+
+    /// Proposes a reservation on a synced trustline. [`Effect::Reserved`] or [`Effect::ReserveRefused`] follows,
+    /// unless the connection ends first.
+    pub fn offer_reserve(&mut self, reserve: Reserve, clocks: Clocks, effects: &mut dyn Effects) {
+        let operation = Operation::Reserve(reserve);
+        if self.side == Side::Follower {
+            self.send_proposal(operation, Proposal::Reserve(reserve.lift_id), effects);
+        } else if self.append_own_entry(operation, clocks, effects).is_err() {
+            effects.emit(Effect::ReserveRefused(self.connection.link, reserve.lift_id));
+        }
+    }
+
+    fn send_message(&self, message: LedgerMessage, effects: &mut dyn Effects) {
+        effects.emit(Effect::Send(self.connection, message));
+    }
+
+    fn sign_head(&self, head: Head, effects: &dyn Effects) -> SignedHead {
+        SignedHead { head, signature: effects.get_signer().sign(&head.get_signed_message(self.id)) }
+    }
+
+    fn verify_head(&self, key: PublicKey, signed: &SignedHead, effects: &dyn Effects) -> Result<(), Violation> {
+        if effects.get_signer().verify(&key, &signed.head.get_signed_message(self.id), &signed.signature) {
+            return Ok(());
+        }
+        Err(Violation(format!("the signature of entry {} does not match this log", signed.head.entry_count)))
+    }
+
+    /// Checks that `entries` continue the confirmed log, and that the sequencer signed the head after them.
+    fn verify_batch(
+        &self,
+        first_sequence: u64,
+        entries: &[Entry],
+        signature: &Signature,
+        effects: &dyn Effects,
+    ) -> Result<(), Violation> {
+        let head = self.record.state.head;
+        if first_sequence != head.entry_count + 1 || !(1..=MAX_BATCH_ENTRIES).contains(&entries.len()) {
+            let entry_count = head.entry_count;
+            return Err(Violation(format!(
+                "{} entries from {first_sequence} after entry {entry_count}",
+                entries.len()
+            )));
+        }
+        let key =
+            if self.side == Side::Sequencer { effects.get_signer().get_public_key() } else { self.record.peer_key };
+        let head = entries.iter().fold(head, |head, entry| head.chain_entry(entry));
+        self.verify_head(key, &SignedHead { head, signature: *signature }, effects)
+    }
+
+    /// Makes later effects wait for the write of `entry`. The entries of a lift that is on schedule are paced.
+    fn require_sync(&self, entry: &Entry, effects: &mut dyn Effects) {
+        if self.is_synced() { effects.require_paced_sync(&entry.operation, self.side) } else { effects.require_sync() }
+    }
+
+    /// Returns the effect that tells loop detection of `entry`, which was just applied to the latest state.
+    fn build_debts_effect(&self, entry: &Entry, applied: Applied) -> Effect {
+        let stage = match &entry.operation {
+            Operation::Settle(settle) if settle.outcome == Outcome::Aborted => ReservationStage::Aborted,
+            Operation::Settle(_) => ReservationStage::Committed,
+            _ => ReservationStage::Reserved,
+        };
+        Effect::Debts(self.connection, self.get_debts(), applied.reservation.map(|reservation| (reservation, stage)))
+    }
+
+    /// Acts on an entry that was just applied to the confirmed state.
+    fn handle_confirmed(&mut self, stored: &StoredEntry, applied: Applied, clocks: Clocks, effects: &mut dyn Effects) {
+        self.is_dirty = true;
+        let link = self.connection.link;
+        match (&stored.entry.operation, applied.reservation) {
+            (Operation::Settle(settle), Some(reservation)) => {
+                effects.emit(Effect::Settled(link, reservation, stored.sequence, settle.outcome));
+                self.outbox.unblock_documents();
+            }
+            (_, Some(reservation)) => effects.emit(Effect::Reserved(link, reservation)),
+            (Operation::Document(document), _) => self.handle_confirmed_document(stored, document, clocks, effects),
+            _ => {}
+        }
+    }
+
+    /// Returns this end's documents that are not saved yet, in order.
+    pub fn get_pending_documents(&self) -> impl ExactSizeIterator<Item = &Document> {
+        self.outbox.get_documents()
+    }
+}

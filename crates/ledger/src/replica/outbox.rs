@@ -1,0 +1,110 @@
+//! This node's documents that are not saved yet.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::{Document, DocumentKind, RequestId};
+
+#[derive(Debug)]
+pub(super) struct PendingDocument {
+    pub document: Document,
+    /// The submissions that have no reply yet.
+    pub requests: Vec<RequestId>,
+    /// The document is in the durable outbox.
+    pub is_stored: bool,
+    /// [`Outbox::unblock_count`] when it was last proposed.
+    unblock_count: u64,
+}
+
+/// Pending documents by position. Each is unsent, blocked, or on its way into the log.
+#[derive(Debug, Default)]
+pub(super) struct Outbox {
+    documents: BTreeMap<u64, PendingDocument>,
+    positions: BTreeMap<(DocumentKind, String), u64>,
+    unsent: BTreeSet<u64>,
+    blocked: Vec<u64>,
+    next_position: u64,
+    /// Counts the entries that may have made a blocked document valid.
+    unblock_count: u64,
+}
+
+impl Outbox {
+    pub fn get_documents(&self) -> impl ExactSizeIterator<Item = &Document> {
+        self.documents.values().map(|pending| &pending.document)
+    }
+
+    pub fn get(&self, position: u64) -> Option<&PendingDocument> {
+        self.documents.get(&position)
+    }
+
+    pub fn get_mut(&mut self, position: u64) -> Option<&mut PendingDocument> {
+        self.documents.get_mut(&position)
+    }
+
+    /// Returns the position of the pending document with the identity of `document`.
+    pub fn find_position(&self, document: &Document) -> Option<u64> {
+        self.positions.get(&(document.get_kind(), document.number.clone())).copied()
+    }
+
+    /// Adds an unsent document, at the end or at the position where the disk has it. Returns its position.
+    pub fn insert(&mut self, document: Document, stored_position: Option<u64>) -> u64 {
+        let position = stored_position.unwrap_or(self.next_position);
+        self.next_position = self.next_position.max(position + 1);
+        self.positions.insert((document.get_kind(), document.number.clone()), position);
+        let is_stored = stored_position.is_some();
+        self.documents
+            .insert(position, PendingDocument { document, requests: Vec::new(), is_stored, unblock_count: 0 });
+        self.unsent.insert(position);
+        position
+    }
+
+    pub fn remove(&mut self, position: u64) -> Option<PendingDocument> {
+        let pending = self.documents.remove(&position)?;
+        self.positions.remove(&(pending.document.get_kind(), pending.document.number.clone()));
+        self.unsent.remove(&position);
+        if self.documents.is_empty() {
+            // Emptied collections keep an allocation, which adds up over the trustlines of a hub.
+            *self = Self { next_position: self.next_position, ..Self::default() };
+        }
+        Some(pending)
+    }
+
+    pub fn has_unsent(&self) -> bool {
+        !self.unsent.is_empty()
+    }
+
+    /// Takes the first unsent document.
+    pub fn pop_unsent(&mut self) -> Option<(u64, Document)> {
+        while let Some(position) = self.unsent.pop_first() {
+            if let Some(pending) = self.documents.get_mut(&position) {
+                pending.unblock_count = self.unblock_count;
+                return Some((position, pending.document.clone()));
+            }
+        }
+        None
+    }
+
+    /// Blocks a document until [`Outbox::unblock_documents`], unless that was called since it was proposed.
+    pub fn block_document(&mut self, position: u64) {
+        if self.get(position).is_some_and(|pending| pending.unblock_count == self.unblock_count) {
+            self.blocked.push(position);
+        } else {
+            self.unsent.insert(position);
+        }
+    }
+
+    pub fn unblock_documents(&mut self) {
+        self.unblock_count += 1;
+        self.unsent.extend(self.blocked.drain(..));
+    }
+
+    /// Marks every document as unsent. Returns the positions of those with an unanswered submission.
+    pub fn reset(&mut self) -> Vec<u64> {
+        self.blocked.clear();
+        self.unsent = self.documents.keys().copied().collect();
+        self.documents
+            .iter()
+            .filter(|(_, pending)| !pending.requests.is_empty())
+            .map(|(&position, _)| position)
+            .collect()
+    }
+}

@@ -1,0 +1,250 @@
+//! The sequencer's half of the log protocol.
+
+use std::collections::VecDeque;
+
+use super::{Clocks, MAX_BATCH_ENTRIES, Phase, Replica, Violation, WINDOW_ENTRIES};
+use crate::{
+    Applied, Authenticator, DocumentKey, DocumentRecord, Effect, Effects, Entry, LedgerMessage, LiftId, Operation,
+    Origin, Rejection, Settle, SignedHead, StoredEntry, Verdict,
+};
+
+/// An honest follower keeps the tail below this: it adds one window to the sequencer's own.
+const MAX_TAIL_ENTRIES: usize = 4 * WINDOW_ENTRIES;
+
+/// An entry that the follower has not acknowledged.
+#[derive(Debug)]
+pub(super) struct TailEntry {
+    stored: StoredEntry,
+    /// The documents that its validation found, so that confirming it reads nothing.
+    references: Vec<(DocumentKey, DocumentRecord)>,
+}
+
+impl Replica {
+    /// Reads the entries beyond the stored state. The follower may have them, so they are kept and sent again.
+    pub(super) fn load_tail(&mut self, effects: &dyn Effects) {
+        let first_sequence = self.record.state.head.entry_count + 1;
+        for stored in effects.read_entries(self.connection.link, first_sequence, 2 * MAX_TAIL_ENTRIES) {
+            self.extend_tail(stored.entry, effects).expect("a stored entry was valid when it was appended");
+        }
+        self.durable_head = self.get_latest_state().head;
+    }
+
+    /// Validates `entry` against the latest state and adds it to the tail in memory.
+    fn extend_tail(&mut self, entry: Entry, effects: &dyn Effects) -> Result<(&StoredEntry, Applied), Rejection> {
+        let state = self.tail_state.get_or_insert_with(|| Box::new(self.record.state.clone()));
+        let (sequence, mut references) = (state.head.entry_count + 1, Vec::new());
+        let result = state.apply(&entry, &mut |key| {
+            let record =
+                effects.find_document(self.connection.link, key).filter(|record| record.sequence < sequence)?;
+            references.push((key.clone(), record.clone()));
+            Some(record)
+        });
+        let hash = state.head.hash;
+        if result.is_err() && self.tail.is_empty() {
+            self.tail_state = None;
+        }
+        let applied = result?;
+        let stored = StoredEntry { sequence, hash, entry, is_held: applied.is_held, sequencer_signature: None };
+        Ok((&self.tail.push_back_mut(TailEntry { stored, references }).stored, applied))
+    }
+
+    fn append_entry(&mut self, entry: Entry, effects: &mut dyn Effects) -> Result<(), Rejection> {
+        let (stored, applied) = self.extend_tail(entry, effects)?;
+        let stored = stored.clone();
+        let debts_effect = self.is_synced().then(|| self.build_debts_effect(&stored.entry, applied));
+        self.require_sync(&stored.entry, effects);
+        effects.write_entry(self.connection.link, stored);
+        self.has_appended = true;
+        debts_effect.into_iter().for_each(|effect| effects.emit_when_durable(effect));
+        Ok(())
+    }
+
+    fn append_new_entry(
+        &mut self,
+        origin: Origin,
+        operation: Operation,
+        clocks: Clocks,
+        effects: &mut dyn Effects,
+    ) -> Result<(), Rejection> {
+        let state = self.tail_state.as_deref().unwrap_or(&self.record.state);
+        let entry = Entry { booked_at: clocks.booking_time.max(state.booked_at), origin, operation };
+        self.admission.check_entry(state, &entry, |key| effects.find_document(self.connection.link, key).is_some())?;
+        self.append_entry(entry, effects)
+    }
+
+    pub(super) fn append_own_entry(
+        &mut self,
+        operation: Operation,
+        clocks: Clocks,
+        effects: &mut dyn Effects,
+    ) -> Result<(), Rejection> {
+        self.append_new_entry(Origin::Sequencer, operation, clocks, effects)
+    }
+
+    /// Ends the reservation of `lift_id` on a synced trustline, given both verdicts. It does nothing if the tail has
+    /// ended it already.
+    pub fn settle_reservation(
+        &mut self,
+        lift_id: LiftId,
+        own_verdict: Verdict,
+        (follower_verdict, consent): (Verdict, Authenticator),
+        clocks: Clocks,
+        effects: &mut dyn Effects,
+    ) {
+        let settle = Settle { lift_id, outcome: own_verdict.get_outcome(follower_verdict), follower_verdict, consent };
+        let _already_settled = self.append_own_entry(Operation::Settle(settle), clocks, effects);
+    }
+
+    pub(super) fn handle_proposal(
+        &mut self,
+        nonce: u64,
+        authenticator: Authenticator,
+        operation: Operation,
+        clocks: Clocks,
+        effects: &mut dyn Effects,
+    ) -> Result<(), Violation> {
+        if matches!(operation, Operation::Settle(_)) || self.tail.len() >= MAX_TAIL_ENTRIES {
+            return Err("the follower proposed a settlement, or exceeded its window".into());
+        }
+        let origin = Origin::Follower { nonce, authenticator };
+        if let Err(rejection) = self.append_new_entry(origin, operation, clocks, effects) {
+            self.send_message(LedgerMessage::Reject { nonce, rejection }, effects);
+        }
+        Ok(())
+    }
+
+    /// Sends the durable entries that the follower lacks, as far as the window allows. A batch that ends at the head
+    /// of `signed` uses that signature.
+    pub(super) fn send_entries(&mut self, signed: Option<SignedHead>, effects: &mut dyn Effects) {
+        let last_count = self.durable_head.entry_count.min(self.acknowledged_count + WINDOW_ENTRIES as u64);
+        while self.sent_count < last_count {
+            let first_sequence = self.sent_count + 1;
+            let limit = MAX_BATCH_ENTRIES.min((last_count - self.sent_count) as usize);
+            let batch = match self.sent_count.checked_sub(self.record.state.head.entry_count) {
+                Some(index) => {
+                    self.tail.iter().skip(index as usize).take(limit).map(|entry| entry.stored.clone()).collect()
+                }
+                None => effects.read_entries(self.connection.link, first_sequence, limit),
+            };
+            let Some(head) = batch.last().map(StoredEntry::get_head) else { return };
+            self.sent_count = head.entry_count;
+            let entries = batch.into_iter().map(|stored| stored.entry).collect();
+            let SignedHead { signature, .. } =
+                signed.filter(|signed| signed.head == head).unwrap_or_else(|| self.sign_head(head, effects));
+            self.send_message(LedgerMessage::Entries { first_sequence, entries, signature }, effects);
+        }
+    }
+
+    pub(super) fn handle_follower_head(
+        &mut self,
+        signed: SignedHead,
+        effects: &mut dyn Effects,
+    ) -> Result<(), Violation> {
+        let entry_count = signed.head.entry_count;
+        if entry_count >= self.record.state.head.entry_count.max(1) && self.record.peer_head != Some(signed) {
+            self.verify_head(self.record.peer_key, &signed, effects)?;
+        }
+        self.approach_follower_head(signed, effects)
+    }
+
+    /// Fetches the next batch while the follower is ahead of the confirmed log, and then sends it what it lacks.
+    fn approach_follower_head(&mut self, signed: SignedHead, effects: &mut dyn Effects) -> Result<(), Violation> {
+        let (target, confirmed) = (signed.head, self.record.state.head);
+        if target.entry_count > confirmed.entry_count {
+            self.phase = Phase::Fetching(signed);
+            self.send_message(LedgerMessage::Fetch { first_sequence: confirmed.entry_count + 1 }, effects);
+            return Ok(());
+        }
+        if target.entry_count == confirmed.entry_count && target != confirmed {
+            return Err(Violation(format!("the logs differ at or before entry {}", target.entry_count)));
+        }
+        // The stored signature is the only proof that the follower accepted the log, so only a signature of that same
+        // log replaces it.
+        if target == confirmed && target.entry_count > 0 && self.record.peer_head != Some(signed) {
+            (self.record.peer_head, self.is_dirty) = (Some(signed), true);
+        }
+        self.phase = Phase::CatchingUp;
+        (self.sent_count, self.acknowledged_count) = (target.entry_count, target.entry_count);
+        self.continue_catching_up(effects);
+        Ok(())
+    }
+
+    fn continue_catching_up(&mut self, effects: &mut dyn Effects) {
+        self.send_entries(None, effects);
+        if self.phase == Phase::CatchingUp && self.acknowledged_count == self.get_latest_state().head.entry_count {
+            self.phase = Phase::Finishing;
+            effects.emit_when_durable(Effect::Synced(self.connection));
+        }
+    }
+
+    /// Confirms fetched entries, which carry this node's own signature. The follower wrote them, so they are final.
+    pub(super) fn adopt_entries(
+        &mut self,
+        entries: Vec<Entry>,
+        target: SignedHead,
+        clocks: Clocks,
+        effects: &mut dyn Effects,
+    ) -> Result<(), Violation> {
+        for entry in entries {
+            if self.tail.front().is_some_and(|own| own.stored.entry != entry) {
+                self.drop_tail(effects);
+            }
+            if self.tail.is_empty() {
+                self.append_entry(entry, effects)?;
+            }
+            self.confirm_next_entry(clocks, effects);
+        }
+        self.approach_follower_head(target, effects)
+    }
+
+    /// Drops a tail from an old disk that the follower never wrote. Its own documents return to the outbox.
+    fn drop_tail(&mut self, effects: &mut dyn Effects) {
+        let dropped = std::mem::take(&mut self.tail);
+        (self.tail_state, self.durable_head) = (None, self.record.state.head);
+        let entry_count = self.record.state.head.entry_count;
+        let index_keys = dropped.iter().flat_map(|entry| entry.stored.get_index_items()).map(|(key, _)| key);
+        effects.truncate_log(self.connection.link, entry_count, index_keys.collect());
+        for TailEntry { stored, .. } in dropped {
+            if let (Origin::Sequencer, Operation::Document(document)) = (stored.entry.origin, stored.entry.operation) {
+                self.return_document(document, effects);
+            }
+        }
+    }
+
+    pub(super) fn handle_acknowledgement(
+        &mut self,
+        signed: SignedHead,
+        clocks: Clocks,
+        effects: &mut dyn Effects,
+    ) -> Result<(), Violation> {
+        let entry_count = signed.head.entry_count;
+        if entry_count <= self.acknowledged_count || entry_count > self.sent_count {
+            return Err(Violation(format!("entry {entry_count} was not sent, or was acknowledged before")));
+        }
+        self.acknowledged_count = entry_count;
+        if let Some(new_count) = entry_count.checked_sub(self.record.state.head.entry_count) {
+            let head = match new_count.checked_sub(1) {
+                Some(index) => self.tail[index as usize].stored.get_head(),
+                None => self.record.state.head,
+            };
+            let signed = SignedHead { head, signature: signed.signature };
+            self.verify_head(self.record.peer_key, &signed, effects)?;
+            (self.record.peer_head, self.is_dirty) = (Some(signed), true);
+            (0..new_count).for_each(|_| self.confirm_next_entry(clocks, effects));
+        }
+        self.continue_catching_up(effects);
+        Ok(())
+    }
+
+    fn confirm_next_entry(&mut self, clocks: Clocks, effects: &mut dyn Effects) {
+        let Some(TailEntry { stored, references }) = self.tail.pop_front() else { return };
+        let mut find_reference =
+            |key: &DocumentKey| references.iter().find(|(other, _)| other == key).map(|(_, record)| record.clone());
+        let applied =
+            self.record.state.apply(&stored.entry, &mut find_reference).expect("the tail state accepted the entry");
+        if self.tail.is_empty() {
+            (self.tail, self.tail_state) = (VecDeque::new(), None);
+        }
+        self.handle_confirmed(&stored, applied, clocks, effects);
+    }
+}

@@ -1,0 +1,77 @@
+//! What a store keeps of a trustline, and how a replica reads it back.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Digest, Document, DocumentKey, DocumentRecord, Entry, Head, LinkId, Operation, PublicKey, Rejection, Signature,
+    SignedHead, Time, TrustlineState,
+};
+
+/// An entry as a store keeps it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoredEntry {
+    /// Its position in the log, from 1.
+    pub sequence: u64,
+    /// The chain hash up to and including it.
+    pub hash: Digest,
+    /// The entry.
+    pub entry: Entry,
+    /// See [`Applied::is_held`](crate::Applied::is_held).
+    pub is_held: bool,
+    /// The sequencer's signature of this head. The follower keeps one with the last entry of each batch.
+    pub sequencer_signature: Option<Signature>,
+}
+
+impl StoredEntry {
+    /// Returns the head of the log that ends with this entry.
+    pub fn get_head(&self) -> Head {
+        Head { entry_count: self.sequence, hash: self.hash }
+    }
+
+    /// Returns what [`Archive::find_document`] yields for this entry, under each of its keys.
+    pub fn get_index_items(&self) -> impl Iterator<Item = (DocumentKey, DocumentRecord)> {
+        let document = if let Operation::Document(document) = &self.entry.operation { Some(document) } else { None };
+        document.into_iter().flat_map(|document| {
+            let build_record =
+                || DocumentRecord { sequence: self.sequence, document: document.clone(), is_held: self.is_held };
+            document.get_index_keys(self.entry.get_author()).map(move |key| (key, build_record()))
+        })
+    }
+}
+
+/// A trustline as a store keeps it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TrustlineRecord {
+    /// The peer's identity.
+    pub peer_key: PublicKey,
+    /// The `host:port` that the user gave for the peer.
+    pub dial_address: Option<String>,
+    /// The state after the entries that are known to be durable at both ends. Stored entries beyond its head are the
+    /// sequencer's unacknowledged tail, and must not be shown.
+    pub state: TrustlineState,
+    /// The latest head of this log that the peer signed. Once the trustline is synced, it is the head of `state`.
+    pub peer_head: Option<SignedHead>,
+}
+
+/// A queued document that the trustline refused later.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Refusal {
+    /// The trustline.
+    pub link: LinkId,
+    /// The document.
+    pub document: Document,
+    /// The cause.
+    pub rejection: Rejection,
+    /// The wall clock at the refusal.
+    pub refused_at: Time,
+}
+
+/// Read access to history. It must reflect every batch that was reported as done, and may reflect the one in flight.
+///
+/// The methods return no error: an implementation that cannot read must stop the process, like a failed sync.
+pub trait Archive: Send {
+    /// Returns the document that is indexed under `key` on `link`.
+    fn find_document(&self, link: LinkId, key: &DocumentKey) -> Option<DocumentRecord>;
+    /// Returns up to `limit` consecutive entries of `link`, starting at `first_sequence`.
+    fn read_entries(&self, link: LinkId, first_sequence: u64, limit: usize) -> Vec<StoredEntry>;
+}
