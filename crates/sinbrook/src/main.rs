@@ -16,6 +16,7 @@ mod simulate;
 mod testnet;
 mod trustlines;
 
+use std::io::{self, Write};
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
@@ -55,6 +56,8 @@ enum Command {
     Report(report::Command),
     #[command(flatten)]
     Backup(backup::Command),
+    /// Print the OpenAPI document of the HTTP API
+    Openapi,
     /// Print a shell completion script
     Completion {
         /// The shell that reads the script
@@ -76,6 +79,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Documents(command) => documents::run_command(command),
         Command::Backup(command) => backup::run_command(command),
         Command::Report(command) => report::run_command(command),
+        Command::Openapi => Ok(writeln!(io::stdout(), "{:#}", sinbrook_node::api::openapi::build_document())?),
         Command::Completion { shell } => print_completion(shell),
     }
 }
@@ -83,7 +87,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
 fn print_completion(shell: clap_complete::Shell) -> anyhow::Result<()> {
     let mut script = Vec::new();
     clap_complete::generate(shell, &mut Arguments::command(), "sinbrook", &mut script);
-    Ok(std::io::Write::write_all(&mut std::io::stdout(), &script)?)
+    Ok(io::stdout().write_all(&script)?)
 }
 
 fn main() -> ExitCode {

@@ -86,7 +86,7 @@ async fn put_account_code(
 /// `peer_address`. A code that a trustline has sets its limits, where an empty cell changes nothing. Any other code gets
 /// an invitation. A repeat is harmless, and returns the same invitations.
 #[utoipa::path(post, path = "/v1/accounts/import", tag = "invitations",
-    request_body(content = String, content_type = "text/csv"), responses((status = 200, body = Batch<RowResult>)))]
+    request_body(content = String, content_type = "application/octet-stream"), responses((status = 200, body = Batch<RowResult>)))]
 async fn import_accounts(
     State(state): State<AppState>,
     RawBody(body): RawBody,

@@ -4,9 +4,13 @@ use axum::extract::{Request, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::Response;
+use serde::Serialize;
 use subtle::ConstantTimeEq;
+use utoipa::ToSchema;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
 
-use super::{ApiError, AppState};
+use super::{ApiError, AppState, Json};
 use crate::config::Config;
 
 /// What a token allows.
@@ -42,4 +46,21 @@ pub(super) async fn check_token(
         }
         Some(_) => Ok(next.run(request).await),
     }
+}
+
+/// What the request's token allows.
+#[derive(Serialize, ToSchema)]
+struct TokenAccess {
+    /// The token allows only `GET`.
+    read_only: bool,
+}
+
+pub(super) fn build_router() -> OpenApiRouter<AppState> {
+    OpenApiRouter::new().routes(routes!(get_access))
+}
+
+/// Show what the token allows
+#[utoipa::path(get, path = "/v1/access", tag = "node", responses((status = 200, body = TokenAccess)))]
+async fn get_access(State(state): State<AppState>, headers: HeaderMap) -> Json<TokenAccess> {
+    Json(TokenAccess { read_only: !matches!(find_access(&state.config, &headers), Some(Access::Full)) })
 }

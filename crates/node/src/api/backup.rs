@@ -21,7 +21,7 @@ pub(super) fn build_router() -> OpenApiRouter<AppState> {
 ///
 /// It holds the private key and the API tokens, so it is a `POST`, which the read-only token cannot send.
 #[utoipa::path(post, path = "/v1/backup", tag = "node",
-    responses((status = 200, content_type = "application/vnd.sqlite3")))]
+    responses((status = 200, content_type = "application/octet-stream")))]
 async fn download_backup(State(state): State<AppState>) -> Result<impl IntoResponse, ApiError> {
     state.engine.flush().await;
     let create_file = move || {
@@ -32,7 +32,7 @@ async fn download_backup(State(state): State<AppState>) -> Result<impl IntoRespo
     let file = tokio::task::spawn_blocking(create_file).await.map_err(ApiError::internal)??;
     let byte_count = file.metadata().map_err(ApiError::internal)?.len();
     let headers = [
-        (header::CONTENT_TYPE, "application/vnd.sqlite3".into()),
+        (header::CONTENT_TYPE, "application/octet-stream".into()),
         (header::CONTENT_LENGTH, byte_count.to_string()),
         (header::CACHE_CONTROL, "no-store".into()),
     ];

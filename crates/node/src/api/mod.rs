@@ -14,7 +14,7 @@ mod invitations;
 pub mod invoices;
 mod links;
 mod metrics;
-mod openapi;
+pub mod openapi;
 pub mod opening;
 mod outbox;
 mod page;
@@ -109,6 +109,7 @@ impl AppState {
 /// The modules whose routes need a token.
 const PROTECTED_MODULES: &[BuildRouter] = &[
     accounts::build_router,
+    auth::build_router,
     backup::build_router,
     clearing::build_router,
     documents::build_router,

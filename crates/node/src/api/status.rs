@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
-use serde_json::{Value, json};
 use sinbrook_protocol::node::{self, TrustlineView};
 use sinbrook_protocol::{Amount, Node, PublicKey, Signer, Time};
 use utoipa::ToSchema;
@@ -164,12 +163,18 @@ pub(super) async fn get_status(State(state): State<AppState>) -> Json<Status> {
     Json(state.engine.clone().read(move |node| Status::new(&state, node)).await)
 }
 
+#[derive(Serialize, ToSchema)]
+struct Health {
+    /// Always `ok`.
+    status: &'static str,
+}
+
 /// Check that the node runs
 ///
 /// It answers after a turn of the engine, and after the write in progress.
 #[utoipa::path(get, path = "/health", tag = "node", security(()),
-    responses((status = 200, description = "The node runs", content_type = "application/json")))]
-async fn check_health(State(state): State<AppState>) -> Json<Value> {
+    responses((status = 200, description = "The node runs", body = Health)))]
+async fn check_health(State(state): State<AppState>) -> Json<Health> {
     state.engine.read(|_| ()).await;
-    Json(json!({"status": "ok"}))
+    Json(Health { status: "ok" })
 }

@@ -1,8 +1,10 @@
-//! The OpenAPI description, which is derived from the routes.
+//! The OpenAPI document, which is derived from the routes.
 
+mod schemas;
+
+use axum::http::StatusCode;
+use serde_json::{Value, json};
 use utoipa::OpenApi;
-use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
-use utoipa::openapi::{self, ContentBuilder, Ref, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -22,22 +24,48 @@ pub(super) fn build_router() -> OpenApiRouter<AppState> {
 
 /// Describe this API
 #[utoipa::path(get, path = "/v1/openapi.json", tag = "node", security(()),
-    responses((status = 200, description = "The OpenAPI document", content_type = "application/json")))]
-async fn get_description() -> Json<openapi::OpenApi> {
+    responses((status = 200, description = "The OpenAPI document", body = Object)))]
+async fn get_description() -> Json<Value> {
     // It is built on demand, so that it takes no memory in between.
+    Json(build_document())
+}
+
+/// Returns the OpenAPI document of the whole API.
+pub fn build_document() -> Value {
     let mut description = Preamble::openapi();
     for build_router in PROTECTED_MODULES.iter().chain(PUBLIC_MODULES) {
         description.merge(build_router().into_openapi());
     }
-    let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
-    description.components.get_or_insert_default().add_security_scheme("token", scheme);
+    let mut document = json!(description);
+    document["components"]["securitySchemes"] = json!({"token": {"type": "http", "scheme": "bearer"}});
+    iter_members(&mut document["paths"]).flat_map(|(_, path)| iter_members(path)).for_each(|(_, operation)| {
+        complete_operation(operation);
+    });
+    schemas::normalize_schemas(&mut document);
+    document
+}
 
-    let content = ContentBuilder::new().schema(Some(Ref::from_schema_name("ErrorBody"))).build();
-    let error = ResponseBuilder::new().description("An error").content("application/json", content).build();
-    for path in description.paths.paths.values_mut() {
-        for operation in [&mut path.get, &mut path.post, &mut path.put, &mut path.delete].into_iter().flatten() {
-            operation.responses.responses.insert("default".into(), error.clone().into());
+/// Adds what all routes share: the error response, the required descriptions, and the schema of a file.
+fn complete_operation(operation: &mut Value) {
+    for (status, response) in iter_members(&mut operation["responses"]) {
+        if response["description"].is_null() {
+            let reason = status.parse::<StatusCode>().ok().and_then(|status| status.canonical_reason());
+            response["description"] = reason.unwrap_or("Success").into();
         }
+        describe_binary_content(response);
     }
-    Json(description)
+    let content = json!({"application/json": {"schema": schemas::build_reference("ErrorBody")}});
+    operation["responses"]["default"] = json!({"description": "An error", "content": content});
+    operation.get_mut("requestBody").into_iter().for_each(describe_binary_content);
+}
+
+fn describe_binary_content(body: &mut Value) {
+    if let Some(content) = body.pointer_mut("/content/application~1octet-stream") {
+        content["schema"] = json!({"type": "string", "format": "binary"});
+    }
+}
+
+/// Returns the members of `value`, or none if it is not an object.
+fn iter_members(value: &mut Value) -> impl Iterator<Item = (&String, &mut Value)> {
+    value.as_object_mut().into_iter().flatten()
 }

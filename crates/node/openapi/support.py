@@ -1,0 +1,86 @@
+"""Node processes with generated clients whose JSON traffic is validated against the OpenAPI document."""
+
+import json
+import os
+import re
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import Any, TypeVar
+
+import httpx
+from openapi_schema_validator import OAS31Validator
+from sinbrook_client import AuthenticatedClient
+from sinbrook_client.api.node import check_health
+from sinbrook_client.models import ErrorBody
+
+# Only bounds a failing test.
+WAIT_TIMEOUT_SECONDS = 60
+TEST_DIRECTORY = Path(__file__).parent
+BINARY = TEST_DIRECTORY.parents[2] / os.environ.get("CARGO_TARGET_DIR", "target") / "debug" / "sinbrook"
+
+T = TypeVar("T")
+
+
+def deny_unknown_fields(value: dict[str, Any]) -> dict[str, Any]:
+    """Makes an object schema reject a field that the node sends but does not describe."""
+    return {"additionalProperties": False, **value} if "properties" in value else value
+
+
+DOCUMENT = json.loads((TEST_DIRECTORY / "generated" / "openapi.json").read_bytes(), object_hook=deny_unknown_fields)
+
+
+def validate_body(description: dict[str, Any], message: httpx.Request | httpx.Response) -> None:
+    """Checks that `description` declares the media type of `message`, and that a JSON body matches its schema."""
+    if media_type := message.headers.get("content-type", "").partition(";")[0]:
+        content = description["content"][media_type]
+        if media_type == "application/json":
+            schema = {**content["schema"], "components": DOCUMENT["components"]}
+            OAS31Validator(schema).validate(json.loads(message.read()))
+
+
+def validate_exchange(response: httpx.Response) -> None:
+    request, status = response.request, str(response.status_code)
+    # A literal path sorts before a template that also matches it.
+    template = min(
+        path for path in DOCUMENT["paths"] if re.fullmatch(re.sub(r"{\w+}", "[^/]+", path), request.url.path)
+    )
+    operation = DOCUMENT["paths"][template][request.method.lower()]
+    responses = operation["responses"]
+    validate_body(operation.get("requestBody", {}), request)
+    validate_body(responses.get(status) or responses.get(f"{status[0]}XX") or responses["default"], response)
+
+
+def expect_success(result: T | ErrorBody | None) -> T:
+    assert result is not None and not isinstance(result, ErrorBody), result
+    return result
+
+
+def wait_until(description: str, is_done: Callable[[], object]) -> None:
+    deadline = time.monotonic() + WAIT_TIMEOUT_SECONDS
+    while time.monotonic() < deadline:
+        with suppress(httpx.ConnectError):
+            if is_done():
+                return
+        time.sleep(0.05)
+    raise TimeoutError(f"timeout while waiting until {description}")
+
+
+@contextmanager
+def run_node(name: str, host: str, data_directory: Path) -> Iterator[AuthenticatedClient]:
+    """Runs a new node on the loopback address `host`, which no other node may use."""
+    environment = {**os.environ, "SINBROOK_DATA_DIRECTORY": str(data_directory)}
+    addresses = ["--listen-address", f"{host}:0", "--api-address", f"{host}:0"]
+    subprocess.check_output([BINARY, "init", "--name", name, "--currency", "EUR", *addresses], env=environment)
+    url, token = subprocess.check_output([BINARY, "page"], env=environment, text=True).strip().split("/#token=")
+    hooks = {"response": [validate_exchange]}
+    client = AuthenticatedClient(base_url=url, token=token, httpx_args={"event_hooks": hooks, "trust_env": False})
+    with subprocess.Popen([BINARY, "run", "--supervised", "--log-level", "error"], env=environment) as process:
+        try:
+            with client:
+                wait_until(f"{name} answers", lambda: check_health.sync_detailed(client=client))
+                yield client
+        finally:
+            process.terminate()

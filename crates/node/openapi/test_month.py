@@ -1,0 +1,138 @@
+"""A month's work of three firms, only through the generated client."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+from datetime import date
+from io import BytesIO
+from pathlib import Path
+
+import pytest
+from sinbrook_client import AuthenticatedClient, models
+from sinbrook_client.api.books import get_counterparty_statement, get_journal, list_changes, list_holds, list_invoices
+from sinbrook_client.api.clearing import list_splits
+from sinbrook_client.api.documents import post_document, post_documents, post_import, post_invoice
+from sinbrook_client.api.invitations import accept_invitation, create_invitation, preview_invitation
+from sinbrook_client.api.node import download_backup, get_status, put_clearing
+from sinbrook_client.api.trustlines import get_trustline, list_entries, put_limits
+from sinbrook_client.types import File
+
+from support import expect_success, run_node, wait_until
+
+
+@dataclass
+class Trustline:
+    id: str
+    supplier: AuthenticatedClient
+    customer: AuthenticatedClient
+
+    def wait_for_balance(self, expected: str) -> None:
+        """Waits until the customer owes `expected`, and both ends have the same log."""
+
+        def has_balance() -> bool:
+            own, peer = (get_trustline.sync(self.id, client=client) for client in (self.supplier, self.customer))
+            if not (isinstance(own, models.Trustline) and isinstance(peer, models.Trustline)):
+                return False
+            return own.open_ and own.balance == expected and own.head_hash == peer.head_hash
+
+        wait_until(f"the balance is {expected}", has_balance)
+
+
+def open_trustline(supplier: AuthenticatedClient, customer: AuthenticatedClient) -> Trustline:
+    request = models.InvitationRequest(granted_limit="5000", account_code="C-1")
+    invitation = expect_success(create_invitation.sync(client=supplier, body=request)).invitation
+    assert isinstance(invitation, str)
+    preview = expect_success(preview_invitation.sync(client=customer, body=models.PreviewRequest(invitation)))
+    assert preview.accepted_limit == "5000.00"
+    receipt = expect_success(accept_invitation.sync(client=customer, body=models.AcceptRequest(invitation)))
+    trustline = Trustline(receipt.trustline_id, supplier, customer)
+    trustline.wait_for_balance("0.00")
+    return trustline
+
+
+@pytest.fixture
+def cycle(tmp_path: Path) -> Iterator[list[Trustline]]:
+    """The mill supplies the bakery, the bakery the cafe, and the cafe the mill."""
+    with (
+        run_node("Mill", "127.0.1.1", tmp_path / "mill") as mill,
+        run_node("Bakery", "127.0.1.2", tmp_path / "bakery") as bakery,
+        run_node("Cafe", "127.0.1.3", tmp_path / "cafe") as cafe,
+    ):
+        yield [open_trustline(mill, bakery), open_trustline(bakery, cafe), open_trustline(cafe, mill)]
+
+
+def issue_invoices(flour: Trustline, bread: Trustline, lunches: Trustline) -> None:
+    """Issues invoices singly, from a file and in a batch."""
+    limits = models.LimitChange(daily_approval_limit="500")
+    expect_success(put_limits.sync(flour.id, client=flour.customer, body=limits))
+    invoice = models.InvoiceRequest(trustline_id=flour.id, number="M-1", amount="900", due_date=date(2031, 2, 28))
+    assert [post_invoice.sync_detailed(client=flour.supplier, body=invoice).status_code for _ in range(2)] == [201, 200]
+    invoice.amount = "901"
+    conflict = post_invoice.sync(client=flour.supplier, body=invoice)
+    assert isinstance(conflict, models.ErrorBody) and conflict.error.code == "conflict"
+
+    file = File(BytesIO(b"counterparty,number,amount\nC-1,B-1,200.00\nC-1,B-2,100.50\n"))
+    report = expect_success(post_import.sync(client=bread.supplier, body=file))
+    assert [item.state for item in report.items] == [models.ImportState.SAVED] * 2
+
+    kind = models.DocumentRequestInvoiceKind.INVOICE
+    batch = models.BatchDocumentRequest(
+        [
+            models.DocumentRequestInvoice(kind=kind, trustline_id=lunches.id, number=number, amount=amount)
+            for number, amount in [("L-1", "700"), ("L-2", "4500")]
+        ]
+    )
+    saved, refused = expect_success(post_documents.sync(client=lunches.supplier, body=batch)).items
+    assert isinstance(saved, models.Receipt) and saved.state == models.SaveState.SAVED
+    assert not isinstance(refused, models.Receipt) and refused.error.code == "over_limit"
+
+
+def settle_in_part(flour: Trustline) -> None:
+    """Takes invoice M-1 from 900 to 600 with every other kind of document."""
+    invoices = ["M-1"]
+    steps: list[tuple[AuthenticatedClient, str, dict[str, object]]] = [
+        (flour.customer, "900.00", {"kind": "approval", "number": "M-1"}),
+        (flour.customer, "900.00", {"kind": "dispute", "number": "D-1", "amount": "100", "invoices": invoices}),
+        (flour.customer, "900.00", {"kind": "release", "number": "D-1"}),
+        (flour.supplier, "800.00", {"kind": "credit_note", "number": "N-1", "amount": "100", "invoice": "M-1"}),
+        (flour.customer, "800.00", {"kind": "announcement", "number": "T-1", "amount": "200", "invoices": invoices}),
+        (flour.supplier, "600.00", {"kind": "payment", "number": "T-1", "announcement": "T-1"}),
+    ]
+    held_amounts = []
+    for client, expected_balance, fields in steps:
+        [body] = models.BatchDocumentRequest.from_dict({"items": [{"trustline_id": flour.id, **fields}]}).items
+        assert expect_success(post_document.sync(client=client, body=body)).state == models.SaveState.SAVED
+        flour.wait_for_balance(expected_balance)
+        held_amounts.append([hold.amount for hold in expect_success(list_holds.sync(client=client)).items])
+    assert held_amounts == [[], ["100.00"], [], [], ["200.00"], []]
+
+
+def check_books(flour: Trustline) -> None:
+    """Closes the bakery's month."""
+    client = flour.customer
+    invoices = expect_success(list_invoices.sync(client=client)).items
+    assert {item.number: item.remainder for item in invoices} == {"M-1": "299.50", "B-1": "0.00", "B-2": "0.00"}
+    assert expect_success(get_status.sync(client=client)).payable == "299.50"
+    assert expect_success(list_splits.sync(client=client)).items == []
+
+    entries = expect_success(list_entries.sync(flour.id, client=client)).items
+    assert [entry.amount for entry in entries if isinstance(entry, models.LogEntryPayment)] == ["200.00"]
+    assert any(isinstance(entry, models.LogEntrySettle) for entry in entries)
+    changes = expect_success(list_changes.sync(client=client)).items
+    assert [change.entry for change in changes if change.trustline_id == flour.id] == entries
+
+    statement = expect_success(get_counterparty_statement.sync(client=client, trustline_id=flour.id))
+    assert (statement.totals["set_offs"], statement.totals["closing"]) == ("300.50", "299.50")
+    assert "300.50" in expect_success(get_journal.sync(client=client))
+    assert expect_success(download_backup.sync(client=client)).payload.read().startswith(b"SQLite format 3")
+
+
+def test_runs_a_month(cycle: list[Trustline]) -> None:
+    flour, bread, lunches = cycle
+    expect_success(put_clearing.sync(client=flour.customer, body=models.Clearing(enabled=False)))
+    issue_invoices(flour, bread, lunches)
+    settle_in_part(flour)
+
+    expect_success(put_clearing.sync(client=flour.customer, body=models.Clearing(enabled=True)))
+    for trustline, expected_balance in zip(cycle, ["299.50", "0.00", "399.50"], strict=True):
+        trustline.wait_for_balance(expected_balance)
+    check_books(flour)
