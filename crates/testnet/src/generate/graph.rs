@@ -4,8 +4,11 @@ use std::collections::HashSet;
 use std::ops::Range;
 
 use rand::RngExt;
+use rand::seq::SliceRandom;
+use rstar::RTree;
+use rstar::primitives::GeomWithData;
 
-use super::{Random, Shape};
+use super::{GenerateOptions, Random, Shape};
 
 /// The number of firms on each loop of [`Shape::Ring`].
 pub(super) const RING_LENGTH: usize = 12;
@@ -18,10 +21,12 @@ const BACKWARD_EDGE_COUNT: usize = 20;
 const CLUSTER_SIZE: usize = 250;
 
 /// The indexes of a debtor and its creditor.
-type Edge = (usize, usize);
+pub(super) type Edge = (usize, usize);
 
-/// Returns about `edge_count` edges, at most one for any two firms.
-pub(super) fn generate_edges(shape: Shape, firm_count: usize, edge_count: usize, random: &mut Random) -> Vec<Edge> {
+/// Returns the edges of a debt graph, at most one for any two firms.
+pub(super) fn generate_edges(options: &GenerateOptions, random: &mut Random) -> Vec<Edge> {
+    let &GenerateOptions { shape, firm_count, .. } = options;
+    let edge_count = (firm_count as f64 * options.trustlines_per_firm) as usize;
     let mut graph = Graph { firm_count, edge_count, random, edges: Vec::new(), pairs: HashSet::new() };
     match shape {
         Shape::Uniform => graph.add_remaining_edges(|random| draw_pair(random, 0..firm_count)),
@@ -34,8 +39,9 @@ pub(super) fn generate_edges(shape: Shape, firm_count: usize, edge_count: usize,
         Shape::DeepBackward => graph.add_layers(BACKWARD_EDGE_COUNT.min(firm_count / 10)),
         Shape::ProbeStorm => graph.add_layered_ring(true),
         Shape::HubContention => graph.add_single_hub(),
-        Shape::Ring => (0..firm_count / RING_LENGTH * RING_LENGTH)
-            .for_each(|firm| graph.add_edge((firm, firm - firm % RING_LENGTH + (firm + 1) % RING_LENGTH))),
+        Shape::Ring => graph.add_rings(RING_LENGTH),
+        Shape::Spatial => graph.add_vortices(options),
+        Shape::BareRings => graph.add_rings(options.ring_hop_count.min(firm_count)),
     }
     graph.edges
 }
@@ -88,6 +94,37 @@ impl Graph<'_> {
                 .map(|()| hub_count + (random.random::<f64>().powf(1.3) * (firm_count - hub_count) as f64) as usize);
             orient(random, (first, second))
         });
+    }
+
+    fn add_rings(&mut self, hop_count: usize) {
+        for firm in 0..self.firm_count / hop_count * hop_count {
+            self.add_edge((firm, firm - firm % hop_count + (firm + 1) % hop_count));
+        }
+    }
+
+    /// Joins random pairs of nearby firms in the unit square, and orients each by a divergence-free vector field.
+    fn add_vortices(&mut self, options: &GenerateOptions) {
+        let positions: Vec<[f64; 2]> = (0..self.firm_count).map(|_| self.random.random()).collect();
+        let tree = RTree::bulk_load(
+            positions.iter().zip(0..).map(|(&position, firm)| GeomWithData::new(position, firm)).collect(),
+        );
+        let mut pairs: Vec<Edge> = Vec::new();
+        for (firm, &position) in positions.iter().enumerate() {
+            let neighbours = tree.nearest_neighbor_iter(position).skip(1).take(options.neighbour_count);
+            pairs.extend(neighbours.map(|neighbour| (firm.min(neighbour.data), firm.max(neighbour.data))));
+        }
+        pairs.sort_unstable();
+        pairs.dedup();
+        pairs.shuffle(self.random);
+        let frequency = std::f64::consts::PI * f64::from(options.vortex_count);
+        for (first, second) in pairs.into_iter().take(self.edge_count) {
+            let (from, to) = (positions[first], positions[second]);
+            let [x, y] = [0, 1].map(|axis| frequency * from[axis].midpoint(to[axis]));
+            let alignment = (to[0] - from[0]) * x.sin() * y.cos() - (to[1] - from[1]) * x.cos() * y.sin();
+            let forward = if alignment > 0.0 { (first, second) } else { (second, first) };
+            let edge = reverse_randomly(self.random, forward, options.reverse_fraction);
+            self.add_edge(edge);
+        }
     }
 
     fn add_regions(&mut self) {

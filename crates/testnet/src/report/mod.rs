@@ -1,5 +1,7 @@
 //! The result of one run, on real processes or in the simulator.
 
+mod central;
+mod cycles;
 mod invoices;
 mod score;
 mod text;
@@ -13,7 +15,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::checker::{HistoryReport, Promise, SplitFirm, Violation};
 use crate::workload::Workload;
-pub use invoices::{InvoiceOutcome, InvoiceReport, InvoiceResult, Latencies};
+pub use central::BalanceChanges;
+pub use cycles::{CycleInvoice, CycleReport, list_cycle_invoices};
+pub use invoices::{InvoiceOutcome, InvoiceReport, InvoiceResult, InvoiceTally, Latencies};
 pub use score::{
     CommittedLift, LiftIndex, Sample, ScorePoint, ScoreReport, compute_balances_at, compute_percent, index_lifts,
 };
@@ -35,6 +39,8 @@ pub struct Report {
     pub invoices: InvoiceReport,
     /// The lifts in the logs.
     pub lifts: LiftReport,
+    /// How long new cycles waited.
+    pub new_cycles: CycleReport,
     /// Messages and commits since clearing was switched on.
     pub traffic: TrafficReport,
     /// `None` if the run ended before the network fell silent.
@@ -80,6 +86,8 @@ pub struct LiftReport {
     pub aborted_count: u64,
     /// The mean hop count of the committed lifts.
     pub mean_hop_count: f64,
+    /// The hops of the committed lifts for each live invoice, including those that cleared a backlog.
+    pub hops_per_live_invoice: Option<f64>,
     /// The committed lifts by hop count.
     pub counts_by_hop_count: BTreeMap<u8, u64>,
     /// The longest time from a `reserve` entry to its `settle` entry.
@@ -118,14 +126,27 @@ pub struct Distribution {
     pub max: f64,
 }
 
+impl Distribution {
+    /// Takes each value, in ascending order, with the number of times that it occurs.
+    fn from_histogram(counts: &[(f64, usize)]) -> Self {
+        let count = counts.iter().map(|&(_, count)| count).sum::<usize>();
+        let [p50, p99, max] = [50, 99, 100].map(|percent| {
+            let mut rank = 0;
+            let bucket = counts.iter().find(|(_, value_count)| {
+                rank += value_count;
+                100 * rank >= percent * count
+            });
+            bucket.map_or(0.0, |&(value, _)| value)
+        });
+        Self { count, p50, p99, max }
+    }
+}
+
 impl FromIterator<f64> for Distribution {
     fn from_iter<I: IntoIterator<Item = f64>>(values: I) -> Self {
-        let mut values: Vec<_> = values.into_iter().collect();
-        values.sort_unstable_by(f64::total_cmp);
-        let count = values.len();
-        let [p50, p99, max] = [50, 99, 100]
-            .map(|percent| (count * percent).div_ceil(100).checked_sub(1).map_or(0.0, |index| values[index]));
-        Self { count, p50, p99, max }
+        let mut counts: Vec<_> = values.into_iter().map(|value| (value, 1)).collect();
+        counts.sort_unstable_by(|first, second| first.0.total_cmp(&second.0));
+        Self::from_histogram(&counts)
     }
 }
 
@@ -135,12 +156,13 @@ impl Report {
         let counts = &history.committed_lift_counts;
         let committed_count = counts.values().sum::<u64>();
         let edge_count = counts.iter().map(|(&hop_count, count)| u64::from(hop_count) * count).sum::<u64>();
+        let live_invoice_count = workload.get_live_invoices().len();
         let mut report = Self {
             workload: WorkloadSummary {
                 firm_count: workload.firms.len(),
                 trustline_count: workload.trustlines.len(),
                 backlog_invoice_count: workload.get_backlog().len(),
-                live_invoice_count: workload.get_live_invoices().len(),
+                live_invoice_count,
                 fault_count: workload.faults.len(),
             },
             promises: [Promise::P1, Promise::P2, Promise::P3, Promise::P4].map(|key| (key, Default::default())).into(),
@@ -148,6 +170,7 @@ impl Report {
                 committed_count,
                 aborted_count: history.aborted_lift_count,
                 mean_hop_count: edge_count as f64 / committed_count.max(1) as f64,
+                hops_per_live_invoice: (live_invoice_count > 0).then(|| edge_count as f64 / live_invoice_count as f64),
                 counts_by_hop_count: counts.clone(),
                 oldest_reservation_seconds: history.longest_reservation.as_secs_f64(),
                 oldest_unfaulted_reservation_seconds: None,

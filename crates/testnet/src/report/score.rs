@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::{Amount, Time};
 
+use super::BalanceChanges;
 use crate::checker::{LiftKey, LogSummary, Settlement};
 use crate::workload::{Workload, compute_total_debt};
 
@@ -48,6 +49,8 @@ pub struct ScoreReport {
     pub seconds_to_99_percent: Option<f64>,
     /// For a live run: the score if "before" is the net of all saved invoices, as if no lift had run.
     pub hindsight_percent: Option<f64>,
+    /// The hindsight score of an exact central solver that clears the same saved invoices every 10 minutes.
+    pub central_hindsight_percent: Option<f64>,
     /// The score over time, without the samples that repeat the previous one.
     pub timeline: Vec<ScorePoint>,
 }
@@ -77,10 +80,15 @@ impl ScoreReport {
         Self { seconds_to_90_percent, seconds_to_99_percent, ..report }
     }
 
-    /// Sets the hindsight score from the balances that the saved invoices give without lifts.
-    pub fn set_hindsight(&mut self, workload: &Workload, invoiced_balances: &[Amount]) {
-        let cancelled = compute_total_debt(invoiced_balances) - (self.debt_before - self.cancelled);
-        self.hindsight_percent = Some(compute_percent(cancelled, workload.compute_optimum(invoiced_balances)));
+    /// Sets the hindsight scores. `invoiced_balances` are those of the backlog and `changes`, without any lift.
+    pub fn set_hindsight(&mut self, workload: &Workload, invoiced_balances: &[Amount], changes: &BalanceChanges) {
+        let (optimum, central_debt) = rayon::join(
+            || workload.compute_optimum(invoiced_balances),
+            || changes.compute_remaining_debt(workload, invoiced_balances),
+        );
+        let invoiced_debt = compute_total_debt(invoiced_balances);
+        [self.hindsight_percent, self.central_hindsight_percent] = [self.debt_before - self.cancelled, central_debt]
+            .map(|final_debt| Some(compute_percent(invoiced_debt - final_debt, optimum)));
     }
 
     /// Returns the point from which the score stays at `percent` or more.

@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use super::{Distribution, InvoiceReport, LiftReport, Report, ResourceReport, ScoreReport, TrafficReport};
+use super::{CycleReport, Distribution, InvoiceReport, LiftReport, Report, ResourceReport, ScoreReport, TrafficReport};
 
 const SHOWN_VIOLATION_COUNT: usize = 5;
 
@@ -30,7 +30,7 @@ impl Display for Report {
             workload.fault_count
         );
         write_line(formatter, "Workload", sizes)?;
-        write!(formatter, "{}{}{}{}", self.score, self.invoices, self.lifts, self.traffic)?;
+        write!(formatter, "{}{}{}{}{}", self.score, self.invoices, self.lifts, self.new_cycles, self.traffic)?;
         let silence = self.silence.map_or("not observed".into(), |silence| {
             format!(
                 "after {:.1} s; then {} messages and {:.3} s of CPU in {:.1} s",
@@ -65,6 +65,9 @@ impl Display for ScoreReport {
         if let Some(percent) = self.hindsight_percent {
             write_line(formatter, "Hindsight", format_args!("{percent:.2}% of the optimum of all invoices"))?;
         }
+        if let Some(percent) = self.central_hindsight_percent {
+            write_line(formatter, "  central", format_args!("{percent:.2}% with an exact solver every 10 minutes"))?;
+        }
         write_line(formatter, "Time to 90%", format_optional(self.seconds_to_90_percent, " s"))?;
         write_line(formatter, "Time to 99%", format_optional(self.seconds_to_99_percent, " s"))
     }
@@ -72,14 +75,16 @@ impl Display for ScoreReport {
 
 impl Display for InvoiceReport {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
-        let Self { backlog_refused_count, saved_count, refused_count, timeout_count, latency_ms } = self;
+        let Self { backlog_refused_count, saved_count, refused_count, timeout_count, unsaved_count, latency_ms } = self;
         if *backlog_refused_count > 0 {
             write_line(formatter, "Backlog", format_args!("{backlog_refused_count} invoices refused"))?;
         }
         if latency_ms.all.count == 0 {
             return Ok(());
         }
-        let counts = format_args!("{saved_count} saved, {refused_count} refused, {timeout_count} timeouts");
+        let counts = format_args!(
+            "{saved_count} saved, {refused_count} refused, {timeout_count} timeouts; {unsaved_count} unsaved after 10 s"
+        );
         write_line(formatter, "Live invoices", counts)?;
         write_line(formatter, "Latency (ms)", latency_ms.all)?;
         let parts =
@@ -97,9 +102,23 @@ impl Display for LiftReport {
              oldest reservation {oldest_reservation_seconds:.2} s"
         );
         write_line(formatter, "Lifts", summary)?;
+        if let Some(hop_count) = self.hops_per_live_invoice {
+            write_line(formatter, "  live", format_args!("{hop_count:.2} hops per invoice"))?;
+        }
         self.oldest_unfaulted_reservation_seconds.iter().try_for_each(|seconds| {
             write_line(formatter, "  unfaulted", format_args!("oldest reservation {seconds:.2} s"))
         })
+    }
+}
+
+impl Display for CycleReport {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        let Self { uncleared_count, wait_seconds } = self;
+        if *self == Self::default() {
+            return Ok(());
+        }
+        let summary = format_args!("{} cleared, {uncleared_count} left; wait (s) {wait_seconds}", wait_seconds.count);
+        write_line(formatter, "New cycles", summary)
     }
 }
 

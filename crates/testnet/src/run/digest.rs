@@ -13,8 +13,8 @@ use super::monitor::NodeUsage;
 use super::snapshot::StartingPoint;
 use crate::checker::{FaultHistory, HistoryReport, LogSummary, MAX_HARMLESS_OUTAGE, check_history};
 use crate::report::{
-    InvoiceOutcome, InvoiceReport, InvoiceResult, LiftIndex, Report, ResourceReport, Sample, ScoreReport,
-    SilenceReport, TrafficReport, compute_balances_at, index_lifts,
+    BalanceChanges, CycleReport, InvoiceOutcome, InvoiceResult, InvoiceTally, LiftIndex, Report, ResourceReport,
+    Sample, ScoreReport, SilenceReport, TrafficReport, compute_balances_at, index_lifts, list_cycle_invoices,
 };
 use crate::workload::{Workload, compute_total_debt};
 
@@ -74,13 +74,14 @@ pub fn build_report(
     );
     report.score = ScoreReport::from_optimum(compute_total_debt(&before.balances), before.optimum, &samples);
     if last_saved_at.is_some() {
-        report.score.set_hindsight(workload, &invoiced_balances);
+        report.score.set_hindsight(workload, &invoiced_balances, &BalanceChanges::new(workload, &results));
     }
 
     let faulted_firms = outages.iter().map(|&(firm, _)| firm).collect();
     report.lifts.oldest_unfaulted_reservation_seconds = measure_unfaulted_reservations(&summaries, &faulted_firms);
     let backlog_refused_count = digests.iter().map(|digest| digest.backlog_refused_count).sum();
-    report.invoices = InvoiceReport { backlog_refused_count, ..InvoiceReport::new(workload, &results, &faulted_firms) };
+    report.invoices = InvoiceTally::new(workload, &results, &faulted_firms).build_report(backlog_refused_count);
+    report.new_cycles = CycleReport::new(&list_cycle_invoices(workload, &results, &summaries, start));
     let counters: Vec<_> = usages.iter().map(|usage| usage.counters.clone()).collect();
     report.traffic = TrafficReport::new(workload, &counters, &report.score);
     report.silence = merge_silence(&digests, clock_start);

@@ -11,8 +11,8 @@ use super::host::Traffic;
 use super::{CpuTimes, CrashKind, Fault, FaultKind, Options, Simulation, Submission, build_invoice};
 use crate::checker::{FaultHistory, MAX_HARMLESS_OUTAGE, check_history};
 use crate::report::{
-    InvoiceOutcome, InvoiceReport, InvoiceResult, NodeCounters, Report, Sample, ScoreReport, SilenceReport,
-    TrafficReport, compute_balances_at,
+    BalanceChanges, CycleReport, InvoiceOutcome, InvoiceResult, InvoiceTally, NodeCounters, Report, Sample,
+    ScoreReport, SilenceReport, TrafficReport, compute_balances_at, list_cycle_invoices,
 };
 use crate::workload::{self, FaultAction, Invoice, Workload};
 
@@ -154,11 +154,16 @@ impl<'a> Run<'a> {
         let score_start = answer_times.max().unwrap_or(self.start_time);
         let balances = compute_balances_at(workload, &summaries, score_start);
         report.score = ScoreReport::new(workload, &balances, &self.get_samples_from(score_start));
-        if !self.live_submissions.is_empty() {
-            report.score.set_hindsight(workload, &compute_balances_at(workload, &summaries, Time::default()));
+        let results = self.list_results();
+        if !results.is_empty() {
+            let invoiced_balances = compute_balances_at(workload, &summaries, Time::default());
+            report.score.set_hindsight(workload, &invoiced_balances, &BalanceChanges::new(workload, &results));
         }
         report.check_progress();
-        report.invoices = self.build_invoice_report();
+        let faulted_firms: BTreeSet<usize> = workload.faults.iter().map(|fault| fault.firm).collect();
+        report.invoices =
+            InvoiceTally::new(workload, &results, &faulted_firms).build_report(self.count_backlog_refusals());
+        report.new_cycles = CycleReport::new(&list_cycle_invoices(workload, &results, &summaries, self.start_time));
         report.traffic = TrafficReport::new(workload, &counters, &report.score);
         report.silence = silent_since
             .map(|time| SilenceReport { seconds_to_silence: (time - score_start).as_secs_f64(), ..Default::default() });
@@ -171,7 +176,7 @@ impl<'a> Run<'a> {
         self.samples.iter().filter_map(shift).collect()
     }
 
-    fn build_invoice_report(&self) -> InvoiceReport {
+    fn list_results(&self) -> Vec<InvoiceResult> {
         let build_result = |(index, submission): (usize, &Submission)| {
             let outcome = match submission.answered_at {
                 Some(_) if submission.was_saved => InvoiceOutcome::Saved,
@@ -182,12 +187,12 @@ impl<'a> Run<'a> {
             InvoiceResult { index, outcome, latency }
         };
         let indexes = self.workload.get_backlog().len()..;
-        let results: Vec<_> = indexes.zip(self.get_live_submissions()).map(build_result).collect();
-        let faulted_firms: BTreeSet<usize> = self.workload.faults.iter().map(|fault| fault.firm).collect();
+        indexes.zip(self.get_live_submissions()).map(build_result).collect()
+    }
+
+    fn count_backlog_refusals(&self) -> usize {
         let submissions = self.simulation.get_hosts().flat_map(|host| &host.submissions);
-        let backlog_refused_count =
-            submissions.filter(|submission| submission.sent_at < self.start_time && !submission.was_saved).count();
-        InvoiceReport { backlog_refused_count, ..InvoiceReport::new(self.workload, &results, &faulted_firms) }
+        submissions.filter(|submission| submission.sent_at < self.start_time && !submission.was_saved).count()
     }
 
     fn count_traffic(&self, firm: u32) -> NodeCounters {

@@ -47,10 +47,8 @@ impl Workload {
         if faults_path.exists() {
             read_rows(&faults_path, FAULT_COLUMNS, |row| parser.add_fault(row))?;
         }
-        let mut workload = parser.workload;
-        workload.invoices.sort_by_key(|invoice| invoice.time_ms);
-        workload.faults.sort_by_key(|fault| fault.time_ms);
-        Ok(workload)
+        parser.workload.sort_by_time();
+        Ok(parser.workload)
     }
 
     /// Writes the workload to `directory`, which it creates, and replaces an earlier workload there.

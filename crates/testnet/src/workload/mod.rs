@@ -11,6 +11,8 @@ use sinbrook_protocol::Amount;
 use crate::optimum::{Debt, compute_max_circulation};
 pub use files::WorkloadError;
 
+/// The invoices whose `id` is this prefix and the same number form one new cycle, whose waiting time is reported.
+pub const NEW_CYCLE_PREFIX: &str = "CYCLE-";
 /// A firm with at least this many trustlines is a hub.
 const MIN_HUB_DEGREE: usize = 100;
 
@@ -103,6 +105,11 @@ impl Trustline {
 }
 
 impl Invoice {
+    /// Returns whether `id` starts with [`NEW_CYCLE_PREFIX`].
+    pub fn is_in_new_cycle(&self) -> bool {
+        self.id.starts_with(NEW_CYCLE_PREFIX)
+    }
+
     /// Returns what the invoice adds to the balance of its trustline.
     pub fn get_balance_change(&self) -> Amount {
         if self.debtor_end == 0 { self.amount } else { -self.amount }
@@ -110,6 +117,12 @@ impl Invoice {
 }
 
 impl Workload {
+    /// Sorts the invoices and the faults by time, and keeps the order of those with equal times.
+    pub(crate) fn sort_by_time(&mut self) {
+        self.invoices.sort_by_key(|invoice| invoice.time_ms);
+        self.faults.sort_by_key(|fault| fault.time_ms);
+    }
+
     /// Returns the invoices that are posted with clearing off.
     pub fn get_backlog(&self) -> &[Invoice] {
         &self.invoices[..self.invoices.partition_point(|invoice| invoice.time_ms.is_none())]
