@@ -61,6 +61,12 @@ pub struct Config {
     pub listen_address: Option<SocketAddr>,
     /// The `host:port` that peers dial.
     pub advertised_address: Option<String>,
+    /// Whether the node forwards connections to its trading partners, so that they need no open port.
+    ///
+    /// It is off by default, because it needs a public `advertised_address` and spends bandwidth on other firms. Turn it
+    /// on for a node that always runs. See `journal/relay.md`.
+    #[serde(default)]
+    pub relay: bool,
     /// Where the node serves the HTTP API.
     pub api_address: SocketAddr,
     /// The bearer token for every request.
@@ -78,6 +84,7 @@ impl Config {
             clearing: true,
             listen_address: None,
             advertised_address: None,
+            relay: false,
             api_address,
             api_token: hex::encode(generate_random_bytes::<20>()),
             read_only_api_token: hex::encode(generate_random_bytes::<20>()),
@@ -151,6 +158,9 @@ impl Config {
         if self.api_token == self.read_only_api_token {
             return Err("api_token and read_only_api_token must differ".into());
         }
+        if self.relay && (self.listen_address.is_none() || self.advertised_address.is_none()) {
+            return Err("relay = true needs listen_address and advertised_address".into());
+        }
         self.advertised_address.as_deref().map_or(Ok(()), validate_dial_address)?;
         let body = DocumentBody::Open { profile: Box::new(self.get_profile()), terms: Terms::default() };
         Document { number: "profile".into(), body }.validate().map_err(|rejection| rejection.to_string())
@@ -162,7 +172,7 @@ pub fn validate_dial_address(address: &str) -> Result<(), String> {
     let is_host = |host: &str| (1..=190).contains(&host.len()) && host.bytes().all(|byte| byte.is_ascii_graphic());
     match address.rsplit_once(':') {
         Some((host, port))
-            if is_host(host) && !host.contains('/') && port.parse::<u16>().is_ok_and(|port| port > 0) =>
+            if is_host(host) && !host.contains(['/', '@']) && port.parse::<u16>().is_ok_and(|port| port > 0) =>
         {
             Ok(())
         }
@@ -251,6 +261,7 @@ mod tests {
     fn names_the_invalid_setting() {
         for (config, expected) in [
             (Config { currency: "EURO".into(), ..build_config() }, "currency"),
+            (Config { relay: true, ..build_config() }, "listen_address"),
             (Config { name: " ".into(), ..build_config() }, "name"),
             (Config { api_token: String::new(), ..build_config() }, "api_token"),
             (Config { advertised_address: Some("bakery.example".into()), ..build_config() }, "host:port"),

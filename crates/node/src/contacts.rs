@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
-use sinbrook_protocol::{PublicKey, TrustlineId};
+use sinbrook_protocol::{PublicKey, Time, TrustlineId};
 use tokio::sync::watch;
 
 use crate::config::ConfigError;
@@ -30,6 +30,13 @@ pub struct Contacts {
     pub invitations: BTreeMap<String, IssuedInvitation>,
     /// The invitations that this firm accepted, and whose inviter has yet to dial, by the inviter's key.
     pub acceptances: BTreeMap<PublicKey, Acceptance>,
+    /// The expiry of each invitation with which this firm has opened a trustline as the invited firm, by id.
+    #[serde(default)]
+    pub used_invitations: BTreeMap<String, Time>,
+    /// For a trustline that this firm closed or changed, the latest `created_at` of the invitations that were unused
+    /// then. The peer cannot undo the change with any of them.
+    #[serde(default)]
+    pub superseded_invitations: BTreeMap<TrustlineId, Time>,
 }
 
 impl Contacts {

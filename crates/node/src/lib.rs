@@ -10,7 +10,7 @@ pub mod engine;
 pub mod files;
 pub mod invitation;
 mod listener;
-mod peer;
+pub mod peer;
 mod peer_list;
 pub mod process;
 pub mod profile;

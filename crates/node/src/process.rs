@@ -18,7 +18,7 @@ use crate::config::{Config, ConfigError, load_identity};
 use crate::contacts::ContactBook;
 use crate::engine::{Engine, EngineError};
 use crate::invitation::Invitations;
-use crate::peer::{self, Endpoint};
+use crate::peer::{self, Endpoint, PeerTable, Relay};
 use crate::profile::announce_profile;
 use crate::recovery::find_recovery_end;
 use crate::store::{Store, StoreError};
@@ -98,15 +98,16 @@ async fn serve_node(data_directory: &Path, config: Config, options: RunOptions) 
     let peer_listener = config.listen_address.map(|address| bind_port("listen_address", address)).transpose()?;
     let api_listener = bind_port("api_address", config.api_address)?;
 
+    let public_key = identity.get_public_key();
+    let peers = Arc::new(PeerTable::open(data_directory, public_key, &config));
     let (dial_sender, dial_requests) = mpsc::unbounded_channel();
-    let (engine, handle) = Engine::new(data_directory, store, identity.clone(), config.clearing, dial_sender)?;
+    let (engine, handle) = Engine::new(peers.clone(), store, identity.clone(), config.clearing, dial_sender)?;
     let (result_sender, engine_result) = oneshot::channel();
     thread::Builder::new().name("engine".into()).spawn(move || result_sender.send(engine.run()))?;
 
-    let public_key = identity.get_public_key();
     let invitations =
-        Invitations { own_key: public_key, profile: config.get_profile(), contacts, engine: handle.clone() };
-    let endpoint = Arc::new(Endpoint::new(&identity, handle.clone(), invitations));
+        Invitations { own_key: public_key, profile: config.get_profile(), contacts, peers, engine: handle.clone() };
+    let endpoint = Arc::new(Endpoint::new(&identity, handle.clone(), invitations, config.relay.then(Relay::default)));
     tokio::spawn(endpoint.clone().resume_invitations());
     tokio::spawn(peer::run_dialer(dial_requests, endpoint.clone()));
     if options.is_supervised {

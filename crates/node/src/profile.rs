@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use sinbrook_protocol::node::SubmitError;
+use sinbrook_protocol::node::{SubmitError, TrustlineView};
 use sinbrook_protocol::trustline::{Document, DocumentBody, Profile, Terms};
 use sinbrook_protocol::{LinkId, Node};
 
@@ -27,6 +27,12 @@ pub fn find_pending_change(node: &Node, link: LinkId) -> Option<&Document> {
         matches!(document.body, DocumentBody::Open { .. } | DocumentBody::Limit(_) | DocumentBody::Close)
     };
     node.get_pending_documents(link).filter(is_change).last()
+}
+
+/// Returns whether this firm's side of `trustline` was open and is closed.
+pub fn is_side_closed(trustline: &TrustlineView<'_>) -> bool {
+    let party = &trustline.record.state.parties[trustline.side];
+    party.has_opened() && !party.is_open
 }
 
 /// Enters `profile` into the log of every open trustline that has another name or address.

@@ -29,9 +29,12 @@ pub struct Arguments {
     /// The address that peers dial [default: this host's name and the listen port]
     #[arg(long, value_name = "HOST:PORT")]
     advertised_address: Option<String>,
-    /// Accept no inbound connections, as behind NAT: the node dials all of its peers
+    /// Accept no inbound connections, as behind NAT: the node dials its peers and their relays
     #[arg(long, conflicts_with_all = ["listen_address", "advertised_address"])]
     no_listen: bool,
+    /// Forward connections to trading partners that have no open port. The advertised address must be public
+    #[arg(long, conflicts_with = "no_listen")]
+    relay: bool,
     /// Where to serve the HTTP API [default: a free port on 127.0.0.1]
     #[arg(long, value_name = "IP:PORT")]
     api_address: Option<SocketAddr>,
@@ -42,7 +45,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let mut config = Config::new(&arguments.name, &arguments.currency, api_address);
     if !arguments.no_listen {
         let listen_address = choose_address(arguments.listen_address, Ipv4Addr::UNSPECIFIED.into(), Some(api_address))?;
-        config.listen_address = Some(listen_address);
+        (config.listen_address, config.relay) = (Some(listen_address), arguments.relay);
         config.advertised_address = arguments.advertised_address.or_else(|| Some(get_dial_address(listen_address)));
     }
     let public_key = config::initialize_data_directory(&arguments.data_directory, &config)?;

@@ -57,8 +57,8 @@ pub struct InviteArguments {
     /// A note of whom it is for, which the other firm does not see
     #[arg(long)]
     label: Option<String>,
-    /// The other firm's address, which this node dials. It is required if this node accepts no connections
-    #[arg(long, value_name = "HOST:PORT")]
+    /// One of the other firm's `sinbrook addresses`, which this node dials. It is required if this node has none
+    #[arg(long, value_name = "ADDRESS")]
     peer_address: Option<String>,
     /// How long it can be accepted [default: 14]
     #[arg(long, value_name = "DAYS", value_parser = clap::value_parser!(u64).range(1..=365))]

@@ -1,6 +1,7 @@
 //! The `sinbrook` command line. Each module holds one command or group of commands.
 
 mod action;
+mod addresses;
 mod backup;
 pub mod connection;
 mod demo;
@@ -51,6 +52,8 @@ enum Command {
     #[command(flatten)]
     Trustlines(trustlines::Command),
     #[command(flatten)]
+    Addresses(addresses::Command),
+    #[command(flatten)]
     Documents(documents::Command),
     #[command(flatten)]
     Report(report::Command),
@@ -76,6 +79,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Simulate(arguments) => simulate::run_command(arguments),
         Command::Invitations(command) => invitations::run_command(command),
         Command::Trustlines(command) => trustlines::run_command(command),
+        Command::Addresses(command) => addresses::run_command(command),
         Command::Documents(command) => documents::run_command(command),
         Command::Backup(command) => backup::run_command(command),
         Command::Report(command) => report::run_command(command),

@@ -24,6 +24,7 @@ use super::documents::explain_refusal;
 use super::trustlines::Trustline;
 use super::{ApiError, AppState, ErrorDetail, Json, Query};
 use crate::contacts::Contacts;
+use crate::peer::PeerTable;
 use crate::store::Reader;
 
 /// The documents that enter the engine in one turn, which other invoices wait for. See `journal/import.md`.
@@ -120,7 +121,8 @@ async fn post_import(
         _ => ApiError::bad_request(rejection.body_text()),
     })?;
     let contacts = state.contacts.get();
-    let accounts = state.engine.read(move |node| list_accounts(node, &contacts, dry_run)).await;
+    let peers = state.peers.clone();
+    let accounts = state.engine.read(move |node| list_accounts(node, &contacts, &peers, dry_run)).await;
     let currency = state.config.currency.clone();
     let prepare = move |reader: &Reader| prepare_import(&body, &options, &currency, accounts, dry_run, reader);
     let mut import = state.read_ledger(prepare).await?;
@@ -166,12 +168,12 @@ impl Import {
     }
 }
 
-fn list_accounts(node: &Node, contacts: &Contacts, is_preview: bool) -> Vec<Account> {
+fn list_accounts(node: &Node, contacts: &Contacts, peers: &PeerTable, is_preview: bool) -> Vec<Account> {
     let create_account = |link: LinkId| {
         let view: TrustlineView = node.get_trustline(link);
         let queued = node.get_pending_documents(link).filter(|_| is_preview);
         let queued_keys = queued.map(|document| document.get_key(view.side)).collect();
-        Account { side: view.side, trustline: Trustline::new(view, contacts), queued_keys }
+        Account { side: view.side, trustline: Trustline::new(view, contacts, peers), queued_keys }
     };
     node.iter_links().map(create_account).collect()
 }

@@ -1,7 +1,7 @@
 //! Making, previewing and accepting invitations.
 
 use axum::extract::State;
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::trustline::Terms;
@@ -10,6 +10,7 @@ use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use super::auth::{Access, find_access};
 use super::{ApiError, AppState, Json, Page, PageQuery, Path, Query, Search};
 use crate::calendar::{read_wall_clock, to_timestamp};
 use crate::contacts::Contacts;
@@ -32,7 +33,7 @@ struct InvitationRequest {
     account_code: Option<String>,
     /// A note of whom it is for, which the invited firm does not see.
     label: Option<String>,
-    /// The invited firm's `host:port`, which this node dials. It is required if this node accepts no connections.
+    /// One of the invited firm's addresses, which this node dials. It is required if this node has no address.
     peer_address: Option<String>,
     /// The default is 14 days from now.
     #[schema(value_type = Option<String>, format = DateTime)]
@@ -51,7 +52,7 @@ enum InvitationState {
 #[derive(Serialize, ToSchema)]
 struct InvitationItem {
     id: String,
-    /// The string to send. It is a secret, so the list omits it.
+    /// The string to send. It is a secret, so the list omits it without `include_text`.
     #[serde(skip_serializing_if = "Option::is_none")]
     invitation: Option<String>,
     state: InvitationState,
@@ -99,6 +100,9 @@ struct InvitationFilter {
     #[serde(default)]
     #[param(value_type = Option<String>, required = false)]
     search: Search,
+    /// Includes the string of each open invitation. The read-only token cannot ask for it.
+    #[serde(default)]
+    include_text: bool,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -165,7 +169,9 @@ impl From<InvitationError> for ApiError {
     fn from(error: InvitationError) -> Self {
         match error {
             InvitationError::Invalid(_) => Self::invalid(error),
-            InvitationError::Refused(_) => Self::new(StatusCode::GONE, "invitation_refused", error),
+            InvitationError::Refused(_) | InvitationError::Used => {
+                Self::new(StatusCode::GONE, "invitation_refused", error)
+            }
             InvitationError::Unreachable(_) => Self::new(StatusCode::UNPROCESSABLE_ENTITY, "unreachable", error),
             InvitationError::Contacts(cause) => cause.into(),
         }
@@ -222,8 +228,16 @@ async fn create_invitation(
 async fn list_invitations(
     State(state): State<AppState>,
     Query(page): Query<PageQuery>,
-    Query(InvitationFilter { search }): Query<InvitationFilter>,
+    Query(InvitationFilter { search, include_text }): Query<InvitationFilter>,
+    headers: HeaderMap,
 ) -> Result<Json<Page<InvitationItem>>, ApiError> {
+    if include_text && !matches!(find_access(&state.config, &headers), Some(Access::Full)) {
+        return Err(ApiError::new(
+            StatusCode::FORBIDDEN,
+            "read_only",
+            "the read-only token does not allow include_text",
+        ));
+    }
     let contacts = state.contacts.get();
     let is_match = |issued: &&IssuedInvitation| {
         let texts = [&issued.label, &issued.account_code].map(|text| text.as_deref().unwrap_or_default());
@@ -231,7 +245,11 @@ async fn list_invitations(
     };
     let mut invitations: Vec<_> = contacts.invitations.values().filter(is_match).collect();
     invitations.sort_by_key(|issued| std::cmp::Reverse(issued.created_at));
-    Ok(Json(page.select_page(invitations.into_iter(), Into::into)?))
+    let build_item = |issued: &IssuedInvitation| InvitationItem {
+        invitation: (include_text && issued.is_open(read_wall_clock())).then(|| issued.invitation.to_string()),
+        ..issued.into()
+    };
+    Ok(Json(page.select_page(invitations.into_iter(), build_item)?))
 }
 
 /// Revoke an unused invitation
@@ -275,10 +293,10 @@ async fn preview_invitation(
 
 /// Accept another firm's invitation
 ///
-/// A repeat is harmless.
+/// A repeat finishes an interrupted request. After a finished one it is refused, and changes nothing.
 #[utoipa::path(post, path = "/v1/invitations/accept", tag = "invitations", request_body = AcceptRequest, responses(
     (status = 200, body = AcceptReceipt),
-    (status = 410, description = "It is used, expired or revoked", body = super::ErrorBody),
+    (status = 410, description = "It is used, expired, revoked or older than a change of the trustline", body = super::ErrorBody),
     (status = 422, description = "It is malformed, or neither firm can dial the other", body = super::ErrorBody)))]
 async fn accept_invitation(
     State(state): State<AppState>,

@@ -1,6 +1,7 @@
 //! The HTTP API. Each route module registers its handlers once, which also describes them in OpenAPI.
 
 mod accounts;
+pub mod addresses;
 mod auth;
 mod backup;
 mod batch;
@@ -46,7 +47,7 @@ use crate::books::Books;
 use crate::config::Config;
 use crate::contacts::ContactBook;
 use crate::engine::EngineHandle;
-use crate::peer::Endpoint;
+use crate::peer::{Endpoint, PeerTable};
 use crate::store::Reader;
 
 const MAX_BODY_BYTES: usize = 2 << 20;
@@ -68,6 +69,8 @@ pub struct AppState {
     pub(crate) books: Arc<Books>,
     /// The account codes and invitations.
     pub contacts: Arc<ContactBook>,
+    /// The addresses and the connection state of every peer.
+    pub peers: Arc<PeerTable>,
     /// Dials other firms for invitations.
     endpoint: Arc<Endpoint>,
     /// Finds the trustlines that requests name.
@@ -86,6 +89,7 @@ impl AppState {
         Self {
             books: Books::new(data_directory, identity.get_public_key(), engine.clone()),
             contacts: endpoint.invitations.contacts.clone(),
+            peers: endpoint.peers.clone(),
             endpoint,
             links: LinkFinder { recovery_end },
             engine,
@@ -109,6 +113,7 @@ impl AppState {
 /// The modules whose routes need a token.
 const PROTECTED_MODULES: &[BuildRouter] = &[
     accounts::build_router,
+    addresses::build_router,
     auth::build_router,
     backup::build_router,
     clearing::build_router,

@@ -9,7 +9,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::{ApiError, AppState, Batch, BatchResult, Json, SaveState, UnparsedBatch};
-use crate::config::validate_dial_address;
+use crate::peer::validate_peer_address;
 use crate::profile::{build_open_document, find_pending_change};
 
 /// This firm's side of a trustline.
@@ -19,7 +19,7 @@ pub struct OpenRequest {
     /// The peer's identity.
     #[schema(value_type = String)]
     pub peer_key: PublicKey,
-    /// The `host:port` at which to dial the peer. At least one side must give it.
+    /// The peer's `host:port`, or `KEY@host:port` if it is behind that relay. At least one side must give it.
     pub address: Option<String>,
     /// The most that the peer may owe this firm. The default is zero.
     #[serde(default)]
@@ -88,7 +88,7 @@ fn add_trustline(
     if peer_key == own_key {
         return Err(ApiError::invalid("peer_key is this node's own key"));
     }
-    address.as_deref().map_or(Ok(()), validate_dial_address).map_err(ApiError::invalid)?;
+    address.iter().try_for_each(|address| validate_peer_address(address, Some(peer_key))).map_err(ApiError::invalid)?;
     let terms = Terms { granted_limit, accepted_limit, daily_approval_limit };
     let document = build_open_document(profile, terms);
     document.validate().map_err(ApiError::invalid)?;

@@ -5,6 +5,7 @@ use serde::{Deserialize, Deserializer};
 use sinbrook_protocol::node::{DocumentState, SubmitError};
 use sinbrook_protocol::trustline::{Document, DocumentBody, Terms};
 use sinbrook_protocol::{Amount, LinkId, Node, TrustlineId};
+use tokio::sync::oneshot;
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -90,7 +91,20 @@ pub(super) async fn submit_changes(
     build_changes: impl FnOnce(&Node) -> Vec<Change> + Send + 'static,
 ) -> Vec<Result<Receipt, ApiError>> {
     let to_item = |change: Change| change.map_err(Skip::Failed)?.ok_or(Skip::Unchanged);
-    let results = state.engine.submit_with(move |node| build_changes(node).into_iter().map(to_item).collect()).await;
+    let (id_sender, changed_ids) = oneshot::channel();
+    let submit = state.engine.submit_with(move |node| {
+        let changes = build_changes(node);
+        id_sender.send(changes.iter().flatten().flatten().map(|(link, _)| node.get_trustline(*link).id).collect()).ok();
+        changes.into_iter().map(to_item).collect()
+    });
+    let invitations = state.endpoint.invitations.clone();
+    // In a task of its own, it also finishes if the client disconnects.
+    let supersede =
+        tokio::spawn(async move { invitations.supersede_invitations(changed_ids.await.unwrap_or_default()).await });
+    let results = submit.await;
+    if let Ok(Err(error)) = supersede.await {
+        return results.iter().map(|_| Err(ApiError::internal(&error))).collect();
+    }
     // An unchanged state counts as saved only once it is durable at this end.
     state.engine.read(|_| ()).await;
     let to_receipt = |result| match result {

@@ -11,6 +11,7 @@ use utoipa_axum::routes;
 
 use super::{ApiError, AppState, Json, Page, PageQuery, Path, Query, Search};
 use crate::contacts::Contacts;
+use crate::peer::{ConnectionStatus, PeerTable};
 
 /// A trustline after the entries that both ends have.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -25,7 +26,7 @@ pub struct Trustline {
     /// The peer's identity.
     #[schema(value_type = String)]
     pub peer_key: PublicKey,
-    /// The `host:port` at which this node dials the peer.
+    /// The `host:port` in the peer's profile, or else the address that the user gave.
     pub peer_address: Option<String>,
     /// Positive if the peer owes this firm.
     #[schema(value_type = String)]
@@ -57,6 +58,8 @@ pub struct Trustline {
     pub open: bool,
     /// There is a connection.
     pub connected: bool,
+    /// The kind of connection, or the duration and cause of the outage.
+    pub connection: ConnectionStatus,
     /// The connection has found both logs equal. Otherwise the other fields may be out of date.
     pub synced: bool,
     /// The peer's last protocol violation since the trustline was last synced.
@@ -90,7 +93,7 @@ impl From<&Party> for TrustlineSide {
 }
 
 impl Trustline {
-    pub(super) fn new(view: TrustlineView<'_>, contacts: &Contacts) -> Self {
+    pub(super) fn new(view: TrustlineView<'_>, contacts: &Contacts, peers: &PeerTable) -> Self {
         let state = &view.record.state;
         let (own, peer) = (view.side, view.side.get_opposite());
         Self {
@@ -111,6 +114,7 @@ impl Trustline {
             pending_count: view.pending_count,
             open: state.is_open(),
             connected: view.is_connected,
+            connection: peers.get_connection(view.record.peer_key),
             synced: view.is_synced,
             violation: view.violation.map(Into::into),
         }
@@ -162,12 +166,13 @@ async fn list_trustlines(
     Query(query): Query<SearchQuery>,
 ) -> Result<Json<Page<Trustline>>, ApiError> {
     let contacts = state.contacts.get();
-    state.engine.read(move |node| read_page(node, &contacts, query, &page)).await.map(Json)
+    state.engine.read(move |node| read_page(node, &contacts, &state.peers, query, &page)).await.map(Json)
 }
 
 fn read_page(
     node: &Node,
     contacts: &Contacts,
+    peers: &PeerTable,
     query: SearchQuery,
     page: &PageQuery,
 ) -> Result<Page<Trustline>, ApiError> {
@@ -185,7 +190,7 @@ fn read_page(
             Order::Payable => -own_debt,
         }
     });
-    page.select_page(views.into_iter(), |view| Trustline::new(view, contacts))
+    page.select_page(views.into_iter(), |view| Trustline::new(view, contacts, peers))
 }
 
 /// Show one trustline
@@ -198,6 +203,8 @@ async fn get_trustline(
     let contacts = state.contacts.get();
     state
         .engine
-        .read(move |node| Ok(Json(Trustline::new(node.get_trustline(state.links.find_link(node, id)?), &contacts))))
+        .read(move |node| {
+            Ok(Json(Trustline::new(node.get_trustline(state.links.find_link(node, id)?), &contacts, &state.peers)))
+        })
         .await
 }

@@ -6,11 +6,11 @@ use std::sync::mpsc::Sender;
 use mio::Waker;
 use sinbrook_protocol::node::{DocumentState, SubmitError};
 use sinbrook_protocol::trustline::Document;
-use sinbrook_protocol::{LinkId, Node, Time};
+use sinbrook_protocol::{LinkId, Node, PublicKey, Time};
 use tokio::sync::{oneshot, watch};
 
 use super::{Clock, Command, Engine};
-use crate::peer::{Connection, DialTarget};
+use crate::peer::{Call, Connection, DialTarget};
 
 /// The core's answer to one document.
 pub type SubmitResult = Result<DocumentState, SubmitError>;
@@ -41,7 +41,7 @@ impl EngineHandle {
     pub async fn update<T: Send + 'static>(&self, change: impl FnOnce(&mut Node) -> T + Send + 'static) -> T {
         self.call_before_barrier(false, |engine| {
             let result = change(&mut engine.node);
-            engine.dial_idle_links();
+            engine.register_links();
             result
         })
         .await
@@ -116,12 +116,17 @@ impl EngineHandle {
 
     /// Returns where to dial `link`. After `None` the caller must stop dialing: the engine asks again when needed.
     pub(crate) async fn get_dial_target(&self, link: LinkId) -> Option<DialTarget> {
-        self.call_engine(move |engine| {
-            let target = DialTarget::from_trustline(&engine.node.get_trustline(link));
-            engine.links.set_dialing(link, target.is_some());
-            target
-        })
-        .await
+        self.call_engine(move |engine| engine.take_dial_target(link)).await
+    }
+
+    /// Tells every connected peer how it can reach this node.
+    pub(crate) fn send_announcements(&self) {
+        self.send_command(|engine| engine.node.iter_links().for_each(|link| engine.send_announcement(link)));
+    }
+
+    /// As a relay, sends `call` and returns true if `target_key` is a connected partner.
+    pub(crate) async fn send_call(&self, target_key: PublicKey, call: Call) -> bool {
+        self.call_engine(move |engine| engine.send_call(target_key, call)).await
     }
 
     /// Stops or resumes all reads and writes of established connections.

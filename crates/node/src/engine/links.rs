@@ -5,10 +5,9 @@ use std::io;
 
 use mio::{Interest, Registry, Token};
 use sinbrook_protocol::LinkId;
-use sinbrook_protocol::wire::Frame;
 
 use super::workers::filter_map_in_parallel;
-use crate::peer::{Connection, Selection};
+use crate::peer::{Connection, Packet, Selection};
 
 /// The most that one turn reads from one link, so that a bulk transfer cannot starve the others.
 const READ_BUFFER_BYTES: usize = 256 << 10;
@@ -19,11 +18,19 @@ thread_local! {
 
 type Failures = Vec<(LinkId, io::Error)>;
 
+/// What the dialer does for a link.
+#[derive(Default)]
+pub struct DialState {
+    /// A task dials the link.
+    pub is_dialing: bool,
+    /// The direct addresses that were dialed to replace the current, relayed connection.
+    pub tried_addresses: Vec<String>,
+}
+
 #[derive(Default)]
 struct Slot {
     connection: Option<Box<Connection>>,
-    /// A task dials this link until it is connected.
-    is_dialing: bool,
+    dial_state: DialState,
     is_readable: bool,
     is_unflushed: bool,
 }
@@ -54,19 +61,14 @@ impl Links {
         &mut self.slots[link.get_index()]
     }
 
-    fn get_connection(&mut self, link: LinkId) -> Option<&mut Connection> {
+    /// Returns the current connection of `link`.
+    pub fn get_connection(&mut self, link: LinkId) -> Option<&mut Connection> {
         self.get_slot(link).connection.as_deref_mut()
     }
 
-    /// Returns whether `link` has neither a connection nor a task that dials it.
-    pub fn is_idle(&mut self, link: LinkId) -> bool {
-        let slot = self.get_slot(link);
-        slot.connection.is_none() && !slot.is_dialing
-    }
-
-    /// Records whether a task dials `link`.
-    pub fn set_dialing(&mut self, link: LinkId, is_dialing: bool) {
-        self.get_slot(link).is_dialing = is_dialing;
+    /// Returns the dial state of `link`.
+    pub fn get_dial_state(&mut self, link: LinkId) -> &mut DialState {
+        &mut self.get_slot(link).dial_state
     }
 
     /// Stops or resumes all reads and writes.
@@ -95,6 +97,7 @@ impl Links {
     /// Closes the connection of `link`.
     pub fn detach_connection(&mut self, link: LinkId) {
         self.get_slot(link).connection = None;
+        self.get_dial_state(link).tried_addresses.clear();
     }
 
     /// Notes what a socket has become ready for.
@@ -113,10 +116,10 @@ impl Links {
         }
     }
 
-    /// Buffers `frame` on the connection of `link`, if there is one.
-    pub fn queue_frame(&mut self, link: LinkId, frame: &Frame, buffer: &mut Vec<u8>) -> io::Result<()> {
+    /// Buffers `packet` on the connection of `link`, if there is one.
+    pub fn queue_packet(&mut self, link: LinkId, packet: &Packet, buffer: &mut Vec<u8>) -> io::Result<()> {
         self.mark_unflushed(link);
-        self.get_connection(link).map_or(Ok(()), |connection| connection.queue_message(frame, buffer))
+        self.get_connection(link).map_or(Ok(()), |connection| connection.queue_message(packet, buffer))
     }
 
     /// Lists `link` for [`Links::take_readable`].
@@ -147,25 +150,25 @@ impl Links {
         std::mem::replace(&mut self.readable, later_links)
     }
 
-    /// Reads each of `links` once. Returns the frames in order, and the links that failed after them.
-    pub fn read_frames(&mut self, links: &[LinkId]) -> (Vec<(LinkId, Frame)>, Failures) {
+    /// Reads each of `links` once. Returns the packets in order, and the links that failed after them.
+    pub fn read_packets(&mut self, links: &[LinkId]) -> (Vec<(LinkId, Packet)>, Failures) {
         let inputs = self.filter_map_connections(links, |link, connection| {
-            let mut frames = Vec::new();
-            let has_more = READ_BUFFER
-                .with_borrow_mut(|buffer| connection.read_socket(buffer))
-                .and_then(|has_more| connection.drain_frames(|frame| frames.push((link, frame))).map(|()| has_more));
-            Some((link, frames, has_more))
+            let mut packets = Vec::new();
+            let has_more = READ_BUFFER.with_borrow_mut(|buffer| connection.read_socket(buffer)).and_then(|has_more| {
+                connection.drain_packets(|packet| packets.push((link, packet))).map(|()| has_more)
+            });
+            Some((link, packets, has_more))
         });
-        let (mut all_frames, mut failures) = (Vec::new(), Vec::new());
-        for (link, frames, has_more) in inputs {
-            all_frames.extend(frames);
+        let (mut all_packets, mut failures) = (Vec::new(), Vec::new());
+        for (link, packets, has_more) in inputs {
+            all_packets.extend(packets);
             match has_more {
                 Ok(true) => self.mark_readable(link),
                 Ok(false) => {}
                 Err(error) => failures.push((link, error)),
             }
         }
-        (all_frames, failures)
+        (all_packets, failures)
     }
 
     /// Writes the buffered output of every link once, and returns the links that failed.

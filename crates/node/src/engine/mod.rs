@@ -8,15 +8,14 @@
 mod clock;
 mod handle;
 mod links;
+mod peers;
 mod requests;
 mod signer;
 mod storage;
 mod workers;
 
-use std::fmt::Display;
 use std::io;
 use std::num::NonZeroU64;
-use std::path::Path;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver};
 use std::time::Duration;
@@ -25,16 +24,16 @@ use clock::Clock;
 pub use handle::{EngineHandle, SubmitResult};
 use links::Links;
 use mio::{Events, Poll, Token, Waker};
+use peers::CallPermits;
 use requests::Requests;
 use signer::ParallelSigner;
 use sinbrook_protocol::node::{DisconnectReason, NodeOptions, Output};
-use sinbrook_protocol::{Identity, LinkId, Node, Signer};
+use sinbrook_protocol::{Identity, LinkId, Node};
 use storage::Storage;
 use tokio::sync::mpsc::UnboundedSender;
 use tokio::sync::watch;
 
-use crate::peer::{Connection, DialRequest};
-use crate::peer_list::PeerList;
+use crate::peer::{DialRequest, Packet, PeerTable};
 use crate::random::generate_random_bytes;
 use crate::store::{Store, StoreError};
 
@@ -71,7 +70,8 @@ pub(crate) struct Engine {
     clock: Clock,
     poll: Poll,
     links: Links,
-    peer_list: PeerList,
+    peers: Arc<PeerTable>,
+    call_permits: CallPermits,
     storage: Storage,
     signer: ParallelSigner,
     requests: Requests,
@@ -87,7 +87,7 @@ pub(crate) struct Engine {
 impl Engine {
     /// Restores the node from `store`. The engine reports each link that needs a connection to `dial_requests`.
     pub(crate) fn new(
-        data_directory: &Path,
+        peers: Arc<PeerTable>,
         store: Store,
         identity: Identity,
         is_clearing_enabled: bool,
@@ -100,11 +100,11 @@ impl Engine {
         let waker = Arc::new(Waker::new(poll.registry(), WAKER_TOKEN)?);
         let (command_sender, commands) = mpsc::channel();
         let commit_signal = watch::Sender::new(());
-        let own_key = identity.get_public_key();
         let signer = ParallelSigner::new(identity);
-        let mut node = Node::new(clock.read_time(), options, Box::new(signer.clone()), archive, snapshot);
-        let engine = Self {
-            peer_list: PeerList::restore(data_directory, &mut node, own_key),
+        let node = Node::new(clock.read_time(), options, Box::new(signer.clone()), archive, snapshot);
+        let mut engine = Self {
+            peers,
+            call_permits: CallPermits::default(),
             node,
             clock,
             links: Links::new(poll.registry().try_clone()?),
@@ -119,6 +119,8 @@ impl Engine {
             has_late_input: true,
             is_stopping: false,
         };
+        engine.restore_trustlines();
+        engine.register_links();
         Ok((engine, EngineHandle { commands: command_sender, waker, clock, commit_signal }))
     }
 
@@ -126,7 +128,6 @@ impl Engine {
     pub(crate) fn run(mut self) -> Result<(), EngineError> {
         let mut events = Events::with_capacity(MAX_EVENTS_PER_TURN);
         rustix::thread::set_current_timer_slack(NonZeroU64::new(TIMER_SLACK.as_nanos() as u64)).ok();
-        self.dial_idle_links();
         let mut was_paused = false;
         while !self.is_stopping {
             match self.poll.poll(&mut events, self.get_timeout()) {
@@ -169,7 +170,6 @@ impl Engine {
         }
         while let Ok(command) = self.commands.try_recv() {
             command(self);
-            self.peer_list.append_new_peers(&self.node);
         }
         let is_pipelined = self.requests.get_document_count() > PIPELINE_LINK_COUNT && !was_paused;
         workers::set_pipelined(is_pipelined);
@@ -186,21 +186,24 @@ impl Engine {
     }
 
     fn read_links(&mut self, links: &[LinkId]) {
-        let (frames, failures) = self.links.read_frames(links);
-        self.signer.verify_frames(&self.node, &frames);
+        let (packets, mut failures) = self.links.read_packets(links);
+        self.signer.verify_packets(&self.node, &packets);
         let now = self.clock.read_time();
-        frames.into_iter().for_each(|(link, frame)| self.node.handle_frame(now, link, frame));
+        for (link, packet) in packets {
+            match packet {
+                Packet::Frame(frame) => self.node.handle_frame(now, link, frame),
+                Packet::Control(control) => {
+                    failures.extend(self.handle_control(link, control).err().map(|error| (link, error)));
+                }
+            }
+        }
         failures.into_iter().for_each(|(link, error)| self.fail_link(link, &error));
     }
 
     fn handle_outputs(&mut self) {
         while let Some(output) = self.node.poll_output() {
             match output {
-                Output::Frame(link, frame) => {
-                    if let Err(error) = self.links.queue_frame(link, &frame, &mut self.encode_buffer) {
-                        self.fail_link(link, &error);
-                    }
-                }
+                Output::Frame(link, frame) => self.send_packet(link, &Packet::Frame(frame)),
                 Output::Disconnect(link, reason) => {
                     if let DisconnectReason::Violation(_) = reason {
                         tracing::warn!(trustline = %self.node.get_trustline(link).id, "{reason}");
@@ -213,50 +216,6 @@ impl Engine {
         }
         for (link, error) in self.links.flush() {
             self.fail_link(link, &error);
-        }
-    }
-
-    fn attach_connection(&mut self, link: LinkId, connection: Box<Connection>) {
-        let is_remote = connection.is_remote();
-        match self.links.attach_connection(link, connection) {
-            Ok(true) => {
-                tracing::debug!(trustline = %self.node.get_trustline(link).id, "connected");
-                self.node.handle_connected(self.clock.read_time(), link, is_remote);
-            }
-            Ok(false) => {}
-            Err(error) => self.fail_link(link, &error),
-        }
-    }
-
-    fn fail_link(&mut self, link: LinkId, error: &io::Error) {
-        // The operating system's errors have other kinds. These are malformed input and exceeded limits.
-        if error.kind() == io::ErrorKind::Other {
-            tracing::warn!(trustline = %self.node.get_trustline(link).id, "closing the connection: {error}");
-        }
-        self.node.handle_disconnected(self.clock.read_time(), link);
-        self.has_late_input = true;
-        self.close_link(link, error);
-    }
-
-    fn close_link(&mut self, link: LinkId, cause: &dyn Display) {
-        tracing::debug!(trustline = %self.node.get_trustline(link).id, "disconnected: {cause}");
-        self.links.detach_connection(link);
-        self.dial_if_idle(link, true);
-    }
-
-    fn dial_idle_links(&mut self) {
-        self.node.iter_links().for_each(|link| self.dial_if_idle(link, false));
-    }
-
-    fn dial_if_idle(&mut self, link: LinkId, is_redial: bool) {
-        if !self.links.is_idle(link) {
-            return;
-        }
-        let trustline = self.node.get_trustline(link);
-        if trustline.get_dial_address().is_some() {
-            self.links.set_dialing(link, true);
-            // The dialer stops first at shutdown.
-            self.dial_requests.send(DialRequest { link, side: trustline.side, is_redial }).ok();
         }
     }
 }

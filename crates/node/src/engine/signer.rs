@@ -9,10 +9,11 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use sinbrook_protocol::identity::Authenticator;
 use sinbrook_protocol::node::TrustlineView;
 use sinbrook_protocol::trustline::SignedHead;
-use sinbrook_protocol::wire::{Frame, LedgerMessage, Message};
+use sinbrook_protocol::wire::{LedgerMessage, Message};
 use sinbrook_protocol::{Identity, LinkId, Node, PublicKey, Signature, Signer};
 
 use super::workers::{filter_map_in_parallel, is_parallel};
+use crate::peer::Packet;
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Check {
@@ -34,11 +35,13 @@ impl ParallelSigner {
         Self { identity, valid_checks: Arc::default() }
     }
 
-    /// Verifies the signatures in `frames`, which `node` is about to handle.
-    pub fn verify_frames(&self, node: &Node, frames: &[(LinkId, Frame)]) {
-        if is_parallel(frames.len()) {
-            let messages =
-                frames.iter().flat_map(|(link, frame)| frame.messages.iter().map(|message| (*link, message)));
+    /// Verifies the signatures in `packets`, which `node` is about to handle.
+    pub fn verify_packets(&self, node: &Node, packets: &[(LinkId, Packet)]) {
+        if is_parallel(packets.len()) {
+            let messages = packets.iter().flat_map(|(link, packet)| {
+                let messages = if let Packet::Frame(frame) = packet { frame.messages.as_slice() } else { &[] };
+                messages.iter().map(|message| (*link, message))
+            });
             self.run_checks(
                 messages.filter_map(|(link, message)| predict_check(&node.get_trustline(link), message)).collect(),
             );

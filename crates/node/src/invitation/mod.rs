@@ -1,7 +1,8 @@
 //! Invitations: how two firms that have never met open a trustline.
 //!
 //! The invited firm shows the invitation's proof to the inviter, on a connection that either of them dials. The inviter
-//! durably binds the invitation to that firm's key, and only then do both open their sides. Every step may be repeated.
+//! durably binds the invitation to that firm's key, and only then do both open their sides. An interrupted
+//! acceptance may be repeated, and a finished one is refused.
 
 mod text;
 
@@ -10,15 +11,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use sinbrook_protocol::node::SubmitError;
+use sinbrook_protocol::node::{DocumentState, SubmitError};
 use sinbrook_protocol::trustline::{Profile, Rejection, Terms};
 use sinbrook_protocol::{Digest, Node, PublicKey, Time, TrustlineId};
-pub use text::Invitation;
+pub use text::{Extension, Invitation};
 
 use crate::calendar::{read_wall_clock, to_timestamp};
 use crate::config::ConfigError;
 use crate::contacts::{ContactBook, Contacts, validate_label};
 use crate::engine::EngineHandle;
+use crate::peer::PeerTable;
+use crate::profile::is_side_closed;
 use crate::random::generate_random_bytes;
 
 /// How long an invitation is valid unless its maker says otherwise.
@@ -35,6 +38,11 @@ pub enum InvitationError {
     /// The invitation is unknown, used or expired.
     #[error("{0}")]
     Refused(String),
+    /// This firm has opened a trustline with the invitation before.
+    #[error(
+        "this firm has already accepted the invitation, so nothing changed; to reopen the trustline, ask for a new one"
+    )]
+    Used,
     /// Neither firm can dial the other.
     #[error("{0}")]
     Unreachable(String),
@@ -84,10 +92,12 @@ impl IssuedInvitation {
         self.account_code.as_deref().map(str::to_ascii_lowercase)
     }
 
-    /// Returns whether it is open and makes the same offer as `other`, whose default expiry does not count.
+    /// Returns whether it is open and makes the same offer as `other`, whose relays and default expiry do not count.
     fn is_repeated_by(&self, other: &Self, has_default_expiry: bool) -> bool {
         let expires_at = if has_default_expiry { self.invitation.expires_at } else { other.invitation.expires_at };
-        let repeat = Invitation { nonce: self.invitation.nonce, expires_at, ..other.invitation.clone() };
+        let mut repeat = Invitation { nonce: self.invitation.nonce, expires_at, ..other.invitation.clone() };
+        repeat.extension.iter_mut().for_each(|extension| extension.relays = self.invitation.get_relays().into());
+        repeat.extension.take_if(|extension| self.invitation.extension.is_none() && *extension == Extension::default());
         self.is_open(other.created_at) && self.invitation == repeat
     }
 }
@@ -112,6 +122,8 @@ pub struct Invitations {
     pub profile: Profile,
     /// Where invitations are kept.
     pub contacts: Arc<ContactBook>,
+    /// The node's relays, and those of its peers.
+    pub peers: Arc<PeerTable>,
     /// Where trustlines are opened.
     pub engine: EngineHandle,
 }
@@ -124,7 +136,8 @@ impl Invitations {
         contacts: &mut Contacts,
         drafts: Vec<Draft>,
     ) -> Vec<Result<IssuedInvitation, InvitationError>> {
-        let now = read_wall_clock();
+        // A new invitation is never superseded, even if the clock was set back.
+        let now = contacts.superseded_invitations.values().fold(read_wall_clock(), |now, time| now.max(time.shift(1)));
         contacts.invitations.retain(|_, issued| now < issued.invitation.expires_at + RETENTION);
         let unused = contacts.invitations.iter().filter(|(_, issued)| issued.accepted_by.is_none());
         let mut ids_by_code: BTreeMap<_, _> =
@@ -150,10 +163,11 @@ impl Invitations {
 
     fn build_invitation(&self, draft: Draft, created_at: Time) -> Result<IssuedInvitation, InvitationError> {
         let Draft { terms, account_code, label, peer_address, expires_at } = draft;
-        if self.profile.address.is_none() && peer_address.is_none() {
+        let relays = self.peers.watch_own_announcement().borrow().relays.clone();
+        if self.profile.address.is_none() && relays.is_empty() && peer_address.is_none() {
             return Err(InvitationError::Unreachable(
-                "this node accepts no inbound connections, so give the invited firm's host:port as peer_address; \
-                 if that firm accepts none either, one of the two must open a port"
+                "this node accepts no inbound connections and has no relay, so give one of the invited firm's addresses \
+                 as peer_address; if it has none, one of the two must open a port or trade with a firm that relays"
                     .into(),
             ));
         }
@@ -164,17 +178,37 @@ impl Invitations {
             expires_at: expires_at.unwrap_or(created_at + DEFAULT_VALIDITY),
             peer_address,
             nonce: generate_random_bytes(),
+            extension: Some(Extension { relays }),
         };
         Ok(IssuedInvitation { invitation, created_at, account_code, label, accepted_by: None })
     }
 
+    /// Keeps the unused invitations and waiting acceptances from undoing a closure or a change of `trustlines`.
+    pub(crate) async fn supersede_invitations(&self, trustlines: Vec<TrustlineId>) -> Result<(), ConfigError> {
+        let own_key = self.own_key;
+        let supersede = move |contacts: &mut Contacts| {
+            let unused = contacts.invitations.values().filter(|issued| issued.accepted_by.is_none());
+            if let Some(created_at) = unused.map(|issued| issued.created_at).max() {
+                contacts.superseded_invitations.extend(trustlines.iter().map(|&id| (id, created_at)));
+            }
+            contacts
+                .acceptances
+                .retain(|&peer_key, _| !trustlines.contains(&TrustlineId::from_keys(own_key, peer_key)));
+            Ok(())
+        };
+        self.contacts.update(supersede).await
+    }
+
     /// As the inviter, binds the invitation with `proof` to `peer_key`, and opens this side.
     pub(crate) async fn redeem_invitation(&self, peer_key: PublicKey, proof: Digest) -> Result<(), InvitationError> {
-        // A stranger is refused before it costs a copy of the contacts.
-        let id = find_redeemable(&self.contacts.get(), peer_key, proof)?.invitation.get_id();
         let trustline = TrustlineId::from_keys(self.own_key, peer_key);
+        let is_closed =
+            move |node: &Node| node.find_link(trustline).is_some_and(|link| is_side_closed(&node.get_trustline(link)));
+        let is_closed = self.engine.look_up(is_closed).await;
+        // A stranger is refused before it costs a copy of the contacts.
+        let id = find_redeemable(&self.contacts.get(), peer_key, proof, is_closed)?.invitation.get_id();
         let bind_invitation = move |contacts: &mut Contacts| {
-            let mut issued = find_redeemable(contacts, peer_key, proof)?.clone();
+            let mut issued = find_redeemable(contacts, peer_key, proof, is_closed)?.clone();
             if issued.accepted_by.replace(peer_key).is_none() {
                 assign_account_code(contacts, trustline, issued.account_code.clone());
                 contacts.invitations.insert(id, issued.clone());
@@ -182,7 +216,7 @@ impl Invitations {
             Ok::<_, InvitationError>(issued.invitation)
         };
         let invitation = self.contacts.update(bind_invitation).await?;
-        self.open_side(peer_key, invitation.peer_address.clone(), &invitation, invitation.terms).await
+        self.open_side(peer_key, invitation.peer_address.clone(), &invitation, invitation.terms).await.map(drop)
     }
 
     /// As the inviter, opens the sides of redeemed invitations that a crash or a lost ledger left unopened.
@@ -211,6 +245,9 @@ impl Invitations {
             let message = format!("{name} uses {currency}, but this node uses {}", self.profile.currency);
             return Err(InvitationError::Invalid(message));
         }
+        if self.contacts.get().used_invitations.contains_key(&invitation.get_id()) {
+            return Err(InvitationError::Used);
+        }
         check_expiry(invitation)
     }
 
@@ -235,30 +272,52 @@ impl Invitations {
         self.contacts.update(store).await
     }
 
-    /// As the invited firm, opens this side after the inviter has redeemed the invitation.
-    pub async fn complete_acceptance(&self, acceptance: Acceptance) -> Result<(), InvitationError> {
-        let Acceptance { invitation, terms, account_code } = acceptance;
-        self.open_side(invitation.inviter_key, invitation.profile.address.clone(), &invitation, terms).await?;
-        let trustline = TrustlineId::from_keys(self.own_key, invitation.inviter_key);
-        let finish = move |contacts: &mut Contacts| {
-            assign_account_code(contacts, trustline, account_code);
-            contacts.acceptances.remove(&invitation.inviter_key);
+    /// As the invited firm, forgets the waiting acceptance that `inviter_key` has refused.
+    pub(crate) async fn discard_acceptance(&self, inviter_key: PublicKey) -> Result<(), ConfigError> {
+        let discard = move |contacts: &mut Contacts| {
+            contacts.acceptances.remove(&inviter_key);
             Ok(())
         };
-        self.contacts.update(finish).await
+        self.contacts.update(discard).await
     }
 
+    /// As the invited firm, opens this side after the inviter has redeemed the invitation. `dial_address` is the
+    /// address at which this node reached the inviter.
+    pub(crate) async fn complete_acceptance(
+        &self,
+        acceptance: Acceptance,
+        dial_address: Option<String>,
+    ) -> Result<(), InvitationError> {
+        let Acceptance { invitation, terms, account_code } = acceptance;
+        self.peers.set_invitation_relays(invitation.inviter_key, invitation.get_relays());
+        let dial_address = dial_address.or_else(|| invitation.profile.address.clone());
+        let is_new = self.open_side(invitation.inviter_key, dial_address, &invitation, terms).await?;
+        let trustline = TrustlineId::from_keys(self.own_key, invitation.inviter_key);
+        let finish = move |contacts: &mut Contacts| {
+            assign_account_code(contacts, trustline, account_code.filter(|_| is_new));
+            contacts.acceptances.remove(&invitation.inviter_key);
+            let now = read_wall_clock();
+            contacts.used_invitations.retain(|_, expires_at| now < *expires_at);
+            contacts.used_invitations.insert(invitation.get_id(), invitation.expires_at);
+            Ok::<_, ConfigError>(())
+        };
+        self.contacts.update(finish).await?;
+        if is_new { Ok(()) } else { Err(InvitationError::Used) }
+    }
+
+    /// Opens this firm's side. Returns false if `invitation` has opened it before, which changes nothing.
     async fn open_side(
         &self,
         peer_key: PublicKey,
         dial_address: Option<String>,
         invitation: &Invitation,
         terms: Terms,
-    ) -> Result<(), InvitationError> {
+    ) -> Result<bool, InvitationError> {
         let link = self.engine.update(move |node| node.add_trustline(peer_key, dial_address)).await;
         match self.engine.submit_document(link, invitation.build_open_document(self.profile.clone(), terms)).await {
             // A conflict means that this invitation has opened the side before, with another profile or other terms.
-            Ok(_) | Err(SubmitError::Rejected(Rejection::Conflict)) => Ok(()),
+            Ok(DocumentState::AlreadySaved) | Err(SubmitError::Rejected(Rejection::Conflict)) => Ok(false),
+            Ok(_) => Ok(true),
             Err(error) => Err(InvitationError::Invalid(error.to_string())),
         }
     }
@@ -281,19 +340,28 @@ fn check_expiry(invitation: &Invitation) -> Result<(), InvitationError> {
     Err(InvitationError::Refused(format!("the invitation expired at {expires_at:.0}; ask for a new one")))
 }
 
-/// Returns the invitation with `proof` if it is open, or if `peer_key` has already used it.
+/// Returns the invitation with `proof` if it is open, or if `peer_key` has already used it. `is_closed` means that
+/// this firm has closed its trustline with `peer_key`.
 fn find_redeemable(
     contacts: &Contacts,
     peer_key: PublicKey,
     proof: Digest,
+    is_closed: bool,
 ) -> Result<&IssuedInvitation, InvitationError> {
     let issued = contacts.invitations.get(&text::get_invitation_id(proof));
+    let is_superseded = |IssuedInvitation { invitation, created_at, .. }: &IssuedInvitation| {
+        let trustline = TrustlineId::from_keys(invitation.inviter_key, peer_key);
+        // Format 1 did not record whether a closure came after the invitation.
+        contacts.superseded_invitations.get(&trustline).is_some_and(|time| created_at <= time)
+            || (is_closed && invitation.extension.is_none())
+    };
     let cause = match issued
         .filter(|issued| issued.invitation.get_proof() == proof && issued.invitation.inviter_key != peer_key)
     {
         Some(issued) if issued.accepted_by == Some(peer_key) => return Ok(issued),
-        Some(issued) if issued.accepted_by.is_none() => return check_expiry(&issued.invitation).map(|()| issued),
-        Some(_) => "another firm has already used the invitation",
+        Some(issued) if issued.accepted_by.is_some() => "another firm has already used the invitation",
+        Some(issued) if is_superseded(issued) => "the trustline was closed or changed after the invitation was made",
+        Some(issued) => return check_expiry(&issued.invitation).map(|()| issued),
         None => "the invitation was revoked or replaced",
     };
     Err(InvitationError::Refused(format!("{cause}; ask for a new one")))

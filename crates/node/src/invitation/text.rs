@@ -7,12 +7,13 @@ use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::trustline::{Document, DocumentBody, Profile, Terms};
-use sinbrook_protocol::{Digest, PublicKey, Time, wire};
+use sinbrook_protocol::{Amount, Digest, PublicKey, Time, wire};
 
 use super::InvitationError;
 use crate::config::validate_dial_address;
+use crate::peer::{Announcement, validate_peer_address, validate_relays};
 
-/// The digit is the version of the format.
+/// The digit is the version of the first part, [`BaseFields`].
 const PREFIX: &str = "sinbrook1:";
 const CHECKSUM_BYTES: usize = 4;
 
@@ -27,16 +28,86 @@ pub struct Invitation {
     pub terms: Terms,
     /// The inviter's wall clock from which it refuses the invitation.
     pub expires_at: Time,
-    /// The `host:port` of the invited firm, which the inviter dials until the invitation is accepted.
+    /// The address of the invited firm, which the inviter dials until the invitation is accepted.
     pub peer_address: Option<String>,
     /// Makes the proof unguessable.
     pub nonce: [u8; 16],
+    /// `None` in an invitation of format 1.
+    #[serde(default)]
+    pub extension: Option<Extension>,
+}
+
+/// The fields that format 2 appends.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extension {
+    /// The `host:port` of each relay that forwards to the inviter.
+    pub relays: Vec<String>,
+}
+
+/// The encoding of format 1, with which every invitation starts. Proofs are hashes of it, so it never changes.
+#[derive(Serialize, Deserialize)]
+struct BaseFields {
+    inviter_key: PublicKey,
+    name: String,
+    address: Option<String>,
+    currency: String,
+    granted_limit: Amount,
+    accepted_limit: Amount,
+    daily_approval_limit: Option<Amount>,
+    expires_at: Time,
+    peer_address: Option<String>,
+    nonce: [u8; 16],
 }
 
 impl Invitation {
+    fn encode(&self) -> Vec<u8> {
+        let Self { inviter_key, profile, terms, expires_at, peer_address, nonce, extension } = self.clone();
+        let (Profile { name, address, currency }, Terms { granted_limit, accepted_limit, daily_approval_limit }) =
+            (profile, terms);
+        let mut bytes = wire::encode(&BaseFields {
+            inviter_key,
+            name,
+            address,
+            currency,
+            granted_limit,
+            accepted_limit,
+            daily_approval_limit,
+            expires_at,
+            peer_address,
+            nonce,
+        });
+        bytes.extend(extension.iter().flat_map(wire::encode));
+        bytes
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        let (base, extension) = postcard::take_from_bytes::<BaseFields>(bytes).ok()?;
+        let BaseFields { name, address, currency, granted_limit, accepted_limit, daily_approval_limit, .. } = base;
+        Some(Self {
+            inviter_key: base.inviter_key,
+            profile: Profile { name, address, currency },
+            terms: Terms { granted_limit, accepted_limit, daily_approval_limit },
+            expires_at: base.expires_at,
+            peer_address: base.peer_address,
+            nonce: base.nonce,
+            extension: if extension.is_empty() { None } else { Some(wire::decode(extension).ok()?) },
+        })
+    }
+
+    /// Returns the `host:port` of each relay that forwards to the inviter.
+    pub fn get_relays(&self) -> &[String] {
+        self.extension.as_ref().map_or(&[], |extension| &extension.relays)
+    }
+
+    /// Returns every address of the inviter, the direct one first.
+    pub fn list_addresses(&self) -> Vec<String> {
+        let (address, relays) = (self.profile.address.clone(), self.get_relays().into());
+        Announcement { address, relays, is_relay: false }.list_addresses(self.inviter_key)
+    }
+
     /// Returns the secret that shows possession. It covers every field, so the inviter refuses an altered invitation.
     pub fn get_proof(&self) -> Digest {
-        Digest::compute(&[b"sinbrook invitation 1", &wire::encode(self)])
+        Digest::compute(&[b"sinbrook invitation 1", &self.encode()])
     }
 
     /// Returns the identifier, which is not secret.
@@ -52,7 +123,9 @@ impl Invitation {
 
     /// Checks the ranges of all fields.
     pub(super) fn validate(&self) -> Result<(), String> {
-        self.profile.address.iter().chain(&self.peer_address).try_for_each(|address| validate_dial_address(address))?;
+        self.profile.address.as_deref().map_or(Ok(()), validate_dial_address)?;
+        self.peer_address.iter().try_for_each(|address| validate_peer_address(address, None))?;
+        validate_relays(self.get_relays())?;
         self.build_open_document(self.profile.clone(), self.terms).validate().map_err(|error| error.to_string())
     }
 }
@@ -69,7 +142,7 @@ fn compute_checksum(content: &[u8]) -> [u8; CHECKSUM_BYTES] {
 
 impl fmt::Display for Invitation {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let mut bytes = wire::encode(self);
+        let mut bytes = self.encode();
         bytes.extend(compute_checksum(&bytes));
         write!(formatter, "{PREFIX}{}", URL_SAFE_NO_PAD.encode(bytes))
     }
@@ -87,7 +160,7 @@ impl FromStr for Invitation {
         let bytes = URL_SAFE_NO_PAD.decode(encoded).unwrap_or_default();
         let invitation: Self = (bytes.split_last_chunk())
             .filter(|(content, checksum)| compute_checksum(content) == **checksum)
-            .and_then(|(content, _)| wire::decode(content).ok())
+            .and_then(|(content, _)| Self::decode(content))
             .ok_or_else(|| InvitationError::Invalid("the invitation is truncated or altered; copy all of it".into()))?;
         invitation.validate().map_err(InvitationError::Invalid)?;
         Ok(invitation)
@@ -106,6 +179,7 @@ mod tests {
             expires_at: Time(1),
             peer_address: None,
             nonce: [2; 16],
+            extension: Some(Extension { relays: vec!["127.0.0.1:2002".into()] }),
         }
     }
 
@@ -114,6 +188,15 @@ mod tests {
         let text = build_invitation("Mill").to_string();
         let quoted_text = format!("> {}\r\n> {}\n", &text[..70], &text[70..]);
         assert_eq!(quoted_text.parse::<Invitation>().unwrap(), build_invitation("Mill"));
+    }
+
+    #[test]
+    fn keeps_the_text_and_the_proof_of_format_1() {
+        let text = "sinbrook1:IAlzh6dZCOEOaRvzkwrf8LPOT85lDosn6__zCbPZPHPABE1pbGwBDzEyNy4wLjAuMToyNTUwMANFVVKgjQYAAfgKtvz\
+                    CusDqsgYAumw8rwvyQ-B8QtjpgOdoWsbYNic";
+        let invitation: Invitation = text.parse().unwrap();
+        assert_eq!((invitation.get_id(), invitation.to_string()), ("5755a7b0e3d3724c".into(), text.into()));
+        assert_eq!((invitation.terms.granted_limit, invitation.extension), (Amount(50_000), None));
     }
 
     #[test]

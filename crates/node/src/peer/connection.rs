@@ -3,10 +3,10 @@
 use std::io::{self, ErrorKind, Read, Write};
 
 use mio::net::TcpStream;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use sinbrook_protocol::wire::{self, Frame, MAX_FRAME_BYTES};
 
-use super::Selection;
+use super::{Announcement, Call, Selection};
 
 /// The size of the length that precedes each message.
 pub(super) const LENGTH_BYTES: usize = 4;
@@ -14,11 +14,31 @@ pub(super) const LENGTH_BYTES: usize = 4;
 /// is eight batches of up to a frame each, and a lower limit would then end every connection in the same way.
 const MAX_UNSENT_BYTES: usize = 8 * MAX_FRAME_BYTES;
 
+/// A message on an admitted connection.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Packet {
+    /// For the protocol core.
+    Frame(Frame),
+    /// For the process around it.
+    Control(Control),
+}
+
+/// A message about connections, which the protocol core does not see.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Control {
+    /// How the sender can be reached.
+    Announcement(Announcement),
+    /// The sender is a relay, at which a caller waits for the receiver.
+    Call(Call),
+}
+
 /// A TLS connection whose socket is polled edge-triggered.
 pub struct Connection {
     socket: TcpStream,
     tls: rustls::Connection,
-    /// Received bytes that do not form a whole frame yet.
+    /// The `host:port` of the relay that forwards it.
+    pub relay_address: Option<String>,
+    /// Received bytes that do not form a whole packet yet.
     plaintext: Vec<u8>,
     /// `None` until this node, as sequencer, selects the connection.
     selection: Option<Selection>,
@@ -26,9 +46,14 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub(super) fn new(socket: TcpStream, mut tls: rustls::Connection, selection: Option<Selection>) -> Self {
+    pub(super) fn new(
+        socket: TcpStream,
+        mut tls: rustls::Connection,
+        selection: Option<Selection>,
+        relay_address: Option<String>,
+    ) -> Self {
         tls.set_buffer_limit(Some(MAX_UNSENT_BYTES));
-        Self { socket, tls, plaintext: Vec::new(), selection, is_closing: false }
+        Self { socket, tls, relay_address, plaintext: Vec::new(), selection, is_closing: false }
     }
 
     /// Returns the socket, for registration.
@@ -46,10 +71,11 @@ impl Connection {
     ///
     /// The follower obeys the order of the sequencer's selections. The sequencer always takes an inbound connection,
     /// because the follower dials only when it has none, so `current` may be half-open. It drops one that it dialed
-    /// itself, because `current` then arrived during the dial.
+    /// itself, because `current` then arrived during the dial, unless that frees a relay.
     pub fn supersedes(&self, current: &Self) -> bool {
         match self.selection.zip(current.selection) {
             Some((selection, current_selection)) => selection.supersedes(current_selection),
+            None if self.relay_address.is_none() && current.relay_address.is_some() => true,
             None => matches!(self.tls, rustls::Connection::Server(_)),
         }
     }
@@ -121,13 +147,13 @@ impl Connection {
         self.tls.reader().read_exact(&mut self.plaintext[start..])
     }
 
-    /// Passes every whole frame that has been read to `handle_frame`.
-    pub fn drain_frames(&mut self, mut handle_frame: impl FnMut(Frame)) -> io::Result<()> {
+    /// Passes every whole packet that has been read to `handle_packet`.
+    pub fn drain_packets(&mut self, mut handle_packet: impl FnMut(Packet)) -> io::Result<()> {
         let mut unparsed = self.plaintext.as_slice();
         while let Some((prefix, rest)) = unparsed.split_first_chunk()
             && let Some((body, rest)) = rest.split_at_checked(decode_length(*prefix, MAX_FRAME_BYTES)?)
         {
-            handle_frame(wire::decode(body).map_err(io::Error::other)?);
+            handle_packet(wire::decode(body).map_err(io::Error::other)?);
             unparsed = rest;
         }
         if unparsed.len() < self.plaintext.len() {

@@ -1,4 +1,4 @@
-//! Outbound connections: one task for each disconnected trustline that has an address.
+//! Outbound connections: one task for each disconnected trustline that has an address, and one for each callback.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -6,11 +6,12 @@ use std::time::Duration;
 use sinbrook_protocol::node::TrustlineView;
 use sinbrook_protocol::trustline::Side;
 use sinbrook_protocol::{LinkId, PublicKey};
-use tokio::sync::Semaphore;
 use tokio::sync::mpsc::UnboundedReceiver;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Admission, Endpoint};
+use super::connector::DialError;
+use super::{Admission, Call, Endpoint, parse_relayed_address};
 use crate::random::generate_random_bytes;
 
 /// Bounds the memory of a hub that dials all of its peers at once.
@@ -21,56 +22,100 @@ const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 /// The retry delay is the length of the outage divided by this, so it stays at its minimum for five minutes.
 const OUTAGE_DIVISOR: u32 = 300;
+/// The same for a peer with relays. Each attempt costs every relay a handshake, and many peers go offline at once.
+const RELAYED_OUTAGE_DIVISOR: u32 = 20;
+/// The least time between two announcements to all peers, which a peer that relays could otherwise trigger at will.
+const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(2);
 /// The count of failed attempts at which the log reports a peer, once for each outage.
 const REPORTED_FAILURE_COUNT: u32 = 10;
 
-/// The engine's request to dial a link until it is connected.
-pub struct DialRequest {
-    /// The trustline.
-    pub link: LinkId,
-    /// This node's side.
-    pub side: Side,
-    /// A connection has just ended, so the peer may dial too.
-    pub is_redial: bool,
+/// The engine's request for an outbound connection.
+pub enum DialRequest {
+    /// Dial a trustline for as long as the engine has a [`DialTarget`] for it.
+    Link {
+        /// The trustline.
+        link: LinkId,
+        /// This node's side.
+        side: Side,
+        /// A connection has just ended, so the peer may dial too.
+        is_redial: bool,
+    },
+    /// Answer the call of a relay.
+    Callback {
+        /// The peer that relays.
+        relay_key: PublicKey,
+        /// Its direct addresses.
+        addresses: Vec<String>,
+        /// Its call.
+        call: Call,
+        /// Held until the caller is admitted or refused.
+        permit: OwnedSemaphorePermit,
+    },
 }
 
 /// What one attempt needs.
 pub struct DialTarget {
-    pub(super) address: String,
+    pub(super) addresses: Vec<String>,
     pub(super) peer_key: PublicKey,
     pub(super) admission: Admission,
 }
 
 impl DialTarget {
-    /// Returns `None` if `trustline` is connected or has no address.
-    pub fn from_trustline(trustline: &TrustlineView<'_>) -> Option<Self> {
-        let address = trustline.get_dial_address().filter(|_| !trustline.is_connected)?.into();
+    /// Returns the target that dials the peer of `trustline` at `addresses`, in their order.
+    pub fn new(trustline: &TrustlineView<'_>, addresses: Vec<String>) -> Self {
         let admission = Admission::Trustline { credential: trustline.record.peer_head };
-        Some(Self { address, peer_key: trustline.record.peer_key, admission })
+        Self { addresses, peer_key: trustline.record.peer_key, admission }
+    }
+
+    fn get_retry_delay(&self, outage: Duration) -> Duration {
+        let has_relay = self.addresses.iter().any(|address| parse_relayed_address(address).is_some());
+        let divisor = if has_relay { RELAYED_OUTAGE_DIVISOR } else { OUTAGE_DIVISOR };
+        add_jitter((outage / divisor).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY))
     }
 }
 
 /// Serves the engine's requests until it stops.
 pub async fn run_dialer(mut requests: UnboundedReceiver<DialRequest>, endpoint: Arc<Endpoint>) {
+    tokio::spawn(announce_changes(endpoint.clone()));
     let attempt_permits = Arc::new(Semaphore::new(MAX_ACTIVE_ATTEMPTS));
     while let Some(request) = requests.recv().await {
-        tokio::spawn(dial_until_connected(request, endpoint.clone(), attempt_permits.clone()));
+        let (endpoint, attempt_permits) = (endpoint.clone(), attempt_permits.clone());
+        match request {
+            DialRequest::Link { link, side, is_redial } => tokio::spawn(async move {
+                if is_redial {
+                    // The sequencer goes first, which usually saves a second handshake.
+                    sleep(add_jitter(MIN_RETRY_DELAY / if side == Side::Sequencer { 10 } else { 1 })).await;
+                }
+                dial_until_connected(link, &endpoint, &attempt_permits).await;
+            }),
+            DialRequest::Callback { relay_key, addresses, call, permit } => tokio::spawn(async move {
+                if let Err(error) = endpoint.answer_call(relay_key, &addresses, call).await {
+                    tracing::debug!(%relay_key, "relayed inbound connection failed: {error}");
+                }
+                drop(permit);
+            }),
+        };
     }
 }
 
-async fn dial_until_connected(request: DialRequest, endpoint: Arc<Endpoint>, attempt_permits: Arc<Semaphore>) {
-    let started_at = Instant::now();
-    if request.is_redial {
-        // The sequencer goes first, which usually saves a second handshake.
-        sleep(add_jitter(if request.side == Side::Sequencer { MIN_RETRY_DELAY / 10 } else { MIN_RETRY_DELAY })).await;
+/// Tells every connected peer when this node's relays have changed.
+async fn announce_changes(endpoint: Arc<Endpoint>) {
+    let mut announcement = endpoint.peers.watch_own_announcement();
+    while announcement.changed().await.is_ok() {
+        endpoint.engine.send_announcements();
+        sleep(ANNOUNCEMENT_INTERVAL).await;
     }
-    let mut failure_count = 0;
+}
+
+async fn dial_until_connected(link: LinkId, endpoint: &Endpoint, attempt_permits: &Semaphore) {
+    let (started_at, mut failure_count) = (Instant::now(), 0);
+    let mut given_addresses = endpoint.peers.watch_given_addresses();
     loop {
         endpoint.wait_until_reachable().await;
         let permit = attempt_permits.acquire().await;
-        let Some(target) = endpoint.engine.get_dial_target(request.link).await else { return };
-        let address = target.address.clone();
-        let mut attempt = Box::pin(endpoint.dial_link(request.link, target));
+        let Some(target) = endpoint.engine.get_dial_target(link).await else { return };
+        let (peer_key, retry_delay) = (target.peer_key, target.get_retry_delay(started_at.elapsed()));
+        let mut attempt = Box::pin(endpoint.dial_link(link, target));
         let early_result = timeout(ACTIVE_ATTEMPT_TIME, &mut attempt).await;
         drop(permit);
         let result = match early_result {
@@ -78,19 +123,19 @@ async fn dial_until_connected(request: DialRequest, endpoint: Arc<Endpoint>, att
             Err(_) => (&mut attempt).await,
         };
         drop(attempt);
-        if let Err(error) = result {
-            failure_count += 1;
-            match failure_count {
-                REPORTED_FAILURE_COUNT => tracing::warn!(address, "cannot connect to a peer, retrying: {error}"),
-                _ => tracing::debug!(address, "cannot connect to a peer, retrying: {error}"),
-            }
+        let Err(DialError { cause, detail }) = result else {
+            // A connection that ends at once must not make this loop spin.
+            sleep(add_jitter(MIN_RETRY_DELAY)).await;
+            continue;
+        };
+        endpoint.peers.set_dial_failure(peer_key, cause);
+        failure_count += 1;
+        match failure_count {
+            REPORTED_FAILURE_COUNT => tracing::warn!(%peer_key, "cannot connect to a peer, retrying: {detail}"),
+            _ => tracing::debug!(%peer_key, "cannot connect to a peer, retrying: {detail}"),
         }
-        sleep(add_jitter(get_retry_delay(started_at.elapsed()))).await;
+        timeout(retry_delay, given_addresses.changed()).await.ok();
     }
-}
-
-fn get_retry_delay(outage: Duration) -> Duration {
-    (outage / OUTAGE_DIVISOR).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY)
 }
 
 /// Returns 0.5 to 1.5 times `delay`.

@@ -4,7 +4,6 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rustls::pki_types::ServerName;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::trustline::{Side, SignedHead};
@@ -16,7 +15,8 @@ use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use super::connection::{LENGTH_BYTES, decode_length, encode_message};
-use super::{Connection, DialTarget, socket, tls};
+use super::connector::DialError;
+use super::{Connection, DialTarget, DisconnectionCause, PeerTable, Relay, parse_relayed_address, socket, tls};
 use crate::engine::EngineHandle;
 use crate::invitation::Invitations;
 use crate::listener::accept_connections;
@@ -45,6 +45,16 @@ pub enum Admission {
     Offer {
         /// The invitation.
         id: String,
+    },
+    /// The dialing node asks the listener to relay.
+    Forward {
+        /// The listener's partner to which it must forward.
+        target_key: PublicKey,
+    },
+    /// The dialing node answers a call of the listener, which is its relay.
+    Callback {
+        /// The call.
+        call_id: u64,
     },
 }
 
@@ -83,19 +93,25 @@ pub struct Endpoint {
     pub(super) engine: EngineHandle,
     /// Admits firms that have no trustline yet.
     pub invitations: Invitations,
+    /// The addresses and the connection state of every peer.
+    pub peers: Arc<PeerTable>,
+    /// `None` unless this node relays for its partners.
+    pub relay: Option<Relay>,
     own_key: PublicKey,
-    connector: TlsConnector,
+    pub(super) connector: TlsConnector,
     acceptor: TlsAcceptor,
     is_isolated: watch::Sender<bool>,
 }
 
 impl Endpoint {
     /// Returns an endpoint that proves `identity`, and hands admitted connections to `engine`.
-    pub fn new(identity: &Identity, engine: EngineHandle, invitations: Invitations) -> Self {
+    pub fn new(identity: &Identity, engine: EngineHandle, invitations: Invitations, relay: Option<Relay>) -> Self {
         let (client_config, server_config) = tls::build_configs(identity);
         Self {
             engine,
+            peers: invitations.peers.clone(),
             invitations,
+            relay,
             own_key: identity.get_public_key(),
             connector: Arc::new(client_config).into(),
             acceptor: Arc::new(server_config).into(),
@@ -114,42 +130,32 @@ impl Endpoint {
         self.is_isolated.subscribe().wait_for(|is_isolated| !is_isolated).await.ok();
     }
 
-    /// Returns a TLS connection to `address` with the peer's key, which must be `expected_key` if that is given.
-    pub(super) async fn connect_tls(
-        &self,
-        address: &str,
-        expected_key: Option<PublicKey>,
-    ) -> io::Result<(Stream, PublicKey)> {
-        let stream = socket::connect_tcp(address).await?;
-        socket::configure_stream(&stream)?;
-        let server_name = ServerName::from(stream.peer_addr()?.ip());
-        let stream = Stream::from(timeout(HANDSHAKE_TIMEOUT, self.connector.connect(server_name, stream)).await??);
-        let peer_key = get_peer_key(&stream)?;
-        if expected_key.is_some_and(|key| key != peer_key) {
-            return Err(io::Error::other(format!("the node at this address has another key, {peer_key}")));
-        }
-        Ok((stream, peer_key))
-    }
-
     /// Makes one attempt to connect `link`.
-    pub(super) async fn dial_link(&self, link: LinkId, target: DialTarget) -> io::Result<()> {
-        let (mut stream, peer_key) = self.connect_tls(&target.address, Some(target.peer_key)).await?;
+    pub(super) async fn dial_link(&self, link: LinkId, target: DialTarget) -> Result<(), DialError> {
+        let (mut stream, address) = self.connect_any(&target.addresses, target.peer_key).await?;
+        let relay_address = parse_relayed_address(address).map(|(_, relay_address)| relay_address.into());
         let handshake = async {
             write_message(&mut stream, &target.admission).await?;
-            let result: AdmissionResult = read_message(&mut stream).await?;
-            result.map_err(|cause| io::Error::other(format!("the peer refused: {}", cause.escape_debug())))?;
-            self.attach_stream(link, peer_key, stream).await
+            read_message::<AdmissionResult>(&mut stream).await?.map_err(|cause| DialError {
+                cause: DisconnectionCause::Refused,
+                detail: format!("the peer refused: {}", cause.escape_debug()),
+            })?;
+            Ok(self.attach_stream(link, target.peer_key, stream, relay_address).await?)
         };
-        timeout(HANDSHAKE_TIMEOUT, handshake).await?
+        timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(io::Error::from)?
     }
 
     /// Accepts peers until the runtime stops.
     pub async fn accept_peers(self: Arc<Self>, listener: TcpListener) {
-        accept_connections(listener, MAX_INBOUND_HANDSHAKES, |stream| self.clone().accept_peer(stream)).await;
+        accept_connections(listener, MAX_INBOUND_HANDSHAKES, |stream| self.clone().accept_peer(stream, None)).await;
     }
 
-    /// Admits or refuses an inbound connection.
-    async fn accept_peer(self: Arc<Self>, stream: TcpStream) -> io::Result<()> {
+    /// Admits or refuses an inbound connection, which the relay at `relay_address` forwards if that is given.
+    pub(super) async fn accept_peer(
+        self: Arc<Self>,
+        stream: TcpStream,
+        relay_address: Option<String>,
+    ) -> io::Result<()> {
         let handshake = async {
             self.wait_until_reachable().await;
             socket::configure_stream(&stream)?;
@@ -159,28 +165,50 @@ impl Endpoint {
                 Admission::Trustline { credential } => credential,
                 Admission::Acceptance { proof } => return self.answer_acceptance(&mut stream, peer_key, proof).await,
                 Admission::Offer { id } => return self.answer_offer(&mut stream, peer_key, &id).await,
+                // A relay's partner does not relay in turn, so that a chain of sessions cannot bypass its admission.
+                Admission::Forward { .. } if relay_address.is_some() => return Ok(()),
+                Admission::Forward { target_key } => {
+                    tokio::spawn(self.clone().forward_stream(Box::new(stream), peer_key, target_key));
+                    return Ok(());
+                }
+                Admission::Callback { call_id } => {
+                    let relay = self.relay.as_ref().ok_or_else(|| io::Error::other("this node does not relay"))?;
+                    relay.accept_callback(stream, peer_key, call_id);
+                    return Ok(());
+                }
             };
             self.complete_waiting_acceptance(peer_key).await?;
             let link = self.engine.admit_peer(move |node| node.admit_peer(peer_key, credential.as_ref())).await;
             let result = link.ok_or_else(|| format!("no trustline with {peer_key}"));
             write_message(&mut stream, &result.as_ref().map(drop)).await?;
-            self.attach_stream(result.map_err(io::Error::other)?, peer_key, stream).await
+            self.attach_stream(result.map_err(io::Error::other)?, peer_key, stream, relay_address).await
         };
         timeout(HANDSHAKE_TIMEOUT, handshake).await?
     }
 
-    async fn attach_stream(&self, link: LinkId, peer_key: PublicKey, mut stream: Stream) -> io::Result<()> {
+    async fn attach_stream(
+        &self,
+        link: LinkId,
+        peer_key: PublicKey,
+        mut stream: Stream,
+        relay_address: Option<String>,
+    ) -> io::Result<()> {
         let selection = match Side::from_keys(self.own_key, peer_key) {
             Side::Sequencer => None,
             Side::Follower => Some(read_message(&mut stream).await?),
         };
-        let (socket, tls) = match stream {
-            TlsStream::Client(stream) => into_parts(stream.into_inner()),
-            TlsStream::Server(stream) => into_parts(stream.into_inner()),
-        };
+        let (socket, tls) = split_stream(stream);
         let socket = mio::net::TcpStream::from_std(socket.into_std()?);
-        self.engine.attach_connection(link, Box::new(Connection::new(socket, tls, selection)));
+        self.engine.attach_connection(link, Box::new(Connection::new(socket, tls, selection, relay_address)));
         Ok(())
+    }
+}
+
+/// Returns the socket and the TLS state of `stream`.
+pub(super) fn split_stream(stream: Stream) -> (TcpStream, rustls::Connection) {
+    match stream {
+        TlsStream::Client(stream) => into_parts(stream.into_inner()),
+        TlsStream::Server(stream) => into_parts(stream.into_inner()),
     }
 }
 
@@ -188,7 +216,7 @@ fn into_parts((socket, tls): (TcpStream, impl Into<rustls::Connection>)) -> (Tcp
     (socket, tls.into())
 }
 
-fn get_peer_key(stream: &Stream) -> io::Result<PublicKey> {
+pub(super) fn get_peer_key(stream: &Stream) -> io::Result<PublicKey> {
     tls::get_peer_key(stream.get_ref().1).map_err(io::Error::other)
 }
 

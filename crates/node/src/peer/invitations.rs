@@ -13,6 +13,7 @@ use std::time::Duration;
 use sinbrook_protocol::{Digest, PublicKey};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::connector::DialError;
 use super::dialer::add_jitter;
 use super::handshake::{AdmissionResult, HANDSHAKE_TIMEOUT, Stream, read_message, write_message};
 use super::{Admission, Endpoint};
@@ -55,37 +56,50 @@ impl Endpoint {
         self.invitations.check_acceptance(&acceptance)?;
         let invitation = &acceptance.invitation;
         let name = &invitation.profile.name;
-        let dial_failure = match &invitation.profile.address {
-            None => format!("{name} accepts no inbound connections"),
-            Some(address) => match self.send_acceptance(address, invitation).await {
-                Ok(Ok(())) => return self.invitations.complete_acceptance(acceptance).await.map(|()| true),
-                Ok(Err(cause)) => {
-                    return Err(InvitationError::Refused(format!("{name} refused: {}", cause.escape_debug())));
-                }
-                Err(error) => format!("cannot reach {name} at {address} ({error})"),
-            },
+        let addresses = invitation.list_addresses();
+        let dial_failure = match self.send_acceptance(&addresses, invitation).await {
+            Ok((Ok(()), address)) => {
+                return self.invitations.complete_acceptance(acceptance, Some(address.into())).await.map(|()| true);
+            }
+            Ok((Err(cause), _)) => {
+                return Err(InvitationError::Refused(format!("{name} refused: {}", cause.escape_debug())));
+            }
+            Err(_) if addresses.is_empty() => format!("{name} accepts no inbound connections and has no relay"),
+            Err(DialError { cause, detail }) => {
+                tracing::info!("cannot reach the inviter: {detail}");
+                format!("cannot reach {name}: {cause}")
+            }
         };
-        let advice = match (&self.invitations.profile.address, &invitation.peer_address) {
+        let advice = match (self.peers.list_own_addresses().pop(), &invitation.peer_address) {
             (Some(_), Some(_)) => return self.invitations.store_acceptance(acceptance).await.map(|()| false),
             (Some(address), None) => {
                 format!("try again later, or ask for an invitation with the peer address {address}")
             }
-            (None, _) => "this node accepts no inbound connections, so one of the two must open a port".into(),
+            (None, _) if addresses.is_empty() => {
+                "the same holds for this node, so one of the two must open a port or trade with a firm that relays"
+                    .into()
+            }
+            (None, _) => "try again later, or else one of the two must open a port".into(),
         };
         Err(InvitationError::Unreachable(format!("{dial_failure}; {advice}")))
     }
 
-    async fn send_acceptance(&self, address: &str, invitation: &Invitation) -> io::Result<AdmissionResult> {
+    /// Returns the inviter's answer, and the one of `addresses` that reached it.
+    async fn send_acceptance<'a>(
+        &self,
+        addresses: &'a [String],
+        invitation: &Invitation,
+    ) -> Result<(AdmissionResult, &'a str), DialError> {
         let exchange = async {
-            let (mut stream, _) = self.connect_tls(address, Some(invitation.inviter_key)).await?;
+            let (mut stream, address) = self.connect_any(addresses, invitation.inviter_key).await?;
             write_message(&mut stream, &Admission::Acceptance { proof: invitation.get_proof() }).await?;
-            read_message(&mut stream).await
+            Ok((read_message(&mut stream).await?, address))
         };
-        timeout(HANDSHAKE_TIMEOUT, exchange).await?
+        timeout(HANDSHAKE_TIMEOUT, exchange).await.map_err(io::Error::from)?
     }
 
     async fn send_offer(&self, address: &str, id: &str) -> io::Result<()> {
-        let (mut stream, peer_key) = self.connect_tls(address, None).await?;
+        let (mut stream, peer_key) = self.connect_address(address, None).await.map_err(io::Error::other)?;
         write_message(&mut stream, &Admission::Offer { id: id.into() }).await?;
         match read_message(&mut stream).await? {
             Some(proof) => self.answer_acceptance(&mut stream, peer_key, proof).await,
@@ -117,17 +131,20 @@ impl Endpoint {
     pub(super) async fn answer_offer(&self, stream: &mut Stream, peer_key: PublicKey, id: &str) -> io::Result<()> {
         let acceptance = self.find_acceptance(peer_key).filter(|acceptance| acceptance.invitation.get_id() == id);
         write_message(stream, &acceptance.as_ref().map(|acceptance| acceptance.invitation.get_proof())).await?;
-        let Some(acceptance) = acceptance else { return Ok(()) };
-        read_message::<AdmissionResult>(stream)
-            .await?
-            .map_err(|cause| io::Error::other(cause.escape_debug().to_string()))?;
-        self.invitations.complete_acceptance(acceptance).await.map_err(io::Error::other)
+        if acceptance.is_none() {
+            return Ok(());
+        }
+        if let Err(cause) = read_message::<AdmissionResult>(stream).await? {
+            tracing::warn!(%peer_key, "the inviter refused the acceptance: {}", cause.escape_debug());
+            return self.invitations.discard_acceptance(peer_key).await.map_err(io::Error::other);
+        }
+        self.complete_waiting_acceptance(peer_key).await
     }
 
     /// Opens the trustline with an inviter that dials it although the result of its offer never arrived.
     pub(super) async fn complete_waiting_acceptance(&self, peer_key: PublicKey) -> io::Result<()> {
         let Some(acceptance) = self.find_acceptance(peer_key) else { return Ok(()) };
-        self.invitations.complete_acceptance(acceptance).await.map_err(io::Error::other)
+        self.invitations.complete_acceptance(acceptance, None).await.map_err(io::Error::other)
     }
 
     fn find_acceptance(&self, inviter_key: PublicKey) -> Option<Acceptance> {

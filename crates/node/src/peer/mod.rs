@@ -3,23 +3,35 @@
 //! A connection is TLS 1.3 with both ends' Ed25519 keys as raw public keys. Every message on it is a big-endian
 //! 32-bit length and a postcard value. It starts with:
 //!
-//! 1. an [`Admission`] from the end that dialed;
+//! 1. an `Admission` from the end that dialed;
 //! 2. the other end's acceptance or refusal;
-//! 3. a [`Selection`] from the trustline's sequencer, which makes this connection the current one.
+//! 3. a `Selection` from the trustline's sequencer, which makes this connection the current one.
 //!
-//! All later messages are frames of the protocol core. An invitation is accepted on a connection of its own.
+//! Each later message is a `Packet`. An invitation is accepted on a connection of its own. A relay forwards the bytes
+//! of either kind of connection, and is not an end of its TLS.
 
+mod address;
 mod connection;
+mod connector;
 mod dialer;
 mod handshake;
 mod invitations;
+mod quota;
+mod relay;
 mod socket;
+mod status;
+mod table;
 #[cfg(test)]
 mod tests;
 mod tls;
 
-pub(crate) use connection::Connection;
+pub use address::format_relayed_address;
+pub(crate) use address::{Announcement, parse_relayed_address, validate_peer_address, validate_relays};
+pub(crate) use connection::{Connection, Control, Packet};
 pub(crate) use dialer::{DialRequest, DialTarget, run_dialer};
 use handshake::Admission;
 pub(crate) use handshake::{Endpoint, Selection};
+pub(crate) use relay::{Call, Relay};
 pub(crate) use socket::bind_listener;
+pub use status::{ConnectionState, ConnectionStatus, DisconnectionCause};
+pub use table::PeerTable;

@@ -33,13 +33,14 @@ pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(LISTEN_BACKLOG)
 }
 
-/// Connects to the first address of `host_and_port` that answers.
+/// Returns a configured connection to the first address of `host_and_port` that answers.
 pub async fn connect_tcp(host_and_port: &str) -> io::Result<TcpStream> {
     let mut result = Err(io::Error::other("the host name has no address"));
     for address in lookup_host(host_and_port).await? {
         let attempt = tokio::time::timeout(CONNECT_TIMEOUT, create_socket(address)?.connect(address));
         result = attempt.await.unwrap_or_else(|elapsed| Err(elapsed.into()));
-        if result.is_ok() {
+        if let Ok(stream) = &result {
+            configure_stream(stream)?;
             break;
         }
     }

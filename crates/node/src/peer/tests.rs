@@ -8,7 +8,7 @@ use sinbrook_protocol::trustline::Rejection;
 use sinbrook_protocol::wire::{Frame, LedgerMessage, MAX_FRAME_BYTES, Message};
 use sinbrook_protocol::{Identity, Signer, Time};
 
-use super::{Connection, Selection, tls};
+use super::{Connection, Packet, Selection, tls};
 
 /// Returns the sockets and TLS states of a dialer with `client_config`, and of a listener, after their handshake.
 fn run_handshake(client_config: ClientConfig, listener: &Identity) -> [(TcpStream, rustls::Connection); 2] {
@@ -32,7 +32,7 @@ fn connect_pair(selection: Option<Selection>) -> [Connection; 2] {
     assert_eq!(tls::get_peer_key(&ends[1].1), Ok(dialer.get_public_key()));
     ends.map(|(socket, tls)| {
         socket.set_nonblocking(true).unwrap();
-        Connection::new(mio::net::TcpStream::from_std(socket), tls, selection)
+        Connection::new(mio::net::TcpStream::from_std(socket), tls, selection, None)
     })
 }
 
@@ -46,23 +46,29 @@ fn refuses_a_peer_that_names_no_protocol() {
     }
 }
 
-fn build_frame(byte_count: usize) -> Frame {
+fn build_frame(byte_count: usize) -> Packet {
     let messages = vec![Message::Ledger(LedgerMessage::Reject {
         nonce: 1,
         rejection: Rejection::Invalid("x".repeat(byte_count)),
     })];
-    Frame { sent_at: Time(1), min_transit: None, received_count: 0, needs_acknowledgement: false, messages }
+    Packet::Frame(Frame {
+        sent_at: Time(1),
+        min_transit: None,
+        received_count: 0,
+        needs_acknowledgement: false,
+        messages,
+    })
 }
 
 /// Sends `frames`, and reads them in pieces of at most `read_bytes`.
-fn transfer_frames(frames: &[Frame], read_bytes: usize) -> std::io::Result<Vec<Frame>> {
+fn transfer_frames(frames: &[Packet], read_bytes: usize) -> std::io::Result<Vec<Packet>> {
     let [mut sender, mut receiver] = connect_pair(None);
     frames.iter().for_each(|frame| sender.queue_message(frame, &mut Vec::new()).unwrap());
     let (mut received, mut buffer) = (Vec::new(), vec![0; read_bytes]);
     while received.len() < frames.len() {
         sender.flush()?;
         receiver.read_socket(&mut buffer)?;
-        receiver.drain_frames(|frame| received.push(frame))?;
+        receiver.drain_packets(|frame| received.push(frame))?;
     }
     Ok(received)
 }

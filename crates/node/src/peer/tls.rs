@@ -18,7 +18,7 @@ use rustls::{
 use sinbrook_protocol::{Identity, PublicKey, Signature, Signer};
 
 /// Names the version of the messages that precede the first frame.
-const APPLICATION_PROTOCOL: &[u8] = b"sinbrook/1";
+const APPLICATION_PROTOCOL: &[u8] = b"sinbrook/2";
 /// The DER of an Ed25519 SubjectPublicKeyInfo up to the key (RFC 8410, section 4).
 const KEY_INFO_PREFIX: [u8; 12] = [0x30, 0x2a, 0x30, 0x05, 0x06, 0x03, 0x2b, 0x65, 0x70, 0x03, 0x21, 0x00];
 

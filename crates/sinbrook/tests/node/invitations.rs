@@ -4,6 +4,7 @@ use std::fs;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use sinbrook_node::client::Client;
 use sinbrook_node::config::Config;
 use sinbrook_protocol::{Amount, TrustlineId};
 
@@ -17,13 +18,13 @@ pub fn launch_without_listener(name: &str) -> TestNode {
     node
 }
 
-fn create_invitation(inviter: &TestNode, options: &[&str]) -> String {
+pub fn create_invitation(inviter: &TestNode, options: &[&str]) -> String {
     let response = inviter.run_json(&[&["invite", "--granted-limit", "500"], options].concat());
     response["invitation"].as_str().unwrap().into()
 }
 
 /// Waits until the trustline is open, and checks that it takes an invoice.
-fn check_trustline(creditor: &TestNode, debtor: &TestNode) -> TrustlineId {
+pub fn check_trustline(creditor: &TestNode, debtor: &TestNode) -> TrustlineId {
     let trustline = TrustlineId::from_keys(creditor.public_key, debtor.public_key);
     wait_for_agreement(creditor, debtor, trustline);
     creditor.post_invoice(trustline, "1", "120.00").unwrap();
@@ -100,7 +101,7 @@ fn says_so_when_neither_firm_can_dial() {
 }
 
 #[test]
-fn invitation_works_once_and_a_repeat_changes_nothing() {
+fn invitation_works_once_and_a_repeat_is_refused() {
     let [mut mill, bakery, cafe] = ["Mill", "Bakery", "Cafe"].map(TestNode::launch);
     let invitation = create_invitation(&mill, &[]);
     bakery.run_json(&["accept", &invitation, "--yes"]);
@@ -111,9 +112,58 @@ fn invitation_works_once_and_a_repeat_changes_nothing() {
     mill.start();
 
     assert!(cafe.run_failing(&["accept", &invitation, "--yes"]).contains("already used"));
-    bakery.run_json(&["accept", &invitation, "--yes"]);
+    for option in ["--yes", "--dry-run"] {
+        assert!(bakery.run_failing(&["accept", &invitation, option]).contains("already accepted"));
+    }
     assert_eq!(wait_for_agreement(&mill, &bakery, trustline), entries);
     assert_eq!([mill.get_status().trustline_count, cafe.get_status().trustline_count], [1, 0]);
+}
+
+#[test]
+fn used_invitation_does_not_reopen_a_trustline_even_if_only_the_log_remembers_it() {
+    let [mill, mut bakery] = ["Mill", "Bakery"].map(TestNode::launch);
+    let invitation = create_invitation(&mill, &[]);
+    bakery.run_json(&["accept", &invitation, "--yes"]);
+    let trustline = check_trustline(&mill, &bakery);
+    bakery.run_json(&["close", "Mill"]);
+    wait_until("the closure is saved", || !bakery.get_trustline(trustline).unwrap().open);
+    bakery.stop(Signal::TERM);
+    fs::remove_file(bakery.data_directory.join("contacts.json")).unwrap();
+    bakery.start();
+    wait_until("the trustline is synced", || bakery.get_trustline(trustline).unwrap().synced);
+
+    let result = bakery.client.post::<Value>("/v1/invitations/accept", &json!({"invitation": invitation}));
+    assert_eq!(get_error(result), (410, "invitation_refused".into()));
+    assert!(!bakery.get_trustline(trustline).unwrap().open);
+}
+
+#[test]
+fn closure_and_limit_change_hold_against_an_earlier_invitation() {
+    let [mut mill, bakery, cafe] = ["Mill", "Bakery", "Cafe"].map(TestNode::launch);
+    let trustline = open_trustline(&mill, &bakery);
+    for command in [&["close", "Bakery"][..], &["limit", "Bakery", "--granted-limit", "1"]] {
+        let earlier = create_invitation(&mill, &[]);
+        mill.run_json(command);
+        mill.stop(Signal::KILL);
+        mill.start();
+        assert!(bakery.run_failing(&["accept", &earlier, "--yes"]).contains("closed or changed after"));
+        assert_eq!(cafe.run_json(&["accept", &earlier, "--yes"])["state"], "accepted");
+
+        bakery.run_json(&["accept", &create_invitation(&mill, &[]), "--yes"]);
+        wait_for_agreement(&mill, &bakery, trustline);
+        assert_eq!(mill.get_trustline(trustline).unwrap().receivable_limit, Amount(50_000));
+    }
+}
+
+#[test]
+fn lists_the_text_of_an_invitation_only_on_request_of_the_full_token() {
+    let mill = TestNode::launch("Mill");
+    let invitation = create_invitation(&mill, &[]);
+    assert_eq!(mill.run_json(&["invitations"])["items"][0].get("invitation"), None);
+    let list_texts = |client: &Client| client.get::<Value>("/v1/invitations", &[("include_text", "true")]);
+    assert_eq!(list_texts(&mill.client).unwrap()["items"][0]["invitation"], invitation);
+    let reader = Client::new(&mill.config.get_api_url(), &mill.config.read_only_api_token);
+    assert_eq!(get_error(list_texts(&reader)), (403, "read_only".into()));
 }
 
 #[test]

@@ -9,5 +9,6 @@ mod import;
 mod invitations;
 mod peers;
 mod recovery;
+mod relays;
 mod support;
 mod testnet;

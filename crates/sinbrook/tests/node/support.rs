@@ -58,13 +58,18 @@ pub struct TestNode {
 impl TestNode {
     /// Runs `sinbrook init`.
     pub fn create(name: &str) -> Self {
+        Self::create_with_options(name, &[])
+    }
+
+    /// Runs `sinbrook init` with further `options`.
+    pub fn create_with_options(name: &str, options: &[&str]) -> Self {
         static NEXT_ADDRESS_BYTE: AtomicU8 = AtomicU8::new(1);
         let [low, high, ..] = std::process::id().to_le_bytes();
         let address = format!("127.{high}.{low}.{}:0", NEXT_ADDRESS_BYTE.fetch_add(1, Ordering::Relaxed));
         let root = tempfile::tempdir().unwrap();
         let data_directory = root.path().join("node");
         let mut command = build_command(&["init", "--name", name, "--currency", "EUR"]);
-        command.args(["--listen-address", &address, "--api-address", &address]);
+        command.args(["--listen-address", &address, "--api-address", &address]).args(options);
         let output = command.arg("--data-directory").arg(&data_directory).output().unwrap();
         assert!(output.status.success(), "{output:?}");
         Self {

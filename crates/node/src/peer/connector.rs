@@ -1,0 +1,114 @@
+//! From a peer's addresses to a TLS stream that ends at the peer, directly or through a relay.
+
+use std::io;
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use rustls::AlertDescription;
+use rustls::pki_types::ServerName;
+use sinbrook_protocol::PublicKey;
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+
+use super::address::parse_relayed_address;
+use super::handshake::{HANDSHAKE_TIMEOUT, Stream, get_peer_key, read_message, split_stream, write_message};
+use super::relay::ForwardResult;
+use super::{Admission, DisconnectionCause, Endpoint, socket};
+
+/// The head start of each address over the next. A failure starts the next one at once (RFC 8305, section 5).
+const ATTEMPT_DELAY: Duration = Duration::from_secs(1);
+
+/// Why a dial failed.
+#[derive(Debug, thiserror::Error)]
+#[error("{detail}")]
+pub(super) struct DialError {
+    /// What users see.
+    pub cause: DisconnectionCause,
+    /// What the log shows.
+    pub detail: String,
+}
+
+impl From<DisconnectionCause> for DialError {
+    fn from(cause: DisconnectionCause) -> Self {
+        Self { cause, detail: cause.to_string() }
+    }
+}
+
+impl From<io::Error> for DialError {
+    fn from(error: io::Error) -> Self {
+        let cause = match error.get_ref().and_then(|inner| inner.downcast_ref()) {
+            Some(rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol)) => {
+                DisconnectionCause::Incompatible
+            }
+            _ => DisconnectionCause::Unreachable,
+        };
+        Self { cause, detail: error.to_string() }
+    }
+}
+
+impl Endpoint {
+    /// Returns a stream to `peer_key`, and the first of `addresses` that gave one.
+    pub(super) async fn connect_any<'a>(
+        &self,
+        addresses: &'a [String],
+        peer_key: PublicKey,
+    ) -> Result<(Stream, &'a str), DialError> {
+        let start_attempt = async |address: &'a String| (address, self.connect_address(address, Some(peer_key)).await);
+        let (mut unstarted, mut attempts) = (addresses.iter(), FuturesUnordered::new());
+        let (mut cause, mut details) = (DisconnectionCause::NoAddress, Vec::new());
+        loop {
+            if let Some(address) = unstarted.next() {
+                attempts.push(start_attempt(address));
+            }
+            match timeout(ATTEMPT_DELAY, attempts.next()).await {
+                Ok(Some((address, Ok((stream, _))))) => return Ok((stream, address)),
+                Ok(Some((address, Err(error)))) => {
+                    cause = cause.max(error.cause);
+                    details.push(format!("{address}: {error}"));
+                }
+                Ok(None) => return Err(DialError { cause, detail: details.join("; ") }),
+                Err(_) => {}
+            }
+        }
+    }
+
+    /// Returns a stream to `address` with the peer's key, which must be `expected_key` if that is given.
+    pub(super) async fn connect_address(
+        &self,
+        address: &str,
+        expected_key: Option<PublicKey>,
+    ) -> Result<(Stream, PublicKey), DialError> {
+        let (socket, expected_key) = match parse_relayed_address(address) {
+            Some((key, relay_address)) => (self.request_session(relay_address, key).await?, expected_key.or(Some(key))),
+            None => (socket::connect_tcp(address).await?, expected_key),
+        };
+        let stream = self.start_tls(socket).await?;
+        let peer_key = get_peer_key(&stream)?;
+        if expected_key.is_some_and(|key| key != peer_key) {
+            let detail = format!("the node at this address has another key, {peer_key}");
+            return Err(DialError { cause: DisconnectionCause::WrongKey, detail });
+        }
+        Ok((stream, peer_key))
+    }
+
+    /// Returns a socket whose bytes the relay exchanges with `target_key`. The relay's own key does not matter, because
+    /// the next handshake proves who is at the other end.
+    async fn request_session(&self, relay_address: &str, target_key: PublicKey) -> Result<TcpStream, DialError> {
+        let exchange = async {
+            let mut stream = self.start_tls(socket::connect_tcp(relay_address).await?).await?;
+            write_message(&mut stream, &Admission::Forward { target_key }).await?;
+            let result: ForwardResult = timeout(HANDSHAKE_TIMEOUT, read_message(&mut stream)).await??;
+            io::Result::Ok(result.map(|()| split_stream(stream).0))
+        };
+        match exchange.await {
+            Ok(result) => Ok(result.map_err(DisconnectionCause::from)?),
+            Err(error) => Err(DialError { cause: DisconnectionCause::RelayUnreachable, detail: error.to_string() }),
+        }
+    }
+
+    async fn start_tls(&self, socket: TcpStream) -> io::Result<Stream> {
+        let server_name = ServerName::from(socket.peer_addr()?.ip());
+        Ok(timeout(HANDSHAKE_TIMEOUT, self.connector.connect(server_name, socket)).await??.into())
+    }
+}

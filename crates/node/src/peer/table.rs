@@ -1,0 +1,187 @@
+//! What a node knows about reaching each peer, and the choice of its own relays.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::{Mutex, MutexGuard};
+
+use sinbrook_protocol::node::TrustlineView;
+use sinbrook_protocol::{PublicKey, Time, TrustlineId};
+use tokio::sync::watch;
+
+use super::address::{Announcement, MAX_RELAYS, parse_relayed_address};
+use super::{ConnectionState, ConnectionStatus, DisconnectionCause};
+use crate::calendar::{read_wall_clock, to_timestamp};
+use crate::config::Config;
+use crate::peer_list::{PeerList, PeerRecord};
+
+/// The state of a peer in this run.
+enum PeerState {
+    Connected { since: Time, relay_address: Option<String> },
+    Disconnected(DisconnectionCause),
+}
+
+struct Peers {
+    list: PeerList,
+    /// A peer without an entry has not been dialed yet.
+    states: BTreeMap<PublicKey, PeerState>,
+}
+
+/// The addresses and the connection state of every peer. The engine, the dialer and the API share it.
+pub struct PeerTable {
+    own_key: PublicKey,
+    peers: Mutex<Peers>,
+    own_announcement: watch::Sender<Announcement>,
+    /// Changes when the user gives a known peer a new address.
+    address_signal: watch::Sender<()>,
+}
+
+impl PeerTable {
+    /// Reads the list of peers in `data_directory`.
+    pub(crate) fn open(data_directory: &Path, own_key: PublicKey, config: &Config) -> Self {
+        let announcement =
+            Announcement { address: config.advertised_address.clone(), relays: Vec::new(), is_relay: config.relay };
+        let table = Self {
+            own_key,
+            peers: Mutex::new(Peers { list: PeerList::load(data_directory), states: BTreeMap::new() }),
+            own_announcement: watch::Sender::new(announcement),
+            address_signal: watch::Sender::new(()),
+        };
+        table.select_relays();
+        table
+    }
+
+    /// Returns how the trustline with `peer_key` is connected.
+    pub fn get_connection(&self, peer_key: PublicKey) -> ConnectionStatus {
+        let peers = self.lock_peers();
+        let cause = match peers.states.get(&peer_key) {
+            Some(PeerState::Connected { since, relay_address }) => {
+                let state = if relay_address.is_some() { ConnectionState::Relayed } else { ConnectionState::Direct };
+                let (since, relay_address) = (to_timestamp(*since), relay_address.clone());
+                return ConnectionStatus { state, since, relay_address, cause: None, message: None };
+            }
+            Some(PeerState::Disconnected(cause)) => *cause,
+            None => DisconnectionCause::Connecting,
+        };
+        let since = peers.list.get_records().get(&peer_key).and_then(|record| record.disconnected_at);
+        ConnectionStatus {
+            state: ConnectionState::Disconnected,
+            since: to_timestamp(since.unwrap_or_else(read_wall_clock)),
+            relay_address: None,
+            cause: Some(cause),
+            message: Some(cause.to_string()),
+        }
+    }
+
+    /// Returns the addresses at which other firms reach this one.
+    pub fn list_own_addresses(&self) -> Vec<String> {
+        self.own_announcement.borrow().list_addresses(self.own_key)
+    }
+
+    /// Returns a receiver of this node's announcement.
+    pub(crate) fn watch_own_announcement(&self) -> watch::Receiver<Announcement> {
+        self.own_announcement.subscribe()
+    }
+
+    /// Returns a receiver that changes when the user gives a known peer a new address.
+    pub(super) fn watch_given_addresses(&self) -> watch::Receiver<()> {
+        self.address_signal.subscribe()
+    }
+
+    /// Returns the key of every peer, with the address that the user gave.
+    pub(crate) fn list_peers(&self) -> Vec<(PublicKey, Option<String>)> {
+        self.lock_peers().list.get_records().iter().map(|(key, record)| (*key, record.given_address.clone())).collect()
+    }
+
+    /// Returns every address of the peer of `trustline`, the direct ones first. No source hides another, because any
+    /// of them may be out of date.
+    pub(crate) fn list_addresses(&self, trustline: &TrustlineView<'_>) -> Vec<String> {
+        let (peers, peer_key) = (self.lock_peers(), trustline.record.peer_key);
+        let announced = peers.list.get_records().get(&peer_key).map(|record| &record.announcement);
+        let candidates = (trustline.record.dial_address.iter().cloned())
+            .chain(announced.into_iter().flat_map(|announcement| announcement.list_addresses(peer_key)))
+            .chain(trustline.get_dial_address().map(Into::into));
+        let mut addresses = Vec::new();
+        for address in candidates {
+            if !addresses.contains(&address) {
+                addresses.push(address);
+            }
+        }
+        addresses.sort_by_key(|address| parse_relayed_address(address).is_some());
+        addresses
+    }
+
+    /// Lists the peer of a trustline, with the address that the user gave.
+    pub(crate) fn add_peer(&self, peer_key: PublicKey, given_address: Option<&str>) {
+        let old_record = self
+            .lock_peers()
+            .list
+            .update_record(peer_key, |record| record.given_address = given_address.map(Into::into));
+        if old_record.is_some_and(|record| record.given_address.as_deref() != given_address) {
+            self.address_signal.send_replace(());
+        }
+    }
+
+    /// Records how `peer_key` can be reached.
+    pub(crate) fn set_announcement(&self, peer_key: PublicKey, announcement: Announcement) {
+        self.update_peer(peer_key, None, |record| record.announcement = announcement);
+    }
+
+    /// Records the `relays` in an invitation of `peer_key`, unless a connection has brought newer ones.
+    pub(crate) fn set_invitation_relays(&self, peer_key: PublicKey, relays: &[String]) {
+        if self.get_connection(peer_key).state == ConnectionState::Disconnected {
+            self.update_peer(peer_key, None, |record| record.announcement.relays = relays.into());
+        }
+    }
+
+    /// Records a new connection to `peer_key`.
+    pub(crate) fn set_connected(&self, peer_key: PublicKey, relay_address: Option<String>) {
+        let state = PeerState::Connected { since: read_wall_clock(), relay_address };
+        self.update_peer(peer_key, Some(state), |record| record.disconnected_at = None);
+    }
+
+    /// Records that `peer_key` has no connection. An outage that has already started continues.
+    pub(crate) fn set_disconnected(&self, peer_key: PublicKey, cause: DisconnectionCause) {
+        let start_outage = |record: &mut PeerRecord| _ = record.disconnected_at.get_or_insert_with(read_wall_clock);
+        self.update_peer(peer_key, Some(PeerState::Disconnected(cause)), start_outage);
+    }
+
+    /// Records why a dial failed, unless `peer_key` is connected.
+    pub(super) fn set_dial_failure(&self, peer_key: PublicKey, cause: DisconnectionCause) {
+        if let Some(PeerState::Disconnected(current_cause)) = self.lock_peers().states.get_mut(&peer_key) {
+            *current_cause = cause;
+        }
+    }
+
+    fn update_peer(&self, peer_key: PublicKey, state: Option<PeerState>, change: impl FnOnce(&mut PeerRecord)) {
+        let mut peers = self.lock_peers();
+        peers.states.extend(state.map(|state| (peer_key, state)));
+        let was_relay = peers.list.update_record(peer_key, change).is_some_and(|record| record.announcement.is_relay);
+        let is_relay = peers.list.get_records()[&peer_key].announcement.is_relay;
+        drop(peers);
+        if was_relay || is_relay {
+            self.select_relays();
+        }
+    }
+
+    /// Chooses among the peers that relay: connected ones first, then those that peers already know. The trustline's
+    /// identifier is a hash, so it spreads the remaining choice evenly over the relays.
+    fn select_relays(&self) {
+        let peers = self.lock_peers();
+        self.own_announcement.send_if_modified(|own| {
+            let rank_relay = |(peer_key, record): (&PublicKey, &PeerRecord)| {
+                let address = record.announcement.address.as_ref().filter(|_| record.announcement.is_relay)?;
+                let is_connected = matches!(peers.states.get(peer_key), Some(PeerState::Connected { .. }));
+                let id = TrustlineId::from_keys(self.own_key, *peer_key);
+                Some(((!is_connected, !own.relays.contains(address), id), address.clone()))
+            };
+            let ranking: BTreeMap<_, _> = peers.list.get_records().iter().filter_map(rank_relay).collect();
+            let chosen: BTreeMap<_, _> =
+                ranking.into_iter().take(MAX_RELAYS).map(|((.., id), address)| (id, address)).collect();
+            std::mem::replace(&mut own.relays, chosen.into_values().collect()) != own.relays
+        });
+    }
+
+    fn lock_peers(&self) -> MutexGuard<'_, Peers> {
+        self.peers.lock().expect("no holder of the lock panics")
+    }
+}
