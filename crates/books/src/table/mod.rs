@@ -4,7 +4,7 @@
 //! names are compared by their letters and digits, in any case, so `*Due Date` matches `due_date`.
 //!
 //! ```
-//! # use sinbrook_node::table::Table;
+//! # use sinbrook_books::table::Table;
 //! let table = Table::open("Limits\n\nLender;Limit\nmill;1.240,50\n".as_bytes(), &["lender", "limit"])?;
 //! let (lender, limit) = (table.get_column("lender")?, table.get_column("limit")?);
 //! for row in table.read_rows() {
@@ -12,7 +12,7 @@
 //!     assert_eq!((row.number, row.get_text(lender)), (4, "mill"));
 //!     assert_eq!(row.parse_amount(limit)?.to_string(), "1240.50");
 //! }
-//! # Ok::<(), sinbrook_node::table::TableError>(())
+//! # Ok::<(), sinbrook_books::table::TableError>(())
 //! ```
 
 mod decimal;
