@@ -29,6 +29,27 @@ impl Amount {
     pub fn is_positive_in_range(self) -> bool {
         Self::ZERO < self && self <= Self::MAX
     }
+
+    /// Deserializes the decimal string of a sum, which may exceed [`Amount::MAX`].
+    pub fn deserialize_total<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Self::parse_decimal(&String::deserialize(deserializer)?, Self(i64::MAX)).map_err(serde::de::Error::custom)
+    }
+
+    fn parse_decimal(text: &str, max_magnitude: Self) -> Result<Self, ParseAmountError> {
+        let (sign, digits) = text.strip_prefix('-').map_or((1, text), |digits| (-1, digits));
+        let (units, fraction) = digits.split_once('.').unwrap_or((digits, "0"));
+        if [units, fraction].iter().any(|part| part.is_empty() || !part.bytes().all(|byte| byte.is_ascii_digit())) {
+            return Err(ParseAmountError::Syntax(text.into()));
+        }
+        let fraction = fraction.trim_end_matches('0');
+        if fraction.len() > 2 {
+            return Err(ParseAmountError::Precision(text.into()));
+        }
+        match format!("{units}{fraction:0<2}").parse::<i64>() {
+            Ok(value) if value <= max_magnitude.0 => Ok(Self(sign * value)),
+            _ => Err(ParseAmountError::Range(text.into())),
+        }
+    }
 }
 
 /// Why a string is not an [`Amount`].
@@ -49,19 +70,7 @@ impl FromStr for Amount {
     type Err = ParseAmountError;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let (sign, digits) = text.strip_prefix('-').map_or((1, text), |digits| (-1, digits));
-        let (units, fraction) = digits.split_once('.').unwrap_or((digits, "0"));
-        if [units, fraction].iter().any(|part| part.is_empty() || !part.bytes().all(|byte| byte.is_ascii_digit())) {
-            return Err(ParseAmountError::Syntax(text.into()));
-        }
-        let fraction = fraction.trim_end_matches('0');
-        if fraction.len() > 2 {
-            return Err(ParseAmountError::Precision(text.into()));
-        }
-        match format!("{units}{fraction:0<2}").parse::<i64>() {
-            Ok(value) if value <= Self::MAX.0 => Ok(Self(sign * value)),
-            _ => Err(ParseAmountError::Range(text.into())),
-        }
+        Self::parse_decimal(text, Self::MAX)
     }
 }
 

@@ -147,11 +147,6 @@ impl TrustlineState {
         self.parties.0.iter().all(|party| party.is_open)
     }
 
-    /// Returns the name of each side, which is empty until that side has opened.
-    pub fn get_names(&self) -> Sides<String> {
-        Sides(self.parties.0.each_ref().map(|party| party.profile.name.clone()))
-    }
-
     /// Returns the open reservation of `lift_id`.
     pub fn find_reservation(&self, lift_id: LiftId) -> Option<&Reservation> {
         self.reservations.iter().find(|reservation| reservation.reserve.lift_id == lift_id)

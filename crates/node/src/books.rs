@@ -5,13 +5,15 @@ use std::path::Path;
 use std::sync::{Arc, Once};
 use std::time::Duration;
 
-use sinbrook_books::report::{LedgerReader, Projection, ReportError, Snapshot};
+use sinbrook_books::report::{LedgerReader, Projection, ReportError, Snapshot, Trustline};
 use sinbrook_protocol::lift::Split;
 use sinbrook_protocol::storage::{Refusal, StoredEntry, TrustlineRecord};
-use sinbrook_protocol::trustline::DocumentKey;
+use sinbrook_protocol::trustline::{DocumentKey, DocumentKind};
 use sinbrook_protocol::{LinkId, PublicKey};
 
+use crate::contacts::ContactBook;
 use crate::engine::EngineHandle;
+use crate::entry_counts::EntryCounts;
 use crate::store::{Reader, StoreError};
 
 /// How long commits accumulate before the background task applies them.
@@ -25,15 +27,28 @@ pub(crate) struct Books {
     projection: Projection,
     data_directory: Box<Path>,
     engine: EngineHandle,
+    contacts: Arc<ContactBook>,
+    pub entry_counts: EntryCounts,
     background_start: Once,
 }
 
 impl Books {
     /// Must be called on the runtime.
-    pub fn new(data_directory: &Path, own_key: PublicKey, engine: EngineHandle) -> Arc<Self> {
+    pub fn new(
+        data_directory: &Path,
+        own_key: PublicKey,
+        engine: EngineHandle,
+        contacts: Arc<ContactBook>,
+    ) -> Arc<Self> {
         let projection = Projection::new(data_directory, own_key);
-        let books =
-            Arc::new(Self { projection, data_directory: data_directory.into(), engine, background_start: Once::new() });
+        let books = Arc::new(Self {
+            projection,
+            data_directory: data_directory.into(),
+            engine,
+            contacts,
+            entry_counts: EntryCounts::load(data_directory),
+            background_start: Once::new(),
+        });
         if books.projection.has_file() {
             books.start_following();
         }
@@ -47,8 +62,19 @@ impl Books {
         query: impl FnOnce(&Snapshot) -> Result<T, ReportError>,
     ) -> Result<T, ReportError> {
         self.start_following();
-        let snapshot = self.projection.catch_up(ledger)?;
+        let mut snapshot = self.projection.catch_up(ledger)?;
+        Trustline::set_account_codes(&mut snapshot.trustlines, &self.contacts.get().account_codes);
         query(&snapshot).inspect_err(|error| self.projection.discard_if_damaged(error))
+    }
+
+    /// Records the length of each log, unless the node keeps no books.
+    pub async fn save_entry_counts(self: &Arc<Self>) {
+        if self.background_start.is_completed() {
+            let (books, counts) = (self.clone(), self.engine.read(EntryCounts::collect_counts).await);
+            if let Ok(Err(error)) = tokio::task::spawn_blocking(move || books.entry_counts.save(counts)).await {
+                tracing::warn!("cannot record the lengths of the logs: {error}");
+            }
+        }
     }
 
     fn start_following(self: &Arc<Self>) {
@@ -68,6 +94,7 @@ impl Books {
             if let Ok(Err(error)) = tokio::task::spawn_blocking(catch_up).await {
                 tracing::warn!("the books cannot catch up: {error}");
             }
+            self.save_entry_counts().await;
         }
     }
 
@@ -105,6 +132,15 @@ impl LedgerReader for Reader {
 
     fn find_confirmed_entry(&self, link: LinkId, key: &DocumentKey) -> Result<Option<StoredEntry>, ReportError> {
         Ok(Reader::find_confirmed_entry(self, link, key)?)
+    }
+
+    fn find_documents(
+        &self,
+        link: LinkId,
+        kind: DocumentKind,
+        entry_count: u64,
+    ) -> Result<Vec<StoredEntry>, ReportError> {
+        Ok(Reader::find_documents(self, link, kind, entry_count)?)
     }
 
     fn read_refusals(&self, before_id: Option<i64>, limit: usize) -> Result<Vec<(i64, Refusal)>, ReportError> {

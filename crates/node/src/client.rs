@@ -10,7 +10,7 @@ use serde_json::Value;
 use ureq::http::{Response, StatusCode};
 use ureq::{Agent, Body, RequestBuilder};
 
-use crate::api::Receipt;
+use crate::api::{Receipt, STALE_COUNT_HEADER};
 use crate::config::{Config, ConfigError};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -75,9 +75,18 @@ impl Client {
 
     /// Sends a `GET` request, and returns the response body without buffering it.
     pub fn get_stream(&self, path: &str, query: &[(&str, &str)]) -> Result<impl Read + use<>, ClientError> {
+        Ok(self.get_export(path, query)?.0)
+    }
+
+    /// Like [`Self::get_stream`], and also returns the number of trustlines whose peer has not confirmed the export.
+    pub fn get_export(&self, path: &str, query: &[(&str, &str)]) -> Result<(impl Read + use<>, u64), ClientError> {
         let request =
             self.add_authorization(self.agent.get(self.url.clone() + path)).query_pairs(query.iter().copied());
-        self.check_response(request.call())
+        let response = request.call();
+        let read_count =
+            |response: &Response<Body>| response.headers().get(STALE_COUNT_HEADER)?.to_str().ok()?.parse().ok();
+        let stale_count = response.as_ref().ok().and_then(read_count).unwrap_or(0);
+        Ok((self.check_response(response)?, stale_count))
     }
 
     /// Returns the items of every page of a list.

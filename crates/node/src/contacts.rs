@@ -1,4 +1,5 @@
-//! What a firm keeps about its peers outside the shared logs: account codes and invitations, in `contacts.json`.
+//! What a firm keeps about its peers outside the shared logs: account codes, invitations and write-offs,
+//! in `contacts.json`.
 //!
 //! No peer can give this data back, so it is apart from the ledger, which may be lost or replaced by an older copy.
 
@@ -8,7 +9,7 @@ use std::sync::{Arc, Mutex};
 use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
-use sinbrook_protocol::{PublicKey, Time, TrustlineId};
+use sinbrook_protocol::{Node, PublicKey, Time, TrustlineId};
 use tokio::sync::watch;
 
 use crate::config::ConfigError;
@@ -37,6 +38,19 @@ pub struct Contacts {
     /// then. The peer cannot undo the change with any of them.
     #[serde(default)]
     pub superseded_invitations: BTreeMap<TrustlineId, Time>,
+    /// The trustlines whose peer is gone for good.
+    #[serde(default)]
+    pub write_offs: BTreeMap<TrustlineId, WriteOff>,
+}
+
+/// A firm's own note that a peer is gone for good.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct WriteOff {
+    /// When it was made.
+    #[schema(value_type = String, format = DateTime)]
+    pub written_off_at: jiff::Timestamp,
+    /// Why it was made.
+    pub note: Option<String>,
 }
 
 impl Contacts {
@@ -54,6 +68,11 @@ impl Contacts {
     /// Returns the text of `contacts.json`.
     pub fn to_json(&self) -> String {
         serde_json::to_string_pretty(self).expect("every map key is a string")
+    }
+
+    /// Takes the trustlines that are written off out of the clearing of `node`, which has just started.
+    pub(crate) fn exclude_write_offs(&self, node: &mut Node, now: Time) {
+        self.write_offs.keys().for_each(|&id| node.set_trustline_clearing(now, id, false));
     }
 
     /// Returns the trustline that has `account_code`.

@@ -7,6 +7,7 @@ pub mod client;
 pub mod config;
 pub mod contacts;
 pub mod engine;
+mod entry_counts;
 pub mod files;
 pub mod invitation;
 mod listener;

@@ -105,6 +105,9 @@ async fn serve_node(data_directory: &Path, config: Config, options: RunOptions) 
     let (result_sender, engine_result) = oneshot::channel();
     thread::Builder::new().name("engine".into()).spawn(move || result_sender.send(engine.run()))?;
 
+    let (now, written_off) = (handle.read_time(), contacts.get());
+    handle.update(move |node| written_off.exclude_write_offs(node, now)).await;
+
     let invitations =
         Invitations { own_key: public_key, profile: config.get_profile(), contacts, peers, engine: handle.clone() };
     let endpoint = Arc::new(Endpoint::new(&identity, handle.clone(), invitations, config.relay.then(Relay::default)));
@@ -120,7 +123,8 @@ async fn serve_node(data_directory: &Path, config: Config, options: RunOptions) 
     tracing::info!(name = config.name, %public_key, api_url = config.get_api_url(), "the node is running");
     let state = AppState::new(handle.clone(), config, data_directory, identity, endpoint, recovery_end);
     tokio::spawn(async move {
-        serve_api(api_listener, state, stop_signal).await;
+        serve_api(api_listener, state.clone(), stop_signal).await;
+        state.books.save_entry_counts().await;
         handle.flush().await;
         handle.stop();
     });

@@ -41,10 +41,15 @@ impl ListArguments {
         if let Some(cursor) = page["next_cursor"].as_str() {
             eprintln!("To continue: --cursor {cursor}");
         }
-        if let Some(count @ 1..) = page["stale_trustline_count"].as_u64() {
-            eprintln!("warning: trustlines that have not caught up since the node started: {count}");
-        }
+        warn_of_stale_trustlines(page["stale_trustline_count"].as_u64().unwrap_or(0));
         Ok(())
+    }
+}
+
+/// Prints a warning if a result covers `count` trustlines whose peer has not confirmed it.
+pub fn warn_of_stale_trustlines(count: u64) {
+    if count > 0 {
+        eprintln!("warning: trustlines that have not caught up since the node started: {count}");
     }
 }
 

@@ -7,25 +7,63 @@ use anyhow::{Context, ensure};
 use clap::{Args, Subcommand, ValueEnum};
 use jiff::civil::Date;
 use serde::Serialize;
-use serde_json::json;
+use serde_json::{Value, json};
 use sinbrook_books::report::verify_statement;
-use sinbrook_protocol::TrustlineId;
 
 use crate::action::find_trustline;
 use crate::connection::ConnectionArguments;
-use crate::listing::{ListArguments, borrow_query, build_query};
+use crate::listing::{ListArguments, borrow_query, build_query, warn_of_stale_trustlines};
 
 #[derive(Subcommand)]
 pub enum Command {
     /// List invoices with their remainders, newest first
     Invoices {
         /// Only invoices with this status
-        #[arg(long, value_parser = ["unpaid", "open", "partly_paid", "held", "awaiting_approval", "paid"])]
+        #[arg(long, value_parser = ["unpaid", "open", "partly_paid", "held", "awaiting_approval", "paid", "credited"])]
         status: Option<String>,
         #[command(flatten)]
         filter: Filter,
         #[command(flatten)]
         list: ListArguments,
+    },
+    /// List credit notes and payments, newest first
+    Documents {
+        /// Only credit notes, or only payments
+        #[arg(long, value_parser = ["credit_note", "payment"])]
+        kind: Option<String>,
+        #[command(flatten)]
+        filter: Filter,
+        #[command(flatten)]
+        list: ListArguments,
+    },
+    /// List what happened to an invoice, credit note or payment
+    History {
+        /// The other firm: its account code, its name, or the trustline's id
+        peer: String,
+        /// The document's sequence, as `invoices` and `documents` print it
+        sequence: u64,
+        #[command(flatten)]
+        list: ListArguments,
+    },
+    /// List the set-off notices, one for each counterparty and day, newest first
+    Notices {
+        /// Only this trustline: the peer's account code or name, or the id
+        #[arg(value_name = "PEER", long)]
+        trustline: Option<String>,
+        #[command(flatten)]
+        period: Period,
+        #[command(flatten)]
+        list: ListArguments,
+    },
+    /// Write the set-off notices as payments that an accounting system imports
+    Export {
+        #[command(flatten)]
+        accounts: AccountingArguments,
+        /// Only this trustline: the peer's account code or name, or the id
+        #[arg(value_name = "PEER", long)]
+        trustline: Option<String>,
+        #[command(flatten)]
+        export: ExportArguments,
     },
     /// List open disputes and announced payments, newest first
     Holds {
@@ -51,7 +89,7 @@ pub enum Command {
     Attention(ListArguments),
     /// Read the feed of saved entries
     Changes(ListArguments),
-    /// Write a set-off or counterparty statement
+    /// Write set-off notices, a set-off statement or a counterparty statement
     Statement(StatementArguments),
     /// Write a period as an hledger journal
     Journal(ExportArguments),
@@ -73,7 +111,7 @@ pub struct Filter {
     /// Only the peers' debts, or only this firm's
     #[arg(long, value_parser = ["receivable", "payable"])]
     direction: Option<String>,
-    /// A part of the number or of the peer's name
+    /// A part of the number or of the peer's name or account code
     #[arg(long)]
     search: Option<String>,
 }
@@ -105,6 +143,25 @@ pub struct ExportArguments {
     connection: ConnectionArguments,
 }
 
+#[derive(Args, Serialize)]
+pub struct AccountingArguments {
+    /// The accounting system
+    #[arg(value_parser = ["xero", "quickbooks", "sage", "odoo"])]
+    layout: String,
+    /// For Sage, the nominal code of the clearing bank account. For QuickBooks, its name [default: Set-off clearing]
+    #[arg(long, value_name = "ACCOUNT", required_if_eq("layout", "sage"))]
+    clearing_account: Option<String>,
+    /// For QuickBooks [default: Accounts Receivable (A/R)]
+    #[arg(long, value_name = "ACCOUNT")]
+    receivable_account: Option<String>,
+    /// For QuickBooks [default: Accounts Payable (A/P)]
+    #[arg(long, value_name = "ACCOUNT")]
+    payable_account: Option<String>,
+    /// Export today's notices too, although later set-offs will change them
+    #[arg(long)]
+    allow_provisional: bool,
+}
+
 #[derive(Args)]
 pub struct StatementArguments {
     /// What the statement lists
@@ -127,6 +184,8 @@ pub struct StatementArguments {
 
 #[derive(Clone, Copy, ValueEnum)]
 enum StatementKind {
+    /// One notice for each counterparty and day, with the invoices that set-offs paid
+    Notices,
     /// Each set-off with the invoices that it paid
     SetOffs,
     /// Everything on one trustline, from the opening to the closing balance
@@ -138,8 +197,34 @@ const FORMATS: [&str; 3] = ["json", "csv", "html"];
 pub fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Invoices { status, filter, list } => {
-            let columns = ["peer_name", "direction", "number", "due_date", "amount", "remainder", "status"];
+            let columns = [
+                "peer_name",
+                "direction",
+                "sequence",
+                "number",
+                "issue_date",
+                "due_date",
+                "amount",
+                "remainder",
+                "status",
+            ];
             filter.print_list(&list, "/v1/invoices", ("status", status), &columns)
+        }
+        Command::Documents { kind, filter, list } => {
+            let columns = ["peer_name", "direction", "sequence", "kind", "number", "date", "amount", "unapplied"];
+            filter.print_list(&list, "/v1/documents", ("kind", kind), &columns)
+        }
+        Command::History { peer, sequence, list } => {
+            let id = find_trustline(&list.connection.connect()?, &peer)?;
+            let path = format!("/v1/trustlines/{id}/documents/{sequence}/history");
+            list.print_list(&path, &(), &["booked_at", "kind", "number", "amount", "remainder"])
+        }
+        Command::Notices { trustline, period, list } => {
+            let columns = ["date", "number", "peer_name", "receivable", "payable", "bilateral", "is_final"];
+            list.print_list("/v1/notices", &add_trustline(json!(period), &list.connection, trustline)?, &columns)
+        }
+        Command::Export { accounts, trustline, export } => {
+            export.download_file("/v1/notices/export", &add_trustline(json!(accounts), &export.connection, trustline)?)
         }
         Command::Holds { reason, filter, list } => {
             let columns = ["peer_name", "direction", "number", "reason", "amount", "invoices"];
@@ -169,10 +254,8 @@ impl Filter {
         (name, value): (&str, Option<String>),
         columns: &[&str],
     ) -> anyhow::Result<()> {
-        let trustline = resolve_trustline(&list.connection, self.trustline)?;
-        let filter =
-            json!({"trustline_id": trustline, "direction": self.direction, "search": self.search, name: value});
-        list.print_list(path, &filter, columns)
+        let filter = json!({"direction": self.direction, "search": self.search, name: value});
+        list.print_list(path, &add_trustline(filter, &list.connection, self.trustline)?, columns)
     }
 }
 
@@ -180,7 +263,8 @@ impl ExportArguments {
     /// Streams `path`. The output file appears only once it is complete.
     fn download_file(&self, path: &str, parameters: &impl Serialize) -> anyhow::Result<()> {
         let query = [build_query(self)?, build_query(parameters)?].concat();
-        let mut body = self.connection.connect()?.get_stream(path, &borrow_query(&query))?;
+        let (mut body, stale_count) = self.connection.connect()?.get_export(path, &borrow_query(&query))?;
+        warn_of_stale_trustlines(stale_count);
         let Some(output) = &self.output else {
             return io::copy(&mut body, &mut io::stdout().lock()).map(drop).context("the export is incomplete");
         };
@@ -201,15 +285,18 @@ fn write_statement(arguments: StatementArguments) -> anyhow::Result<()> {
     let extension = export.output.as_deref().and_then(Path::extension).filter(|_| !json).unwrap_or_default();
     let format = format.as_deref().or(FORMATS.into_iter().find(|format| extension.eq_ignore_ascii_case(format)));
     let path = match kind {
+        StatementKind::Notices => "/v1/statements/notices",
         StatementKind::SetOffs => "/v1/statements/set-offs",
         StatementKind::Counterparty => "/v1/statements/counterparty",
     };
-    let trustline = resolve_trustline(&export.connection, trustline)?;
-    export.download_file(path, &json!({"trustline_id": trustline, "format": format, "evidence": !no_evidence}))
+    let query = json!({"format": format, "evidence": !no_evidence});
+    export.download_file(path, &add_trustline(query, &export.connection, trustline)?)
 }
 
-fn resolve_trustline(connection: &ConnectionArguments, peer: Option<String>) -> anyhow::Result<Option<TrustlineId>> {
-    peer.map(|peer| find_trustline(&connection.connect()?, &peer)).transpose()
+/// Returns `query` with the `trustline_id` of `peer`.
+fn add_trustline(mut query: Value, connection: &ConnectionArguments, peer: Option<String>) -> anyhow::Result<Value> {
+    query["trustline_id"] = json!(peer.map(|peer| find_trustline(&connection.connect()?, &peer)).transpose()?);
+    Ok(query)
 }
 
 fn verify_file(file: &Path, is_json: bool) -> anyhow::Result<()> {
@@ -221,7 +308,7 @@ fn verify_file(file: &Path, is_json: bool) -> anyhow::Result<()> {
     }
     writeln!(
         output,
-        "Verified: all {} movements follow from entries that both firms signed.",
+        "Verified: all {} items follow from entries that both firms signed.",
         verification.movement_count
     )?;
     writeln!(output, "Totals: {}", verification.totals)?;

@@ -38,6 +38,17 @@ pub enum Command {
     },
     /// Close a trustline. Invoices stop; payments, credit notes and set-offs can still settle the balance
     Close(PeerArguments),
+    /// Note that a firm is gone for good. No new set-off uses its trustline, and it blocks no export
+    WriteOff {
+        #[command(flatten)]
+        peer: PeerArguments,
+        /// Why it is written off
+        #[arg(long)]
+        note: Option<String>,
+        /// Remove the write-off
+        #[arg(long, conflicts_with = "note")]
+        undo: bool,
+    },
     /// List the lifts that changed only one of this firm's two trustlines
     Splits(ListArguments),
 }
@@ -79,6 +90,16 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Close(peer) => {
             let (client, id) = peer.connect()?;
             peer.action.print_receipt(client.post_document(&format!("/v1/trustlines/{id}/close"), &())?)
+        }
+        Command::WriteOff { peer, note, undo } => {
+            let (client, id) = peer.connect()?;
+            let path = format!("/v1/trustlines/{id}/write-off");
+            if undo {
+                client.delete(&path)?;
+                return peer.action.print_result(&json!({}), "The write-off is removed.");
+            }
+            let text = "Written off at this node: no new set-off uses the trustline. Its balance stays as it is.";
+            peer.action.print_result(&client.put(&path, &json!({"note": note}))?, text)
         }
         Command::Splits(list) => {
             list.print_list("/v1/splits", &(), &["detected_at", "net_change", "counterparty", "lift_id"])

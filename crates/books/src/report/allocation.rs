@@ -13,8 +13,11 @@ use sinbrook_protocol::trustline::{
 };
 use sinbrook_protocol::{Amount, LinkId, Time};
 
-use super::cleared::Interval;
-use super::database::{Direction, EntryId, Item, ItemKind, execute_statement, find_row, query_row, query_rows};
+use super::cleared;
+use super::database::{
+    Direction, EntryId, HistoryEventKind, Item, ItemKind, execute_statement, find_row, query_row, query_rows,
+};
+use super::history::InvoiceEvent;
 use super::selection::index_number;
 
 /// Sorts an unapplied credit before every invoice, whose priority is its due date.
@@ -57,12 +60,14 @@ impl Allocator<'_> {
                 let item = self.build_item(ItemKind::Invoice, owed_to_issuer, number, amount);
                 let invoice = Item { issue_date, due_date, is_unapproved, ..item };
                 self.insert_item(&invoice)?;
-                index_number(self.connection, &invoice)?;
                 self.cancel_free_claims(owed_to_issuer)
             }
-            DocumentBody::CreditNote { amount, invoice, .. } => {
+            DocumentBody::CreditNote { amount, invoice, issue_date } => {
+                invoice
+                    .iter()
+                    .try_for_each(|invoice| self.credit_settled_part(owed_to_issuer, invoice, number, *amount))?;
                 let credit = self.build_item(ItemKind::CreditNote, owed_to_issuer, number, *amount);
-                self.apply_credit(credit, invoice.as_slice(), &[])
+                self.apply_credit(Item { issue_date: *issue_date, ..credit }, invoice.as_slice(), &[])
             }
             DocumentBody::Payment { amount, invoices, announcement } => {
                 let announced = match announcement {
@@ -76,18 +81,32 @@ impl Allocator<'_> {
                 let is_payment = *reason == HoldReason::Payment;
                 let row = params![self.id.0, self.booked_at.0, owed_by_issuer, number, is_payment, amount.0];
                 execute_statement(self.connection, "INSERT INTO holds VALUES (?, ?, ?, ?, ?, ?)", row)?;
-                self.hold_invoices(owed_by_issuer, *amount, invoices)
+                self.hold_invoices(owed_by_issuer, number, *amount, invoices)
             }
             DocumentBody::Release(ReleaseTarget::Hold) => {
                 self.release_hold(owed_by_issuer, number)?;
                 self.cancel_free_claims(owed_by_issuer)
             }
             DocumentBody::Release(ReleaseTarget::Invoice) => {
-                self.update_item(&Item { is_unapproved: false, ..self.read_invoice(owed_by_issuer, number)? })?;
+                let invoice = self.read_invoice(owed_by_issuer, number)?;
+                self.record_event(HistoryEventKind::Approval, number, invoice.id, invoice.remainder)?;
+                self.update_item(&Item { is_unapproved: false, ..invoice })?;
                 self.cancel_free_claims(owed_by_issuer)
             }
             DocumentBody::Open { .. } | DocumentBody::Limit(_) | DocumentBody::Close => Ok(()),
         }
+    }
+
+    /// Counts the part of a credit note that corrects what is already paid of the invoice that it names.
+    fn credit_settled_part(&self, direction: Direction, invoice: &str, number: &str, amount: Amount) -> Result<()> {
+        let mut invoice = self.read_invoice(direction, invoice)?;
+        let settled_part = amount.min(invoice.amount - invoice.credited_amount) - invoice.remainder;
+        if settled_part <= Amount::ZERO {
+            return Ok(());
+        }
+        invoice.credited_amount += settled_part;
+        self.record_event(HistoryEventKind::CreditNote, number, invoice.id, settled_part)?;
+        self.update_item(&invoice)
     }
 
     fn apply_settle(&self, settle: &Settle) -> Result<()> {
@@ -98,7 +117,7 @@ impl Allocator<'_> {
         if settle.outcome == Outcome::Aborted {
             return Ok(());
         }
-        self.count_cleared(Some(direction), amount)?;
+        self.count_set_off(Some(direction), amount)?;
         self.apply_credit(self.build_item(ItemKind::Lift, direction, &settle.lift_id.to_string(), amount), &[], &[])
     }
 
@@ -137,6 +156,11 @@ impl Allocator<'_> {
             return Ok(());
         }
         credit.remainder -= amount;
+        match credit.kind {
+            ItemKind::CreditNote => item.credited_amount += amount,
+            ItemKind::Lift if credit.id != self.id => self.count_set_off(None, Amount::ZERO)?,
+            _ => {}
+        }
         self.reduce_item(credit.id, item, amount)
     }
 
@@ -150,7 +174,7 @@ impl Allocator<'_> {
             if first.kind == ItemKind::Invoice {
                 self.reduce_item(EntryId::BILATERAL, &mut first, amount)?;
                 self.reduce_item(EntryId::BILATERAL, &mut second, amount)?;
-                self.count_cleared(None, amount)?;
+                self.count_set_off(None, amount)?;
             } else {
                 self.pay_item(&mut first, &mut second, amount)?;
                 self.update_item(&first)?;
@@ -160,7 +184,13 @@ impl Allocator<'_> {
     }
 
     /// Spreads a hold over the `named` invoices, or over the oldest due free invoices if it names none.
-    fn hold_invoices(&self, direction: Direction, mut amount: Amount, named: &[String]) -> Result<()> {
+    fn hold_invoices(
+        &self,
+        direction: Direction,
+        hold_number: &str,
+        mut amount: Amount,
+        named: &[String],
+    ) -> Result<()> {
         let mut numbers = named.iter();
         while amount > Amount::ZERO {
             let invoice = match numbers.next() {
@@ -175,6 +205,7 @@ impl Allocator<'_> {
             self.update_item(&invoice)?;
             let sql = "INSERT INTO held_items VALUES (?, ?, ?) ON CONFLICT DO NOTHING";
             execute_statement(self.connection, sql, [self.id.0, invoice.id.0, held_amount.0])?;
+            self.record_event(HistoryEventKind::Hold, hold_number, invoice.id, held_amount)?;
         }
         Ok(())
     }
@@ -189,6 +220,7 @@ impl Allocator<'_> {
         for &(id, amount) in &held {
             let invoice = Item::read(self.connection, id)?;
             self.update_item(&Item { held_amount: invoice.held_amount - amount, ..invoice })?;
+            self.record_event(HistoryEventKind::Release, number, id, amount)?;
         }
         Ok(held)
     }
@@ -206,6 +238,7 @@ impl Allocator<'_> {
             remainder: amount,
             held_amount: Amount::ZERO,
             is_unapproved: false,
+            credited_amount: Amount::ZERO,
         }
     }
 
@@ -250,18 +283,31 @@ impl Allocator<'_> {
             due_date,
             item.remainder.0,
             item.is_unapproved,
-            item.get_status(),
+            item.get_status_column(),
             self.find_item_queue(item),
             priority,
         ];
-        execute_statement(self.connection, "INSERT INTO items VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, 0, ?, ?, ?, ?)", row)
+        index_number(self.connection, item)?;
+        execute_statement(
+            self.connection,
+            "INSERT INTO items VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, 0, ?, 0, ?, ?, ?)",
+            row,
+        )
     }
 
     fn update_item(&self, item: &Item) -> Result<()> {
-        let sql =
-            "UPDATE items SET remainder = ?, held_amount = ?, is_unapproved = ?, status = ?, queue = ? WHERE id = ?";
-        let (status, queue) = (item.get_status(), self.find_item_queue(item));
-        let row = params![item.remainder.0, item.held_amount.0, item.is_unapproved, status, queue, item.id.0];
+        let sql = "UPDATE items SET remainder = ?, held_amount = ?, is_unapproved = ?, status = ?, queue = ?,
+                   credited_amount = ? WHERE id = ?";
+        let (status, queue) = (item.get_status_column(), self.find_item_queue(item));
+        let row = params![
+            item.remainder.0,
+            item.held_amount.0,
+            item.is_unapproved,
+            status,
+            queue,
+            item.credited_amount.0,
+            item.id.0
+        ];
         execute_statement(self.connection, sql, row)
     }
 
@@ -281,16 +327,15 @@ impl Allocator<'_> {
         )
     }
 
-    /// Adds a lift of the debt in `direction`, or a bilateral set-off if it is `None`, to the totals of its minute.
-    fn count_cleared(&self, direction: Option<Direction>, amount: Amount) -> Result<()> {
-        let [receivable, payable, bilateral] = [Some(Direction::Receivable), Some(Direction::Payable), None]
-            .map(|column| if column == direction { amount.0 } else { 0 });
-        let sql = "INSERT INTO cleared VALUES (?1, ?2, ?3, ?4) ON CONFLICT DO UPDATE
-                   SET receivable = receivable + ?2, payable = payable + ?3, bilateral = bilateral + ?4";
-        execute_statement(
+    fn count_set_off(&self, direction: Option<Direction>, amount: Amount) -> Result<()> {
+        cleared::count_set_off(self.connection, self.id, self.booked_at, direction, amount)
+    }
+
+    fn record_event(&self, kind: HistoryEventKind, number: &str, invoice: EntryId, amount: Amount) -> Result<()> {
+        InvoiceEvent { entry: self.id, booked_at: self.booked_at, kind, number }.record(
             self.connection,
-            sql,
-            [Interval::Minute.get_start(self.booked_at).0, receivable, payable, bilateral],
+            invoice,
+            amount,
         )
     }
 }

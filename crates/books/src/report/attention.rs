@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use jiff::Timestamp;
+use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::lift::{Split, SplitEdge};
 use sinbrook_protocol::node::TrustlineView;
@@ -11,11 +11,9 @@ use sinbrook_protocol::trustline::{DocumentBody, Outcome, Party, Rejection, Rese
 use sinbrook_protocol::{Amount, Time, TrustlineId};
 use utoipa::{IntoParams, ToSchema};
 
-use super::LedgerReader;
-use super::ReportError;
 use super::cursor::{Cursor, build_page};
 use super::projection::Trustline;
-use super::{Page, Search};
+use super::{LedgerReader, Page, PeerReference, ReportError, Search};
 use crate::calendar::to_timestamp;
 
 /// A lift of 255 hops reveals its secret within about this time, so an older reservation waits for a failed node.
@@ -58,6 +56,8 @@ pub enum AttentionKind {
     OldReservation,
     /// A part of a debt is out of clearing.
     Held,
+    /// A firm that was written off is connected.
+    WrittenOffPeerOnline,
     /// The peer is not connected.
     PeerOffline,
     /// The log has not been compared with the peer's since this node started.
@@ -68,9 +68,10 @@ pub enum AttentionKind {
 #[derive(Serialize, ToSchema)]
 pub struct AttentionItem {
     kind: AttentionKind,
-    #[schema(value_type = String)]
-    trustline_id: TrustlineId,
-    peer_name: String,
+    #[serde(flatten)]
+    peer: PeerReference,
+    /// The number of the refused document.
+    number: Option<String>,
     #[schema(value_type = Option<String>)]
     amount: Option<Amount>,
     #[schema(value_type = Option<String>, format = DateTime)]
@@ -86,10 +87,25 @@ pub struct LinkStatus {
     pub is_offline: bool,
     /// The trustline is in use, and its log may still be that of an old disk.
     pub is_stale: bool,
+    /// Set while there is no connection.
+    pub absence: Option<Absence>,
+    /// The log has every entry that the node is known to have had in an earlier run.
+    pub has_known_entries: bool,
+    /// This firm has written the peer off.
+    pub is_written_off: bool,
     /// The number of documents in the outbox.
     pub pending_count: usize,
     /// The protocol violation that ended the last connection.
     pub violation: Option<String>,
+}
+
+/// Since when and why a peer is not connected.
+#[derive(Clone)]
+pub struct Absence {
+    /// The end of the last connection.
+    pub since: Timestamp,
+    /// The cause, in full sentences.
+    pub cause: String,
 }
 
 impl From<TrustlineView<'_>> for LinkStatus {
@@ -103,6 +119,7 @@ impl From<TrustlineView<'_>> for LinkStatus {
             is_stale: !has_caught_up && (is_in_use || is_connected),
             pending_count,
             violation: view.violation.map(Into::into),
+            ..Self::default()
         }
     }
 }
@@ -131,7 +148,7 @@ pub fn list_attention(
         collector.add_split(trustlines, split, index);
     }
     for (trustline, status) in trustlines.iter().zip(statuses) {
-        collector.add_connection(trustline, status);
+        collector.add_connection(trustline, status, now);
         Side::ALL.into_iter().for_each(|debtor| collector.add_debt(trustline, debtor, now));
     }
     collector.rows.sort_by_key(|(key, _)| *key);
@@ -144,7 +161,7 @@ impl Collector<'_> {
         let key = Cursor(item.kind as i64, order);
         if Some(key) > self.cursor
             && self.filter.kind.is_none_or(|kind| kind == item.kind)
-            && self.filter.trustline_id.is_none_or(|id| id == item.trustline_id)
+            && self.filter.trustline_id.is_none_or(|id| id == item.peer.trustline_id)
             && self.filter.search.is_match([&item.message])
         {
             self.rows.push((key, item));
@@ -198,23 +215,39 @@ impl Collector<'_> {
         self.add_item(-index, item.with_since(split.detected_at));
     }
 
-    fn add_connection(&mut self, trustline: &Trustline, status: &LinkStatus) {
+    fn add_connection(&mut self, trustline: &Trustline, status: &LinkStatus, now: Time) {
         let (kind, problem) = match status {
+            LinkStatus { is_written_off: true, absence: Some(_), .. } => return,
+            LinkStatus { is_written_off: true, .. } => {
+                (AttentionKind::WrittenOffPeerOnline, "is written off, but its peer is connected")
+            }
             LinkStatus { is_offline: true, .. } => (AttentionKind::PeerOffline, "is offline"),
             LinkStatus { is_stale: true, .. } => (AttentionKind::NotCaughtUp, "is catching up"),
             _ => return,
         };
         let mut message = format!("The trustline with {} {problem}.", trustline.get_peer_label());
+        if let Some(Absence { since, cause }) = &status.absence {
+            let duration = format_duration(to_timestamp(now).duration_since(*since));
+            message += &format!(" It has had no connection for {duration}. {cause}");
+        }
         if status.pending_count > 0 {
             message += &format!(" Queued documents: {}.", status.pending_count);
         }
         if status.is_stale {
             message += " Its figures have not been compared with the peer's since this node started.";
+            message += match status.has_known_entries {
+                true => " Periods that have ended can be exported.",
+                false => " Exports wait for it, because this node's ledger may be an old one.",
+            };
         }
         if let Some(violation) = &status.violation {
             message += &format!(" The last connection ended with a protocol violation: {violation}.");
         }
-        self.add_item(trustline.link.0.into(), AttentionItem::new(kind, trustline, None, message));
+        let since = status.absence.as_ref().map(|absence| absence.since);
+        self.add_item(
+            trustline.link.0.into(),
+            AttentionItem { since, ..AttentionItem::new(kind, trustline, None, message) },
+        );
     }
 
     fn add_debt(&mut self, trustline: &Trustline, debtor: Side, now: Time) {
@@ -255,18 +288,20 @@ impl Collector<'_> {
 
 impl AttentionItem {
     fn new(kind: AttentionKind, trustline: &Trustline, amount: Option<Amount>, message: String) -> Self {
-        Self {
-            kind,
-            trustline_id: trustline.id,
-            peer_name: trustline.get_peer_name().into(),
-            amount,
-            since: None,
-            message,
-        }
+        Self { kind, peer: trustline.get_peer_reference(), number: None, amount, since: None, message }
     }
 
     fn with_since(self, time: Time) -> Self {
         Self { since: Some(to_timestamp(time)), ..self }
+    }
+}
+
+fn format_duration(duration: SignedDuration) -> String {
+    match (duration.as_hours(), duration.as_mins()) {
+        (hours @ 48.., _) => format!("{} days", hours / 24),
+        (hours @ 2.., _) => format!("{hours} hours"),
+        (_, minutes @ 2..) => format!("{minutes} minutes"),
+        _ => "less than 2 minutes".into(),
     }
 }
 
@@ -280,5 +315,6 @@ fn describe_refusal(trustline: &Trustline, refusal: &Refusal) -> AttentionItem {
     };
     let (number, name, cause) = (&refusal.document.number, trustline.get_peer_label(), &refusal.rejection);
     let message = format!("The queued {kind} {number} for {name} was not saved: {cause}.");
-    AttentionItem::new(AttentionKind::RefusedDocument, trustline, amount, message).with_since(refusal.refused_at)
+    let item = AttentionItem::new(AttentionKind::RefusedDocument, trustline, amount, message);
+    AttentionItem { number: Some(number.clone()), ..item.with_since(refusal.refused_at) }
 }

@@ -1,12 +1,15 @@
 //! Cleared debt over time.
 
 use jiff::Timestamp;
+use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::{Amount, Time};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Page;
 use super::cursor::{Cursor, build_page};
+use super::database::{Direction, EntryId, execute_statement};
+use super::notices::add_to_notice;
 use super::period::{MICROSECONDS_PER_DAY, Period};
 use super::projection::Snapshot;
 use super::{ReportError, add_amounts};
@@ -67,7 +70,7 @@ pub struct ClearedPage {
 }
 
 impl Interval {
-    pub(super) fn get_start(self, time: Time) -> Time {
+    fn get_start(self, time: Time) -> Time {
         let round_down = |length| time.shift(-time.0.rem_euclid(length));
         match self {
             Self::Minute => round_down(MICROSECONDS_PER_MINUTE),
@@ -88,6 +91,25 @@ impl ClearedAmounts {
         }
         Ok(())
     }
+}
+
+/// Adds a lift of the debt in `direction`, or a bilateral set-off if it is `None`, to the totals of its minute and to
+/// the notice of its day. An `amount` of zero puts an entry on the notice in which the rest of an earlier lift paid.
+pub(super) fn count_set_off(
+    connection: &Connection,
+    entry: EntryId,
+    booked_at: Time,
+    direction: Option<Direction>,
+    amount: Amount,
+) -> rusqlite::Result<()> {
+    let amounts @ [receivable, payable, bilateral] = [Some(Direction::Receivable), Some(Direction::Payable), None]
+        .map(|column| if column == direction { amount.0 } else { 0 });
+    if amount > Amount::ZERO {
+        let sql = "INSERT INTO cleared VALUES (?1, ?2, ?3, ?4) ON CONFLICT DO UPDATE
+                   SET receivable = receivable + ?2, payable = payable + ?3, bilateral = bilateral + ?4";
+        execute_statement(connection, sql, [Interval::Minute.get_start(booked_at).0, receivable, payable, bilateral])?;
+    }
+    add_to_notice(connection, entry, booked_at.get_date(), amounts)
 }
 
 /// Returns up to `limit` intervals of `period` that precede `cursor`.

@@ -12,17 +12,17 @@ const SEQUENCE_BITS: u32 = 40;
 const MAX_SEQUENCE: u64 = (1 << SEQUENCE_BITS) - 1;
 
 /// Books of any other version are rebuilt. Raise it with every change of the tables or of the allocation rule.
-pub(super) const FORMAT_VERSION: i32 = 2;
+pub(super) const FORMAT_VERSION: i32 = 3;
 
 /// The integer literals are discriminants of [`ItemKind`].
 pub(super) const TABLES: &str = "
     CREATE TABLE heads (link INTEGER PRIMARY KEY, is_sequencer, entry_count, hash);
     CREATE TABLE changes (position INTEGER PRIMARY KEY, entry_id, checksum);
     CREATE TABLE items (id INTEGER PRIMARY KEY, booked_at, kind, direction, number TEXT, amount, issue_date, due_date,
-        remainder, held_amount, is_unapproved, status, queue, priority);
+        remainder, held_amount, is_unapproved, credited_amount, status, queue, priority);
     CREATE INDEX free_items ON items (queue, priority) WHERE queue IS NOT NULL;
     CREATE INDEX invoices_by_number ON items (id >> 40, number, direction) WHERE kind = 0;
-    CREATE INDEX invoices_by_status ON items (status, direction, booked_at) WHERE kind = 0;
+    CREATE INDEX documents_by_status ON items (status, direction, booked_at) WHERE kind < 3;
     CREATE TABLE number_blocks (id INTEGER PRIMARY KEY, booked_at, last_booked_at, numbers TEXT);
     CREATE TABLE allocations (entry_id, source_id, item_id, booked_at, amount, remainder,
         PRIMARY KEY (entry_id, source_id, item_id)) WITHOUT ROWID;
@@ -30,8 +30,18 @@ pub(super) const TABLES: &str = "
     CREATE INDEX holds_by_number ON holds (id >> 40, number, direction);
     CREATE INDEX holds_by_time ON holds (booked_at);
     CREATE TABLE held_items (hold_id, item_id, amount, PRIMARY KEY (hold_id, item_id)) WITHOUT ROWID;
+    CREATE TABLE invoice_events (item_id, entry_id, number TEXT, booked_at, kind, amount,
+        PRIMARY KEY (item_id, entry_id, number)) WITHOUT ROWID;
+    CREATE TABLE notices (link INTEGER, date INTEGER, ordinal, first_id, last_id, receivable, payable, bilateral,
+        PRIMARY KEY (link, date)) WITHOUT ROWID;
+    CREATE INDEX notices_by_date ON notices (date);
     CREATE TABLE reservations (link, lift_id, direction, amount, PRIMARY KEY (link, lift_id)) WITHOUT ROWID;
     CREATE TABLE cleared (minute INTEGER PRIMARY KEY, receivable, payable, bilateral);";
+
+/// The allocations of lifts and bilateral set-offs. The parameters are a range of ids and a range of times.
+pub(super) const SET_OFF_ALLOCATIONS: &str = "
+    FROM allocations LEFT JOIN items AS source ON source.id = source_id
+    WHERE entry_id BETWEEN ?1 AND ?2 AND allocations.booked_at BETWEEN ?3 AND ?4 AND (source_id = 0 OR source.kind = 3)";
 
 /// The link and the sequence number of an entry. In SQL, `id >> 40` is the link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -116,6 +126,29 @@ define_column_enum! {
         /// It exceeded the debtor's daily approval limit.
         AwaitingApproval = 3,
         Paid = 4,
+        /// Credit notes have cancelled all of it.
+        Credited = 5,
+    }
+}
+
+define_column_enum! {
+    /// A step in the life of a document: its booking, the application of another document, or a change of its holds.
+    HistoryEventKind {
+        Invoice = 0,
+        CreditNote = 1,
+        Payment = 2,
+        SetOff = 3,
+        Hold = 4,
+        Release = 5,
+        Approval = 6,
+    }
+}
+
+impl ItemKind {
+    /// Returns the `status` column of a credit of this kind. The values follow those of [`InvoiceStatus`], so that one
+    /// index serves the lists of invoices and of credits.
+    pub fn get_credit_status(self) -> i64 {
+        InvoiceStatus::Credited as i64 + self as i64
     }
 }
 
@@ -139,12 +172,15 @@ pub(super) struct Item {
     /// The document's number, or the lift's id.
     pub number: String,
     pub amount: Amount,
+    /// For a payment, the value date.
     pub issue_date: Option<Date>,
     pub due_date: Option<Date>,
     pub remainder: Amount,
     /// The sum over the open holds that cover it. It exceeds `remainder` after a credit that named the invoice.
     pub held_amount: Amount,
     pub is_unapproved: bool,
+    /// What credit notes have cancelled of it, before or after that was paid.
+    pub credited_amount: Amount,
 }
 
 impl Item {
@@ -162,6 +198,7 @@ impl Item {
             remainder: Amount(row.get(8)?),
             held_amount: Amount(row.get(9)?),
             is_unapproved: row.get(10)?,
+            credited_amount: Amount(row.get(11)?),
         })
     }
 
@@ -189,8 +226,15 @@ impl Item {
         if self.is_unapproved { Amount::ZERO } else { self.get_unheld_amount() }
     }
 
+    /// Returns the `status` column.
+    pub fn get_status_column(&self) -> i64 {
+        if self.kind == ItemKind::Invoice { self.get_status() as i64 } else { self.kind.get_credit_status() }
+    }
+
     pub fn get_status(&self) -> InvoiceStatus {
-        if self.remainder == Amount::ZERO {
+        if self.credited_amount == self.amount {
+            InvoiceStatus::Credited
+        } else if self.remainder == Amount::ZERO {
             InvoiceStatus::Paid
         } else if self.is_unapproved {
             InvoiceStatus::AwaitingApproval

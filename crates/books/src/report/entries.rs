@@ -3,10 +3,11 @@
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::identity::LiftId;
 use sinbrook_protocol::storage::StoredEntry;
-use sinbrook_protocol::trustline::{Document, DocumentBody, HoldReason, Operation, Outcome, Sides, Terms};
-use sinbrook_protocol::{Amount, Digest};
+use sinbrook_protocol::trustline::{Document, DocumentBody, HoldReason, Operation, Outcome, Terms};
+use sinbrook_protocol::{Amount, Digest, PublicKey};
 use utoipa::ToSchema;
 
+use super::FirmHistory;
 use crate::calendar::{to_civil_date, to_timestamp};
 
 /// One change of a trustline. Both ends show it identically.
@@ -20,12 +21,15 @@ pub struct LogEntry {
     /// The booking time.
     #[schema(value_type = String, format = DateTime)]
     pub booked_at: jiff::Timestamp,
+    /// The key of the firm that made it, whose name is in `creditor`, `debtor` or `issuer`.
+    #[schema(value_type = String)]
+    pub issuer_key: PublicKey,
     /// The kind and its fields.
     #[serde(flatten)]
     pub content: EntryContent,
 }
 
-/// The fields of each kind of entry. `creditor`, `debtor` and `issuer` are names of firms.
+/// The fields of each kind of entry. `creditor`, `debtor` and `issuer` are the name that a firm had then.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "kind", rename_all = "snake_case")]
 #[expect(missing_docs, reason = "the variants mirror DocumentBody and Operation")]
@@ -124,9 +128,10 @@ impl From<Terms> for EntryTerms {
 }
 
 impl LogEntry {
-    /// Returns the API's form of `stored`, given the name of each side.
-    pub fn new(stored: StoredEntry, names: &Sides<String>) -> Self {
-        let author = names[stored.entry.get_author()].clone();
+    /// Returns the API's form of `stored`, an entry of the trustline that has `history`.
+    pub fn new(stored: StoredEntry, history: &FirmHistory) -> Self {
+        let issuer = &history.get_at_entry(stored.sequence)[stored.entry.get_author()];
+        let (author, issuer_key) = (issuer.name.clone(), issuer.public_key);
         let content = match stored.entry.operation {
             Operation::Document(document) => describe_document(document, author, stored.is_held),
             Operation::Reserve(reserve) => {
@@ -138,7 +143,13 @@ impl LogEntry {
                 EntryContent::Settle { lift_id: settle.lift_id, outcome }
             }
         };
-        Self { sequence: stored.sequence, hash: stored.hash, booked_at: to_timestamp(stored.entry.booked_at), content }
+        Self {
+            sequence: stored.sequence,
+            hash: stored.hash,
+            booked_at: to_timestamp(stored.entry.booked_at),
+            issuer_key,
+            content,
+        }
     }
 }
 

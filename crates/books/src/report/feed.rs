@@ -3,26 +3,26 @@
 //! The order across trustlines is that in which the books applied the entries, so a rebuild may change it. A cursor
 //! therefore has a checksum of all entries before it, and is accepted only if exactly those still precede it.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use rusqlite::Connection;
 use serde::Serialize;
 use sinbrook_protocol::storage::StoredEntry;
-use sinbrook_protocol::{Digest, LinkId, TrustlineId};
+use sinbrook_protocol::{Digest, LinkId};
 use utoipa::ToSchema;
 
-use super::LedgerReader;
-use super::ReportError;
 use super::cursor::Cursor;
 use super::database::{EntryId, execute_statement, find_row, query_rows};
 use super::entries::LogEntry;
 use super::projection::Snapshot;
-use super::statement::{Movement, read_entry_movements};
+use super::statement::{Movement, MovementReader};
+use super::{FirmHistory, LedgerReader, PeerReference, ReportError};
 
 /// One entry and its effects.
 #[derive(Serialize, ToSchema)]
 pub(super) struct Change {
-    #[schema(value_type = String)]
-    trustline_id: TrustlineId,
-    peer_name: String,
+    #[serde(flatten)]
+    peer: PeerReference,
     entry: LogEntry,
     /// What the entry booked and which invoices that paid, as in a statement.
     movements: Vec<Movement>,
@@ -85,18 +85,23 @@ pub fn list_changes(
     if entries.len() != rows.len() {
         return Err(ReportError::Diverged);
     }
-    let items = rows.iter().zip(entries).map(|(&(_, id), stored)| read_change(snapshot, id, stored));
+    let links: BTreeSet<_> = rows.iter().map(|(_, id)| id.get_link()).collect();
+    let histories = links.into_iter().map(|link| Ok((link, snapshot.read_firm_history(ledger, link)?)));
+    let histories = histories.collect::<Result<BTreeMap<_, _>, ReportError>>()?;
+    let items = rows.iter().zip(entries).map(|(&(_, id), stored)| read_change(snapshot, &histories, id, stored));
     let items = items.collect::<Result<_, _>>()?;
     Ok(ChangePage { items, next_cursor, has_more })
 }
 
-fn read_change(snapshot: &Snapshot, id: EntryId, stored: StoredEntry) -> Result<Change, ReportError> {
-    let trustline = snapshot.get_trustline(id);
-    let names = trustline.record.state.get_names();
+fn read_change(
+    snapshot: &Snapshot,
+    histories: &BTreeMap<LinkId, FirmHistory>,
+    id: EntryId,
+    stored: StoredEntry,
+) -> Result<Change, ReportError> {
     Ok(Change {
-        trustline_id: trustline.id,
-        peer_name: trustline.get_peer_name().into(),
-        entry: LogEntry::new(stored, &names),
-        movements: read_entry_movements(snapshot, id)?,
+        peer: snapshot.get_trustline(id).get_peer_reference(),
+        entry: LogEntry::new(stored, &histories[&id.get_link()]),
+        movements: MovementReader { snapshot, histories }.read_entry(id)?,
     })
 }

@@ -1,16 +1,17 @@
 //! The journal export, in the plain-text format of hledger.
 
-use std::collections::BTreeSet;
 use std::fmt::Write as _;
 use std::io::Write;
 
-use sinbrook_protocol::Amount;
+use rusqlite::Row;
+use sinbrook_protocol::{Amount, Date, LinkId};
 
-use super::database::{Direction, Item, ItemKind};
+use super::database::{Direction, ItemKind};
+use super::notices::NoticeRow;
 use super::period::{MICROSECONDS_PER_DAY, Period};
 use super::projection::{Snapshot, Trustline};
-use super::{ReportError, add_amounts};
-use crate::calendar::to_timestamp;
+use super::{LedgerReader, ReportError, add_amounts};
+use crate::calendar::to_civil_date;
 
 const SALES_ACCOUNT: &str = "income:sales";
 const PURCHASES_ACCOUNT: &str = "expenses:purchases";
@@ -18,62 +19,108 @@ const BANK_ACCOUNT: &str = "assets:bank";
 /// The two edges of a lift cancel on this account.
 const SET_OFF_ACCOUNT: &str = "assets:set-offs";
 
-/// Writes one transaction for each day, trustline and kind of document, with one posting for each document.
-pub fn write_journal(snapshot: &Snapshot, period: Period, output: &mut dyn Write) -> Result<(), ReportError> {
-    write_declarations(snapshot, period, output)?;
-    let (first_time, last_time) = period.get_bounds();
-    let sql =
-        "SELECT * FROM items WHERE booked_at BETWEEN ? AND ? ORDER BY booked_at / ?, id >> 40, kind, direction, id";
-    let mut query = snapshot.connection.prepare(sql)?;
-    let mut items = query.query_map([first_time.0, last_time.0, MICROSECONDS_PER_DAY], Item::from_row)?;
-    let get_group = |item: &Item| (item.booked_at.get_date(), item.id.get_link(), item.kind, item.direction);
-    let mut next_item = items.next().transpose()?;
-    while let Some(first_item) = &next_item {
-        let (group, trustline) = (get_group(first_item), snapshot.get_trustline(first_item.id));
-        let (account, commodity) = (format_account(trustline), format_commodity(trustline));
-        let (description, balancing_account) = describe_group(first_item);
-        let date = to_timestamp(first_item.booked_at).strftime("%F");
-        writeln!(output, "\n{date} {description} {}", escape_text(trustline.get_peer_name()))?;
-        let mut total = Amount::ZERO;
-        while let Some(item) = next_item.take_if(|item| get_group(item) == group) {
-            let amount = item.get_balance_change();
-            writeln!(output, "    {account}  {amount} {commodity}  ; {}", escape_text(&item.number))?;
+/// The documents of a period, and the net amount that lifts cancelled on each trustline and day. The parameters are the
+/// first and the last time, the length of a day, and the first and the last date.
+const POSTINGS: &str = "
+    SELECT booked_at / ?3, id >> 40, kind, direction, id, amount, number FROM items NOT INDEXED
+    WHERE booked_at BETWEEN ?1 AND ?2 AND kind < 3
+    UNION ALL
+    SELECT date, link, 3, 0, 0, receivable - payable, '' FROM notices
+    WHERE date BETWEEN ?4 AND ?5 AND max(receivable, payable) > 0
+    ORDER BY 1, 2, 3, 4, 5";
+
+/// What the postings of one transaction have in common.
+#[derive(Clone, Copy, PartialEq)]
+struct TransactionKey {
+    date: Date,
+    link: LinkId,
+    kind: ItemKind,
+    direction: Direction,
+}
+
+/// Writes one transaction for each day, trustline and kind of document, with one posting for each document. All lifts
+/// of a day and trustline are one posting.
+pub fn write_journal(
+    snapshot: &Snapshot,
+    ledger: &dyn LedgerReader,
+    period: Period,
+    output: &mut dyn Write,
+) -> Result<(), ReportError> {
+    let names = snapshot.trustlines.iter().map(|trustline| snapshot.read_first_peer_name(ledger, trustline.link));
+    let names = names.map(|name| Ok(escape_text(&name?))).collect::<Result<Vec<_>, ReportError>>()?;
+    write_declarations(snapshot, &names, period, output)?;
+    let ((first_time, last_time), [first_date, last_date]) = (period.get_bounds(), period.get_dates());
+    let mut query = snapshot.connection.prepare(POSTINGS)?;
+    let mut rows =
+        query.query([first_time.0, last_time.0, MICROSECONDS_PER_DAY, first_date.0.into(), last_date.0.into()])?;
+    let mut next_row = rows.next()?;
+    while let Some(first_row) = next_row {
+        let key = TransactionKey::from_row(first_row)?;
+        let (trustline, name) = (&snapshot.trustlines[key.link.get_index()], &names[key.link.get_index()]);
+        let (account, commodity) = (format_account(trustline, name), format_commodity(trustline));
+        let ((description, balancing_account), mut total) = (key.describe(), Amount::ZERO);
+        writeln!(output, "\n{} {description} {name}", to_civil_date(key.date))?;
+        while let Some(row) = next_row
+            && TransactionKey::from_row(row)? == key
+        {
+            let (amount, number) = key.read_posting(snapshot, row)?;
+            writeln!(output, "    {account}  {amount} {commodity}  ; {number}")?;
             total = add_amounts(total, -amount)?;
-            next_item = items.next().transpose()?;
+            next_row = rows.next()?;
         }
         writeln!(output, "    {balancing_account}  {total} {commodity}")?;
     }
     Ok(())
 }
 
-/// Declares every account and commodity, as `hledger check --strict` requires.
-fn write_declarations(snapshot: &Snapshot, period: Period, output: &mut dyn Write) -> std::io::Result<()> {
-    writeln!(output, "; Sinbrook journal, {period}\n")?;
-    let trustlines = snapshot.trustlines.iter().filter(|trustline| !trustline.get_peer_name().is_empty());
-    for commodity in trustlines.clone().map(format_commodity).collect::<BTreeSet<_>>() {
-        writeln!(output, "commodity 1000.00 {commodity}")?;
-    }
+/// Declares the decimal mark and every account. A `commodity` directive would replace that of a journal that includes
+/// this one, and so change how its amounts are read.
+fn write_declarations(
+    snapshot: &Snapshot,
+    names: &[String],
+    period: Period,
+    output: &mut dyn Write,
+) -> std::io::Result<()> {
+    writeln!(output, "; Sinbrook journal, {period}\n\ndecimal-mark .")?;
+    let opened = snapshot.trustlines.iter().zip(names).filter(|(_, name)| !name.is_empty());
     let fixed_accounts = [BANK_ACCOUNT, SET_OFF_ACCOUNT, PURCHASES_ACCOUNT, SALES_ACCOUNT].map(String::from);
-    trustlines.map(format_account).chain(fixed_accounts).try_for_each(|account| writeln!(output, "account {account}"))
+    let mut accounts = opened.map(|(trustline, name)| format_account(trustline, name)).chain(fixed_accounts);
+    accounts.try_for_each(|account| writeln!(output, "account {account}"))
 }
 
-/// Returns the start of the description and the balancing account.
-fn describe_group(item: &Item) -> (&'static str, &'static str) {
-    match (item.kind, item.direction) {
-        (ItemKind::Invoice, Direction::Receivable) => ("Invoices to", SALES_ACCOUNT),
-        (ItemKind::Invoice, Direction::Payable) => ("Invoices from", PURCHASES_ACCOUNT),
-        (ItemKind::CreditNote, Direction::Receivable) => ("Credit notes to", SALES_ACCOUNT),
-        (ItemKind::CreditNote, Direction::Payable) => ("Credit notes from", PURCHASES_ACCOUNT),
-        (ItemKind::Payment, Direction::Receivable) => ("Payments from", BANK_ACCOUNT),
-        (ItemKind::Payment, Direction::Payable) => ("Payments to", BANK_ACCOUNT),
-        (ItemKind::Lift, Direction::Receivable) => ("Set-offs of receivables from", SET_OFF_ACCOUNT),
-        (ItemKind::Lift, Direction::Payable) => ("Set-offs of payables to", SET_OFF_ACCOUNT),
+impl TransactionKey {
+    fn from_row(row: &Row<'_>) -> rusqlite::Result<Self> {
+        Ok(Self { date: Date(row.get(0)?), link: LinkId(row.get(1)?), kind: row.get(2)?, direction: row.get(3)? })
+    }
+
+    /// Returns the change of the trustline's balance and the escaped number in a row of [`POSTINGS`].
+    fn read_posting(self, snapshot: &Snapshot, row: &Row<'_>) -> rusqlite::Result<(Amount, String)> {
+        let number = match self.kind {
+            ItemKind::Lift => NoticeRow::read(&snapshot.connection, self.link, self.date)?.format_number(snapshot),
+            _ => escape_text(row.get_ref(6)?.as_str()?),
+        };
+        let amount = Amount(row.get(5)?);
+        let is_increase = (self.kind == ItemKind::Invoice) == (self.direction == Direction::Receivable);
+        Ok((if is_increase { amount } else { -amount }, number))
+    }
+
+    /// Returns the start of the description and the balancing account.
+    fn describe(self) -> (&'static str, &'static str) {
+        match (self.kind, self.direction) {
+            (ItemKind::Invoice, Direction::Receivable) => ("Invoices to", SALES_ACCOUNT),
+            (ItemKind::Invoice, Direction::Payable) => ("Invoices from", PURCHASES_ACCOUNT),
+            (ItemKind::CreditNote, Direction::Receivable) => ("Credit notes to", SALES_ACCOUNT),
+            (ItemKind::CreditNote, Direction::Payable) => ("Credit notes from", PURCHASES_ACCOUNT),
+            (ItemKind::Payment, Direction::Receivable) => ("Payments from", BANK_ACCOUNT),
+            (ItemKind::Payment, Direction::Payable) => ("Payments to", BANK_ACCOUNT),
+            (ItemKind::Lift, _) => ("Set-offs with", SET_OFF_ACCOUNT),
+        }
     }
 }
 
 /// The start of the trustline's id keeps two firms with the same name apart.
-fn format_account(trustline: &Trustline) -> String {
-    format!("assets:trustlines:{} #{:.8}", escape_text(trustline.get_peer_name()), trustline.id.to_string())
+fn format_account(trustline: &Trustline, escaped_name: &str) -> String {
+    format!("assets:trustlines:{escaped_name} #{:.8}", trustline.id.to_string())
 }
 
 fn format_commodity(trustline: &Trustline) -> String {

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use sinbrook_protocol::LinkId;
 use sinbrook_protocol::lift::Split;
 use sinbrook_protocol::storage::{Refusal, StoredEntry, TrustlineRecord};
-use sinbrook_protocol::trustline::DocumentKey;
+use sinbrook_protocol::trustline::{DocumentKey, DocumentKind};
 
 use super::ReportError;
 
@@ -19,6 +19,15 @@ pub trait LedgerReader {
 
     /// Returns the entry that is indexed under `key` on `link`.
     fn find_confirmed_entry(&self, link: LinkId, key: &DocumentKey) -> Result<Option<StoredEntry>, ReportError>;
+
+    /// Returns the documents of `kind` among the first `entry_count` entries of `link`, in any order. `entry_count` is
+    /// that of a record that was read before.
+    fn find_documents(
+        &self,
+        link: LinkId,
+        kind: DocumentKind,
+        entry_count: u64,
+    ) -> Result<Vec<StoredEntry>, ReportError>;
 
     /// Returns up to `limit` refusals with their ids, newest first, that are older than the one with `before_id`.
     fn read_refusals(&self, before_id: Option<i64>, limit: usize) -> Result<Vec<(i64, Refusal)>, ReportError>;

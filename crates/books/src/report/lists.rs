@@ -1,4 +1,4 @@
-//! The lists of invoices and of open holds, newest first.
+//! The lists of invoices, of credit notes and payments, and of open holds, newest first.
 
 use std::ops::RangeInclusive;
 
@@ -10,10 +10,10 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::ReportError;
 use super::cursor::{Cursor, build_page};
-use super::database::{Direction, EntryId, InvoiceStatus, Item, query_row, query_rows};
+use super::database::{Direction, EntryId, InvoiceStatus, Item, ItemKind, query_row, query_rows};
 use super::projection::Snapshot;
 use super::selection::{Criteria, Selection};
-use super::{Page, Search};
+use super::{Page, PeerReference, Search};
 use crate::calendar::{to_civil_date, to_timestamp};
 
 /// The filters that both lists have.
@@ -26,7 +26,7 @@ pub struct Filter {
     /// Only the peers' debts, or only this firm's.
     #[param(inline)]
     direction: Option<Direction>,
-    /// A part of the number or of the peer's name, in either letter case.
+    /// A part of the number or of the peer's name or account code, in either letter case.
     #[serde(default)]
     #[param(value_type = Option<String>, required = false)]
     pub search: Search,
@@ -36,7 +36,7 @@ pub struct Filter {
 #[derive(Default, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct InvoiceFilter {
-    /// Only invoices with this status. `unpaid` is every status but `paid`.
+    /// Only invoices with this status. `unpaid` is every status but `paid` and `credited`.
     #[param(inline)]
     status: Option<StatusFilter>,
 }
@@ -50,6 +50,23 @@ pub(super) enum StatusFilter {
     Held,
     AwaitingApproval,
     Paid,
+    Credited,
+}
+
+/// The filter that only the list of credit notes and payments has.
+#[derive(Default, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct CreditFilter {
+    /// Only credit notes, or only payments.
+    #[param(inline)]
+    kind: Option<CreditKind>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum CreditKind {
+    CreditNote,
+    Payment,
 }
 
 /// The filter that only the list of holds has.
@@ -64,9 +81,8 @@ pub struct HoldFilter {
 /// The fields that identify a listed document.
 #[derive(Serialize, ToSchema)]
 struct ListedDocument {
-    #[schema(value_type = String)]
-    trustline_id: TrustlineId,
-    peer_name: String,
+    #[serde(flatten)]
+    peer: PeerReference,
     direction: Direction,
     sequence: u64,
     number: String,
@@ -94,6 +110,20 @@ pub struct ListedInvoice {
     status: InvoiceStatus,
 }
 
+/// A saved credit note or payment.
+#[derive(Serialize, ToSchema)]
+pub struct ListedCredit {
+    #[serde(flatten)]
+    document: ListedDocument,
+    kind: CreditKind,
+    /// The issue date of a credit note, or the value date of a payment.
+    #[schema(value_type = Option<String>, format = Date)]
+    date: Option<civil::Date>,
+    /// The part that has paid no invoice yet.
+    #[schema(value_type = String)]
+    unapplied: Amount,
+}
+
 /// A dispute or an announced payment that is neither released nor confirmed.
 #[derive(Serialize, ToSchema)]
 pub struct ListedHold {
@@ -115,10 +145,8 @@ impl ListedDocument {
         number: String,
         amount: Amount,
     ) -> Self {
-        let trustline = snapshot.get_trustline(id);
         Self {
-            trustline_id: trustline.id,
-            peer_name: trustline.get_peer_name().into(),
+            peer: snapshot.get_trustline(id).get_peer_reference(),
             direction,
             sequence: id.get_sequence(),
             number,
@@ -151,18 +179,19 @@ pub fn list_invoices(
     cursor: Option<Cursor>,
     limit: usize,
 ) -> Result<Page<ListedInvoice>, ReportError> {
-    use InvoiceStatus::{AwaitingApproval, Held, Open, Paid, PartlyPaid};
+    use InvoiceStatus::{AwaitingApproval, Credited, Held, Open, Paid, PartlyPaid};
     let (first_status, last_status) = match invoice_filter.status {
-        None => (Open, Paid),
+        None => (Open, Credited),
         Some(StatusFilter::Unpaid) => (Open, AwaitingApproval),
         Some(StatusFilter::Open) => (Open, Open),
         Some(StatusFilter::PartlyPaid) => (PartlyPaid, PartlyPaid),
         Some(StatusFilter::Held) => (Held, Held),
         Some(StatusFilter::AwaitingApproval) => (AwaitingApproval, AwaitingApproval),
         Some(StatusFilter::Paid) => (Paid, Paid),
+        Some(StatusFilter::Credited) => (Credited, Credited),
     };
     let selection = filter.start_selection(snapshot, first_status as i64..=last_status as i64, cursor, limit)?;
-    load_page(selection.find_invoices()?, limit, |id| {
+    load_page(selection.find_documents()?, limit, |id| {
         let item = Item::read(&snapshot.connection, id)?;
         Ok(ListedInvoice {
             issue_date: item.issue_date.map(to_civil_date),
@@ -170,6 +199,32 @@ pub fn list_invoices(
             remainder: item.remainder,
             held_amount: item.remainder - item.get_free_amount(),
             status: item.get_status(),
+            document: ListedDocument::new(snapshot, id, item.booked_at, item.direction, item.number, item.amount),
+        })
+    })
+}
+
+/// Returns up to `limit` credit notes and payments that follow `cursor`.
+pub fn list_credits(
+    snapshot: &Snapshot,
+    filter: &Filter,
+    credit_filter: &CreditFilter,
+    cursor: Option<Cursor>,
+    limit: usize,
+) -> Result<Page<ListedCredit>, ReportError> {
+    let kinds = match credit_filter.kind {
+        None => [ItemKind::CreditNote, ItemKind::Payment],
+        Some(CreditKind::CreditNote) => [ItemKind::CreditNote; 2],
+        Some(CreditKind::Payment) => [ItemKind::Payment; 2],
+    };
+    let [first_status, last_status] = kinds.map(ItemKind::get_credit_status);
+    let selection = filter.start_selection(snapshot, first_status..=last_status, cursor, limit)?;
+    load_page(selection.find_documents()?, limit, |id| {
+        let item = Item::read(&snapshot.connection, id)?;
+        Ok(ListedCredit {
+            kind: if item.kind == ItemKind::Payment { CreditKind::Payment } else { CreditKind::CreditNote },
+            date: item.issue_date.map(to_civil_date),
+            unapplied: item.remainder,
             document: ListedDocument::new(snapshot, id, item.booked_at, item.direction, item.number, item.amount),
         })
     })

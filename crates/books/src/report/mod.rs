@@ -6,13 +6,17 @@
 mod allocation;
 pub mod attention;
 pub mod cleared;
+mod completeness;
 mod cursor;
 mod database;
 pub mod entries;
 pub mod feed;
+mod firms;
+pub mod history;
 pub mod journal;
 mod ledger_reader;
 pub mod lists;
+pub mod notices;
 mod period;
 mod projection;
 mod search;
@@ -21,7 +25,9 @@ pub mod statement;
 #[cfg(test)]
 mod tests;
 
+pub use completeness::check_completeness;
 pub use cursor::{Cursor, Page};
+pub use firms::{FirmHistory, PeerReference};
 pub use ledger_reader::LedgerReader;
 pub use period::Period;
 pub use projection::{Projection, Snapshot, Trustline, create_books};
@@ -38,6 +44,15 @@ pub enum ReportError {
     /// A parameter names a trustline that this node does not have.
     #[error("there is no trustline {0}")]
     UnknownTrustline(TrustlineId),
+    /// A parameter names an entry that is not an invoice or a credit.
+    #[error("entry {0} of this trustline is not an invoice, credit note or payment")]
+    UnknownDocument(u64),
+    /// An export for an accounting system would include a notice that can still change.
+    #[error(
+        "the notices of {0} can change until that day ends in UTC: end the period earlier, or set allow_provisional \
+         and book the later set-offs of that day by hand"
+    )]
+    NotFinal(jiff::civil::Date),
     /// The feed no longer has the same entries before the cursor.
     #[error(
         "the books were rebuilt since this cursor: read the feed again without one, and skip each entry whose \
@@ -47,7 +62,8 @@ pub enum ReportError {
     /// The ledger may be an old one.
     #[error(
         "trustlines that have not compared their log with the peer's since this node started: {count}, among them \
-         that with {peer_name}; wait for the peers, or set allow_stale to accept that entries may be missing"
+         that with {peer_name}; wait for the peers, write off those that are gone, or set allow_stale to accept \
+         that entries may be missing. A period that has ended needs this only after a restore"
     )]
     Stale {
         /// The number of such trustlines.

@@ -2,7 +2,7 @@
 
 use jiff::civil;
 use serde::{Deserialize, Serialize};
-use sinbrook_protocol::Time;
+use sinbrook_protocol::{Date, Time};
 use utoipa::{IntoParams, ToSchema};
 
 use super::ReportError;
@@ -36,9 +36,19 @@ impl Period {
     /// Returns the first and the last booking time.
     pub fn get_bounds(self) -> (Time, Time) {
         let get_start = |date| i64::from(to_protocol_date(date).0) * MICROSECONDS_PER_DAY;
-        let last_time = self.to.map_or(i64::MAX, |to| get_start(to) + MICROSECONDS_PER_DAY - 1);
-        (Time(self.from.map_or(i64::MIN, get_start)), Time(last_time))
+        let last_time = self.to.map_or(Time(i64::MAX), |to| get_day_end(to_protocol_date(to)));
+        (Time(self.from.map_or(i64::MIN, get_start)), last_time)
     }
+
+    /// Returns the first and the last booking date.
+    pub(super) fn get_dates(self) -> [Date; 2] {
+        [self.from.unwrap_or(civil::Date::MIN), self.to.unwrap_or(civil::Date::MAX)].map(to_protocol_date)
+    }
+}
+
+/// Returns the last booking time of `date`.
+pub(super) fn get_day_end(date: Date) -> Time {
+    Time((i64::from(date.0) + 1) * MICROSECONDS_PER_DAY - 1)
 }
 
 impl std::fmt::Display for Period {

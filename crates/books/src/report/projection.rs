@@ -1,5 +1,6 @@
 //! Keeps the books in step with the ledger's confirmed entries.
 
+use std::collections::BTreeMap;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
@@ -33,6 +34,7 @@ pub struct Trustline {
     pub(super) id: TrustlineId,
     pub(super) side: Side,
     pub(super) record: TrustlineRecord,
+    pub(super) account_code: Option<String>,
 }
 
 /// The books at one moment, with the trustlines that they cover exactly.
@@ -51,11 +53,17 @@ impl Trustline {
             id: TrustlineId::from_keys(own_key, record.peer_key),
             side: Side::from_keys(own_key, record.peer_key),
             record,
+            account_code: None,
         };
         records.into_iter().zip(0..).map(build_trustline).collect()
     }
 
-    pub(super) fn get_profile(&self, side: Side) -> &Profile {
+    /// Gives each of `trustlines` its code in this firm's accounting system.
+    pub fn set_account_codes(trustlines: &mut [Self], account_codes: &BTreeMap<TrustlineId, String>) {
+        trustlines.iter_mut().for_each(|trustline| trustline.account_code = account_codes.get(&trustline.id).cloned());
+    }
+
+    fn get_profile(&self, side: Side) -> &Profile {
         &self.record.state.parties[side].profile
     }
 
@@ -83,10 +91,6 @@ impl Trustline {
 
     pub(super) fn get_creditor_side(&self, direction: Direction) -> Side {
         if direction == Direction::Receivable { self.side } else { self.side.get_opposite() }
-    }
-
-    pub(super) fn get_creditor_name(&self, direction: Direction) -> &str {
-        &self.get_profile(self.get_creditor_side(direction)).name
     }
 
     /// Passes the entries from `first_sequence` to the record's head to `visit`, in bounded memory.
@@ -117,9 +121,12 @@ impl Snapshot {
 
     /// Returns the link of `id`, or `None` if no trustline is asked for.
     pub fn find_link(&self, id: Option<TrustlineId>) -> Result<Option<LinkId>, ReportError> {
-        let find_trustline = |id| self.trustlines.iter().find(|trustline| trustline.id == id);
-        id.map(|id| find_trustline(id).map(|trustline| trustline.link).ok_or(ReportError::UnknownTrustline(id)))
-            .transpose()
+        id.map(|id| Ok(self.find_trustline(id)?.link)).transpose()
+    }
+
+    /// Returns the trustline with `id`.
+    pub fn find_trustline(&self, id: TrustlineId) -> Result<&Trustline, ReportError> {
+        self.trustlines.iter().find(|trustline| trustline.id == id).ok_or(ReportError::UnknownTrustline(id))
     }
 }
 

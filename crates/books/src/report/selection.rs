@@ -1,8 +1,8 @@
-//! Finds the rows of one page of invoices or holds without scanning the whole history.
+//! Finds the rows of one page of invoices, credits or holds without scanning the whole history.
 //!
 //! A page is the merge of a few scans, each of which yields rows newest first and stops once they are too old for the
 //! page. Without a search there is one scan for each status and direction. A search first goes through
-//! `number_blocks`, which has the invoice numbers of 64 consecutive entries in one string, and then scans the blocks
+//! `number_blocks`, which has the document numbers of 64 consecutive entries in one string, and then scans the blocks
 //! that match.
 
 use std::cmp::Reverse;
@@ -13,7 +13,7 @@ use sinbrook_protocol::LinkId;
 
 use super::Search;
 use super::cursor::Cursor;
-use super::database::{Direction, EntryId, Item, execute_statement, query_row};
+use super::database::{Direction, EntryId, Item, ItemKind, execute_statement, query_row};
 use super::projection::Snapshot;
 
 const BLOCK_SIZE: i64 = 64;
@@ -22,9 +22,9 @@ const BLOCK_SIZE: i64 = 64;
 pub(super) struct Criteria {
     pub link: Option<LinkId>,
     pub direction: Option<Direction>,
-    /// An invoice's `status`, or a hold's `is_payment`.
+    /// An item's `status`, or a hold's `is_payment`.
     pub states: RangeInclusive<i64>,
-    /// It matches a part of the number or of the peer's name.
+    /// It matches a part of the number or of the peer's name or account code.
     pub search: Search,
 }
 
@@ -32,7 +32,7 @@ pub(super) struct Criteria {
 pub(super) struct Selection<'a> {
     connection: &'a Connection,
     criteria: Criteria,
-    /// For each link, whether the search matches the peer's name.
+    /// For each link, whether the search matches the peer's name or account code.
     is_name_match: Vec<bool>,
     cursor: Cursor,
     capacity: usize,
@@ -40,19 +40,22 @@ pub(super) struct Selection<'a> {
     keys: Vec<Cursor>,
 }
 
-/// Makes `invoice` visible to searches.
-pub(super) fn index_number(connection: &Connection, invoice: &Item) -> Result<()> {
+/// Makes `item` visible to searches, unless it is a lift.
+pub(super) fn index_number(connection: &Connection, item: &Item) -> Result<()> {
+    if item.kind == ItemKind::Lift {
+        return Ok(());
+    }
     let sql = "INSERT INTO number_blocks VALUES (?1, ?2, ?2, ?3)
                ON CONFLICT DO UPDATE SET last_booked_at = ?2, numbers = numbers || char(10) || ?3";
-    let first_id = invoice.id.0 - invoice.id.0 % BLOCK_SIZE;
-    execute_statement(connection, sql, params![first_id, invoice.booked_at.0, invoice.number.to_lowercase()])
+    let first_id = item.id.0 - item.id.0 % BLOCK_SIZE;
+    execute_statement(connection, sql, params![first_id, item.booked_at.0, item.number.to_lowercase()])
 }
 
 impl<'a> Selection<'a> {
     /// Prepares to find the `capacity` newest rows before `cursor`.
     pub fn new(snapshot: &'a Snapshot, criteria: Criteria, cursor: Cursor, capacity: usize) -> Self {
-        let names = snapshot.trustlines.iter().map(|trustline| trustline.get_peer_name());
-        let is_name_match = names.map(|name| criteria.search.is_match([name])).collect();
+        let is_name_match =
+            snapshot.trustlines.iter().map(|trustline| trustline.matches_peer(&criteria.search)).collect();
         Self { connection: &snapshot.connection, criteria, is_name_match, cursor, capacity, keys: Vec::new() }
     }
 
@@ -64,7 +67,7 @@ impl<'a> Selection<'a> {
         Ok(self.keys)
     }
 
-    pub fn find_invoices(mut self) -> Result<Vec<Cursor>> {
+    pub fn find_documents(mut self) -> Result<Vec<Cursor>> {
         let (first_id, last_id) = EntryId::get_range(self.criteria.link);
         let has_search = !self.criteria.search.as_str().is_empty();
         if !has_search && self.criteria.link.is_none() || self.is_status_rare()? {
@@ -77,9 +80,9 @@ impl<'a> Selection<'a> {
         Ok(self.keys)
     }
 
-    /// Returns whether fewer invoices have the status than there are blocks, so that it is cheaper to read them all.
+    /// Returns whether fewer documents have the status than there are blocks, so that it is cheaper to read them all.
     fn is_status_rare(&self) -> Result<bool> {
-        let sql = "SELECT NOT EXISTS (SELECT 1 FROM items WHERE kind = 0 AND status BETWEEN ? AND ?
+        let sql = "SELECT NOT EXISTS (SELECT 1 FROM items WHERE kind < 3 AND status BETWEEN ? AND ?
                    LIMIT 1 OFFSET (SELECT ifnull(max(position), 0) / ? FROM changes))";
         let states = &self.criteria.states;
         query_row(self.connection, sql, [*states.start(), *states.end(), BLOCK_SIZE], |row| row.get(0))
@@ -87,7 +90,7 @@ impl<'a> Selection<'a> {
 
     fn scan_statuses(&mut self) -> Result<()> {
         let sql = "SELECT booked_at, id, direction, status, number FROM items
-                   WHERE kind = 0 AND status = ? AND direction = ? AND booked_at <= ? ORDER BY booked_at DESC, id DESC";
+                   WHERE kind < 3 AND status = ? AND direction = ? AND booked_at <= ? ORDER BY booked_at DESC, id DESC";
         for status in self.criteria.states.clone() {
             for direction in [Direction::Receivable, Direction::Payable] {
                 if self.criteria.direction.is_none_or(|expected| expected == direction) {
@@ -122,7 +125,7 @@ impl<'a> Selection<'a> {
     /// The ids must be of one trustline, on which their order is that of the booking times.
     fn scan_ids(&mut self, first_id: i64, last_id: i64) -> Result<()> {
         let sql = "SELECT booked_at, id, direction, status, number FROM items NOT INDEXED
-                   WHERE id BETWEEN ? AND ? AND kind = 0 AND status BETWEEN ? AND ? ORDER BY id DESC";
+                   WHERE id BETWEEN ? AND ? AND kind < 3 AND status BETWEEN ? AND ? ORDER BY id DESC";
         self.merge_rows(sql, [first_id, last_id, *self.criteria.states.start(), *self.criteria.states.end()])
     }
 

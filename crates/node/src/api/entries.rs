@@ -1,8 +1,9 @@
 //! The log of a trustline.
 
 use axum::extract::State;
+use sinbrook_books::report::FirmHistory;
 pub use sinbrook_books::report::entries::{EntryContent, LogEntry};
-use sinbrook_protocol::{Node, TrustlineId};
+use sinbrook_protocol::{Node, Signer, TrustlineId};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -25,12 +26,15 @@ async fn list_entries(
     let (first_sequence, limit) = (page.parse_cursor()?.unwrap_or(1), page.get_limit()?);
     let find_log = move |node: &Node| {
         let link = state.links.find_caught_up_link(node, id)?;
-        Ok::<_, ApiError>((link, node.get_trustline(link).record.state.get_names()))
+        Ok::<_, ApiError>((link, node.get_trustline(link).record.peer_key))
     };
-    let (link, names) = state.engine.look_up(find_log).await?;
+    let (link, peer_key) = state.engine.look_up(find_log).await?;
+    let keys = [state.identity.get_public_key(), peer_key];
     let read_page = move |reader: &crate::store::Reader| {
         let mut entries = reader.read_confirmed_entries(link, first_sequence, limit + 1)?.into_iter();
-        let items = entries.by_ref().take(limit).map(|stored| LogEntry::new(stored, &names)).collect();
+        let history =
+            FirmHistory::read(reader, link, keys, entries.as_slice().last().map_or(0, |stored| stored.sequence))?;
+        let items = entries.by_ref().take(limit).map(|stored| LogEntry::new(stored, &history)).collect();
         Ok(Page { items, next_cursor: entries.next().map(|stored| stored.sequence.to_string()) })
     };
     state.read_ledger(read_page).await.map(Json)

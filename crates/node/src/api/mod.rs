@@ -26,6 +26,7 @@ pub mod status;
 mod terms;
 pub mod trustlines;
 pub mod web;
+mod write_offs;
 
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -38,6 +39,7 @@ pub use error::{ApiError, ErrorBody, ErrorDetail};
 pub use extract::{Json, Path, Query, RawBody};
 pub(crate) use links::LinkFinder;
 pub use page::PageQuery;
+pub use reports::STALE_COUNT_HEADER;
 pub(crate) use server::serve_api;
 pub use sinbrook_books::report::{Page, Search};
 use sinbrook_protocol::{Identity, Signer};
@@ -87,7 +89,12 @@ impl AppState {
         recovery_end: Option<SystemTime>,
     ) -> Self {
         Self {
-            books: Books::new(data_directory, identity.get_public_key(), engine.clone()),
+            books: Books::new(
+                data_directory,
+                identity.get_public_key(),
+                engine.clone(),
+                endpoint.invitations.contacts.clone(),
+            ),
             contacts: endpoint.invitations.contacts.clone(),
             peers: endpoint.peers.clone(),
             endpoint,
@@ -130,6 +137,7 @@ const PROTECTED_MODULES: &[BuildRouter] = &[
     status::build_router,
     terms::build_router,
     trustlines::build_router,
+    write_offs::build_router,
 ];
 
 /// The modules whose routes show nothing about the firm.

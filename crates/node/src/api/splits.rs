@@ -2,6 +2,7 @@
 
 use axum::extract::State;
 use serde::Serialize;
+use sinbrook_books::report::FirmHistory;
 use sinbrook_protocol::identity::LiftId;
 use sinbrook_protocol::lift::{Split, SplitEdge};
 use sinbrook_protocol::trustline::{Outcome, Side};
@@ -13,7 +14,7 @@ use utoipa_axum::routes;
 use super::entries::LogEntry;
 use super::{ApiError, AppState, Json, Page, PageQuery, Query};
 use crate::calendar::to_timestamp;
-use crate::store::{Reader, StoreError};
+use crate::store::Reader;
 
 /// A lift that finished differently on this firm's two trustlines, because the node was away past its deadline.
 #[derive(Serialize, ToSchema)]
@@ -79,7 +80,7 @@ async fn list_splits(
     state.read_ledger(read_page).await.map(Json)
 }
 
-fn describe_split(reader: &Reader, own_key: PublicKey, split: &Split) -> Result<SplitItem, StoreError> {
+fn describe_split(reader: &Reader, own_key: PublicKey, split: &Split) -> Result<SplitItem, ApiError> {
     let (mut net_change, mut edges) = (Amount::ZERO, Vec::new());
     for (edge, direction, change) in
         [(split.upstream, "payable", split.amount), (split.downstream, "receivable", -split.amount)]
@@ -100,19 +101,19 @@ fn describe_edge(
     own_key: PublicKey,
     edge: SplitEdge,
     direction: &'static str,
-) -> Result<Option<EdgeItem>, StoreError> {
+) -> Result<Option<EdgeItem>, ApiError> {
     let Some(record) = reader.read_trustline(edge.link)? else { return Ok(None) };
-    let names = record.state.get_names();
+    let history = FirmHistory::read(reader, edge.link, [own_key, record.peer_key], record.state.head.entry_count)?;
     let mut entries = reader.read_confirmed_entries(edge.link, edge.reserve_sequence, 1)?;
     entries.extend(reader.read_confirmed_entries(edge.link, edge.settle_sequence, 1)?);
     let signed_head = record.peer_head.filter(|signed| signed.head.entry_count >= edge.settle_sequence);
     Ok(Some(EdgeItem {
         trustline_id: TrustlineId::from_keys(own_key, record.peer_key),
-        peer_name: names[Side::from_keys(record.peer_key, own_key)].clone(),
+        peer_name: record.state.parties[Side::from_keys(record.peer_key, own_key)].profile.name.clone(),
         peer_key: record.peer_key,
         direction,
         outcome: if edge.outcome == Outcome::Aborted { "aborted" } else { "committed" },
-        entries: entries.into_iter().map(|stored| LogEntry::new(stored, &names)).collect(),
+        entries: entries.into_iter().map(|stored| LogEntry::new(stored, &history)).collect(),
         peer_head: signed_head.map(|signed| PeerHead {
             entry_count: signed.head.entry_count,
             hash: signed.head.hash,

@@ -46,12 +46,15 @@ pub struct Status {
     pub oldest_reservation_ms: Option<u64>,
     /// What peers owe this firm.
     #[schema(value_type = String)]
+    #[serde(deserialize_with = "Amount::deserialize_total")]
     pub receivable: Amount,
     /// What this firm owes its peers.
     #[schema(value_type = String)]
+    #[serde(deserialize_with = "Amount::deserialize_total")]
     pub payable: Amount,
     /// The sum of all committed lifts on all trustlines, receivables and payables alike.
     #[schema(value_type = String)]
+    #[serde(deserialize_with = "Amount::deserialize_total")]
     pub lifted_amount: Amount,
     /// The counters since the process started.
     pub statistics: Statistics,
@@ -80,6 +83,7 @@ pub struct Statistics {
     pub open_lift_count: u64,
     /// The receivables that lifts cancelled.
     #[schema(value_type = String)]
+    #[serde(deserialize_with = "Amount::deserialize_total")]
     pub cleared_amount: Amount,
     /// Connections that this node closed after an unanswered ping.
     pub timeout_count: u64,
@@ -135,7 +139,7 @@ impl Status {
         self.connected_count += u64::from(trustline.is_connected);
         self.synced_count += u64::from(trustline.is_synced);
         self.caught_up_count += u64::from(trustline.has_caught_up);
-        self.lifted_amount += state.lifted_amount;
+        self.lifted_amount = Amount(self.lifted_amount.0.saturating_add(state.lifted_amount.0));
         self.open_count += u64::from(state.is_open());
         self.pending_count += trustline.pending_count as u64;
         self.reservation_count += state.reservations.len() as u64;

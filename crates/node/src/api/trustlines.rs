@@ -10,7 +10,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::{ApiError, AppState, Json, Page, PageQuery, Path, Query, Search};
-use crate::contacts::Contacts;
+use crate::contacts::{Contacts, WriteOff};
 use crate::peer::{ConnectionStatus, PeerTable};
 
 /// A trustline after the entries that both ends have.
@@ -23,6 +23,8 @@ pub struct Trustline {
     pub peer_name: String,
     /// The peer's code in this firm's accounting system.
     pub account_code: Option<String>,
+    /// Set if this firm has written the peer off.
+    pub write_off: Option<WriteOff>,
     /// The peer's identity.
     #[schema(value_type = String)]
     pub peer_key: PublicKey,
@@ -33,9 +35,11 @@ pub struct Trustline {
     pub balance: Amount,
     /// The sum of the reservations of unfinished lifts.
     #[schema(value_type = String)]
+    #[serde(deserialize_with = "Amount::deserialize_total")]
     pub reserved: Amount,
     /// The sum of all committed lifts.
     #[schema(value_type = String)]
+    #[serde(deserialize_with = "Amount::deserialize_total")]
     pub cleared: Amount,
     /// The most that the peer may owe.
     #[schema(value_type = String)]
@@ -82,6 +86,7 @@ pub struct TrustlineSide {
     pub daily_approval_limit: Option<Amount>,
     /// The part of the firm's debt that is out of clearing.
     #[schema(value_type = String)]
+    #[serde(deserialize_with = "Amount::deserialize_total")]
     pub held: Amount,
 }
 
@@ -100,6 +105,7 @@ impl Trustline {
             id: view.id,
             peer_name: get_peer_name(&view).into(),
             account_code: contacts.account_codes.get(&view.id).cloned(),
+            write_off: contacts.write_offs.get(&view.id).cloned(),
             peer_key: view.record.peer_key,
             peer_address: view.get_dial_address().map(Into::into),
             balance: state.get_debt(peer),

@@ -11,7 +11,7 @@ use sinbrook_protocol::LinkId;
 use sinbrook_protocol::identity::LiftId;
 use sinbrook_protocol::lift::Split;
 use sinbrook_protocol::storage::{Archive, Refusal, Snapshot, StoredEntry, TrustlineRecord};
-use sinbrook_protocol::trustline::{DocumentKey, DocumentRecord, Operation};
+use sinbrook_protocol::trustline::{DocumentKey, DocumentKind, DocumentRecord, Operation, Side};
 
 use super::StoreError;
 use super::log::{Overlay, sync_log};
@@ -220,6 +220,19 @@ impl Reader {
                    WHERE link = ? AND namespace = ? AND number = ?";
         let parameters = params![get_entry_key(link, 0), link.0, get_namespace(key.issuer, key.kind), key.number];
         Ok(self.query_records(sql, parameters)?.pop())
+    }
+
+    /// Returns the documents of `kind` among the first `entry_count` entries of `link`, in any order.
+    pub fn find_documents(
+        &self,
+        link: LinkId,
+        kind: DocumentKind,
+        entry_count: u64,
+    ) -> Result<Vec<StoredEntry>, StoreError> {
+        let sql = "SELECT record FROM documents JOIN entries ON key = ? + sequence
+                   WHERE link = ? AND namespace IN (?, ?) AND sequence <= ?";
+        let [first, second] = Side::ALL.map(|issuer| get_namespace(issuer, kind));
+        self.query_records(sql, params![get_entry_key(link, 0), link.0, first, second, entry_count as i64])
     }
 
     fn query_records<T: DeserializeOwned>(&self, sql: &str, parameters: impl Params) -> Result<Vec<T>, StoreError> {

@@ -3,11 +3,11 @@
 //! A link is in the plan while it is synced and both ends have clearing on. Each switch starts a new *epoch*. Both
 //! ends derive it from the two switch counts, and drop what the peer sent before it knew of a switch.
 
-use super::Node;
+use super::{Link, Node};
 use crate::discovery::{Debts, DiscoveryMessage, DiscoveryOutput, ReservationEvent, ReservationStage, Role};
 use crate::trustline::Reservation;
 use crate::wire::Message;
-use crate::{LinkId, Time};
+use crate::{LinkId, Time, TrustlineId};
 
 /// The clearing state of one connection.
 #[derive(Debug, Default)]
@@ -48,6 +48,25 @@ impl Node {
             return;
         }
         self.switch_count = self.switch_count.wrapping_add(1);
+        self.update_epochs(now);
+    }
+
+    /// Takes trustline `id`, which the node need not know yet, out of clearing for this run, or puts it back. Lifts that
+    /// have started still finish.
+    pub fn set_trustline_clearing(&mut self, now: Time, id: TrustlineId, is_enabled: bool) {
+        if is_enabled && self.excluded_trustlines.remove(&id) {
+            if let Some(link) = self.find_link(id) {
+                self.links[link.get_index()].clearing.is_suspended = false;
+            }
+            // Two switches start a new epoch, in which nothing that the peer sent before the exclusion is accepted.
+            self.switch_count = self.switch_count.wrapping_add(2);
+        } else if is_enabled || !self.excluded_trustlines.insert(id) {
+            return;
+        }
+        self.update_epochs(now);
+    }
+
+    fn update_epochs(&mut self, now: Time) {
         for link in self.iter_links() {
             if self.links[link.get_index()].clearing.sent_counts.is_some() {
                 self.update_epoch(now, link);
@@ -65,7 +84,8 @@ impl Node {
 
     /// Tells the peer of a change of this node's switch, and moves the link into the resulting epoch.
     pub(super) fn update_epoch(&mut self, now: Time, link: LinkId) {
-        let clearing = &self.links[link.get_index()].clearing;
+        let Link { clearing, replica, .. } = &mut self.links[link.get_index()];
+        clearing.is_suspended |= self.excluded_trustlines.contains(&replica.id);
         let (switch_count, peer_switch_count) = clearing.get_counts(self.switch_count);
         let epoch = peer_switch_count
             .filter(|&count| is_on(count) && is_on(switch_count))

@@ -16,7 +16,7 @@ mod write_pacer;
 mod writes;
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 use std::time::Duration;
 
 pub use types::*;
@@ -43,6 +43,8 @@ pub struct Node {
     wall_clock_offset: i64,
     /// How often clearing was switched in this run. It is on if the count is odd.
     switch_count: u32,
+    /// The trustlines that the owner has taken out of clearing.
+    excluded_trustlines: BTreeSet<TrustlineId>,
     links: Vec<Link>,
     link_ids: BTreeMap<TrustlineId, LinkId>,
     active_links: Vec<LinkId>,
@@ -77,6 +79,7 @@ impl Node {
             wall_clock_offset: 0,
             switch_count: u32::from(options.is_clearing_enabled),
             links: Vec::with_capacity(snapshot.trustlines.len()),
+            excluded_trustlines: BTreeSet::new(),
             link_ids: BTreeMap::new(),
             active_links: Vec::new(),
             sending_links: VecDeque::new(),

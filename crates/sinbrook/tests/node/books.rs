@@ -1,10 +1,12 @@
 //! The books of running nodes, through the command line.
 
 use std::fs;
+use std::path::PathBuf;
 use std::process::{Command, Output};
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use sinbrook_protocol::Amount;
 
 use crate::support::{
     TestNode, build_command, create_pair, get_error, launch_pair, open_trustline, wait_for_agreement, wait_until,
@@ -72,6 +74,95 @@ fn exports_wait_for_stale_trustlines() {
 }
 
 #[test]
+fn a_node_detects_an_old_ledger_while_its_peer_is_absent() {
+    let ([mut node, mut peer], trustline) = launch_pair();
+    node.stop(Signal::TERM);
+    let is_ledger_file = |path: &PathBuf| path.file_name().unwrap().to_string_lossy().starts_with("ledger.sqlite");
+    let list_ledger_files = |node: &TestNode| {
+        fs::read_dir(&node.data_directory).unwrap().map(|file| file.unwrap().path()).filter(is_ledger_file)
+    };
+    let old_files: Vec<_> = list_ledger_files(&node).map(|path| (fs::read(&path).unwrap(), path)).collect();
+    node.start();
+    node.post_invoice(trustline, "INV-1", "10").unwrap();
+    wait_for_agreement(&node, &peer, trustline);
+    peer.stop(Signal::TERM);
+    let start_and_read_attention = |node: &mut TestNode| {
+        node.start();
+        node.run_json(&["attention"])["items"][0].take()
+    };
+    node.stop(Signal::TERM);
+    let item = start_and_read_attention(&mut node);
+    assert!(
+        item["since"].is_string() && item.to_string().contains("Periods that have ended can be exported"),
+        "{item}"
+    );
+
+    node.stop(Signal::TERM);
+    list_ledger_files(&node).for_each(|path| fs::remove_file(path).unwrap());
+    old_files.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    let item = start_and_read_attention(&mut node);
+    assert!(item.to_string().contains("ledger may be an old one"), "{item}");
+}
+
+#[test]
+fn a_write_off_stops_lifts_until_it_is_undone_and_survives_a_restart() {
+    let mut nodes = ["Mill", "Bakery", "Farm", "Deli"].map(TestNode::launch);
+    let edges = [(0, 1), (1, 2), (2, 0), (0, 3), (3, 2)];
+    let trustlines = edges.map(|(creditor, debtor)| open_trustline(&nodes[creditor], &nodes[debtor]));
+    assert_eq!(nodes[0].run_json(&["write-off", "Bakery", "--note", "Insolvent"])["note"], "Insolvent");
+    nodes[0].stop(Signal::KILL);
+    nodes[0].start();
+    for (((creditor, debtor), trustline), amount) in
+        edges.into_iter().zip(trustlines).zip(["70", "70", "100", "30", "30"])
+    {
+        nodes[creditor].post_invoice(trustline, "INV-1", amount).unwrap();
+        wait_for_agreement(&nodes[creditor], &nodes[debtor], trustline);
+    }
+    let [mill, bakery, ..] = &mut nodes;
+    let has_cleared = |node: &TestNode, amount: &str| node.run_json(&["cleared"])["total"]["receivable"] == amount;
+    wait_until("the later loop is cleared", || has_cleared(mill, "30.00"));
+    let written_off = mill.get_trustline(trustlines[0]).unwrap();
+    assert_eq!((written_off.balance, written_off.reserved), (Amount(7_000), Amount::ZERO));
+    assert_eq!(mill.run_json(&["attention"])["items"][0]["kind"], "written_off_peer_online");
+    mill.run_json(&["write-off", "Bakery", "--undo"]);
+    wait_until("both loops are cleared", || has_cleared(mill, "100.00"));
+
+    bakery.stop(Signal::TERM);
+    mill.stop(Signal::TERM);
+    mill.start();
+    let statement = ["statement", "notices", "--trustline", "Bakery"];
+    assert!(mill.run_failing(&statement).contains("write off those that are gone"));
+    mill.run_json(&["write-off", "Bakery"]);
+    assert_eq!(mill.run_json(&statement)["totals"]["receivables"], "70.00");
+}
+
+#[test]
+fn totals_may_exceed_the_maximum_of_one_amount() {
+    let nodes = ["Mill", "Bakery", "Deli"].map(TestNode::launch);
+    for customer in &nodes[1..] {
+        let trustline = open_trustline(&nodes[0], customer);
+        nodes[0].run_json(&["limit", &customer.config.name, "--granted-limit", "600000000000"]);
+        customer.run_json(&["limit", "Mill", "--accepted-limit", "600000000000"]);
+        nodes[0].post_invoice(trustline, "INV-1", "600000000000").unwrap();
+        wait_for_agreement(&nodes[0], customer, trustline);
+    }
+    assert!(get_stdout(nodes[0].build_command(&["status"])).contains(" 1200000000000.00\n"));
+}
+
+#[test]
+fn a_download_is_named_after_its_firm_and_period() {
+    let [node, peer] = ["Mill", "../Bäckerei \"Süd\""].map(TestNode::launch);
+    let (url, trustline) = (node.config.get_api_url(), open_trustline(&node, &peer));
+    let url = format!("{url}/v1/statements/set-offs?format=csv&from=2027-01-01&to=2027-01-31&trustline_id={trustline}");
+    let request = ureq::get(url).header("authorization", format!("Bearer {}", node.config.api_token));
+    assert_eq!(
+        request.config().proxy(None).build().call().unwrap().headers()["content-disposition"],
+        "attachment; filename=\"Set-off-statement-B_ckerei-S_d-2027-01-01-to-2027-01-31.csv\"; \
+         filename*=UTF-8''Set-off-statement-B%C3%A4ckerei-S%C3%BCd-2027-01-01-to-2027-01-31.csv"
+    );
+}
+
+#[test]
 fn refuses_bad_parameters() {
     let node = TestNode::launch("Mill");
     for (path, query, expected_status) in [
@@ -81,6 +172,8 @@ fn refuses_bad_parameters() {
         ("/v1/changes", &[("cursor", "7_7")], 410),
         ("/v1/journal", &[("from", "2027-02-30")], 400),
         ("/v1/statements/set-offs", &[("from", "2027-02-02"), ("to", "2027-02-01")], 400),
+        ("/v1/notices/export", &[("layout", "sage")], 400),
+        ("/v1/notices/export", &[("layout", "excel")], 400),
         ("/v1/statements/counterparty", &[], 400),
     ] {
         assert_eq!(get_error(node.client.get::<Value>(path, query)).0, expected_status, "{path} {query:?}");

@@ -1,44 +1,86 @@
-//! Set-off and counterparty statements.
+//! Statements: daily notices, single set-offs, and everything with one counterparty.
 //!
 //! A statement of one trustline names the firms instead of saying "we" and "they", so both ends produce the same
 //! bytes. Its JSON form carries the signed logs, from which [`verify_statement`] computes it again.
 
+mod csv_writer;
 mod evidence;
+mod html_writer;
 mod json_array;
+mod json_writer;
 mod movement;
-mod render;
 mod verify;
 
-use jiff::Timestamp;
+use std::collections::BTreeMap;
+use std::io::Write;
+
+use jiff::{Timestamp, civil};
 use rusqlite::params;
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::trustline::{Profile, Side};
-use sinbrook_protocol::{Amount, Digest, LinkId, PublicKey, TrustlineId};
+use sinbrook_protocol::{Amount, Date, Digest, LinkId, TrustlineId};
 use utoipa::ToSchema;
 
+pub use csv_writer::protect_cell;
 pub use evidence::Evidence;
-pub(super) use movement::{Movement, read_entry_movements};
-pub use render::{Format, protect_cell};
+pub(super) use movement::{Movement, MovementKind, MovementReader};
 pub use verify::{Verification, VerifyError, verify_statement};
 
-use super::database::{Direction, EntryId, Item, ItemKind, find_row, query_rows};
+use super::database::{Direction, EntryId, Item, ItemKind, find_row};
+use super::firms::{Firm, FirmHistory};
+use super::notices::{Notice, NoticeRow, has_notices, read_notice_links, visit_notice_rows};
 use super::period::Period;
 use super::projection::{Snapshot, Trustline};
 use super::{ReportError, add_amounts};
-use crate::calendar::to_timestamp;
-use movement::MovementKind;
+use crate::calendar::{to_civil_date, to_timestamp};
 
-/// The version of the JSON form.
-const STATEMENT_VERSION: u32 = 1;
+/// The version of the JSON form. Version 1 gave every entry the firms' latest names, and no keys.
+const STATEMENT_VERSION: u32 = 2;
+
+/// The file format of a statement.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Format {
+    /// For programs, and for verification.
+    #[default]
+    Json,
+    /// For spreadsheets.
+    Csv,
+    /// For reading and printing.
+    Html,
+}
 
 /// What a statement lists.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum StatementKind {
+    /// One notice for each trustline and day with set-offs.
+    Notices,
     /// Lifts and bilateral set-offs.
     SetOffs,
     /// Everything on one trustline, with a running balance.
     Counterparty,
+}
+
+/// What a statement covers.
+#[derive(Clone, Copy)]
+pub struct StatementScope {
+    /// What it lists.
+    pub kind: StatementKind,
+    /// The trustline, unless it covers all.
+    pub link: Option<LinkId>,
+    /// The booking dates.
+    pub period: Period,
+    /// The first date whose notices can still change.
+    pub provisional_from: Option<Date>,
+}
+
+/// One item of a statement.
+#[derive(Serialize)]
+#[serde(untagged)]
+enum Record<'a> {
+    Movement(&'a Movement),
+    Notice(&'a Notice),
 }
 
 /// A statement that is ready to be written.
@@ -49,6 +91,7 @@ pub struct Statement<'a> {
     link: Option<LinkId>,
     /// The trustlines that have a part in it.
     trustlines: Vec<&'a Trustline>,
+    histories: BTreeMap<LinkId, FirmHistory>,
     /// The debt to the header's `party`.
     party_direction: Direction,
 }
@@ -58,7 +101,9 @@ pub struct Statement<'a> {
 #[expect(dead_code, reason = "only its schema is used")]
 pub struct StatementFile {
     header: Header,
-    movements: Vec<Movement>,
+    /// In every kind of statement but `notices`.
+    movements: Option<Vec<Movement>>,
+    notices: Option<Vec<Notice>>,
     /// `receivables`, `payables` and `bilateral`; or `opening`, `invoices`, `credit_notes`, `payments`, `set_offs`
     /// and `closing`.
     totals: std::collections::BTreeMap<String, String>,
@@ -73,6 +118,10 @@ pub(super) struct Header {
     statement: StatementKind,
     #[serde(flatten)]
     period: Period,
+    /// Present if the statement has notices of this day or later, which can still change.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, format = Date)]
+    provisional_from: Option<civil::Date>,
     currency: String,
     /// The firm for which totals and balances are positive: the first to invoice on the trustline, or this firm in a
     /// statement of all trustlines.
@@ -80,13 +129,6 @@ pub(super) struct Header {
     /// The other end, in a statement of one trustline.
     counterparty: Option<Firm>,
     agreements: Vec<Agreement>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-struct Firm {
-    name: String,
-    #[schema(value_type = String)]
-    public_key: PublicKey,
 }
 
 /// How far the two ends of a trustline are known to have the same log.
@@ -118,61 +160,130 @@ struct Totals {
     closing: Amount,
 }
 
+impl StatementKind {
+    /// Returns the heading of the printed form.
+    pub fn get_title(self) -> &'static str {
+        match self {
+            Self::Notices => "Set-off notices",
+            Self::SetOffs => "Set-off statement",
+            Self::Counterparty => "Counterparty statement",
+        }
+    }
+
+    /// Returns the field of the JSON form that has the records.
+    fn get_list_name(self) -> &'static str {
+        if self == Self::Notices { "notices" } else { "movements" }
+    }
+}
+
+impl Header {
+    fn is_provisional(&self, date: civil::Date) -> bool {
+        self.provisional_from.is_some_and(|first_date| first_date <= date)
+    }
+}
+
+impl Agreement {
+    fn new(trustline: &Trustline, history: &FirmHistory) -> Self {
+        let state = &trustline.record.state;
+        Self {
+            trustline_id: trustline.id,
+            firms: history.get_at_entry(state.head.entry_count).0.clone(),
+            entry_count: state.head.entry_count,
+            head_hash: state.head.hash,
+            booked_at: to_timestamp(state.booked_at),
+        }
+    }
+}
+
+impl std::fmt::Display for Agreement {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self { firms: [first, second], entry_count, head_hash, booked_at, .. } = self;
+        write!(
+            formatter,
+            "{} (key {}) agrees with {} (key {}) through entry {entry_count} of {booked_at:.0}, hash {head_hash}.",
+            first.name, first.public_key, second.name, second.public_key
+        )
+    }
+}
+
 impl<'a> Statement<'a> {
-    /// Prepares the statement of `link`, or of all trustlines. `own_profile` names the firm if no trustline does.
+    /// Prepares the statement of `scope`. `own_profile` names the firm if no trustline does.
     pub fn prepare(
         snapshot: &'a Snapshot,
         own_profile: &Profile,
-        kind: StatementKind,
-        link: Option<LinkId>,
-        period: Period,
+        StatementScope { kind, link, period, provisional_from }: StatementScope,
+        mut read_history: impl FnMut(LinkId) -> Result<FirmHistory, ReportError>,
     ) -> Result<Self, ReportError> {
         let (links, party_direction) = match link {
             Some(link) => (vec![link], find_first_invoice_direction(snapshot, link)?),
-            None if kind == StatementKind::SetOffs => (read_set_off_links(snapshot, period)?, Direction::Receivable),
+            None if kind != StatementKind::Counterparty => {
+                (read_notice_links(snapshot, period)?, Direction::Receivable)
+            }
             None => return Err(ReportError::Invalid("a counterparty statement needs trustline_id".into())),
         };
         let trustlines: Vec<_> = links.iter().map(|link| &snapshot.trustlines[link.get_index()]).collect();
-        let own_firm = Firm { name: own_profile.name.clone(), public_key: snapshot.own_key };
+        let histories = links.iter().map(|&link| Ok((link, read_history(link)?)));
+        let histories = histories.collect::<Result<BTreeMap<_, _>, ReportError>>()?;
         let (party, counterparty, currency) = match trustlines.first() {
             Some(trustline) => {
+                let firms = histories[&trustline.link].get_at_time(period.get_bounds().1);
                 let side = trustline.get_creditor_side(party_direction);
-                let [party, counterparty] = [side, side.get_opposite()].map(|side| get_firm(snapshot, trustline, side));
-                (party, link.map(|_| counterparty), trustline.get_currency().into())
+                (firms[side].clone(), link.map(|_| firms[side.get_opposite()].clone()), trustline.get_currency().into())
             }
-            None => (own_firm, None, own_profile.currency.clone()),
+            None => (Firm::new(snapshot.own_key, own_profile), None, own_profile.currency.clone()),
         };
-        let build_agreement = |trustline: &&Trustline| Agreement {
-            trustline_id: trustline.id,
-            firms: Side::ALL.map(|side| get_firm(snapshot, trustline, side)),
-            entry_count: trustline.record.state.head.entry_count,
-            head_hash: trustline.record.state.head.hash,
-            booked_at: to_timestamp(trustline.record.state.booked_at),
+        let provisional_from = match provisional_from.filter(|_| kind == StatementKind::Notices) {
+            Some(date) if has_notices(snapshot, link, [date, period.get_dates()[1]])? => Some(to_civil_date(date)),
+            _ => None,
         };
-        let agreements = trustlines.iter().map(build_agreement).collect();
+        let agreements =
+            trustlines.iter().map(|trustline| Agreement::new(trustline, &histories[&trustline.link])).collect();
+        let version = STATEMENT_VERSION;
         let header =
-            Header { version: STATEMENT_VERSION, statement: kind, period, currency, party, counterparty, agreements };
-        Ok(Self { snapshot, header, link, trustlines, party_direction })
+            Header { version, statement: kind, period, provisional_from, currency, party, counterparty, agreements };
+        Ok(Self { snapshot, header, link, trustlines, histories, party_direction })
     }
 
-    /// Passes each movement to `visit`, and returns the named totals in order.
-    fn visit_movements(
+    /// Writes the statement, one record at a time. Only the JSON form includes `evidence`.
+    pub fn write(
         &self,
-        mut visit: impl FnMut(&Movement) -> Result<(), ReportError>,
+        format: Format,
+        evidence: Option<&Evidence>,
+        output: &mut dyn Write,
+    ) -> Result<(), ReportError> {
+        match format {
+            Format::Json => json_writer::write_json(self, evidence, output),
+            Format::Csv => csv_writer::write_csv(self, output),
+            Format::Html => html_writer::write_html(self, output),
+        }
+    }
+
+    /// Passes each movement or notice to `visit`, and returns the named totals in order.
+    fn visit_records(
+        &self,
+        mut visit: impl FnMut(Record) -> Result<(), ReportError>,
     ) -> Result<Vec<(&'static str, Amount)>, ReportError> {
         let (kind, period) = (self.header.statement, self.header.period);
         let has_balance = kind == StatementKind::Counterparty;
         let opening = if has_balance { self.read_opening_balance()? } else { Amount::ZERO };
         let mut totals = Totals { opening, closing: opening, ..Totals::default() };
-        movement::visit_period_movements(self.snapshot, kind, self.link, period, |mut movement| {
-            totals.add_movement(&movement, movement.direction == self.party_direction)?;
-            movement.balance = has_balance.then_some(totals.closing);
-            visit(&movement)
-        })?;
+        if kind == StatementKind::Notices {
+            visit_notice_rows(self.snapshot, self.link, period.get_dates(), |row| {
+                totals.add_notice(&row, self.party_direction)?;
+                visit(Record::Notice(&Notice::read(self.snapshot, &row, &self.histories[&row.link])?))
+            })?;
+        } else {
+            let reader = MovementReader { snapshot: self.snapshot, histories: &self.histories };
+            reader.visit_period(kind, self.link, period, |mut movement| {
+                totals.add_movement(&movement, movement.direction == self.party_direction)?;
+                movement.balance = has_balance.then_some(totals.closing);
+                visit(Record::Movement(&movement))
+            })?;
+        }
         let Totals { opening, invoices, credit_notes, payments, lifted_receivable, lifted_payable, bilateral, closing } =
             totals;
         Ok(match kind {
-            StatementKind::SetOffs => {
+            StatementKind::Notices | StatementKind::SetOffs => {
                 vec![("receivables", lifted_receivable), ("payables", lifted_payable), ("bilateral", bilateral)]
             }
             StatementKind::Counterparty => vec![
@@ -197,6 +308,14 @@ impl<'a> Statement<'a> {
 }
 
 impl Totals {
+    fn add_notice(&mut self, notice: &NoticeRow, party_direction: Direction) -> Result<(), ReportError> {
+        let get_amount = |direction: Direction| notice.lifted_amounts[direction as usize];
+        self.lifted_receivable = add_amounts(self.lifted_receivable, get_amount(party_direction))?;
+        self.lifted_payable = add_amounts(self.lifted_payable, get_amount(party_direction.get_opposite()))?;
+        self.bilateral = add_amounts(self.bilateral, notice.bilateral_amount)?;
+        Ok(())
+    }
+
     fn add_movement(&mut self, movement: &Movement, is_owed_to_party: bool) -> Result<(), ReportError> {
         let signed_amount = if is_owed_to_party { movement.amount } else { -movement.amount };
         let (total, amount, balance_change) = match movement.kind {
@@ -214,11 +333,6 @@ impl Totals {
     }
 }
 
-fn get_firm(snapshot: &Snapshot, trustline: &Trustline, side: Side) -> Firm {
-    let public_key = if side == trustline.side { snapshot.own_key } else { trustline.record.peer_key };
-    Firm { name: trustline.get_profile(side).name.clone(), public_key }
-}
-
 /// Returns the direction of the first invoice of `link`, or else that of the debt to its sequencer.
 fn find_first_invoice_direction(snapshot: &Snapshot, link: LinkId) -> rusqlite::Result<Direction> {
     let (first_id, last_id) = EntryId::get_range(Some(link));
@@ -226,10 +340,4 @@ fn find_first_invoice_direction(snapshot: &Snapshot, link: LinkId) -> rusqlite::
     let direction =
         find_row(&snapshot.connection, sql, params![first_id, last_id, ItemKind::Invoice], |row| row.get(0))?;
     Ok(direction.unwrap_or_else(|| snapshot.trustlines[link.get_index()].get_direction(Side::Sequencer)))
-}
-
-fn read_set_off_links(snapshot: &Snapshot, period: Period) -> rusqlite::Result<Vec<LinkId>> {
-    let ((first_id, last_id), (first_time, last_time)) = (EntryId::get_range(None), period.get_bounds());
-    let sql = format!("SELECT DISTINCT entry_id >> 40 {} ORDER BY 1", movement::SET_OFF_ALLOCATIONS);
-    query_rows(&snapshot.connection, &sql, [first_id, last_id, first_time.0, last_time.0], |row| row.get(0).map(LinkId))
 }

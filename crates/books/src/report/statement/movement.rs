@@ -1,23 +1,21 @@
 //! The rows of a statement: what happened, and which invoices it paid.
 
+use std::collections::BTreeMap;
+
 use jiff::Timestamp;
 use rusqlite::{Params, Row};
 use serde::Serialize;
-use sinbrook_protocol::trustline::Side;
-use sinbrook_protocol::{Amount, LinkId, Time, TrustlineId};
+use sinbrook_protocol::trustline::{Side, Sides};
+use sinbrook_protocol::{Amount, LinkId, PublicKey, Time, TrustlineId};
 use utoipa::ToSchema;
 
 use super::StatementKind;
 use crate::calendar::to_timestamp;
-use crate::report::ReportError;
-use crate::report::database::{Direction, EntryId, Item, ItemKind};
+use crate::report::database::{Direction, EntryId, Item, ItemKind, SET_OFF_ALLOCATIONS};
+use crate::report::firms::Firm;
 use crate::report::period::Period;
 use crate::report::projection::Snapshot;
-
-/// The allocations of lifts and bilateral set-offs. The parameters are a range of ids and a range of times.
-pub(super) const SET_OFF_ALLOCATIONS: &str = "
-    FROM allocations LEFT JOIN items AS source ON source.id = source_id
-    WHERE entry_id BETWEEN ?1 AND ?2 AND allocations.booked_at BETWEEN ?3 AND ?4 AND (source_id = 0 OR source.kind = 3)";
+use crate::report::{FirmHistory, ReportError};
 
 /// Every invoice and allocation, with the same parameters. An entry's own movement precedes those that it caused.
 const ALL_MOVEMENTS: &str = "
@@ -55,8 +53,13 @@ pub(in crate::report) struct Movement {
     pub sequence: u64,
     #[schema(value_type = String, format = DateTime)]
     pub booked_at: Timestamp,
+    /// The name that the creditor had at this entry.
     pub creditor: String,
     pub debtor: String,
+    #[schema(value_type = String)]
+    pub creditor_key: PublicKey,
+    #[schema(value_type = String)]
+    pub debtor_key: PublicKey,
     #[schema(value_type = String)]
     pub amount: Amount,
     /// What the counterparty owes the party afterwards, in a counterparty statement.
@@ -77,6 +80,7 @@ pub(in crate::report) struct Allocation {
     pub kind: MovementKind,
     pub number: String,
     pub issuer: String,
+    pub issuer_role: IssuerRole,
     /// The document's full amount.
     #[schema(value_type = String)]
     pub amount: Amount,
@@ -85,6 +89,35 @@ pub(in crate::report) struct Allocation {
     /// What is open of the document afterwards.
     #[schema(value_type = String)]
     pub remainder: Amount,
+}
+
+/// Which firm of a movement issued an allocated document.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub(in crate::report) enum IssuerRole {
+    Creditor,
+    Debtor,
+}
+
+/// Reads movements from the books.
+pub(in crate::report) struct MovementReader<'a> {
+    pub snapshot: &'a Snapshot,
+    /// It has every link that is read.
+    pub histories: &'a BTreeMap<LinkId, FirmHistory>,
+}
+
+impl MovementKind {
+    /// Returns the name that JSON has.
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Invoice => "invoice",
+            Self::CreditNote => "credit_note",
+            Self::Payment => "payment",
+            Self::SetOff => "set_off",
+            Self::BilateralSetOff => "bilateral_set_off",
+            Self::CarriedCredit => "carried_credit",
+        }
+    }
 }
 
 impl From<ItemKind> for MovementKind {
@@ -98,107 +131,126 @@ impl From<ItemKind> for MovementKind {
     }
 }
 
-/// Returns the movements of one entry.
-pub(in crate::report) fn read_entry_movements(snapshot: &Snapshot, id: EntryId) -> Result<Vec<Movement>, ReportError> {
-    let mut movements = Vec::new();
-    visit_movements(snapshot, ALL_MOVEMENTS, [id.0, id.0, i64::MIN, i64::MAX], |movement| {
-        movements.push(movement);
-        Ok(())
-    })?;
-    Ok(movements)
-}
+impl MovementReader<'_> {
+    /// Returns the movements of one entry.
+    pub(in crate::report) fn read_entry(&self, id: EntryId) -> Result<Vec<Movement>, ReportError> {
+        let mut movements = Vec::new();
+        self.visit_movements(ALL_MOVEMENTS, [id.0, id.0, i64::MIN, i64::MAX], |movement| {
+            movements.push(movement);
+            Ok(())
+        })?;
+        Ok(movements)
+    }
 
-/// Passes the movements of a statement to `visit`, oldest first, but with the two edges of a lift together.
-pub(super) fn visit_period_movements(
-    snapshot: &Snapshot,
-    kind: StatementKind,
-    link: Option<LinkId>,
-    period: Period,
-    visit: impl FnMut(Movement) -> Result<(), ReportError>,
-) -> Result<(), ReportError> {
-    let set_offs = format!(
-        "SELECT entry_id, source_id, allocations.booked_at, item_id, allocations.amount, allocations.remainder
+    /// Passes the movements of a statement to `visit`, oldest first, but with the two edges of a lift together.
+    pub(super) fn visit_period(
+        &self,
+        kind: StatementKind,
+        link: Option<LinkId>,
+        period: Period,
+        visit: impl FnMut(Movement) -> Result<(), ReportError>,
+    ) -> Result<(), ReportError> {
+        let set_offs = format!(
+            "SELECT entry_id, source_id, allocations.booked_at, item_id, allocations.amount, allocations.remainder
          {SET_OFF_ALLOCATIONS}
          WINDOW edges AS (PARTITION BY iif(source_id = entry_id, source.number, entry_id))
          ORDER BY min(allocations.booked_at) OVER edges, min(entry_id) OVER edges,
              entry_id, source_id = 0, source_id, item_id"
-    );
-    let sql = if kind == StatementKind::SetOffs { &set_offs } else { ALL_MOVEMENTS };
-    let ((first_id, last_id), (first_time, last_time)) = (EntryId::get_range(link), period.get_bounds());
-    visit_movements(snapshot, sql, [first_id, last_id, first_time.0, last_time.0], visit)
-}
+        );
+        let sql = if kind == StatementKind::SetOffs { &set_offs } else { ALL_MOVEMENTS };
+        let ((first_id, last_id), (first_time, last_time)) = (EntryId::get_range(link), period.get_bounds());
+        self.visit_movements(sql, [first_id, last_id, first_time.0, last_time.0], visit)
+    }
 
-/// Groups the rows of `sql` by their first two columns, the entry and the source.
-fn visit_movements(
-    snapshot: &Snapshot,
-    sql: &str,
-    parameters: impl Params,
-    mut visit: impl FnMut(Movement) -> Result<(), ReportError>,
-) -> Result<(), ReportError> {
-    let mut query = snapshot.connection.prepare_cached(sql)?;
-    let mut rows = query.query(parameters)?;
-    let mut next_row = rows.next()?;
-    while let Some(row) = next_row {
-        let key = (EntryId(row.get(0)?), EntryId(row.get(1)?));
-        let mut movement = start_movement(snapshot, key.0, key.1, Time(row.get(2)?))?;
-        while let Some(row) = next_row
-            && (EntryId(row.get(0)?), EntryId(row.get(1)?)) == key
-        {
-            add_allocation(snapshot, &mut movement, key.1, row)?;
-            next_row = rows.next()?;
+    /// Groups the rows of `sql` by their first two columns, the entry and the source.
+    fn visit_movements(
+        &self,
+        sql: &str,
+        parameters: impl Params,
+        mut visit: impl FnMut(Movement) -> Result<(), ReportError>,
+    ) -> Result<(), ReportError> {
+        let mut query = self.snapshot.connection.prepare_cached(sql)?;
+        let mut rows = query.query(parameters)?;
+        let mut next_row = rows.next()?;
+        while let Some(row) = next_row {
+            let key = (EntryId(row.get(0)?), EntryId(row.get(1)?));
+            let mut movement = self.start_movement(key.0, key.1, Time(row.get(2)?))?;
+            while let Some(row) = next_row
+                && (EntryId(row.get(0)?), EntryId(row.get(1)?)) == key
+            {
+                self.add_allocation(&mut movement, key, row)?;
+                next_row = rows.next()?;
+            }
+            visit(movement)?;
         }
-        visit(movement)?;
+        Ok(())
     }
-    Ok(())
-}
 
-fn start_movement(snapshot: &Snapshot, entry: EntryId, source: EntryId, booked_at: Time) -> rusqlite::Result<Movement> {
-    let trustline = snapshot.get_trustline(entry);
-    let (kind, reference, direction, amount) = if source == EntryId::BILATERAL {
-        let direction = trustline.get_direction(Side::Sequencer);
-        (MovementKind::BilateralSetOff, String::new(), direction, Amount::ZERO)
-    } else {
-        match Item::read(&snapshot.connection, source)? {
-            item if source == entry => (item.kind.into(), item.number, item.direction, item.amount),
-            item => (MovementKind::CarriedCredit, item.number, item.direction, Amount::ZERO),
+    fn start_movement(&self, entry: EntryId, source: EntryId, booked_at: Time) -> rusqlite::Result<Movement> {
+        let trustline = self.snapshot.get_trustline(entry);
+        let (kind, reference, direction, amount) = if source == EntryId::BILATERAL {
+            let direction = trustline.get_direction(Side::Sequencer);
+            (MovementKind::BilateralSetOff, String::new(), direction, Amount::ZERO)
+        } else {
+            match Item::read(&self.snapshot.connection, source)? {
+                item if source == entry => (item.kind.into(), item.number, item.direction, item.amount),
+                item => (MovementKind::CarriedCredit, item.number, item.direction, Amount::ZERO),
+            }
+        };
+        let (firms, side) = (self.get_firms(entry), trustline.get_creditor_side(direction));
+        Ok(Movement {
+            kind,
+            reference,
+            trustline_id: trustline.id,
+            sequence: entry.get_sequence(),
+            booked_at: to_timestamp(booked_at),
+            creditor: firms[side].name.clone(),
+            debtor: firms[side.get_opposite()].name.clone(),
+            creditor_key: firms[side].public_key,
+            debtor_key: firms[side.get_opposite()].public_key,
+            amount,
+            balance: None,
+            allocations: Vec::new(),
+            unapplied: Amount::ZERO,
+            direction,
+        })
+    }
+
+    fn add_allocation(
+        &self,
+        movement: &mut Movement,
+        (entry, source): (EntryId, EntryId),
+        row: &Row<'_>,
+    ) -> rusqlite::Result<()> {
+        let Some(item_id) = row.get::<_, Option<i64>>(3)?.map(EntryId) else { return Ok(()) };
+        let (applied, remainder) = (Amount(row.get(4)?), Amount(row.get(5)?));
+        if item_id == source {
+            movement.unapplied = applied;
+            return Ok(());
         }
-    };
-    Ok(Movement {
-        kind,
-        reference,
-        trustline_id: trustline.id,
-        sequence: entry.get_sequence(),
-        booked_at: to_timestamp(booked_at),
-        creditor: trustline.get_creditor_name(direction).into(),
-        debtor: trustline.get_creditor_name(direction.get_opposite()).into(),
-        amount,
-        balance: None,
-        allocations: Vec::new(),
-        unapplied: Amount::ZERO,
-        direction,
-    })
-}
+        let item = Item::read(&self.snapshot.connection, item_id)?;
+        // These two kinds have no amount of their own. A bilateral set-off pays its amount in each direction.
+        let is_summed = matches!(movement.kind, MovementKind::BilateralSetOff | MovementKind::CarriedCredit);
+        if is_summed && item.direction == movement.direction {
+            movement.amount += applied;
+        }
+        let issuer_side = self.snapshot.get_trustline(entry).get_creditor_side(item.direction);
+        let issuer = self.get_firms(entry)[issuer_side].name.clone();
+        let issuer_role = if item.direction == movement.direction { IssuerRole::Creditor } else { IssuerRole::Debtor };
+        let Item { kind, number, amount, .. } = item;
+        movement.allocations.push(Allocation {
+            kind: kind.into(),
+            number,
+            issuer,
+            issuer_role,
+            amount,
+            applied,
+            remainder,
+        });
+        Ok(())
+    }
 
-fn add_allocation(
-    snapshot: &Snapshot,
-    movement: &mut Movement,
-    source: EntryId,
-    row: &Row<'_>,
-) -> rusqlite::Result<()> {
-    let Some(item_id) = row.get::<_, Option<i64>>(3)?.map(EntryId) else { return Ok(()) };
-    let (applied, remainder) = (Amount(row.get(4)?), Amount(row.get(5)?));
-    if item_id == source {
-        movement.unapplied = applied;
-        return Ok(());
+    fn get_firms(&self, entry: EntryId) -> &Sides<Firm> {
+        self.histories[&entry.get_link()].get_at_entry(entry.get_sequence())
     }
-    let item = Item::read(&snapshot.connection, item_id)?;
-    // These two kinds have no amount of their own. A bilateral set-off pays its amount in each direction.
-    let is_summed = matches!(movement.kind, MovementKind::BilateralSetOff | MovementKind::CarriedCredit);
-    if is_summed && item.direction == movement.direction {
-        movement.amount += applied;
-    }
-    let issuer = snapshot.get_trustline(item_id).get_creditor_name(item.direction).into();
-    let Item { kind, number, amount, .. } = item;
-    movement.allocations.push(Allocation { kind: kind.into(), number, issuer, amount, applied, remainder });
-    Ok(())
 }

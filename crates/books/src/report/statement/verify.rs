@@ -13,10 +13,11 @@ use sinbrook_protocol::{LinkId, PublicKey, TrustlineId, wire};
 
 use super::evidence::SignedLog;
 use super::json_array::stream_array;
-use super::{Header, STATEMENT_VERSION, Statement};
-use crate::report::ReportError;
+use super::{Header, STATEMENT_VERSION, Statement, StatementKind, StatementScope};
+use crate::calendar::to_protocol_date;
 use crate::report::allocation::allocate_entry;
 use crate::report::projection::{Snapshot, Trustline, create_tables};
+use crate::report::{FirmHistory, ReportError};
 
 /// A statement without its two long lists.
 #[derive(Deserialize)]
@@ -24,15 +25,15 @@ use crate::report::projection::{Snapshot, Trustline, create_tables};
 struct Outline {
     header: Value,
     totals: Value,
-    #[serde(rename = "movements")]
-    _movements: IgnoredAny,
+    movements: Option<IgnoredAny>,
+    notices: Option<IgnoredAny>,
     evidence: Option<IgnoredAny>,
 }
 
 /// What a verified statement says.
 #[derive(Debug, Serialize)]
 pub struct Verification {
-    /// The number of movements.
+    /// The number of movements or notices.
     pub movement_count: usize,
     /// The statement's totals.
     pub totals: Value,
@@ -50,7 +51,7 @@ pub enum VerifyError {
     #[error("the statement must be in a regular file")]
     Rewind(#[source] io::Error),
     /// Another release wrote the statement.
-    #[error("the statement has version {0}, but this release verifies version {STATEMENT_VERSION}")]
+    #[error("the statement has version {0}, but this release verifies 1 to {STATEMENT_VERSION}")]
     Version(u32),
     /// There is nothing to check the statement against.
     #[error("the statement has no evidence: it lists nothing, or it was made with evidence=false")]
@@ -83,19 +84,31 @@ pub enum VerifyError {
 pub fn verify_statement(mut file: impl Read + Seek) -> Result<Verification, VerifyError> {
     let outline: Outline = serde_json::from_reader(rewind_file(&mut file)?)?;
     let header = Header::deserialize(&outline.header)?;
-    if header.version != STATEMENT_VERSION {
+    if !(1..=STATEMENT_VERSION).contains(&header.version) {
         return Err(VerifyError::Version(header.version));
     }
+    let (list_name, is_notices) = (header.statement.get_list_name(), header.statement == StatementKind::Notices);
+    if outline.notices.is_some() != is_notices || outline.movements.is_some() == is_notices {
+        return Err(VerifyError::Syntax(serde::de::Error::custom(format!("its only list must be {list_name}"))));
+    }
     outline.evidence.ok_or(VerifyError::NoEvidence)?;
-    let snapshot = stream_array(rewind_file(&mut file)?, "evidence", |logs| replay_logs(&header, logs))??;
+    let (snapshot, mut histories) =
+        stream_array(rewind_file(&mut file)?, "evidence", |logs| replay_logs(&header, logs))??;
     if snapshot.trustlines.is_empty() {
         return Err(VerifyError::NoEvidence);
     }
     let link = header.counterparty.as_ref().map(|_| LinkId(0));
-    let statement = Statement::prepare(&snapshot, &Profile::default(), header.statement, link, header.period)?;
+    let provisional_from = header.provisional_from.map(to_protocol_date);
+    let scope = StatementScope { kind: header.statement, link, period: header.period, provisional_from };
+    if header.version == 1 {
+        histories.iter_mut().for_each(FirmHistory::keep_only_latest);
+    }
+    let mut statement =
+        Statement::prepare(&snapshot, &Profile::default(), scope, |link| Ok(histories[link.get_index()].clone()))?;
+    statement.header.version = header.version;
     compare_values("/header", &outline.header, &json!(statement.header))?;
     let verification =
-        stream_array(rewind_file(&mut file)?, "movements", |movements| compare_movements(&statement, movements))??;
+        stream_array(rewind_file(&mut file)?, list_name, |records| compare_records(&statement, records))??;
     compare_values("/totals", &outline.totals, &verification.totals)?;
     Ok(verification)
 }
@@ -105,23 +118,28 @@ fn rewind_file(mut file: impl Read + Seek) -> Result<impl Read, VerifyError> {
     Ok(BufReader::new(file))
 }
 
-/// Checks that `stated` are exactly the movements of `statement`.
-fn compare_movements(
+/// Checks that `stated` are exactly the movements or notices of `statement`.
+fn compare_records(
     statement: &Statement,
     mut stated: impl Iterator<Item = Value>,
 ) -> Result<Verification, VerifyError> {
+    let list_name = statement.header.statement.get_list_name();
     let (mut movement_count, mut comparison) = (0, Ok(()));
-    let totals = statement.visit_movements(|expected| {
+    let totals = statement.visit_records(|expected| {
         if comparison.is_ok() {
-            let path = format!("/movements/{movement_count}");
-            comparison = compare_values(&path, &stated.next().unwrap_or_default(), &json!(expected));
+            let path = format!("/{list_name}/{movement_count}");
+            let mut expected = json!(expected);
+            if statement.header.version == 1 {
+                remove_version_2_fields(&mut expected);
+            }
+            comparison = compare_values(&path, &stated.next().unwrap_or_default(), &expected);
             movement_count += 1;
         }
         Ok(())
     })?;
     comparison?;
     if let Some(extra) = stated.next() {
-        let (path, stated) = (format!("/movements/{movement_count}"), extra.to_string());
+        let (path, stated) = (format!("/{list_name}/{movement_count}"), extra.to_string());
         return Err(VerifyError::Altered { path, stated, expected: "no such movement".into() });
     }
     Ok(Verification {
@@ -131,13 +149,27 @@ fn compare_movements(
     })
 }
 
-/// Builds the books of the header's `party` from `logs`.
-fn replay_logs(header: &Header, logs: impl Iterator<Item = SignedLog>) -> Result<Snapshot, VerifyError> {
+fn remove_version_2_fields(value: &mut Value) {
+    match value {
+        Value::Object(fields) => {
+            fields.retain(|name, _| !["creditor_key", "debtor_key", "issuer_role"].contains(&name.as_str()));
+            fields.values_mut().for_each(remove_version_2_fields);
+        }
+        Value::Array(items) => items.iter_mut().for_each(remove_version_2_fields),
+        _ => {}
+    }
+}
+
+/// Builds the books of the header's `party` from `logs`, and the history of each link's firms.
+fn replay_logs(
+    header: &Header,
+    logs: impl Iterator<Item = SignedLog>,
+) -> Result<(Snapshot, Vec<FirmHistory>), VerifyError> {
     // The empty name is a temporary database that spills to disk.
     let connection = Connection::open("").map_err(ReportError::from)?;
     create_tables(&connection).and_then(|()| connection.execute_batch("BEGIN")).map_err(ReportError::from)?;
     let own_key = header.party.public_key;
-    let (mut records, mut peer_keys) = (Vec::new(), BTreeSet::new());
+    let (mut records, mut histories, mut peer_keys) = (Vec::new(), Vec::new(), BTreeSet::new());
     for ((agreement, log), index) in header.agreements.iter().zip(logs).zip(0..) {
         let [first_key, second_key] = agreement.firms.each_ref().map(|firm| firm.public_key);
         let peer_key = if first_key == own_key { second_key } else { first_key };
@@ -145,10 +177,11 @@ fn replay_logs(header: &Header, logs: impl Iterator<Item = SignedLog>) -> Result
         if !peer_keys.insert(peer_key) {
             return Err(build_error("it appears twice".into()));
         }
-        let state = replay_log(&connection, LinkId(index), own_key, peer_key, &log).map_err(build_error)?;
+        let (state, history) = replay_log(&connection, LinkId(index), own_key, peer_key, &log).map_err(build_error)?;
+        histories.push(history);
         records.push(TrustlineRecord { peer_key, dial_address: None, state, peer_head: None });
     }
-    Ok(Snapshot { connection, own_key, trustlines: Trustline::from_records(own_key, records) })
+    Ok((Snapshot { connection, own_key, trustlines: Trustline::from_records(own_key, records) }, histories))
 }
 
 /// Validates and allocates the entries of `log`, checks its signatures, and returns its state.
@@ -158,16 +191,17 @@ fn replay_log(
     own_key: PublicKey,
     peer_key: PublicKey,
     log: &SignedLog,
-) -> Result<TrustlineState, String> {
+) -> Result<(TrustlineState, FirmHistory), String> {
     let (id, own_side) = (TrustlineId::from_keys(own_key, peer_key), Side::from_keys(own_key, peer_key));
     let mut state = TrustlineState::new(id);
-    let mut documents = BTreeMap::new();
+    let (mut documents, mut history) = (BTreeMap::new(), FirmHistory::new(own_key, peer_key));
     for (text, sequence) in log.entries.iter().zip(1..) {
         let mut replay_entry = || -> Result<(), Box<dyn std::error::Error>> {
             let entry: Entry = wire::decode(&hex::decode(text)?)?;
             let is_held = state.apply(&entry, &mut |key| documents.get(key).cloned())?.is_held;
             let stored = StoredEntry { sequence, hash: state.head.hash, entry, is_held, sequencer_signature: None };
             documents.extend(stored.get_index_items());
+            history.add_entry(&stored);
             Ok(allocate_entry(connection, link, own_side, &stored)?)
         };
         replay_entry().map_err(|error| format!("entry {sequence}: {error}"))?;
@@ -177,7 +211,7 @@ fn replay_log(
             return Err(format!("key {key} did not sign these {} entries", log.entries.len()));
         }
     }
-    Ok(state)
+    Ok((state, history))
 }
 
 /// Returns an error that names the first field in which the values differ.

@@ -1,20 +1,18 @@
-//! Statements, their verification, and the journal. Firm 0 sells to firm 1 and buys from firm 2.
+//! Statements and their verification. Firm 0 sells to firm 1 and buys from firm 2.
 
-use std::collections::BTreeMap;
 use std::io::Cursor;
-use std::process::Command;
 
 use serde_json::{Value, json};
-use sinbrook_protocol::Amount;
+use sinbrook_protocol::Signer;
 
 use super::fixture::*;
-use crate::report::journal::write_journal;
+use crate::report::feed::list_changes;
 use crate::report::period::Period;
 use crate::report::statement::{Format, Verification, VerifyError, verify_statement};
 
-const NAMES: [&str; 3] = ["Mill", "Bakery", "Farm"];
+pub const NAMES: [&str; 3] = ["Mill", "Bakery", "Farm"];
 
-fn create_network(names: [&str; 3], first_number: &str) -> Network {
+pub fn create_network(names: [&str; 3], first_number: &str) -> Network {
     let mut network = Network::new(&names);
     network.issue_document(0, 1, first_number, build_invoice(100, 10));
     network.issue_document(0, 1, "S2", build_invoice(200, 20));
@@ -33,10 +31,6 @@ fn create_network(names: [&str; 3], first_number: &str) -> Network {
     network
 }
 
-fn read_statement(network: &Network, scope: Scope, period: Period) -> Value {
-    serde_json::from_str(&network.write_statement(0, scope, period, Format::Json)).unwrap()
-}
-
 fn verify_value(statement: &Value) -> Result<Verification, VerifyError> {
     verify_statement(Cursor::new(statement.to_string()))
 }
@@ -53,7 +47,7 @@ fn describe_movements(statement: &Value) -> Vec<String> {
 
 #[test]
 fn a_set_off_statement_names_the_invoices_on_both_sides() {
-    let statement = read_statement(&create_network(NAMES, "S1"), ALL_SET_OFFS, build_period(2, 2));
+    let statement = create_network(NAMES, "S1").read_statement(ALL_SET_OFFS, build_period(2, 2));
     let expected = [
         "set_off 70.00: S1 40.00 0.00, S2 30.00 170.00",
         "set_off 70.00: F1 70.00 370.00",
@@ -67,7 +61,7 @@ fn a_set_off_statement_names_the_invoices_on_both_sides() {
 #[test]
 fn a_counterparty_statement_reconciles_and_continues_the_previous_one() {
     let network = create_network(NAMES, "S1");
-    let [first, second, third] = [1, 2, 3].map(|day| read_statement(&network, COUNTERPARTY, build_period(day, day)));
+    let [first, second, third] = [1, 2, 3].map(|day| network.read_statement(COUNTERPARTY, build_period(day, day)));
     let names = ["opening", "invoices", "credit_notes", "payments", "set_offs", "closing"];
     assert_eq!(join_fields(&first["totals"], &names), "0.00 300.00 0.00 0.00 60.00 240.00");
     assert_eq!(join_fields(&second["totals"], &names), "240.00 15.00 5.00 50.00 70.00 130.00");
@@ -82,7 +76,7 @@ fn a_counterparty_statement_reconciles_and_continues_the_previous_one() {
 fn both_ends_write_the_same_bytes() {
     let network = create_network(NAMES, "S1");
     for format in [Format::Json, Format::Csv, Format::Html] {
-        for scope in [COUNTERPARTY, TRUSTLINE_SET_OFFS] {
+        for scope in [COUNTERPARTY, TRUSTLINE_SET_OFFS, TRUSTLINE_NOTICES] {
             let [first, second] = [0, 1].map(|firm| network.write_statement(firm, scope, Period::default(), format));
             assert_eq!(first, second);
             assert!(first.contains("S2") && !first.contains("Farm"));
@@ -106,9 +100,10 @@ fn list_fields(path: &str, value: &Value) -> Vec<String> {
 
 #[test]
 fn verification_fails_if_any_field_is_altered() {
-    let network = create_network(NAMES, "S1");
-    for scope in [COUNTERPARTY, ALL_SET_OFFS] {
-        let statement = read_statement(&network, scope, Period::default());
+    let mut network = create_network(NAMES, "S1");
+    network.advance_days(1);
+    for scope in [COUNTERPARTY, ALL_SET_OFFS, ALL_NOTICES] {
+        let statement = network.read_statement(scope, Period::default());
         assert_eq!(verify_value(&statement).unwrap().totals, statement["totals"]);
         for path in list_fields("", &statement) {
             let mut altered = statement.clone();
@@ -127,7 +122,7 @@ fn verification_fails_if_any_field_is_altered() {
 
 #[test]
 fn verification_names_what_is_wrong() {
-    let statement = read_statement(&create_network(NAMES, "S1"), COUNTERPARTY, build_period(1, 2));
+    let statement = create_network(NAMES, "S1").read_statement(COUNTERPARTY, build_period(1, 2));
     let verify_altered = |alter: fn(&mut Value)| {
         let mut altered = statement.clone();
         alter(&mut altered);
@@ -153,9 +148,11 @@ fn verification_names_what_is_wrong() {
 #[test]
 fn text_stays_text_in_html_and_csv() {
     let network = create_network(["<img src=x>", "@SUM(A1)", "Farm"], "=1+1<b>");
-    let html = network.write_statement(0, COUNTERPARTY, Period::default(), Format::Html);
-    assert!(html.contains("&lt;img src=x&gt;") && html.contains("=1+1&lt;b&gt;"));
-    assert!(!html.contains("<img") && !html.contains("1<b>"));
+    for scope in [COUNTERPARTY, ALL_NOTICES] {
+        let html = network.write_statement(0, scope, Period::default(), Format::Html);
+        assert!(html.contains("&#60;img src=x&#62;") && html.contains("=1+1&#60;b&#62;"));
+        assert!(!html.contains("<img") && !html.contains("1<b>"));
+    }
     let csv = network.write_statement(0, COUNTERPARTY, Period::default(), Format::Csv);
     let records: Vec<_> = csv::Reader::from_reader(csv.as_bytes()).into_records().map(Result::unwrap).collect();
     let cells: Vec<_> = records.iter().flatten().collect();
@@ -163,57 +160,49 @@ fn text_stays_text_in_html_and_csv() {
     assert!(!cells.iter().any(|cell| cell.starts_with(['=', '@'])));
 }
 
-/// Returns a network whose names and numbers look like journal syntax, and the journal of its first firm.
-fn write_example_journal() -> (Network, String) {
-    let name = "(A:b)  9 EUR ;\u{a0}\u{a0}x|y ";
-    let network = create_network(["Mill", name, name], "date:1999-01-01 [1999-01-01]");
-    let mut journal = Vec::new();
-    write_journal(&network.read_books(0).1, Period::default(), &mut journal).unwrap();
-    (network, String::from_utf8(journal).unwrap())
-}
-
-/// Returns `account=balance` for each account of the example journal, in sorted order.
-fn list_expected_balances(network: &Network) -> Vec<String> {
-    let build_row = |peer| {
-        let id = network.get_trustline_id(peer).to_string();
-        let name = "(A%3Ab) %209 EUR %3B%C2%A0%C2%A0x%7Cy%20";
-        format!("assets:trustlines:{name} #{}={} EUR", &id[..8], network.get_debt(peer, 0))
-    };
-    let fixed = ["assets:bank=190.00 EUR", "expenses:purchases=525.00 EUR", "income:sales=-335.00 EUR"];
-    let mut balances: Vec<_> = [1, 2].map(build_row).into_iter().chain(fixed.map(String::from)).collect();
-    balances.sort();
-    balances
+#[test]
+fn csv_has_a_byte_order_mark_and_the_currency_and_period_in_every_row() {
+    let csv = create_network(NAMES, "S1").write_statement(0, TRUSTLINE_SET_OFFS, build_period(1, 2), Format::Csv);
+    assert!(csv.starts_with("\u{feff}row,date,"));
+    assert_eq!(csv.lines().skip(1).filter(|row| row.contains(",EUR,2027-01-01,2027-01-02,")).count(), 12);
+    assert_eq!(csv.lines().count(), 13);
 }
 
 #[test]
-fn the_postings_of_the_journal_add_up_to_the_balances() {
-    let (network, journal) = write_example_journal();
-    let mut balances = BTreeMap::<&str, Amount>::new();
-    for posting in journal.lines().filter_map(|line| line.strip_prefix("    ")) {
-        let (account, rest) = posting.split_once("  ").unwrap();
-        *balances.entry(account).or_default() += rest.split_once(" EUR").unwrap().0.parse().unwrap();
-    }
-    assert_eq!(balances.remove("assets:set-offs"), Some(Amount::ZERO));
-    let balances: Vec<_> = balances.iter().map(|(account, amount)| format!("{account}={amount} EUR")).collect();
-    assert_eq!(balances, list_expected_balances(&network));
+fn history_stays_as_it_was_when_the_peer_takes_this_firms_name() {
+    let mut network = create_network(NAMES, "S1");
+    let read_history = |network: &Network| {
+        let [statement, notices] =
+            [COUNTERPARTY, ALL_NOTICES].map(|scope| network.read_statement(scope, build_period(1, 3)));
+        let (ledger, snapshot) = network.read_books(0);
+        let changes = json!(list_changes(&snapshot, &ledger, None, 13).unwrap());
+        let entries: Vec<_> = changes["items"].as_array().unwrap().iter().map(|change| &change["entry"]).collect();
+        let journal = network.write_journal(build_period(1, 3));
+        json!([statement["header"]["counterparty"], statement["movements"], notices["notices"], entries, journal])
+    };
+    let expected = read_history(&network);
+    network.advance_days(1);
+    network.rename_firm(1, 0, "Mill");
+    network.issue_document(1, 0, "B2", build_invoice(1, 10));
+    assert_eq!(read_history(&network), expected);
+
+    let statement = network.read_statement(COUNTERPARTY, Period::default());
+    verify_value(&statement).unwrap();
+    let (invoice, key) = (
+        statement["movements"].as_array().unwrap().last().unwrap(),
+        network.firms[1].identity.get_public_key().to_string(),
+    );
+    assert_eq!(join_fields(invoice, &["creditor", "debtor", "creditor_key"]), format!("Mill Mill {key}"));
+    let html = network.write_statement(0, COUNTERPARTY, Period::default(), Format::Html);
+    assert!(html.contains("from Bakery to Mill<") && html.contains(&format!("from Mill (key {key:.8}) to Mill (key")));
 }
 
+/// The previous release wrote the file, after one firm had changed its name.
 #[test]
-#[ignore = "needs hledger on the PATH; .ci/run runs it"]
-fn hledger_accepts_the_journal_and_computes_the_same_balances() {
-    let (network, journal) = write_example_journal();
-    let path = network.firms[0].directory.path().join("books.journal");
-    std::fs::write(&path, journal).unwrap();
-    let run_hledger = |arguments: &str| {
-        let output = Command::new("hledger").arg("-f").arg(&path).args(arguments.split(' ')).output();
-        let output = output.expect("this test needs hledger on the PATH");
-        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-        String::from_utf8(output.stdout).unwrap()
-    };
-    run_hledger("check --strict ordereddates");
-    let balances = run_hledger("balance --begin 2027-01-01 --no-total --format %(account)=%(total)");
-    let mut balances: Vec<_> = balances.lines().collect();
-    balances.sort();
-    assert_eq!(balances, list_expected_balances(&network));
-    assert_eq!(run_hledger("print --end 2027-01-02 desc:^Invoices.to").matches("2027-01-01").count(), 1);
+fn a_statement_of_version_1_verifies() {
+    let statement = include_str!("statement-version-1.json");
+    assert_eq!(verify_statement(Cursor::new(statement)).unwrap().totals["closing"], "215.00");
+    assert!(
+        verify_statement(Cursor::new(statement.replace("\"reference\":\"S-1\"", "\"reference\":\"S-9\""))).is_err()
+    );
 }

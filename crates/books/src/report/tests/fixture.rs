@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use serde_json::Value;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
 use sinbrook_protocol::discovery::ClaimId;
 use sinbrook_protocol::identity::{Authenticator, Secret};
 use sinbrook_protocol::lift::Verdict;
@@ -12,10 +14,13 @@ use sinbrook_protocol::{Amount, Date, Identity, LinkId, Signer, Time, TrustlineI
 use tempfile::TempDir;
 
 use super::memory_ledger::MemoryLedger;
+use crate::report::journal::write_journal;
 use crate::report::lists::{Filter, InvoiceFilter, list_invoices};
+use crate::report::notices::get_first_provisional_date;
 use crate::report::period::{MICROSECONDS_PER_DAY, Period};
 use crate::report::projection::{Projection, Snapshot};
-use crate::report::statement::{Evidence, Format, Statement, StatementKind};
+use crate::report::statement::{Evidence, Format, Statement, StatementKind, StatementScope};
+use crate::report::{Cursor, ReportError};
 
 /// 2027-01-01.
 const FIRST_DATE: i32 = 20_819;
@@ -38,7 +43,7 @@ struct Log {
 pub struct Network {
     pub firms: Vec<Firm>,
     logs: Vec<Log>,
-    now: Time,
+    pub now: Time,
 }
 
 impl Network {
@@ -100,6 +105,11 @@ impl Network {
         self.append_entry(issuer, peer, Operation::Document(Document { number: number.into(), body })).unwrap();
     }
 
+    pub fn rename_firm(&mut self, firm: usize, peer: usize, name: &str) {
+        let profile = Box::new(Profile { name: name.into(), ..self.firms[firm].profile.clone() });
+        self.issue_document(firm, peer, name, DocumentBody::Open { profile, terms: build_terms(None) });
+    }
+
     pub fn append_lift(&mut self, creditor: usize, debtor: usize, lift_index: u8, units: i64) {
         self.append_entry(creditor, debtor, build_reserve(lift_index, units)).unwrap();
         self.append_entry(creditor, debtor, build_settle(lift_index, true)).unwrap();
@@ -132,10 +142,26 @@ impl Network {
         items.as_array().unwrap().iter().rev().map(describe).collect()
     }
 
+    /// Returns the journal of the first firm.
+    pub fn write_journal(&self, period: Period) -> String {
+        let ((ledger, snapshot), mut output) = (self.read_books(0), Vec::new());
+        write_journal(&snapshot, &ledger, period, &mut output).unwrap();
+        String::from_utf8(output).unwrap()
+    }
+
+    /// Returns the JSON statement of the first firm.
+    pub fn read_statement(&self, scope: Scope, period: Period) -> Value {
+        serde_json::from_str(&self.write_statement(0, scope, period, Format::Json)).unwrap()
+    }
+
     /// Returns the statement that `firm` makes of its first trustline, or of all.
     pub fn write_statement(&self, firm: usize, scope: Scope, period: Period, format: Format) -> String {
         let ((ledger, snapshot), firm) = (self.read_books(firm), &self.firms[firm]);
-        let statement = Statement::prepare(&snapshot, &firm.profile, scope.0, scope.1, period).unwrap();
+        let provisional_from = Some(get_first_provisional_date(self.now));
+        let scope = StatementScope { kind: scope.0, link: scope.1, period, provisional_from };
+        let statement =
+            Statement::prepare(&snapshot, &firm.profile, scope, |link| snapshot.read_firm_history(&ledger, link))
+                .unwrap();
         let evidence = Evidence::collect(&statement, &ledger, &firm.identity).unwrap();
         let mut output = Vec::new();
         statement.write(format, Some(&evidence), &mut output).unwrap();
@@ -146,10 +172,33 @@ impl Network {
 pub type Scope = (StatementKind, Option<LinkId>);
 pub const COUNTERPARTY: Scope = (StatementKind::Counterparty, Some(LinkId(0)));
 pub const TRUSTLINE_SET_OFFS: Scope = (StatementKind::SetOffs, Some(LinkId(0)));
+pub const TRUSTLINE_NOTICES: Scope = (StatementKind::Notices, Some(LinkId(0)));
+pub const ALL_NOTICES: Scope = (StatementKind::Notices, None);
 pub const ALL_SET_OFFS: Scope = (StatementKind::SetOffs, None);
 
+pub fn parse_query<T: DeserializeOwned>(query: &str) -> T {
+    serde_urlencoded::from_str(query).unwrap()
+}
+
+/// Reads every page of a list, and returns `fields` of each item.
+pub fn read_all<T: Serialize>(fields: &[&str], list: impl Fn(Option<Cursor>) -> Result<T, ReportError>) -> Vec<String> {
+    let (mut items, mut cursor) = (Vec::new(), None);
+    loop {
+        let page = json!(list(cursor).unwrap());
+        items.extend(page["items"].as_array().unwrap().iter().map(|item| join_fields(item, fields)));
+        cursor = page["next_cursor"].as_str().map(|cursor| cursor.parse().unwrap());
+        if cursor.is_none() {
+            return items;
+        }
+    }
+}
+
 pub fn join_fields(object: &Value, names: &[&str]) -> String {
-    names.iter().map(|name| object[name].as_str().unwrap()).collect::<Vec<_>>().join(" ")
+    names
+        .iter()
+        .map(|name| object[name].as_str().map_or_else(|| object[name].to_string(), Into::into))
+        .collect::<Vec<_>>()
+        .join(" ")
 }
 
 /// Returns the days from `first_day` to `last_day` of January 2027.

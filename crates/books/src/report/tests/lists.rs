@@ -3,22 +3,21 @@
 use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
 
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use sinbrook_protocol::identity::Secret;
 use sinbrook_protocol::lift::{Split, SplitEdge};
 use sinbrook_protocol::storage::Refusal;
-use sinbrook_protocol::trustline::{Document, DocumentBody, HoldReason, Outcome, Rejection, Terms};
+use sinbrook_protocol::trustline::{Document, DocumentBody, HoldReason, Outcome, Rejection, ReleaseTarget, Terms};
 use sinbrook_protocol::{Amount, LinkId};
 
 use super::fixture::*;
 use crate::report::ReportError;
 use crate::report::attention::{LinkStatus, list_attention};
 use crate::report::cleared::{Interval, list_cleared};
-use crate::report::cursor::Cursor;
+use crate::report::database::EntryId;
 use crate::report::feed::list_changes;
-use crate::report::lists::{list_holds, list_invoices};
+use crate::report::history::list_history;
+use crate::report::lists::{list_credits, list_holds, list_invoices};
 use crate::report::period::Period;
 
 fn create_network() -> Network {
@@ -29,23 +28,6 @@ fn create_network() -> Network {
     network.append_lift(0, 1, 1, 100);
     network.append_lift(2, 0, 1, 100);
     network
-}
-
-fn parse_query<T: DeserializeOwned>(query: &str) -> T {
-    serde_urlencoded::from_str(query).unwrap()
-}
-
-/// Reads every page of a list, and returns `fields` of each item.
-fn read_all<T: Serialize>(fields: &[&str], list: impl Fn(Option<Cursor>) -> Result<T, ReportError>) -> Vec<String> {
-    let (mut items, mut cursor) = (Vec::new(), None);
-    loop {
-        let page = json!(list(cursor).unwrap());
-        items.extend(page["items"].as_array().unwrap().iter().map(|item| join_fields(item, fields)));
-        cursor = page["next_cursor"].as_str().map(|cursor| cursor.parse().unwrap());
-        if cursor.is_none() {
-            return items;
-        }
-    }
 }
 
 #[test]
@@ -93,6 +75,66 @@ fn merges_pages_across_statuses_and_search_blocks() {
     let query = format!("status=held&search=n1&trustline_id={}", network.get_trustline_id(2));
     let list = |cursor| list_invoices(&snapshot, &parse_query(&query), &parse_query(&query), cursor, 7);
     assert_eq!(read_all(&["number"], list), ["N15"]);
+}
+
+#[test]
+fn lists_credit_notes_and_payments_and_tells_credited_from_paid() {
+    let mut network = create_network();
+    let issue_date = Some(network.now.get_date());
+    network.issue_document(
+        2,
+        0,
+        "C1",
+        DocumentBody::CreditNote { amount: Amount(50_000), invoice: Some("F-1".into()), issue_date },
+    );
+    network.issue_document(0, 1, "C2", build_credit_note(50, Some("S-2")));
+    network.issue_document(0, 1, "P1", build_payment(160, &[], None));
+    assert_eq!(network.describe_invoices(0), ["S_1 0.00 0.00 paid", "F-1 0.00 0.00 credited", "S-2 0.00 0.00 paid"]);
+    let mut snapshot = network.read_books(0).1;
+    snapshot.trustlines[1].account_code = Some("K-7".into());
+    let read_list = |query| {
+        let list = |cursor| list_credits(&snapshot, &parse_query(query), &parse_query(query), cursor, 1);
+        read_all(&["kind", "number", "date", "unapplied", "account_code"], list)
+    };
+    let expected =
+        ["payment P1 null 10.00 null", "credit_note C2 null 0.00 null", "credit_note C1 2027-01-01 100.00 K-7"];
+    assert_eq!(read_list(""), expected);
+    assert_eq!(read_list("kind=credit_note"), expected[1..]);
+    assert_eq!(read_list("search=p1"), expected[..1]);
+    assert_eq!(read_list("search=k-7"), expected[2..]);
+}
+
+#[test]
+fn both_firms_see_the_history_of_a_document() {
+    let mut network = create_network();
+    network.issue_document(1, 0, "D1", build_hold(30, HoldReason::Dispute, &["S-2"]));
+    network.issue_document(1, 0, "D1", DocumentBody::Release(ReleaseTarget::Hold));
+    (2..5).for_each(|lift_index| network.append_lift(0, 1, lift_index, 10));
+    network.issue_document(0, 1, "P1", build_payment(175, &[], None));
+    network.issue_document(0, 1, "S-3", build_invoice(2, 20));
+    let id = network.get_trustline_id(1);
+    for snapshot in [0, 1].map(|firm| network.read_books(firm).1) {
+        let read_history = |number: &str| {
+            let sql = "SELECT id FROM items WHERE number = ?";
+            let entry = EntryId(snapshot.connection.query_row(sql, [number], |row| row.get(0)).unwrap());
+            let list = |cursor| list_history(&snapshot, id, entry.get_sequence(), cursor, 2);
+            read_all(&["kind", "number", "amount", "remainder"], list)
+        };
+        let set_offs = format!("set_off SO-{:.12}-1 30.00 170.00", id.to_string());
+        let expected = [
+            "invoice S-2 200.00 200.00",
+            "hold D1 30.00 null",
+            "release D1 30.00 null",
+            &set_offs,
+            "payment P1 170.00 0.00",
+        ];
+        assert_eq!(read_history("S-2"), expected);
+        assert_eq!(
+            read_history("P1"),
+            ["payment P1 175.00 175.00", "invoice S-2 170.00 5.00", "invoice S-3 2.00 3.00"]
+        );
+        assert!(matches!(list_history(&snapshot, id, 1, None, 1), Err(ReportError::UnknownDocument(1))));
+    }
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use sinbrook_protocol::LinkId;
 use sinbrook_protocol::lift::Split;
 use sinbrook_protocol::storage::{Refusal, StoredEntry, TrustlineRecord};
-use sinbrook_protocol::trustline::DocumentKey;
+use sinbrook_protocol::trustline::{DocumentKey, DocumentKind, Operation};
 
 use crate::report::{LedgerReader, ReportError};
 
@@ -33,6 +33,16 @@ impl LedgerReader for MemoryLedger {
     fn find_confirmed_entry(&self, link: LinkId, key: &DocumentKey) -> Result<Option<StoredEntry>, ReportError> {
         let has_key = |stored: &&StoredEntry| stored.get_index_items().into_iter().any(|(other, _)| other == *key);
         Ok(self.logs[link.get_index()].1.iter().find(has_key).cloned())
+    }
+
+    fn find_documents(
+        &self,
+        link: LinkId,
+        kind: DocumentKind,
+        entry_count: u64,
+    ) -> Result<Vec<StoredEntry>, ReportError> {
+        let has_kind = |stored: &&StoredEntry| matches!(&stored.entry.operation, Operation::Document(document) if document.get_kind() == kind);
+        Ok(self.logs[link.get_index()].1[..entry_count as usize].iter().filter(has_kind).cloned().collect())
     }
 
     fn read_refusals(&self, before_id: Option<i64>, limit: usize) -> Result<Vec<(i64, Refusal)>, ReportError> {

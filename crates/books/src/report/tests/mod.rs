@@ -3,5 +3,7 @@
 mod allocation;
 mod exports;
 mod fixture;
+mod journal;
 mod lists;
 mod memory_ledger;
+mod notices;

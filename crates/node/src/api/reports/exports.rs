@@ -1,40 +1,27 @@
 //! The routes that stream a file.
 
-use std::io::{self, BufWriter, Write};
-
-use axum::body::Body;
 use axum::extract::State;
-use axum::http::header;
-use axum::response::{IntoResponse, Response};
+use axum::response::Response;
 use serde::Deserialize;
+use sinbrook_books::report::Period;
 use sinbrook_books::report::journal::write_journal;
-use sinbrook_books::report::statement::{Evidence, Format, Statement, StatementFile, StatementKind};
-use sinbrook_books::report::{Period, ReportError, Snapshot, Trustline};
-use sinbrook_protocol::trustline::Profile;
-use sinbrook_protocol::{LinkId, TrustlineId};
-use tokio::sync::mpsc;
+use sinbrook_books::report::notices::{self, ExportOptions, get_first_provisional_date};
+use sinbrook_books::report::statement::{Evidence, Format, Statement, StatementFile, StatementKind, StatementScope};
+use sinbrook_protocol::TrustlineId;
 use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::{find_stale_links, read_link_statuses};
+use super::download::{Download, FileType, StaleQuery};
 use crate::api::{ApiError, AppState, ErrorBody, Query};
-use crate::store::Reader;
-
-const CHUNK_BYTES: usize = 64 << 10;
-
-/// The number of chunks by which an export may be ahead of its client.
-const QUEUED_CHUNK_COUNT: usize = 4;
-
-/// A statement has only inline styles, so a browser may refuse everything else.
-const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; style-src 'unsafe-inline'";
+use crate::calendar::read_wall_clock;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-struct StaleQuery {
-    /// Export even if a trustline has not compared its log with the peer's since this node started.
-    #[serde(default)]
-    allow_stale: bool,
+struct TrustlineQuery {
+    /// Only this trustline.
+    #[param(value_type = Option<String>)]
+    trustline_id: Option<TrustlineId>,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -51,25 +38,24 @@ struct StatementQuery {
     evidence: Option<bool>,
 }
 
-/// Passes what is written to the response, and blocks while the client is behind.
-struct ChunkWriter(mpsc::Sender<Result<Vec<u8>, ReportError>>);
-
-impl Write for ChunkWriter {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.0.blocking_send(Ok(bytes.into())).map_err(|_| io::ErrorKind::BrokenPipe)?;
-        Ok(bytes.len())
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
-    }
-}
+type StatementRequest = (State<AppState>, Query<StatementQuery>, Query<Period>, Query<StaleQuery>);
 
 pub(super) fn build_router() -> OpenApiRouter<AppState> {
     OpenApiRouter::new()
         .routes(routes!(get_set_off_statement))
         .routes(routes!(get_counterparty_statement))
+        .routes(routes!(get_notice_statement))
+        .routes(routes!(export_notices))
         .routes(routes!(get_journal))
+}
+
+/// Get the set-off notices of a period: one for each trustline and day, with the invoices that were paid
+#[utoipa::path(get, path = "/v1/statements/notices", tag = "books", params(StatementQuery, Period, StaleQuery),
+    responses(
+    (status = 200, content((StatementFile = "application/json"), (String = "text/csv"), (String = "text/html"))),
+    (status = 503, description = "A trustline has not caught up since the restart", body = ErrorBody)))]
+async fn get_notice_statement(request: StatementRequest) -> Result<Response, ApiError> {
+    stream_statement(StatementKind::Notices, request).await
 }
 
 /// Get the set-offs of a period, with the invoices that they paid
@@ -77,13 +63,8 @@ pub(super) fn build_router() -> OpenApiRouter<AppState> {
     responses(
     (status = 200, content((StatementFile = "application/json"), (String = "text/csv"), (String = "text/html"))),
     (status = 503, description = "A trustline has not caught up since the restart", body = ErrorBody)))]
-async fn get_set_off_statement(
-    State(state): State<AppState>,
-    Query(query): Query<StatementQuery>,
-    Query(period): Query<Period>,
-    Query(stale): Query<StaleQuery>,
-) -> Result<Response, ApiError> {
-    stream_statement(state, StatementKind::SetOffs, query, period, stale).await
+async fn get_set_off_statement(request: StatementRequest) -> Result<Response, ApiError> {
+    stream_statement(StatementKind::SetOffs, request).await
 }
 
 /// Get the movements of one trustline in a period, from its opening to its closing balance
@@ -91,13 +72,8 @@ async fn get_set_off_statement(
     responses(
     (status = 200, content((StatementFile = "application/json"), (String = "text/csv"), (String = "text/html"))),
     (status = 503, description = "The trustline has not caught up since the restart", body = ErrorBody)))]
-async fn get_counterparty_statement(
-    State(state): State<AppState>,
-    Query(query): Query<StatementQuery>,
-    Query(period): Query<Period>,
-    Query(stale): Query<StaleQuery>,
-) -> Result<Response, ApiError> {
-    stream_statement(state, StatementKind::Counterparty, query, period, stale).await
+async fn get_counterparty_statement(request: StatementRequest) -> Result<Response, ApiError> {
+    stream_statement(StatementKind::Counterparty, request).await
 }
 
 /// Get a period as an hledger journal
@@ -109,74 +85,52 @@ async fn get_journal(
     Query(period): Query<Period>,
     Query(stale): Query<StaleQuery>,
 ) -> Result<Response, ApiError> {
-    period.validate()?;
-    let content_type = "text/plain; charset=utf-8";
-    stream_export(state, None, stale, content_type, move |snapshot, _, _, output| {
-        write_journal(snapshot, period, output)
-    })
-    .await
+    let download =
+        Download { title: "Journal".into(), file_type: FileType::JOURNAL, trustline_id: None, period, stale };
+    download
+        .stream_export(state, move |snapshot, ledger, _, output| write_journal(snapshot, ledger, period, output))
+        .await
+}
+
+/// Get the notices of a period as payments against a clearing account, for an accounting system
+#[utoipa::path(get, path = "/v1/notices/export", tag = "books",
+    params(ExportOptions, TrustlineQuery, Period, StaleQuery), responses(
+    (status = 200, body = String, content_type = "text/csv"),
+    (status = 409, description = "The period has a notice whose day has not ended", body = ErrorBody),
+    (status = 503, description = "A trustline has not caught up since the restart", body = ErrorBody)))]
+async fn export_notices(
+    State(state): State<AppState>,
+    Query(options): Query<ExportOptions>,
+    Query(TrustlineQuery { trustline_id }): Query<TrustlineQuery>,
+    Query(period): Query<Period>,
+    Query(stale): Query<StaleQuery>,
+) -> Result<Response, ApiError> {
+    let title = format!("Set-offs for {:?}", options.layout);
+    Download { title, file_type: FileType::CSV, trustline_id, period, stale }
+        .stream_export(state, move |snapshot, ledger, link, output| {
+            notices::export_notices(snapshot, ledger, link, period, &options, read_wall_clock(), output)
+        })
+        .await
 }
 
 async fn stream_statement(
-    state: AppState,
     kind: StatementKind,
-    query: StatementQuery,
-    period: Period,
-    stale: StaleQuery,
+    (State(state), Query(query), Query(period), Query(stale)): StatementRequest,
 ) -> Result<Response, ApiError> {
-    period.validate()?;
-    let (content_type, has_evidence) = match query.format {
-        Format::Json => ("application/json", query.evidence.unwrap_or(true)),
-        Format::Csv => ("text/csv; charset=utf-8", false),
-        Format::Html => ("text/html; charset=utf-8", false),
+    let (file_type, has_evidence) = match query.format {
+        Format::Json => (FileType::JSON, query.evidence.unwrap_or(true)),
+        Format::Csv => (FileType::CSV, false),
+        Format::Html => (FileType::HTML, false),
     };
-    let profile = Profile { name: state.config.name.clone(), address: None, currency: state.config.currency.clone() };
-    let identity = state.identity.clone();
-    stream_export(state, query.trustline_id, stale, content_type, move |snapshot, ledger, link, output| {
-        let statement = Statement::prepare(snapshot, &profile, kind, link, period)?;
-        let evidence = has_evidence.then(|| Evidence::collect(&statement, ledger, &identity)).transpose()?;
-        statement.write(query.format, evidence.as_ref(), output)
-    })
-    .await
-}
-
-/// Runs `export` on a blocking thread. An error before the first chunk is an error response. A later one aborts the
-/// connection, so that the client cannot take a part for the whole.
-async fn stream_export(
-    state: AppState,
-    trustline_id: Option<TrustlineId>,
-    stale: StaleQuery,
-    content_type: &'static str,
-    export: impl FnOnce(&Snapshot, &Reader, Option<LinkId>, &mut dyn Write) -> Result<(), ReportError> + Send + 'static,
-) -> Result<Response, ApiError> {
-    let statuses = if stale.allow_stale { Vec::new() } else { read_link_statuses(&state).await };
-    state.engine.flush().await;
-    let (sender, mut chunks) = mpsc::channel(QUEUED_CHUNK_COUNT);
-    tokio::task::spawn_blocking(move || {
-        let mut output = BufWriter::with_capacity(CHUNK_BYTES, ChunkWriter(sender));
-        let result = Reader::open(&state.data_directory).map_err(ReportError::from).and_then(|ledger| {
-            state.books.run_query(&ledger, |snapshot| {
-                let link = snapshot.find_link(trustline_id)?;
-                check_caught_up(snapshot, &find_stale_links(&statuses, link))?;
-                export(snapshot, &ledger, link, &mut output)?;
-                Ok(output.flush()?)
-            })
-        });
-        if let Err(error) = result {
-            output.into_parts().0.0.blocking_send(Err(error)).ok();
-        }
-    });
-    let mut first_chunk = chunks.recv().await.transpose()?;
-    let body = futures_util::stream::poll_fn(move |context| match first_chunk.take() {
-        Some(chunk) => Some(Ok(chunk)).into(),
-        None => chunks.poll_recv(context),
-    });
-    let headers = [(header::CONTENT_TYPE, content_type), (header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY)];
-    Ok((headers, Body::from_stream(body)).into_response())
-}
-
-fn check_caught_up(snapshot: &Snapshot, stale_links: &[LinkId]) -> Result<(), ReportError> {
-    let Some(link) = stale_links.first() else { return Ok(()) };
-    let peer_name = snapshot.trustlines.get(link.get_index()).map(Trustline::get_peer_label).unwrap_or_default();
-    Err(ReportError::Stale { count: stale_links.len(), peer_name })
+    let (profile, identity) = (state.config.get_profile(), state.identity.clone());
+    let provisional_from = Some(get_first_provisional_date(read_wall_clock()));
+    Download { title: kind.get_title().into(), file_type, trustline_id: query.trustline_id, period, stale }
+        .stream_export(state, move |snapshot, ledger, link, output| {
+            let scope = StatementScope { kind, link, period, provisional_from };
+            let statement =
+                Statement::prepare(snapshot, &profile, scope, |link| snapshot.read_firm_history(ledger, link))?;
+            let evidence = has_evidence.then(|| Evidence::collect(&statement, ledger, &identity)).transpose()?;
+            statement.write(query.format, evidence.as_ref(), output)
+        })
+        .await
 }

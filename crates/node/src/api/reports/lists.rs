@@ -5,15 +5,20 @@ use serde::Serialize;
 use sinbrook_books::report::attention::{self, AttentionFilter, AttentionItem};
 use sinbrook_books::report::cleared::{self, ClearedPage, ClearedQuery};
 use sinbrook_books::report::feed::{self, ChangePage};
-use sinbrook_books::report::lists::{self, Filter, HoldFilter, InvoiceFilter, ListedHold, ListedInvoice};
+use sinbrook_books::report::history::{self, HistoryEvent};
+use sinbrook_books::report::lists::{
+    self, CreditFilter, Filter, HoldFilter, InvoiceFilter, ListedCredit, ListedHold, ListedInvoice,
+};
+use sinbrook_books::report::notices::{self, ListedNotice, NoticeFilter};
 use sinbrook_books::report::{Cursor, LedgerReader, Period, ReportError, Snapshot, Trustline};
-use sinbrook_protocol::{Signer, TrustlineId};
+use sinbrook_protocol::{LinkId, Signer, TrustlineId};
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::{find_stale_links, read_link_statuses};
-use crate::api::{ApiError, AppState, ErrorBody, Json, Page, PageQuery, Query};
+use super::read_link_statuses;
+use crate::api::{ApiError, AppState, ErrorBody, Json, Page, PageQuery, Path, Query};
+use crate::calendar::read_wall_clock;
 use crate::store::Reader;
 
 /// A page that says whether it may be incomplete.
@@ -29,6 +34,9 @@ struct CheckedPage<T> {
 pub(super) fn build_router() -> OpenApiRouter<AppState> {
     OpenApiRouter::new()
         .routes(routes!(list_invoices))
+        .routes(routes!(list_credits))
+        .routes(routes!(list_history))
+        .routes(routes!(list_notices))
         .routes(routes!(list_holds))
         .routes(routes!(list_cleared))
         .routes(routes!(list_changes))
@@ -46,7 +54,9 @@ async fn read_page<T: Send + 'static>(
     let (books, statuses) = (state.books.clone(), read_link_statuses(&state).await);
     let query = move |ledger: &Reader| {
         Ok(books.run_query(ledger, |snapshot| {
-            let stale_trustline_count = find_stale_links(&statuses, snapshot.find_link(trustline_id)?).len();
+            let index = snapshot.find_link(trustline_id)?.map(LinkId::get_index);
+            let covered = statuses.iter().enumerate().filter(|(other, _)| index.is_none_or(|index| index == *other));
+            let stale_trustline_count = covered.filter(|(_, status)| status.is_stale).count();
             Ok(Json(CheckedPage { page: list(snapshot, ledger, cursor, limit)?, stale_trustline_count }))
         })?)
     };
@@ -64,6 +74,54 @@ async fn list_invoices(
 ) -> Result<Json<CheckedPage<Page<ListedInvoice>>>, ApiError> {
     read_page(state, page, filter.trustline_id, move |snapshot, _, cursor, limit| {
         lists::list_invoices(snapshot, &filter, &invoice_filter, cursor, limit)
+    })
+    .await
+}
+
+/// List saved credit notes and payments, newest first
+#[utoipa::path(get, path = "/v1/documents", tag = "books", params(Filter, CreditFilter, PageQuery),
+    responses((status = 200, body = CheckedPage<Page<ListedCredit>>)))]
+async fn list_credits(
+    State(state): State<AppState>,
+    Query(filter): Query<Filter>,
+    Query(credit_filter): Query<CreditFilter>,
+    Query(page): Query<PageQuery>,
+) -> Result<Json<CheckedPage<Page<ListedCredit>>>, ApiError> {
+    read_page(state, page, filter.trustline_id, move |snapshot, _, cursor, limit| {
+        lists::list_credits(snapshot, &filter, &credit_filter, cursor, limit)
+    })
+    .await
+}
+
+/// List what happened to an invoice, credit note or payment, oldest first
+#[utoipa::path(get, path = "/v1/trustlines/{id}/documents/{sequence}/history", tag = "books",
+    params(("id" = String, Path), ("sequence" = u64, Path, description = "The document's `sequence`"), PageQuery),
+    responses((status = 200, body = CheckedPage<Page<HistoryEvent>>)))]
+async fn list_history(
+    State(state): State<AppState>,
+    Path((id, sequence)): Path<(TrustlineId, u64)>,
+    Query(page): Query<PageQuery>,
+) -> Result<Json<CheckedPage<Page<HistoryEvent>>>, ApiError> {
+    read_page(state, page, Some(id), move |snapshot, _, cursor, limit| {
+        history::list_history(snapshot, id, sequence, cursor, limit)
+    })
+    .await
+}
+
+/// List the set-off notices, newest first
+///
+/// There is one for each trustline and UTC day with set-offs. `/v1/statements/notices` has their invoices.
+#[utoipa::path(get, path = "/v1/notices", tag = "books", params(NoticeFilter, Period, PageQuery),
+    responses((status = 200, body = CheckedPage<Page<ListedNotice>>)))]
+async fn list_notices(
+    State(state): State<AppState>,
+    Query(filter): Query<NoticeFilter>,
+    Query(period): Query<Period>,
+    Query(page): Query<PageQuery>,
+) -> Result<Json<CheckedPage<Page<ListedNotice>>>, ApiError> {
+    period.validate()?;
+    read_page(state, page, filter.trustline_id, move |snapshot, _, cursor, limit| {
+        notices::list_notices(snapshot, &filter, period, read_wall_clock(), cursor, limit)
     })
     .await
 }
@@ -122,9 +180,10 @@ async fn list_attention(
 ) -> Result<Json<Page<AttentionItem>>, ApiError> {
     let (cursor, limit) = (page.parse_cursor()?, page.get_limit()?);
     let (own_key, statuses) = (state.identity.get_public_key(), read_link_statuses(&state).await);
-    let now = crate::calendar::read_wall_clock();
+    let (now, contacts) = (read_wall_clock(), state.contacts.get());
     let query = move |ledger: &Reader| {
-        let trustlines = Trustline::from_records(own_key, ledger.read_trustlines()?);
+        let mut trustlines = Trustline::from_records(own_key, ledger.read_trustlines()?);
+        Trustline::set_account_codes(&mut trustlines, &contacts.account_codes);
         Ok(Json(attention::list_attention(ledger, &trustlines, &statuses, now, &filter, cursor, limit)?))
     };
     state.read_ledger(query).await

@@ -1,12 +1,14 @@
 //! The HTTP routes that read the books.
 
+mod download;
 mod exports;
 mod lists;
 
 use axum::http::StatusCode;
+pub use download::STALE_COUNT_HEADER;
 use sinbrook_books::report::ReportError;
-use sinbrook_books::report::attention::LinkStatus;
-use sinbrook_protocol::{LinkId, Node};
+use sinbrook_books::report::attention::{Absence, LinkStatus};
+use sinbrook_protocol::Node;
 use utoipa_axum::router::OpenApiRouter;
 
 use crate::api::{ApiError, AppState};
@@ -17,21 +19,27 @@ pub(crate) fn build_router() -> OpenApiRouter<AppState> {
 
 /// Returns the status of every link, indexed by link.
 async fn read_link_statuses(state: &AppState) -> Vec<LinkStatus> {
-    let read_statuses = |node: &Node| node.iter_links().map(|link| node.get_trustline(link).into()).collect();
-    state.engine.look_up(read_statuses).await
-}
-
-/// Returns those links that may still show an old disk, among all or only `link`.
-fn find_stale_links(statuses: &[LinkStatus], link: Option<LinkId>) -> Vec<LinkId> {
-    let stale_links = (0..).map(LinkId).zip(statuses).filter(|(_, status)| status.is_stale).map(|(link, _)| link);
-    stale_links.filter(|&stale_link| link.is_none_or(|link| link == stale_link)).collect()
+    let (books, contacts, peers) = (state.books.clone(), state.contacts.get(), state.peers.clone());
+    let read_status = move |node: &Node, link| {
+        let view = node.get_trustline(link);
+        let connection = (!view.is_connected).then(|| peers.get_connection(view.record.peer_key));
+        LinkStatus {
+            absence: connection
+                .map(|status| Absence { since: status.since, cause: status.message.unwrap_or_default() }),
+            has_known_entries: books.entry_counts.has_known_entries(&view),
+            is_written_off: contacts.write_offs.contains_key(&view.id),
+            ..view.into()
+        }
+    };
+    state.engine.look_up(move |node| node.iter_links().map(|link| read_status(node, link)).collect()).await
 }
 
 impl From<ReportError> for ApiError {
     fn from(error: ReportError) -> Self {
         match error {
             ReportError::Invalid(_) | ReportError::Overflow => Self::bad_request(error),
-            ReportError::UnknownTrustline(_) => Self::not_found(error),
+            ReportError::NotFinal(_) => Self::new(StatusCode::CONFLICT, "not_final", error),
+            ReportError::UnknownTrustline(_) | ReportError::UnknownDocument(_) => Self::not_found(error),
             ReportError::CursorExpired => Self::new(StatusCode::GONE, "cursor_expired", error),
             ReportError::NotSigned(_) | ReportError::Stale { .. } => Self::catching_up(error),
             _ => Self::internal(error),

@@ -1,0 +1,119 @@
+//! What happened to one invoice, credit note or payment.
+
+use jiff::Timestamp;
+use rusqlite::{Connection, params};
+use serde::Serialize;
+use sinbrook_protocol::{Amount, Time, TrustlineId};
+use utoipa::ToSchema;
+
+use super::cursor::build_page;
+use super::database::{EntryId, HistoryEventKind, Item, ItemKind, execute_statement, find_row, query_rows};
+use super::notices::NoticeRow;
+use super::{Cursor, Page, ReportError, Snapshot};
+use crate::calendar::to_timestamp;
+
+/// One step in the life of a document.
+#[derive(Serialize, ToSchema)]
+pub struct HistoryEvent {
+    /// The entry that caused it. For the set-offs of a day it is the last one.
+    sequence: u64,
+    #[schema(value_type = String, format = DateTime)]
+    booked_at: Timestamp,
+    kind: HistoryEventKind,
+    /// The number of the document itself in the first event, and then that of the other document or of the notice.
+    number: String,
+    /// What was booked, applied, held, released or approved.
+    #[schema(value_type = String)]
+    amount: Amount,
+    /// What is open of the document afterwards. Null if the event does not change that.
+    #[schema(value_type = Option<String>)]
+    remainder: Option<Amount>,
+}
+
+/// An event that leaves the remainder of an invoice as it is, and so has no allocation.
+pub(super) struct InvoiceEvent<'a> {
+    pub entry: EntryId,
+    pub booked_at: Time,
+    /// `Hold`, `Release`, `Approval`, or a `CreditNote` for a part that is already paid.
+    pub kind: HistoryEventKind,
+    /// The number of the hold or credit note, or of the approved invoice.
+    pub number: &'a str,
+}
+
+impl InvoiceEvent<'_> {
+    /// Adds the event to the history of `invoice`, of which it concerns `amount`.
+    pub fn record(&self, connection: &Connection, invoice: EntryId, amount: Amount) -> rusqlite::Result<()> {
+        let row = params![invoice.0, self.entry.0, self.number, self.booked_at.0, self.kind, amount.0];
+        execute_statement(connection, "INSERT OR IGNORE INTO invoice_events VALUES (?, ?, ?, ?, ?, ?)", row)
+    }
+}
+
+impl HistoryEvent {
+    fn new(entry: EntryId, booked_at: Time, kind: HistoryEventKind, number: String, amount: Amount) -> Self {
+        let (sequence, booked_at) = (entry.get_sequence(), to_timestamp(booked_at));
+        Self { sequence, booked_at, kind, number, amount, remainder: None }
+    }
+}
+
+impl From<ItemKind> for HistoryEventKind {
+    fn from(kind: ItemKind) -> Self {
+        match kind {
+            ItemKind::Invoice => Self::Invoice,
+            ItemKind::CreditNote => Self::CreditNote,
+            ItemKind::Payment => Self::Payment,
+            ItemKind::Lift => Self::SetOff,
+        }
+    }
+}
+
+/// Returns up to `limit` events that follow `cursor`, oldest first, of the document in entry `sequence`.
+pub fn list_history(
+    snapshot: &Snapshot,
+    trustline_id: TrustlineId,
+    sequence: u64,
+    cursor: Option<Cursor>,
+    limit: usize,
+) -> Result<Page<HistoryEvent>, ReportError> {
+    let (connection, id) = (&snapshot.connection, EntryId::new(snapshot.find_trustline(trustline_id)?.link, sequence));
+    let item = find_row(connection, "SELECT * FROM items WHERE id = ?", [id.0], Item::from_row)?;
+    let item = item.ok_or(ReportError::UnknownDocument(sequence))?;
+    let booking = HistoryEvent::new(id, item.booked_at, item.kind.into(), item.number.clone(), item.amount);
+    let mut events = vec![HistoryEvent { remainder: Some(item.amount), ..booking }];
+    let sql = "SELECT entry_id, booked_at, kind, number, amount FROM invoice_events WHERE item_id = ?";
+    events.extend(query_rows(connection, sql, [id.0], |row| {
+        Ok(HistoryEvent::new(EntryId(row.get(0)?), Time(row.get(1)?), row.get(2)?, row.get(3)?, Amount(row.get(4)?)))
+    })?);
+    events.extend(read_allocations(snapshot, &item)?);
+    events.sort_by_key(|event| event.sequence);
+    let rows = (0..).map(|index| Cursor(index, 0)).zip(events).filter(|(key, _)| Some(*key) > cursor);
+    Ok(build_page(rows.collect(), limit))
+}
+
+/// Returns the events that lowered the remainder of `item`. Consecutive set-offs of one day are one event.
+fn read_allocations(snapshot: &Snapshot, item: &Item) -> Result<Vec<HistoryEvent>, ReportError> {
+    let (connection, link) = (&snapshot.connection, item.id.get_link());
+    let sql = "SELECT entry_id, booked_at, iif(item_id = ?1, source_id, item_id), amount FROM allocations
+               WHERE entry_id BETWEEN ?1 AND ?2 AND (item_id = ?1) != (source_id = ?1) ORDER BY entry_id";
+    let mut query = connection.prepare_cached(sql)?;
+    let mut rows = query.query([item.id.0, EntryId::get_range(Some(link)).1])?;
+    let (mut events, mut remainder) = (Vec::<HistoryEvent>::new(), item.amount);
+    while remainder > item.remainder
+        && let Some(row) = rows.next()?
+    {
+        let (booked_at, other_id, amount) = (Time(row.get(1)?), EntryId(row.get(2)?), Amount(row.get(3)?));
+        let other = (other_id != EntryId::BILATERAL).then(|| Item::read(connection, other_id)).transpose()?;
+        let (kind, number) = match other.filter(|other| other.kind != ItemKind::Lift) {
+            Some(other) => (other.kind.into(), other.number),
+            None => {
+                let notice = NoticeRow::read(connection, link, booked_at.get_date())?;
+                (HistoryEventKind::SetOff, notice.format_number(snapshot))
+            }
+        };
+        remainder -= amount;
+        let previous = events.pop_if(|last| (last.kind, &last.number) == (kind, &number));
+        let amount = amount + previous.map_or(Amount::ZERO, |previous| previous.amount);
+        let event = HistoryEvent::new(EntryId(row.get(0)?), booked_at, kind, number, amount);
+        events.push(HistoryEvent { remainder: Some(remainder), ..event });
+    }
+    Ok(events)
+}

@@ -1,0 +1,110 @@
+//! Set-off notices. A notice sums up the set-offs of one trustline on one UTC day, so that a person can book them.
+//!
+//! It follows from the log alone, and so does its number: both ends have the same notice.
+
+mod content;
+mod export;
+mod list;
+
+use std::time::Duration;
+
+pub(super) use content::Notice;
+pub use export::{AccountingLayout, ExportOptions, export_notices};
+pub use list::{ListedNotice, NoticeFilter, list_notices};
+use rusqlite::{Connection, Row, params};
+use sinbrook_protocol::{Amount, Date, LinkId, Time};
+
+use super::database::{Direction, EntryId, execute_statement, query_row, query_rows};
+use super::{Period, ReportError, Snapshot};
+
+/// How long after midnight a day can still get entries, because the peer's clock may book them.
+const FINALITY_DELAY: Duration = Duration::from_mins(10);
+
+/// A row of the table `notices`.
+pub(super) struct NoticeRow {
+    pub link: LinkId,
+    pub date: Date,
+    /// Its position among the notices of its trustline, from 1.
+    ordinal: i64,
+    /// The first and the last entry that it covers.
+    entries: [EntryId; 2],
+    /// What lifts cancelled, indexed by [`Direction`].
+    pub lifted_amounts: [Amount; 2],
+    /// What bilateral set-offs paid in each direction.
+    pub bilateral_amount: Amount,
+}
+
+/// Returns the first date whose notices can still change at `now`.
+pub fn get_first_provisional_date(now: Time) -> Date {
+    (now - FINALITY_DELAY).get_date()
+}
+
+/// Adds the receivable, payable and bilateral `amounts` that `entry` set off to the notice of `date`.
+pub(super) fn add_to_notice(
+    connection: &Connection,
+    entry: EntryId,
+    date: Date,
+    amounts: [i64; 3],
+) -> rusqlite::Result<()> {
+    let sql = "
+        INSERT INTO notices VALUES (?1, ?2,
+            1 + ifnull((SELECT ordinal FROM notices WHERE link = ?1 ORDER BY date DESC LIMIT 1), 0), ?3, ?3, ?4, ?5, ?6)
+        ON CONFLICT DO UPDATE
+        SET last_id = ?3, receivable = receivable + ?4, payable = payable + ?5, bilateral = bilateral + ?6";
+    execute_statement(connection, sql, params![entry.get_link().0, date.0, entry.0, amounts[0], amounts[1], amounts[2]])
+}
+
+/// Returns the links that have a notice in `period`, in ascending order.
+pub(super) fn read_notice_links(snapshot: &Snapshot, period: Period) -> rusqlite::Result<Vec<LinkId>> {
+    let sql = "SELECT DISTINCT link FROM notices WHERE date BETWEEN ? AND ? ORDER BY link";
+    query_rows(&snapshot.connection, sql, period.get_dates().map(|date| date.0), |row| row.get(0).map(LinkId))
+}
+
+/// Returns whether `link`, or any link, has a notice on one of `dates` or between them.
+pub(super) fn has_notices(snapshot: &Snapshot, link: Option<LinkId>, dates: [Date; 2]) -> rusqlite::Result<bool> {
+    let sql = "SELECT EXISTS (SELECT 1 FROM notices WHERE date BETWEEN ? AND ? AND link = ifnull(?, link))";
+    query_row(&snapshot.connection, sql, params![dates[0].0, dates[1].0, link.map(|link| link.0)], |row| row.get(0))
+}
+
+/// Passes the notices of `link`, or of all links, to `visit`, by date and then by link.
+pub(super) fn visit_notice_rows(
+    snapshot: &Snapshot,
+    link: Option<LinkId>,
+    [first_date, last_date]: [Date; 2],
+    mut visit: impl FnMut(NoticeRow) -> Result<(), ReportError>,
+) -> Result<(), ReportError> {
+    let condition = if link.is_some() { "link = ?" } else { "? IS NULL" };
+    let sql = format!("SELECT * FROM notices WHERE {condition} AND date BETWEEN ? AND ? ORDER BY date, link");
+    let mut query = snapshot.connection.prepare_cached(&sql)?;
+    let mut rows = query.query_map(params![link.map(|link| link.0), first_date.0, last_date.0], NoticeRow::from_row)?;
+    rows.try_for_each(|row| visit(row?))
+}
+
+impl NoticeRow {
+    /// Decodes a row of `SELECT * FROM notices`.
+    fn from_row(row: &Row<'_>) -> rusqlite::Result<Self> {
+        Ok(Self {
+            link: LinkId(row.get(0)?),
+            date: Date(row.get(1)?),
+            ordinal: row.get(2)?,
+            entries: [EntryId(row.get(3)?), EntryId(row.get(4)?)],
+            lifted_amounts: [Amount(row.get(5)?), Amount(row.get(6)?)],
+            bilateral_amount: Amount(row.get(7)?),
+        })
+    }
+
+    pub fn read(connection: &Connection, link: LinkId, date: Date) -> rusqlite::Result<Self> {
+        let sql = "SELECT * FROM notices WHERE link = ? AND date = ?";
+        query_row(connection, sql, params![link.0, date.0], Self::from_row)
+    }
+
+    /// Returns the number. The start of the trustline's id makes it unique among the notices of both firms.
+    pub fn format_number(&self, snapshot: &Snapshot) -> String {
+        format!("SO-{:.12}-{}", snapshot.trustlines[self.link.get_index()].id.to_string(), self.ordinal)
+    }
+
+    /// Returns all that was set off of the debt in `direction`.
+    fn get_amount(&self, direction: Direction) -> Result<Amount, ReportError> {
+        super::add_amounts(self.lifted_amounts[direction as usize], self.bilateral_amount)
+    }
+}

@@ -1,0 +1,174 @@
+//! The CSV form of a statement.
+
+use std::borrow::Cow;
+use std::io::Write;
+
+use sinbrook_protocol::{Amount, TrustlineId};
+
+use super::movement::{Movement, MovementKind};
+use super::{Agreement, Record, Statement};
+use crate::report::ReportError;
+use crate::report::notices::Notice;
+
+/// Without it, Excel does not read the file as UTF-8.
+const BYTE_ORDER_MARK: &str = "\u{feff}";
+
+const HEADER: &str = "row,date,trustline_id,sequence,kind,reference,creditor,debtor,amount,balance,document_number,\
+                      document_amount,applied,remainder,currency,period_from,period_to,creditor_key,debtor_key";
+
+/// The cells that all rows of one movement, notice or agreement share.
+#[derive(Default)]
+struct Group {
+    date: String,
+    trustline_id: String,
+    sequence: String,
+    reference: String,
+}
+
+/// The cells that are particular to one row.
+#[derive(Default)]
+struct Cells<'a> {
+    row: &'a str,
+    kind: &'a str,
+    creditor: &'a str,
+    debtor: &'a str,
+    amount: Option<Amount>,
+    balance: Option<Amount>,
+    document_number: &'a str,
+    document_amount: Option<Amount>,
+    applied: Option<Amount>,
+    remainder: Option<Amount>,
+    creditor_key: String,
+    debtor_key: String,
+}
+
+struct RowWriter<'a> {
+    writer: csv::Writer<&'a mut dyn Write>,
+    /// The currency and the period, which every row has.
+    constants: [String; 3],
+    group: Group,
+}
+
+pub(super) fn write_csv(statement: &Statement, output: &mut dyn Write) -> Result<(), ReportError> {
+    writeln!(output, "{BYTE_ORDER_MARK}{HEADER}")?;
+    let header = &statement.header;
+    let constants =
+        [protect_cell(&header.currency).into(), format_cell(header.period.from), format_cell(header.period.to)];
+    let mut rows = RowWriter { writer: csv::Writer::from_writer(output), constants, group: Group::default() };
+    let totals = statement.visit_records(|record| match record {
+        Record::Movement(movement) => Ok(rows.write_movement(movement)?),
+        Record::Notice(notice) => Ok(rows.write_notice(notice, header.is_provisional(notice.date))?),
+    })?;
+    rows.group = Group::default();
+    for (kind, amount) in totals {
+        let (creditor, creditor_key) = (&header.party.name, header.party.public_key.to_string());
+        rows.write_row(Cells { row: "total", kind, creditor, creditor_key, amount: Some(amount), ..Cells::default() })?;
+    }
+    for Agreement { trustline_id, entry_count, head_hash, booked_at, .. } in &header.agreements {
+        rows.group = Group::new(booked_at.strftime("%F"), trustline_id, *entry_count, &head_hash.to_string());
+        rows.write_row(Cells { row: "agreed_through", ..Cells::default() })?;
+    }
+    Ok(rows.writer.flush()?)
+}
+
+/// Prefixes an apostrophe to text that a spreadsheet would evaluate as a formula.
+pub fn protect_cell(text: &str) -> Cow<'_, str> {
+    if text.trim_start().starts_with(['=', '+', '-', '@']) { format!("'{text}").into() } else { text.into() }
+}
+
+fn format_cell(value: Option<impl ToString>) -> String {
+    value.map(|value| value.to_string()).unwrap_or_default()
+}
+
+impl Group {
+    fn new(date: impl ToString, trustline_id: &TrustlineId, sequence: u64, reference: &str) -> Self {
+        let (date, reference) = (date.to_string(), protect_cell(reference).into());
+        Self { date, trustline_id: trustline_id.to_string(), sequence: sequence.to_string(), reference }
+    }
+}
+
+impl<'a> Cells<'a> {
+    /// `amounts` are the document's amount, what was applied to it, and its remainder.
+    fn from_allocation(kind: MovementKind, creditor: &'a str, document_number: &'a str, amounts: [Amount; 3]) -> Self {
+        let (kind, [document_amount, applied, remainder]) = (kind.get_name(), amounts.map(Some));
+        let row = "allocation";
+        Self { row, kind, creditor, document_number, document_amount, applied, remainder, ..Self::default() }
+    }
+}
+
+impl RowWriter<'_> {
+    fn write_movement(&mut self, movement: &Movement) -> csv::Result<()> {
+        let date = movement.booked_at.strftime("%F");
+        self.group = Group::new(date, &movement.trustline_id, movement.sequence, &movement.reference);
+        self.write_row(Cells {
+            row: "movement",
+            kind: movement.kind.get_name(),
+            creditor: &movement.creditor,
+            debtor: &movement.debtor,
+            amount: Some(movement.amount),
+            balance: movement.balance,
+            creditor_key: movement.creditor_key.to_string(),
+            debtor_key: movement.debtor_key.to_string(),
+            ..Cells::default()
+        })?;
+        for line in &movement.allocations {
+            let amounts = [line.amount, line.applied, line.remainder];
+            self.write_row(Cells::from_allocation(line.kind, &line.issuer, &line.number, amounts))?;
+        }
+        self.write_unapplied(movement.unapplied)
+    }
+
+    fn write_notice(&mut self, notice: &Notice, is_provisional: bool) -> csv::Result<()> {
+        self.group = Group::new(notice.date, &notice.trustline_id, notice.sequence, &notice.number);
+        for (creditor, debtor) in notice.list_debts() {
+            self.write_row(Cells {
+                row: "notice",
+                kind: if is_provisional { "provisional" } else { "final" },
+                creditor: &creditor.firm.name,
+                debtor: &debtor.name,
+                amount: Some(creditor.claims.amount),
+                creditor_key: creditor.firm.public_key.to_string(),
+                debtor_key: debtor.public_key.to_string(),
+                ..Cells::default()
+            })?;
+            for line in &creditor.claims.documents {
+                let amounts = [line.amount, line.applied, line.remainder];
+                self.write_row(Cells::from_allocation(line.kind, &creditor.firm.name, &line.number, amounts))?;
+            }
+            self.write_unapplied(creditor.claims.unapplied)?;
+        }
+        Ok(())
+    }
+
+    fn write_unapplied(&mut self, amount: Amount) -> csv::Result<()> {
+        match amount {
+            Amount::ZERO => Ok(()),
+            _ => self.write_row(Cells { row: "unapplied", remainder: Some(amount), ..Cells::default() }),
+        }
+    }
+
+    fn write_row(&mut self, cells: Cells) -> csv::Result<()> {
+        let (Group { date, trustline_id, sequence, reference }, [currency, from, to]) = (&self.group, &self.constants);
+        self.writer.write_record([
+            cells.row,
+            date,
+            trustline_id,
+            sequence,
+            cells.kind,
+            reference,
+            &protect_cell(cells.creditor),
+            &protect_cell(cells.debtor),
+            &format_cell(cells.amount),
+            &format_cell(cells.balance),
+            &protect_cell(cells.document_number),
+            &format_cell(cells.document_amount),
+            &format_cell(cells.applied),
+            &format_cell(cells.remainder),
+            currency,
+            from,
+            to,
+            &cells.creditor_key,
+            &cells.debtor_key,
+        ])
+    }
+}

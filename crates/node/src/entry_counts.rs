@@ -1,0 +1,52 @@
+//! The length that each log is known to have had, in `entry-counts.json`.
+//!
+//! The file is apart from the ledger and from backups, so it shows whether the ledger was replaced by an older one. That
+//! lets a node export a past period while a peer is absent. Losing the file only makes such exports wait for the peer.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::{Mutex, PoisonError};
+
+use sinbrook_protocol::node::TrustlineView;
+use sinbrook_protocol::{Node, TrustlineId};
+
+use crate::files::{FileError, read_text_file, write_private_file};
+
+const FILE_NAME: &str = "entry-counts.json";
+
+type Counts = BTreeMap<TrustlineId, u64>;
+
+/// The file of one run of a node.
+pub(crate) struct EntryCounts {
+    /// Held while the file is written.
+    data_directory: Mutex<Box<Path>>,
+    /// The content at the start of the run.
+    initial_counts: Counts,
+}
+
+impl EntryCounts {
+    pub fn load(data_directory: &Path) -> Self {
+        let text = read_text_file(&data_directory.join(FILE_NAME)).unwrap_or_default();
+        let initial_counts = serde_json::from_str(&text).unwrap_or_default();
+        Self { data_directory: Mutex::new(data_directory.into()), initial_counts }
+    }
+
+    /// Returns whether `trustline` has every entry that it had when it was last compared with the peer's log.
+    pub fn has_known_entries(&self, trustline: &TrustlineView<'_>) -> bool {
+        self.initial_counts.get(&trustline.id).is_some_and(|&count| count <= trustline.record.state.head.entry_count)
+    }
+
+    /// Returns the length of each log that has been compared with the peer's in this run.
+    pub fn collect_counts(node: &Node) -> Vec<(TrustlineId, u64)> {
+        let trustlines = node.iter_links().map(|link| node.get_trustline(link)).filter(|view| view.has_caught_up);
+        trustlines.map(|view| (view.id, view.record.state.head.entry_count)).collect()
+    }
+
+    /// Writes the file with `new_counts`. Other trustlines keep their count. It blocks.
+    pub fn save(&self, new_counts: Vec<(TrustlineId, u64)>) -> Result<(), FileError> {
+        let mut counts = self.initial_counts.clone();
+        counts.extend(new_counts);
+        let text = serde_json::to_string(&counts).expect("every map key is a string");
+        write_private_file(&self.data_directory.lock().unwrap_or_else(PoisonError::into_inner), FILE_NAME, &text)
+    }
+}
