@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use sinbrook_ledger::{Amount, LinkId, Time};
-pub use sinbrook_ledger::{ClaimId, Debts, ReservationStage};
+pub use sinbrook_ledger::{Debts, ReservationStage};
 
 use claim::Claims;
 use clock::Clock;
@@ -26,6 +26,10 @@ use search::Search;
 
 /// A node with more links gets the probes of so many origins that it must shed them early.
 const LARGE_HUB_LINK_COUNT: usize = 2000;
+
+/// Identifies a claim around one loop. The reservations of the lift that follows carry it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ClaimId(pub u64);
 
 /// This node's role on an edge. A trustline has one edge for each role.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -70,10 +74,12 @@ pub enum DiscoveryOutput {
         claim_id: ClaimId,
         /// The first edge, on which this node is the creditor.
         downstream: LinkId,
+        /// The last edge, on which this node is the debtor.
+        upstream: LinkId,
         /// The amount.
         amount: Amount,
         /// The number of edges on the loop, at least 3.
-        hop_count: u8,
+        hop_count: u16,
         /// How long the claim took around the loop.
         claim_duration: Duration,
     },

@@ -198,7 +198,14 @@ impl Search {
             let Route { downstream, matched_at, .. } = route?;
             let (_, amount) = claims.get_held(claim_id, Role::Debtor).filter(|held| held.0 == link)?;
             let (amount, claim_duration) = (amount.min(found.amount), now - matched_at);
-            edges.push_output(DiscoveryOutput::StartLift { claim_id, downstream, amount, hop_count, claim_duration });
+            edges.push_output(DiscoveryOutput::StartLift {
+                claim_id,
+                downstream,
+                upstream: link,
+                amount,
+                hop_count: hop_count.into(),
+                claim_duration,
+            });
             self.origin.handle_lift();
         } else {
             let downstream = if visit.probe.role == Role::Creditor { route?.downstream } else { visit.parent? };

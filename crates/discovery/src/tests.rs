@@ -96,7 +96,7 @@ impl Network {
     }
 
     /// Follows the routes of a claim, checks that they form a simple loop of `hop_count` edges, and commits it.
-    fn commit_lift(&mut self, claim_id: ClaimId, first_link: LinkId, amount: Amount, hop_count: u8) {
+    fn commit_lift(&mut self, claim_id: ClaimId, first_link: LinkId, amount: Amount, hop_count: u16) {
         let (mut links, mut debtors) = (vec![first_link], Vec::new());
         for index in 0..usize::from(hop_count) {
             let (link, edge) = (links[index], &mut self.edges[links[index].get_index()]);

@@ -5,7 +5,7 @@
 
 use crate::{
     Amount, Document, DocumentKey, DocumentRecord, DocumentState, LedgerMessage, LiftId, LinkId, Operation, Outcome,
-    Refusal, RequestId, Reservation, Side, Signer, StoredEntry, SubmitError,
+    Refusal, RequestId, Reservation, Signer, StoredEntry, SubmitError,
 };
 
 /// One connection of a link. An effect for an earlier connection is dropped.
@@ -69,7 +69,7 @@ pub trait Effects {
     /// Makes the writes so far due at once, and makes later effects wait for them.
     fn require_sync(&mut self);
     /// Does the same for an entry of a synced trustline, but may delay the write of a lift's entry.
-    fn require_paced_sync(&mut self, operation: &Operation, side: Side);
+    fn require_paced_sync(&mut self, operation: &Operation);
     /// Adds an entry that later effects wait for. The caller makes it due.
     fn write_entry(&mut self, link: LinkId, stored: StoredEntry);
     /// Deletes the entries of `link` after the first `entry_count`. `index_keys` are the keys of their documents.

@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Authenticator, Digest, Document, Reserve, Settle, Side, Signature, Time, TrustlineId, encoding};
+use crate::{
+    Authenticator, Digest, Document, Reserve, ReserveV1, Settle, Side, Signature, Time, TrustlineId, encoding,
+};
 
 /// One change of a trustline. Its hash covers its [`encoding::encode`] form.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,10 +38,12 @@ pub enum Origin {
 pub enum Operation {
     /// A document that the proposer issues.
     Document(Document),
-    /// The proposer, as creditor, reserves part of its receivable for a lift.
-    Reserve(Reserve),
+    /// [`Operation::Reserve`] in format 1.
+    ReserveV1(ReserveV1),
     /// Ends a reservation. Only the sequencer proposes it.
     Settle(Settle),
+    /// The proposer, as creditor, reserves part of its receivable for a lift.
+    Reserve(Reserve),
 }
 
 /// The length of a log and the hash of its last entry. Sequence numbers start at 1, so the last one is `entry_count`.

@@ -24,7 +24,7 @@ pub use identity::{
 };
 pub use message::{LedgerMessage, PROTOCOL_VERSION};
 pub use replica::{Clocks, Replica, Violation};
-pub use reservation::{ClaimId, Outcome, Reserve, Settle, Verdict};
+pub use reservation::{MAX_HOP_COUNT, Outcome, Reserve, ReserveV1, RouteToken, Settle, Verdict};
 pub use side::{Side, Sides};
 pub use state::{Applied, DocumentRecord, Party, Rejection, Reservation, TrustlineState};
 pub use storage::{Archive, Refusal, StoredEntry, TrustlineRecord};

@@ -4,9 +4,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Amount, Authenticator, LiftId, Secret, Sides, Time};
 
-/// Identifies a claim around one loop. The reservations of the lift that follows carry it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct ClaimId(pub u64);
+/// The most edges that a loop may have.
+pub const MAX_HOP_COUNT: u16 = 2047;
+
+/// Tells the debtor's loop detection which loop a reservation belongs to. Nothing else interprets it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RouteToken(pub [u64; 2]);
 
 /// Reserves an amount of debt under a hash lock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,17 +19,44 @@ pub struct Reserve {
     /// The amount that a commit cancels.
     pub amount: Amount,
     /// The creditor's position on the loop. The initiator is at 0.
-    pub position: u8,
-    /// The number of edges on the loop.
-    pub hop_count: u8,
-    /// How much later every deadline of the lift is.
+    pub position: u16,
+    /// The number of edges on the loop, from 3 to [`MAX_HOP_COUNT`].
+    pub hop_count: u16,
+    /// How much longer the lift's reveal timeout is.
     pub extension_seconds: u8,
-    /// The start of the lift on each side's protocol clock.
-    pub start_times: Sides<Time>,
-    /// The claim that routes the lift.
-    pub claim_id: ClaimId,
-    /// The plan epoch of the link in which the claim was made.
-    pub plan_epoch: u32,
+    /// At position 0, the trustline of the last edge, in a form that only the initiator can read.
+    pub upstream_tag: Option<[u8; 16]>,
+    /// The loop.
+    pub token: RouteToken,
+}
+
+/// A [`Reserve`] as format 1 encoded it. Logs keep it, because their hashes cover these bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReserveV1 {
+    /// The hash lock.
+    pub lift_id: LiftId,
+    /// The amount that a commit cancels.
+    pub amount: Amount,
+    position: u8,
+    hop_count: u8,
+    extension_seconds: u8,
+    start_times: Sides<Time>,
+    claim_id: u64,
+    plan_epoch: u32,
+}
+
+impl Reserve {
+    /// Returns the reservation at `position` of a loop of `hop_count` edges, without an extension, a tag or a token.
+    pub fn new(lift_id: LiftId, amount: Amount, position: u16, hop_count: u16) -> Self {
+        let token = RouteToken::default();
+        Self { lift_id, amount, position, hop_count, extension_seconds: 0, upstream_tag: None, token }
+    }
+}
+
+impl From<ReserveV1> for Reserve {
+    fn from(ReserveV1 { lift_id, amount, position, hop_count, extension_seconds, .. }: ReserveV1) -> Self {
+        Self { extension_seconds, ..Self::new(lift_id, amount, position.into(), hop_count.into()) }
+    }
 }
 
 /// Ends a reservation.
@@ -52,9 +82,7 @@ pub enum Outcome {
     Aborted,
 }
 
-/// A node's decision for both of its edges of a lift, with how reachable it was around the deadlines.
-///
-/// Where a commit meets an abort, one of the two nodes is split. It is the one that was more certainly away.
+/// What one end of an edge has decided about a lift.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Verdict {
@@ -62,37 +90,20 @@ pub enum Verdict {
     Commit(Secret),
     /// Keep the debt, unless the neighbour commits.
     Abort,
-    /// Keep the debt. The node was reachable throughout, so this overrides the neighbour's commit.
-    PunctualAbort,
-    /// Keep the debt. The node was running around the deadlines, but cannot confirm that it was reachable, so this
-    /// overrides only a [`Verdict::LateCommit`].
-    UnconfirmedAbort,
-    /// Cancel the debt. The node cannot confirm that it was reachable when the neighbour had to receive the verdict.
-    LateCommit(Secret),
+    /// Keep the debt, even if the neighbour commits.
+    FinalAbort,
+    /// A further grade of [`Verdict::Abort`] that logs of format 1 contain.
+    UnconfirmedAbortV1,
+    /// A further grade of [`Verdict::Commit`] that logs of format 1 contain.
+    LateCommitV1(Secret),
 }
 
 impl Verdict {
     /// Returns the secret of a commit, or `None` for an abort.
     pub fn get_secret(self) -> Option<Secret> {
         match self {
-            Self::Commit(secret) | Self::LateCommit(secret) => Some(secret),
-            Self::Abort | Self::UnconfirmedAbort | Self::PunctualAbort => None,
-        }
-    }
-
-    /// Returns the outcome of an edge whose other end has the verdict `other`.
-    pub fn get_outcome(self, other: Self) -> Outcome {
-        let prevailing = std::cmp::max_by_key(self, other, |verdict| verdict.get_precedence());
-        prevailing.get_secret().map_or(Outcome::Aborted, Outcome::Committed)
-    }
-
-    fn get_precedence(self) -> u8 {
-        match self {
-            Self::Abort => 0,
-            Self::LateCommit(_) => 1,
-            Self::UnconfirmedAbort => 2,
-            Self::Commit(_) => 3,
-            Self::PunctualAbort => 4,
+            Self::Commit(secret) | Self::LateCommitV1(secret) => Some(secret),
+            Self::Abort | Self::FinalAbort | Self::UnconfirmedAbortV1 => None,
         }
     }
 }

@@ -4,8 +4,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::document::validate_amount;
 use crate::{
-    Amount, Date, Document, DocumentBody, DocumentKey, DocumentKind, Entry, Head, HoldReason, LiftId, Operation,
-    Origin, Outcome, Profile, ReleaseTarget, Reserve, Settle, Side, Sides, Terms, Time, TrustlineId, Verdict,
+    Amount, Date, Document, DocumentBody, DocumentKey, DocumentKind, Entry, Head, HoldReason, LiftId, MAX_HOP_COUNT,
+    Operation, Origin, Outcome, Profile, ReleaseTarget, Reserve, Settle, Side, Sides, Terms, Time, TrustlineId,
+    Verdict,
 };
 
 /// The most reservations that one creditor may keep open on a trustline.
@@ -177,6 +178,9 @@ impl TrustlineState {
             Operation::Reserve(reserve) => {
                 applied.reservation = Some(self.apply_reserve(author, reserve, entry.booked_at)?)
             }
+            Operation::ReserveV1(reserve) => {
+                applied.reservation = Some(self.apply_reserve(author, &Reserve::from(*reserve), entry.booked_at)?)
+            }
             Operation::Settle(settle) => applied.reservation = Some(self.apply_settle(settle)?),
         }
         self.head = self.head.chain_entry(entry);
@@ -271,8 +275,8 @@ impl TrustlineState {
     fn apply_reserve(&mut self, creditor: Side, reserve: &Reserve, booked_at: Time) -> Result<Reservation, Rejection> {
         validate_amount(reserve.amount)?;
         let debtor = creditor.get_opposite();
-        let problem = if reserve.hop_count < 3 || reserve.position >= reserve.hop_count {
-            "position is not on a loop of at least 3 hops"
+        let problem = if !(3..=MAX_HOP_COUNT).contains(&reserve.hop_count) || reserve.position >= reserve.hop_count {
+            "position is not on a loop of 3 to 2,047 hops"
         } else if self.find_reservation(reserve.lift_id).is_some() {
             "lift_id already has an open reservation"
         } else if self.get_reservations(debtor).count() >= MAX_OPEN_RESERVATIONS {
@@ -292,8 +296,8 @@ impl TrustlineState {
             return Err(Rejection::Invalid("lift_id has no open reservation".into()));
         };
         if let Outcome::Committed(secret) = settle.outcome {
-            if secret.get_lift_id() != settle.lift_id || settle.follower_verdict == Verdict::PunctualAbort {
-                return Err(Rejection::Invalid("a commit needs the secret and no punctual abort".into()));
+            if secret.get_lift_id() != settle.lift_id || settle.follower_verdict == Verdict::FinalAbort {
+                return Err(Rejection::Invalid("a commit needs the secret and no final abort".into()));
             }
             self.add_debt(reservation.debtor, -reservation.reserve.amount);
             self.lifted_amount = Amount(self.lifted_amount.0.saturating_add(reservation.reserve.amount.0));

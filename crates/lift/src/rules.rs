@@ -1,170 +1,226 @@
-//! The two rule tables: which verdict a node reaches, and what it signals until then.
+//! The rule tables: which verdict a node reaches, what it signals, and how an edge is settled.
 
-use sinbrook_ledger::{Outcome, Time};
+use std::time::Duration;
 
-use super::schedule::{CANCEL_GRACE, RECOVERY_PERIOD};
-use super::{Direction, EdgeStage, Lift, Signal, Verdict};
+use serde::{Deserialize, Serialize};
+use sinbrook_ledger::{Authenticator, Outcome, Secret, Time, Verdict};
 
-/// What a node knows of itself and of its two neighbours on a loop.
-#[derive(Clone, Copy, Debug)]
-pub struct Observations {
-    pub now: Time,
-    /// Both trustlines have delivered the neighbour's log and signals in this run.
-    pub has_caught_up: bool,
-    /// One of the trustlines is delivering them now.
-    pub is_catching_up: bool,
-    /// The downstream trustline has delivered them on its current connection.
-    pub is_downstream_resumed: bool,
-    /// The downstream neighbour has had no chance to leave a ping unanswered before this time.
-    pub downstream_silent_since: Time,
-    /// The upstream neighbour has answered pings for the upstream grace. Without one, this node has run that long.
-    pub is_upstream_responsive: bool,
-    /// The end of this node's last pause that was an outage, or its start.
-    pub running_since: Time,
-    /// Since when its sampled peers have answered without an outage. It is `None` during one, or without a sample.
-    pub reachable_since: Option<Time>,
-    /// The end of this node's last pause or isolation.
-    pub gap_end: Option<Time>,
+use crate::Direction::{self, Downstream, Upstream};
+use crate::RECOVERY_PERIOD;
+use crate::age::RECONNECT_GRACE;
+use crate::lift::Lift;
+use crate::record::EdgeStage;
+
+/// What a node tells a neighbour about a lift. It replaces the previous signal, and is repeated on each new connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Signal {
+    /// The initiator got its reservation back in time.
+    Reveal(Secret),
+    /// Downstream: no node from 1 to the sender has the secret, and node 1 accepts no reveal any more. Upstream: the
+    /// initiator has restarted and has no record of a reveal.
+    Poll,
+    /// An upstream node has aborted, or the initiator will never reveal.
+    Cancel,
+    /// The sender's verdict. A follower adds its [`Settle::consent`](sinbrook_ledger::Settle::consent).
+    Decided(Verdict, Option<Authenticator>),
+    /// The sender shuts down, so its silence is no failure. This does not replace the previous signal.
+    Shutdown,
+}
+
+impl Signal {
+    /// Returns the secret of a reveal or a commit.
+    pub fn get_secret(self) -> Option<Secret> {
+        match self {
+            Self::Reveal(secret) => Some(secret),
+            Self::Decided(verdict, _) => verdict.get_secret(),
+            Self::Poll | Self::Cancel | Self::Shutdown => None,
+        }
+    }
+}
+
+/// The settlement table: a commit prevails over an abort, unless that is final.
+pub(crate) fn choose_outcome(verdicts: [Verdict; 2]) -> Outcome {
+    let secret = verdicts.into_iter().find_map(Verdict::get_secret);
+    secret.filter(|_| !verdicts.contains(&Verdict::FinalAbort)).map_or(Outcome::Aborted, Outcome::Committed)
 }
 
 impl Lift {
+    /// Returns the secret that the initiator may reveal now, or that it has revealed to its upstream neighbour.
+    pub fn find_reveal(&self, now: Time) -> Option<Secret> {
+        if self.record.schedule.is_last() {
+            return self.get_peer_reveal(Downstream);
+        }
+        let has_returned = self.record.get_reserved_link(Upstream).is_some();
+        self.secret.filter(|_| has_returned && self.is_reveal_in_time(now) && !self.is_cancelled())
+    }
+
+    /// The verdict table from the deadline on. A node that was cut off from a loop that committed still commits.
+    pub fn choose_late_verdict(&self, now: Time, caught_up_times: [Option<Time>; 2]) -> Option<Outcome> {
+        let secret = self.get_peer_commit(Upstream).and(self.get_peer_commit(Downstream));
+        let must_abort = self.get_late_abort_time(caught_up_times).is_some_and(|time| now >= time);
+        secret.map(Outcome::Committed).or(must_abort.then_some(Outcome::Aborted))
+    }
+
+    /// Returns when a node that is past its deadline aborts, given when each current connection caught up. That is at
+    /// once if such a neighbour has not committed. If it has, the other one gets time to connect.
+    pub fn get_late_abort_time(&self, caught_up_times: [Option<Time>; 2]) -> Option<Time> {
+        let get_time = |direction: Direction| {
+            let delay = self.get_peer_commit(direction).map_or(Duration::ZERO, |_| RECONNECT_GRACE);
+            Some(caught_up_times[direction as usize]? + delay)
+        };
+        Direction::ALL.into_iter().filter_map(get_time).min()
+    }
+
+    /// The verdict table before the deadline. Commit takes precedence.
+    pub fn choose_verdict(&self, now: Time) -> Option<Outcome> {
+        self.find_commit(now).map(Outcome::Committed).or_else(|| self.must_abort(now).then_some(Outcome::Aborted))
+    }
+
+    fn find_commit(&self, now: Time) -> Option<Secret> {
+        let schedule = &self.record.schedule;
+        // An earlier run of the last node may have aborted. A poll from upstream shows that nobody has learned of that.
+        let last_accepts_reveal =
+            !self.is_recovered() || self.has_peer_polled(Upstream) || self.record.age.elapsed >= RECOVERY_PERIOD;
+        let secrets = [
+            self.get_peer_commit(Downstream),
+            self.get_peer_commit(Upstream).filter(|_| !self.is_past_forward_cutoff()),
+            self.get_peer_reveal(Upstream).filter(|_| schedule.is_first() && self.is_reveal_in_time(now)),
+            self.record.revealed_secret.filter(|_| schedule.is_last() && last_accepts_reveal),
+        ];
+        secrets.into_iter().flatten().next()
+    }
+
+    fn must_abort(&self, now: Time) -> bool {
+        let schedule = &self.record.schedule;
+        let has_refused = !self.is_recovered() && !self.knows_downstream();
+        let has_missed_reveal = !self.is_recovered() && self.is_unrevealed_initiator() && !self.is_reveal_in_time(now);
+        let has_poll_ended = schedule.is_last() && self.is_abort_requested() && self.has_peer_polled(Downstream);
+        self.has_peer_aborted(Downstream)
+            || has_refused
+            || has_missed_reveal
+            || has_poll_ended
+            || (self.is_pinging(now) && self.failure_detector.has_downstream_failed())
+    }
+
+    /// The signal table. `has_caught_up` tells for each [`Direction`] whether that trustline is known, and has delivered
+    /// the neighbour's log and signals in this run.
+    pub fn choose_signal(&self, now: Time, direction: Direction, has_caught_up: [bool; 2]) -> Option<Signal> {
+        let verdict = match self.record.verdict {
+            None if self.record.schedule.is_initiator() => {
+                return self.choose_initiator_signal(direction, has_caught_up[Upstream as usize]);
+            }
+            None => return self.choose_relay_signal(now, direction, has_caught_up == [true; 2]),
+            Some(Outcome::Committed(secret)) => Verdict::Commit(secret),
+            // A creditor's abort always prevails. A debtor's does once the creditor's commit has had time to arrive.
+            Some(Outcome::Aborted) if direction == Downstream || self.is_past_forward_cutoff() => Verdict::FinalAbort,
+            Some(Outcome::Aborted) => Verdict::Abort,
+        };
+        Some(Signal::Decided(verdict, None))
+    }
+
+    fn choose_initiator_signal(&self, direction: Direction, has_upstream_caught_up: bool) -> Option<Signal> {
+        match (self.record.revealed_secret, direction) {
+            (Some(secret), _) => Some(Signal::Reveal(secret)),
+            _ if !self.is_recovered() => None,
+            (None, Upstream) => Some(Signal::Poll),
+            // The reservation has never returned, so no earlier run has revealed.
+            (None, Downstream) => {
+                (has_upstream_caught_up && self.record.get_edge(Upstream).is_none()).then_some(Signal::Cancel)
+            }
+        }
+    }
+
+    fn choose_relay_signal(&self, now: Time, direction: Direction, has_caught_up: bool) -> Option<Signal> {
+        let starts_poll = self.record.schedule.is_first() && !self.is_reveal_in_time(now);
+        match direction {
+            // This is no verdict, because an earlier run may have forwarded the reservation.
+            Upstream => {
+                (self.is_cancelled() && !self.knows_downstream()).then_some(Signal::Decided(Verdict::Abort, None))
+            }
+            Downstream if self.is_cancelled() => Some(Signal::Cancel),
+            Downstream => (has_caught_up && (starts_poll || self.has_peer_polled(Upstream))).then_some(Signal::Poll),
+        }
+    }
+
+    /// Returns whether the node pings its neighbours, and aborts if only the downstream one is silent.
+    pub fn is_pinging(&self, now: Time) -> bool {
+        self.is_recent(now)
+            && !self.is_early_window_closed
+            && !self.record.schedule.is_initiator()
+            && self.record.verdict.is_none()
+            && self.is_abort_requested()
+    }
+
+    /// Returns whether the downstream edge can commit while the upstream edge can still abort.
+    pub fn can_lose_amount(&self) -> bool {
+        self.knows_downstream()
+            && !self.is_unrevealed_initiator()
+            && self.record.verdict != Some(Outcome::Aborted)
+            && self.get_peer_commit(Upstream).is_none()
+    }
+
+    /// Returns whether a higher age can still change the verdict or a signal.
+    pub fn depends_on_age(&self) -> bool {
+        self.record.verdict.is_none_or(|verdict| {
+            verdict == Outcome::Aborted
+                && self.record.get_reserved_link(Upstream).is_some()
+                && self.record.age.elapsed < self.record.schedule.get_forward_cutoff()
+        })
+    }
+
+    pub fn is_past_deadline(&self) -> bool {
+        self.record.age.elapsed >= self.record.schedule.get_deadline()
+    }
+
+    fn is_reveal_in_time(&self, now: Time) -> bool {
+        self.get_reveal_end().is_some_and(|end| now < end)
+    }
+
+    /// An initiator without a stored reveal has no cutoff, because a commit shows that it has lost its disk.
+    fn is_past_forward_cutoff(&self) -> bool {
+        self.record.age.elapsed >= self.record.schedule.get_forward_cutoff() && !self.is_unrevealed_initiator()
+    }
+
+    fn is_unrevealed_initiator(&self) -> bool {
+        self.record.schedule.is_initiator() && self.record.revealed_secret.is_none()
+    }
+
+    fn knows_downstream(&self) -> bool {
+        self.record.get_edge(Downstream).is_some()
+    }
+
+    fn is_cancelled(&self) -> bool {
+        self.get_peer_signal(Upstream) == Some(Signal::Cancel) || self.has_peer_aborted(Upstream)
+    }
+
+    /// At the last node, a poll counts as a cancel.
+    fn is_abort_requested(&self) -> bool {
+        self.is_cancelled() || (self.record.schedule.is_last() && self.has_peer_polled(Upstream))
+    }
+
+    fn has_peer_polled(&self, direction: Direction) -> bool {
+        self.get_peer_signal(direction) == Some(Signal::Poll)
+    }
+
+    fn has_peer_aborted(&self, direction: Direction) -> bool {
+        matches!(self.get_peer_signal(direction), Some(Signal::Decided(verdict, _)) if verdict.get_secret().is_none())
+    }
+
+    fn get_peer_commit(&self, direction: Direction) -> Option<Secret> {
+        self.get_peer_signal(direction).filter(|signal| matches!(signal, Signal::Decided(..)))?.get_secret()
+    }
+
+    fn get_peer_reveal(&self, direction: Direction) -> Option<Secret> {
+        self.get_peer_signal(direction).filter(|signal| matches!(signal, Signal::Reveal(_)))?.get_secret()
+    }
+
     /// Returns the neighbour's signal. A settled edge counts as its verdict, and so does a refused reservation.
     fn get_peer_signal(&self, direction: Direction) -> Option<Signal> {
-        let verdict = match self.get_edge(direction)?.stage {
+        let verdict = match self.record.get_edge(direction)?.stage {
             EdgeStage::Offered | EdgeStage::Reserved => return self.received_signals[direction as usize],
             EdgeStage::Settled { outcome: Outcome::Committed(secret), .. } => Verdict::Commit(secret),
             EdgeStage::Settled { outcome: Outcome::Aborted, .. } | EdgeStage::Refused => Verdict::Abort,
         };
         Some(Signal::Decided(verdict, None))
     }
-
-    /// Records what the first table depends on: the initiator's reveal, and the time of the first cancel.
-    pub fn update_progress(&mut self, now: Time) {
-        if matches!(self.get_peer_signal(Direction::Upstream), Some(Signal::Cancel))
-            || self.has_peer_aborted(Direction::Upstream)
-        {
-            self.cancelled_at.get_or_insert(now);
-        }
-        let has_returned = self.get_edge(Direction::Upstream).is_some_and(|edge| edge.stage == EdgeStage::Reserved);
-        if has_returned && self.cancelled_at.is_none() && now < self.record.schedule.get_reveal_deadline() {
-            self.is_revealed |= self.secret.is_some() && !self.has_peer_aborted(Direction::Downstream);
-        }
-    }
-
-    fn has_peer_aborted(&self, direction: Direction) -> bool {
-        self.get_peer_verdict(direction).is_some_and(|verdict| verdict.get_secret().is_none())
-    }
-
-    fn get_peer_verdict(&self, direction: Direction) -> Option<Verdict> {
-        let Signal::Decided(verdict, _) = self.get_peer_signal(direction)? else { return None };
-        Some(verdict)
-    }
-
-    /// Records how reachable the node was: up to its commit in the punctuality window, or else up to its deadline.
-    pub fn update_timeliness(&mut self, observations: &Observations) {
-        let (now, window_start) = (observations.now, self.record.schedule.get_punctuality_start());
-        let is_past_deadline = now >= self.record.schedule.get_deadline();
-        if !self.is_inherited && is_past_deadline {
-            self.deadline_abort = Some(self.build_abort(observations));
-        }
-        let is_due =
-            is_past_deadline || (now >= window_start && matches!(self.record.verdict, Some(Verdict::Commit(_))));
-        let is_reachable = observations.reachable_since.is_some_and(|since| since < window_start);
-        if is_due && is_reachable && !self.record.was_reachable {
-            (self.record.was_reachable, self.is_dirty) = (true, true);
-        }
-    }
-
-    /// The first table. Commit takes precedence.
-    pub fn choose_verdict(&self, observations: &Observations) -> Option<Verdict> {
-        self.find_commit(observations.now)
-            .or_else(|| self.must_abort(observations).then(|| self.build_abort(observations)))
-    }
-
-    fn find_commit(&self, now: Time) -> Option<Verdict> {
-        let schedule = &self.record.schedule;
-        // An earlier run may have aborted, and an initiator whose clock stood still can reveal after that.
-        let accepts_reveal = !self.is_inherited && now < schedule.get_reveal_cutoff();
-        let find_secret = |direction, accepts_commit: bool, is_initiator: bool| match self.get_peer_signal(direction)? {
-            Signal::Decided(verdict, _) if accepts_commit => verdict.get_secret(),
-            Signal::Reveal(secret) if accepts_reveal && is_initiator => Some(secret),
-            _ => None,
-        };
-        find_secret(Direction::Downstream, true, schedule.is_last())
-            .or_else(|| find_secret(Direction::Upstream, now < schedule.get_forward_cutoff(), schedule.position == 1))
-            .map(Verdict::Commit)
-    }
-
-    fn must_abort(&self, observations: &Observations) -> bool {
-        // A log that is only partly replayed may still show the reservation of a lift that committed long ago.
-        if self.is_inherited && observations.is_catching_up {
-            return false;
-        }
-        let (now, schedule) = (observations.now, &self.record.schedule);
-        let has_refused = !self.is_inherited && self.get_edge(Direction::Downstream).is_none();
-        let has_missed_reveal = self.secret.is_some() && !self.is_revealed && now >= schedule.get_reveal_deadline();
-        // Without a downstream edge the node has restarted. Its grace must not add to that of its upstream neighbour.
-        let latest_grace_start =
-            self.get_edge(Direction::Downstream).map_or(schedule.get_reveal_deadline(), |_| Time::MAX);
-        let is_downstream_silent = self.cancelled_at.is_some_and(|since| {
-            now >= since.max(observations.downstream_silent_since).min(latest_grace_start) + CANCEL_GRACE
-        });
-        let has_poll_ended = schedule.is_last()
-            && self.get_peer_signal(Direction::Upstream) == Some(Signal::Poll)
-            && now >= schedule.get_reveal_cutoff()
-            && observations.has_caught_up;
-        // An inherited start comes from clocks that may have stepped, so only this run can measure the recovery period.
-        let has_waited = !self.is_inherited || now >= self.created_at + RECOVERY_PERIOD;
-        // An abort against a commit upstream splits someone, which a commit from downstream can still prevent.
-        let awaits_downstream = !observations.is_downstream_resumed
-            && self.get_peer_verdict(Direction::Upstream).and_then(Verdict::get_secret).is_some();
-        let has_expired =
-            now >= schedule.get_deadline() && has_waited && observations.is_upstream_responsive && !awaits_downstream;
-        self.has_peer_aborted(Direction::Downstream)
-            || has_refused
-            || has_missed_reveal
-            || is_downstream_silent
-            || has_poll_ended
-            || has_expired
-    }
-
-    fn build_abort(&self, observations: &Observations) -> Verdict {
-        if let Some(verdict) = self.deadline_abort {
-            return verdict;
-        }
-        let punctuality_start = self.record.schedule.get_punctuality_start();
-        let is_whole_lift = self.record.schedule.is_last() || observations.now < punctuality_start;
-        let window_start = if is_whole_lift { self.created_at } else { punctuality_start };
-        let has_gap = self.is_inherited || observations.gap_end.is_some_and(|end| end >= window_start);
-        let was_running = self.record.was_reachable
-            || (observations.running_since < punctuality_start && punctuality_start <= observations.now);
-        match (has_gap, was_running) {
-            (false, _) => Verdict::PunctualAbort,
-            (true, true) => Verdict::UnconfirmedAbort,
-            (true, false) => Verdict::Abort,
-        }
-    }
-
-    /// The second table.
-    pub fn choose_signal(&self, direction: Direction, observations: &Observations) -> Option<Signal> {
-        let schedule = &self.record.schedule;
-        let starts_poll = schedule.position == 1 && observations.now >= schedule.get_reveal_cutoff();
-        let polls = (starts_poll || self.get_peer_signal(Direction::Upstream) == Some(Signal::Poll))
-            && schedule.position != 0
-            && observations.has_caught_up;
-        // If this node's clock stood still, the neighbour's window may be over before its own has started.
-        let may_be_due = self.has_reconnected || observations.now >= schedule.get_punctuality_start();
-        let is_late = may_be_due && !self.record.was_reachable;
-        match (self.record.verdict, self.secret) {
-            (Some(Verdict::Commit(secret)), _) if is_late => Some(Signal::Decided(Verdict::LateCommit(secret), None)),
-            (Some(verdict), _) => Some(Signal::Decided(verdict, None)),
-            (None, Some(secret)) if self.is_revealed => Some(Signal::Reveal(secret)),
-            _ if direction == Direction::Upstream => None,
-            _ if self.cancelled_at.is_some() => Some(Signal::Cancel),
-            _ => polls.then_some(Signal::Poll),
-        }
-    }
 }
-
-#[cfg(test)]
-mod tests;

@@ -1,119 +1,103 @@
-//! The staggered deadlines of a lift. They are network constants, which an initiator cannot shorten.
+//! The timeouts of a lift. Each counts from the node's own reservation, so no two clocks are compared.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use sinbrook_ledger::{Reserve, Side, Time};
+use sinbrook_ledger::Reserve;
 
-/// The time between the deadlines of neighbours: a signal that one accepts last still reaches the next in time.
-pub const STAGGER: Duration = Duration::from_secs(1);
+use crate::age::{CLOCK_TOLERANCE, RECONNECT_GRACE};
+use crate::failure_detector::DETECTION_TIME;
+
 /// Any number of failures that end within this time never split a lift.
-pub const RECOVERY_PERIOD: Duration = Duration::from_secs(120);
+pub const RECOVERY_PERIOD: Duration = Duration::from_hours(7 * 24);
+/// The time between the deadlines of neighbours: a commit that one accepts last still reaches the next in time.
+pub const STAGGER: Duration = Duration::from_mins(10);
 const REVEAL_BASE: Duration = Duration::from_secs(5);
 const REVEAL_PER_HOP: Duration = Duration::from_millis(100);
-/// The time that a long loop allows for the two paced writes of one hop.
-pub const PACED_HOP_TIME: Duration = Duration::from_millis(1500);
-/// After a cancel, a node aborts once its downstream neighbour has left pings unanswered for this long.
-pub const CANCEL_GRACE: Duration = Duration::from_secs(2);
-/// At its deadline, a node aborts only after its upstream neighbour has answered pings for this long.
-pub const UPSTREAM_GRACE: Duration = Duration::from_secs(4);
-/// A node that is paused or isolated for this long has an outage. A busy machine stalls for up to a few seconds.
-pub const OUTAGE: Duration = Duration::from_secs(10);
+/// The early window ends this long after the reveal timeout.
+const EARLY_WINDOW_MARGIN: Duration = Duration::from_secs(5);
+/// One failed node on a loop of up to this length releases the other edges within 10 s.
+const SHORT_LOOP_HOP_COUNT: u16 = 12;
+/// A longer loop gets one more second for each further hop, up to this many, so that load delays it without aborting it.
+const MAX_SLACK_SECONDS: u16 = 15;
 
-/// One failed node on a loop of up to this length releases the other edges within 10 s, with a stagger left for the
-/// signals.
-const SHORT_LOOP_HOP_COUNT: u8 = 12;
+// The 10 s release leaves one second for the signals.
 const _: () = assert!(
-    REVEAL_BASE.as_millis()
-        + SHORT_LOOP_HOP_COUNT as u128 * REVEAL_PER_HOP.as_millis()
-        + CANCEL_GRACE.as_millis()
-        + STAGGER.as_millis()
-        <= 10_000
+    REVEAL_BASE.as_millis() + SHORT_LOOP_HOP_COUNT as u128 * REVEAL_PER_HOP.as_millis() + DETECTION_TIME.as_millis()
+        <= 9_000
 );
-// On the shortest loop, pings start 5 staggers before the base, which covers the grace before every deadline.
-const _: () = assert!(UPSTREAM_GRACE.as_millis() <= 5 * STAGGER.as_millis());
+const _: () = assert!(2 * DETECTION_TIME.as_millis() <= EARLY_WINDOW_MARGIN.as_millis());
+// A restart delays a node's age by the grace, and shifts it by up to two tolerances. Half of a stagger remains.
+const _: () = assert!(2 * (RECONNECT_GRACE.as_secs() + 2 * CLOCK_TOLERANCE.as_secs()) <= STAGGER.as_secs());
 
-/// One node's times in one lift, on its own protocol clock.
+/// What a `reserve` entry tells one node about its timeouts. An initiator cannot shorten the recovery period.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Schedule {
-    /// When the initiator started the lift.
-    pub start: Time,
     /// The node's position, below `hop_count`. The initiator is at 0.
-    pub position: u8,
+    pub position: u16,
     /// The number of edges on the loop.
-    pub hop_count: u8,
-    /// How much later every deadline is, so that the reservation can come back over slow links.
+    pub hop_count: u16,
+    /// How much longer the reveal timeout is, so that the reservation can return over slow links.
     pub extension_seconds: u8,
 }
 
 impl Schedule {
-    /// Returns the creditor's schedule on the clock of `side`.
-    pub fn from_reserve(reserve: &Reserve, side: Side) -> Self {
-        let Reserve { position, hop_count, extension_seconds, .. } = *reserve;
-        Self { start: reserve.start_times[side], position, hop_count, extension_seconds }
+    /// Returns the initiator's schedule, whose reveal timeout is extended to `min_reveal_timeout` if that is possible.
+    pub(crate) fn for_initiator(hop_count: u16, min_reveal_timeout: Duration) -> Self {
+        let schedule = Self { position: 0, hop_count, extension_seconds: 0 };
+        let slack_seconds = hop_count.saturating_sub(SHORT_LOOP_HOP_COUNT).min(MAX_SLACK_SECONDS);
+        let missing_seconds = min_reveal_timeout.saturating_sub(schedule.get_reveal_timeout()).as_secs();
+        Self { extension_seconds: missing_seconds.max(slack_seconds.into()).try_into().unwrap_or(u8::MAX), ..schedule }
     }
 
-    /// Returns the initiator's schedule. It allows every hop `hop_time`, and the whole loop eight times what its claim
-    /// took, so that a lift under load is slow rather than aborted. Only a long loop also gets time for paced writes.
-    pub fn for_initiator(
-        start: Time,
-        hop_count: u8,
-        hop_time: Duration,
-        is_paced: bool,
-        claim_duration: Duration,
-    ) -> Self {
-        let schedule = Self { start, position: 0, hop_count, extension_seconds: 0 };
-        let write_time = if is_paced && hop_count > SHORT_LOOP_HOP_COUNT { PACED_HOP_TIME } else { Duration::ZERO };
-        let allowance = (u32::from(hop_count) * (hop_time + write_time)).max(8 * claim_duration);
-        let extension = start + allowance - schedule.get_reveal_deadline();
-        Self { extension_seconds: extension.as_secs().try_into().unwrap_or(u8::MAX), ..schedule }
+    /// Returns the schedule of the creditor of `reserve`.
+    pub fn for_creditor(reserve: &Reserve) -> Self {
+        Self { position: reserve.position, hop_count: reserve.hop_count, extension_seconds: reserve.extension_seconds }
+    }
+
+    /// Returns the schedule of the debtor of `reserve`.
+    pub(crate) fn for_debtor(reserve: &Reserve) -> Self {
+        Self { position: (reserve.position + 1) % reserve.hop_count, ..Self::for_creditor(reserve) }
+    }
+
+    pub(crate) fn is_initiator(&self) -> bool {
+        self.position == 0
+    }
+
+    /// Returns whether the node is the initiator's downstream neighbour.
+    pub(crate) fn is_first(&self) -> bool {
+        self.position == 1
     }
 
     /// Returns whether the node is the initiator's upstream neighbour.
-    pub fn is_last(&self) -> bool {
+    pub(crate) fn is_last(&self) -> bool {
         self.position == self.hop_count - 1
     }
 
-    /// No reservation is forwarded, and no secret is first revealed, from this time on.
-    pub fn get_reveal_deadline(&self) -> Time {
-        let extension = Duration::from_secs(self.extension_seconds.into());
-        self.start + REVEAL_BASE + REVEAL_PER_HOP * u32::from(self.hop_count) + extension
+    /// Returns the time within which the initiator reveals, and node 1 accepts the reveal.
+    pub fn get_reveal_timeout(&self) -> Duration {
+        REVEAL_BASE + REVEAL_PER_HOP * u32::from(self.hop_count) + Duration::from_secs(self.extension_seconds.into())
     }
 
-    /// A reservation whose downstream edge is written by this time comes back with a fifth of its time to spare.
-    pub fn get_reserve_target(&self) -> Time {
-        let allowance = (self.get_reveal_deadline() - self.start) * 4 / 5;
-        self.start + allowance * (u32::from(self.position) + 1) / u32::from(self.hop_count)
+    /// Returns the time within which a cancelled node may give up on a silent downstream neighbour.
+    pub fn get_early_window(&self) -> Duration {
+        self.get_reveal_timeout() + EARLY_WINDOW_MARGIN
     }
 
-    /// The initiator's neighbours accept a reveal only before this time.
-    pub fn get_reveal_cutoff(&self) -> Time {
-        self.get_reveal_deadline() + STAGGER
+    /// Returns how long one write may wait for those of other lifts. A hop has at most two writes in sequence, so
+    /// waiting takes at most half of the reveal timeout.
+    pub fn get_max_write_delay(&self) -> Duration {
+        self.get_reveal_timeout() / (4 * u32::from(self.hop_count))
     }
 
-    fn get_base(&self) -> Time {
-        self.get_reveal_cutoff() + RECOVERY_PERIOD + STAGGER * (u32::from(self.hop_count) + 1)
+    /// Returns the age before which a commit from upstream counts. It increases downstream.
+    pub fn get_forward_cutoff(&self) -> Duration {
+        RECOVERY_PERIOD + STAGGER * (u32::from(self.position) + 1)
     }
 
-    /// A gap from this time on makes a later abort unpunctual. It precedes every forward cutoff of the loop.
-    pub fn get_punctuality_start(&self) -> Time {
-        self.get_base() - STAGGER * (u32::from(self.hop_count) + 2)
-    }
-
-    /// The node pings a sample of its peers from this time on, to notice an outage that reaches the punctuality window.
-    pub fn get_sampling_start(&self) -> Time {
-        self.get_punctuality_start() - OUTAGE
-    }
-
-    /// A commit from upstream counts only before this time.
-    pub fn get_forward_cutoff(&self) -> Time {
-        let remaining_hops = (self.hop_count - self.position) % self.hop_count;
-        self.get_base() - STAGGER * (u32::from(remaining_hops) + 1)
-    }
-
-    /// The node's own deadline.
-    pub fn get_deadline(&self) -> Time {
-        self.get_base() + STAGGER * u32::from(self.hop_count - self.position)
+    /// Returns the age at which the node aborts. It increases upstream, and follows every forward cutoff.
+    pub fn get_deadline(&self) -> Duration {
+        RECOVERY_PERIOD + STAGGER * (2 * u32::from(self.hop_count) - u32::from(self.position))
     }
 }
 
@@ -122,10 +106,9 @@ mod tests {
     use super::*;
 
     #[test]
-    fn paced_writes_extend_only_long_loops() {
-        let get_extension = |hop_count| {
-            Schedule::for_initiator(Time(0), hop_count, Duration::ZERO, true, Duration::ZERO).extension_seconds
-        };
-        assert_eq!([12, 20].map(get_extension), [0, 23]);
+    fn extension_covers_long_and_slow_loops_only() {
+        let get_extension =
+            |(hop_count, seconds)| Schedule::for_initiator(hop_count, Duration::from_secs(seconds)).extension_seconds;
+        assert_eq!([(12, 6), (10, 16), (20, 0), (2047, 0), (2047, 900)].map(get_extension), [0, 10, 8, 15, 255]);
     }
 }

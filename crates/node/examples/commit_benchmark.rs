@@ -11,8 +11,8 @@ use std::time::{Duration, Instant};
 use rustix::time::{ClockId, clock_gettime};
 use sinbrook_node::store::Store;
 use sinbrook_protocol::identity::{Authenticator, LiftId, Secret};
-use sinbrook_protocol::lift::Verdict;
 use sinbrook_protocol::storage::{Archive, StoredEntry, TrustlineRecord, Write, WriteBatch};
+use sinbrook_protocol::trustline::Verdict;
 use sinbrook_protocol::trustline::{
     Document, DocumentBody, Entry, Operation, Origin, Outcome, Settle, Side, SignedHead, TrustlineState,
 };

@@ -125,8 +125,7 @@ async fn serve_node(data_directory: &Path, config: Config, options: RunOptions) 
     tokio::spawn(async move {
         serve_api(api_listener, state.clone(), stop_signal).await;
         state.books.save_entry_counts().await;
-        handle.flush().await;
-        handle.stop();
+        handle.shut_down().await;
     });
     engine_result.await.map_err(|_| io::Error::other("the engine thread panicked"))??;
     tracing::info!("the node has stopped");

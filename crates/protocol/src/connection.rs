@@ -1,9 +1,8 @@
-//! One connection to a neighbour: framing, acknowledgements, pings and the offset between the two clocks.
+//! One connection to a neighbour: framing, acknowledgements, pings and transit times.
 
 use std::time::Duration;
 
 use crate::Time;
-use crate::lift::STAGGER;
 use crate::wire::{Frame, MAX_FRAME_BYTES, Message};
 
 /// A frame that needs an acknowledgement gets an empty one after this long, unless another frame carries it first.
@@ -16,8 +15,6 @@ const PING_TIMEOUT: Duration = Duration::from_secs(3);
 const ACKNOWLEDGEMENT_FRAME_COUNT: u64 = 128;
 /// Droppable messages are dropped while this many frames are unacknowledged.
 const CONGESTION_FRAME_COUNT: u64 = 8 * ACKNOWLEDGEMENT_FRAME_COUNT;
-/// The largest error of an offset, in microseconds, that keeps the deadlines of neighbours in order.
-const MAX_OFFSET_ERROR: i64 = STAGGER.as_micros() as i64 / 2;
 /// Two clocks drift apart by at most one part in this many.
 const DRIFT_DIVISOR: i64 = 10_000;
 /// A round trip of fewer microseconds is more than drift can explain.
@@ -35,16 +32,6 @@ impl MinTransit {
     fn get_bound(self, now: Time) -> i64 {
         self.microseconds.saturating_add((now - self.measured_at).as_micros() as i64 / DRIFT_DIVISOR)
     }
-}
-
-/// The peer's protocol clock relative to this node's.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct ClockOffset {
-    /// The peer's clock minus this node's. Its error is at most half of `round_trip`, or else half a stagger.
-    pub microseconds: i64,
-    /// The same, except that clocks which may be equal do not count as equal.
-    pub midpoint_microseconds: i64,
-    pub round_trip: Duration,
 }
 
 /// Whether the peer keeps up with the frames that need an acknowledgement.
@@ -71,8 +58,8 @@ pub(crate) struct Connection {
     acknowledge_at: Option<Time>,
     inbound_transit: Option<MinTransit>,
     outbound_transit: Option<MinTransit>,
-    /// When the unanswered ping was sent.
-    pub ping_sent_at: Option<Time>,
+    /// A ping is unanswered.
+    pub is_ping_pending: bool,
     /// A pong waits for the disk. It also answers further pings, so that a peer cannot queue pongs without bound.
     pub is_pong_pending: bool,
 }
@@ -90,7 +77,7 @@ impl Connection {
             acknowledge_at: None,
             inbound_transit: None,
             outbound_transit: None,
-            ping_sent_at: None,
+            is_ping_pending: false,
             is_pong_pending: false,
         }
     }
@@ -104,9 +91,8 @@ impl Connection {
     }
 
     /// Sends a ping, unless one is unanswered.
-    pub fn send_ping(&mut self, now: Time) {
-        if self.ping_sent_at.is_none() {
-            self.ping_sent_at = Some(now);
+    pub fn send_ping(&mut self) {
+        if !std::mem::replace(&mut self.is_ping_pending, true) {
             self.outgoing.push(Message::Ping);
         }
     }
@@ -135,23 +121,26 @@ impl Connection {
         Time(transit) - Time(microseconds)
     }
 
-    /// Returns the offset once a frame has passed in each direction.
-    pub fn get_clock_offset(&self, now: Time) -> Option<ClockOffset> {
-        let (inbound, outbound) = (self.inbound_transit?.get_bound(now), self.outbound_transit?.get_bound(now));
-        let round_trip = Duration::from_micros(inbound.saturating_add(outbound).max(0) as u64);
-        // The offset lies between -inbound and outbound. Queueing makes the midpoint err, and those errors add up
-        // around a loop, so clocks that may be equal count as equal.
-        let may_be_equal = [inbound, outbound].iter().all(|&bound| (0..=MAX_OFFSET_ERROR).contains(&bound));
-        let midpoint_microseconds = outbound / 2 - inbound / 2;
-        let microseconds = if may_be_equal { 0 } else { midpoint_microseconds };
-        Some(ClockOffset { microseconds, midpoint_microseconds, round_trip })
+    /// Returns the lowest recent round trip, or zero until a frame has passed in each direction.
+    pub fn get_round_trip(&self, now: Time) -> Duration {
+        Duration::from_micros(self.sum_transits(now).max(0) as u64)
+    }
+
+    /// Returns the sum of the two lowest transit times in microseconds, in which the clock offsets cancel.
+    fn sum_transits(&self, now: Time) -> i64 {
+        let transits = self.inbound_transit.zip(self.outbound_transit);
+        transits.map_or(0, |(inbound, outbound)| inbound.get_bound(now).saturating_add(outbound.get_bound(now)))
+    }
+
+    /// Returns the peer's protocol clock less one transit time, once a frame has arrived.
+    pub fn get_peer_time(&self, now: Time) -> Option<Time> {
+        Some(now.shift(self.inbound_transit?.microseconds.saturating_neg()))
     }
 
     /// Returns whether one end's clock has jumped or stood still, as in a paused virtual machine. The lowest transit
     /// times are then from different offsets, and only a new connection measures both again.
     pub fn has_clock_jumped(&self, now: Time) -> bool {
-        let (Some(inbound), Some(outbound)) = (self.inbound_transit, self.outbound_transit) else { return false };
-        inbound.get_bound(now).saturating_add(outbound.get_bound(now)) < MIN_ROUND_TRIP_MICROSECONDS
+        self.sum_transits(now) < MIN_ROUND_TRIP_MICROSECONDS
     }
 
     /// Returns whether the peer has stopped answering. It pings the peer first.
@@ -159,7 +148,7 @@ impl Connection {
         match self.liveness {
             Liveness::Waiting(since) if now >= since + PING_DELAY => {
                 self.liveness = Liveness::Pinged(now);
-                self.send_ping(now);
+                self.send_ping();
                 false
             }
             Liveness::Pinged(since) => now >= since + PING_TIMEOUT,

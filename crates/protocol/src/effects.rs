@@ -3,13 +3,14 @@
 //! State in memory runs ahead of the disk. That is safe because whatever depends on a write goes through
 //! [`Effects::emit_when_durable`], which holds it until every required write before it is durable.
 //!
-//! A batch that only lifts wait for is *paced*: the node may hold it until its deadline, so that more lifts share it.
+//! A batch that only lifts wait for is *paced*: the node may delay it, so that more lifts share it.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use sinbrook_ledger::{
     ConnectionId, Document, DocumentKey, DocumentRecord, Effect as LedgerEffect, Effects, LedgerMessage, LinkId,
-    Operation, Outcome, Side, Signer, Time,
+    Operation, Outcome, Signer,
 };
 use sinbrook_lift::{Schedule, Signal};
 
@@ -31,7 +32,7 @@ pub(crate) enum Effect {
 }
 
 impl Effect {
-    /// Returns whether this effect only follows a write that has set its own deadline.
+    /// Returns whether this effect only follows a write that has set its own delay.
     fn may_wait(&self) -> bool {
         matches!(
             self,
@@ -52,8 +53,8 @@ pub(crate) struct EffectQueue {
     filling_batch: u64,
     /// The last batch that an effect has to wait for.
     required_batch: u64,
-    /// The latest start of the filling batch.
-    sync_deadline: Time,
+    /// The longest pause between the previous batch and the filling one.
+    max_delay: Duration,
     durable_batch: u64,
     /// Index changes that the archive may not show yet, with their batch. `None` hides a dropped document.
     recent_documents: BTreeMap<(LinkId, DocumentKey), (u64, Option<DocumentRecord>)>,
@@ -69,7 +70,7 @@ impl EffectQueue {
             writes: Vec::new(),
             filling_batch: 1,
             required_batch: 0,
-            sync_deadline: Time::MAX,
+            max_delay: Duration::MAX,
             durable_batch: 0,
             recent_documents: BTreeMap::new(),
             waiting: VecDeque::new(),
@@ -105,12 +106,12 @@ impl EffectQueue {
 
     /// Makes the filling batch due at once, and makes later effects wait for it.
     pub fn require_sync(&mut self) {
-        self.require_sync_by(Time::default());
+        self.require_sync_within(Duration::ZERO);
     }
 
-    /// Makes the filling batch due at `deadline` at the latest, and makes later effects wait for it.
-    pub fn require_sync_by(&mut self, deadline: Time) {
-        (self.required_batch, self.sync_deadline) = (self.filling_batch, self.sync_deadline.min(deadline));
+    /// Makes the filling batch due at most `max_delay` after the previous one, and makes later effects wait for it.
+    pub fn require_sync_within(&mut self, max_delay: Duration) {
+        (self.required_batch, self.max_delay) = (self.filling_batch, self.max_delay.min(max_delay));
     }
 
     pub fn has_writes(&self) -> bool {
@@ -121,9 +122,9 @@ impl EffectQueue {
         self.required_batch == self.filling_batch
     }
 
-    /// Returns the latest start of the filling batch, if anything waits for it.
-    pub fn get_sync_deadline(&self) -> Option<Time> {
-        self.is_sync_required().then_some(self.sync_deadline)
+    /// Returns the longest pause before the filling batch, if anything waits for it.
+    pub fn get_max_delay(&self) -> Option<Duration> {
+        self.is_sync_required().then_some(self.max_delay)
     }
 
     pub fn is_write_in_flight(&self) -> bool {
@@ -131,7 +132,7 @@ impl EffectQueue {
     }
 
     pub fn take_batch(&mut self) -> WriteBatch {
-        (self.filling_batch, self.sync_deadline) = (self.filling_batch + 1, Time::MAX);
+        (self.filling_batch, self.max_delay) = (self.filling_batch + 1, Duration::MAX);
         WriteBatch { writes: std::mem::take(&mut self.writes) }
     }
 
@@ -168,12 +169,12 @@ impl Effects for EffectQueue {
         EffectQueue::require_sync(self);
     }
 
-    fn require_paced_sync(&mut self, operation: &Operation, side: Side) {
+    fn require_paced_sync(&mut self, operation: &Operation) {
         match operation {
             Operation::Reserve(reserve) => {
-                self.require_sync_by(Schedule::from_reserve(reserve, side).get_reserve_target())
+                self.require_sync_within(Schedule::for_creditor(reserve).get_max_write_delay())
             }
-            Operation::Settle(settle) if settle.outcome != Outcome::Aborted => self.require_sync_by(Time::MAX),
+            Operation::Settle(settle) if settle.outcome != Outcome::Aborted => self.require_sync_within(Duration::MAX),
             _ => self.require_sync(),
         }
     }
@@ -191,7 +192,7 @@ impl Effects for EffectQueue {
     }
 
     fn write_entry(&mut self, link: LinkId, stored: StoredEntry) {
-        self.require_sync_by(Time::MAX);
+        self.require_sync_within(Duration::MAX);
         for (key, record) in stored.get_index_items() {
             self.recent_documents.insert((link, key), (self.filling_batch, Some(record)));
         }

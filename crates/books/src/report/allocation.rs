@@ -9,7 +9,7 @@
 use rusqlite::{Connection, Result, params};
 use sinbrook_protocol::storage::StoredEntry;
 use sinbrook_protocol::trustline::{
-    Document, DocumentBody, HoldReason, Operation, Outcome, ReleaseTarget, Settle, Side,
+    Document, DocumentBody, HoldReason, Operation, Outcome, ReleaseTarget, Reserve, ReserveV1, Settle, Side,
 };
 use sinbrook_protocol::{Amount, LinkId, Time};
 
@@ -35,10 +35,11 @@ pub(super) fn allocate_entry(
     let owed_to_author = if entry.get_author() == own_side { Direction::Receivable } else { Direction::Payable };
     match &entry.operation {
         Operation::Document(document) => allocator.apply_document(owed_to_author, document, stored.is_held),
-        Operation::Reserve(reserve) => execute_statement(
+        Operation::Reserve(Reserve { lift_id, amount, .. })
+        | Operation::ReserveV1(ReserveV1 { lift_id, amount, .. }) => execute_statement(
             connection,
             "INSERT INTO reservations VALUES (?, ?, ?, ?)",
-            params![link.0, reserve.lift_id.0, owed_to_author, reserve.amount.0],
+            params![link.0, lift_id.0, owed_to_author, amount.0],
         ),
         Operation::Settle(settle) => allocator.apply_settle(settle),
     }

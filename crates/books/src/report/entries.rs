@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::identity::LiftId;
 use sinbrook_protocol::storage::StoredEntry;
-use sinbrook_protocol::trustline::{Document, DocumentBody, HoldReason, Operation, Outcome, Terms};
+use sinbrook_protocol::trustline::{Document, DocumentBody, HoldReason, Operation, Outcome, Reserve, ReserveV1, Terms};
 use sinbrook_protocol::{Amount, Digest, PublicKey};
 use utoipa::ToSchema;
 
@@ -134,8 +134,9 @@ impl LogEntry {
         let (author, issuer_key) = (issuer.name.clone(), issuer.public_key);
         let content = match stored.entry.operation {
             Operation::Document(document) => describe_document(document, author, stored.is_held),
-            Operation::Reserve(reserve) => {
-                EntryContent::Reserve { lift_id: reserve.lift_id, amount: reserve.amount, creditor: author }
+            Operation::Reserve(Reserve { lift_id, amount, .. })
+            | Operation::ReserveV1(ReserveV1 { lift_id, amount, .. }) => {
+                EntryContent::Reserve { lift_id, amount, creditor: author }
             }
             Operation::Settle(settle) => {
                 let is_aborted = settle.outcome == Outcome::Aborted;

@@ -291,7 +291,7 @@ impl Replica {
 
     /// Makes later effects wait for the write of `entry`. The entries of a lift that is on schedule are paced.
     fn require_sync(&self, entry: &Entry, effects: &mut dyn Effects) {
-        if self.is_synced() { effects.require_paced_sync(&entry.operation, self.side) } else { effects.require_sync() }
+        if self.is_synced() { effects.require_paced_sync(&entry.operation) } else { effects.require_sync() }
     }
 
     /// Returns the effect that tells loop detection of `entry`, which was just applied to the latest state.

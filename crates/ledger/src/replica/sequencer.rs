@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 
 use super::{Clocks, MAX_BATCH_ENTRIES, Phase, Replica, Violation, WINDOW_ENTRIES};
 use crate::{
-    Applied, Authenticator, DocumentKey, DocumentRecord, Effect, Effects, Entry, LedgerMessage, LiftId, Operation,
-    Origin, Rejection, Settle, SignedHead, StoredEntry, Verdict,
+    Applied, Authenticator, DocumentKey, DocumentRecord, Effect, Effects, Entry, LedgerMessage, Operation, Origin,
+    Rejection, Settle, SignedHead, StoredEntry,
 };
 
 /// An honest follower keeps the tail below this: it adds one window to the sequencer's own.
@@ -81,18 +81,11 @@ impl Replica {
         self.append_new_entry(Origin::Sequencer, operation, clocks, effects)
     }
 
-    /// Ends the reservation of `lift_id` on a synced trustline, given both verdicts. It does nothing if the tail has
-    /// ended it already.
-    pub fn settle_reservation(
-        &mut self,
-        lift_id: LiftId,
-        own_verdict: Verdict,
-        (follower_verdict, consent): (Verdict, Authenticator),
-        clocks: Clocks,
-        effects: &mut dyn Effects,
-    ) {
-        let settle = Settle { lift_id, outcome: own_verdict.get_outcome(follower_verdict), follower_verdict, consent };
-        let _already_settled = self.append_own_entry(Operation::Settle(settle), clocks, effects);
+    /// Appends `settle` on a synced trustline. It does nothing if the reservation is only in the tail, or has ended.
+    pub fn settle_reservation(&mut self, settle: Settle, clocks: Clocks, effects: &mut dyn Effects) {
+        if self.record.state.find_reservation(settle.lift_id).is_some() {
+            let _already_settled = self.append_own_entry(Operation::Settle(settle), clocks, effects);
+        }
     }
 
     pub(super) fn handle_proposal(

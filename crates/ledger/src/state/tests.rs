@@ -1,7 +1,7 @@
 use std::collections::BTreeMap;
 
 use super::*;
-use crate::{Authenticator, ClaimId, Secret};
+use crate::{Authenticator, Secret};
 
 const SELLER: Side = Side::Sequencer;
 const BUYER: Side = Side::Follower;
@@ -71,17 +71,7 @@ impl Log {
     }
 
     fn reserve_debt(&mut self, amount: i64) -> Result<Applied, Rejection> {
-        let (lift_id, amount, start_times) = (SECRET.get_lift_id(), Amount(amount), Sides::default());
-        let reserve = Reserve {
-            lift_id,
-            amount,
-            position: 0,
-            hop_count: 3,
-            extension_seconds: 0,
-            start_times,
-            claim_id: ClaimId(0),
-            plan_epoch: 0,
-        };
+        let reserve = Reserve::new(SECRET.get_lift_id(), Amount(amount), 0, 3);
         self.append_entry(SELLER, Operation::Reserve(reserve))
     }
 
@@ -130,8 +120,8 @@ fn commit_needs_the_secret_and_no_punctual_abort() {
     log.issue_invoice(SELLER, "1", 50).unwrap();
     log.reserve_debt(50).unwrap();
     assert!(log.settle_reservation(Outcome::Committed(Secret([8; 32])), Verdict::Abort).is_err());
-    assert!(log.settle_reservation(Outcome::Committed(SECRET), Verdict::PunctualAbort).is_err());
-    log.settle_reservation(Outcome::Aborted, Verdict::PunctualAbort).unwrap();
+    assert!(log.settle_reservation(Outcome::Committed(SECRET), Verdict::FinalAbort).is_err());
+    log.settle_reservation(Outcome::Aborted, Verdict::FinalAbort).unwrap();
     assert_eq!(log.state.get_liftable_amount(BUYER), Amount(50));
 }
 

@@ -20,6 +20,7 @@ pub mod opening;
 mod outbox;
 mod page;
 mod reports;
+mod reservations;
 mod server;
 mod splits;
 pub mod status;
@@ -133,6 +134,7 @@ const PROTECTED_MODULES: &[BuildRouter] = &[
     opening::build_router,
     outbox::build_router,
     reports::build_router,
+    reservations::build_router,
     splits::build_router,
     status::build_router,
     terms::build_router,

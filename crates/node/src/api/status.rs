@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::node::{self, TrustlineView};
-use sinbrook_protocol::{Amount, Node, PublicKey, Signer, Time};
+use sinbrook_protocol::{Amount, Node, PublicKey, Signer};
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -109,6 +109,7 @@ impl From<&node::Statistics> for Statistics {
 
 impl Status {
     fn new(state: &AppState, node: &Node) -> Self {
+        let reservations = node.list_reservations(state.engine.read_time());
         let mut status = Self {
             name: state.config.name.clone(),
             currency: state.config.currency.clone(),
@@ -123,18 +124,17 @@ impl Status {
             open_count: 0,
             pending_count: 0,
             reservation_count: 0,
-            oldest_reservation_ms: None,
+            oldest_reservation_ms: reservations.first().map(|oldest| oldest.age.as_millis() as u64),
             receivable: Amount::ZERO,
             payable: Amount::ZERO,
             lifted_amount: Amount::ZERO,
             statistics: node.get_statistics().into(),
         };
-        let now = state.engine.read_time();
-        node.iter_links().for_each(|link| status.add_trustline(&node.get_trustline(link), now));
+        node.iter_links().for_each(|link| status.add_trustline(&node.get_trustline(link)));
         status
     }
 
-    fn add_trustline(&mut self, trustline: &TrustlineView<'_>, now: Time) {
+    fn add_trustline(&mut self, trustline: &TrustlineView<'_>) {
         let state = &trustline.record.state;
         self.connected_count += u64::from(trustline.is_connected);
         self.synced_count += u64::from(trustline.is_synced);
@@ -143,10 +143,6 @@ impl Status {
         self.open_count += u64::from(state.is_open());
         self.pending_count += trustline.pending_count as u64;
         self.reservation_count += state.reservations.len() as u64;
-        for reservation in &state.reservations {
-            let age = now - reservation.reserve.start_times[trustline.side];
-            self.oldest_reservation_ms = self.oldest_reservation_ms.max(Some(age.as_millis() as u64));
-        }
         let debt = state.get_debt(trustline.side);
         self.payable += debt.max(Amount::ZERO);
         self.receivable -= debt.min(Amount::ZERO);

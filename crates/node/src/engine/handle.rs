@@ -134,8 +134,13 @@ impl EngineHandle {
         self.send_command(move |engine| engine.links.set_isolated(is_isolated));
     }
 
-    /// Makes the engine stop after its current turn.
-    pub(crate) fn stop(&self) {
+    /// Lets the recent lifts finish, stores everything, and makes the engine stop.
+    pub(crate) async fn shut_down(&self) {
+        let (sender, barrier) = oneshot::channel();
+        self.send_command(|engine| {
+            engine.node.start_shutdown(engine.clock.read_time(), engine.requests.add_barrier(sender));
+        });
+        wait_for_reply(barrier).await;
         self.send_command(|engine| engine.is_stopping = true);
     }
 

@@ -124,7 +124,7 @@ impl Engine {
         Ok((engine, EngineHandle { commands: command_sender, waker, clock, commit_signal }))
     }
 
-    /// Runs turns until [`EngineHandle::stop`] or a failed commit.
+    /// Runs turns until [`EngineHandle::shut_down`] or a failed commit.
     pub(crate) fn run(mut self) -> Result<(), EngineError> {
         let mut events = Events::with_capacity(MAX_EVENTS_PER_TURN);
         rustix::thread::set_current_timer_slack(NonZeroU64::new(TIMER_SLACK.as_nanos() as u64)).ok();

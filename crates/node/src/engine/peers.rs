@@ -51,13 +51,13 @@ impl Engine {
     }
 
     pub(super) fn attach_connection(&mut self, link: LinkId, connection: Box<Connection>) {
-        let (is_remote, relay_address) = (connection.is_remote(), connection.relay_address.clone());
+        let relay_address = connection.relay_address.clone();
         match self.links.attach_connection(link, connection) {
             Ok(true) => {
                 let trustline = self.node.get_trustline(link);
                 tracing::debug!(trustline = %trustline.id, relay_address, "connected");
                 self.peers.set_connected(trustline.record.peer_key, relay_address);
-                self.node.handle_connected(self.clock.read_time(), link, is_remote);
+                self.node.handle_connected(self.clock.read_time(), link);
                 self.send_announcement(link);
             }
             Ok(false) => {}

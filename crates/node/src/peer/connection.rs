@@ -61,12 +61,6 @@ impl Connection {
         &mut self.socket
     }
 
-    /// Returns whether the peer is on another host.
-    pub fn is_remote(&self) -> bool {
-        let addresses = self.socket.local_addr().ok().zip(self.socket.peer_addr().ok());
-        addresses.is_some_and(|(local, peer)| local.ip() != peer.ip() && !peer.ip().to_canonical().is_loopback())
-    }
-
     /// Returns whether this new connection replaces `current`.
     ///
     /// The follower obeys the order of the sequencer's selections. The sequencer always takes an inbound connection,

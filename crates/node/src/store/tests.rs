@@ -5,8 +5,8 @@ use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use sinbrook_protocol::identity::{Authenticator, LiftId};
-use sinbrook_protocol::lift::Verdict;
 use sinbrook_protocol::storage::{Refusal, StoredEntry, TrustlineRecord, Write, WriteBatch};
+use sinbrook_protocol::trustline::Verdict;
 use sinbrook_protocol::trustline::{
     Document, DocumentBody, Entry, Operation, Origin, Outcome, Rejection, Settle, Side, TrustlineState,
 };

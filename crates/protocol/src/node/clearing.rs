@@ -4,8 +4,9 @@
 //! ends derive it from the two switch counts, and drop what the peer sent before it knew of a switch.
 
 use super::{Link, Node};
-use crate::discovery::{Debts, DiscoveryMessage, DiscoveryOutput, ReservationEvent, ReservationStage, Role};
-use crate::trustline::Reservation;
+use crate::discovery::{ClaimId, Debts, DiscoveryMessage, DiscoveryOutput, ReservationEvent, ReservationStage, Role};
+use crate::lift::Route;
+use crate::trustline::{Reservation, Reserve, RouteToken};
 use crate::wire::Message;
 use crate::{LinkId, Time, TrustlineId};
 
@@ -143,11 +144,12 @@ impl Node {
         let Some((Reservation { sequence, debtor, reserve, .. }, stage)) = change else {
             return self.discovery.handle_debts(now, link, debts, None);
         };
-        if sequence <= state.clearing.synced_count || reserve.plan_epoch != epoch {
+        let RouteToken([claim_id, plan_epoch]) = reserve.token;
+        if sequence <= state.clearing.synced_count || plan_epoch != u64::from(epoch) {
             return self.discovery.handle_earlier_lift(now, link, debts);
         }
         let role = if debtor == state.replica.side { Role::Debtor } else { Role::Creditor };
-        let event = ReservationEvent { claim_id: reserve.claim_id, role, amount: reserve.amount, stage };
+        let event = ReservationEvent { claim_id: ClaimId(claim_id), role, amount: reserve.amount, stage };
         self.discovery.handle_debts(now, link, debts, Some(event));
     }
 
@@ -161,10 +163,32 @@ impl Node {
                         self.send_message(link, Message::Discovery(message));
                     }
                 }
-                DiscoveryOutput::StartLift { claim_id, downstream, amount, hop_count, claim_duration } => {
-                    self.start_lift(now, claim_id, downstream, amount, hop_count, claim_duration);
+                DiscoveryOutput::StartLift { claim_id, downstream, upstream, amount, hop_count, claim_duration } => {
+                    if let Some(route) = self.build_route(claim_id, downstream) {
+                        self.start_lift(now, route, upstream, amount, hop_count, claim_duration);
+                    }
                 }
             }
         }
+    }
+
+    /// Returns the edge on which to forward `reserve`, which arrived on `upstream`.
+    pub(super) fn take_route(&mut self, upstream: LinkId, reserve: &Reserve) -> Option<Route> {
+        let claim_id = ClaimId(reserve.token.0[0]);
+        self.build_route(claim_id, self.discovery.take_route(claim_id, upstream, reserve.amount)?)
+    }
+
+    /// Returns the route of a claim over `link`, whose token holds the claim id and the link's epoch. A link that has
+    /// left the plan refuses the claim.
+    fn build_route(&mut self, claim_id: ClaimId, link: LinkId) -> Option<Route> {
+        let epoch = self.links[link.get_index()].clearing.epoch;
+        if epoch.is_none() {
+            self.discovery.handle_lift_refused(claim_id);
+        }
+        Some(Route { link, token: RouteToken([claim_id.0, epoch?.into()]) })
+    }
+
+    pub(super) fn handle_lift_refused(&mut self, RouteToken([claim_id, _]): RouteToken) {
+        self.discovery.handle_lift_refused(ClaimId(claim_id));
     }
 }

@@ -3,9 +3,8 @@
 use std::time::Duration;
 
 use super::clearing::ClearingLink;
-use super::monitor::PingHistory;
 use crate::Time;
-use crate::connection::{ClockOffset, Connection};
+use crate::connection::Connection;
 use crate::trustline::{Clocks, Replica};
 
 /// How far a sequencer's booking times may lead the follower's clock. A wrong wall clock would otherwise put entries
@@ -17,10 +16,6 @@ pub(super) struct Link {
     pub replica: Replica,
     pub connection: Option<Connection>,
     pub clearing: ClearingLink,
-    pub pings: PingHistory,
-    /// The peer's log and lift signals have arrived on the current connection, and on any connection of this run.
-    pub is_resumed: bool,
-    pub has_resumed: bool,
     pub violation: Option<String>,
     /// The link is in the node's list of links with work for the next advance.
     pub is_active: bool,
@@ -38,9 +33,6 @@ impl Link {
             replica,
             connection: None,
             clearing: ClearingLink::default(),
-            pings: PingHistory::default(),
-            is_resumed: false,
-            has_resumed: false,
             violation: None,
             is_active: false,
             is_listed_dirty: false,
@@ -49,17 +41,14 @@ impl Link {
         }
     }
 
-    pub fn get_clock_offset(&self, now: Time) -> Option<ClockOffset> {
-        self.connection.as_ref()?.get_clock_offset(now)
-    }
-
     pub fn get_round_trip(&self, now: Time) -> Duration {
-        self.get_clock_offset(now).map_or(Duration::ZERO, |offset| offset.round_trip)
+        self.connection.as_ref().map_or(Duration::ZERO, |connection| connection.get_round_trip(now))
     }
 
     pub fn get_clocks(&self, now: Time, wall_clock_offset: i64) -> Clocks {
         let wall_time = now.shift(wall_clock_offset);
-        let peer_time = self.get_clock_offset(now).map_or(wall_time, |offset| now.shift(offset.microseconds));
+        let peer_time =
+            self.connection.as_ref().and_then(|connection| connection.get_peer_time(now)).unwrap_or(wall_time);
         Clocks { wall_time: wall_time.max(now), booking_time: wall_time.min(peer_time + MAX_BOOKING_OFFSET) }
     }
 }

@@ -9,7 +9,6 @@
 mod clearing;
 mod lifts;
 mod link;
-mod monitor;
 mod peers;
 mod types;
 mod write_pacer;
@@ -23,12 +22,11 @@ pub use types::*;
 
 use crate::discovery::Discovery;
 use crate::effects::{Effect, EffectQueue};
-use crate::lift::LiftTable;
+use crate::lift::Participant;
 use crate::storage::{Archive, Snapshot, TrustlineRecord};
 use crate::trustline::{ConnectionId, Document, Effect as LedgerEffect, Replica, SignedHead, TrustlineState};
 use crate::{Digest, LinkId, PublicKey, Signer, Time, TrustlineId};
 use link::Link;
-use monitor::Monitor;
 use writes::WriteState;
 
 /// A document that is not saved after this long is answered as queued.
@@ -39,7 +37,6 @@ const MAX_SENDING_LINKS: usize = 128;
 
 /// One firm's node, without IO.
 pub struct Node {
-    seed: [u8; 32],
     wall_clock_offset: i64,
     /// How often clearing was switched in this run. It is on if the count is odd.
     switch_count: u32,
@@ -54,10 +51,9 @@ pub struct Node {
     /// The timeout, link and outbox position of each submission, oldest first.
     reply_timers: VecDeque<(Time, LinkId, u64)>,
     discovery: Discovery,
-    lifts: LiftTable,
-    /// Whether this node's lifts convert their times by the midpoints of the clock offsets, once it has refused one.
-    prefers_midpoints: Option<bool>,
-    monitor: Monitor,
+    lifts: Participant,
+    /// The barrier that answers [`Node::start_shutdown`].
+    shutdown_request: Option<RequestId>,
     effects: EffectQueue,
     write_state: WriteState,
     outputs: VecDeque<Output>,
@@ -75,7 +71,6 @@ impl Node {
     ) -> Self {
         let discovery_seed = Digest::compute(&[b"discovery", &options.seed]).0;
         let mut node = Self {
-            seed: options.seed,
             wall_clock_offset: 0,
             switch_count: u32::from(options.is_clearing_enabled),
             links: Vec::with_capacity(snapshot.trustlines.len()),
@@ -86,22 +81,21 @@ impl Node {
             link_timers: BinaryHeap::new(),
             reply_timers: VecDeque::new(),
             discovery: Discovery::new(u64::from_be_bytes(std::array::from_fn(|index| discovery_seed[index]))),
-            lifts: LiftTable::default(),
-            prefers_midpoints: None,
-            monitor: Monitor::new(now),
+            lifts: Participant::new(options.seed, signer.as_ref(), snapshot.lifts),
+            shutdown_request: None,
             effects: EffectQueue::new(signer, archive),
             write_state: WriteState::default(),
             outputs: VecDeque::new(),
             statistics: Statistics::default(),
         };
         for record in snapshot.trustlines {
-            node.insert_link(record);
+            let link = node.insert_link(record);
+            for reservation in &node.links[link.get_index()].replica.get_latest_state().reservations {
+                node.lifts.restore_reservation(now, link, reservation);
+            }
         }
         for (link, position, document) in snapshot.outbox {
             node.links[link.get_index()].replica.restore_document(position, document);
-        }
-        for (lift_id, record) in snapshot.lifts {
-            node.lifts.restore_lift(now, lift_id, record);
         }
         node.advance(now);
         node
@@ -111,13 +105,15 @@ impl Node {
         let link = LinkId(self.links.len() as u32);
         let replica = Replica::new(link, record, &self.effects);
         self.link_ids.insert(replica.id, link);
+        self.lifts.add_link(replica.id, replica.side);
         self.links.push(Link::new(replica));
         link
     }
 
-    /// Sets the wall clock minus the protocol clock, in microseconds. Only booking times use it.
+    /// Sets the wall clock minus the protocol clock, in microseconds.
     pub fn set_wall_clock_offset(&mut self, microseconds: i64) {
         self.wall_clock_offset = microseconds;
+        self.lifts.set_wall_clock_offset(microseconds);
     }
 
     /// Returns the trustline with `peer_key`, which it creates with an empty log if there is none. A `dial_address`
@@ -167,18 +163,14 @@ impl Node {
     /// Does the work that inputs and timers have made due, and assembles one frame for each link.
     pub fn advance(&mut self, now: Time) {
         self.expire_connection_timers(now);
-        self.run_monitor(now);
         self.send_documents(now);
         self.expire_reply_timers(now);
         self.process_effects(now);
         self.discovery.advance(now);
         self.drain_discovery(now);
-        while self.lifts.has_changed() {
-            self.process_effects(now);
-            self.evaluate_lifts(now);
-            self.process_effects(now);
-        }
-        self.schedule_monitor(now);
+        self.process_effects(now);
+        self.advance_lifts(now);
+        self.process_effects(now);
         self.schedule_writes(now);
         self.assemble_frames(now);
     }
@@ -218,6 +210,7 @@ impl Node {
     }
 
     fn process_effects(&mut self, now: Time) {
+        self.drain_lifts(now);
         while let Some(effect) = self.effects.poll_effect() {
             match effect {
                 Effect::Output(output) => self.outputs.push_back(output),
@@ -226,6 +219,7 @@ impl Node {
                 Effect::Send(id, message) => self.send_message(id.link, message),
                 Effect::AnnounceClearing(id) => self.update_epoch(now, id.link),
             }
+            self.drain_lifts(now);
         }
     }
 
@@ -235,7 +229,7 @@ impl Node {
             Reply(request, result) => self.outputs.push_back(Output::Reply(request, result)),
             Reserved(link, reservation) => self.handle_reserved(now, link, reservation),
             Settled(link, reservation, sequence, outcome) => self.handle_settled(link, reservation, sequence, outcome),
-            ReserveRefused(link, lift_id) => self.handle_reserve_refused(link, lift_id),
+            ReserveRefused(link, lift_id) => self.lifts.handle_refused(link, lift_id),
             Send(id, _) | SendHello(id) | Synced(id) | Debts(id, ..) if !self.is_current_connection(id) => {}
             Send(id, message) => self.send_message(id.link, message.into()),
             SendHello(id) => self.links[id.link.get_index()].replica.send_hello(&mut self.effects),
@@ -254,7 +248,8 @@ impl Node {
         state.violation = None;
         state.clearing.synced_count = state.replica.record.state.head.entry_count;
         state.clearing.debts = state.replica.get_debts();
-        self.resume_lifts(now, id.link);
+        self.lifts.handle_synced(id.link, &state.replica.record.state.reservations);
+        self.advance_lifts(now);
         self.effects.emit_when_durable(Effect::AnnounceClearing(id));
         self.activate_link(id.link);
     }
@@ -276,7 +271,7 @@ impl Node {
             link_timeout,
             reply_timeout,
             (!self.sending_links.is_empty()).then(Time::default),
-            self.get_lift_timeout(),
+            self.lifts.poll_timeout(),
             self.get_write_timeout(),
             self.discovery.poll_timeout(),
         ];

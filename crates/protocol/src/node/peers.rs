@@ -16,14 +16,15 @@ const TIMER_RESOLUTION: i64 = 250_000;
 impl Node {
     /// Starts a new connection on `link`, which fences the previous one: the driver passes no more of its frames.
     ///
-    /// Outputs for `link` that were not polled yet are discarded. `is_remote` means that the peer is on another host.
-    pub fn handle_connected(&mut self, now: Time, link: LinkId, is_remote: bool) {
+    /// Outputs for `link` that were not polled yet are discarded.
+    pub fn handle_connected(&mut self, now: Time, link: LinkId) {
         self.handle_disconnected(now, link);
         self.outputs.retain(
             |output| !matches!(output, Output::Frame(other, _) | Output::Disconnect(other, _) if *other == link),
         );
         let state = &mut self.links[link.get_index()];
-        (state.connection, state.pings.is_remote) = (Some(Connection::new()), is_remote);
+        state.connection = Some(Connection::new());
+        self.lifts.handle_connected(now);
         state.replica.handle_connected(&mut self.effects);
         self.process_effects(now);
     }
@@ -34,7 +35,7 @@ impl Node {
         if state.connection.take().is_none() {
             return;
         }
-        (state.is_resumed, state.pings.disconnected_at) = (false, Some(now));
+        self.lifts.handle_disconnected(link);
         let clocks = state.get_clocks(now, self.wall_clock_offset);
         state.replica.handle_disconnected(clocks, &mut self.effects);
         self.discovery.handle_outage(now, link);
@@ -50,6 +51,7 @@ impl Node {
         if connection.has_clock_jumped(now) {
             return self.disconnect_link(now, link, DisconnectReason::ClockJump);
         }
+        self.lifts.handle_peer_clock(now, frame.sent_at);
         self.statistics.received_message_count += frame.messages.len() as u64;
         for message in frame.messages {
             let result = self.handle_message(now, link, message);
@@ -68,15 +70,10 @@ impl Node {
         match message {
             Message::Discovery(message) => self.handle_discovery_message(now, link, message),
             Message::Lift(lift_id, signal) if state.replica.is_synced() => {
-                self.handle_signal(now, link, lift_id, signal)?
+                self.lifts.handle_signal(link, lift_id, signal)?
             }
             Message::Clearing { switch_count, peer_switch_count } if state.replica.is_synced() => {
-                if !std::mem::replace(&mut state.is_resumed, true) {
-                    state.has_resumed = true;
-                    for reservation in &state.replica.record.state.reservations {
-                        self.lifts.modify(reservation.reserve.lift_id);
-                    }
-                }
+                self.lifts.handle_caught_up(now, link);
                 self.handle_peer_switch(now, link, (switch_count, peer_switch_count));
             }
             // The answer waits for the disk, so that a node that cannot sync a verdict counts as unreachable.
@@ -87,7 +84,10 @@ impl Node {
                     self.effects.emit_when_durable(Effect::Send(state.replica.get_connection_id(), Message::Pong));
                 }
             }
-            Message::Pong => state.handle_pong(now),
+            Message::Pong => {
+                state.connection.iter_mut().for_each(|connection| connection.is_ping_pending = false);
+                self.lifts.handle_pong(link);
+            }
             Message::Lift(..) | Message::Clearing { .. } => {
                 return Err(Violation(format!("unexpected {} message before the logs are equal", message.get_kind())));
             }
@@ -111,9 +111,9 @@ impl Node {
         }
     }
 
-    pub(super) fn send_ping(&mut self, now: Time, link: LinkId) {
+    pub(super) fn send_ping(&mut self, link: LinkId) {
         if let Some(connection) = &mut self.links[link.get_index()].connection {
-            connection.send_ping(now);
+            connection.send_ping();
             self.activate_link(link);
         }
     }

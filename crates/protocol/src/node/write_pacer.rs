@@ -27,7 +27,7 @@ pub(super) struct WritePacer {
     /// The highest recent queueing delay during an overload, and when it was reached.
     peak: (Duration, Time),
     previous_sample: Duration,
-    pause_end: Time,
+    write_end: Time,
 }
 
 impl WritePacer {
@@ -35,14 +35,14 @@ impl WritePacer {
     pub fn handle_write_done(&mut self, now: Time, duration: Duration) {
         let min_duration = *self.min_duration.insert(self.min_duration.unwrap_or(duration).min(duration));
         let sample = duration.saturating_sub(2 * min_duration);
-        let falling_weight = (now - self.pause_end).div_duration_f64(MEMORY_DURATION).clamp(FALLING_WEIGHT, 1.0);
+        let falling_weight = (now - self.write_end).div_duration_f64(MEMORY_DURATION).clamp(FALLING_WEIGHT, 1.0);
         let weight = if sample > self.queueing_delay { RISING_WEIGHT } else { falling_weight };
         self.queueing_delay = self.queueing_delay.mul_f64(1.0 - weight) + sample.mul_f64(weight);
         // One slow sync is no overload. It would delay the release of this node's lifts for minutes.
         if sample.min(std::mem::replace(&mut self.previous_sample, sample)) > OVERLOAD_DELAY {
             self.peak = (self.get_peak_delay(now).max(self.queueing_delay), now);
         }
-        self.pause_end = now + self.get_pause();
+        self.write_end = now;
     }
 
     /// Returns the smoothed time for which a transaction waits for the disk.
@@ -62,8 +62,8 @@ impl WritePacer {
         delay.mul_f64((-(now - time).div_duration_f64(PEAK_HALF_LIFE)).exp2())
     }
 
-    pub fn get_pause_end(&self) -> Time {
-        self.pause_end
+    pub fn get_pause_end(&self, max_pause: Duration) -> Time {
+        self.write_end + self.get_pause().min(max_pause)
     }
 
     fn get_pause(&self) -> Duration {
@@ -80,7 +80,7 @@ mod tests {
     fn measure_pause(milliseconds: &[u64]) -> Duration {
         let mut pacer = WritePacer::default();
         milliseconds.iter().for_each(|&value| pacer.handle_write_done(Time(0), Duration::from_millis(value)));
-        pacer.get_pause_end() - Time(0)
+        pacer.get_pause_end(Duration::MAX) - Time(0)
     }
 
     #[test]

@@ -53,7 +53,9 @@ impl Node {
                 self.effects.write_deferred(Write::Trustline(link, Box::new(state.replica.record.clone())));
             }
         }
-        self.lifts.write_records(|lift_id, record| self.effects.write_deferred(Write::Lift(lift_id, record)));
+        while let Some((lift_id, record)) = self.lifts.poll_record() {
+            self.effects.write_deferred(Write::Lift(lift_id, record.map(Box::new)));
+        }
         self.write_state.flush_at = None;
         self.statistics.commit_count += 1;
         Some(self.effects.take_batch())
@@ -82,14 +84,14 @@ impl Node {
     }
 
     /// Returns whether the writes of lifts are paced. A lone lift has no other to share a sync with.
-    pub(super) fn is_paced(&self) -> bool {
+    fn is_paced(&self) -> bool {
         self.discovery.get_claim_count() > 1
     }
 
     /// Returns when the next transaction is due.
     fn get_write_time(&self) -> Option<Time> {
-        let deadline = self.effects.get_sync_deadline().filter(|_| !self.effects.is_write_in_flight())?;
-        Some(deadline.min(if self.is_paced() { self.write_state.pacer.get_pause_end() } else { Time::default() }))
+        let max_delay = self.effects.get_max_delay().filter(|_| !self.effects.is_write_in_flight())?;
+        Some(self.write_state.pacer.get_pause_end(if self.is_paced() { max_delay } else { Duration::ZERO }))
     }
 
     pub(super) fn get_write_timeout(&self) -> Option<Time> {
@@ -109,6 +111,6 @@ impl Node {
     }
 
     fn has_deferred_writes(&self) -> bool {
-        !self.write_state.dirty_links.is_empty() || self.lifts.is_dirty() || self.effects.has_writes()
+        !self.write_state.dirty_links.is_empty() || self.lifts.has_dirty_records() || self.effects.has_writes()
     }
 }

@@ -42,16 +42,16 @@ pub struct HistoryReport {
     /// The sum of all committed edges.
     pub lifted_amount: Amount,
     /// The number of lifts that committed every edge, by hop count.
-    pub committed_lift_counts: BTreeMap<u8, u64>,
+    pub committed_lift_counts: BTreeMap<u16, u64>,
     /// The number of lifts that aborted every edge that they reserved.
     pub aborted_lift_count: u64,
     /// The longest time from a `reserve` entry to its `settle` entry.
     pub longest_reservation: Duration,
 }
 
-/// Returns the time from the start of a lift to its initiator's deadline.
-pub fn get_deadline_period(hop_count: u8) -> Duration {
-    Duration::from_millis(127_000 + 2_100 * u64::from(hop_count))
+/// Returns how long a reservation may stay open once all nodes of its loop are connected.
+pub fn get_resolution_timeout(hop_count: u16) -> Duration {
+    Duration::from_millis(30_000 + 200 * u64::from(hop_count))
 }
 
 /// Checks P1 to P4 on the `summaries` of both ends of every trustline, taken after the network has come to rest.
@@ -124,7 +124,7 @@ impl HistoryReport {
     /// Returns whether every edge is settled.
     fn check_resolution(&mut self, edges: &[Edge], healed_at: Time) -> bool {
         for Edge { creditor, debtor, details } in edges {
-            let deadline = details.reserved_at.max(healed_at) + 2 * get_deadline_period(details.hop_count);
+            let deadline = details.reserved_at.max(healed_at) + get_resolution_timeout(details.hop_count);
             let problem = match details.settlement {
                 None => "is still open".into(),
                 Some(settlement) => {

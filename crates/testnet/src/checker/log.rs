@@ -70,9 +70,9 @@ pub struct LiftEdge {
     /// The reserved amount.
     pub amount: Amount,
     /// The creditor's position on the loop.
-    pub position: u8,
+    pub position: u16,
     /// The number of edges on the loop.
-    pub hop_count: u8,
+    pub hop_count: u16,
     /// The booking time of the `reserve` entry.
     pub reserved_at: Time,
     /// `None` while the reservation is open.
@@ -203,6 +203,7 @@ impl<'a> Replay<'a> {
         match &entry.operation {
             Operation::Document(document) => self.apply_document(entry, document),
             Operation::Reserve(reserve) => self.apply_reserve(entry, reserve),
+            Operation::ReserveV1(reserve) => self.apply_reserve(entry, &Reserve::from(*reserve)),
             Operation::Settle(settle) => self.apply_settle(entry, settle),
         }
         // A limit that was lowered below the exposure follows it down, so only a rise can break it.

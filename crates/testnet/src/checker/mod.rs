@@ -16,11 +16,11 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-pub use history::{FaultHistory, HistoryReport, SplitFirm, check_history, get_deadline_period};
+pub use history::{FaultHistory, HistoryReport, SplitFirm, check_history, get_resolution_timeout};
 pub use log::{Answer, ClientRecord, LiftEdge, LiftKey, LogEnd, LogSummary, Settlement, summarize_log};
 
 /// No failures split a lift if all of them end within this time. The checker states it independently of the protocol.
-pub(crate) const MAX_HARMLESS_OUTAGE: Duration = Duration::from_secs(120);
+pub(crate) const MAX_HARMLESS_OUTAGE: Duration = Duration::from_hours(7 * 24);
 
 /// A property that a run must have. `docs/promises.md` defines each one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -1,11 +1,10 @@
 //! Each test breaks a correct history in one way, and expects the checker to name the promise.
 
-use sinbrook_protocol::discovery::ClaimId;
 use sinbrook_protocol::identity::{Authenticator, Secret};
-use sinbrook_protocol::lift::Verdict;
+use sinbrook_protocol::trustline::Verdict;
 use sinbrook_protocol::trustline::{
     Document, DocumentBody, DocumentKind, Entry, Head, HoldReason, Operation, Origin, Outcome, Reserve, Settle, Side,
-    Sides, Terms,
+    Terms,
 };
 use sinbrook_protocol::{Amount, Time, TrustlineId};
 
@@ -51,17 +50,8 @@ fn build_payment(amount: i64) -> Entry {
     build_document(Side::Sequencer, "payment", body)
 }
 
-fn build_reserve(position: u8, amount: i64) -> Entry {
-    let reserve = Reserve {
-        lift_id: SECRET.get_lift_id(),
-        amount: Amount(amount),
-        position,
-        hop_count: 3,
-        start_times: Sides::default(),
-        claim_id: ClaimId(0),
-        plan_epoch: 0,
-        extension_seconds: 0,
-    };
+fn build_reserve(position: u16, amount: i64) -> Entry {
+    let reserve = Reserve::new(SECRET.get_lift_id(), Amount(amount), position, 3);
     build_entry(Side::Sequencer, Operation::Reserve(reserve))
 }
 
@@ -183,6 +173,6 @@ fn reports_open_and_late_reservations() {
     assert_broken(Promise::P4, "still open", |ring| ring.logs[0].truncate(SETTLE_INDEX));
     assert_broken(Promise::P4, "was open for", |ring| {
         ring.faults.healed_at = Time(5);
-        ring.logs[0][SETTLE_INDEX].booked_at = Time(6) + 2 * get_deadline_period(3);
+        ring.logs[0][SETTLE_INDEX].booked_at = Time(6) + Duration::from_millis(30_600);
     });
 }

@@ -89,7 +89,7 @@ pub struct LiftReport {
     /// The hops of the committed lifts for each live invoice, including those that cleared a backlog.
     pub hops_per_live_invoice: Option<f64>,
     /// The committed lifts by hop count.
-    pub counts_by_hop_count: BTreeMap<u8, u64>,
+    pub counts_by_hop_count: BTreeMap<u16, u64>,
     /// The longest time from a `reserve` entry to its `settle` entry.
     pub oldest_reservation_seconds: f64,
     /// The same on the trustlines with no faulted firm at either end, if it was measured.

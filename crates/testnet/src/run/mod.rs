@@ -21,9 +21,10 @@ use anyhow::{Context, ensure};
 use futures_util::TryStreamExt;
 use futures_util::stream::FuturesUnordered;
 use sinbrook_protocol::Time;
+use sinbrook_protocol::trustline::MAX_HOP_COUNT;
 use tokio::time::Instant;
 
-use crate::checker::get_deadline_period;
+use crate::checker::get_resolution_timeout;
 use crate::network::exchange::Exchange;
 use crate::network::process::raise_priority;
 use crate::network::{
@@ -258,7 +259,7 @@ impl Run<'_> {
     ) -> anyhow::Result<Option<Report>> {
         self.progress.start_phase("settle");
         self.network.for_each_node(async |node| node.set_clearing(false).await).await?;
-        let deadline = Instant::now() + 2 * get_deadline_period(12);
+        let deadline = Instant::now() + get_resolution_timeout(MAX_HOP_COUNT);
         // After the first wait every initiator has settled. After the second, so has every other node of its loop.
         for step in ["stopped", "settled"] {
             self.exchange.wait_at_barrier(step).await?;

@@ -41,6 +41,7 @@ pub(super) enum Input {
     StepWallClock(i64),
     Pause(Duration),
     Freeze(Duration),
+    Shutdown(Duration),
     Crash(CrashKind, Duration),
     Restart,
 }

@@ -8,6 +8,9 @@ use sinbrook_protocol::Time;
 use super::Simulation;
 use super::event::Input;
 
+/// The time after which TCP keepalives end a connection on which no packet passes.
+const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(60);
+
 /// A failure from `start` until `start + duration`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Fault {
@@ -24,6 +27,8 @@ pub struct Fault {
 pub enum FaultKind {
     /// The process stops, while its clock and its connections go on.
     Pause(u32),
+    /// The machine is suspended, as a closed laptop is. Its clock goes on, and what peers send meanwhile is lost.
+    Sleep(u32),
     /// The whole machine stops with its clocks, as a paused virtual machine does, so the node cannot see the gap.
     Freeze(u32),
     /// The process ends, and starts again when the fault ends.
@@ -45,6 +50,8 @@ pub enum FaultKind {
 /// How a process ends. A write that is in flight is lost or complete, at random.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CrashKind {
+    /// It gets SIGTERM, and exits once it has drained its lifts. If that outlasts the fault, it restarts at once.
+    Shutdown,
     /// Its connections close.
     Kill,
     /// Its connections stay open at the peers until they time out.
@@ -62,6 +69,16 @@ impl Fault {
     }
 }
 
+impl FaultKind {
+    /// Returns the firm whose process does not run during this fault.
+    pub fn get_stopped_firm(&self) -> Option<u32> {
+        match *self {
+            Self::Pause(firm) | Self::Sleep(firm) | Self::Freeze(firm) | Self::Crash(firm, _) => Some(firm),
+            _ => None,
+        }
+    }
+}
+
 impl CrashKind {
     /// Returns whether synced writes are lost.
     pub fn loses_disk(self) -> bool {
@@ -75,6 +92,12 @@ impl Simulation {
         let (start, end) = (fault.start, fault.get_end());
         match fault.kind {
             FaultKind::Pause(firm) => self.schedule(firm, start, Input::Pause(fault.duration)),
+            FaultKind::Sleep(firm) => {
+                self.schedule(firm, start, Input::Pause(fault.duration));
+                // The node finds these first when it wakes.
+                (0..self.get_peers(firm).len() as u32).for_each(|slot| self.schedule(firm, start, Input::Reset(slot)));
+            }
+            FaultKind::Crash(firm, CrashKind::Shutdown) => self.schedule(firm, start, Input::Shutdown(fault.duration)),
             FaultKind::Freeze(firm) => self.schedule(firm, start, Input::Freeze(fault.duration)),
             FaultKind::Crash(firm, kind) => self.schedule(firm, start, Input::Crash(kind, fault.duration)),
             FaultKind::Partition(ref firms) => {
@@ -99,6 +122,9 @@ impl Simulation {
             }
             FaultKind::ClockStep(firm, step) => self.schedule(firm, start, Input::StepWallClock(step)),
         }
+        if let Some(firm) = fault.kind.get_stopped_firm() {
+            self.get_peers(firm).into_iter().for_each(|peer| self.add_absence(peer, firm, &fault));
+        }
         self.faults.push(fault);
     }
 
@@ -118,5 +144,17 @@ impl Simulation {
     fn block_packets(&mut self, sender: u32, receiver: u32, fault: &Fault) {
         let slot = self.get_slot(receiver, sender) as usize;
         self.scheduler.update_host(receiver, |host| host.neighbours[slot].outages.push(fault.start..fault.get_end()));
+        self.add_absence(sender, receiver, fault);
+        self.add_absence(receiver, sender, fault);
+    }
+
+    /// Notes that `firm` cannot reach `peer` during `fault`.
+    fn add_absence(&mut self, firm: u32, peer: u32, fault: &Fault) {
+        let (slot, period) = (self.get_slot(firm, peer), fault.start..fault.get_end());
+        self.scheduler.update_host(firm, |host| host.neighbours[slot as usize].absences.push(period));
+        // The kernel answers the keepalives of a paused process.
+        if fault.duration > KEEPALIVE_TIMEOUT && !matches!(fault.kind, FaultKind::Pause(_)) {
+            self.schedule(firm, fault.start + KEEPALIVE_TIMEOUT, Input::Reset(slot));
+        }
     }
 }

@@ -20,8 +20,9 @@ use crate::support::{LONG_OUTAGE, Ring, SECOND, SimulationExt};
 const SEED_STRIDE: usize = 5;
 
 /// Returns a loop whose last edge is about to be reserved, after which its initiator reveals.
-fn start_wave(hop_count: u8, options: Options) -> Ring {
+fn start_wave(hop_count: u16, options: Options) -> Ring {
     let mut ring = Ring::start(hop_count, options);
+    ring.add_common_peer();
     ring.run_until_reserved(hop_count - 2);
     ring
 }
@@ -30,7 +31,7 @@ fn start_wave(hop_count: u8, options: Options) -> Ring {
 fn sweep_wave(options: Options, kind: CrashKind, outages: &[Option<Duration>]) -> usize {
     let mut split_count = 0;
     for step_count in 0.. {
-        let mut ring = start_wave(outages.len() as u8, options);
+        let mut ring = start_wave(outages.len() as u16, options);
         let has_open_lift = |simulation: &Simulation| {
             (0..simulation.get_firm_count()).any(|firm| simulation.get_disk(firm).get_lift_count() > 0)
         };
@@ -88,10 +89,10 @@ fn node_that_returns_early_from_a_common_crash_is_not_split() {
 fn commit_that_arrives_after_its_sender_has_crashed_splits_nobody() {
     (0..20).into_par_iter().for_each(|delay| {
         let mut ring = Ring::start(5, Options::default());
-        let schedule = ring.run_until_reserved(3);
+        let reveal_end = ring.run_until_received(1) + ring.run_until_reserved(3).get_reveal_timeout();
         let [initiator, first] = [0, 1].map(|position| ring.get_firm(position));
         // The link delivers the initiator's signals just after node 1 has started a poll.
-        let delivery_time = schedule.get_reveal_cutoff() + delay * SECOND / 80;
+        let delivery_time = reveal_end + delay * SECOND / 80;
         ring.simulation.start_fault(FaultKind::CutOneWay(initiator, first), delivery_time - ring.simulation.get_time());
         let has_committed =
             |simulation: &Simulation| simulation.get_statistics(initiator).any(|run| run.committed_lift_count > 0);

@@ -8,14 +8,15 @@ use rand::{RngExt, SeedableRng};
 use rayon::prelude::*;
 use sinbrook_protocol::Time;
 use sinbrook_protocol::identity::{LiftId, Secret};
-use sinbrook_protocol::lift::{Schedule, Verdict};
+use sinbrook_protocol::lift::{RECOVERY_PERIOD, Schedule};
+use sinbrook_protocol::trustline::Verdict;
 use sinbrook_protocol::wire::{Message, Signal};
 use sinbrook_testnet::simulator::{FaultKind, Options};
 
 use crate::campaign::get_seeds;
 use crate::support::{Ring, SECOND, SimulationExt};
 
-const HOP_COUNT: u8 = 6;
+const HOP_COUNT: u16 = 6;
 
 /// Returns the secret of the first lift, from an honest run with the same `options`.
 fn learn_secret(options: Options) -> Secret {
@@ -26,26 +27,27 @@ fn learn_secret(options: Options) -> Secret {
     secret
 }
 
-fn send_signal(ring: &mut Ring, time: Time, [sender, receiver]: [u8; 2], lift_id: LiftId, signal: Signal) {
+fn send_signal(ring: &mut Ring, time: Time, [sender, receiver]: [u16; 2], lift_id: LiftId, signal: Signal) {
     let (sender, receiver) = (ring.get_firm(sender), ring.get_firm(receiver));
     let time = time.max(ring.simulation.get_time());
     ring.simulation.inject_messages(time, sender, receiver, vec![Message::Lift(lift_id, signal)]);
 }
 
-fn draw_time(random: &mut Random, schedule: Schedule) -> Time {
+fn draw_time(random: &mut Random, start: Time, schedule: Schedule) -> Time {
     let schedule = Schedule { position: random.random_range(0..HOP_COUNT), ..schedule };
-    let times = [
-        schedule.start + SECOND / 4,
-        schedule.get_reveal_deadline(),
-        schedule.get_reveal_cutoff(),
+    let ages = [
+        SECOND / 4,
+        schedule.get_reveal_timeout(),
+        schedule.get_early_window(),
+        RECOVERY_PERIOD,
         schedule.get_forward_cutoff(),
         schedule.get_deadline(),
     ];
-    times.choose(random).unwrap().shift(random.random_range(-150_000..150_000))
+    (start + *ages.choose(random).unwrap()).shift(random.random_range(-150_000..150_000))
 }
 
 /// Returns the positions, except the attacker and its neighbours, that cancelled a receivable and kept their payable.
-fn list_shortfalls(ring: &Ring, attacker: u8) -> Vec<u8> {
+fn list_shortfalls(ring: &Ring, attacker: u16) -> Vec<u16> {
     let positions = (attacker + 2..attacker + HOP_COUNT - 1).map(|position| position % HOP_COUNT);
     positions.filter(|&position| ring.is_cancelled(position) && !ring.is_cancelled(position + HOP_COUNT - 1)).collect()
 }
@@ -57,28 +59,32 @@ fn run_attacker(seed: u64) {
     let mut ring = Ring::start(HOP_COUNT, options);
     // A relay knows the secret only if the initiator is its accomplice, so the initiator's role is the stronger one.
     let attacker = if random.random() { 0 } else { random.random_range(1..HOP_COUNT) };
+    ring.add_common_peer();
     ring.drop_signals(attacker);
     let schedule = ring.run_until_reserved(0);
-    let verdicts = [Verdict::Abort, Verdict::PunctualAbort, Verdict::Commit(secret), Verdict::LateCommit(secret)];
-    let mut signals = vec![Signal::Reveal(secret), Signal::Cancel, Signal::Poll];
+    let verdicts = [Verdict::Abort, Verdict::FinalAbort, Verdict::Commit(secret), Verdict::LateCommitV1(secret)];
+    let mut signals = vec![Signal::Reveal(secret), Signal::Cancel, Signal::Poll, Signal::Shutdown];
     signals.extend(verdicts.map(|verdict| Signal::Decided(verdict, None)));
-    let mut time = draw_time(&mut random, schedule);
+    let mut time = draw_time(&mut random, ring.start, schedule);
     for _ in 0..random.random_range(1..=4) {
-        time =
-            if random.random() { draw_time(&mut random, schedule) } else { time.shift(random.random_range(0..50_000)) };
+        time = if random.random() {
+            draw_time(&mut random, ring.start, schedule)
+        } else {
+            time.shift(random.random_range(0..50_000))
+        };
         let receiver = attacker + if random.random() { 1 } else { HOP_COUNT - 1 };
         let signal = *signals.choose(&mut random).unwrap();
         // Before this, an honest initiator has not revealed, and no relay can know the secret.
-        let earliest_time = if attacker == 0 { schedule.start } else { schedule.start + SECOND / 2 };
+        let earliest_time = if attacker == 0 { ring.start } else { ring.start + SECOND / 2 };
         send_signal(&mut ring, time.max(earliest_time), [attacker, receiver], secret.get_lift_id(), signal);
     }
     ring.simulation.run_for(SECOND / 2);
     ring.simulation.switch_clearing(false);
-    ring.simulation.run_until(schedule.get_deadline() + 10 * SECOND);
+    ring.simulation.run_until(ring.start + schedule.get_deadline() + 10 * SECOND);
     for edge in (attacker + 1..attacker + HOP_COUNT - 1).map(|edge| edge % HOP_COUNT) {
         assert_eq!(ring.find_reservation(edge), None, "seed {seed}: the attacker holds an edge between honest firms");
     }
-    assert_eq!(list_shortfalls(&ring, attacker), Vec::<u8>::new(), "seed {seed}");
+    assert_eq!(list_shortfalls(&ring, attacker), Vec::<u16>::new(), "seed {seed}");
 }
 
 #[test]

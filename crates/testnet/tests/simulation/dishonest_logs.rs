@@ -2,14 +2,13 @@
 
 use std::time::Duration;
 
-use sinbrook_protocol::discovery::ClaimId;
 use sinbrook_protocol::identity::{Authenticator, Secret};
-use sinbrook_protocol::lift::Verdict;
 use sinbrook_protocol::node::NodeOptions;
 use sinbrook_protocol::storage::{Archive, Snapshot, StoredEntry};
+use sinbrook_protocol::trustline::Verdict;
 use sinbrook_protocol::trustline::{
     DocumentBody, DocumentKey, DocumentRecord, Entry, Head, Operation, Origin, Outcome, Rejection, Reserve, Settle,
-    Side, Sides, SignedHead,
+    Side, SignedHead,
 };
 use sinbrook_protocol::wire::{Frame, LedgerMessage, Message};
 use sinbrook_protocol::{Amount, Identity, LinkId, Node, Signer, Time, TrustlineId};
@@ -60,16 +59,7 @@ impl Attack {
     }
 
     fn build_reserve(&self, secret: Secret, amount: Amount) -> Operation {
-        Operation::Reserve(Reserve {
-            lift_id: secret.get_lift_id(),
-            amount,
-            position: 0,
-            hop_count: 3,
-            extension_seconds: 0,
-            start_times: Sides([self.simulation.get_time(); 2]),
-            claim_id: ClaimId(0),
-            plan_epoch: 0,
-        })
+        Operation::Reserve(Reserve::new(secret.get_lift_id(), amount, 0, 3))
     }
 
     /// Makes the follower propose two invoices, and returns them as entries without appending them.

@@ -12,8 +12,7 @@ use sinbrook_protocol::{Signer, Time, TrustlineId};
 use sinbrook_testnet::checker::{FaultHistory, Promise, check_history};
 use sinbrook_testnet::simulator::{CrashKind, Direction, FaultKind, Interceptor, Options, Simulation, build_invoice};
 
-use crate::invariants::REST_TIMEOUT;
-use crate::support::{DEBT, SECOND, SimulationExt, add_loop};
+use crate::support::{DEBT, LONG_OUTAGE, SECOND, SimulationExt, add_loop};
 
 const ATTACKER: u32 = 0;
 const FIRM_COUNT: u32 = 4;
@@ -127,12 +126,12 @@ proptest! {
     ) {
         let mut simulation = run_network(seed, |simulation| create_mutator(simulation, mutations));
         // The attacker leaves permanently. The others must settle their own edges, and keep all of their logs valid.
-        simulation.start_fault(FaultKind::Crash(ATTACKER, CrashKind::Kill), 10 * REST_TIMEOUT);
+        simulation.start_fault(FaultKind::Crash(ATTACKER, CrashKind::Kill), 2 * LONG_OUTAGE);
         let is_free = |simulation: &Simulation| {
             (1..FIRM_COUNT - 1).all(|firm| simulation.get_view(firm, firm + 1).record.state.reservations.is_empty())
         };
         simulation.run_for(5 * SECOND);
-        prop_assert!(simulation.run_until_condition(2 * REST_TIMEOUT, is_free));
+        prop_assert!(simulation.run_until_condition(LONG_OUTAGE, is_free));
         simulation.run_for(SECOND);
         let mut summaries = simulation.summarize_logs();
         prop_assert!(summaries.iter().flat_map(|summary| &summary.violations).all(|found| found.promise != Promise::P2));

@@ -7,7 +7,7 @@ use sinbrook_testnet::simulator::{FaultKind, Options, Reply, build_invoice};
 
 use crate::support::{DEBT, QUEUED, Ring, SAVED, SECOND, SimulationExt, build_pair, is_refusal};
 
-const HOP_COUNT: u8 = 4;
+const HOP_COUNT: u16 = 4;
 
 fn build_hold(number: &str, amount: Amount, reason: HoldReason) -> Document {
     Document { number: number.into(), body: DocumentBody::Hold { amount, reason, invoices: Vec::new() } }

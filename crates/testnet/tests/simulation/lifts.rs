@@ -9,11 +9,11 @@ use sinbrook_testnet::simulator::{CrashKind, FaultKind, Options, Simulation, bui
 
 use crate::invariants::REST_TIMEOUT;
 use crate::support::{
-    DEBT, LIMIT, LONG_OUTAGE, QUEUED, Ring, SAVED, SECOND, SPARE_FIRM_COUNT, SimulationExt, add_loop, is_refusal,
+    DAY, DEBT, LIMIT, LONG_OUTAGE, QUEUED, Ring, SAVED, SECOND, SPARE_FIRM_COUNT, SimulationExt, add_loop, is_refusal,
 };
 
 /// Calls `interrupt` with each position of a loop, after each step that its firm takes until the lift is over.
-fn sweep_lift(hop_count: u8, options: Options, interrupt: impl Fn(&mut Ring, u8) + Sync) {
+fn sweep_lift(hop_count: u16, options: Options, interrupt: impl Fn(&mut Ring, u16) + Sync) {
     (0..hop_count).into_par_iter().for_each(|position| {
         for step_count in 0.. {
             let mut ring = Ring::start(hop_count, options);
@@ -29,7 +29,7 @@ fn sweep_lift(hop_count: u8, options: Options, interrupt: impl Fn(&mut Ring, u8)
 }
 
 /// Fails one firm for `duration`. The other edges must be free within 10 s, and no lift may be split.
-fn assert_fault_is_contained(ring: &mut Ring, position: u8, kind: FaultKind, duration: Duration) {
+fn assert_fault_is_contained(ring: &mut Ring, position: u16, kind: FaultKind, duration: Duration) {
     ring.simulation.start_fault(kind, duration);
     ring.simulation.run_for(10 * SECOND);
     for edge in (position + 1..position + ring.hop_count - 1).map(|edge| edge % ring.hop_count) {
@@ -49,10 +49,10 @@ fn twelve_hop_lift_survives_a_pause_at_each_position_and_step() {
 fn restart_just_before_the_neighbour_stops_waiting_does_not_delay_the_release() {
     (140..180).into_par_iter().map(|step| 50 * step).for_each(|milliseconds| {
         let mut ring = Ring::start(12, Options { link_delay: Duration::from_millis(30), ..Options::default() });
-        let schedule = ring.run_until_reserved(9);
-        let duration = schedule.start + Duration::from_millis(milliseconds) - ring.simulation.get_time();
+        ring.run_until_reserved(9);
+        let duration = ring.start + Duration::from_millis(milliseconds) - ring.simulation.get_time();
         ring.simulation.start_fault(FaultKind::Crash(ring.get_firm(10), CrashKind::EmptyDisk), duration);
-        ring.simulation.run_until(schedule.start + 10 * SECOND);
+        ring.simulation.run_until(ring.start + 10 * SECOND);
         assert_eq!(ring.find_reservation(0), None, "restart after {milliseconds} ms");
     });
 }
@@ -101,7 +101,7 @@ fn clocks_that_differ_by_minutes_and_step_during_a_lift_split_nobody() {
 
 #[test]
 fn neighbours_that_both_restart_with_clocks_far_ahead_do_not_abort_early() {
-    for step in [100_000_000, 600_000_000] {
+    for step in [600_000_000, 8 * DAY.as_micros() as i64] {
         let mut ring = Ring::start(5, Options::default());
         ring.run_until_reserved(4);
         let [first, second, third, last] = [1, 2, 3, 4].map(|position| ring.get_firm(position));
@@ -120,6 +120,7 @@ fn neighbours_that_both_restart_with_clocks_far_ahead_do_not_abort_early() {
 /// Returns a 6-hop loop in which positions 2 and 4 fail for `durations` once every edge is reserved.
 fn fail_two_nodes(build_fault: fn(u32) -> FaultKind, durations: [Duration; 2]) -> (Ring, [u32; 2]) {
     let mut ring = Ring::start(6, Options::default());
+    ring.add_common_peer();
     ring.run_until_reserved(5);
     let firms = [2, 4].map(|position| ring.get_firm(position));
     for (firm, duration) in firms.into_iter().zip(durations) {
@@ -129,14 +130,13 @@ fn fail_two_nodes(build_fault: fn(u32) -> FaultKind, durations: [Duration; 2]) -
 }
 
 #[test]
-fn two_failures_that_end_within_120_seconds_split_nobody() {
-    let (mut ring, _) = fail_two_nodes(FaultKind::Pause, [100 * SECOND, 119 * SECOND]);
+fn two_failures_that_end_within_a_week_split_nobody() {
+    let (mut ring, _) = fail_two_nodes(FaultKind::Pause, [2 * DAY, 7 * DAY - SECOND]);
     assert_eq!(ring.simulation.assert_promises(&[]).aborted_lift_count, 0);
 }
 
 #[test]
 fn node_between_two_failed_neighbours_keeps_its_net_position() {
-    // Position 3 has no other peers, so it cannot tell their failure from being cut off itself.
     let (mut ring, firms) =
         fail_two_nodes(|firm| FaultKind::Crash(firm, CrashKind::Kill), [LONG_OUTAGE, 2 * LONG_OUTAGE]);
     assert_eq!(ring.simulation.assert_promises(&firms).splits.len(), 2);
@@ -145,6 +145,7 @@ fn node_between_two_failed_neighbours_keeps_its_net_position() {
 #[test]
 fn outage_past_the_deadline_splits_only_the_unreachable_nodes_and_they_report_it() {
     let mut ring = Ring::start(7, Options::default());
+    ring.add_common_peer();
     ring.run_until_reserved(6);
     let firms = [2, 5].map(|position| ring.get_firm(position));
     ring.simulation.start_fault(FaultKind::Partition([firms[0]].into()), LONG_OUTAGE);
@@ -165,6 +166,7 @@ fn node_that_is_cut_off_together_with_most_of_its_peers_splits_nobody() {
 #[test]
 fn split_is_reported_although_its_node_restarts_between_learning_its_two_edges() {
     let mut ring = Ring::start(5, Options::default());
+    ring.add_common_peer();
     ring.run_until_reserved(4);
     let [initiator, first, _, third] = [0, 1, 2, 3].map(|position| ring.get_firm(position));
     ring.withhold_signals(1, &[2]);
@@ -284,7 +286,7 @@ fn round_trip_of_500_ms_slows_clearing_but_does_not_stop_it() {
 }
 
 #[test]
-fn loop_of_slow_links_clears_although_offsets_within_the_link_delay_add_up() {
+fn loop_of_slow_links_clears_at_the_first_attempt() {
     (0..60).into_par_iter().for_each(|seed| {
         let link_delay = Duration::from_millis(250);
         let mut ring =

@@ -5,11 +5,11 @@ use std::time::Duration;
 use rayon::prelude::*;
 use sinbrook_testnet::simulator::{CrashKind, Fault, FaultKind, Options};
 
-use crate::support::{LIMIT, LONG_OUTAGE, Ring, SECOND, SimulationExt};
+use crate::support::{DAY, HOUR, LIMIT, LONG_OUTAGE, MINUTE, Ring, SECOND, SimulationExt};
 
 type BuildFault = fn(u32) -> FaultKind;
 
-const HOP_COUNT: u8 = 7;
+const HOP_COUNT: u16 = 7;
 const ISOLATE: BuildFault = |firm| FaultKind::Partition([firm].into());
 const KILL: BuildFault = |firm| FaultKind::Crash(firm, CrashKind::Kill);
 const OUTAGE_KINDS: [BuildFault; 3] = [FaultKind::Pause, ISOLATE, FaultKind::Freeze];
@@ -22,30 +22,29 @@ fn start_reserved_ring() -> Ring {
 }
 
 /// Fails `failed_positions` with `kinds`. Exactly those two must be split.
-fn assert_failed_nodes_are_split(mut ring: Ring, failed_positions: [u8; 2], kinds: [BuildFault; 2]) {
+fn assert_failed_nodes_are_split(mut ring: Ring, failed_positions: [u16; 2], kinds: [BuildFault; 2]) {
     let failed_firms = failed_positions.map(|position| ring.get_firm(position));
     ring.simulation.start_fault(kinds[0](failed_firms[0]), LONG_OUTAGE);
-    ring.simulation.start_fault(kinds[1](failed_firms[1]), LONG_OUTAGE + 20 * SECOND);
+    ring.simulation.start_fault(kinds[1](failed_firms[1]), LONG_OUTAGE + 10 * MINUTE);
     assert_eq!(ring.simulation.assert_promises(&failed_firms).splits.len(), 2);
 }
 
-/// The first node is not frozen, because it would then accept the commit from upstream, and could prevent the split.
 fn list_kind_pairs() -> impl Iterator<Item = [BuildFault; 2]> {
-    [FaultKind::Pause, ISOLATE].into_iter().flat_map(|first| OUTAGE_KINDS.map(|second| [first, second]))
+    OUTAGE_KINDS.into_iter().flat_map(|first| OUTAGE_KINDS.map(|second| [first, second]))
 }
 
-/// Returns a reserved loop in which `position` has a third peer, and a fault that starts after `delay`.
-fn start_ring_with_fault(position: u8, build_fault: BuildFault, delay: Duration, duration: Duration) -> Ring {
+/// Returns a reserved loop with a common peer, in which `position` has a fault that starts after `delay`.
+fn start_ring_with_fault(position: u16, build_fault: BuildFault, delay: Duration, duration: Duration) -> Ring {
     let mut ring = start_reserved_ring();
     let (firm, start) = (ring.get_firm(position), ring.simulation.get_time() + delay);
-    ring.simulation.open_trustline([firm, HOP_COUNT.into()], [LIMIT; 2]);
+    ring.add_common_peer();
     ring.simulation.add_fault(Fault { start, duration, kind: build_fault(firm) });
     ring
 }
 
 fn assert_fault_is_harmless(
-    failed_positions: [u8; 2],
-    position: u8,
+    failed_positions: [u16; 2],
+    position: u16,
     build_fault: BuildFault,
     delay: Duration,
     duration: Duration,
@@ -59,22 +58,28 @@ fn assert_fault_is_harmless(
     }
 }
 
+/// Returns times just before and at each cutoff and deadline of the loop, and at the timers that precede them.
+fn list_critical_delays() -> Vec<Duration> {
+    let thresholds = (0..=2 * u32::from(HOP_COUNT)).map(|index| 7 * DAY + 10 * MINUTE * index);
+    thresholds.flat_map(|age| [age - 2 * MINUTE - SECOND, age - SECOND, age]).collect()
+}
+
 #[test]
 fn stall_around_the_deadlines_does_not_move_a_split_to_a_reachable_node() {
-    (122..142).into_par_iter().for_each(|seconds| {
+    list_critical_delays().into_par_iter().for_each(|delay| {
         for position in [1, 3, 4, 6] {
-            assert_fault_is_harmless([2, 5], position, FaultKind::Pause, seconds * SECOND, 3 * SECOND / 2);
+            assert_fault_is_harmless([2, 5], position, FaultKind::Pause, delay, 3 * SECOND / 2);
         }
-        assert_fault_is_harmless([2, 4], 3, FaultKind::Pause, seconds * SECOND, SECOND / 2);
+        assert_fault_is_harmless([2, 4], 3, FaultKind::Pause, delay, SECOND / 2);
     });
 }
 
 #[test]
-fn pause_or_isolation_of_eight_seconds_does_not_move_a_split() {
-    (112..142).into_par_iter().step_by(3).for_each(|seconds| {
-        for build_fault in [FaultKind::Pause, ISOLATE] {
+fn pause_isolation_or_restart_of_thirty_seconds_does_not_move_a_split() {
+    list_critical_delays().into_par_iter().step_by(4).for_each(|delay| {
+        for build_fault in [FaultKind::Pause, ISOLATE, KILL] {
             for position in [1, 3, 4, 6] {
-                assert_fault_is_harmless([2, 5], position, build_fault, seconds * SECOND, 8 * SECOND);
+                assert_fault_is_harmless([2, 5], position, build_fault, delay, 30 * SECOND);
             }
         }
     });
@@ -82,13 +87,13 @@ fn pause_or_isolation_of_eight_seconds_does_not_move_a_split() {
 
 #[test]
 fn pause_after_its_own_deadline_does_not_split_a_node() {
-    assert_fault_is_harmless([2, 4], 3, FaultKind::Pause, 150 * SECOND, 30 * SECOND);
+    assert_fault_is_harmless([2, 4], 3, FaultKind::Pause, 7 * DAY + 3 * HOUR, 30 * SECOND);
 }
 
 #[test]
 fn restart_after_its_own_deadline_does_not_split_a_node() {
     for kind in OUTAGE_KINDS {
-        let ring = start_ring_with_fault(3, KILL, 150 * SECOND, 30 * SECOND);
+        let ring = start_ring_with_fault(3, KILL, 7 * DAY + 3 * HOUR, 30 * SECOND);
         assert_failed_nodes_are_split(ring, [2, 4], [FaultKind::Pause, kind]);
     }
 }
@@ -102,17 +107,28 @@ fn restart_long_before_its_deadline_does_not_split_a_node() {
 
 #[test]
 fn node_whose_only_peers_are_the_failed_nodes_is_not_split() {
-    list_kind_pairs().for_each(|kinds| assert_failed_nodes_are_split(start_reserved_ring(), [2, 4], kinds));
+    for kinds in list_kind_pairs() {
+        let mut ring = start_reserved_ring();
+        let failed_firms = [2, 4].map(|position| ring.get_firm(position));
+        ring.simulation.start_fault(kinds[0](failed_firms[0]), LONG_OUTAGE);
+        ring.simulation.start_fault(kinds[1](failed_firms[1]), LONG_OUTAGE + 10 * MINUTE);
+        // Only a paused process keeps its connections. Without one the lift does not age, and commits everywhere.
+        let has_connection = kinds.iter().any(|kind| matches!(kind(0), FaultKind::Pause(_)));
+        assert_eq!(ring.simulation.assert_promises(&failed_firms).splits.len(), if has_connection { 2 } else { 0 });
+    }
 }
 
+/// This is a limit in `docs/promises.md`: the node cannot tell this from the failure of both of its neighbours.
 #[test]
-fn node_that_is_cut_off_together_with_a_third_of_its_peers_bears_the_split() {
-    let mut ring = start_reserved_ring();
-    let (failed_firms, spare_firm) = ([2, 5].map(|position| ring.get_firm(position)), HOP_COUNT.into());
-    ring.simulation.open_trustline([failed_firms[0], spare_firm], [LIMIT; 2]);
-    ring.simulation.start_fault(FaultKind::Partition([failed_firms[0], spare_firm].into()), LONG_OUTAGE);
-    ring.simulation.start_fault(FaultKind::Pause(failed_firms[1]), LONG_OUTAGE);
-    assert_eq!(ring.simulation.assert_promises(&failed_firms).splits.len(), 2);
+fn node_that_is_cut_off_together_with_a_peer_moves_its_split_across_the_cut_only_after_a_week() {
+    for (duration, expected_split_count) in [(7 * DAY - MINUTE, 0), (LONG_OUTAGE, 2)] {
+        let mut ring = start_reserved_ring();
+        let [upstream, firm, paused_firm] = [1, 2, 5].map(|position| ring.get_firm(position));
+        ring.simulation.open_trustline([firm, HOP_COUNT.into()], [LIMIT; 2]);
+        ring.simulation.start_fault(FaultKind::Partition([firm, HOP_COUNT.into()].into()), duration);
+        ring.simulation.start_fault(FaultKind::Pause(paused_firm), duration);
+        assert_eq!(ring.simulation.assert_promises(&[upstream, paused_firm]).splits.len(), expected_split_count);
+    }
 }
 
 #[test]
@@ -131,7 +147,7 @@ fn node_that_lost_its_committed_downstream_edge_waits_for_that_trustline() {
     ring.withhold_signals(3, &[2]);
     ring.simulation.run_for(SECOND);
     assert!(ring.is_cancelled(3) && !ring.is_cancelled(2));
-    ring.simulation.start_fault(FaultKind::Pause(upstream), 150 * SECOND);
+    ring.simulation.start_fault(FaultKind::Pause(upstream), LONG_OUTAGE);
     ring.simulation.start_fault(FaultKind::Pause(downstream), 2 * LONG_OUTAGE);
     ring.simulation.start_fault(FaultKind::Crash(firm, CrashKind::EmptyDisk), SECOND);
     ring.simulation.run_for(SECOND);

@@ -3,19 +3,22 @@
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use sinbrook_protocol::Amount;
 use sinbrook_protocol::lift::Schedule;
 use sinbrook_protocol::node::{DocumentState, SubmitError, TrustlineView};
-use sinbrook_protocol::trustline::{Document, Reservation, Reserve, Side};
+use sinbrook_protocol::trustline::{Document, Reservation, Side};
 use sinbrook_protocol::wire::{Frame, Message};
+use sinbrook_protocol::{Amount, Time};
 use sinbrook_testnet::checker::{FaultHistory, HistoryReport, check_history};
 use sinbrook_testnet::simulator::{Direction, Fault, FaultKind, Options, Reply, Simulation, build_invoice};
 
 use crate::invariants::{REST_TIMEOUT, check_at_rest};
 
 pub const SECOND: Duration = Duration::from_secs(1);
+pub const MINUTE: Duration = Duration::from_mins(1);
+pub const HOUR: Duration = Duration::from_hours(1);
+pub const DAY: Duration = Duration::from_hours(24);
 /// Longer than every deadline of a small loop.
-pub const LONG_OUTAGE: Duration = Duration::from_secs(300);
+pub const LONG_OUTAGE: Duration = Duration::from_hours(8 * 24);
 /// The debt on each edge of a ring.
 pub const DEBT: Amount = Amount(10_000);
 /// The limit of each direction of every trustline.
@@ -127,12 +130,14 @@ pub const SPARE_FIRM_COUNT: u32 = 3;
 /// A loop of firms whose first lift has just been started.
 pub struct Ring {
     pub simulation: Simulation,
-    pub hop_count: u8,
+    pub hop_count: u16,
+    /// When the lift was started.
+    pub start: Time,
     initiator: u32,
 }
 
 impl Ring {
-    pub fn start(hop_count: u8, options: Options) -> Self {
+    pub fn start(hop_count: u16, options: Options) -> Self {
         let firms: Vec<u32> = (0..hop_count.into()).collect();
         let firm_count = u32::from(hop_count) + SPARE_FIRM_COUNT;
         let mut simulation = Simulation::new(firm_count, Options { repeats_queued_documents: false, ..options });
@@ -143,38 +148,59 @@ impl Ring {
             firms.iter().copied().find(|&firm| simulation.get_statistics(firm).any(|run| run.started_lift_count > 0))
         };
         simulation.run_until_condition(REST_TIMEOUT, |simulation| find_initiator(simulation).is_some());
-        Self { initiator: find_initiator(&simulation).expect("a lift starts"), simulation, hop_count }
+        Self {
+            initiator: find_initiator(&simulation).expect("a lift starts"),
+            start: simulation.get_time(),
+            simulation,
+            hop_count,
+        }
     }
 
     /// Returns the firm at `position` of the first lift, counted around the loop.
-    pub fn get_firm(&self, position: u8) -> u32 {
+    pub fn get_firm(&self, position: u16) -> u32 {
         (self.initiator + u32::from(position)) % u32::from(self.hop_count)
     }
 
     /// Returns the open reservation on the downstream edge of `position`, as its creditor has it.
-    pub fn find_reservation(&self, position: u8) -> Option<Reservation> {
+    pub fn find_reservation(&self, position: u16) -> Option<Reservation> {
         let view = self.simulation.get_view(self.get_firm(position), self.get_firm(position + 1));
         view.record.state.reservations.first().copied()
     }
 
     /// Runs until the downstream edge of `position` is reserved, and returns that firm's schedule.
-    pub fn run_until_reserved(&mut self, position: u8) -> Schedule {
+    pub fn run_until_reserved(&mut self, position: u16) -> Schedule {
         let (firm, peer) = (self.get_firm(position), self.get_firm(position + 1));
         let is_reserved =
             |simulation: &Simulation| !simulation.get_view(firm, peer).record.state.reservations.is_empty();
         assert!(self.simulation.run_until_condition(REST_TIMEOUT, is_reserved));
-        let Reserve { start_times, hop_count, extension_seconds, .. } =
-            self.find_reservation(position).unwrap().reserve;
-        Schedule {
-            start: start_times[self.simulation.get_view(firm, peer).side],
-            position,
-            hop_count,
-            extension_seconds,
+        Schedule::for_creditor(&self.find_reservation(position).unwrap().reserve)
+    }
+
+    /// Runs until the relay at `position` has its upstream reservation, and returns that time.
+    pub fn run_until_received(&mut self, position: u16) -> Time {
+        let firm = self.get_firm(position);
+        let has_lift = |simulation: &Simulation| simulation.get_statistics(firm).any(|run| run.open_lift_count > 0);
+        assert!(!has_lift(&self.simulation) && self.simulation.run_until_condition(REST_TIMEOUT, has_lift));
+        self.simulation.get_time().shift(-1)
+    }
+
+    /// Gives every firm on the loop a peer outside it, so that its lifts age while its neighbours are away.
+    pub fn add_common_peer(&mut self) {
+        let peer = u32::from(self.hop_count);
+        (0..peer).for_each(|firm| self.simulation.open_trustline([firm, peer], [LIMIT; 2]));
+    }
+
+    /// Stops withholding signals, and makes every firm repeat its own.
+    pub fn restore_signals(&mut self) {
+        for position in 0..self.hop_count {
+            let (firm, peer) = (self.get_firm(position), self.get_firm(position + 1));
+            self.simulation.set_interceptor(firm, None);
+            self.simulation.start_fault(FaultKind::ResetConnection(firm, peer), Duration::ZERO);
         }
     }
 
     /// Withholds the lift signals from the firm at position `sender` to those at `receivers`.
-    pub fn withhold_signals(&mut self, sender: u8, receivers: &[u8]) -> Withheld {
+    pub fn withhold_signals(&mut self, sender: u16, receivers: &[u16]) -> Withheld {
         let receivers: Vec<u32> = receivers.iter().map(|&position| self.get_firm(position)).collect();
         let is_withheld =
             move |peer, message: &Message| receivers.contains(&peer) && matches!(message, Message::Lift(..));
@@ -182,7 +208,7 @@ impl Ring {
     }
 
     /// Makes the node at `position` neither send nor receive lift signals.
-    pub fn drop_signals(&mut self, position: u8) {
+    pub fn drop_signals(&mut self, position: u16) {
         let drop_signals = |_, _: Direction, _, frame: &mut Frame| {
             frame.messages.retain(|message| !matches!(message, Message::Lift(..)));
         };
@@ -190,7 +216,7 @@ impl Ring {
     }
 
     /// Returns whether the debt on the downstream edge of `position` is cancelled.
-    pub fn is_cancelled(&self, position: u8) -> bool {
+    pub fn is_cancelled(&self, position: u16) -> bool {
         self.simulation.get_debt(self.get_firm(position + 1), self.get_firm(position)) == Amount::ZERO
     }
 }

@@ -5,9 +5,7 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
-use sinbrook_protocol::discovery::ClaimId;
 use sinbrook_protocol::identity::{Authenticator, Secret};
-use sinbrook_protocol::lift::Verdict;
 use sinbrook_protocol::storage::{StoredEntry, TrustlineRecord};
 use sinbrook_protocol::trustline::*;
 use sinbrook_protocol::{Amount, Date, Identity, LinkId, Signer, Time, TrustlineId};
@@ -232,16 +230,7 @@ pub fn build_hold(units: i64, reason: HoldReason, invoices: &[&str]) -> Document
 }
 
 pub fn build_reserve(lift_index: u8, units: i64) -> Operation {
-    Operation::Reserve(Reserve {
-        lift_id: Secret([lift_index; 32]).get_lift_id(),
-        amount: Amount(units * 100),
-        position: 0,
-        hop_count: 3,
-        start_times: Sides::default(),
-        claim_id: ClaimId(0),
-        plan_epoch: 0,
-        extension_seconds: 0,
-    })
+    Operation::Reserve(Reserve::new(Secret([lift_index; 32]).get_lift_id(), Amount(units * 100), 0, 3))
 }
 
 pub fn build_settle(lift_index: u8, is_committed: bool) -> Operation {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
-use sinbrook_protocol::node::{NodeOptions, Output, Statistics};
+use sinbrook_protocol::node::{NodeOptions, Output, RequestId, Statistics};
 use sinbrook_protocol::storage::{Write, WriteBatch};
 use sinbrook_protocol::trustline::Side;
 use sinbrook_protocol::{Digest, Node, PublicKey, Time};
@@ -54,6 +54,8 @@ pub(super) struct Host {
     busy_until: Time,
     paused_until: Option<Time>,
     down_until: Time,
+    /// When a node that is draining starts again.
+    restart_time: Time,
     /// The wall clock less the true clock, in microseconds.
     wall_clock_offset: i64,
     /// The protocol clock less the true clock: `wall_clock_offset` when the process started, less the freezes.
@@ -89,6 +91,7 @@ impl Host {
             busy_until: START_TIME,
             paused_until: None,
             down_until: START_TIME,
+            restart_time: START_TIME,
             wall_clock_offset: random.random_range(-max_offset..=max_offset),
             clock_offset: 0,
             is_clearing_enabled: false,
@@ -177,6 +180,7 @@ impl Host {
                 self.clock_offset -= (event.time + duration - self.now).as_micros() as i64;
                 self.update_wall_clock();
             }
+            Input::Shutdown(duration) => self.start_shutdown(event.time + duration),
             Input::Crash(kind, duration) => self.crash(kind, event.time + duration),
             Input::Restart if self.node.is_none() && self.now >= self.down_until => self.start_node(),
             Input::WriteDone(_) | Input::Restart => {}
@@ -192,13 +196,17 @@ impl Host {
         self.timer = NEVER;
         let Some((node, now)) = self.get_node() else { return };
         node.advance(now);
+        let mut has_drained = false;
         while let Some(output) = self.node.as_mut().and_then(|node| node.poll_output()) {
             match output {
                 Output::Frame(link, frame) => self.send_frame(self.slots_by_link[link.get_index()], frame),
                 Output::Disconnect(link, reason) => self.handle_disconnect(link, reason),
                 Output::Reply(request, result) => self.handle_reply(request, result),
-                Output::Barrier(_) => {}
+                Output::Barrier(_) => has_drained = true,
             }
+        }
+        if has_drained {
+            self.crash(CrashKind::Shutdown, self.restart_time);
         }
         let Some(node) = &mut self.node else { return };
         let batch = node.poll_write();
@@ -232,6 +240,14 @@ impl Host {
         }
     }
 
+    fn start_shutdown(&mut self, restart_time: Time) {
+        self.restart_time = self.restart_time.max(restart_time);
+        match self.get_node() {
+            Some((node, now)) => node.start_shutdown(now, RequestId(u64::MAX)),
+            None => self.crash(CrashKind::Shutdown, restart_time),
+        }
+    }
+
     fn crash(&mut self, kind: CrashKind, restart_time: Time) {
         if self.random.random() {
             self.complete_write();
@@ -242,7 +258,7 @@ impl Host {
         self.schedule(restart_time.max(self.now), Input::Restart);
         self.drop_connections(kind);
         match kind {
-            CrashKind::Kill | CrashKind::PowerLoss => {}
+            CrashKind::Shutdown | CrashKind::Kill | CrashKind::PowerLoss => {}
             CrashKind::OldDisk(index) => *self.disk.lock() = self.backups[index].clone(),
             CrashKind::EmptyDisk => *self.disk.lock() = Disk::default(),
         }

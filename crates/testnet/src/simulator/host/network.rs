@@ -52,6 +52,8 @@ pub(in crate::simulator) struct Neighbour {
     pub link: Option<LinkId>,
     /// The times in which no packet from this neighbour arrives.
     pub outages: Vec<Range<Time>>,
+    /// The times in which no dial of this neighbour can succeed. Skipping them keeps a long fault cheap.
+    pub absences: Vec<Range<Time>>,
     /// The longest head that this end has stored as durable at both ends.
     pub shown_head: Head,
     /// This firm's debt at `shown_head`.
@@ -85,6 +87,7 @@ impl Host {
             side,
             link: self.node.as_mut().map(|node| node.add_trustline(key, None)),
             outages: Vec::new(),
+            absences: Vec::new(),
             shown_head: Head::from_trustline(trustline),
             shown_debt: Amount::ZERO,
             earlier_heads: Vec::new(),
@@ -136,8 +139,11 @@ impl Host {
         let (Some(node), Some(link)) = (&self.node, neighbour.link) else { return };
         if !neighbour.is_connected && neighbour.redial_time <= self.now {
             let credential = node.get_trustline(link).record.peer_head.map(Box::new);
+            let interval = REDIAL_INTERVAL + 2 * self.options.link_delay;
+            let absence = neighbour.absences.iter().find(|absence| absence.contains(&self.now));
+            let skipped_count = absence.map_or(0, |absence| (absence.end - self.now).div_duration_f64(interval) as u32);
             self.send_packet(slot, ConnectionId(self.now, self.firm), Payload::Dial(credential));
-            self.schedule_redial(slot, self.now + REDIAL_INTERVAL + 2 * self.options.link_delay);
+            self.schedule_redial(slot, self.now + interval * skipped_count.max(1));
         }
     }
 
@@ -220,9 +226,8 @@ impl Host {
     fn start_connection(&mut self, slot: u32, connection: ConnectionId) {
         let neighbour = &mut self.neighbours[slot as usize];
         (neighbour.connection, neighbour.is_connected, neighbour.injected_count) = (connection, true, 0);
-        let is_remote = self.options.get_machine(neighbour.firm) != self.options.get_machine(self.firm);
         if let (Some(link), Some((node, now))) = (neighbour.link, self.get_node()) {
-            node.handle_connected(now, link, is_remote);
+            node.handle_connected(now, link);
         }
     }
 

@@ -65,6 +65,6 @@ fn list_lift_entries(message: &Message) -> impl Iterator<Item = (LiftKey, bool)>
     entries.iter().filter_map(|entry| match entry.operation {
         Operation::Reserve(reserve) => Some((reserve.lift_id.into(), false)),
         Operation::Settle(settle) => Some((settle.lift_id.into(), true)),
-        Operation::Document(_) => None,
+        _ => None,
     })
 }

@@ -21,6 +21,7 @@ const MAX_LINK_DELAY: Duration = Duration::from_millis(30);
 fn is_separating(fault: &Fault, firm: u32, peer: u32) -> bool {
     match fault.kind {
         FaultKind::Pause(other)
+        | FaultKind::Sleep(other)
         | FaultKind::Freeze(other)
         | FaultKind::Crash(other, _)
         | FaultKind::SlowDisk(other, _) => other == firm || other == peer,
@@ -36,6 +37,7 @@ fn is_separating(fault: &Fault, firm: u32, peer: u32) -> bool {
 fn is_own_fault(simulation: &Simulation, fault: &Fault, firm: u32) -> bool {
     match fault.kind {
         FaultKind::Pause(other)
+        | FaultKind::Sleep(other)
         | FaultKind::Freeze(other)
         | FaultKind::Crash(other, _)
         | FaultKind::SlowDisk(other, _) => other == firm,

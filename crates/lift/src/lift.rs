@@ -1,0 +1,104 @@
+//! An unfinished lift at one node.
+
+use sinbrook_ledger::{LinkId, RouteToken, Secret, Time};
+
+use crate::age::AgeClock;
+use crate::failure_detector::FailureDetector;
+use crate::record::{Edge, EdgeStage};
+use crate::{Direction, LiftRecord, RECOVERY_PERIOD, Signal};
+
+/// A lift's record, and the state that a restart loses.
+#[derive(Debug)]
+pub(crate) struct Lift {
+    pub record: LiftRecord,
+    /// When this run took part in reserving the lift. It is `None` for a recovered lift.
+    pub reserved_at: Option<Time>,
+    /// When this run last updated the age in `record`.
+    pub age_updated_at: Option<Time>,
+    /// The token of the downstream offer that this run made.
+    pub token: Option<RouteToken>,
+    /// Only the initiator has it, and only in the run that drew it.
+    pub secret: Option<Secret>,
+    /// The upstream connection has ended, or the downstream neighbour has shut down.
+    pub is_early_window_closed: bool,
+    pub failure_detector: FailureDetector,
+    /// The latest signals since each trustline last synced, indexed by [`Direction`].
+    pub received_signals: [Option<Signal>; 2],
+    pub sent_signals: [Option<Signal>; 2],
+    /// `record` has changed in a way that must be stored.
+    pub is_dirty: bool,
+    pub is_stored: bool,
+    /// Its entry in the table's timers.
+    pub timeout: Option<Time>,
+}
+
+impl Lift {
+    /// Returns a recovered lift.
+    pub fn new(record: LiftRecord) -> Self {
+        Self {
+            record,
+            reserved_at: None,
+            age_updated_at: None,
+            token: None,
+            secret: None,
+            is_early_window_closed: false,
+            failure_detector: FailureDetector::default(),
+            received_signals: [None; 2],
+            sent_signals: [None; 2],
+            is_dirty: false,
+            is_stored: false,
+            timeout: None,
+        }
+    }
+
+    /// Returns whether the node learned of the lift from its disk, or while a trustline first synced in this run. The
+    /// disk may be old, so an earlier run may have done what the record does not show.
+    pub fn is_recovered(&self) -> bool {
+        self.reserved_at.is_none()
+    }
+
+    pub fn set_edge(&mut self, direction: Direction, link: LinkId, stage: EdgeStage) {
+        self.record.edges[direction as usize] = Some(Edge { link, stage });
+        self.is_dirty = true;
+    }
+
+    /// Returns whether no trustline has, or can still show, an open reservation of this lift.
+    pub fn is_finished(&self) -> bool {
+        let [upstream, downstream] = self.record.edges;
+        let knows_all_edges = !self.is_recovered()
+            || downstream.is_some_and(|edge| upstream.is_some() || edge.stage == EdgeStage::Refused);
+        knows_all_edges && !self.record.has_open_edge()
+    }
+
+    /// Returns when the reveal timeout ends, unless the lift is recovered.
+    pub fn get_reveal_end(&self) -> Option<Time> {
+        Some(self.reserved_at? + self.record.schedule.get_reveal_timeout())
+    }
+
+    /// Returns whether the early window has not timed out.
+    pub fn is_recent(&self, now: Time) -> bool {
+        self.reserved_at.is_some_and(|start| now < start + self.record.schedule.get_early_window())
+    }
+
+    pub fn update_age(&mut self, now: Time, clock: &AgeClock) {
+        if clock.is_running(now) {
+            self.record.age = clock.advance_age(now, self.record.age, self.age_updated_at.replace(now));
+        }
+    }
+
+    /// Returns when the result of a rule can next change without an input.
+    pub fn compute_timeout(&self, now: Time, clock: &AgeClock, caught_up_times: [Option<Time>; 2]) -> Option<Time> {
+        let LiftRecord { schedule, age, verdict, .. } = &self.record;
+        if verdict.is_none() && self.is_past_deadline() {
+            return self.get_late_abort_time(caught_up_times);
+        }
+        let thresholds = [RECOVERY_PERIOD, schedule.get_forward_cutoff(), schedule.get_deadline()];
+        let awaits_reveal = verdict.is_none() && (schedule.is_initiator() || schedule.is_first());
+        let timeouts = [
+            self.get_reveal_end().filter(|&end| awaits_reveal && now < end),
+            self.is_pinging(now).then_some(self.failure_detector.round_end),
+            clock.get_update_time(now, age.elapsed, thresholds).filter(|_| self.depends_on_age()),
+        ];
+        timeouts.into_iter().flatten().min()
+    }
+}

@@ -1,0 +1,121 @@
+//! The inputs that come from connections.
+
+use sinbrook_ledger::{LiftId, LinkId, Reservation, Side, Time, TrustlineId, Violation};
+
+use super::reservations::UNMATCHED_SIGNAL;
+use super::{LiftOutput, Participant};
+use crate::record::EdgeStage;
+use crate::{Direction, Signal};
+
+/// What the rules need to know about one trustline.
+#[derive(Debug)]
+pub(super) struct Neighbour {
+    pub trustline: TrustlineId,
+    /// This node's side.
+    pub side: Side,
+    /// The current connection has found the logs equal.
+    pub is_synced: bool,
+    /// Any connection of this run has done so. Until then, the log can show what an earlier run acted on.
+    pub has_synced: bool,
+    /// When the current connection had also delivered the neighbour's signals.
+    pub caught_up_at: Option<Time>,
+    /// Any connection of this run has done so.
+    pub has_caught_up: bool,
+    pub pong_count: u32,
+}
+
+impl Participant {
+    /// Adds the trustline with the next [`LinkId`], on which this node has `side`.
+    pub fn add_link(&mut self, trustline: TrustlineId, side: Side) {
+        let neighbour = Neighbour {
+            trustline,
+            side,
+            is_synced: false,
+            caught_up_at: None,
+            has_synced: false,
+            has_caught_up: false,
+            pong_count: 0,
+        };
+        self.neighbours.push(neighbour);
+    }
+
+    /// Takes the start of a connection.
+    pub fn handle_connected(&mut self, now: Time) {
+        if self.clock.add_connection(now) {
+            self.table.modify_active(|_| true);
+        }
+    }
+
+    /// Takes the end of the connection of `link`.
+    pub fn handle_disconnected(&mut self, link: LinkId) {
+        self.clock.remove_connection();
+        let neighbour = &mut self.neighbours[link.get_index()];
+        (neighbour.is_synced, neighbour.caught_up_at) = (false, None);
+        // This node's clock may have stood still meanwhile, so that the window only seems to be open.
+        self.table.modify_active(|lift| {
+            let is_upstream = lift.record.get_edge(Direction::Upstream).is_some_and(|edge| edge.link == link);
+            lift.is_early_window_closed |= is_upstream;
+            is_upstream
+        });
+    }
+
+    /// Restarts the signals on a trustline that has just synced with these open `reservations`. An offer that is not
+    /// in its log now never will be.
+    pub fn handle_synced(&mut self, link: LinkId, reservations: &[Reservation]) {
+        let neighbour = &mut self.neighbours[link.get_index()];
+        (neighbour.is_synced, neighbour.has_synced) = (true, true);
+        let offers = self.table.iter_active();
+        let offers = offers.filter(|(_, lift)| lift.record.find_direction(link, EdgeStage::Offered).is_some());
+        for lift_id in offers.map(|(lift_id, _)| lift_id).collect::<Vec<_>>() {
+            self.handle_refused(link, lift_id);
+        }
+        for lift_id in reservations.iter().map(|reservation| reservation.reserve.lift_id) {
+            if let Some((lift, direction)) = self.modify_edge(link, lift_id, EdgeStage::Reserved) {
+                (lift.received_signals[direction as usize], lift.sent_signals[direction as usize]) = (None, None);
+            } else {
+                self.reject_reservation(link, lift_id);
+            }
+        }
+    }
+
+    /// Takes the end of the signals that the neighbour repeats after [`Participant::handle_synced`].
+    pub fn handle_caught_up(&mut self, now: Time, link: LinkId) {
+        let neighbour = &mut self.neighbours[link.get_index()];
+        if neighbour.caught_up_at.is_none() {
+            (neighbour.caught_up_at, neighbour.has_caught_up) = (Some(now), true);
+            self.table.modify_active(|lift| {
+                lift.record.edges.iter().flatten().any(|edge| edge.link == link)
+                    || lift.record.upstream_trustline == Some(neighbour.trustline)
+            });
+        }
+    }
+
+    /// Takes a signal from the neighbour on the synced `link`.
+    pub fn handle_signal(&mut self, link: LinkId, lift_id: LiftId, signal: Signal) -> Result<(), Violation> {
+        if signal.get_secret().is_some_and(|secret| secret.get_lift_id() != lift_id) {
+            return Err("a lift signal carries the wrong secret".into());
+        }
+        match (self.modify_edge(link, lift_id, EdgeStage::Reserved), signal) {
+            (Some((lift, _)), Signal::Shutdown) => lift.is_early_window_closed = true,
+            (Some((lift, direction)), _) => lift.received_signals[direction as usize] = Some(signal),
+            (None, _) => {
+                let settle = self.build_settle(link, lift_id, UNMATCHED_SIGNAL, Some(signal));
+                self.outputs.extend(settle.map(|settle| LiftOutput::Settle(link, settle)));
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes the answer to a [`LiftOutput::Ping`].
+    pub fn handle_pong(&mut self, link: LinkId) {
+        let pong_count = &mut self.neighbours[link.get_index()].pong_count;
+        *pong_count = pong_count.wrapping_add(1);
+    }
+
+    /// Takes the current reading of any peer's wall clock.
+    pub fn handle_peer_clock(&mut self, now: Time, peer_wall_time: Time) {
+        if self.clock.confirm_wall_clock(now, peer_wall_time) {
+            self.table.remove_expired(peer_wall_time);
+        }
+    }
+}

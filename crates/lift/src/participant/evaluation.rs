@@ -1,0 +1,134 @@
+//! Applies the rule tables to the lifts that have changed, and drains them before a shutdown.
+
+use std::time::Duration;
+
+use sinbrook_ledger::{LiftId, LinkId, Outcome, Settle, Side, Time};
+
+use super::connections::Neighbour;
+use super::{LiftOutput, Participant};
+use crate::lift::Lift;
+use crate::{Direction, Signal};
+
+/// How long a node that shuts down waits for its recent lifts.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
+
+impl Participant {
+    /// Does the work that inputs and timers have made due.
+    pub fn advance(&mut self, now: Time) {
+        if let Some(timeout) = self.table.get_next_timeout().filter(|&timeout| timeout <= now) {
+            self.clock.detect_pause(now, timeout);
+            self.table.expire_timers(now);
+        }
+        while let Some((lift_id, mut lift)) = self.table.pop_changed() {
+            if lift.is_finished() {
+                let split = lift.record.find_split(lift_id, self.clock.get_wall_time(now));
+                self.outputs.extend(split.map(|split| LiftOutput::Split(Box::new(split))));
+                self.table.finish_lift(lift_id, &lift);
+            } else {
+                lift.update_age(now, &self.clock);
+                self.ping_neighbours(now, &mut lift);
+                self.decide_lift(now, &mut lift);
+                self.send_signals(now, lift_id, &mut lift);
+                let timeout = lift.compute_timeout(now, &self.clock, self.get_caught_up_times(&lift));
+                self.table.reinsert_lift(lift_id, lift, timeout);
+            }
+        }
+        self.continue_drain(now);
+    }
+
+    /// Waits for the recent lifts to finish, and then emits [`LiftOutput::Drained`]. The node must route no more lifts.
+    pub fn start_drain(&mut self, now: Time) {
+        self.drain_end = Some(now + DRAIN_TIMEOUT);
+    }
+
+    fn continue_drain(&mut self, now: Time) {
+        let has_recent_lift = || self.table.iter_active().any(|(_, lift)| lift.is_recent(now));
+        if self.drain_end.take_if(|end| now >= *end || !has_recent_lift()).is_none() {
+            return;
+        }
+        for (lift_id, lift) in self.table.iter_active().filter(|(_, lift)| lift.can_lose_amount()) {
+            let link = self.get_synced_link(lift, Direction::Upstream);
+            self.outputs.extend(link.map(|link| LiftOutput::Signal(link, lift_id, Signal::Shutdown)));
+        }
+        self.outputs.push_back(LiftOutput::Drained);
+    }
+
+    fn ping_neighbours(&mut self, now: Time, lift: &mut Lift) {
+        if !lift.is_pinging(now) {
+            return;
+        }
+        let pong_counts = self.find_neighbours(lift).map(|found| found.map_or(0, |neighbour| neighbour.pong_count));
+        if lift.failure_detector.advance_round(now, pong_counts) {
+            self.outputs.extend(lift.record.edges.iter().flatten().map(|edge| LiftOutput::Ping(edge.link)));
+        }
+    }
+
+    fn decide_lift(&mut self, now: Time, lift: &mut Lift) {
+        if lift.record.verdict.is_some() {
+            return;
+        }
+        let is_new_reveal =
+            lift.find_reveal(now).is_some_and(|secret| lift.record.revealed_secret.replace(secret).is_none());
+        lift.record.verdict = match lift.is_past_deadline() {
+            true => lift.choose_late_verdict(now, self.get_caught_up_times(lift)),
+            false => lift.choose_verdict(now),
+        };
+        self.outputs.extend(lift.record.verdict.map(LiftOutput::Decided));
+        let max_delay = match lift.record.verdict {
+            Some(Outcome::Committed(_)) => lift.record.schedule.get_max_write_delay(),
+            None if !is_new_reveal => return,
+            _ => Duration::ZERO,
+        };
+        lift.is_dirty = true;
+        self.outputs.push_back(LiftOutput::Sync(max_delay));
+    }
+
+    /// Sends each signal that has changed, or the `settle` entry that makes it unnecessary.
+    fn send_signals(&mut self, now: Time, lift_id: LiftId, lift: &mut Lift) {
+        let has_caught_up = self.find_neighbours(lift).map(|found| found.is_some_and(|peer| peer.has_caught_up));
+        for direction in Direction::ALL {
+            let Some(link) = self.get_synced_link(lift, direction) else { continue };
+            let Some(signal) = lift.choose_signal(now, direction, has_caught_up) else { continue };
+            if let Some(settle) = self.build_settle(link, lift_id, signal, lift.received_signals[direction as usize]) {
+                self.outputs.push_back(LiftOutput::Settle(link, settle));
+            } else if lift.sent_signals[direction as usize].replace(signal) != Some(signal) {
+                self.outputs.push_back(LiftOutput::Signal(link, lift_id, signal));
+            }
+        }
+    }
+
+    /// Returns the `settle` entry if this node is the sequencer of `link` and both signals are verdicts.
+    pub(super) fn build_settle(
+        &self,
+        link: LinkId,
+        lift_id: LiftId,
+        signal: Signal,
+        peer_signal: Option<Signal>,
+    ) -> Option<Settle> {
+        match (self.neighbours[link.get_index()].side, signal, peer_signal?) {
+            (Side::Sequencer, Signal::Decided(verdict, _), Signal::Decided(follower_verdict, Some(consent))) => {
+                let outcome = crate::rules::choose_outcome([verdict, follower_verdict]);
+                Some(Settle { lift_id, outcome, follower_verdict, consent })
+            }
+            _ => None,
+        }
+    }
+
+    /// Returns the link of the open reservation in `direction`, if its trustline is synced.
+    fn get_synced_link(&self, lift: &Lift, direction: Direction) -> Option<LinkId> {
+        lift.record.get_reserved_link(direction).filter(|link| self.neighbours[link.get_index()].is_synced)
+    }
+
+    fn get_caught_up_times(&self, lift: &Lift) -> [Option<Time>; 2] {
+        lift.record.edges.map(|edge| self.neighbours[edge?.link.get_index()].caught_up_at)
+    }
+
+    /// Returns the neighbours of `lift` that are known, indexed by [`Direction`].
+    fn find_neighbours(&self, lift: &Lift) -> [Option<&Neighbour>; 2] {
+        let [upstream, downstream] = lift.record.edges.map(|edge| Some(&self.neighbours[edge?.link.get_index()]));
+        // Only a recovered initiator asks about an upstream trustline that has no reservation.
+        let expected_trustline = lift.record.upstream_trustline.filter(|_| lift.is_recovered());
+        let find_neighbour = |trustline| self.neighbours.iter().find(|neighbour| neighbour.trustline == trustline);
+        [upstream.or_else(|| expected_trustline.and_then(find_neighbour)), downstream]
+    }
+}

@@ -1,0 +1,102 @@
+//! The amounts that unfinished lifts hold.
+
+use std::time::Duration;
+
+use axum::extract::State;
+use serde::{Deserialize, Serialize};
+use sinbrook_protocol::identity::LiftId;
+use sinbrook_protocol::lift::{Direction, ReservationStatus};
+use sinbrook_protocol::{Amount, LinkId, Node, TrustlineId};
+use utoipa::{IntoParams, ToSchema};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::{ApiError, AppState, Json, Page, PageQuery, Query};
+use crate::calendar::to_timestamp;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct ReservationQuery {
+    /// Leaves out younger reservations. One that is a minute old waits for a firm that is away, or has a very long loop.
+    min_age_seconds: Option<u64>,
+}
+
+/// An amount of debt that a lift has reserved, and has neither set off nor released.
+#[derive(Serialize, ToSchema)]
+struct ReservationItem {
+    #[schema(value_type = String)]
+    lift_id: LiftId,
+    #[schema(value_type = String)]
+    trustline_id: TrustlineId,
+    peer_name: String,
+    direction: DebtDirection,
+    #[schema(value_type = String)]
+    amount: Amount,
+    #[schema(value_type = String, format = DateTime)]
+    reserved_at: jiff::Timestamp,
+    /// The time that counts toward the deadline. It leaves out each absence of this node of over three days.
+    age_seconds: u64,
+    /// The trustline on which this node expects the lift's result. That peer may itself be waiting for another firm.
+    #[schema(value_type = String)]
+    awaited_trustline_id: TrustlineId,
+    awaited_peer_name: String,
+    /// When this node gives the lift up. It is null once the node has decided, and waits only for the peer.
+    #[schema(value_type = Option<String>, format = DateTime)]
+    deadline: Option<jiff::Timestamp>,
+    /// The loop's deadlines are under four days away, or over. This firm can lose the amount if its node is off then.
+    is_deadline_near: bool,
+}
+
+/// Whose debt a lift is to cancel on one trustline.
+#[derive(Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum DebtDirection {
+    /// This firm's debt.
+    Payable,
+    /// The peer's debt.
+    Receivable,
+}
+
+pub(super) fn build_router() -> OpenApiRouter<AppState> {
+    OpenApiRouter::new().routes(routes!(list_reservations))
+}
+
+/// List the open reservations, oldest first
+#[utoipa::path(get, path = "/v1/reservations", tag = "clearing", params(ReservationQuery, PageQuery),
+    responses((status = 200, body = Page<ReservationItem>)))]
+async fn list_reservations(
+    State(state): State<AppState>,
+    Query(query): Query<ReservationQuery>,
+    Query(page): Query<PageQuery>,
+) -> Result<Json<Page<ReservationItem>>, ApiError> {
+    let (now, min_age) = (state.engine.read_time(), Duration::from_secs(query.min_age_seconds.unwrap_or(0)));
+    let read_page = move |node: &Node| {
+        let reservations = node.list_reservations(now).into_iter().filter(|status| status.age >= min_age);
+        page.select_page(reservations.filter_map(|status| describe_reservation(node, status)), |item| item)
+    };
+    state.engine.read(read_page).await.map(Json)
+}
+
+fn describe_reservation(node: &Node, status: ReservationStatus) -> Option<ReservationItem> {
+    let get_peer_name = |link: LinkId| {
+        let trustline = node.get_trustline(link);
+        trustline.record.state.parties[trustline.side.get_opposite()].profile.name.clone()
+    };
+    let trustline = node.get_trustline(status.link);
+    Some(ReservationItem {
+        lift_id: status.lift_id,
+        trustline_id: trustline.id,
+        peer_name: get_peer_name(status.link),
+        direction: match status.direction {
+            Direction::Upstream => DebtDirection::Payable,
+            Direction::Downstream => DebtDirection::Receivable,
+        },
+        amount: status.amount,
+        reserved_at: to_timestamp(trustline.record.state.find_reservation(status.lift_id)?.booked_at),
+        age_seconds: status.age.as_secs(),
+        awaited_trustline_id: node.get_trustline(status.awaited_link).id,
+        awaited_peer_name: get_peer_name(status.awaited_link),
+        deadline: status.time_to_deadline.and_then(|duration| jiff::Timestamp::now().checked_add(duration).ok()),
+        is_deadline_near: status.is_deadline_near,
+    })
+}
