@@ -39,6 +39,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         base_port: arguments.base_port,
         hosts_file: None,
         host_index: None,
+        relay_count: None,
     };
     let options = RunOptions {
         timeout_seconds: DEFAULT_TIMEOUT_SECONDS,

@@ -57,7 +57,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Generate { options, output_directory } => {
             let workload = generate_workload(&options)?;
             workload.write(&output_directory)?;
-            let Workload { firms, trustlines, invoices, faults } = &workload;
+            let Workload { firms, trustlines, invoices, faults, .. } = &workload;
             let (firms, trustlines, invoices, faults) = (firms.len(), trustlines.len(), invoices.len(), faults.len());
             println!("Wrote {firms} firms, {trustlines} trustlines, {invoices} invoices and {faults} faults.");
         }

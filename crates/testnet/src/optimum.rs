@@ -12,7 +12,7 @@ use sinbrook_protocol::Amount;
 const UNREACHED: u32 = u32::MAX;
 
 /// One edge of a debt graph.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Debt {
     /// The index of the firm that owes.
     pub debtor: usize,

@@ -137,6 +137,24 @@ fn run_saves_live_invoices_through_every_kind_of_fault() {
 }
 
 #[test]
+fn run_survives_a_killed_relay_and_counts_an_unconnected_trustline_against_the_score() {
+    // Both relays trade with a, b, c and d. In the loop a, e, f, only e and f have no relay.
+    let fixture = Fixture::new(",7,e,a,1\n,8,f,e,1\n,9,a,f,1\n", "0,kill,r,3000\n");
+    let relay_trustlines = ["a", "b", "c", "d"].map(|firm| format!("r,{firm},1\ns,{firm},1\n")).concat();
+    for (name, rows) in [
+        ("firms.csv", "e,E\nf,F\ng,G\nh,H\nr,R\ns,S\n".into()),
+        ("trustlines.csv", relay_trustlines + "r,s,1\nr,g,1\ns,g,1\nr,h,1\ns,h,1\ne,a,1\nf,e,1\na,f,1\n"),
+    ] {
+        let path = fixture.root.path().join(name);
+        fs::write(&path, fs::read_to_string(&path).unwrap() + &rows).unwrap();
+    }
+    assert_success(&fixture.spawn_run("net", "--relay-count 2").wait_with_output().unwrap());
+    let Report { workload, score, .. } = fixture.read_report();
+    assert_eq!(workload.unconnected_trustlines, [["e", "f"]]);
+    assert_eq!((score.optimum, score.cancelled), (Amount(28_300), Amount(28_000)));
+}
+
+#[test]
 fn run_fails_on_an_invoice_that_its_clients_did_not_send() {
     let fixture = Fixture::new("", "");
     let mut run = fixture.spawn_run("net", "--clearing off");

@@ -24,12 +24,13 @@ use sinbrook_node::api::opening::{OpenReceipt, OpenRequest};
 use sinbrook_node::api::{BatchResult, MAX_BATCH_ITEMS};
 use sinbrook_node::config::{Config, ConfigError, initialize_data_directory, load_identity};
 use sinbrook_node::files::build_private_options;
+use sinbrook_node::peer::format_relayed_address;
 use sinbrook_node::process::raise_open_file_limit;
 use sinbrook_protocol::{Amount, PublicKey, Signer, TrustlineId};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::progress::Progress;
-use crate::workload::Workload;
+use crate::workload::{Reachability, Workload};
 use client::ApiClient;
 use exchange::Exchange;
 pub(crate) use hosts::Hosts;
@@ -64,6 +65,9 @@ pub struct NetworkOptions {
     /// This host's index in the hosts file, from 0
     #[arg(long, value_name = "INDEX", requires = "hosts_file")]
     pub host_index: Option<usize>,
+    /// Give a port only to this many firms, those with the most trustlines, which relay for their partners
+    #[arg(long, value_name = "COUNT")]
+    pub relay_count: Option<usize>,
 }
 
 /// How a firm's peers reach it.
@@ -90,6 +94,7 @@ pub async fn start_network(
     options: &NetworkOptions,
     is_clearing_enabled: bool,
 ) -> anyhow::Result<usize> {
+    let workload = options.apply_relay_count(workload);
     let (exchange, progress) = (options.open_exchange(&workload).await?, Progress::new());
     let work = async {
         progress.start_phase("start");
@@ -122,6 +127,11 @@ pub(crate) async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + S
 }
 
 impl NetworkOptions {
+    pub(crate) fn apply_relay_count(&self, mut workload: Workload) -> Workload {
+        self.relay_count.into_iter().for_each(|relay_count| workload.assign_relays(relay_count));
+        workload
+    }
+
     pub(crate) async fn open_exchange(&self, workload: &Workload) -> anyhow::Result<Exchange> {
         let hosts = Hosts::load(self.hosts_file.as_deref(), self.host_index.unwrap_or(0), workload)?;
         let mut hasher = DefaultHasher::new();
@@ -161,7 +171,11 @@ impl Network {
                 bail!("--base-port {} leaves fewer than two free ports for each node", options.base_port);
             };
             let id = &workload.firms[firm].id;
-            let config = build_config(id, hosts.get_name(hosts.index), listen_address, api_address);
+            let mut config = build_config(id, hosts.get_name(hosts.index), listen_address, api_address);
+            match workload.get_reachability(firm, 0) {
+                Reachability::Direct => config.relay = workload.relay_plan.is_some(),
+                _ => (config.listen_address, config.advertised_address) = (None, None),
+            }
             new_configs.push((firm, directory.join(NODES_DIRECTORY_NAME).join(id), config));
         }
         let prepare_all = || new_configs.into_par_iter().map(prepare_data_directory).collect::<Result<Vec<_>, _>>();
@@ -229,7 +243,7 @@ impl Network {
         self.wait_for_each_node(Node::wait_until_synced).await
     }
 
-    /// Returns the contacts of both ends of each local trustline, by firm.
+    /// Returns the contacts of both ends of each local trustline, and of every relay, by firm.
     async fn exchange_contacts(&self, exchange: &Exchange) -> anyhow::Result<HashMap<usize, Contact>> {
         let own_contacts = self.nodes.iter().map(|node| {
             let port = node.config.listen_address.map_or(0, |address| address.port());
@@ -237,7 +251,9 @@ impl Network {
         });
         if let Some(lists) = exchange.gather_messages("contacts", &own_contacts.collect::<Vec<_>>()).await? {
             let contacts: HashMap<_, _> = lists.into_iter().flatten().collect();
-            let mut replies = vec![HashMap::new(); self.hosts.get_count()];
+            let relays = self.workload.relay_plan.iter().flat_map(|plan| &plan.relays);
+            let relay_contacts: HashMap<_, _> = relays.map(|&firm| (firm, contacts[&firm])).collect();
+            let mut replies = vec![relay_contacts; self.hosts.get_count()];
             for trustline in &self.workload.trustlines {
                 for host in trustline.firms.map(|firm| self.hosts.find_host(firm)) {
                     replies[host].extend(trustline.firms.map(|firm| (firm, contacts[&firm])));
@@ -248,21 +264,30 @@ impl Network {
         exchange.receive_reply("contacts").await
     }
 
-    /// Opens the ends at which `node` dials, or those at which it accepts. The firm with fewer trustlines dials.
+    /// Opens the ends at which `node` dials, or those at which it accepts. The firm that is harder to reach dials, or
+    /// else the one with fewer trustlines.
     async fn open_ends(&self, node: &Node, contacts: &HashMap<usize, Contact>, is_dialing: bool) -> anyhow::Result<()> {
+        let get_address =
+            |firm| format!("{}:{}", self.hosts.get_name(self.hosts.find_host(firm)), contacts[&firm].port);
         let ends = node.trustlines.iter().filter_map(|&index| {
             let trustline = &self.workload.trustlines[index];
             let end = trustline.get_end(node.firm);
             let peer = trustline.firms[1 - end];
-            let Contact { public_key, port, trustline_count } = contacts[&peer];
+            let Contact { public_key, trustline_count, .. } = contacts[&peer];
+            let [own_reachability, reachability] =
+                [node.firm, peer].map(|firm| self.workload.get_reachability(firm, index));
             let item = OpenRequest {
                 peer_key: public_key,
-                address: is_dialing.then(|| format!("{}:{port}", self.hosts.get_name(self.hosts.find_host(peer)))),
+                address: is_dialing.then(|| match reachability {
+                    Reachability::Relayed(relay) => format_relayed_address(public_key, &get_address(relay)),
+                    _ => get_address(peer),
+                }),
                 granted_limit: trustline.limits[1 - end],
                 accepted_limit: trustline.limits[end],
                 daily_approval_limit: Some(Amount::MAX),
             };
-            (is_dialing == ((node.trustlines.len(), node.firm) < (trustline_count, peer))).then_some(item)
+            let own_rank = (own_reachability, node.trustlines.len(), node.firm);
+            (is_dialing == (own_rank < (reachability, trustline_count, peer))).then_some(item)
         });
         for items in ends.collect::<Vec<_>>().chunks(MAX_BATCH_ITEMS) {
             for result in node.post_batch::<OpenReceipt>("/v1/trustlines/batch", items.to_vec()).await? {

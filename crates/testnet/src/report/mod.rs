@@ -66,6 +66,8 @@ pub struct WorkloadSummary {
     pub live_invoice_count: usize,
     /// The number of faults.
     pub fault_count: usize,
+    /// The two firms of each further trustline that cannot connect. Its debt counts towards the optimum.
+    pub unconnected_trustlines: Vec<[String; 2]>,
 }
 
 /// The result of checking one promise.
@@ -164,6 +166,9 @@ impl Report {
                 backlog_invoice_count: workload.get_backlog().len(),
                 live_invoice_count,
                 fault_count: workload.faults.len(),
+                unconnected_trustlines: (workload.get_unconnected_debts().iter())
+                    .map(|debt| [debt.debtor, debt.creditor].map(|firm| workload.firms[firm].id.clone()))
+                    .collect(),
             },
             promises: [Promise::P1, Promise::P2, Promise::P3, Promise::P4].map(|key| (key, Default::default())).into(),
             lifts: LiftReport {

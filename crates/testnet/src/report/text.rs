@@ -30,6 +30,9 @@ impl Display for Report {
             workload.fault_count
         );
         write_line(formatter, "Workload", sizes)?;
+        if let count @ 1.. = workload.unconnected_trustlines.len() {
+            write_line(formatter, "Unconnected", format_args!("{count} more trustlines have no relay at either end"))?;
+        }
         write!(formatter, "{}{}{}{}{}", self.score, self.invoices, self.lifts, self.new_cycles, self.traffic)?;
         let silence = self.silence.map_or("not observed".into(), |silence| {
             format!(

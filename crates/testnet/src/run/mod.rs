@@ -86,6 +86,7 @@ pub async fn run_workload(
     network_options: &NetworkOptions,
     options: &RunOptions,
 ) -> anyhow::Result<RunOutcome> {
+    let workload = network_options.apply_relay_count(workload);
     let exchange = network_options.open_exchange(&workload).await?;
     exchange.supervise_work(run_phases(Arc::new(workload), network_options, options, &exchange)).await
 }

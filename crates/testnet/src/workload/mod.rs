@@ -1,6 +1,7 @@
 //! A workload: the firms, trustlines, invoices and faults of one test run.
 
 mod files;
+mod relays;
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -10,6 +11,7 @@ use sinbrook_protocol::Amount;
 
 use crate::optimum::{Debt, compute_max_circulation};
 pub use files::WorkloadError;
+pub use relays::{Reachability, RelayPlan};
 
 /// The invoices whose `id` is this prefix and the same number form one new cycle, whose waiting time is reported.
 pub const NEW_CYCLE_PREFIX: &str = "CYCLE-";
@@ -29,6 +31,8 @@ pub struct Workload {
     pub invoices: Vec<Invoice>,
     /// The faults by time.
     pub faults: Vec<Fault>,
+    /// `None` if every firm has an open port. No file holds it.
+    pub relay_plan: Option<RelayPlan>,
 }
 
 /// One firm, which runs one node.
@@ -102,6 +106,12 @@ impl Trustline {
     pub fn get_end(&self, firm: usize) -> usize {
         usize::from(firm == self.firms[1])
     }
+
+    /// Returns who owes how much at `balance`.
+    pub fn get_debt(&self, balance: Amount) -> Debt {
+        let debtor_end = usize::from(balance < Amount::ZERO);
+        Debt { debtor: self.firms[debtor_end], creditor: self.firms[1 - debtor_end], amount: balance.abs() }
+    }
 }
 
 impl Invoice {
@@ -168,18 +178,12 @@ impl Workload {
     /// Returns the net debt of each trustline whose balance is not zero.
     pub fn list_debts(&self, balances: &[Amount]) -> Vec<Debt> {
         let nonzero_balances = self.trustlines.iter().zip(balances).filter(|(_, balance)| **balance != Amount::ZERO);
-        nonzero_balances
-            .map(|(trustline, &balance)| {
-                let debtor_end = usize::from(balance < Amount::ZERO);
-                let (debtor, creditor) = (trustline.firms[debtor_end], trustline.firms[1 - debtor_end]);
-                Debt { debtor, creditor, amount: balance.abs() }
-            })
-            .collect()
+        nonzero_balances.map(|(trustline, &balance)| trustline.get_debt(balance)).collect()
     }
 
-    /// Returns the most debt that lifts can cancel, starting from `balances`.
+    /// Returns the most debt that lifts can cancel, starting from `balances`, if every trustline connects.
     pub fn compute_optimum(&self, balances: &[Amount]) -> Amount {
-        compute_max_circulation(self.firms.len(), &self.list_debts(balances))
+        compute_max_circulation(self.firms.len(), &[&self.list_debts(balances), self.get_unconnected_debts()].concat())
     }
 }
 
