@@ -12,7 +12,7 @@ use tempfile::NamedTempFile;
 use crate::config::{CONFIG_FILE_NAME, Config, ConfigError, IDENTITY_FILE_NAME};
 use crate::contacts::{CONTACTS_FILE_NAME, Contacts};
 use crate::files::{FileError, attach_path, create_private_directory, read_text_file, write_private_file};
-use crate::store::{self, LEDGER_FILE_NAME, Reader, StoreError};
+use crate::store::{self, LEDGER_FILE_NAME, StoreError};
 
 /// Why a backup cannot be written or restored.
 #[derive(Debug, thiserror::Error)]
@@ -44,7 +44,7 @@ pub enum BackupError {
 pub fn create_temporary_backup(data_directory: &Path, output_directory: &Path) -> Result<NamedTempFile, BackupError> {
     Config::load(data_directory)?;
     let file = NamedTempFile::new_in(output_directory).map_err(attach_path(output_directory))?;
-    Reader::open(data_directory)?.copy_to(file.path())?;
+    store::copy_ledger(data_directory, file.path())?;
 
     // An invitation that is unused now may be used later, and a restore must not make it valid again.
     let mut contacts = Contacts::load(data_directory)?;

@@ -2,7 +2,8 @@
 //!
 //! Appending a batch costs half the CPU time of an SQLite transaction (`journal/storage.md`). The ledger is the
 //! database plus the log's valid records. A record is a length, a checksum and a [`WriteBatch`]. The checksum covers a
-//! salt that the database stores, so the transaction that applies the records also voids them, by replacing the salt.
+//! salt that every transaction of the database replaces. So records count only for the one state that they continue: the
+//! transaction that applies them also voids them, and a database that has lost transactions ignores them.
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -10,12 +11,14 @@ use std::io::{self, BufReader, Read, Seek, SeekFrom};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
+use serde::de::DeserializeOwned;
 use sinbrook_protocol::identity::LiftId;
 use sinbrook_protocol::lift::LiftRecord;
 use sinbrook_protocol::storage::{StoredEntry, TrustlineRecord, Write, WriteBatch};
 use sinbrook_protocol::trustline::Operation;
 use sinbrook_protocol::{Digest, LinkId, wire};
 
+use super::schema::decode_bytes;
 use super::wal::{open_if_present, preallocate_file};
 use super::{LEDGER_FILE_NAME, StoreError};
 
@@ -25,7 +28,7 @@ const LENGTH_BYTES: usize = 4;
 const CHECKSUM_BYTES: usize = 16;
 const HEADER_BYTES: usize = LENGTH_BYTES + CHECKSUM_BYTES;
 
-/// Random bytes that tell the current records from those of any earlier round or other ledger.
+/// Random bytes that identify one state of one database.
 pub(super) type Salt = [u8; 16];
 
 /// The writer's end of the log.
@@ -36,14 +39,11 @@ pub(super) struct Log {
 }
 
 impl Log {
-    /// Opens or creates the log in `data_directory`, whose records count if they have `salt`.
-    pub(super) fn open(data_directory: &Path, salt: Salt) -> Result<Self, StoreError> {
+    /// Starts an empty log in `data_directory`. The database must durably have `salt`, which voids earlier records.
+    pub(super) fn create(data_directory: &Path, salt: Salt) -> io::Result<Self> {
         let path = get_path(data_directory);
-        preallocate_file(&path, CAPACITY_BYTES as u64)?.sync_data()?;
-        let file = File::options().read(true).write(true).open(path)?;
-        let mut overlay = Overlay::new(salt);
-        overlay.read_records(&file)?;
-        Ok(Self { file, salt, length: overlay.length })
+        preallocate_file(&path, CAPACITY_BYTES as u64)?;
+        Ok(Self { file: File::options().read(true).write(true).open(path)?, salt, length: 0 })
     }
 
     /// Appends `batch` durably and returns true, unless it must go to the database.
@@ -63,14 +63,12 @@ impl Log {
         Ok(true)
     }
 
-    pub(super) fn is_empty(&self) -> bool {
-        self.length == 0
-    }
-
     /// Reads back everything that was appended, which saves keeping it in memory.
     pub(super) fn read_overlay(&self) -> Result<Overlay, StoreError> {
         let mut overlay = Overlay::new(self.salt);
-        overlay.read_records(&self.file)?;
+        if self.length > 0 {
+            overlay.read_file(&self.file)?;
+        }
         if overlay.length < self.length {
             return Err(StoreError::Corrupt(format!("the lift log is damaged at byte {}", overlay.length)));
         }
@@ -84,7 +82,6 @@ impl Log {
 }
 
 /// The net effect of the log's records, which takes precedence over the database.
-#[derive(Clone)]
 pub(super) struct Overlay {
     pub salt: Salt,
     /// The bytes of the log that it covers.
@@ -110,34 +107,20 @@ impl Overlay {
 
     /// Adds the records that the writer in `data_directory` has appended since the last call.
     pub(super) fn read_new_records(&mut self, data_directory: &Path) -> Result<(), StoreError> {
-        open_if_present(&get_path(data_directory))?.iter().try_for_each(|file| self.read_records(file))
+        open_if_present(&get_path(data_directory))?.iter().try_for_each(|file| self.read_file(file))
     }
 
-    /// Reads up to the first invalid record: zeros, an unfinished append, or a record under another salt.
-    fn read_records(&mut self, mut file: &File) -> Result<(), StoreError> {
+    fn read_file(&mut self, mut file: &File) -> Result<(), StoreError> {
         file.seek(SeekFrom::Start(self.length as u64))?;
-        let mut input = BufReader::new(file);
-        loop {
-            let content = match self.read_content(&mut input) {
-                Ok(Some(content)) => content,
-                Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => return Err(error.into()),
-                _ => return Ok(()),
-            };
-            let batch: WriteBatch = wire::decode(&content)
-                .map_err(|error| StoreError::Corrupt(format!("cannot decode the lift log: {error}")))?;
-            batch.writes.into_iter().try_for_each(|write| self.insert_write(write))?;
-            self.length += HEADER_BYTES + content.len();
-        }
+        self.read_records(BufReader::new(file))
     }
 
-    fn read_content(&self, input: &mut impl Read) -> io::Result<Option<Vec<u8>>> {
-        let (mut length, mut checksum) = ([0; LENGTH_BYTES], [0; CHECKSUM_BYTES]);
-        input.read_exact(&mut length)?;
-        input.read_exact(&mut checksum)?;
-        let length @ 1..=CAPACITY_BYTES = u32::from_le_bytes(length) as usize else { return Ok(None) };
-        let mut content = vec![0; length];
-        input.read_exact(&mut content)?;
-        Ok((compute_checksum(self.salt, self.length, &content) == checksum).then_some(content))
+    /// Adds the valid records of `input`, which starts at byte `length` of the log.
+    pub(super) fn read_records(&mut self, mut input: impl Read) -> Result<(), StoreError> {
+        while let Some(WriteBatch { writes }) = read_record(&mut input, self.salt, &mut self.length)? {
+            writes.into_iter().try_for_each(|write| self.insert_write(write))?;
+        }
+        Ok(())
     }
 
     fn insert_write(&mut self, write: Write) -> Result<(), StoreError> {
@@ -156,6 +139,40 @@ impl Overlay {
             .chain(self.trustlines.into_iter().map(|(link, record)| Write::Trustline(link, record)))
             .chain(self.lifts.into_iter().map(|(lift_id, record)| Write::Lift(lift_id, record)))
     }
+}
+
+/// Decodes the record at `offset`, and advances `offset`. Returns `None` for zeros, an unfinished append, or a record
+/// under another salt.
+pub(super) fn read_record<T: DeserializeOwned>(
+    input: &mut impl Read,
+    salt: Salt,
+    offset: &mut usize,
+) -> Result<Option<T>, StoreError> {
+    let content = match read_content(input, salt, *offset) {
+        Ok(Some(content)) => content,
+        Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => return Err(error.into()),
+        _ => return Ok(None),
+    };
+    let record = decode_bytes(&content)?;
+    *offset += HEADER_BYTES + content.len();
+    Ok(Some(record))
+}
+
+fn read_content(input: &mut impl Read, salt: Salt, offset: usize) -> io::Result<Option<Vec<u8>>> {
+    let (mut length, mut checksum) = ([0; LENGTH_BYTES], [0; CHECKSUM_BYTES]);
+    input.read_exact(&mut length)?;
+    input.read_exact(&mut checksum)?;
+    let length @ 1..=CAPACITY_BYTES = u32::from_le_bytes(length) as usize else { return Ok(None) };
+    let mut content = vec![0; length];
+    input.read_exact(&mut content)?;
+    Ok((compute_checksum(salt, offset, &content) == checksum).then_some(content))
+}
+
+/// Returns the bytes of the log in `data_directory`, which are none if it is absent.
+pub(super) fn read_log(data_directory: &Path) -> io::Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    open_if_present(&get_path(data_directory))?.map(|mut file| file.read_to_end(&mut bytes)).transpose()?;
+    Ok(bytes)
 }
 
 /// Makes the appends of the writer in `data_directory` durable.

@@ -2,6 +2,7 @@
 //! of [`Reader`]s.
 
 mod log;
+mod migration;
 mod reader;
 mod schema;
 #[cfg(test)]
@@ -12,7 +13,7 @@ mod writer;
 
 use std::path::PathBuf;
 
-pub use reader::Reader;
+pub use reader::{Reader, copy_ledger};
 pub(crate) use schema::check_ledger;
 pub use schema::{FORMAT_VERSION, LEDGER_FILE_NAME};
 pub use writer::Store;
@@ -42,6 +43,9 @@ pub enum StoreError {
     /// A later release wrote the ledger.
     #[error("the ledger has format version {0}, but this release reads up to {FORMAT_VERSION}: upgrade sinbrook")]
     NewerFormat(i32),
+    /// An earlier release wrote the ledger, and no node of this release has opened it.
+    #[error("the ledger has format version {0}; start the node once to convert it to version {FORMAT_VERSION}")]
+    OlderFormat(i32),
     /// A row is missing or cannot be decoded.
     #[error("the ledger is corrupt: {0}")]
     Corrupt(String),

@@ -14,9 +14,11 @@ use sinbrook_protocol::storage::{Archive, Refusal, Snapshot, StoredEntry, Trustl
 use sinbrook_protocol::trustline::{DocumentKey, DocumentKind, DocumentRecord, Operation, Side};
 
 use super::StoreError;
-use super::log::{Overlay, sync_log};
-use super::schema::{self, LEDGER_FILE_NAME, MAX_SEQUENCE, decode_record, get_entry_key, get_namespace};
-use super::transaction::run_transaction;
+use super::log::{Overlay, Salt, read_log, sync_log};
+use super::schema::{
+    self, FORMAT_VERSION, LEDGER_FILE_NAME, MAX_SEQUENCE, decode_record, get_entry_key, get_namespace,
+};
+use super::transaction::recover_database;
 use super::wal::Wal;
 
 /// A read-only connection, which works beside a running node, in its process or in another, and never delays it.
@@ -28,21 +30,17 @@ pub struct Reader {
     data_directory: PathBuf,
     /// The lift log as far as it has been read.
     overlay: RefCell<Overlay>,
-    /// SQLite's `data_version` and the length of the lift log at the last sync.
-    synced_state: Cell<Option<(i64, usize)>>,
+    /// The salt and the length of the lift log at the last sync.
+    synced_state: Cell<Option<(Salt, usize)>>,
 }
 
 impl Reader {
     /// Opens the ledger in `data_directory`.
     pub fn open(data_directory: &Path) -> Result<Self, StoreError> {
-        let path = data_directory.join(LEDGER_FILE_NAME);
-        if !path.exists() {
-            return Err(StoreError::Missing(path));
+        let (connection, format_version) = open_read_only(data_directory)?;
+        if format_version < FORMAT_VERSION {
+            return Err(StoreError::OlderFormat(format_version));
         }
-        let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_NO_MUTEX;
-        let connection = Connection::open_with_flags(&path, flags)?;
-        connection.execute_batch("PRAGMA cache_size = -128")?;
-        schema::check_format(&connection, &path)?;
         let overlay = Overlay::new(schema::read_salt(&connection)?).into();
         Ok(Self { connection, overlay, data_directory: data_directory.into(), synced_state: Cell::new(None) })
     }
@@ -132,29 +130,17 @@ impl Reader {
         })
     }
 
-    /// Writes the ledger of one moment to the empty or absent file `path`, as a database without auxiliary files.
-    pub fn copy_to(&self, path: &Path) -> Result<(), StoreError> {
-        let overlay = self.read_durable(|overlay| Ok(overlay.clone()))?;
-        self.connection.execute("VACUUM INTO CAST(? AS TEXT)", [path.as_os_str().as_encoded_bytes()])?;
-        let copy = Connection::open(path)?;
-        let salt = schema::read_salt(&copy)?;
-        run_transaction(&copy, Some(if salt == overlay.salt { overlay } else { Overlay::new(salt) }), &[])?;
-        // The copy may have a later commit than the overlay.
-        self.read_durable(|_| Ok(()))
-    }
-
     /// A commit is visible just before the writer has synced it, but may be shown only once it is durable.
     fn read_durable<T>(&self, query: impl FnOnce(&Overlay) -> Result<T, StoreError>) -> Result<T, StoreError> {
         self.read_visible(|overlay| {
-            let version = self.connection.prepare_cached("PRAGMA data_version")?.query_row([], |row| row.get(0))?;
-            let synced_state = self.synced_state.get();
-            if synced_state.is_none_or(|(synced_version, _)| synced_version != version) {
+            let (state, synced_state) = ((overlay.salt, overlay.length), self.synced_state.get());
+            if synced_state.is_none_or(|(salt, _)| salt != overlay.salt) {
                 Wal::open(&self.data_directory)?.iter().try_for_each(Wal::sync)?;
             }
-            if overlay.length > 0 && synced_state != Some((version, overlay.length)) {
+            if overlay.length > 0 && synced_state != Some(state) {
                 sync_log(&self.data_directory)?;
             }
-            self.synced_state.set(Some((version, overlay.length)));
+            self.synced_state.set(Some(state));
             query(overlay)
         })
     }
@@ -262,6 +248,32 @@ impl Archive for Reader {
         let read_range = |overlay: &Overlay| self.query_entries(overlay, link, first_sequence..=MAX_SEQUENCE, limit);
         self.read_visible(read_range).unwrap_or_else(|error| stop_process(&error))
     }
+}
+
+/// Writes one moment of the ledger in `data_directory` to the empty or absent file `path`, as a database of the current
+/// format without auxiliary files.
+pub fn copy_ledger(data_directory: &Path, path: &Path) -> Result<(), StoreError> {
+    let (connection, _) = open_read_only(data_directory)?;
+    let log_bytes = read_log(data_directory)?;
+    connection.execute("VACUUM INTO CAST(? AS TEXT)", [path.as_os_str().as_encoded_bytes()])?;
+    let copy = Connection::open(path)?;
+    recover_database(&copy, schema::read_format(&copy, path)?, &log_bytes)?;
+    // The copy must have no commit that the original can still lose.
+    Wal::open(data_directory)?.iter().try_for_each(Wal::sync)?;
+    Ok(sync_log(data_directory)?)
+}
+
+/// Returns a connection to the ledger in `data_directory`, and its format version.
+fn open_read_only(data_directory: &Path) -> Result<(Connection, i32), StoreError> {
+    let path = data_directory.join(LEDGER_FILE_NAME);
+    if !path.exists() {
+        return Err(StoreError::Missing(path));
+    }
+    let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_NO_MUTEX;
+    let connection = Connection::open_with_flags(&path, flags)?;
+    connection.execute_batch("PRAGMA cache_size = -128")?;
+    let format_version = schema::read_format(&connection, &path)?;
+    Ok((connection, format_version))
 }
 
 fn get_confirmed_count(record: Option<TrustlineRecord>) -> u64 {

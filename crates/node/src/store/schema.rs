@@ -14,7 +14,7 @@ use super::log::Salt;
 pub const LEDGER_FILE_NAME: &str = "ledger.sqlite";
 
 /// The format that this release writes. It covers the tables, the lift log and the encoding of their records.
-pub const FORMAT_VERSION: i32 = 1;
+pub const FORMAT_VERSION: i32 = 2;
 
 /// "Sinb", which marks the file as a ledger.
 const APPLICATION_ID: i32 = 0x5369_6e62;
@@ -51,21 +51,21 @@ pub(super) fn create_tables(connection: &Connection) -> rusqlite::Result<()> {
     ))
 }
 
-/// Refuses a database that is not a ledger of a known format.
-pub(super) fn check_format(connection: &Connection, path: &Path) -> Result<(), StoreError> {
+/// Returns the format version, and refuses a database that is not a ledger of a known format.
+pub(super) fn read_format(connection: &Connection, path: &Path) -> Result<i32, StoreError> {
     let read_pragma = |name| connection.pragma_query_value(None, name, |row| row.get::<_, i32>(0));
     if read_pragma("application_id")? != APPLICATION_ID {
         return Err(StoreError::NotLedger(path.into()));
     }
     match read_pragma("user_version")? {
         version if version > FORMAT_VERSION => Err(StoreError::NewerFormat(version)),
-        _ => Ok(()),
+        version => Ok(version),
     }
 }
 
 /// Reads the whole database, and refuses it unless it is an undamaged ledger of a known format.
 pub(crate) fn check_ledger(connection: &Connection, path: &Path) -> Result<(), StoreError> {
-    check_format(connection, path)?;
+    read_format(connection, path)?;
     let result: String = connection.query_row("PRAGMA integrity_check(1)", [], |row| row.get(0))?;
     if result == "ok" { Ok(()) } else { Err(StoreError::Corrupt(result)) }
 }
@@ -87,7 +87,11 @@ pub(super) fn get_namespace(issuer: Side, kind: DocumentKind) -> i64 {
 
 /// Decodes the `record` column at `index`.
 pub(super) fn decode_record<T: DeserializeOwned>(row: &Row<'_>, index: usize) -> Result<T, StoreError> {
-    let bytes = row.get_ref(index)?.as_blob().map_err(|error| StoreError::Corrupt(error.to_string()))?;
+    decode_bytes(row.get_ref(index)?.as_blob().map_err(|error| StoreError::Corrupt(error.to_string()))?)
+}
+
+/// Decodes a stored value.
+pub(super) fn decode_bytes<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, StoreError> {
     wire::decode(bytes)
         .map_err(|error| StoreError::Corrupt(format!("cannot decode {}: {error}", std::any::type_name::<T>())))
 }

@@ -5,25 +5,45 @@ use sinbrook_protocol::storage::{StoredEntry, Write};
 use sinbrook_protocol::trustline::Operation;
 use sinbrook_protocol::{LinkId, wire};
 
+use super::StoreError;
 use super::log::{Overlay, Salt};
-use super::schema::{MAX_SEQUENCE, get_entry_key, get_namespace};
+use super::migration::migrate_format_1;
+use super::schema::{MAX_SEQUENCE, get_entry_key, get_namespace, read_salt};
 use crate::random::generate_random_bytes;
 
-/// Applies `overlay` and then `writes` in one transaction. With an overlay, it returns the salt that voids the log.
+/// Runs `change` in one transaction, which also replaces the salt. Returns the new salt.
 pub(super) fn run_transaction(
     connection: &Connection,
-    overlay: Option<Overlay>,
-    writes: &[Write],
-) -> rusqlite::Result<Option<Salt>> {
+    change: impl FnOnce() -> Result<(), StoreError>,
+) -> Result<Salt, StoreError> {
     execute_statement(connection, "BEGIN IMMEDIATE", [])?;
-    let salt = overlay.is_some().then(generate_random_bytes);
-    if let Some(overlay) = overlay {
-        overlay.into_writes().try_for_each(|write| apply_write(connection, &write))?;
-        execute_statement(connection, "UPDATE lift_log SET salt = ?", [salt])?;
-    }
-    writes.iter().try_for_each(|write| apply_write(connection, write))?;
+    change()?;
+    let salt = generate_random_bytes();
+    execute_statement(connection, "UPDATE lift_log SET salt = ?", [salt])?;
     execute_statement(connection, "COMMIT", [])?;
     Ok(salt)
+}
+
+/// Applies the lift log `log_bytes` to a database of `format_version`, and converts it to the current format. Returns
+/// the new salt, which also voids any intact records beyond a damaged one.
+pub(super) fn recover_database(
+    connection: &Connection,
+    format_version: i32,
+    log_bytes: &[u8],
+) -> Result<Salt, StoreError> {
+    run_transaction(connection, || {
+        if format_version == 1 {
+            return migrate_format_1(connection, log_bytes);
+        }
+        let mut overlay = Overlay::new(read_salt(connection)?);
+        overlay.read_records(log_bytes)?;
+        apply_writes(connection, overlay.into_writes())
+    })
+}
+
+/// Applies `writes` in order, within the caller's transaction.
+pub(super) fn apply_writes(connection: &Connection, writes: impl IntoIterator<Item = Write>) -> Result<(), StoreError> {
+    Ok(writes.into_iter().try_for_each(|write| apply_write(connection, &write))?)
 }
 
 /// Runs a cached statement.

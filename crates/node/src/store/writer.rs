@@ -8,9 +8,9 @@ use rusqlite::Connection;
 use rusqlite::config::DbConfig;
 use sinbrook_protocol::storage::{Archive, Snapshot, Write, WriteBatch};
 
-use super::log::Log;
-use super::schema::{self, LEDGER_FILE_NAME};
-use super::transaction::run_transaction;
+use super::log::{Log, read_log};
+use super::schema::{self, FORMAT_VERSION, LEDGER_FILE_NAME};
+use super::transaction::{apply_writes, recover_database, run_transaction};
 use super::wal::Wal;
 use super::{Reader, StoreError};
 use crate::files::create_private_file;
@@ -64,21 +64,17 @@ impl Store {
         // The WAL then exists in every copy of the files, so an older copy never meets a newer WAL.
         connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
         let is_new = schema::is_empty(&connection)?;
-        if !is_new {
-            schema::check_format(&connection, &path)?;
-        }
+        let format_version = if is_new { FORMAT_VERSION } else { schema::read_format(&connection, &path)? };
         connection.execute_batch(SETTINGS)?;
         if is_new {
             schema::create_tables(&connection)?;
         }
-        let mut log = Log::open(data_directory, schema::read_salt(&connection)?)?;
-        // A new salt also voids any intact records beyond a damaged one.
-        let salt = run_transaction(&connection, Some(log.read_overlay()?), &[])?;
+        let salt = recover_database(&connection, format_version, &read_log(data_directory)?)?;
         let wal = Wal::open_preallocated(data_directory)?;
         // A killed process may have left a commit unsynced, and the node is about to rely on it.
         wal.sync()?;
+        let log = Log::create(data_directory, salt)?;
         directory_lock.sync_all()?;
-        salt.into_iter().for_each(|salt| log.restart(salt));
         let data_directory = data_directory.into();
         Ok(Self {
             connection,
@@ -107,27 +103,36 @@ impl Store {
     pub fn commit(&mut self, batch: WriteBatch) -> Result<(), StoreError> {
         self.has_failed = true;
         if !self.log.append_batch(&batch)? {
-            self.commit_to_database(&batch.writes)?;
+            self.commit_to_database(batch.writes)?;
         }
         self.has_failed = false;
         Ok(())
     }
 
     /// Moves the lift log's records into the database, in one durable transaction with `writes`.
-    fn commit_to_database(&mut self, writes: &[Write]) -> Result<(), StoreError> {
+    fn commit_to_database(&mut self, writes: Vec<Write>) -> Result<(), StoreError> {
         let min_commit_count =
             (self.write_count / LARGE_WRITE_COUNT).clamp(MIN_COMMITS_PER_CHECKPOINT, MAX_COMMITS_PER_CHECKPOINT);
         if self.write_count >= WRITES_PER_CHECKPOINT && self.commit_count >= min_commit_count {
             self.run_checkpoint()?;
         }
-        self.grow_cache(writes)?;
-        let overlay = (!self.log.is_empty()).then(|| self.log.read_overlay()).transpose()?;
-        self.write_count += writes.len() + overlay.as_ref().map_or(0, |overlay| overlay.entries.len());
+        self.grow_cache(&writes)?;
+        let overlay = self.log.read_overlay()?;
+        self.write_count += writes.len() + overlay.entries.len();
         self.commit_count += 1;
-        let salt = run_transaction(&self.connection, overlay, writes)?;
+        let salt =
+            run_transaction(&self.connection, || apply_writes(&self.connection, overlay.into_writes().chain(writes)))?;
         self.wal.sync()?;
-        salt.into_iter().for_each(|salt| self.log.restart(salt));
+        self.log.restart(salt);
         Ok(())
+    }
+
+    /// Moves everything into the main file. The last commit restarts the WAL: if its old frames stayed valid, damage to
+    /// one of them would make recovery put the earlier ones over newer pages.
+    fn complete_main_file(&mut self) -> Result<(), StoreError> {
+        self.commit_to_database(Vec::new())?;
+        self.run_checkpoint()?;
+        self.commit_to_database(Vec::new())
     }
 
     fn grow_cache(&mut self, writes: &[Write]) -> rusqlite::Result<()> {
@@ -155,7 +160,7 @@ impl Drop for Store {
         if self.has_failed {
             return;
         }
-        if let Err(error) = self.commit_to_database(&[]).and_then(|()| Ok(self.run_checkpoint()?)) {
+        if let Err(error) = self.complete_main_file() {
             tracing::warn!("the final checkpoint failed, so the latest commits remain in the auxiliary files: {error}");
         }
     }

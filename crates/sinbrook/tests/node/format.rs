@@ -1,54 +1,95 @@
-//! Files of released formats, which every later release must open. Never regenerate a released fixture: raise
-//! `FORMAT_VERSION`, migrate the old format, and add a fixture with `cargo test --test node -- --ignored write_fixture`.
+//! Files that earlier releases wrote, which every later release must open. Never regenerate one.
+//!
+//! `fixtures/write-directories` describes the content of the archive.
 
 use std::fs;
+use std::path::Path;
+use std::process::Command;
 
-use rustix::process::Signal;
 use serde_json::{Value, json};
-use sinbrook_node::store::{FORMAT_VERSION, Reader, Store};
-use sinbrook_protocol::lift::{Split, SplitEdge};
+use sinbrook_node::config::load_identity;
+use sinbrook_node::store::Store;
 use sinbrook_protocol::storage::{Write, WriteBatch};
-use sinbrook_protocol::trustline::{Operation, Outcome};
-use sinbrook_protocol::{Amount, LinkId, Time, TrustlineId};
+use sinbrook_protocol::{LinkId, Signer, TrustlineId};
+use tempfile::TempDir;
 
-use crate::invitations::launch_without_listener;
-use crate::support::{TestNode, build_command, open_trustline, wait_for_agreement, wait_until};
+use crate::support::{TestNode, build_command, wait_for_agreement, wait_until};
 
-fn get_fixture_path(version: i32) -> String {
-    format!("{}/tests/fixtures/format-{version}.backup", env!("CARGO_MANIFEST_DIR"))
+fn get_fixture_path(file_name: &str) -> String {
+    format!("{}/tests/fixtures/{file_name}", env!("CARGO_MANIFEST_DIR"))
+}
+
+fn extract_archive() -> TempDir {
+    let directory = tempfile::tempdir().unwrap();
+    let mut command = Command::new("tar");
+    assert!(
+        command
+            .args(["-xzf", &get_fixture_path("format-1.tar.gz")])
+            .current_dir(&directory)
+            .status()
+            .unwrap()
+            .success()
+    );
+    directory
+}
+
+/// Returns a stopped node with the archived directory of `name`, on free ports and with clearing off.
+fn load_node(archive: &TempDir, name: &str) -> TestNode {
+    let mut node = TestNode::create(name);
+    fs::remove_dir_all(&node.data_directory).unwrap();
+    fs::rename(archive.path().join(name), &node.data_directory).unwrap();
+    (node.config.advertised_address, node.config.clearing) = (None, false);
+    node.config.save(&node.data_directory).unwrap();
+    node.public_key = load_identity(&node.data_directory).unwrap().get_public_key();
+    node
+}
+
+/// Starts `nodes`, which dial only each other.
+fn start_nodes(nodes: &mut [TestNode]) {
+    for node in &*nodes {
+        let mut store = Store::open(&node.data_directory).unwrap();
+        let writes = (0..).zip(store.load_snapshot().unwrap().trustlines).map(|(link, mut record)| {
+            let peer = nodes.iter().find(|peer| peer.public_key == record.peer_key);
+            record.dial_address = peer.map(|peer| peer.config.listen_address.unwrap().to_string());
+            Write::Trustline(LinkId(link), Box::new(record))
+        });
+        store.commit(WriteBatch { writes: writes.collect() }).unwrap();
+    }
+    nodes.iter_mut().for_each(TestNode::start);
 }
 
 /// Returns the named fields of every item of a list command.
 fn list_fields(node: &TestNode, arguments: &[&str], fields: &[&str]) -> Value {
-    let page = node.run_json(arguments);
-    let select_fields = |item: &Value| fields.iter().map(|field| item[field].clone()).collect::<Value>();
-    page["items"].as_array().unwrap().iter().map(select_fields).collect()
+    select_fields(&node.run_json(arguments), fields)
+}
+
+fn select_fields(page: &Value, fields: &[&str]) -> Value {
+    let select_item = |item: &Value| fields.iter().map(|field| item[field].clone()).collect::<Value>();
+    page["items"].as_array().unwrap().iter().map(select_item).collect()
 }
 
 #[test]
-fn opens_every_released_format_whole() {
-    for version in 1..=FORMAT_VERSION {
-        let mut mill = TestNode::create("Mill");
-        fs::remove_dir_all(&mill.data_directory).unwrap();
-        mill.run_json(&["restore", &get_fixture_path(version)]);
-        assert!(!Reader::open(&mill.data_directory).unwrap().read_snapshot().unwrap().lifts.is_empty());
-        // The fixture's ports may be taken. Its peers have no address, so the node dials nobody.
-        mill.config.save(&mill.data_directory).unwrap();
-        mill.start();
+fn restores_a_backup_of_format_1_whole() {
+    let mut mill = TestNode::create("Mill");
+    fs::remove_dir_all(&mill.data_directory).unwrap();
+    mill.run_json(&["restore", &get_fixture_path("format-1.backup")]);
+    assert!(!Store::open(&mill.data_directory).unwrap().load_snapshot().unwrap().lifts.is_empty());
+    // The fixture's ports may be taken. Its peers have no address, so the node dials nobody.
+    mill.config.save(&mill.data_directory).unwrap();
+    mill.start();
 
-        let trustlines = list_fields(&mill, &["trustlines"], &["peer_name", "account_code", "open"]);
-        assert_eq!(trustlines, json!([["Bakery", "C-1", true], ["Cafe", null, true], ["Kiosk", null, false]]));
-        assert_eq!(list_fields(&mill, &["trustlines", "--search", "Kiosk"], &["balance"]), json!([["-42.00"]]));
-        assert_eq!(list_fields(&mill, &["invitations"], &["state", "account_code"]), json!([["accepted", "C-1"]]));
-        assert_eq!(list_fields(&mill, &["outbox"], &["number", "amount"]), json!([["queued", "7.00"]]));
-        assert_eq!(list_fields(&mill, &["refusals"], &["number", "amount"]), json!([["refused", "2000000.00"]]));
-        assert_eq!(list_fields(&mill, &["holds"], &["number", "amount"]), json!([["D2", "3.00"]]));
-        assert_eq!(list_fields(&mill, &["splits"], &["net_change", "counterparty"]), json!([["-60.00", "Cafe"]]));
-        let edge = &mill.run_json(&["splits"])["items"][0]["edges"][1];
-        assert_eq!([&edge["entries"][0]["kind"], &edge["entries"][1]["kind"]], ["reserve", "settle"]);
-        assert!(edge["peer_head"]["signature"].is_string());
-        ["Bakery", "Cafe", "Kiosk"].into_iter().for_each(|peer| verify_log(&mill, peer));
-    }
+    let trustlines = list_fields(&mill, &["trustlines"], &["peer_name", "account_code", "open"]);
+    assert_eq!(trustlines, json!([["Bakery", "C-1", true], ["Cafe", null, true], ["Kiosk", null, false]]));
+    assert_eq!(list_fields(&mill, &["trustlines", "--search", "Kiosk"], &["balance"]), json!([["-42.00"]]));
+    assert_eq!(list_fields(&mill, &["invitations"], &["state", "account_code"]), json!([["accepted", "C-1"]]));
+    assert_eq!(list_fields(&mill, &["outbox"], &["number", "amount"]), json!([["queued", "7.00"]]));
+    assert_eq!(list_fields(&mill, &["refusals"], &["number", "amount"]), json!([["refused", "2000000.00"]]));
+    assert_eq!(list_fields(&mill, &["holds"], &["number", "amount"]), json!([["D2", "3.00"]]));
+    assert_eq!(list_fields(&mill, &["splits"], &["net_change", "counterparty"]), json!([["-60.00", "Cafe"]]));
+    let edge = &mill.run_json(&["splits"])["items"][0]["edges"][1];
+    assert_eq!([&edge["entries"][0]["kind"], &edge["entries"][1]["kind"]], ["reserve", "settle"]);
+    assert!(edge["peer_head"]["signature"].is_string());
+    ["Bakery", "Cafe", "Kiosk"].into_iter().for_each(|peer| verify_log(&mill, peer));
 }
 
 /// Replays every entry of the trustline with `peer_name`, and checks the chain against the peer's signature.
@@ -57,90 +98,94 @@ fn verify_log(node: &TestNode, peer_name: &str) {
     let statement = node.run_json(&["statement", "counterparty", "--allow-stale", "--trustline", id.as_str().unwrap()]);
     let path = node.data_directory.join("statement.json");
     fs::write(&path, statement.to_string()).unwrap();
+    verify_statement(&path);
+}
+
+fn verify_statement(path: &Path) {
     let output = build_command(&["verify", path.to_str().unwrap()]).output().unwrap();
     assert!(output.status.success(), "{output:?}");
 }
 
 #[test]
-#[ignore = "writes the fixture of the current format"]
-fn write_fixture() {
-    let [mut mill, farm] = ["Mill", "Farm"].map(TestNode::launch);
-    let [bakery, cafe, mut kiosk] = ["Bakery", "Cafe", "Kiosk"].map(launch_without_listener);
-    let invitation = mill.run_json(&["invite", "--granted-limit", "1000000", "--account-code", "C-1"]);
-    bakery.run_json(&["accept", invitation["invitation"].as_str().unwrap(), "--yes"]);
-    let first_edge = TrustlineId::from_keys(mill.public_key, bakery.public_key);
-    wait_for_agreement(&mill, &bakery, first_edge);
-    let edges = [
-        (&mill, first_edge),
-        (&bakery, open_trustline(&farm, &bakery)),
-        (&farm, open_trustline(&farm, &cafe)),
-        (&cafe, open_trustline(&mill, &cafe)),
-    ];
-    issue_every_kind(&mill, &mut kiosk);
-
-    let post_loop =
-        |number: &str| edges.iter().for_each(|(creditor, edge)| drop(creditor.post_invoice(*edge, number, "60")));
-    post_loop("cleared");
-    wait_until("the loop is cleared", || mill.get_status().statistics.committed_lift_count == 1);
-    // The farm stops at the start of a lift, which leaves a lift record at the mill.
-    for attempt in 0.. {
-        post_loop(&format!("attempt {attempt}"));
-        while mill.get_status().reservation_count == 0 && mill.get_status().receivable != Amount::ZERO {}
-        farm.send_signal(Signal::STOP);
-        std::thread::sleep(std::time::Duration::from_millis(1_500));
-        if mill.get_status().reservation_count > 0 {
-            break;
-        }
-        farm.send_signal(Signal::CONT);
-    }
-    mill.stop(Signal::TERM);
-    insert_split(&mill);
-    mill.run_json(&["backup", &get_fixture_path(FORMAT_VERSION)]);
+fn verifies_statements_of_format_1() {
+    let archive = extract_archive();
+    verify_statement(&archive.path().join("set-offs.json"));
+    verify_statement(&archive.path().join("counterparty.json"));
 }
 
-/// Leaves the mill owing 42.00, with an open dispute, a refusal and a queued credit note.
-fn issue_every_kind(mill: &TestNode, kiosk: &mut TestNode) {
-    let trustline = open_trustline(mill, kiosk);
-    kiosk.stop(Signal::TERM);
-    mill.run_json(&["invoice", "Kiosk", "refused", "2000000"]);
-    kiosk.start();
-    for (node, command) in [
-        (mill, "limit Kiosk --daily-approval-limit 10"),
-        (kiosk, "invoice Mill A 100 --issue-date 2027-01-04 --due-date 2027-02-03"),
-        (mill, "approve Kiosk A"),
-        (kiosk, "credit-note Mill N1 8 --invoice A --issue-date 2027-01-05"),
-        (mill, "announce-payment Kiosk T1 --invoice A --amount 50"),
-        (kiosk, "confirm-payment Mill T1"),
-        (mill, "dispute Kiosk D1 --invoice A --amount 2"),
-        (mill, "release Kiosk D1"),
-        (mill, "dispute Kiosk D2 --invoice A --amount 3"),
+#[test]
+fn resolves_open_reservations_of_format_1_with_their_stored_verdicts() {
+    let archive = extract_archive();
+    // The first lift has no verdict and aborts. The second one has a commit.
+    for (names, expected_balances) in [
+        (["mill", "bakery", "farm"], ["40.00", "40.00", "40.00"]),
+        (["cafe", "dairy", "smithy"], ["0.00", "10.00", "5.00"]),
     ] {
-        wait_for_agreement(mill, kiosk, trustline);
-        node.run_json(&command.split(' ').collect::<Vec<_>>());
+        let mut nodes = names.map(|name| load_node(&archive, name));
+        start_nodes(&mut nodes);
+        for (index, expected_balance) in expected_balances.into_iter().enumerate() {
+            let (creditor, debtor) = (&nodes[index], &nodes[(index + 1) % 3]);
+            let trustline = TrustlineId::from_keys(creditor.public_key, debtor.public_key);
+            wait_until("the trustline is synced", || creditor.get_trustline(trustline).unwrap().synced);
+            wait_until("the lift is settled", || creditor.get_status().reservation_count == 0);
+            assert_eq!(
+                list_fields(creditor, &["trustlines", "--search", &debtor.config.name], &["balance"]),
+                json!([[expected_balance]])
+            );
+            verify_log(creditor, &debtor.config.name);
+        }
     }
-    kiosk.run_json(&["close", "Mill"]);
-    wait_until("the mill sees the closing", || !mill.get_trustline(trustline).unwrap().open);
-    kiosk.stop(Signal::TERM);
-    mill.run_json(&["credit-note", "Kiosk", "queued", "7"]);
 }
 
-/// A real split needs an outage of minutes, so this one presents the first lift as aborted on the cafe's trustline.
-fn insert_split(mill: &TestNode) {
-    let reader = Reader::open(&mill.data_directory).unwrap();
-    let find_edge = |link| {
-        let entries = reader.read_confirmed_entries(link, 1, 100).unwrap();
-        let find_settle = |stored: &sinbrook_protocol::storage::StoredEntry| match stored.entry.operation {
-            Operation::Settle(settle) if settle.outcome != Outcome::Aborted => Some((stored.sequence, settle)),
-            _ => None,
-        };
-        let (settle_sequence, settle) = entries.iter().find_map(find_settle).unwrap();
-        (
-            settle.lift_id,
-            SplitEdge { link, reserve_sequence: settle_sequence - 1, settle_sequence, outcome: settle.outcome },
-        )
-    };
-    let ((lift_id, downstream), (_, upstream)) = (find_edge(LinkId(0)), find_edge(LinkId(1)));
-    let upstream = Some(SplitEdge { outcome: Outcome::Aborted, ..upstream });
-    let split = Split { lift_id, amount: Amount(6_000), detected_at: Time(1), upstream, downstream: Some(downstream) };
-    Store::open(&mill.data_directory).unwrap().commit(WriteBatch { writes: vec![Write::Split(split.into())] }).unwrap();
+#[test]
+fn keeps_invoices_holds_and_queued_documents_of_format_1() {
+    for source in ["directory", "mill.backup", "new.backup"] {
+        let archive = extract_archive();
+        let mut nodes = ["mill", "kiosk"].map(|name| load_node(&archive, name));
+        let get_path = |file_name| archive.path().join(file_name).to_str().unwrap().to_owned();
+        nodes[0].run_json(&["backup", &get_path("new.backup")]);
+        if source != "directory" {
+            fs::remove_dir_all(&nodes[0].data_directory).unwrap();
+            nodes[0].run_json(&["restore", &get_path(source)]);
+            nodes[0].config.save(&nodes[0].data_directory).unwrap();
+        }
+        start_nodes(&mut nodes);
+        let [mill, kiosk] = &nodes;
+        wait_for_agreement(mill, kiosk, TrustlineId::from_keys(mill.public_key, kiosk.public_key));
+
+        let fields = ["number", "peer_name", "amount", "remainder", "held_amount", "issue_date", "due_date"];
+        let mut invoices = list_fields(mill, &["invoices"], &fields);
+        // These were issued after the list and the backup were written.
+        invoices.as_array_mut().unwrap().retain(|invoice| invoice[0] != "second");
+        let newest_invoice = invoices.as_array_mut().unwrap().remove(0);
+        assert_eq!(newest_invoice, json!(["queued", "kiosk", "7.00", "0.00", "0.00", null, null]), "{source}");
+        let old_page = serde_json::from_slice(&fs::read(get_path("invoices.json")).unwrap()).unwrap();
+        let mut expected_invoices = select_fields(&old_page, &fields);
+        // The queued invoice is netted against the oldest payable.
+        assert_eq!(std::mem::replace(&mut expected_invoices[3][3], json!("35.00")), "42.00");
+        assert_eq!(invoices, expected_invoices, "{source}");
+        assert_eq!(list_fields(mill, &["holds"], &["number", "amount"]), json!([["T2", "5.00"], ["D2", "3.00"]]));
+        assert_eq!(list_fields(mill, &["refusals"], &["number"]), json!([["refused"]]));
+
+        kiosk.run_json(&["confirm-payment", "mill", "T2"]);
+        mill.run_json(&["release", "kiosk", "D2"]);
+        mill.run_json(&["approve", "kiosk", "unapproved"]);
+        assert_eq!(list_fields(mill, &["trustlines", "--search", "kiosk"], &["own"])[0][0]["held"], "0.00");
+        verify_log(mill, "kiosk");
+    }
+}
+
+#[test]
+fn continues_the_change_feed_from_a_cursor_of_format_1() {
+    let archive = extract_archive();
+    let mut nodes = [load_node(&archive, "mill"), load_node(&archive, "kiosk")];
+    start_nodes(&mut nodes);
+    wait_for_agreement(&nodes[0], &nodes[1], TrustlineId::from_keys(nodes[0].public_key, nodes[1].public_key));
+    let old_page: Value = serde_json::from_slice(&fs::read(archive.path().join("changes.json")).unwrap()).unwrap();
+    let arguments = ["changes", "--cursor", old_page["next_cursor"].as_str().unwrap()];
+    let entries = list_fields(&nodes[0], &arguments, &["entry"]);
+    let mut numbers: Vec<_> =
+        entries.as_array().unwrap().iter().filter_map(|item| item[0]["number"].as_str()).collect();
+    numbers.sort();
+    assert_eq!(numbers, ["queued", "second", "second"]);
 }

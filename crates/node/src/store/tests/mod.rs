@@ -15,6 +15,8 @@ use tempfile::tempdir;
 
 use super::*;
 
+mod durability;
+
 const LINK: LinkId = LinkId(0);
 
 fn create_invoice(sequence: u64) -> Document {
@@ -185,7 +187,7 @@ fn reader_and_copies_have_every_commit_while_the_lift_log_is_reused() {
         if sequence % 100 == 10 {
             let (crash_image, backup) = (tempdir().unwrap(), tempdir().unwrap());
             copy_files(directory.path(), crash_image.path());
-            reader.copy_to(&backup.path().join(LEDGER_FILE_NAME)).unwrap();
+            copy_ledger(directory.path(), &backup.path().join(LEDGER_FILE_NAME)).unwrap();
             check_restart(crash_image.path(), sequence);
             check_restart(backup.path(), sequence);
         }
@@ -233,6 +235,41 @@ fn torn_append_and_foreign_lift_log_are_ignored() {
 
     fs::write(&log_path, intact_log).unwrap();
     check_restart(crash_image.path(), 2);
+}
+
+#[test]
+fn lift_log_is_ignored_by_a_database_that_lost_transactions() {
+    let (directory, old_image) = (tempdir().unwrap(), tempdir().unwrap());
+    let mut store = Store::open(directory.path()).unwrap();
+    commit_invoices(&mut store, LINK, 1..=2, 2);
+    copy_files(directory.path(), old_image.path());
+    commit_invoices(&mut store, LINK, 3..=4, 4);
+    commit_settle(&mut store, 5);
+    fs::copy(directory.path().join("ledger.sqlite-log"), old_image.path().join("ledger.sqlite-log")).unwrap();
+    check_restart(old_image.path(), 2);
+}
+
+#[test]
+fn bit_flip_in_the_wal_leaves_a_prefix_of_the_commits() {
+    let (directory, crash_image) = (tempdir().unwrap(), tempdir().unwrap());
+    let mut store = Store::open(directory.path()).unwrap();
+    (1..=30).for_each(|sequence| commit_invoices(&mut store, LINK, sequence..=sequence, sequence));
+    commit_settle(&mut store, 31);
+    copy_files(directory.path(), crash_image.path());
+    drop(store);
+    for (source, expected_counts) in [(crash_image, 1..=30), (directory, 31..=31)] {
+        for byte_index in (30_000..130_000).step_by(9_000) {
+            let copy = tempdir().unwrap();
+            copy_files(source.path(), copy.path());
+            let wal_path = copy.path().join("ledger.sqlite-wal");
+            let mut wal = fs::read(&wal_path).unwrap();
+            wal[byte_index] ^= 1;
+            fs::write(&wal_path, wal).unwrap();
+            let entry_count = Reader::open(copy.path()).unwrap().read_trustlines().unwrap()[0].state.head.entry_count;
+            assert!(expected_counts.contains(&entry_count), "{entry_count} entries after byte {byte_index}");
+            check_restart(copy.path(), entry_count);
+        }
+    }
 }
 
 #[test]
