@@ -11,7 +11,7 @@ use rusqlite::types::FromSql;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use sinbrook_protocol::identity::LiftId;
-use sinbrook_protocol::lift::LiftRecord as LiftRecordV1;
+use sinbrook_protocol::lift::LiftRecordV1;
 use sinbrook_protocol::storage::{StoredEntry, TrustlineRecord, Write};
 use sinbrook_protocol::trustline::{Head, Side, SignedHead, TrustlineState};
 use sinbrook_protocol::{Amount, Date, LinkId, PublicKey, Time, TrustlineId};
@@ -61,7 +61,10 @@ pub(super) fn migrate_format_1(connection: &Connection, mut log_bytes: &[u8]) ->
         }
     }
     connection.execute_batch(&format!("DELETE FROM lifts; PRAGMA user_version = {FORMAT_VERSION};"))?;
-    apply_writes(connection, lifts.into_iter().map(|(lift_id, record)| Write::Lift(lift_id, Some(record))))?;
+    apply_writes(
+        connection,
+        lifts.into_iter().map(|(lift_id, record)| Write::Lift(lift_id, Some(Box::new((*record).into())))),
+    )?;
     trustlines.into_iter().try_for_each(|(link, record)| migrate_trustline(connection, link, *record))
 }
 

@@ -134,8 +134,10 @@ fn private_files_backups_and_restored_ledgers_survive() {
     let (directory, backup_directory, restored_directory) = (start_recording(), tempdir().unwrap(), tempdir().unwrap());
     commit_settle(&mut Store::open(directory.path()).unwrap(), 1);
     let token = "0".repeat(40);
-    let settings =
-        format!("name = 'Mill'\ncurrency = 'EUR'\nclearing = true\napi_address = '127.0.0.1:1'\napi_token = '{token}'");
+    let settings = format!(
+        "name = 'Mill'\ncurrency = 'EUR'\nclearing = true\napi_address = '127.0.0.1:1'\napi_token = '{token}'\n\
+         read_only_api_token = '1{token}'"
+    );
     write_private_file(directory.path(), "identity.key", &"1".repeat(64)).unwrap();
     write_private_file(directory.path(), "config.toml", &settings).unwrap();
 
