@@ -1,5 +1,5 @@
-//! What a firm keeps about its peers outside the shared logs: account codes, invitations and write-offs,
-//! in `contacts.json`.
+//! What a firm keeps about its peers outside the shared logs: account codes, invitations and write-offs, in
+//! `contacts.json`.
 //!
 //! No peer can give this data back, so it is apart from the ledger, which may be lost or replaced by an older copy.
 

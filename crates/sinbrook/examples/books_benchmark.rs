@@ -2,15 +2,15 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
+use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 use std::{fs, io, thread};
 
 use anyhow::{Context, Result, bail, ensure};
+use serde::Deserialize;
 use serde_json::{Value, json};
 use sinbrook_node::api::MAX_BATCH_ITEMS;
-use sinbrook_node::api::status::Status;
-use sinbrook_node::api::trustlines::Trustline;
 use sinbrook_node::client::Client;
 use sinbrook_protocol::{Amount, TrustlineId};
 
@@ -23,7 +23,8 @@ const PROBE_THREAD_COUNT: u32 = 8;
 const PROBE_INTERVAL: Duration = Duration::from_millis(40);
 const PHASE_DURATION: Duration = Duration::from_secs(4);
 
-const LISTS: [&str; 15] = [
+/// `ID` stands for the trustline with the last customer.
+const REQUESTS: &[&str] = &[
     "/v1/trustlines?limit=1000",
     "/v1/trustlines?order=exposure&search=customer",
     "/v1/invoices?limit=100",
@@ -39,22 +40,59 @@ const LISTS: [&str; 15] = [
     "/v1/cleared",
     "/v1/attention",
     "/v1/changes?limit=1000",
+    "/v1/documents",
+    "/v1/documents?search=missing",
+    "/v1/notices?limit=1000",
+    "/v1/notices?search=customer2699",
+    "/v1/trustlines/ID/entries?limit=1000",
+    "/v1/trustlines/ID/documents/100/history",
+    "/v1/statements/notices?trustline_id=ID&format=html",
+    "/v1/statements/counterparty?trustline_id=ID&format=json",
+    "/v1/journal",
+    "/v1/statements/set-offs?format=csv",
+    "/v1/statements/set-offs?format=html",
+    "/v1/statements/set-offs?format=json",
+    "/v1/statements/notices?format=csv",
+    "/v1/statements/notices?format=html",
+    "/v1/statements/notices?format=json",
+    "/v1/notices/export?layout=xero&allow_provisional=true",
+    "/v1/notices/export?layout=quickbooks&allow_provisional=true",
+    "/v1/notices/export?layout=sage&allow_provisional=true&clearing_account=1250",
+    "/v1/notices/export?layout=odoo&allow_provisional=true",
 ];
 
-const EXPORTS: [&str; 4] = [
-    "/v1/journal?allow_stale=true",
-    "/v1/statements/set-offs?allow_stale=true&format=csv",
-    "/v1/statements/set-offs?allow_stale=true&format=html",
-    "/v1/statements/set-offs?allow_stale=true&format=json",
+const COMMANDS: &[&str] = &[
+    "status",
+    "notices",
+    "documents",
+    "history customer2699 100",
+    "write-off customer2699",
+    "write-off customer2699 --undo",
+    "statement notices --trustline customer2699 --format html",
+    "statement notices --format html",
+    "export quickbooks --allow-provisional",
 ];
+
+const USAGE: &str = "usage: books_benchmark generate WORKLOAD | load NETWORK | measure NETWORK [FILTER] | \
+                     commands NETWORK | batch NETWORK";
+
+/// The fields of a trustline that the benchmark needs.
+#[derive(Deserialize)]
+struct Trustline {
+    id: TrustlineId,
+    peer_name: String,
+}
 
 fn main() -> Result<()> {
     match &std::env::args().skip(1).collect::<Vec<_>>()[..] {
         [step, path] if step == "generate" => write_workload(Path::new(path)),
         [step, path] if step == "load" => load_invoices(&read_clients(Path::new(path))?),
-        [step, path] if step == "measure" => measure_books(&read_clients(Path::new(path))?["hub"]),
+        [step, path, filter @ ..] if step == "measure" => {
+            measure_books(&read_clients(Path::new(path))?["hub"], &filter.concat())
+        }
+        [step, path] if step == "commands" => measure_commands(Path::new(path)),
         [step, path] if step == "batch" => measure_batches(&read_clients(Path::new(path))?["hub"]),
-        _ => bail!("usage: books_benchmark generate WORKLOAD | load DIRECTORY | measure DIRECTORY | batch DIRECTORY"),
+        _ => bail!(USAGE),
     }
 }
 
@@ -92,6 +130,10 @@ fn list_trustlines(client: &Client, peer_search: &str) -> Result<Vec<Trustline>>
 fn load_invoices(clients: &BTreeMap<String, Client>) -> Result<()> {
     // This creates the hub's books, as `sinbrook init` does.
     clients["hub"].get::<Value>("/v1/invoices", &[])?;
+    for (index, Trustline { id, .. }) in list_trustlines(&clients["hub"], "")?.iter().enumerate() {
+        let request = json!({"account_code": format!("K{index}")});
+        clients["hub"].put::<Value>(&format!("/v1/trustlines/{id}/account-code"), &request)?;
+    }
     let mut numbers = 0..;
     for (firm, client) in clients {
         let (debtor, invoice_count, mean_amount) = match firm.trim_end_matches(char::is_numeric) {
@@ -114,29 +156,48 @@ fn load_invoices(clients: &BTreeMap<String, Client>) -> Result<()> {
     for client in clients.values() {
         client.put::<Value>("/v1/clearing", &json!({"enabled": true}))?;
     }
-    let mut previous_amount = Amount::ZERO;
+    let mut previous_amount = Value::Null;
     loop {
         thread::sleep(PHASE_DURATION);
-        let amount = clients["hub"].get::<Status>("/v1/status", &[])?.lifted_amount;
-        if amount > Amount::ZERO && amount == std::mem::replace(&mut previous_amount, amount) {
+        let amount = clients["hub"].get::<Value>("/v1/status", &[])?["lifted_amount"].take();
+        if amount != "0.00" && amount == std::mem::replace(&mut previous_amount, amount.clone()) {
             return Ok(());
         }
     }
 }
 
-fn measure_books(hub: &Client) -> Result<()> {
+/// Measures the requests whose label contains `filter`.
+fn measure_books(hub: &Client, filter: &str) -> Result<()> {
     let customers = list_trustlines(hub, "customer")?;
     let measure_phase = |label: &str, duration, send_request: &dyn Fn() -> Result<u64>| {
+        if !label.contains(filter) {
+            return Ok(());
+        }
         run_with_probes(hub, customers[0].id, label, || repeat_request(duration, send_request))
     };
     println!("{:56} median ms   max ms       MB  node MB  invoice p50 ms   p99 ms", "request");
     let phases = [("/v1/invoices", Duration::ZERO), ("/health", PHASE_DURATION)];
-    for (path, duration) in phases.into_iter().chain(LISTS.iter().chain(&EXPORTS).map(|path| (*path, PHASE_DURATION))) {
-        measure_phase(path, duration, &|| Ok(io::copy(&mut hub.get_stream(path, &[])?, &mut io::sink())?))?;
+    for (path, duration) in phases.into_iter().chain(REQUESTS.iter().map(|path| (*path, PHASE_DURATION))) {
+        let url = path.replace("ID", &customers[CUSTOMER_COUNT - 1].id.to_string());
+        measure_phase(path, duration, &|| Ok(io::copy(&mut hub.get_stream(&url, &[])?, &mut io::sink())?))?;
     }
     for customer_count in [15, CUSTOMER_COUNT - 1] {
         let label = format!("import of {IMPORT_ROW_COUNT} rows over {customer_count} trustlines");
         measure_phase(&label, PHASE_DURATION, &|| import_rows(hub, &customers[1..=customer_count]))?;
+    }
+    Ok(())
+}
+
+/// Times each command three times, with the `sinbrook` on the `PATH`.
+fn measure_commands(directory: &Path) -> Result<()> {
+    let nodes = fs::read_to_string(directory.join("nodes.csv"))?;
+    let data_directory = nodes.lines().find_map(|row| row.strip_prefix("hub,")?.split(',').nth(2));
+    let data_directory = data_directory.context("nodes.csv has no hub")?;
+    for arguments in COMMANDS.repeat(3) {
+        let (start, mut command) = (Instant::now(), Command::new("sinbrook"));
+        command.args(arguments.split(' ')).args(["--data-directory", data_directory]).stdout(Stdio::null());
+        ensure!(command.status()?.success(), "sinbrook {arguments} failed");
+        println!("{arguments:56} {:6} ms", start.elapsed().as_millis());
     }
     Ok(())
 }
@@ -148,7 +209,8 @@ fn run_with_probes(
     label: &str,
     measure: impl FnOnce() -> Result<(Vec<Duration>, u64)>,
 ) -> Result<()> {
-    let (process_id, is_done) = (hub.get::<Status>("/v1/status", &[])?.process_id, &AtomicBool::new(false));
+    let (process_id, is_done) =
+        (u32::deserialize(&hub.get::<Value>("/v1/status", &[])?["process_id"])?, &AtomicBool::new(false));
     thread::scope(|scope| {
         let spawn_probe = |index| scope.spawn(move || post_probes(hub, trustline, index, is_done));
         let probes: Vec<_> = (0..PROBE_THREAD_COUNT).map(spawn_probe).collect();
@@ -160,7 +222,7 @@ fn run_with_probes(
         let [median, max] = [50, 100].map(|percent| find_percentile_ms(&mut times, percent));
         let [p50, p99] = [50, 99].map(|percent| find_percentile_ms(&mut latencies, percent));
         let (megabytes, memory) = (byte_count as f64 / 1e6, memory.join().unwrap()? / 1_000);
-        println!("{label:56} {median:9.1} {max:8.1} {megabytes:8.1} {memory:8} {p50:15.1} {p99:8.1}");
+        println!("{label:56.56} {median:9.1} {max:8.1} {megabytes:8.1} {memory:8} {p50:15.1} {p99:8.1}");
         Ok(())
     })
 }

@@ -1,7 +1,7 @@
 //! Notices as payments against a clearing account, in the CSV layouts that accounting systems import.
 //!
 //! Each invoice of a notice is one payment: into the clearing account for a receivable, and out of it for a payable.
-//! `docs/statements.md` has the source of each layout.
+//! `docs/accounting.md` has the source of each layout.
 
 use std::io::Write;
 
