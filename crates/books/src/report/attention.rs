@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
-use sinbrook_protocol::lift::{Split, SplitEdge};
+use sinbrook_protocol::lift::{ReservationStatus, Split, SplitEdge};
 use sinbrook_protocol::node::TrustlineView;
 use sinbrook_protocol::storage::Refusal;
-use sinbrook_protocol::trustline::{DocumentBody, Outcome, Party, Rejection, Reservation, Side};
+use sinbrook_protocol::trustline::{DocumentBody, Outcome, Party, Rejection, Side};
 use sinbrook_protocol::{Amount, Time, TrustlineId};
 use utoipa::{IntoParams, ToSchema};
 
@@ -16,7 +16,7 @@ use super::projection::Trustline;
 use super::{LedgerReader, Page, PeerReference, ReportError, Search};
 use crate::calendar::to_timestamp;
 
-/// A lift of 255 hops reveals its secret within about this time, so an older reservation waits for a failed node.
+/// An older reservation waits for a firm that is away, or is on a loop of hundreds of hops.
 const OLD_RESERVATION_AGE: Duration = Duration::from_secs(30);
 
 const DEFAULT_MAX_AGE_DAYS: u16 = 30;
@@ -48,6 +48,8 @@ pub struct AttentionFilter {
 pub enum AttentionKind {
     /// A set-off changed only one of this firm's two debts.
     SplitLift,
+    /// A set-off is close to its deadline, at which this node must be running.
+    DeadlineNear,
     /// A queued document was not saved.
     RefusedDocument,
     /// A debt exceeds its limit.
@@ -93,6 +95,8 @@ pub struct LinkStatus {
     pub has_known_entries: bool,
     /// This firm has written the peer off.
     pub is_written_off: bool,
+    /// The open reservations, oldest first.
+    pub reservations: Vec<ReservationStatus>,
     /// The number of documents in the outbox.
     pub pending_count: usize,
     /// The protocol violation that ended the last connection.
@@ -149,7 +153,8 @@ pub fn list_attention(
     }
     for (trustline, status) in trustlines.iter().zip(statuses) {
         collector.add_connection(trustline, status, now);
-        Side::ALL.into_iter().for_each(|debtor| collector.add_debt(trustline, debtor, now));
+        Side::ALL.into_iter().for_each(|debtor| collector.add_debt(trustline, debtor));
+        collector.add_reservations(trustlines, trustline, status, now);
     }
     collector.rows.sort_by_key(|(key, _)| *key);
     Ok(build_page(collector.rows, limit))
@@ -250,7 +255,7 @@ impl Collector<'_> {
         );
     }
 
-    fn add_debt(&mut self, trustline: &Trustline, debtor: Side, now: Time) {
+    fn add_debt(&mut self, trustline: &Trustline, debtor: Side) {
         let state = &trustline.record.state;
         let order = i64::from(trustline.link.0) * 2 + debtor as i64;
         let describe_debt = || match debtor == trustline.side {
@@ -272,15 +277,32 @@ impl Collector<'_> {
             );
             self.add_item(order, build_item(AttentionKind::Held, held_amount, message));
         }
-        let is_old = |reservation: &&Reservation| {
-            reservation.debtor == debtor && now - reservation.booked_at > OLD_RESERVATION_AGE
-        };
-        if let Some(oldest) = state.reservations.iter().find(is_old) {
-            let amount = state.reservations.iter().filter(is_old).map(|reservation| reservation.reserve.amount).sum();
-            let message = format!("{amount} of {} is reserved for a set-off that has not finished.", describe_debt());
+    }
+
+    /// Adds one item for the reservations of `trustline` whose deadline is near, and one for its other old ones.
+    fn add_reservations(&mut self, trustlines: &[Trustline], trustline: &Trustline, status: &LinkStatus, now: Time) {
+        for (kind, is_deadline_near) in [(AttentionKind::DeadlineNear, true), (AttentionKind::OldReservation, false)] {
+            let reservations = status.reservations.iter().filter(|reservation| {
+                reservation.is_deadline_near == is_deadline_near && reservation.age > OLD_RESERVATION_AGE
+            });
+            let Some(oldest) = reservations.clone().next() else { continue };
+            let amount: Amount = reservations.map(|reservation| reservation.amount).sum();
+            let awaited = trustlines.get(oldest.awaited_link.get_index()).unwrap_or(trustline).get_peer_label();
+            let mut message = format!(
+                "{amount} on the trustline with {} is reserved for a set-off that has not finished. It waits for {awaited}.",
+                trustline.get_peer_label()
+            );
+            if is_deadline_near {
+                let deadline =
+                    oldest.time_to_deadline.map(|duration| to_timestamp(now + duration).strftime("%F %R UTC"));
+                message += " Keep this node running and connected, or you can lose the amount, and ask that firm to start its node.";
+                message.extend(deadline.map(|deadline| format!(" The deadline is {deadline}.")));
+            }
+            let reservation = trustline.record.state.find_reservation(oldest.lift_id);
+            let item = AttentionItem::new(kind, trustline, Some(amount), message);
             self.add_item(
-                order,
-                build_item(AttentionKind::OldReservation, amount, message).with_since(oldest.booked_at),
+                trustline.link.0.into(),
+                item.with_since(reservation.map_or(now - oldest.age, |found| found.booked_at)),
             );
         }
     }

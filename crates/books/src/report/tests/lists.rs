@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde_json::{Value, json};
 use sinbrook_protocol::identity::Secret;
-use sinbrook_protocol::lift::{Split, SplitEdge};
+use sinbrook_protocol::lift::{Direction, ReservationStatus, Split, SplitEdge};
 use sinbrook_protocol::storage::Refusal;
 use sinbrook_protocol::trustline::{Document, DocumentBody, HoldReason, Outcome, Rejection, ReleaseTarget, Terms};
 use sinbrook_protocol::{Amount, LinkId};
@@ -256,7 +256,21 @@ fn lists_what_needs_attention() {
         [("expired", 31), ("S-2", 0), ("S-3", 0), ("S-4", 0)].map(|(number, age)| build_refusal(number, age));
     (ledger.refusals, ledger.splits) = (refusals.into(), vec![split]);
 
-    let statuses = [LinkStatus::default(), LinkStatus { is_offline: true, ..LinkStatus::default() }];
+    let build_reservation = |is_deadline_near| ReservationStatus {
+        lift_id: Secret([2; 32]).get_lift_id(),
+        link: LinkId(0),
+        direction: Direction::Downstream,
+        amount: Amount(2_000),
+        age: Duration::from_secs(60),
+        awaited_link: LinkId(1),
+        time_to_deadline: Some(Duration::from_hours(48)),
+        is_deadline_near,
+    };
+    let reservations = [true, false].map(build_reservation).into();
+    let statuses = [
+        LinkStatus { reservations, ..LinkStatus::default() },
+        LinkStatus { is_offline: true, ..LinkStatus::default() },
+    ];
     let read_list = |query, fields| {
         read_all(fields, |cursor| {
             list_attention(&ledger, &snapshot.trustlines, &statuses, now, &parse_query(query), cursor, 1)
@@ -264,6 +278,7 @@ fn lists_what_needs_attention() {
     };
     let expected = [
         "split_lift Bäckerei",
+        "deadline_near Bäckerei",
         "refused_document Bäckerei",
         "refused_document Bäckerei",
         "over_limit Bäckerei",
@@ -272,6 +287,8 @@ fn lists_what_needs_attention() {
         "peer_offline Farm",
     ];
     assert_eq!(read_list("", &["kind", "peer_name"]), expected);
+    let [warning] = &read_list("kind=deadline_near", &["message"])[..] else { panic!("expected one warning") };
+    assert!(warning.contains("It waits for Farm.") && warning.ends_with("is 2027-01-03 00:01 UTC."), "{warning}");
     assert_eq!(read_list("kind=over_limit", &["amount"]), ["50.00"]);
     assert_eq!(read_list("search=farm+was+not+cancelled", &["amount"]), ["1.00"]);
 }

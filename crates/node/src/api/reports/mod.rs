@@ -31,7 +31,15 @@ async fn read_link_statuses(state: &AppState) -> Vec<LinkStatus> {
             ..view.into()
         }
     };
-    state.engine.look_up(move |node| node.iter_links().map(|link| read_status(node, link)).collect()).await
+    let now = state.engine.read_time();
+    let read_statuses = move |node: &Node| {
+        let mut statuses: Vec<_> = node.iter_links().map(|link| read_status(node, link)).collect();
+        for reservation in node.list_reservations(now) {
+            statuses[reservation.link.get_index()].reservations.push(reservation);
+        }
+        statuses
+    };
+    state.engine.look_up(read_statuses).await
 }
 
 impl From<ReportError> for ApiError {
