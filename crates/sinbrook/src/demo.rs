@@ -34,13 +34,8 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let mut workload = generate_workload(&GenerateOptions::new(Shape::Hubs, arguments.firms, 1))?;
     workload.firms.iter_mut().enumerate().for_each(|(index, firm)| firm.id = build_name(index));
     let directory = tempfile::Builder::new().prefix("sinbrook-demo-").tempdir()?;
-    let network_options = NetworkOptions {
-        directory: directory.path().into(),
-        base_port: arguments.base_port,
-        hosts_file: None,
-        host_index: None,
-        relay_count: None,
-    };
+    workload.write(directory.path())?;
+    let network_options = NetworkOptions::new(directory.path(), arguments.base_port);
     let options = RunOptions {
         timeout_seconds: DEFAULT_TIMEOUT_SECONDS,
         target_percent: None,
@@ -55,7 +50,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         workload.invoices.len()
     );
     block_on(async {
-        let outcome = run_workload(workload, &network_options, &options).await?;
+        let outcome = run_workload(directory.path(), &network_options, &options).await?;
         print!("{}", outcome.report.context("the run gave no report")?);
         ensure!(outcome.is_success, "the run failed a check");
         if !arguments.exit {

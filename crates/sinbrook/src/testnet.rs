@@ -62,7 +62,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
             println!("Wrote {firms} firms, {trustlines} trustlines, {invoices} invoices and {faults} faults.");
         }
         Command::Up { workload, network, clearing } => {
-            let node_count = block_on(start_network(Workload::read(&workload)?, &network, clearing))?;
+            let node_count = block_on(start_network(&workload, &network, clearing))?;
             println!("Started {node_count} nodes, listed in {}.", network.directory.join("nodes.csv").display());
         }
         Command::Down { directory } => println!("Stopped {} nodes.", stop_network(&directory)?),
@@ -79,7 +79,6 @@ fn run_network(
     report_path: Option<&Path>,
     options: &RunOptions,
 ) -> anyhow::Result<()> {
-    let workload = Workload::read(workload)?;
     if let Some(directory) = report_path.and_then(Path::parent) {
         std::fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
     }

@@ -199,6 +199,65 @@ fn two_hosts_give_one_report_after_one_is_killed_and_resumed() {
     assert_eq!(report.resources.unwrap().cpu_seconds.count, 4);
 }
 
+fn spawn_hosts(fixture: &Fixture, indexes: &[usize]) -> Vec<Child> {
+    let spawn_host = |index| {
+        let options = format!("--hosts hosts --host-index {index} --host-timeout-seconds 5 --target-percent 100");
+        fixture.spawn_run(&format!("host{index}"), &options)
+    };
+    indexes.iter().map(spawn_host).collect()
+}
+
+/// Returns a fixture with six hosts, of which host 5 runs only a firm e that trades with d outside the loop.
+fn create_six_hosts(invoices: &str) -> Fixture {
+    let fixture = Fixture::new(invoices, "");
+    for (name, text) in
+        [("firms.csv", "e,E\n"), ("trustlines.csv", "d,e,500\ne,d,500\n"), ("hosts", &"localhost\n".repeat(4))]
+    {
+        let path = fixture.root.path().join(name);
+        fs::write(&path, fs::read_to_string(&path).unwrap() + text).unwrap();
+    }
+    fixture
+}
+
+#[test]
+fn the_other_hosts_finish_without_one_that_never_starts() {
+    let fixture = create_six_hosts(",7,d,e,3\n,8,e,d,7\n");
+    spawn_hosts(&fixture, &[0, 1, 2, 3, 4])
+        .into_iter()
+        .for_each(|run| assert_success(&run.wait_with_output().unwrap()));
+    let report = fixture.read_report();
+    assert_eq!((report.hosts.lost_indexes, report.score.cancelled), (vec![5], Amount(28_000)));
+}
+
+#[test]
+fn a_host_that_is_lost_during_clearing_is_checked_from_the_logs_of_its_peers() {
+    let fixture = create_six_hosts(",8,e,d,7\n4000,L1,d,e,2\n");
+    let mut runs = spawn_hosts(&fixture, &[0, 1, 2, 3, 4, 5]);
+    let mut lost_run = runs.pop().unwrap();
+    read_until(&mut lost_run.stderr, "clearing starts");
+    lost_run.kill().unwrap();
+    lost_run.wait().unwrap();
+    runs.into_iter().for_each(|run| assert_success(&run.wait_with_output().unwrap()));
+    let report = fixture.read_report();
+    assert_eq!((report.hosts.lost_indexes, report.invoices.unsaved_count), (vec![5], 1));
+    assert_eq!((report.score.debt_before, report.score.cancelled), (Amount(36_200), Amount(28_000)));
+}
+
+#[test]
+fn launch_options_give_nodes_the_books_and_random_addresses() {
+    const ADDR_NO_RANDOMIZE: u32 = 0x40000;
+    let read_persona = |process: &str| {
+        let text = fs::read_to_string(format!("/proc/{process}/personality")).unwrap();
+        u32::from_str_radix(text.trim(), 16).unwrap() & ADDR_NO_RANDOMIZE
+    };
+    let fixture = Fixture::new("", "");
+    let arguments =
+        format!("testnet up . --directory net --books --random-addresses --base-port {}", fixture.base_port);
+    assert_success(&fixture.build_command(&arguments).output().unwrap());
+    assert!(fixture.root.path().join("net/nodes/a/ledger.sqlite-books").exists());
+    assert_eq!(read_persona(&fixture.list_nodes("net")[0].1.to_string()), read_persona("self"));
+}
+
 #[test]
 fn interrupting_one_host_stops_the_nodes_of_all() {
     let fixture = Fixture::new("3600000,L1,b,a,5\n", "");

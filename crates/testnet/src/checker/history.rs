@@ -58,19 +58,7 @@ pub fn get_resolution_timeout(hop_count: u16) -> Duration {
 pub fn check_history(summaries: &[LogSummary], faults: &FaultHistory) -> HistoryReport {
     let mut report = HistoryReport::default();
     report.check_ends(summaries);
-    let mut edges: Vec<Edge> = summaries
-        .iter()
-        .flat_map(|summary| {
-            summary.lift_edges.iter().map(|edge| Edge { creditor: summary.firm, debtor: summary.peer, details: edge })
-        })
-        .collect();
-    edges.sort_unstable_by_key(|edge| (edge.details.lift, edge.details.position, edge.creditor));
-    for lift_edges in edges.chunk_by(|first, second| first.details.lift == second.details.lift) {
-        report.check_loop(lift_edges);
-        if report.check_resolution(lift_edges, faults.healed_at) {
-            report.check_atomicity(lift_edges, &faults.unreachable_firms);
-        }
-    }
+    report.check_lifts(summaries, faults);
     report
 }
 
@@ -85,7 +73,27 @@ impl HistoryReport {
         self.violations.push(Violation::new(promise, message));
     }
 
-    fn check_ends(&mut self, summaries: &[LogSummary]) {
+    pub(super) fn check_lifts(&mut self, summaries: &[LogSummary], faults: &FaultHistory) {
+        let mut edges: Vec<Edge> = summaries
+            .iter()
+            .flat_map(|summary| {
+                summary.lift_edges.iter().map(|edge| Edge {
+                    creditor: summary.firm,
+                    debtor: summary.peer,
+                    details: edge,
+                })
+            })
+            .collect();
+        edges.sort_unstable_by_key(|edge| (edge.details.lift, edge.details.position, edge.creditor));
+        for lift_edges in edges.chunk_by(|first, second| first.details.lift == second.details.lift) {
+            self.check_loop(lift_edges);
+            if self.check_resolution(lift_edges, faults.healed_at) {
+                self.check_atomicity(lift_edges, &faults.unreachable_firms);
+            }
+        }
+    }
+
+    pub(super) fn check_ends(&mut self, summaries: &[LogSummary]) {
         let ends: HashMap<_, _> = summaries.iter().map(|summary| ((summary.firm, summary.peer), summary)).collect();
         for summary @ LogSummary { firm, peer, head, .. } in summaries {
             self.violations.extend_from_slice(&summary.violations);

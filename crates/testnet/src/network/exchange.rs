@@ -1,101 +1,43 @@
 //! Barriers and data exchange between the hosts of a test network.
 //!
-//! Host 0, the *coordinator*, serves a mailbox over HTTP. In each named step, every host stores one message there and
-//! fetches one reply. Requests are idempotent and are repeated until they succeed, so a step outlasts a partition.
+//! Host 0, the *coordinator*, decides which hosts are lost, and no step waits for those. Each host serves a
+//! [`Mailbox`]. Requests are repeated until they succeed, so a step outlasts a partition.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use axum::body::Bytes;
-use axum::extract::{DefaultBodyLimit, Path, State};
 use axum::http::{Method, StatusCode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use sinbrook_protocol::wire::{decode, encode};
-use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::client::HttpClient;
-use super::{Hosts, wait_for_signal};
+use super::mailbox::{Mailbox, Response};
+use super::{Hosts, NetworkOptions, Share, wait_for_signal};
 
-/// A host that fails sends its error in this step, and the coordinator replies to every host with it.
+/// The coordinator replies in this step with the error that ends the work of all hosts.
 const ABORT_STEP: &str = "abort";
+/// A host that fails sends its error in this step.
+const FAILURE_STEP: &str = "failure";
+const INTERRUPT_STEP: &str = "interrupt";
 const EXIT_STEP: &str = "exit";
-const LONG_POLL_DURATION: Duration = Duration::from_secs(10);
 const SHORT_TIMEOUT: Duration = Duration::from_secs(5);
+const FETCH_TIMEOUT: Duration = Duration::from_secs(30);
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(300);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
-/// How long a host waits for an unreachable coordinator, and the coordinator for the slowest host.
-const HOST_TIMEOUT: Duration = Duration::from_secs(900);
-const MAX_MESSAGE_BYTES: usize = 1 << 30;
+/// How long a host waits for an unreachable coordinator, and the coordinator for the slowest host that is not lost.
+const STEP_TIMEOUT: Duration = Duration::from_secs(1800);
+/// The work continues without one host in this many, rounded up.
+const HOSTS_PER_TOLERATED_LOSS: usize = 20;
 
-struct Mailbox {
-    fingerprint: u64,
-    host_count: usize,
-    /// The latest message by step and host.
-    messages: watch::Sender<HashMap<String, BTreeMap<usize, Bytes>>>,
-    /// The replies by step: one for each host, or one for all.
-    replies: watch::Sender<HashMap<String, Vec<Bytes>>>,
-}
-
-impl Mailbox {
-    fn store_message(&self, step: &str, host: usize, message: Bytes) {
-        if step == ABORT_STEP && self.find_reply(step, host).is_none() {
-            self.store_replies(step, vec![message.clone()]);
-        }
-        self.messages.send_modify(|messages| _ = messages.entry(step.into()).or_default().insert(host, message));
-    }
-
-    fn store_replies(&self, step: &str, step_replies: Vec<Bytes>) {
-        self.replies.send_modify(|replies| _ = replies.insert(step.into(), step_replies));
-    }
-
-    fn find_reply(&self, step: &str, host: usize) -> Option<Bytes> {
-        self.replies.borrow().get(step).and_then(|replies| replies.get(host).or(replies.first()).cloned())
-    }
-
-    /// Stores `message` if there is one, and otherwise waits for the reply. Returns the reply if there is one.
-    async fn exchange_message(&self, step: &str, host: usize, message: Option<Bytes>) -> Option<Bytes> {
-        if let Some(message) = message {
-            self.store_message(step, host, message);
-        } else {
-            let mut receiver = self.replies.subscribe();
-            _ = timeout(LONG_POLL_DURATION, receiver.wait_for(|replies| replies.contains_key(step))).await;
-        }
-        self.find_reply(step, host)
-    }
-
-    async fn wait_for_messages(&self, step: &str, duration: Duration) {
-        let mut receiver = self.messages.subscribe();
-        let count_messages = |messages: &HashMap<_, BTreeMap<_, _>>| messages.get(step).map_or(0, BTreeMap::len);
-        _ = timeout(duration, receiver.wait_for(|messages| count_messages(messages) == self.host_count)).await;
-    }
-
-    async fn handle_request(
-        State(mailbox): State<Arc<Self>>,
-        method: Method,
-        Path((fingerprint, host, step)): Path<(u64, usize, String)>,
-        body: Bytes,
-    ) -> (StatusCode, Bytes) {
-        if fingerprint != mailbox.fingerprint || host >= mailbox.host_count {
-            return (StatusCode::CONFLICT, Bytes::new());
-        }
-        let reply = mailbox.exchange_message(&step, host, (method == Method::PUT).then_some(body)).await;
-        reply.map_or((StatusCode::ACCEPTED, Bytes::new()), |reply| (StatusCode::OK, reply))
-    }
-}
-
-enum Role {
-    Coordinator(Arc<Mailbox>),
-    Worker(Box<HttpClient>),
-}
-
-/// The outcome of one request to the mailbox.
+/// The outcome of one request to a mailbox.
 pub enum Delivery<T> {
-    /// The coordinator is unreachable.
+    /// The host is unreachable.
     Failed,
     /// The step has no reply yet.
     Pending,
@@ -103,152 +45,191 @@ pub enum Delivery<T> {
     Replied(T),
 }
 
-/// This host's access to the mailbox.
+/// This host's access to the mailboxes.
 pub struct Exchange {
     /// The hosts.
-    pub hosts: Hosts,
-    role: Role,
+    pub hosts: Arc<Hosts>,
+    mailbox: Arc<Mailbox>,
+    client: HttpClient,
 }
 
 impl Exchange {
-    /// Serves or addresses the mailbox on `port` of host 0. Hosts cooperate only if their `fingerprint` is equal.
-    pub async fn open(hosts: Hosts, port: u16, fingerprint: u64) -> anyhow::Result<Self> {
-        if hosts.index > 0 {
-            let url = format!("http://{}:{port}/{fingerprint}/{}/", hosts.get_name(0), hosts.index);
-            return Ok(Self { hosts, role: Role::Worker(Box::new(HttpClient::new(url, Vec::new()))) });
-        }
-        let (messages, replies) = Default::default();
-        let mailbox = Arc::new(Mailbox { fingerprint, host_count: hosts.get_count(), messages, replies });
+    /// Serves this host's mailbox. Hosts cooperate only if they have a share of the same workload.
+    pub async fn open(share: &Share, options: &NetworkOptions) -> anyhow::Result<Self> {
+        let hosts = share.hosts.clone();
+        let mailbox = Arc::new(Mailbox::new(hosts.clone(), share.fingerprint, options.host_timeout_seconds));
         if hosts.get_count() > 1 {
-            let address = SocketAddr::new(hosts.get_listen_ip(), port);
-            let listener =
-                tokio::net::TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))?;
-            let handlers = axum::routing::get(Mailbox::handle_request).put(Mailbox::handle_request);
-            let router = axum::Router::new().route("/{fingerprint}/{host}/{step}", handlers);
-            let router = router.layer(DefaultBodyLimit::max(MAX_MESSAGE_BYTES)).with_state(mailbox.clone());
-            tokio::spawn(axum::serve(listener, router).into_future());
+            mailbox.start_server(SocketAddr::new(hosts.get_listen_ip(), hosts.get_mailbox_port(hosts.index))).await?;
         }
-        Ok(Self { hosts, role: Role::Coordinator(mailbox) })
+        Ok(Self { hosts, mailbox, client: HttpClient::new("http://".into(), Vec::new()) })
     }
 
-    /// Runs this host's `work` until it ends, a signal arrives or another host fails. A failure ends every host's work.
+    /// Runs this host's `work` until it ends, a signal arrives at any host, or too many hosts are lost.
+    ///
+    /// A host whose `work` fails counts as lost.
     pub async fn supervise_work<T>(&self, work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
         let result = tokio::select! {
             result = work => result,
-            result = wait_for_signal() => result.and(Err(anyhow!("interrupted by a signal"))),
+            result = wait_for_signal() => {
+                _ = self.try_send::<()>(INTERRUPT_STEP, &()).await;
+                result.and(Err(anyhow!("interrupted by a signal")))
+            }
+            // This long poll also shows the coordinator that this host is alive.
             message = self.receive_reply::<String>(ABORT_STEP) => message.and_then(|message| Err(anyhow!(message))),
+            Err(error) = self.watch_hosts(), if self.hosts.index == 0 => Err(error),
         };
         if let Err(error) = &result {
-            _ = self.try_send::<String>(ABORT_STEP, &format!("host {}: {error:#}", self.hosts.index)).await;
+            self.publish_replies(ABORT_STEP, [format!("host {}: {error:#}", self.hosts.index)]);
+            _ = self.try_send::<()>(FAILURE_STEP, &format!("{error:#}")).await;
         }
         // The coordinator stays until the others have their last reply.
         _ = self.try_send::<()>(EXIT_STEP, &()).await;
-        if let Role::Coordinator(mailbox) = &self.role {
-            mailbox.wait_for_messages(EXIT_STEP, if result.is_ok() { 6 * SHORT_TIMEOUT } else { SHORT_TIMEOUT }).await;
+        if self.hosts.index == 0 {
+            let duration = if result.is_ok() { FETCH_TIMEOUT } else { SHORT_TIMEOUT };
+            _ = timeout(duration, self.mailbox.wait_for_messages(EXIT_STEP)).await;
         }
         result
+    }
+
+    /// Marks silent and failed hosts as lost. Returns only if they are too many, or a host was interrupted.
+    async fn watch_hosts(&self) -> anyhow::Result<()> {
+        loop {
+            let silent_hosts = self.mailbox.poll_silent_hosts().await.into_iter().map(|host| (host, None));
+            if let Some((host, ())) = self.read_messages(INTERRUPT_STEP)?.pop_first() {
+                bail!("host {host} was interrupted by a signal");
+            }
+            let failed_hosts = self.read_messages(FAILURE_STEP)?.into_iter().map(|(host, error)| (host, Some(error)));
+            let mut lost_hosts = self.hosts.lost_hosts.borrow().clone();
+            lost_hosts.extend(silent_hosts.chain(failed_hosts));
+            let max_count = self.hosts.get_count().div_ceil(HOSTS_PER_TOLERATED_LOSS);
+            let first_error =
+                lost_hosts.values().flatten().next().map_or("no request within --host-timeout-seconds", String::as_str);
+            ensure!(lost_hosts.len() <= max_count, "hosts {:?} are lost: {first_error}", lost_hosts.keys());
+            self.hosts.lost_hosts.send_replace(lost_hosts);
+        }
     }
 
     /// Returns when every host has reached `step`.
     pub async fn wait_at_barrier(&self, step: &str) -> anyhow::Result<()> {
         if self.gather_messages(step, &()).await?.is_some() {
-            self.publish_replies(step, &[()]);
+            self.publish_replies(step, [()]);
         }
         self.receive_reply(step).await
     }
 
-    /// Sends `message`. The coordinator waits for every host's message, and is the only one to get them.
+    /// Sends `message`. The coordinator waits for that of every host that is not lost, and is the only one to get them.
     pub async fn gather_messages<T: Serialize + DeserializeOwned>(
         &self,
         step: &str,
         message: &T,
     ) -> anyhow::Result<Option<Vec<T>>> {
         self.send_message(step, message).await?;
-        let Role::Coordinator(mailbox) = &self.role else {
+        if self.hosts.index > 0 {
             return Ok(None);
-        };
-        mailbox.wait_for_messages(step, HOST_TIMEOUT).await;
+        }
+        timeout(STEP_TIMEOUT, self.mailbox.wait_for_messages(step)).await.with_context(|| {
+            format!(
+                "hosts {:?} did not reach the step {step:?} in {STEP_TIMEOUT:?}",
+                self.mailbox.list_missing_hosts(step)
+            )
+        })?;
         let messages = self.read_messages(step)?;
-        let missing_hosts: Vec<_> = (0..mailbox.host_count).filter(|host| !messages.contains_key(host)).collect();
-        ensure!(
-            missing_hosts.is_empty(),
-            "hosts {missing_hosts:?} did not reach the step {step:?} in {HOST_TIMEOUT:?}"
-        );
-        mailbox.messages.send_modify(|messages| _ = messages.remove(step));
+        self.mailbox.messages.send_modify(|messages| _ = messages.remove(step));
         Ok(Some(messages.into_values().collect()))
     }
 
     /// Stores `message` at the coordinator.
     pub async fn send_message(&self, step: &str, message: &impl Serialize) -> anyhow::Result<()> {
         let body = Bytes::from(encode(message));
-        while let Delivery::Failed = self.request_mailbox(step, Some(body.clone()), TRANSFER_TIMEOUT).await? {
+        while self.request_mailbox(0, step, Some(body.clone()), TRANSFER_TIMEOUT).await?.is_none() {
             sleep(RETRY_INTERVAL).await;
         }
         Ok(())
     }
 
-    /// Makes one attempt to store `message`, and returns the step's current reply.
+    /// Makes one attempt to store `message` at the coordinator, and returns the step's current reply.
     pub async fn try_send<R: DeserializeOwned>(
         &self,
         step: &str,
         message: &impl Serialize,
     ) -> anyhow::Result<Delivery<R>> {
-        Ok(match self.request_mailbox(step, Some(encode(message).into()), SHORT_TIMEOUT).await? {
-            Delivery::Failed => Delivery::Failed,
-            Delivery::Pending => Delivery::Pending,
-            Delivery::Replied(reply) => Delivery::Replied(decode(&reply)?),
-        })
+        Delivery::from_response(self.request_mailbox(0, step, Some(encode(message).into()), SHORT_TIMEOUT).await?)
     }
 
-    /// Waits for this host's reply in `step`.
+    /// Waits for the coordinator's reply to this host in `step`.
     pub async fn receive_reply<R: DeserializeOwned>(&self, step: &str) -> anyhow::Result<R> {
+        self.fetch_reply(0, step).await?.context("host 0 is lost")
+    }
+
+    /// Waits for the reply of `host` to this host in `step`. Returns `None` if `host` is lost first.
+    pub async fn fetch_reply<R: DeserializeOwned>(&self, host: usize, step: &str) -> anyhow::Result<Option<R>> {
         let mut last_contact = Instant::now();
-        loop {
-            match self.request_mailbox(step, None, 3 * LONG_POLL_DURATION).await? {
-                Delivery::Replied(reply) => return Ok(decode(&reply)?),
+        while !self.hosts.is_lost(host) {
+            match Delivery::from_response(self.request_mailbox(host, step, None, FETCH_TIMEOUT).await?)? {
+                Delivery::Replied(reply) => return Ok(Some(reply)),
                 Delivery::Pending => last_contact = Instant::now(),
-                Delivery::Failed if last_contact.elapsed() < HOST_TIMEOUT => sleep(RETRY_INTERVAL).await,
-                Delivery::Failed => bail!("host 0 ({}) did not answer for {HOST_TIMEOUT:?}", self.hosts.get_name(0)),
+                Delivery::Failed if last_contact.elapsed() < STEP_TIMEOUT => sleep(RETRY_INTERVAL).await,
+                Delivery::Failed => {
+                    bail!("host {host} ({}) did not answer for {STEP_TIMEOUT:?}", self.hosts.get_name(host))
+                }
             }
         }
+        Ok(None)
     }
 
-    /// On the coordinator, sets the `replies` of `step`: one for each host, or one for all.
-    pub fn publish_replies(&self, step: &str, replies: &[impl Serialize]) {
-        if let Role::Coordinator(mailbox) = &self.role {
-            mailbox.store_replies(step, replies.iter().map(|reply| encode(reply).into()).collect());
-        }
+    /// Sets this host's `replies` in `step`: one for each host, or one for all.
+    pub fn publish_replies(&self, step: &str, replies: impl IntoIterator<Item: Serialize>) {
+        let step_replies = replies.into_iter().map(|reply| encode(&reply)).collect();
+        self.mailbox.replies.send_modify(|replies| _ = replies.insert(step.into(), step_replies));
     }
 
     /// On the coordinator, returns the latest message of each host that has sent one in `step`.
     pub fn read_messages<T: DeserializeOwned>(&self, step: &str) -> anyhow::Result<BTreeMap<usize, T>> {
-        let Role::Coordinator(mailbox) = &self.role else {
-            return Ok(BTreeMap::new());
-        };
-        let messages = mailbox.messages.borrow();
+        let messages = self.mailbox.messages.borrow();
         messages.get(step).into_iter().flatten().map(|(&host, message)| Ok((host, decode(message)?))).collect()
     }
 
+    /// Sends one request to the mailbox of `host`. Returns `None` if it is unreachable.
     async fn request_mailbox(
         &self,
+        host: usize,
         step: &str,
         message: Option<Bytes>,
         timeout: Duration,
-    ) -> anyhow::Result<Delivery<Bytes>> {
-        let client = match &self.role {
-            Role::Worker(client) => client,
-            Role::Coordinator(mailbox) => {
-                let reply = mailbox.exchange_message(step, 0, message).await;
-                return Ok(reply.map_or(Delivery::Pending, Delivery::Replied));
-            }
-        };
-        let method = if message.is_some() { Method::PUT } else { Method::GET };
-        match client.send(method, step, message.unwrap_or_default(), timeout).await {
-            Ok((StatusCode::OK, reply)) => Ok(Delivery::Replied(reply)),
-            Ok((StatusCode::ACCEPTED, _)) => Ok(Delivery::Pending),
-            Ok((StatusCode::CONFLICT, _)) => bail!("host 0 has another workload or number of hosts"),
-            Ok((status, _)) => bail!("host 0 answered {status} in the step {step:?}"),
-            Err(_) => Ok(Delivery::Failed),
+    ) -> anyhow::Result<Option<Response>> {
+        let Self { hosts, mailbox, client } = self;
+        if host == hosts.index {
+            return Ok(Some(mailbox.exchange_message(step, host, message).await));
         }
+        let method = if message.is_some() { Method::PUT } else { Method::GET };
+        let path = format!(
+            "{}:{}/{}/{}/{step}",
+            hosts.get_name(host),
+            hosts.get_mailbox_port(host),
+            mailbox.fingerprint,
+            hosts.index
+        );
+        let response: Response = match client.send(method, &path, message.unwrap_or_default(), timeout).await {
+            Ok((StatusCode::OK, body)) => decode(&body)?,
+            Ok((StatusCode::CONFLICT, _)) => bail!("host {host} has another workload or number of hosts"),
+            Ok((status, _)) => bail!("host {host} answered {status} in the step {step:?}"),
+            Err(_) => return Ok(None),
+        };
+        hosts.lost_hosts.send_modify(|lost_hosts| lost_hosts.extend(response.lost_hosts.clone()));
+        ensure!(
+            !hosts.is_lost(hosts.index),
+            "the run continues without this host, after a failure or --host-timeout-seconds without contact"
+        );
+        Ok(Some(response))
+    }
+}
+
+impl<T: DeserializeOwned> Delivery<T> {
+    fn from_response(response: Option<Response>) -> anyhow::Result<Self> {
+        Ok(match response {
+            None => Self::Failed,
+            Some(Response { reply: None, .. }) => Self::Pending,
+            Some(Response { reply: Some(reply), .. }) => Self::Replied(decode(&reply)?),
+        })
     }
 }

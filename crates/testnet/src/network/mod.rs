@@ -3,14 +3,16 @@
 mod client;
 pub(crate) mod exchange;
 mod hosts;
+mod mailbox;
 mod node;
+mod options;
 pub(crate) mod process;
+mod share;
 mod shutdown;
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, HashMap};
 use std::fs;
-use std::hash::{DefaultHasher, Hash, Hasher};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -20,6 +22,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use rayon::prelude::*;
 use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
+use sinbrook_books::report::create_books;
 use sinbrook_node::api::opening::{OpenReceipt, OpenRequest};
 use sinbrook_node::api::{BatchResult, MAX_BATCH_ITEMS};
 use sinbrook_node::config::{Config, ConfigError, initialize_data_directory, load_identity};
@@ -36,11 +39,11 @@ use exchange::Exchange;
 pub(crate) use hosts::Hosts;
 
 pub use node::Node;
-use process::NodeProcess;
+pub use options::{DEFAULT_BASE_PORT, NetworkOptions};
+use process::{NodeProcess, disable_address_randomization};
+pub(crate) use share::Share;
 pub use shutdown::stop_network;
 
-/// The first port unless the user names another.
-pub const DEFAULT_BASE_PORT: u16 = 2000;
 pub(crate) const NODES_DIRECTORY_NAME: &str = "nodes";
 pub(crate) const LOGS_DIRECTORY_NAME: &str = "logs";
 /// The journal of a run, which also marks the nodes beside it as disposable.
@@ -49,26 +52,6 @@ const CURRENCY: &str = "EUR";
 /// The number of nodes that the harness sets up or reads at a time.
 const NODE_CONCURRENCY: usize = 256;
 const WAIT_CONCURRENCY: usize = 16;
-
-/// Where a network runs.
-#[derive(Clone, Debug, clap::Args)]
-pub struct NetworkOptions {
-    /// The directory for this host's nodes, logs and nodes.csv
-    #[arg(long, value_name = "DIR")]
-    pub directory: PathBuf,
-    /// The first port; each node takes the next two that are free
-    #[arg(long, value_name = "PORT", default_value_t = DEFAULT_BASE_PORT, value_parser = clap::value_parser!(u16).range(1..))]
-    pub base_port: u16,
-    /// A file with one host name a line; run the same command on each of those hosts
-    #[arg(long = "hosts", value_name = "FILE", requires = "host_index")]
-    pub hosts_file: Option<PathBuf>,
-    /// This host's index in the hosts file, from 0
-    #[arg(long, value_name = "INDEX", requires = "hosts_file")]
-    pub host_index: Option<usize>,
-    /// Give a port only to this many firms, those with the most trustlines, which relay for their partners
-    #[arg(long, value_name = "COUNT")]
-    pub relay_count: Option<usize>,
-}
 
 /// How a firm's peers reach it.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -83,28 +66,29 @@ pub struct Network {
     /// The local nodes, ordered by firm.
     pub nodes: Vec<Node>,
     pub(crate) workload: Arc<Workload>,
-    pub(crate) hosts: Hosts,
+    pub(crate) hosts: Arc<Hosts>,
     /// The identifier of each trustline that has a local end, by index.
     pub(crate) trustline_ids: HashMap<usize, TrustlineId>,
 }
 
 /// Starts this host's nodes, which outlive the call, and returns their number once every trustline is synced.
 pub async fn start_network(
-    workload: Workload,
+    workload_directory: &Path,
     options: &NetworkOptions,
     is_clearing_enabled: bool,
 ) -> anyhow::Result<usize> {
-    let workload = options.apply_relay_count(workload);
-    let (exchange, progress) = (options.open_exchange(&workload).await?, Progress::new());
+    let share = Share::read(workload_directory, options)?;
+    let (exchange, progress) = (Exchange::open(&share, options).await?, Progress::new());
     let work = async {
         progress.start_phase("start");
-        let mut network = Network::start(Arc::new(workload), options, &exchange.hosts, false).await?;
+        let mut network = Network::start(&share, options, false).await?;
         // From now on the nodes hold what the user posts, which a later run must not replace.
         _ = fs::remove_file(options.directory.join(JOURNAL_FILE_NAME));
         progress.start_phase("connect");
         network.open_trustlines(&exchange).await?;
         network.for_each_node(async |node| node.set_clearing(is_clearing_enabled).await).await?;
         exchange.wait_at_barrier("up").await?;
+        ensure!(!share.hosts.has_lost_host(), "hosts are lost: {:?}", *share.hosts.lost_hosts.borrow());
         Ok(network)
     };
     let network = exchange.supervise_work(work).await?;
@@ -126,47 +110,23 @@ pub(crate) async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + S
     Ok(tokio::task::spawn_blocking(work).await?)
 }
 
-impl NetworkOptions {
-    pub(crate) fn apply_relay_count(&self, mut workload: Workload) -> Workload {
-        self.relay_count.into_iter().for_each(|relay_count| workload.assign_relays(relay_count));
-        workload
-    }
-
-    pub(crate) async fn open_exchange(&self, workload: &Workload) -> anyhow::Result<Exchange> {
-        let hosts = Hosts::load(self.hosts_file.as_deref(), self.host_index.unwrap_or(0), workload)?;
-        let mut hasher = DefaultHasher::new();
-        (workload, hosts.get_count()).hash(&mut hasher);
-        Exchange::open(hosts, self.base_port, hasher.finish()).await
-    }
-
-    pub(crate) fn check_no_node_runs(&self) -> anyhow::Result<()> {
-        let (directory, count) = (self.directory.display(), shutdown::find_node_processes(&self.directory)?.len());
-        ensure!(
-            count == 0,
-            "{count} nodes run in {directory}; stop them with `sinbrook testnet down --directory {directory}`"
-        );
-        Ok(())
-    }
-}
-
 impl Network {
     /// Starts this host's nodes, and waits until each answers. Existing data directories are used as they are.
-    pub(crate) async fn start(
-        workload: Arc<Workload>,
-        options: &NetworkOptions,
-        hosts: &Hosts,
-        is_supervised: bool,
-    ) -> anyhow::Result<Self> {
+    pub(crate) async fn start(share: &Share, options: &NetworkOptions, is_supervised: bool) -> anyhow::Result<Self> {
+        let Share { workload, hosts, .. } = share;
         options.check_no_node_runs()?;
+        if !options.are_addresses_random {
+            disable_address_randomization();
+        }
         raise_open_file_limit()?;
         for name in [NODES_DIRECTORY_NAME, LOGS_DIRECTORY_NAME] {
             let path = options.directory.join(name);
             fs::create_dir_all(&path).with_context(|| format!("cannot create {}", path.display()))?;
         }
         let (directory, program) = (options.directory.canonicalize()?, std::env::current_exe()?);
-        let mut addresses = hosts.list_free_addresses(options.base_port);
+        let mut addresses = hosts.list_free_addresses();
         let mut new_configs = Vec::new();
-        for firm in hosts.list_local_firms() {
+        for &firm in hosts.get_firms(hosts.index) {
             let (Some(listen_address), Some(api_address)) = (addresses.next(), addresses.next()) else {
                 bail!("--base-port {} leaves fewer than two free ports for each node", options.base_port);
             };
@@ -180,15 +140,24 @@ impl Network {
         }
         let prepare_all = || new_configs.into_par_iter().map(prepare_data_directory).collect::<Result<Vec<_>, _>>();
         let mut trustlines_by_firm = workload.list_trustlines_by_firm();
-        let mut network = Self { nodes: Vec::new(), workload, hosts: hosts.clone(), trustline_ids: HashMap::new() };
+        let mut network =
+            Self { nodes: Vec::new(), workload: workload.clone(), hosts: hosts.clone(), trustline_ids: HashMap::new() };
         for (firm, data_directory, config, public_key) in run_blocking(prepare_all).await?? {
             let log_path = directory.join(LOGS_DIRECTORY_NAME).join(format!("{}.log", config.name));
             let mut process = NodeProcess::new(&program, &data_directory, log_path, is_supervised);
-            process.scale_priority(trustlines_by_firm[firm].len());
+            if !options.are_priorities_equal {
+                process.scale_priority(trustlines_by_firm[firm].len());
+            }
+            if options.has_books {
+                create_books(&data_directory)
+                    .with_context(|| format!("cannot create the books of firm {}", config.name))?;
+            }
             process.start()?;
             let (trustlines, api) = (std::mem::take(&mut trustlines_by_firm[firm]), ApiClient::new(&config));
             network.nodes.push(Node {
                 firm,
+                peers: trustlines.iter().map(|&index| workload.trustlines[index].get_peer(firm)).collect(),
+                hosts: hosts.clone(),
                 trustlines,
                 data_directory,
                 config,
@@ -233,8 +202,10 @@ impl Network {
     pub(crate) async fn open_trustlines(&mut self, exchange: &Exchange) -> anyhow::Result<()> {
         let contacts = self.exchange_contacts(exchange).await?;
         for &index in self.nodes.iter().flat_map(|node| &node.trustlines) {
-            let [first, second] = self.workload.trustlines[index].firms.map(|firm| contacts[&firm].public_key);
-            self.trustline_ids.insert(index, TrustlineId::from_keys(first, second));
+            // A host that was lost early has sent no contacts.
+            if let [Some(first), Some(second)] = self.workload.trustlines[index].firms.map(|firm| contacts.get(&firm)) {
+                self.trustline_ids.insert(index, TrustlineId::from_keys(first.public_key, second.public_key));
+            }
         }
         // The end that accepts goes first, because a node refuses a key that it does not know.
         self.for_each_node(async |node| self.open_ends(node, &contacts, false).await).await?;
@@ -250,16 +221,18 @@ impl Network {
             (node.firm, Contact { public_key: node.public_key, port, trustline_count: node.trustlines.len() })
         });
         if let Some(lists) = exchange.gather_messages("contacts", &own_contacts.collect::<Vec<_>>()).await? {
-            let contacts: HashMap<_, _> = lists.into_iter().flatten().collect();
-            let relays = self.workload.relay_plan.iter().flat_map(|plan| &plan.relays);
-            let relay_contacts: HashMap<_, _> = relays.map(|&firm| (firm, contacts[&firm])).collect();
-            let mut replies = vec![relay_contacts; self.hosts.get_count()];
-            for trustline in &self.workload.trustlines {
-                for host in trustline.firms.map(|firm| self.hosts.find_host(firm)) {
-                    replies[host].extend(trustline.firms.map(|firm| (firm, contacts[&firm])));
-                }
-            }
-            exchange.publish_replies("contacts", &replies);
+            let contacts: foldhash::HashMap<_, _> = lists.into_iter().flatten().collect();
+            let trustlines_by_firm = self.workload.list_trustlines_by_firm();
+            let replies = (0..self.hosts.get_count()).map(|host| {
+                let trustlines = self.hosts.get_firms(host).iter().flat_map(|&firm| &trustlines_by_firm[firm]);
+                let firms = trustlines.flat_map(|&index| self.workload.trustlines[index].firms);
+                let relays = self.workload.relay_plan.iter().flat_map(|plan| &plan.relays).copied();
+                firms
+                    .chain(relays)
+                    .filter_map(|firm| Some((firm, *contacts.get(&firm)?)))
+                    .collect::<foldhash::HashMap<_, _>>()
+            });
+            exchange.publish_replies("contacts", replies);
         }
         exchange.receive_reply("contacts").await
     }
@@ -268,20 +241,21 @@ impl Network {
     /// else the one with fewer trustlines.
     async fn open_ends(&self, node: &Node, contacts: &HashMap<usize, Contact>, is_dialing: bool) -> anyhow::Result<()> {
         let get_address =
-            |firm| format!("{}:{}", self.hosts.get_name(self.hosts.find_host(firm)), contacts[&firm].port);
+            |firm| Some(format!("{}:{}", self.hosts.get_name(self.hosts.find_host(firm)), contacts.get(&firm)?.port));
         let ends = node.trustlines.iter().filter_map(|&index| {
             let trustline = &self.workload.trustlines[index];
             let end = trustline.get_end(node.firm);
             let peer = trustline.firms[1 - end];
-            let Contact { public_key, trustline_count, .. } = contacts[&peer];
+            let Contact { public_key, trustline_count, .. } = *contacts.get(&peer)?;
             let [own_reachability, reachability] =
                 [node.firm, peer].map(|firm| self.workload.get_reachability(firm, index));
+            let address = match reachability {
+                Reachability::Relayed(relay) => format_relayed_address(public_key, &get_address(relay)?),
+                _ => get_address(peer)?,
+            };
             let item = OpenRequest {
                 peer_key: public_key,
-                address: is_dialing.then(|| match reachability {
-                    Reachability::Relayed(relay) => format_relayed_address(public_key, &get_address(relay)),
-                    _ => get_address(peer),
-                }),
+                address: is_dialing.then_some(address),
                 granted_limit: trustline.limits[1 - end],
                 accepted_limit: trustline.limits[end],
                 daily_approval_limit: Some(Amount::MAX),
@@ -290,7 +264,8 @@ impl Network {
             (is_dialing == (own_rank < (reachability, trustline_count, peer))).then_some(item)
         });
         for items in ends.collect::<Vec<_>>().chunks(MAX_BATCH_ITEMS) {
-            for result in node.post_batch::<OpenReceipt>("/v1/trustlines/batch", items.to_vec()).await? {
+            let attempt = async || node.post_batch::<OpenReceipt>("/v1/trustlines/batch", items.to_vec()).await;
+            for result in node.retry_request(node::REQUEST_TIMEOUT, attempt).await? {
                 if let BatchResult::Refused { error } = result {
                     bail!("firm {} cannot open a trustline: {}", node.config.name, error.message);
                 }

@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -14,12 +15,13 @@ use sinbrook_node::config::Config;
 use sinbrook_protocol::PublicKey;
 use tokio::time::{Instant, sleep};
 
+use super::Hosts;
 use super::client::ApiClient;
 use super::process::NodeProcess;
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(320);
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(300);
+pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// A node on this host.
 pub struct Node {
@@ -33,6 +35,9 @@ pub struct Node {
     pub config: Config,
     /// Its identity.
     pub public_key: PublicKey,
+    /// The firm at the other end of each of `trustlines`.
+    pub(crate) peers: Vec<usize>,
+    pub(crate) hosts: Arc<Hosts>,
     pub(crate) api: ApiClient,
     pub(crate) process: RefCell<NodeProcess>,
 }
@@ -65,9 +70,16 @@ impl Node {
         self.retry_request(REQUEST_TIMEOUT, async || self.fetch_status().await).await
     }
 
-    /// Returns whether every trustline is open and synced, and no document waits.
+    /// Returns the number of trustlines whose other end is not on a lost host.
+    pub(crate) fn count_remaining_peers(&self) -> usize {
+        self.peers.iter().filter(|&&peer| !self.hosts.is_firm_lost(peer)).count()
+    }
+
+    /// Returns whether every trustline is open and synced and no document waits, as far as lost peers allow.
     pub(crate) fn is_synced(&self, status: &Status) -> bool {
-        status.pending_count == 0 && status.synced_count.min(status.open_count) >= self.trustlines.len() as u64
+        let peer_count = self.count_remaining_peers();
+        (status.pending_count == 0 || peer_count < self.peers.len())
+            && status.synced_count.min(status.open_count) >= peer_count as u64
     }
 
     /// Waits until [`Node::is_synced`].

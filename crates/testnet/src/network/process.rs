@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use nix::sys::personality::{self, Persona};
+use nix::sys::resource::{UsageWho, getrusage};
 use rustix::process::{Pid, Signal, getpriority_process, kill_process, setpriority_process};
 
 /// The nice value of a thread that measures. See [`raise_priority`].
@@ -65,10 +66,7 @@ impl NodeProcess {
         let log = File::options().create(true).append(true).open(&self.log_path);
         let log = log.with_context(|| format!("cannot open {}", self.log_path.display()))?;
         self.command.stdout(log.try_clone()?).stderr(log);
-        // Nodes with equal addresses share the branch predictor, which saves about a fifth of their CPU time on a
-        // crowded host (journal/runtime.md). The child inherits the setting.
-        _ = personality::set(Persona::ADDR_NO_RANDOMIZE);
-        // It also inherits the priority of this thread.
+        // The child inherits the priority of this thread.
         let thread_priority = getpriority_process(None)?;
         _ = setpriority_process(None, self.priority);
         let child = self.command.spawn();
@@ -154,4 +152,17 @@ impl Drop for NodeProcess {
 /// invoice latency.
 pub fn raise_priority() {
     _ = setpriority_process(None, MEASURING_PRIORITY);
+}
+
+/// Makes the processes that this thread starts load their code at equal addresses.
+///
+/// They then share the branch predictor, which saves about a fifth of their CPU time on a crowded host
+/// (journal/runtime.md).
+pub fn disable_address_randomization() {
+    _ = personality::set(Persona::ADDR_NO_RANDOMIZE);
+}
+
+/// Returns the peak resident memory of this process in bytes.
+pub fn read_peak_memory() -> u64 {
+    getrusage(UsageWho::RUSAGE_SELF).map_or(0, |usage| 1024 * usage.max_rss() as u64)
 }

@@ -102,8 +102,7 @@ impl InvoiceTally {
         other.0.into_iter().for_each(|(bucket, count)| *self.0.entry(bucket).or_default() += count);
     }
 
-    /// Returns the number of invoices whose last answer is `outcome`.
-    pub fn count_outcomes(&self, outcome: InvoiceOutcome) -> usize {
+    fn count_outcomes(&self, outcome: InvoiceOutcome) -> usize {
         self.measure_latencies(|bucket| bucket.outcome == outcome).count
     }
 

@@ -19,9 +19,10 @@ pub use central::BalanceChanges;
 pub use cycles::{CycleInvoice, CycleReport, list_cycle_invoices};
 pub use invoices::{InvoiceOutcome, InvoiceReport, InvoiceResult, InvoiceTally, Latencies};
 pub use score::{
-    CommittedLift, LiftIndex, Sample, ScorePoint, ScoreReport, compute_balances_at, compute_percent, index_lifts,
+    CommittedLift, LiftIndex, PastBalances, Sample, ScorePoint, ScoreReport, compute_balances_at, compute_percent,
+    index_lifts,
 };
-pub use traffic::{NodeCounters, SilenceReport, TrafficReport};
+pub use traffic::{NodeCounters, SilenceReport, TrafficReport, TrafficTally};
 
 /// A report lists at most this many violations of each promise, and this many splits.
 const MAX_LISTED_COUNT: usize = 100;
@@ -47,6 +48,8 @@ pub struct Report {
     pub silence: Option<SilenceReport>,
     /// `None` in the simulator.
     pub resources: Option<ResourceReport>,
+    /// The failures of whole hosts.
+    pub hosts: HostReport,
     /// The wall-clock duration of each phase, in order.
     pub phase_seconds: Vec<(String, f64)>,
     /// Failures other than broken promises, such as a node that exited or a missed target.
@@ -113,6 +116,19 @@ pub struct ResourceReport {
     pub ordinary_private_megabytes: Distribution,
     /// The same for each hub.
     pub hub_private_megabytes: Distribution,
+    /// The peak resident memory of the harness on each host, before the coordinator builds the report.
+    pub harness_peak_megabytes: Distribution,
+}
+
+/// The failures of whole hosts in a run on real processes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HostReport {
+    /// The hosts that were down, paused or cut off for a while, and came back.
+    pub faulted_count: usize,
+    /// The hosts that the run continued without. Their logs were checked only as their peers have them.
+    pub lost_indexes: Vec<usize>,
+    /// The lifts through those hosts that still have an open reservation.
+    pub interrupted_lift_count: usize,
 }
 
 /// Exact percentiles of a list of values. All are zero for an empty list.
@@ -152,24 +168,31 @@ impl FromIterator<f64> for Distribution {
     }
 }
 
+impl WorkloadSummary {
+    /// Counts the contents of `workload`.
+    pub fn new(workload: &Workload) -> Self {
+        Self {
+            firm_count: workload.firms.len(),
+            trustline_count: workload.trustlines.len(),
+            backlog_invoice_count: workload.get_backlog().len(),
+            live_invoice_count: workload.get_live_invoices().len(),
+            fault_count: workload.faults.len(),
+            unconnected_trustlines: (workload.list_unconnected_debts())
+                .map(|debt| [debt.debtor, debt.creditor].map(|firm| workload.firms[firm].id.clone()))
+                .collect(),
+        }
+    }
+}
+
 impl Report {
     /// Starts a report with the workload's size, the lifts, and the results for P1 to P4.
-    pub fn new(workload: &Workload, history: &HistoryReport) -> Self {
+    pub fn new(workload: WorkloadSummary, history: &HistoryReport) -> Self {
         let counts = &history.committed_lift_counts;
         let committed_count = counts.values().sum::<u64>();
         let edge_count = counts.iter().map(|(&hop_count, count)| u64::from(hop_count) * count).sum::<u64>();
-        let live_invoice_count = workload.get_live_invoices().len();
+        let live_invoice_count = workload.live_invoice_count;
         let mut report = Self {
-            workload: WorkloadSummary {
-                firm_count: workload.firms.len(),
-                trustline_count: workload.trustlines.len(),
-                backlog_invoice_count: workload.get_backlog().len(),
-                live_invoice_count,
-                fault_count: workload.faults.len(),
-                unconnected_trustlines: (workload.get_unconnected_debts().iter())
-                    .map(|debt| [debt.debtor, debt.creditor].map(|firm| workload.firms[firm].id.clone()))
-                    .collect(),
-            },
+            workload,
             promises: [Promise::P1, Promise::P2, Promise::P3, Promise::P4].map(|key| (key, Default::default())).into(),
             lifts: LiftReport {
                 committed_count,

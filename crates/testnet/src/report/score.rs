@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use sinbrook_protocol::{Amount, Time};
 
 use super::BalanceChanges;
-use crate::checker::{LiftKey, LogSummary, Settlement};
+use crate::checker::{LiftEdge, LiftKey, LogSummary, Settlement};
 use crate::workload::{Workload, compute_total_debt};
 
 /// The state of the whole network at one time.
@@ -132,24 +132,67 @@ pub fn index_lifts(summaries: &[LogSummary]) -> LiftIndex {
     lifts
 }
 
-/// Returns the balances with every invoice, but without the lifts that settled their first edge after `time`.
+/// The balances with every invoice, but without the lifts that settled their first edge after some time.
 ///
-/// A lift counts as a whole, because one that is half settled leaves a path whose cancellation no optimum includes.
+/// They are kept as the terms of a sum, so that each host can contribute those of its own logs.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct PastBalances {
+    /// The firms of a trustline, and a part of its balance.
+    terms: Vec<([u32; 2], Amount)>,
+}
+
+impl PastBalances {
+    /// Takes the balances of `summaries` without the edges that settled after `time`.
+    pub fn new(summaries: &[LogSummary], time: Time) -> Self {
+        let mut balances = Self::default();
+        for summary in summaries {
+            let later_amount = list_later_edges(summary, time).map(|edge| edge.amount).sum();
+            balances.add_receivable(summary, summary.balance.max(Amount::ZERO) + later_amount);
+        }
+        balances
+    }
+
+    /// Cancels the later edges of the `lifts` that had settled an edge by `time`.
+    ///
+    /// A lift counts as a whole, because one that is half settled leaves a path whose cancellation no optimum includes.
+    pub fn complete_lifts(&mut self, summaries: &[LogSummary], lifts: &LiftIndex, time: Time) {
+        for summary in summaries {
+            let edges = list_later_edges(summary, time).filter(|edge| lifts[&edge.lift].first_settled_at <= time);
+            self.add_receivable(summary, -edges.map(|edge| edge.amount).sum::<Amount>());
+        }
+    }
+
+    fn add_receivable(&mut self, &LogSummary { firm, peer, .. }: &LogSummary, amount: Amount) {
+        if amount != Amount::ZERO {
+            self.terms.push(if peer < firm { ([peer, firm], amount) } else { ([firm, peer], -amount) });
+        }
+    }
+
+    /// Adds the terms of other logs.
+    pub fn merge(&mut self, other: Self) {
+        self.terms.extend(other.terms);
+    }
+
+    /// Returns the balance of each trustline of `workload`.
+    pub fn sum_balances(&self, workload: &Workload) -> Vec<Amount> {
+        let mut sums = HashMap::<_, Amount>::with_capacity(workload.trustlines.len());
+        self.terms.iter().for_each(|&(firms, amount)| *sums.entry(firms).or_default() += amount);
+        let pairs = workload.trustlines.iter().map(|trustline| trustline.firms.map(|firm| firm as u32));
+        pairs.map(|firms| sums.get(&firms).copied().unwrap_or_default()).collect()
+    }
+}
+
+/// Returns the edges of `summary` that committed after `time`.
+fn list_later_edges(summary: &LogSummary, time: Time) -> impl Iterator<Item = &LiftEdge> {
+    let is_later = move |settlement: Settlement| settlement.is_committed && settlement.settled_at > time;
+    summary.lift_edges.iter().filter(move |edge| edge.settlement.is_some_and(is_later))
+}
+
+/// Returns the [`PastBalances`] at `time` from the `summaries` of the whole network.
 pub fn compute_balances_at(workload: &Workload, summaries: &[LogSummary], time: Time) -> Vec<Amount> {
-    let lifts = index_lifts(summaries);
-    let ends: HashMap<_, _> =
-        summaries.iter().map(|summary| ([summary.firm as usize, summary.peer as usize], summary)).collect();
-    let sum_later_lifts = |summary: &&LogSummary| {
-        let edges = summary.lift_edges.iter().filter(|edge| edge.is_committed());
-        edges.filter(|edge| lifts[&edge.lift].first_settled_at > time).map(|edge| edge.amount).sum()
-    };
-    let balances = workload.trustlines.iter().map(|trustline| {
-        let [first, second] = trustline.firms;
-        let (first_end, second_end) = (ends.get(&[first, second]), ends.get(&[second, first]));
-        second_end.map_or(Amount::ZERO, |summary| summary.balance + sum_later_lifts(summary))
-            - first_end.map_or(Amount::ZERO, sum_later_lifts)
-    });
-    balances.collect()
+    let mut balances = PastBalances::new(summaries, time);
+    balances.complete_lifts(summaries, &index_lifts(summaries), time);
+    balances.sum_balances(workload)
 }
 
 #[cfg(test)]

@@ -2,7 +2,10 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use super::{CycleReport, Distribution, InvoiceReport, LiftReport, Report, ResourceReport, ScoreReport, TrafficReport};
+use super::{
+    CycleReport, Distribution, HostReport, InvoiceReport, LiftReport, Report, ResourceReport, ScoreReport,
+    TrafficReport,
+};
 
 const SHOWN_VIOLATION_COUNT: usize = 5;
 
@@ -42,6 +45,7 @@ impl Display for Report {
         });
         write_line(formatter, "Silence", silence)?;
         self.resources.iter().try_for_each(|resources| resources.fmt(formatter))?;
+        self.hosts.fmt(formatter)?;
         if !self.phase_seconds.is_empty() {
             let phases = self.phase_seconds.iter().map(|(phase, seconds)| format!("{phase} {seconds:.1} s"));
             write_line(formatter, "Phases", join_items(phases))?;
@@ -158,7 +162,20 @@ impl Display for ResourceReport {
         if self.hub_private_megabytes.count > 0 {
             write_line(formatter, "  hubs", self.hub_private_megabytes)?;
         }
-        Ok(())
+        write_line(formatter, "  harness", self.harness_peak_megabytes)
+    }
+}
+
+impl Display for HostReport {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        let Self { faulted_count, lost_indexes, interrupted_lift_count } = self;
+        if *self == Self::default() {
+            return Ok(());
+        }
+        let summary = format_args!(
+            "{faulted_count} had an outage; lost: {lost_indexes:?}, with {interrupted_lift_count} open lifts"
+        );
+        write_line(formatter, "Hosts", summary)
     }
 }
 

@@ -1,10 +1,11 @@
 //! Messages, frames and commits.
 
 use std::collections::BTreeMap;
+use std::iter::Sum;
 
 use serde::{Deserialize, Serialize};
 
-use super::ScoreReport;
+use super::Report;
 use crate::workload::Workload;
 
 /// What one node did since clearing was switched on, over all of its restarts.
@@ -61,37 +62,66 @@ impl NodeCounters {
     pub fn get_sent_message_count(&self) -> u64 {
         self.sent_messages.values().sum()
     }
+
+    /// Returns the number of messages sent and received.
+    pub fn count_messages(&self) -> u64 {
+        self.get_sent_message_count() + self.received_message_count
+    }
 }
 
-impl TrafficReport {
-    /// Summarizes `counters`, which has one item for each firm.
-    pub fn new(workload: &Workload, counters: &[NodeCounters], score: &ScoreReport) -> Self {
-        let trustline_count = workload.trustlines.len().max(1) as f64;
-        let mut counts_by_kind = BTreeMap::new();
-        for (kind, count) in counters.iter().flat_map(|node| &node.sent_messages) {
-            *counts_by_kind.entry(kind).or_insert(0) += count;
-        }
-        let message_count = counts_by_kind.values().sum();
-        let live_invoice_count = workload.get_live_invoices().len();
-        let nodes = workload.firms.iter().zip(counters);
-        let busiest = nodes.max_by_key(|(_, node)| node.get_sent_message_count() + node.received_message_count);
-        let (busiest_firm, busiest_node) =
-            busiest.map(|(firm, node)| (firm.id.clone(), node.clone())).unwrap_or_default();
-        Self {
+/// The sum of some nodes' counters, and the busiest of those nodes.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct TrafficTally {
+    sent_messages: BTreeMap<String, u64>,
+    frame_count: u64,
+    commit_count: u64,
+    busiest_firm: usize,
+    busiest_node: NodeCounters,
+}
+
+impl TrafficTally {
+    /// Returns the tally of the node of `firm`.
+    pub fn new(firm: usize, counters: NodeCounters) -> Self {
+        let NodeCounters { sent_messages, sent_frame_count: frame_count, commit_count, .. } = counters.clone();
+        Self { sent_messages, frame_count, commit_count, busiest_firm: firm, busiest_node: counters }
+    }
+
+    /// Relates the tally of all nodes to the workload's size and the score in `report`.
+    pub fn build_report(self, workload: &Workload, report: &Report) -> TrafficReport {
+        let (trustline_count, live_invoice_count) =
+            (report.workload.trustline_count.max(1) as f64, report.workload.live_invoice_count);
+        let message_count = self.sent_messages.values().sum();
+        let counts_by_kind = self.sent_messages.into_iter();
+        TrafficReport {
             message_count,
-            frame_count: counters.iter().map(|node| node.sent_frame_count).sum(),
-            commit_count: counters.iter().map(|node| node.commit_count).sum(),
+            frame_count: self.frame_count,
+            commit_count: self.commit_count,
             messages_per_trustline: counts_by_kind
-                .into_iter()
-                .map(|(kind, count)| (kind.clone(), count as f64 / trustline_count))
+                .map(|(kind, count)| (kind, count as f64 / trustline_count))
                 .collect(),
-            messages_per_trustline_to_90_percent: score
+            messages_per_trustline_to_90_percent: report
+                .score
                 .find_point(90.0)
                 .map(|point| point.message_count as f64 / trustline_count),
             messages_per_live_invoice: (live_invoice_count > 0)
                 .then(|| message_count as f64 / live_invoice_count as f64),
-            busiest_firm,
-            busiest_node,
+            busiest_firm: workload.firms[self.busiest_firm].id.clone(),
+            busiest_node: self.busiest_node,
         }
+    }
+}
+
+impl Sum for TrafficTally {
+    fn sum<I: Iterator<Item = Self>>(tallies: I) -> Self {
+        let mut total = Self::default();
+        for Self { sent_messages, frame_count, commit_count, busiest_firm, busiest_node } in tallies {
+            sent_messages.into_iter().for_each(|(kind, count)| *total.sent_messages.entry(kind).or_default() += count);
+            total.frame_count += frame_count;
+            total.commit_count += commit_count;
+            if busiest_node.count_messages() >= total.busiest_node.count_messages() {
+                (total.busiest_firm, total.busiest_node) = (busiest_firm, busiest_node);
+            }
+        }
+        total
     }
 }

@@ -11,7 +11,7 @@ use tokio::time::sleep;
 use super::journal::{HostSample, Record};
 use super::snapshot::{Snapshot, StartingPoint};
 use super::target::{LiveTarget, Step};
-use super::{Run, faults, get_now, invoices};
+use super::{Run, faults, get_now};
 use crate::network::exchange::Delivery;
 
 const HEARTBEAT_STEP: &str = "heartbeat";
@@ -35,6 +35,8 @@ struct Heartbeat {
     busy_node_count: usize,
     is_idle: bool,
     answer_count: usize,
+    /// Every local live invoice has its final answer.
+    is_answered: bool,
     /// When the last local invoice was answered and the last local fault had ended.
     done_at: Option<Time>,
 }
@@ -45,6 +47,12 @@ impl Heartbeat {
         let min_silence = if self.is_idle { IDLE_SILENCE } else { TIMER_SILENCE };
         let last_activity = self.done_at.map(|done_at| done_at.max(self.sample.time));
         self.busy_node_count == 0 && last_activity.is_some_and(|time| self.poll_time - time >= min_silence)
+    }
+
+    /// Keeps the totals of a lost host, and removes everything that the end of the phase would wait for.
+    fn mark_lost(self) -> Self {
+        let (poll_time, done_at) = (Time(i64::MAX), Some(self.sample.time));
+        Self { poll_time, done_at, busy_node_count: 0, is_idle: true, is_answered: true, ..self }
     }
 
     /// Returns the heartbeat of two hosts as if they were one.
@@ -60,6 +68,7 @@ impl Heartbeat {
             busy_node_count: self.busy_node_count + other.busy_node_count,
             is_idle: self.is_idle && other.is_idle,
             answer_count: self.answer_count + other.answer_count,
+            is_answered: self.is_answered && other.is_answered,
             done_at: self.done_at.zip(other.done_at).map(|(first, second)| first.max(second)),
         }
     }
@@ -137,12 +146,14 @@ impl Run<'_> {
         let interval = SAMPLE_INTERVAL.max(HEARTBEAT_INTERVAL_PER_HOST * self.exchange.hosts.get_count() as u32);
         let mut last_contact = get_now();
         loop {
+            let answer_count = self.journal.get_contents().answers.len();
             let heartbeat = Heartbeat {
                 sample: self.get_last_sample(),
                 poll_time: self.monitor.get_poll_time(),
                 busy_node_count: self.monitor.count_busy_nodes(),
                 is_idle: self.monitor.is_idle(),
-                answer_count: self.journal.get_contents().answers.len(),
+                answer_count,
+                is_answered: answer_count == self.share.workload.get_live_invoices().len(),
                 done_at: done_at.get(),
             };
             let delivery = self.exchange.try_send(HEARTBEAT_STEP, &heartbeat).await?;
@@ -163,18 +174,20 @@ impl Run<'_> {
 
     /// Shows the progress of all hosts, and stops them at silence, at the target or at the timeout.
     async fn coordinate_hosts(&self, backlog: Option<&StartingPoint>) -> anyhow::Result<()> {
-        let (workload, options) = (&self.network.workload, self.options);
-        let live_count = workload.get_live_invoices().len();
+        let (hosts, options, live_count) = (&self.share.hosts, self.options, self.share.summary.live_invoice_count);
         let deadline = self.get_schedule_end() + Duration::from_secs(options.timeout_seconds.into());
         let mut live_target = options.target_percent.filter(|_| live_count > 0).map(LiveTarget::new);
         loop {
             sleep(SAMPLE_INTERVAL).await;
-            let heartbeats: Vec<_> = self.exchange.read_messages(HEARTBEAT_STEP)?.into_values().collect();
-            let is_complete = heartbeats.len() == self.exchange.hosts.get_count();
-            let Some(total) = heartbeats.into_iter().reduce(Heartbeat::merge) else { continue };
+            let heartbeats = self.exchange.read_messages::<Heartbeat>(HEARTBEAT_STEP)?;
+            let is_complete = hosts.list_remaining().iter().all(|host| heartbeats.contains_key(host));
+            let heartbeats = heartbeats
+                .into_iter()
+                .map(|(host, heartbeat)| if hosts.is_lost(host) { heartbeat.mark_lost() } else { heartbeat });
+            let Some(total) = heartbeats.reduce(Heartbeat::merge) else { continue };
             let lifted_amount = Amount(total.sample.lifted_amount.0 / 2);
             let (percent, is_target_reached) = match &mut live_target {
-                Some(target) if total.answer_count == live_count => {
+                Some(target) if is_complete && total.is_answered => {
                     let step = target.choose_step(lifted_amount);
                     if let Step::TakeSnapshot(index) = step
                         && let Some(point) = self.request_snapshot(index).await?
@@ -193,7 +206,7 @@ impl Run<'_> {
             let is_done = is_complete && total.done_at.is_some();
             let is_silent = is_done && total.is_silent();
             if is_silent || (is_done && is_target_reached) || get_now() > deadline {
-                self.exchange.publish_replies(HEARTBEAT_STEP, &[Directive::Stop { is_silent }]);
+                self.exchange.publish_replies(HEARTBEAT_STEP, [Directive::Stop { is_silent }]);
                 return Ok(());
             }
         }
@@ -201,29 +214,29 @@ impl Run<'_> {
 
     /// Asks the hosts for their balances, and returns them with their optimum once all have answered.
     async fn request_snapshot(&self, index: usize) -> anyhow::Result<Option<StartingPoint>> {
-        self.exchange.publish_replies(HEARTBEAT_STEP, &[Directive::SendSnapshot(index)]);
-        let snapshots: Vec<_> = self.exchange.read_messages(&get_snapshot_step(index))?.into_values().collect();
-        if snapshots.len() < self.exchange.hosts.get_count() {
+        self.exchange.publish_replies(HEARTBEAT_STEP, [Directive::SendSnapshot(index)]);
+        let snapshots = self.exchange.read_messages(&get_snapshot_step(index))?;
+        if !self.exchange.hosts.list_remaining().iter().all(|host| snapshots.contains_key(host)) {
             return Ok(None);
         }
-        StartingPoint::from_snapshots(&self.network.workload, snapshots, None).await.map(Some)
+        StartingPoint::from_snapshots(&self.network.workload, snapshots.into_values().collect(), None).await.map(Some)
     }
 
     /// Returns when the last live invoice is sent and the last fault has ended.
     fn get_schedule_end(&self) -> Time {
-        let workload = &self.network.workload;
-        let last_send_time = workload.invoices.last().map(|invoice| invoices::get_send_time(invoice, self.start));
-        let fault_ends = workload.faults.iter().map(|fault| faults::get_period(fault, self.start)[1]);
-        fault_ends.chain(last_send_time).max().unwrap_or(self.start)
+        let fault_ends = self.share.workload.faults.iter().map(|fault| faults::get_period(fault, self.start)[1]);
+        fault_ends.fold(self.start + Duration::from_millis(self.share.last_send_ms), Time::max)
     }
 
     fn show_progress(&self, total: &Heartbeat, lifted_amount: Amount, percent: Option<f64>) {
         let Heartbeat { answer_count, busy_node_count, sample: HostSample { message_count, .. }, .. } = *total;
-        let live_count = self.network.workload.get_live_invoices().len();
+        let live_count = self.share.summary.live_invoice_count;
         let state = match percent {
             Some(percent) => format!("{percent:.2}% of the optimum"),
             None => format!("{answer_count} of {live_count} live invoices"),
         };
+        let lost_count = self.share.hosts.lost_hosts.borrow().len();
+        let state = if lost_count > 0 { format!("{state}, {lost_count} hosts lost") } else { state };
         let seconds = (get_now() - self.start).as_secs_f64();
         self.progress.update(
             percent.unwrap_or(100.0 * answer_count as f64 / live_count as f64),
@@ -247,6 +260,7 @@ mod tests {
                 busy_node_count: 0,
                 is_idle,
                 answer_count: 0,
+                is_answered: true,
                 done_at: Some(Time(done_seconds * 1_000_000)),
             };
             assert_eq!(heartbeat.is_silent(), expected);

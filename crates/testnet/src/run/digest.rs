@@ -6,151 +6,253 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::{Amount, Time};
 
-use super::faults::get_period;
-use super::invoices::get_send_time;
+use super::check::{CheckPlan, FirmFaults};
 use super::journal::HostSample;
 use super::monitor::NodeUsage;
 use super::snapshot::StartingPoint;
-use crate::checker::{FaultHistory, HistoryReport, LogSummary, MAX_HARMLESS_OUTAGE, check_history};
+use crate::checker::{LogSummary, Shard, ShardReport};
+use crate::network::Share;
 use crate::report::{
-    BalanceChanges, CycleReport, InvoiceOutcome, InvoiceResult, InvoiceTally, LiftIndex, Report, ResourceReport,
-    Sample, ScoreReport, SilenceReport, TrafficReport, compute_balances_at, index_lifts, list_cycle_invoices,
+    BalanceChanges, CycleInvoice, CycleReport, InvoiceOutcome, InvoiceResult, InvoiceTally, LiftIndex, PastBalances,
+    Report, ResourceReport, Sample, ScoreReport, SilenceReport, TrafficTally, index_lifts, list_cycle_invoices,
 };
 use crate::workload::{Workload, compute_total_debt};
 
-const EARLIEST_TIME: Time = Time(i64::MIN);
 const TIMELINE_RESOLUTION: Duration = Duration::from_millis(100);
 
-/// One host's measurements and log summaries.
-#[derive(Default, Serialize, Deserialize)]
+/// One host's measurements.
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct HostDigest {
-    pub summaries: Vec<LogSummary>,
-    pub results: Vec<InvoiceResult>,
     pub backlog_refused_count: usize,
     pub usages: Vec<NodeUsage>,
-    /// The last one was taken with every node at rest.
+    pub traffic: TrafficTally,
     pub samples: Vec<HostSample>,
     pub poll_period: Duration,
     /// When a sample last differed from the one before, within the measured phase.
     pub last_change: Time,
-    /// The sum of the receivables that the nodes showed at the end.
-    pub receivable: Amount,
-    /// The firm and the change of its net position for each split that a node showed at the end.
-    pub shown_splits: Vec<(usize, Amount)>,
     pub silence: Option<SilenceReport>,
-    pub outages: Vec<[Time; 2]>,
+    /// The host was down, paused or cut off for a while.
+    pub has_outage: bool,
+    /// The peak resident memory of the harness.
+    pub peak_bytes: u64,
 }
 
-/// Builds the report of a run whose clearing started at `start`, without checking P5.
-pub fn build_report(
-    workload: &Workload,
-    start: Time,
-    backlog: Option<StartingPoint>,
-    mut digests: Vec<HostDigest>,
-) -> Report {
-    let summaries: Vec<_> = digests.iter_mut().flat_map(|digest| std::mem::take(&mut digest.summaries)).collect();
-    let results: Vec<_> = digests.iter().flat_map(|digest| digest.results.iter().copied()).collect();
-    let mut usages: Vec<_> = digests.iter().flat_map(|digest| &digest.usages).collect();
-    usages.sort_by_key(|usage| usage.firm);
-    let outages = list_outages(workload, start, &digests);
-    let history = check_history(&summaries, &summarize_outages(&outages));
-    let mut report = Report::new(workload, &history);
+/// The totals of some hosts' logs, invoices and shards.
+#[derive(Default, Serialize, Deserialize)]
+pub struct LogDigest {
+    invoices: InvoiceTally,
+    /// The live invoices without a final answer whose debtor is not lost.
+    unanswered_count: usize,
+    changes: BalanceChanges,
+    cycle_invoices: Vec<CycleInvoice>,
+    /// The balances without any lift. A backlog run leaves them out, because they equal `cutoff_balances`.
+    invoiced_balances: PastBalances,
+    /// The balances at [`CheckPlan::get_cutoff`].
+    cutoff_balances: PastBalances,
+    /// The sum of the receivables that the nodes showed at the end.
+    shown_debt: Amount,
+    /// The sum of the lifted amounts that they showed, in which each edge counts twice.
+    shown_lifted_amount: Amount,
+    /// The firm and the change of its net position for each split that they showed.
+    shown_splits: Vec<(usize, Amount)>,
+    shards: ShardReport,
+    /// The amount lifted in each step of the timeline.
+    lifted_amounts: BTreeMap<u32, Amount>,
+    longest_unfaulted_reservation: Option<Duration>,
+}
 
-    let saved_results = results.iter().filter(|result| result.outcome == InvoiceOutcome::Saved);
-    let last_saved_at =
-        saved_results.map(|result| get_send_time(&workload.invoices[result.index], start) + result.latency).max();
-    let clock_start = last_saved_at.unwrap_or(start);
-    let invoiced_balances = compute_balances_at(workload, &summaries, EARLIEST_TIME);
-    let before = match last_saved_at {
-        Some(time) => StartingPoint::new(workload, compute_balances_at(workload, &summaries, time), None),
-        None => StartingPoint::new(workload, invoiced_balances.clone(), backlog),
-    };
-    let samples = build_timeline(
-        &index_lifts(&summaries),
-        &digests,
-        history.total_debt,
-        last_saved_at.unwrap_or(EARLIEST_TIME),
-        clock_start,
-    );
-    report.score = ScoreReport::from_optimum(compute_total_debt(&before.balances), before.optimum, &samples);
-    if last_saved_at.is_some() {
-        report.score.set_hindsight(workload, &invoiced_balances, &BalanceChanges::new(workload, &results));
+impl LogDigest {
+    /// Sums one host's live invoices and `summaries`.
+    pub fn new(
+        workload: &Workload,
+        plan: &CheckPlan,
+        faults: &FirmFaults,
+        results: &[InvoiceResult],
+        summaries: &[LogSummary],
+    ) -> Self {
+        let unanswered_results = results.iter().filter(|result| result.outcome == InvoiceOutcome::Unanswered);
+        let debtors = unanswered_results.map(|result| workload.get_debtor(&workload.invoices[result.index]) as u32);
+        // A lost node shows nothing, so its ends count with the values of their logs.
+        let lost_ends = summaries.iter().filter(|summary| faults.lost_firms.contains(&summary.firm));
+        let lost_trustlines = summaries
+            .iter()
+            .filter(|summary| [summary.firm, summary.peer].iter().any(|firm| faults.lost_firms.contains(firm)));
+        let lost_edges = lost_trustlines.flat_map(|summary| &summary.lift_edges);
+        Self {
+            invoices: InvoiceTally::new(workload, results, &faults.faulted_firms),
+            unanswered_count: debtors.filter(|debtor| !faults.lost_firms.contains(debtor)).count(),
+            changes: BalanceChanges::new(workload, results),
+            cycle_invoices: list_cycle_invoices(workload, results, summaries, plan.start),
+            invoiced_balances: plan
+                .last_saved_at
+                .map(|_| PastBalances::new(summaries, Time::default()))
+                .unwrap_or_default(),
+            cutoff_balances: PastBalances::new(summaries, plan.get_cutoff()),
+            shown_debt: lost_ends.map(|summary| summary.balance.max(Amount::ZERO)).sum(),
+            shown_lifted_amount: lost_edges.filter(|edge| edge.is_committed()).map(|edge| edge.amount).sum(),
+            ..Self::default()
+        }
     }
 
-    let faulted_firms = outages.iter().map(|&(firm, _)| firm).collect();
-    report.lifts.oldest_unfaulted_reservation_seconds = measure_unfaulted_reservations(&summaries, &faulted_firms);
-    let backlog_refused_count = digests.iter().map(|digest| digest.backlog_refused_count).sum();
-    report.invoices = InvoiceTally::new(workload, &results, &faulted_firms).build_report(backlog_refused_count);
-    report.new_cycles = CycleReport::new(&list_cycle_invoices(workload, &results, &summaries, start));
-    let counters: Vec<_> = usages.iter().map(|usage| usage.counters.clone()).collect();
-    report.traffic = TrafficReport::new(workload, &counters, &report.score);
-    report.silence = merge_silence(&digests, clock_start);
-    report.resources = Some(summarize_usage(&usages, &workload.find_hubs()));
-    report.errors.extend(compare_polls_with_logs(&digests, &history));
-    report.errors.extend(compare_splits_with_logs(&digests, &history));
-    let unanswered_count = results.iter().filter(|result| result.outcome == InvoiceOutcome::Unanswered).count();
+    /// Adds what some nodes showed at rest.
+    pub fn add_polls(&mut self, receivable: Amount, lifted_amount: Amount, splits: Vec<(usize, Amount)>) {
+        self.shown_debt += receivable;
+        self.shown_lifted_amount += lifted_amount;
+        self.shown_splits.extend(splits);
+    }
+
+    /// Checks this host's `shard`, and returns the digest with the result.
+    pub fn add_shard(mut self, shard: Shard, plan: &CheckPlan, faults: &FirmFaults) -> Self {
+        let lifts = index_lifts(&shard.lift_parts);
+        self.cutoff_balances.complete_lifts(&shard.lift_parts, &lifts, plan.get_cutoff());
+        Self {
+            lifted_amounts: sum_lifts_by_step(&lifts, plan.get_cutoff(), plan.get_clock_start()),
+            longest_unfaulted_reservation: measure_unfaulted_reservations(&shard.lift_parts, &faults.faulted_firms),
+            shards: shard.check_history(&faults.history, &faults.lost_firms),
+            ..self
+        }
+    }
+
+    fn merge(mut self, other: Self) -> Self {
+        self.invoices.merge(other.invoices);
+        self.unanswered_count += other.unanswered_count;
+        self.changes.merge(other.changes);
+        self.cycle_invoices.extend(other.cycle_invoices);
+        self.invoiced_balances.merge(other.invoiced_balances);
+        self.cutoff_balances.merge(other.cutoff_balances);
+        self.add_polls(other.shown_debt, other.shown_lifted_amount, other.shown_splits);
+        self.shards.merge(other.shards);
+        other
+            .lifted_amounts
+            .into_iter()
+            .for_each(|(step, amount)| *self.lifted_amounts.entry(step).or_default() += amount);
+        self.longest_unfaulted_reservation =
+            self.longest_unfaulted_reservation.max(other.longest_unfaulted_reservation);
+        self
+    }
+
+    /// Returns an error if the last polls disagree with the logs.
+    fn compare_polls_with_logs(&self) -> Option<String> {
+        let (debt, lifted_amount, history) =
+            (self.shown_debt, Amount(self.shown_lifted_amount.0 / 2), &self.shards.history);
+        ((debt, lifted_amount) != (history.total_debt, history.lifted_amount)).then(|| {
+            format!(
+                "the nodes show {debt} of debt and {lifted_amount} lifted, but their logs have {} and {}",
+                history.total_debt, history.lifted_amount
+            )
+        })
+    }
+
+    /// Returns an error unless the nodes show exactly the splits that the logs have, except those of lost firms.
+    fn compare_splits_with_logs(&self, is_lost: impl Fn(usize) -> bool) -> Option<String> {
+        let mut shown = self.shown_splits.clone();
+        let mut logged: Vec<_> =
+            self.shards.history.splits.iter().map(|split| (split.firm as usize, split.gain)).collect();
+        logged.retain(|&(firm, _)| !is_lost(firm));
+        shown.sort_unstable();
+        logged.sort_unstable();
+        (shown != logged).then(|| {
+            format!("the {} splits that the nodes show differ from the {} in their logs", shown.len(), logged.len())
+        })
+    }
+
+    fn build_score(
+        &self,
+        workload: &Workload,
+        plan: &CheckPlan,
+        backlog: Option<StartingPoint>,
+        hosts: &[HostDigest],
+    ) -> ScoreReport {
+        let before = StartingPoint::new(workload, self.cutoff_balances.sum_balances(workload), backlog);
+        let samples =
+            build_timeline(&self.lifted_amounts, hosts, self.shards.history.total_debt, plan.get_clock_start());
+        let mut score = ScoreReport::from_optimum(compute_total_debt(&before.balances), before.optimum, &samples);
+        if plan.last_saved_at.is_some() {
+            score.set_hindsight(workload, &self.invoiced_balances.sum_balances(workload), &self.changes);
+        }
+        score
+    }
+}
+
+/// Builds the report from the `digests` of all hosts that are not lost, without checking P5.
+pub fn build_report(
+    share: &Share,
+    plan: &CheckPlan,
+    backlog: Option<StartingPoint>,
+    digests: Vec<(HostDigest, LogDigest)>,
+) -> Report {
+    let (hosts, logs): (Vec<_>, Vec<_>) = digests.into_iter().unzip();
+    let (workload, logs) = (&share.workload, logs.into_iter().fold(LogDigest::default(), LogDigest::merge));
+    let mut report = Report::new(share.summary.clone(), &logs.shards.history);
+    report.score = logs.build_score(workload, plan, backlog, &hosts);
+    report.lifts.oldest_unfaulted_reservation_seconds =
+        logs.longest_unfaulted_reservation.map(|duration| duration.as_secs_f64());
+    report.invoices = logs.invoices.build_report(hosts.iter().map(|host| host.backlog_refused_count).sum());
+    report.new_cycles = CycleReport::new(&logs.cycle_invoices);
+    let traffic: TrafficTally = hosts.iter().map(|host| host.traffic.clone()).sum();
+    report.traffic = traffic.build_report(workload, &report);
+    report.silence = merge_silence(&hosts, plan.get_clock_start());
+    report.resources = Some(summarize_usage(&hosts, &workload.find_hubs()));
+    report.hosts.faulted_count = hosts.iter().filter(|host| host.has_outage).count();
+    report.hosts.interrupted_lift_count = logs.shards.interrupted_lift_count;
+    for (&host, error) in share.hosts.lost_hosts.borrow().iter() {
+        report.hosts.lost_indexes.push(host);
+        report.errors.extend(error.iter().map(|error| format!("host {host}: {error}")));
+    }
+    report.errors.extend(logs.compare_polls_with_logs());
+    report.errors.extend(logs.compare_splits_with_logs(|firm| share.hosts.is_firm_lost(firm)));
+    let unanswered_count = logs.unanswered_count;
     report
         .errors
         .extend((unanswered_count > 0).then(|| format!("{unanswered_count} live invoices got no final answer")));
     report
 }
 
-/// Returns the firm and period of each fault, and of each firm on a host that was away.
-fn list_outages(workload: &Workload, start: Time, digests: &[HostDigest]) -> Vec<(usize, [Time; 2])> {
-    let mut outages: Vec<_> = workload.faults.iter().map(|fault| (fault.firm, get_period(fault, start))).collect();
-    for digest in digests {
-        outages.extend(
-            digest.outages.iter().flat_map(|&period| digest.usages.iter().map(move |usage| (usage.firm, period))),
-        );
-    }
-    outages
-}
-
-fn summarize_outages(outages: &[(usize, [Time; 2])]) -> FaultHistory {
-    let first_start = outages.iter().map(|(_, [start, _])| *start).min().unwrap_or_default();
-    let late_outages = outages.iter().filter(|(_, [_, end])| *end - first_start > MAX_HARMLESS_OUTAGE);
-    FaultHistory {
-        unreachable_firms: late_outages.map(|&(firm, _)| firm as u32).collect(),
-        healed_at: outages.iter().map(|(_, [_, end])| *end).max().unwrap_or_default(),
-    }
-}
-
-/// Returns the seconds of the longest reservation between two firms that had no fault, in a run with faults.
-fn measure_unfaulted_reservations(summaries: &[LogSummary], faulted_firms: &BTreeSet<usize>) -> Option<f64> {
+/// Returns the longest reservation between two firms that had no fault, in a run with faults.
+fn measure_unfaulted_reservations(summaries: &[LogSummary], faulted_firms: &BTreeSet<usize>) -> Option<Duration> {
     let is_unfaulted = |summary: &&LogSummary| {
         [summary.firm, summary.peer].iter().all(|&firm| !faulted_firms.contains(&(firm as usize)))
     };
     let edges = summaries.iter().filter(is_unfaulted).flat_map(|summary| &summary.lift_edges);
     let durations = edges.filter_map(|edge| Some(edge.settlement?.settled_at - edge.reserved_at));
-    durations.max().filter(|_| !faulted_firms.is_empty()).map(|duration| duration.as_secs_f64())
+    durations.max().filter(|_| !faulted_firms.is_empty())
 }
 
-/// Returns the debt and the message count over time, for the lifts that first settled after `cutoff`.
+fn get_timeline_step(elapsed: Duration) -> u32 {
+    elapsed.as_micros().div_ceil(TIMELINE_RESOLUTION.as_micros()) as u32
+}
+
+/// Sums the lifts that first settled after `cutoff`.
 ///
 /// A lift counts when its last `settle` entry is booked. By then its other edges are usually at both ends.
+fn sum_lifts_by_step(lifts: &LiftIndex, cutoff: Time, clock_start: Time) -> BTreeMap<u32, Amount> {
+    let mut amounts = BTreeMap::new();
+    for lift in lifts.values().filter(|lift| lift.first_settled_at > cutoff) {
+        *amounts.entry(get_timeline_step(lift.last_settled_at - clock_start)).or_default() += lift.amount;
+    }
+    amounts
+}
+
+/// Returns the debt and the message count over time.
 fn build_timeline(
-    lifts: &LiftIndex,
-    digests: &[HostDigest],
+    lifted_amounts: &BTreeMap<u32, Amount>,
+    hosts: &[HostDigest],
     final_debt: Amount,
-    cutoff: Time,
     clock_start: Time,
 ) -> Vec<Sample> {
-    let get_step = |time: Time| (time - clock_start).as_micros().div_ceil(TIMELINE_RESOLUTION.as_micros()) as u32;
     // The amount lifted and the messages sent in each step.
     let mut increments = BTreeMap::from([(0, (Amount::ZERO, 0))]);
-    for lift in lifts.values().filter(|lift| lift.first_settled_at > cutoff) {
-        increments.entry(get_step(lift.last_settled_at)).or_default().0 += lift.amount;
-    }
-    for digest in digests {
+    increments.extend(lifted_amounts.iter().map(|(&step, &amount)| (step, (amount, 0))));
+    for host in hosts {
         let mut previous_count = 0;
-        for sample in &digest.samples {
+        for sample in &host.samples {
             // The polls in a sample are half a period old on average.
-            let step = get_step(sample.time - digest.poll_period / 2);
+            let step = get_timeline_step(sample.time - host.poll_period / 2 - clock_start);
             increments.entry(step).or_default().1 += sample.message_count.saturating_sub(previous_count);
             previous_count = sample.message_count;
         }
     }
-    let mut total_debt = final_debt + increments.values().map(|&(amount, _)| amount).sum();
+    let mut total_debt = final_debt + lifted_amounts.values().copied().sum();
     let mut message_count = 0;
     let samples = increments.into_iter().map(|(step, (amount, count))| {
         total_debt -= amount;
@@ -160,11 +262,11 @@ fn build_timeline(
     samples.collect()
 }
 
-fn merge_silence(digests: &[HostDigest], clock_start: Time) -> Option<SilenceReport> {
-    digests.iter().try_fold(SilenceReport::default(), |total, digest| {
-        let silence = digest.silence?;
+fn merge_silence(hosts: &[HostDigest], clock_start: Time) -> Option<SilenceReport> {
+    hosts.iter().try_fold(SilenceReport::default(), |total, host| {
+        let silence = host.silence?;
         Some(SilenceReport {
-            seconds_to_silence: total.seconds_to_silence.max((digest.last_change - clock_start).as_secs_f64()),
+            seconds_to_silence: total.seconds_to_silence.max((host.last_change - clock_start).as_secs_f64()),
             observed_seconds: silence.observed_seconds,
             message_count: total.message_count + silence.message_count,
             cpu_seconds: total.cpu_seconds + silence.cpu_seconds,
@@ -172,10 +274,11 @@ fn merge_silence(digests: &[HostDigest], clock_start: Time) -> Option<SilenceRep
     })
 }
 
-fn summarize_usage(usages: &[&NodeUsage], hubs: &BTreeSet<usize>) -> ResourceReport {
-    let cpu_seconds = usages.iter().map(|usage| usage.cpu_time.as_secs_f64());
+fn summarize_usage(hosts: &[HostDigest], hubs: &BTreeSet<usize>) -> ResourceReport {
+    let usages = hosts.iter().flat_map(|host| &host.usages);
+    let cpu_seconds = usages.clone().map(|usage| usage.cpu_time.as_secs_f64());
     let [ordinary_private_megabytes, hub_private_megabytes] = [false, true].map(|is_hub| {
-        let included = usages.iter().filter(|usage| hubs.contains(&usage.firm) == is_hub);
+        let included = usages.clone().filter(|usage| hubs.contains(&usage.firm) == is_hub);
         included.filter_map(|usage| usage.private_bytes).map(|bytes| bytes as f64 / 1e6).collect()
     });
     ResourceReport {
@@ -183,31 +286,8 @@ fn summarize_usage(usages: &[&NodeUsage], hubs: &BTreeSet<usize>) -> ResourceRep
         cpu_seconds: cpu_seconds.collect(),
         ordinary_private_megabytes,
         hub_private_megabytes,
+        harness_peak_megabytes: hosts.iter().map(|host| host.peak_bytes as f64 / 1e6).collect(),
     }
-}
-
-/// Returns an error if the last polls disagree with the logs.
-fn compare_polls_with_logs(digests: &[HostDigest], history: &HistoryReport) -> Option<String> {
-    let debt: Amount = digests.iter().map(|digest| digest.receivable).sum();
-    let last_samples = digests.iter().filter_map(|digest| digest.samples.last());
-    let lifted_amount = Amount(last_samples.map(|sample| sample.lifted_amount.0).sum::<i64>() / 2);
-    ((debt, lifted_amount) != (history.total_debt, history.lifted_amount)).then(|| {
-        format!(
-            "the nodes show {debt} of debt and {lifted_amount} lifted, but their logs have {} and {}",
-            history.total_debt, history.lifted_amount
-        )
-    })
-}
-
-/// Returns an error unless the nodes show exactly the splits that the logs have.
-fn compare_splits_with_logs(digests: &[HostDigest], history: &HistoryReport) -> Option<String> {
-    let mut shown: Vec<_> = digests.iter().flat_map(|digest| digest.shown_splits.iter().copied()).collect();
-    let mut logged: Vec<_> = history.splits.iter().map(|split| (split.firm as usize, split.gain)).collect();
-    shown.sort_unstable();
-    logged.sort_unstable();
-    (shown != logged).then(|| {
-        format!("the {} splits that the nodes show differ from the {} in their logs", shown.len(), logged.len())
-    })
 }
 
 #[cfg(test)]
@@ -234,7 +314,8 @@ mod tests {
         });
         let digest =
             HostDigest { samples: samples.into(), poll_period: Duration::from_secs(2), ..HostDigest::default() };
-        let timeline = build_timeline(&lifts.into(), &[digest], Amount(900), get_time(1), get_time(1));
+        let lifted_amounts = sum_lifts_by_step(&lifts.into(), get_time(1), get_time(1));
+        let timeline = build_timeline(&lifted_amounts, &[digest], Amount(900), get_time(1));
         let points: Vec<_> = timeline
             .iter()
             .map(|sample| (sample.elapsed.as_secs(), sample.total_debt.0, sample.message_count))
@@ -244,27 +325,20 @@ mod tests {
 
     #[test]
     fn polls_that_disagree_with_the_logs_are_an_error() {
-        let history = HistoryReport { total_debt: Amount(900), ..HistoryReport::default() };
-        let compare =
-            |receivable| compare_polls_with_logs(&[HostDigest { receivable, ..HostDigest::default() }], &history);
-        assert_eq!((compare(Amount(900)).is_some(), compare(Amount(901)).is_some()), (false, true));
-    }
-
-    #[test]
-    fn a_split_that_its_node_does_not_show_is_an_error() {
-        let splits = vec![SplitFirm { lift: LiftKey(1), firm: 3, gain: Amount(-50) }];
-        let history = HistoryReport { splits, ..HistoryReport::default() };
-        for (shown_splits, is_error) in [(vec![(3, Amount(-50))], false), (vec![(3, Amount(50))], true), (vec![], true)]
-        {
-            let digest = HostDigest { shown_splits, ..HostDigest::default() };
-            assert_eq!(compare_splits_with_logs(&[digest], &history).is_some(), is_error);
+        for (shown_debt, is_error) in [(Amount(900), false), (Amount(901), true)] {
+            let mut digest = LogDigest { shown_debt, ..LogDigest::default() };
+            digest.shards.history.total_debt = Amount(900);
+            assert_eq!(digest.compare_polls_with_logs().is_some(), is_error);
         }
     }
 
     #[test]
-    fn only_outages_that_end_late_allow_a_split() {
-        let outages = [(1, [0, 100]), (2, [90, 130])]
-            .map(|(firm, period)| (firm, period.map(|seconds| Time(seconds * 1_000_000))));
-        assert_eq!(summarize_outages(&outages).unreachable_firms, [2].into());
+    fn a_split_that_its_node_does_not_show_is_an_error() {
+        for (shown_splits, is_error) in [(vec![(3, Amount(-50))], false), (vec![(3, Amount(50))], true), (vec![], true)]
+        {
+            let mut digest = LogDigest { shown_splits, ..LogDigest::default() };
+            digest.shards.history.splits.push(SplitFirm { lift: LiftKey(1), firm: 3, gain: Amount(-50) });
+            assert_eq!(digest.compare_splits_with_logs(|_| false).is_some(), is_error);
+        }
     }
 }

@@ -1,7 +1,7 @@
 //! One host's record of the measured phase, from which `--resume` continues after a power loss.
 
 use std::cell::{Ref, RefCell};
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, HashMap};
 use std::fs::File;
 use std::io::Write;
 use std::path::Path;
@@ -14,7 +14,7 @@ use sinbrook_protocol::{Amount, Time, TrustlineId};
 
 use super::snapshot::ShownHeads;
 use crate::network::JOURNAL_FILE_NAME;
-use crate::report::InvoiceResult;
+use crate::report::{InvoiceOutcome, InvoiceResult};
 
 /// What the phases before the measured one found.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -23,8 +23,8 @@ pub struct Setup {
     pub start: Time,
     /// The identifier of each local trustline, by index.
     pub trustline_ids: HashMap<usize, TrustlineId>,
-    /// The indexes of the refused backlog invoices.
-    pub refused_indexes: BTreeSet<usize>,
+    /// The outcome of each backlog invoice that is not known to be saved, by index.
+    pub unsaved_outcomes: BTreeMap<usize, InvoiceOutcome>,
     /// The heads after the backlog.
     pub shown_heads: ShownHeads,
 }

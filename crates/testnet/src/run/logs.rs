@@ -1,6 +1,6 @@
 //! Reads this host's ledgers, and checks each log against what its clients sent and got back.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::PathBuf;
 
 use anyhow::Context;
@@ -27,27 +27,33 @@ struct Ledger {
 
 struct Expectation {
     peer: usize,
+    is_peer_lost: bool,
     records: Vec<ClientRecord>,
     shown_heads: Vec<Head>,
 }
 
-/// Returns the summary of each local end of a trustline.
-pub async fn summarize_logs(network: &Network, journal: &Journal) -> anyhow::Result<Vec<LogSummary>> {
+/// Returns the summary of each local end of a trustline, and of the other end if that is at one of `lost_firms`.
+pub async fn summarize_logs(
+    network: &Network,
+    journal: &Journal,
+    lost_firms: &BTreeSet<u32>,
+) -> anyhow::Result<Vec<LogSummary>> {
     let (_, final_heads) = Snapshot::take(network).await?;
     network.for_each_node(async |node| flush_ledger(network, node).await).await?;
     let ledgers: Vec<_> = {
         let contents = journal.get_contents();
         let mut records = list_client_records(network, &contents);
         let ledgers = network.nodes.iter().map(|node| {
-            let ends = node.trustlines.iter().map(|&index| {
-                let (id, trustline) = (network.trustline_ids[&index], &network.workload.trustlines[index]);
+            let ends = node.trustlines.iter().zip(&node.peers).filter_map(|(&index, &peer)| {
+                let id = *network.trustline_ids.get(&index)?;
                 let heads = [&contents.setup.shown_heads, &final_heads].map(|heads| heads.get(&(node.firm, id)));
                 let expectation = Expectation {
-                    peer: trustline.firms[1 - trustline.get_end(node.firm)],
+                    peer,
+                    is_peer_lost: lost_firms.contains(&(peer as u32)),
                     records: records.remove(&(node.firm, index)).unwrap_or_default().into_values().collect(),
                     shown_heads: heads.into_iter().flatten().copied().collect(),
                 };
-                (id, expectation)
+                Some((id, expectation))
             });
             let data_directory = node.data_directory.clone();
             Ledger { firm: node.firm, public_key: node.public_key, data_directory, ends: ends.collect() }
@@ -76,12 +82,12 @@ pub async fn list_shown_splits(network: &Network) -> anyhow::Result<Vec<(usize, 
 
 /// Makes the ledger confirm everything that the node shows, which listing any entries does.
 async fn flush_ledger(network: &Network, node: &Node) -> anyhow::Result<()> {
-    if let Some(index) = node.trustlines.first() {
+    let mut ends = node.trustlines.iter().zip(&node.peers).collect::<Vec<_>>();
+    // After a restart, a trustline with a lost peer lists no entries.
+    ends.sort_by_key(|&(_, &peer)| network.hosts.is_firm_lost(peer));
+    if let Some(id) = ends.iter().find_map(|(index, _)| network.trustline_ids.get(index)) {
         // A failure shows in the check, as a head that the ledger lacks.
-        _ = node
-            .api
-            .get::<IgnoredAny>(&format!("/v1/trustlines/{}/entries?limit=1", network.trustline_ids[index]))
-            .await;
+        _ = node.api.get::<IgnoredAny>(&format!("/v1/trustlines/{id}/entries?limit=1")).await;
     }
     Ok(())
 }
@@ -94,11 +100,14 @@ fn list_client_records<'a>(
     let mut records = HashMap::<_, BTreeMap<_, ClientRecord>>::new();
     for (index, invoice) in network.workload.invoices.iter().enumerate() {
         let Some(node) = network.find_node(network.workload.get_creditor(invoice)) else { continue };
-        let answer = match (invoice.time_ms, contents.answers.get(&index).map(|result| result.outcome)) {
-            (None, _) if contents.setup.refused_indexes.contains(&index) => Answer::Refused,
-            (None, _) | (_, Some(InvoiceOutcome::Saved)) => Answer::Saved,
-            (_, Some(InvoiceOutcome::Refused)) => Answer::Refused,
-            _ => Answer::Unknown,
+        let outcome = match invoice.time_ms {
+            None => contents.setup.unsaved_outcomes.get(&index).copied().unwrap_or(InvoiceOutcome::Saved),
+            Some(_) => contents.answers.get(&index).map_or(InvoiceOutcome::Unanswered, |result| result.outcome),
+        };
+        let answer = match outcome {
+            InvoiceOutcome::Saved => Answer::Saved,
+            InvoiceOutcome::Refused => Answer::Refused,
+            InvoiceOutcome::Unanswered => Answer::Unknown,
         };
         let record =
             ClientRecord { kind: DocumentKind::Invoice, number: invoice.id.clone(), amount: invoice.amount, answer };
@@ -117,7 +126,8 @@ impl Ledger {
         for (link, record) in (0..).map(LinkId).zip(reader.read_trustlines()?) {
             links.insert(TrustlineId::from_keys(self.public_key, record.peer_key), (link, record));
         }
-        let summaries = self.ends.iter().map(|(&trustline, Expectation { peer, records, shown_heads })| {
+        let mut summaries = Vec::new();
+        for (&trustline, Expectation { peer, is_peer_lost, records, shown_heads }) in &self.ends {
             // A trustline that the ledger lacks has an empty log, which the checker then finds fault with.
             let (side, entries) = match links.get(&trustline) {
                 None => (Side::Sequencer, Vec::new()),
@@ -127,8 +137,14 @@ impl Ledger {
                 ),
             };
             let end = LogEnd { trustline, firm: self.firm as u32, peer: *peer as u32, side, records, shown_heads };
-            Ok(summarize_log(end, entries.iter().map(|stored| &stored.entry)))
-        });
-        summaries.collect()
+            let summarize = |end| summarize_log(end, entries.iter().map(|stored| &stored.entry));
+            summaries.push(summarize(end));
+            if *is_peer_lost {
+                // The records of the lost end's clients are lost too, and this end shows every other violation.
+                let lost_end = LogEnd { firm: end.peer, peer: end.firm, side: side.get_opposite(), ..end };
+                summaries.push(LogSummary { violations: Vec::new(), ..summarize(lost_end) });
+            }
+        }
+        Ok(summaries)
     }
 }

@@ -3,6 +3,7 @@
 //! Every host goes through the same phases for its own firms. Host 0 also decides when the measured phase starts and
 //! ends, and builds the report. Nothing that the harness reads flows back into the nodes.
 
+mod check;
 mod control;
 mod digest;
 mod faults;
@@ -14,6 +15,7 @@ mod snapshot;
 mod target;
 
 use std::cell::Cell;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -21,18 +23,14 @@ use anyhow::{Context, ensure};
 use futures_util::TryStreamExt;
 use futures_util::stream::FuturesUnordered;
 use sinbrook_protocol::Time;
-use sinbrook_protocol::trustline::MAX_HOP_COUNT;
-use tokio::time::Instant;
 
-use crate::checker::get_resolution_timeout;
 use crate::network::exchange::Exchange;
 use crate::network::process::raise_priority;
 use crate::network::{
-    JOURNAL_FILE_NAME, LOGS_DIRECTORY_NAME, NODES_DIRECTORY_NAME, Network, NetworkOptions, Node, run_blocking,
+    JOURNAL_FILE_NAME, LOGS_DIRECTORY_NAME, NODES_DIRECTORY_NAME, Network, NetworkOptions, Node, Share,
 };
 use crate::progress::Progress;
 use crate::report::{InvoiceOutcome, InvoiceResult, Report};
-use crate::workload::Workload;
 use digest::HostDigest;
 use journal::{Journal, Record, Setup};
 use monitor::Monitor;
@@ -42,6 +40,7 @@ use snapshot::{Snapshot, StartingPoint};
 pub const DEFAULT_TIMEOUT_SECONDS: u32 = 600;
 /// The time in which one more host learns the start time.
 const START_DELAY_PER_HOST: Duration = Duration::from_millis(10);
+const MAX_START_DELAY: Duration = Duration::from_secs(3);
 
 /// When a run starts and ends.
 #[derive(Clone, Debug, clap::Args)]
@@ -80,32 +79,37 @@ pub struct RunOutcome {
     pub network: Network,
 }
 
-/// Runs `workload` on real processes. It needs a single-threaded runtime, because the nodes die with its thread.
+/// Runs the workload in `workload_directory` on real processes.
+///
+/// It needs a single-threaded runtime, because the nodes die with its thread.
 pub async fn run_workload(
-    workload: Workload,
+    workload_directory: &Path,
     network_options: &NetworkOptions,
     options: &RunOptions,
 ) -> anyhow::Result<RunOutcome> {
-    let workload = network_options.apply_relay_count(workload);
-    let exchange = network_options.open_exchange(&workload).await?;
-    exchange.supervise_work(run_phases(Arc::new(workload), network_options, options, &exchange)).await
+    let progress = Progress::new();
+    progress.start_phase("read");
+    let share = Arc::new(Share::read(workload_directory, network_options)?);
+    let exchange = Exchange::open(&share, network_options).await?;
+    exchange.supervise_work(run_phases(share, network_options, options, &exchange, progress)).await
 }
 
 async fn run_phases(
-    workload: Arc<Workload>,
+    share: Arc<Share>,
     network_options: &NetworkOptions,
     options: &RunOptions,
     exchange: &Exchange,
+    progress: Progress,
 ) -> anyhow::Result<RunOutcome> {
-    let (progress, journal) = (Progress::new(), open_journal(network_options, options.is_resumed)?);
-    let prediction = predict_backlog(workload.clone(), exchange.hosts.index == 0);
+    let journal = open_journal(network_options, options.is_resumed)?;
+    let prediction = predict_backlog(share.clone());
     progress.start_phase("start");
-    let mut network = Network::start(workload, network_options, &exchange.hosts, true).await?;
+    let mut network = Network::start(&share, network_options, true).await?;
     let (mut setup, snapshots) = if options.is_resumed {
         network.trustline_ids.clone_from(&journal.get_contents().setup.trustline_ids);
         (journal.get_contents().setup.clone(), None)
     } else {
-        set_up(&mut network, exchange, &progress).await?
+        set_up(&mut network, &share, exchange, &progress).await?
     };
     let backlog = match (snapshots, prediction.await?) {
         (Some(snapshots), known @ Some(_)) => {
@@ -119,10 +123,13 @@ async fn run_phases(
         setup.start = agree_on_start(exchange, options).await?;
         journal.append(Record::Setup(setup.clone()))?;
     }
-    let run = Run { network: &network, exchange, options, progress, journal, monitor, start: setup.start };
-    let digest = run.measure_clearing(backlog.as_ref()).await?;
-    let report = run.check_logs(digest, backlog).await?;
-    Ok(RunOutcome { report, is_success: exchange.receive_reply("digest").await?, network })
+    if !network_options.are_priorities_equal {
+        raise_priority();
+    }
+    let run = Run { network: &network, share, exchange, options, progress, journal, monitor, start: setup.start };
+    let (results, digest) = run.measure_clearing(backlog.as_ref()).await?;
+    let (is_success, report) = run.check_logs(&results, digest, backlog).await?;
+    Ok(RunOutcome { report, is_success, network })
 }
 
 /// Returns the wall-clock time, which the hosts share.
@@ -157,36 +164,37 @@ fn open_journal(options: &NetworkOptions, is_resumed: bool) -> anyhow::Result<Jo
 }
 
 /// Computes the optimum of a backlog run during the set-up, on the assumption that no invoice is refused.
-fn predict_backlog(workload: Arc<Workload>, is_coordinator: bool) -> tokio::task::JoinHandle<Option<StartingPoint>> {
+fn predict_backlog(share: Arc<Share>) -> tokio::task::JoinHandle<Option<StartingPoint>> {
     tokio::task::spawn_blocking(move || {
-        let is_needed = is_coordinator && workload.get_live_invoices().is_empty();
-        is_needed.then(|| StartingPoint::new(&workload, workload.compute_balances(&workload.invoices), None))
+        let is_needed = share.hosts.index == 0 && share.summary.live_invoice_count == 0;
+        is_needed.then(|| StartingPoint::new(&share.workload, share.backlog_balances.clone(), None))
     })
 }
 
 /// Opens the trustlines and posts the backlog. The coordinator also gets every host's balances.
 async fn set_up(
     network: &mut Network,
+    share: &Share,
     exchange: &Exchange,
     progress: &Progress,
 ) -> anyhow::Result<(Setup, Option<Vec<Snapshot>>)> {
     progress.start_phase("connect");
     network.open_trustlines(exchange).await?;
     progress.start_phase("backlog");
-    let refused_indexes = invoices::post_backlog(network, exchange, progress).await?;
+    let unsaved_outcomes = invoices::post_backlog(network, share, exchange, progress).await?;
     progress.start_phase("optimum");
     network.wait_for_each_node(Node::wait_until_synced).await?;
     let (snapshot, shown_heads) = Snapshot::take(network).await?;
     let setup =
-        Setup { trustline_ids: network.trustline_ids.clone(), refused_indexes, shown_heads, ..Setup::default() };
+        Setup { trustline_ids: network.trustline_ids.clone(), unsaved_outcomes, shown_heads, ..Setup::default() };
     Ok((setup, exchange.gather_messages("snapshot", &snapshot).await?))
 }
 
 async fn agree_on_start(exchange: &Exchange, options: &RunOptions) -> anyhow::Result<Time> {
     if exchange.gather_messages("start", &()).await?.is_some() {
-        let earliest = get_now() + START_DELAY_PER_HOST * exchange.hosts.get_count() as u32;
+        let earliest = get_now() + MAX_START_DELAY.min(START_DELAY_PER_HOST * exchange.hosts.get_count() as u32);
         let requested = Time::default() + Duration::from_secs(options.start_seconds.unwrap_or(0).into());
-        exchange.publish_replies("start", &[earliest.max(requested)]);
+        exchange.publish_replies("start", [earliest.max(requested)]);
     }
     exchange.receive_reply("start").await
 }
@@ -194,6 +202,7 @@ async fn agree_on_start(exchange: &Exchange, options: &RunOptions) -> anyhow::Re
 /// One host's part in the measured phase and the checks.
 struct Run<'a> {
     network: &'a Network,
+    share: Arc<Share>,
     exchange: &'a Exchange,
     options: &'a RunOptions,
     progress: Progress,
@@ -205,14 +214,16 @@ struct Run<'a> {
 
 impl Run<'_> {
     /// Switches clearing on, and drives invoices and faults until the coordinator ends the phase.
-    async fn measure_clearing(&self, backlog: Option<&StartingPoint>) -> anyhow::Result<HostDigest> {
+    async fn measure_clearing(
+        &self,
+        backlog: Option<&StartingPoint>,
+    ) -> anyhow::Result<(Vec<InvoiceResult>, HostDigest)> {
         self.progress.print_line(&format!("clearing starts at Unix time {:.3}", self.start.0 as f64 / 1e6));
         let mut earliest_fault = self.start;
         if self.options.is_resumed {
             earliest_fault = get_now();
             self.journal.append(Record::Outage([self.get_last_sample().time, get_now()]))?;
         }
-        raise_priority();
         sleep_until(self.start).await;
         self.progress.start_phase("clear");
         let done_at = Cell::new(None);
@@ -235,7 +246,8 @@ impl Run<'_> {
         let silence = if is_silent { Some(self.monitor.observe_silence().await?) } else { None };
         // On a shared machine, no host may disturb the nodes that another still observes.
         self.exchange.wait_at_barrier("measured").await?;
-        Ok(HostDigest { results, last_change, silence, usages: self.monitor.measure_usage(), ..HostDigest::default() })
+        let (usages, traffic) = (self.monitor.measure_usage(), self.monitor.sum_traffic());
+        Ok((results, HostDigest { last_change, silence, usages, traffic, ..HostDigest::default() }))
     }
 
     /// Returns the result of each local live invoice.
@@ -250,51 +262,5 @@ impl Run<'_> {
             })
         });
         results.collect()
-    }
-
-    /// Brings the network to rest and checks the logs. The coordinator returns the report.
-    async fn check_logs(
-        &self,
-        mut digest: HostDigest,
-        backlog: Option<StartingPoint>,
-    ) -> anyhow::Result<Option<Report>> {
-        self.progress.start_phase("settle");
-        self.network.for_each_node(async |node| node.set_clearing(false).await).await?;
-        let deadline = Instant::now() + get_resolution_timeout(MAX_HOP_COUNT);
-        // After the first wait every initiator has settled. After the second, so has every other node of its loop.
-        for step in ["stopped", "settled"] {
-            self.exchange.wait_at_barrier(step).await?;
-            self.monitor.wait_until_at_rest(deadline).await?;
-        }
-        self.journal.append(Record::Sample(self.monitor.get_sample()))?;
-
-        self.progress.start_phase("check");
-        digest.poll_period = self.monitor.period;
-        digest.receivable = self.monitor.sum_receivables();
-        digest.summaries = logs::summarize_logs(self.network, &self.journal).await?;
-        digest.shown_splits = logs::list_shown_splits(self.network).await?;
-        digest.backlog_refused_count = self.journal.get_contents().setup.refused_indexes.len();
-        digest.samples.clone_from(&self.journal.get_contents().samples);
-        digest.outages.clone_from(&self.journal.get_contents().outages);
-        let Some(digests) = self.exchange.gather_messages("digest", &digest).await? else {
-            return Ok(None);
-        };
-        let (workload, start) = (self.network.workload.clone(), self.start);
-        let mut report = run_blocking(move || digest::build_report(&workload, start, backlog, digests)).await?;
-        self.check_score(&mut report);
-        report.phase_seconds = self.progress.list_phase_seconds();
-        self.exchange.publish_replies("digest", &[report.is_success()]);
-        Ok(Some(report))
-    }
-
-    /// Checks the target, and P5 unless clearing was off or the run stopped at a lower target.
-    fn check_score(&self, report: &mut Report) {
-        let (target, percent) = (self.options.target_percent, report.score.percent);
-        if let Some(target) = target.filter(|&target| percent < target) {
-            report.errors.push(format!("the score of {percent:.2}% is below --target-percent {target}"));
-        }
-        if self.options.is_clearing_enabled && (percent >= 90.0 || target.is_none_or(|target| percent < target)) {
-            report.check_progress();
-        }
     }
 }

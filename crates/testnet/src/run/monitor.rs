@@ -8,14 +8,15 @@ use futures_util::TryStreamExt;
 use futures_util::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use sinbrook_node::api::status::Statistics;
+use sinbrook_protocol::trustline::MAX_HOP_COUNT;
 use sinbrook_protocol::{Amount, Time};
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
 
 use super::get_now;
 use super::journal::HostSample;
-
+use crate::checker::get_resolution_timeout;
 use crate::network::{Network, Node};
-use crate::report::{NodeCounters, SilenceReport};
+use crate::report::{NodeCounters, SilenceReport, TrafficTally};
 
 /// At 200 polls a second for each core, the harness took over 11% of a slow host's CPU.
 const POLLS_PER_CORE_SECOND: f64 = 40.0;
@@ -25,12 +26,13 @@ const MIN_POLL_SECONDS: f64 = 0.25;
 const MAX_POLL_SECONDS: f64 = 5.0;
 const RATE_WINDOW: Duration = Duration::from_millis(900);
 const SILENCE_OBSERVATION: Duration = Duration::from_secs(2);
+/// How long the nodes may take to come to rest after the loss of a host, whose lifts may never settle.
+const REST_TIMEOUT_AFTER_LOSS: Duration = Duration::from_secs(40);
 
-/// What one node did and used since clearing was switched on.
+/// What one node used since clearing was switched on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeUsage {
     pub firm: usize,
-    pub counters: NodeCounters,
     pub cpu_time: Duration,
     pub private_bytes: Option<u64>,
 }
@@ -69,7 +71,7 @@ impl NodeState {
         counters.commit_count += current.commit_count.saturating_sub(previous.commit_count);
         let (window_start, earlier_count) = self.window_start;
         if now - window_start >= RATE_WINDOW {
-            let count = counters.get_sent_message_count() + counters.received_message_count;
+            let count = counters.count_messages();
             let rate = (count - earlier_count) as f64 / (now - window_start).as_secs_f64();
             counters.peak_messages_per_second = counters.peak_messages_per_second.max(rate);
             self.window_start = (now, count);
@@ -129,18 +131,20 @@ impl<'a> Monitor<'a> {
         self.network.for_each_node(poll).await.map(drop)
     }
 
-    /// Polls each node until it has no reservation or queued document, or until `deadline`.
-    pub async fn wait_until_at_rest(&self, deadline: Instant) -> anyhow::Result<()> {
+    /// Polls each node until it has no reservation or queued document, or until a timeout that counts from `start`.
+    pub async fn wait_until_at_rest(&self, start: Instant) -> anyhow::Result<()> {
+        let max_timeout = get_resolution_timeout(MAX_HOP_COUNT);
         let wait = async |node: &Node| {
             let attempt = async || {
                 self.poll_node(node).await?;
+                let timeout = if node.hosts.has_lost_host() { REST_TIMEOUT_AFTER_LOSS } else { max_timeout };
                 anyhow::ensure!(
-                    self.states[&node.firm].borrow().is_at_rest || Instant::now() > deadline,
+                    self.states[&node.firm].borrow().is_at_rest || start.elapsed() > timeout,
                     "not at rest"
                 );
                 Ok(())
             };
-            node.retry_request(deadline - Instant::now(), attempt).await
+            node.retry_request(2 * max_timeout, attempt).await
         };
         self.network.wait_for_each_node(wait).await
     }
@@ -202,13 +206,18 @@ impl<'a> Monitor<'a> {
         Ok(SilenceReport { observed_seconds, message_count, cpu_seconds, ..SilenceReport::default() })
     }
 
-    /// Returns each node's counters, and reads its CPU time and memory.
+    /// Adds up the counters of all nodes.
+    pub fn sum_traffic(&self) -> TrafficTally {
+        self.states.iter().map(|(&firm, state)| TrafficTally::new(firm, state.borrow().counters.clone())).sum()
+    }
+
+    /// Reads each node's CPU time and memory.
     pub fn measure_usage(&self) -> Vec<NodeUsage> {
         let usages = self.network.nodes.iter().map(|node| {
             let (state, process) = (self.states[&node.firm].borrow(), node.process.borrow());
             let cpu_time = process.read_cpu_time().saturating_sub(state.initial_cpu_time);
             let private_bytes = process.read_private_bytes();
-            NodeUsage { firm: node.firm, counters: state.counters.clone(), cpu_time, private_bytes }
+            NodeUsage { firm: node.firm, cpu_time, private_bytes }
         });
         usages.collect()
     }

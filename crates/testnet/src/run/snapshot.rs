@@ -49,7 +49,7 @@ impl Snapshot {
         for (node, (items, status)) in network.nodes.iter().zip(network.for_each_node(read_node).await?) {
             snapshot.lifted_amount += status.lifted_amount;
             let open_count = items.iter().filter(|item| item.open).count();
-            snapshot.unknown_end_count += node.trustlines.len().saturating_sub(open_count);
+            snapshot.unknown_end_count += node.count_remaining_peers().saturating_sub(open_count);
             for item in items {
                 shown_heads.insert((node.firm, item.id), Head { entry_count: item.entry_count, hash: item.head_hash });
                 let index =

@@ -12,7 +12,7 @@ use super::{CpuTimes, CrashKind, Fault, FaultKind, Options, Simulation, Submissi
 use crate::checker::{FaultHistory, MAX_HARMLESS_OUTAGE, check_history};
 use crate::report::{
     BalanceChanges, CycleReport, InvoiceOutcome, InvoiceResult, InvoiceTally, NodeCounters, Report, Sample,
-    ScoreReport, SilenceReport, TrafficReport, compute_balances_at, list_cycle_invoices,
+    ScoreReport, SilenceReport, TrafficTally, WorkloadSummary, compute_balances_at, list_cycle_invoices,
 };
 use crate::workload::{self, FaultAction, Invoice, Workload};
 
@@ -136,7 +136,8 @@ impl<'a> Run<'a> {
     }
 
     fn build_report(&mut self) -> Report {
-        let counters: Vec<_> = (0..self.simulation.firm_count).map(|firm| self.count_traffic(firm)).collect();
+        let firms = 0..self.simulation.firm_count;
+        let traffic: TrafficTally = firms.map(|firm| TrafficTally::new(firm as usize, self.count_traffic(firm))).sum();
         let silent_since = self.simulation.is_idle().then(|| self.simulation.get_last_frame_time());
         if silent_since.is_none() {
             // The logs can be compared only at rest. What is cancelled from here on is in no sample, so earns nothing.
@@ -148,7 +149,7 @@ impl<'a> Run<'a> {
             workload.faults.iter().filter(|fault| Duration::from_millis(fault.duration_ms) > MAX_HARMLESS_OUTAGE);
         let unreachable_firms = long_faults.map(|fault| fault.firm as u32).collect();
         let faults = FaultHistory { unreachable_firms, healed_at: self.get_heal_time() };
-        let mut report = Report::new(workload, &check_history(&summaries, &faults));
+        let mut report = Report::new(WorkloadSummary::new(workload), &check_history(&summaries, &faults));
 
         let answer_times = self.get_live_submissions().filter_map(|submission| submission.answered_at);
         let score_start = answer_times.max().unwrap_or(self.start_time);
@@ -164,7 +165,7 @@ impl<'a> Run<'a> {
         report.invoices =
             InvoiceTally::new(workload, &results, &faulted_firms).build_report(self.count_backlog_refusals());
         report.new_cycles = CycleReport::new(&list_cycle_invoices(workload, &results, &summaries, self.start_time));
-        report.traffic = TrafficReport::new(workload, &counters, &report.score);
+        report.traffic = traffic.build_report(workload, &report);
         report.silence = silent_since
             .map(|time| SilenceReport { seconds_to_silence: (time - score_start).as_secs_f64(), ..Default::default() });
         report

@@ -1,11 +1,13 @@
 //! The CSV files of a workload directory.
 
-use std::collections::{HashMap, HashSet};
+use std::fs::File;
+use std::io::{BufRead, BufReader, Read};
 use std::path::{Path, PathBuf};
 
 use clap::ValueEnum;
+use foldhash::HashMap;
 use serde::Serialize;
-use sinbrook_books::table::{Table, parse_decimal};
+use sinbrook_books::table::{Table, TableError, parse_decimal};
 use sinbrook_protocol::Amount;
 
 use super::{Fault, FaultAction, Firm, Invoice, Trustline, Workload};
@@ -17,6 +19,8 @@ const FAULT_COLUMNS: [&str; 4] = ["time_ms", "action", "firm", "duration_ms"];
 const MAX_ID_LENGTH: usize = 64;
 /// Bounds the sum of all invoices, so that no total overflows.
 const MAX_TOTAL: Amount = Amount(i64::MAX / 4);
+/// The size of the parts in which a file is read.
+const CHUNK_BYTES: u64 = 1 << 20;
 
 /// Why a workload cannot be read or written.
 #[derive(Debug, thiserror::Error)]
@@ -32,9 +36,17 @@ impl WorkloadError {
     }
 }
 
-impl Workload {
-    /// Reads and validates the workload in `directory`.
-    pub fn read(directory: &Path) -> Result<Self, WorkloadError> {
+/// Reads a workload directory without holding all of its invoices in memory.
+pub struct WorkloadReader {
+    parser: Parser,
+    invoices_path: PathBuf,
+}
+
+impl WorkloadReader {
+    /// Reads and validates the firms, trustlines and faults in `directory`.
+    ///
+    /// With `relay_count`, it makes a [`RelayPlan`](super::RelayPlan).
+    pub fn open(directory: &Path, relay_count: Option<usize>) -> Result<Self, WorkloadError> {
         let mut parser = Parser::default();
         let firms_path = directory.join("firms.csv");
         read_rows(&firms_path, FIRM_COLUMNS, |row| parser.add_firm(row))?;
@@ -42,13 +54,42 @@ impl Workload {
             return Err(WorkloadError::new(&firms_path, "the file lists no firm"));
         }
         read_rows(&directory.join("trustlines.csv"), TRUSTLINE_COLUMNS, |row| parser.add_limit(row))?;
-        read_rows(&directory.join("invoices.csv"), INVOICE_COLUMNS, |row| parser.add_invoice(row))?;
         let faults_path = directory.join("faults.csv");
         if faults_path.exists() {
             read_rows(&faults_path, FAULT_COLUMNS, |row| parser.add_fault(row))?;
         }
+        relay_count.into_iter().for_each(|relay_count| parser.workload.assign_relays(relay_count));
+        Ok(Self { parser, invoices_path: directory.join("invoices.csv") })
+    }
+
+    /// Returns the workload without its invoices.
+    pub fn get_graph(&self) -> &Workload {
+        &self.parser.workload
+    }
+
+    /// Validates every invoice, and returns the workload with those that `is_kept` accepts. It sees them in file order.
+    pub fn read_invoices(
+        self,
+        mut is_kept: impl FnMut(&Workload, &Invoice) -> bool,
+    ) -> Result<Workload, WorkloadError> {
+        let mut parser = self.parser;
+        read_rows(&self.invoices_path, INVOICE_COLUMNS, |row| {
+            let mut invoice = parser.parse_invoice(row)?;
+            let can_connect = parser.workload.relay_plan.as_mut().is_none_or(|plan| plan.route_invoice(&mut invoice));
+            if can_connect && is_kept(&parser.workload, &invoice) {
+                parser.workload.invoices.push(invoice);
+            }
+            Ok(())
+        })?;
         parser.workload.sort_by_time();
         Ok(parser.workload)
+    }
+}
+
+impl Workload {
+    /// Reads and validates the workload in `directory`.
+    pub fn read(directory: &Path) -> Result<Self, WorkloadError> {
+        WorkloadReader::open(directory, None)?.read_invoices(|_, _| true)
     }
 
     /// Writes the workload to `directory`, which it creates, and replaces an earlier workload there.
@@ -77,21 +118,61 @@ impl Workload {
 }
 
 /// Passes the values of `names` in each row to `handle_row`, whose error is the cause of the row's rejection.
+///
+/// If the first line is exactly the header of `names`, the file is read in chunks, each parsed below that header.
 fn read_rows<const N: usize>(
     path: &Path,
     names: [&str; N],
     mut handle_row: impl FnMut([&str; N]) -> Result<(), String>,
 ) -> Result<(), WorkloadError> {
-    let bytes = std::fs::read(path).map_err(|error| WorkloadError::new(path, error))?;
-    let result = Table::open(&bytes, &names).and_then(|table| {
-        let columns = names.iter().map(|name| table.get_column(name)).collect::<Result<Vec<_>, _>>()?;
-        table.read_rows().try_for_each(|row| {
-            let row = row?;
-            handle_row(std::array::from_fn(|index| row.get_text(columns[index])))
-                .map_err(|cause| row.create_error(cause))
-        })
-    });
-    result.map_err(|error| WorkloadError::new(path, error))
+    let mut read_chunks = || {
+        let (mut reader, mut chunk, mut skipped_line_count) = (BufReader::new(File::open(path)?), Vec::new(), 0);
+        let header_length = reader.read_until(b'\n', &mut chunk)?;
+        let chunk_bytes = if chunk.trim_ascii_end() == names.join(",").as_bytes() { CHUNK_BYTES } else { u64::MAX };
+        loop {
+            let line_count = append_rows(&mut reader, chunk_bytes, &mut chunk)?;
+            parse_rows(&chunk, names, &mut handle_row).map_err(|mut error| {
+                if let TableError::Row { row_number, .. } = &mut error {
+                    *row_number += skipped_line_count;
+                }
+                error
+            })?;
+            if reader.fill_buf()?.is_empty() {
+                return anyhow::Ok(());
+            }
+            skipped_line_count += line_count as u64;
+            chunk.truncate(header_length);
+        }
+    };
+    read_chunks().map_err(|error| WorkloadError::new(path, error))
+}
+
+/// Appends `byte_count` bytes to `chunk`, then the rest of the row in which they end. Returns the number of line ends.
+fn append_rows(reader: &mut impl BufRead, byte_count: u64, chunk: &mut Vec<u8>) -> std::io::Result<usize> {
+    let count_bytes = |bytes: &[u8], value: u8| bytes.iter().filter(|&&byte| byte == value).count();
+    let (start, mut counted_length, mut quote_count) = (chunk.len(), chunk.len(), 0);
+    reader.take(byte_count).read_to_end(chunk)?;
+    while reader.read_until(b'\n', chunk)? > 0 {
+        quote_count += count_bytes(&chunk[counted_length..], b'"');
+        counted_length = chunk.len();
+        if quote_count % 2 == 0 {
+            break;
+        }
+    }
+    Ok(count_bytes(&chunk[start..], b'\n'))
+}
+
+fn parse_rows<const N: usize>(
+    bytes: &[u8],
+    names: [&str; N],
+    mut handle_row: impl FnMut([&str; N]) -> Result<(), String>,
+) -> Result<(), TableError> {
+    let table = Table::open(bytes, &names)?;
+    let columns = names.iter().map(|name| table.get_column(name)).collect::<Result<Vec<_>, _>>()?;
+    table.read_rows().try_for_each(|row| {
+        let row = row?;
+        handle_row(std::array::from_fn(|index| row.get_text(columns[index]))).map_err(|cause| row.create_error(cause))
+    })
 }
 
 fn parse_amount(column: &str, text: &str) -> Result<Amount, String> {
@@ -125,8 +206,8 @@ struct Parser {
     workload: Workload,
     firm_indexes: HashMap<String, usize>,
     trustline_indexes: HashMap<[usize; 2], usize>,
-    /// The trustline and the borrower's end of each row of `trustlines.csv`.
-    directions: HashSet<(usize, usize)>,
+    /// For each trustline and end, whether `trustlines.csv` has a row with that borrower.
+    has_limits: Vec<[bool; 2]>,
     total_amount: Amount,
 }
 
@@ -152,14 +233,15 @@ impl Parser {
             trustlines.push(Trustline { firms, limits: [Amount::ZERO; 2] });
             trustlines.len() - 1
         });
-        if !self.directions.insert((index, borrower_end)) {
+        self.has_limits.resize(trustlines.len(), [false; 2]);
+        if std::mem::replace(&mut self.has_limits[index][borrower_end], true) {
             return Err(format!("lender {lender:?} already has a limit for borrower {borrower:?}"));
         }
         trustlines[index].limits[borrower_end] = parse_amount("limit", limit)?;
         Ok(())
     }
 
-    fn add_invoice(&mut self, [time_ms, id, creditor, debtor, amount]: [&str; 5]) -> Result<(), String> {
+    fn parse_invoice(&mut self, [time_ms, id, creditor, debtor, amount]: [&str; 5]) -> Result<Invoice, String> {
         let time_ms = (!time_ms.is_empty()).then(|| parse_milliseconds("time_ms", time_ms)).transpose()?;
         if id.is_empty() || id.len() > MAX_ID_LENGTH || id.contains(char::is_control) {
             return Err(format!("invoice_id {id:?} must be 1 to {MAX_ID_LENGTH} bytes without control characters"));
@@ -175,8 +257,7 @@ impl Parser {
         } else if self.total_amount > MAX_TOTAL {
             return Err(format!("the sum of all amounts exceeds {MAX_TOTAL}"));
         }
-        self.workload.invoices.push(Invoice { time_ms, id: id.into(), trustline, debtor_end, amount });
-        Ok(())
+        Ok(Invoice { time_ms, id: id.into(), trustline, debtor_end, amount })
     }
 
     fn add_fault(&mut self, [time_ms, action, firm, duration_ms]: [&str; 4]) -> Result<(), String> {
@@ -247,6 +328,15 @@ mod tests {
         let exported = "\u{feff}Invoices;;\r\n\r\nAmount;Invoice ID;Creditor;Debtor;TIME_MS;Note\r\n\
                         3;X2;b;a;7.0;x\r\n;;;;;\r\n1.240,50; X1 ;a;b\r\n";
         assert_eq!(read_with_invoices(exported).unwrap(), clean);
+    }
+
+    #[test]
+    fn a_file_of_several_chunks_keeps_its_rows_and_line_numbers() {
+        // Nearly every byte precedes a line end within quotes, at which no chunk may end.
+        let rows = ",X,a,b,\"1.00\n\"\n".repeat(200_000);
+        assert_eq!(read_with_invoices(&format!("{HEADER}{rows}")).unwrap().invoices.len(), 200_000);
+        let message = read_with_invoices(&format!("{HEADER}{rows},X,a,z,1.00")).unwrap_err().to_string();
+        assert!(message.contains("row 400002: debtor"), "{message}");
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! A workload: the firms, trustlines, invoices and faults of one test run.
 
 mod files;
+mod placement;
 mod relays;
 
 use std::collections::BTreeSet;
@@ -10,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use sinbrook_protocol::Amount;
 
 use crate::optimum::{Debt, compute_max_circulation};
-pub use files::WorkloadError;
+pub use files::{WorkloadError, WorkloadReader};
 pub use relays::{Reachability, RelayPlan};
 
 /// The invoices whose `id` is this prefix and the same number form one new cycle, whose waiting time is reported.
@@ -112,6 +113,11 @@ impl Trustline {
         let debtor_end = usize::from(balance < Amount::ZERO);
         Debt { debtor: self.firms[debtor_end], creditor: self.firms[1 - debtor_end], amount: balance.abs() }
     }
+
+    /// Returns the firm at the other end from `firm`.
+    pub fn get_peer(&self, firm: usize) -> usize {
+        self.firms[1 - self.get_end(firm)]
+    }
 }
 
 impl Invoice {
@@ -164,8 +170,15 @@ impl Workload {
 
     /// Returns the indexes of the firms with at least 100 trustlines.
     pub fn find_hubs(&self) -> BTreeSet<usize> {
-        let lists = self.list_trustlines_by_firm();
-        (0..lists.len()).filter(|&firm| lists[firm].len() >= MIN_HUB_DEGREE).collect()
+        let counts = self.count_trustlines_by_firm();
+        (0..counts.len()).filter(|&firm| counts[firm] >= MIN_HUB_DEGREE).collect()
+    }
+
+    /// Returns the number of trustlines of each firm.
+    pub fn count_trustlines_by_firm(&self) -> Vec<usize> {
+        let mut counts = vec![0; self.firms.len()];
+        self.trustlines.iter().flat_map(|trustline| trustline.firms).for_each(|firm| counts[firm] += 1);
+        counts
     }
 
     /// Returns the balances after `invoices` if no lift runs.
@@ -183,7 +196,8 @@ impl Workload {
 
     /// Returns the most debt that lifts can cancel, starting from `balances`, if every trustline connects.
     pub fn compute_optimum(&self, balances: &[Amount]) -> Amount {
-        compute_max_circulation(self.firms.len(), &[&self.list_debts(balances), self.get_unconnected_debts()].concat())
+        let debts: Vec<_> = self.list_debts(balances).into_iter().chain(self.list_unconnected_debts()).collect();
+        compute_max_circulation(self.firms.len(), &debts)
     }
 }
 

@@ -1,9 +1,11 @@
 //! Workloads in which only a few firms have an open port, and relay for their trading partners.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use super::Workload;
+use sinbrook_protocol::Amount;
+
+use super::{Invoice, Trustline, Workload};
 use crate::optimum::Debt;
 
 /// Which firms relay, and for whom.
@@ -11,8 +13,10 @@ use crate::optimum::Debt;
 pub struct RelayPlan {
     /// The firms that relay. No other firm has an open port.
     pub relays: BTreeSet<usize>,
-    /// The net invoices of each trustline that cannot connect. They count towards the optimum.
-    pub unconnected_debts: Vec<Debt>,
+    /// Each trustline that cannot connect, by its index in the file, with its net invoices.
+    unconnected_trustlines: BTreeMap<usize, (Trustline, Amount)>,
+    /// For each other index in the file, the index in [`Workload::trustlines`].
+    new_indexes: Vec<usize>,
     /// The relays among the trading partners of each firm.
     relays_by_firm: Vec<Vec<usize>>,
 }
@@ -28,10 +32,22 @@ pub enum Reachability {
     Direct,
 }
 
+impl RelayPlan {
+    /// Takes an `invoice` as the file has it. Returns whether its trustline can connect, and if so updates its index.
+    pub(super) fn route_invoice(&mut self, invoice: &mut Invoice) -> bool {
+        if let Some((_, balance)) = self.unconnected_trustlines.get_mut(&invoice.trustline) {
+            *balance += invoice.get_balance_change();
+            return false;
+        }
+        invoice.trustline = self.new_indexes[invoice.trustline];
+        true
+    }
+}
+
 impl Workload {
     /// Closes the ports of all but the `relay_count` firms with the most trustlines, which become relays. A trustline
-    /// that then cannot connect moves, with its invoices, to [`RelayPlan::unconnected_debts`].
-    pub fn assign_relays(&mut self, relay_count: usize) {
+    /// that then cannot connect moves to the plan. The workload must have no invoice yet.
+    pub(super) fn assign_relays(&mut self, relay_count: usize) {
         let trustlines_by_firm = self.list_trustlines_by_firm();
         let mut firms: Vec<_> = (0..self.firms.len()).collect();
         firms.sort_by_key(|&firm| Reverse(trustlines_by_firm[firm].len()));
@@ -43,20 +59,16 @@ impl Workload {
             }
         }
 
-        let balances = self.compute_balances(&self.invoices);
-        let (mut new_indexes, mut unconnected_debts) = (Vec::new(), Vec::new());
-        for (trustline, balance) in std::mem::take(&mut self.trustlines).into_iter().zip(balances) {
-            let can_connect = trustline.firms.iter().any(|&firm| !relays_by_firm[firm].is_empty());
-            new_indexes.push(can_connect.then_some(self.trustlines.len()));
-            if can_connect {
+        let (mut new_indexes, mut unconnected_trustlines) = (Vec::new(), BTreeMap::new());
+        for (index, trustline) in std::mem::take(&mut self.trustlines).into_iter().enumerate() {
+            new_indexes.push(self.trustlines.len());
+            if trustline.firms.iter().any(|&firm| !relays_by_firm[firm].is_empty()) {
                 self.trustlines.push(trustline);
             } else {
-                unconnected_debts.push(trustline.get_debt(balance));
+                unconnected_trustlines.insert(index, (trustline, Amount::ZERO));
             }
         }
-        self.invoices
-            .retain_mut(|invoice| new_indexes[invoice.trustline].map(|index| invoice.trustline = index).is_some());
-        self.relay_plan = Some(RelayPlan { relays, unconnected_debts, relays_by_firm });
+        self.relay_plan = Some(RelayPlan { relays, unconnected_trustlines, new_indexes, relays_by_firm });
     }
 
     /// Returns how others dial `firm`. `choice` selects one of its relays.
@@ -73,8 +85,9 @@ impl Workload {
         }
     }
 
-    /// Returns the net debt of each trustline that [`Workload::assign_relays`] removed.
-    pub fn get_unconnected_debts(&self) -> &[Debt] {
-        self.relay_plan.as_ref().map_or(&[], |plan| &plan.unconnected_debts)
+    /// Returns the net debt of each trustline that cannot connect. They count towards the optimum.
+    pub fn list_unconnected_debts(&self) -> impl Iterator<Item = Debt> {
+        let trustlines = self.relay_plan.iter().flat_map(|plan| plan.unconnected_trustlines.values());
+        trustlines.map(|(trustline, balance)| trustline.get_debt(*balance))
     }
 }

@@ -1,0 +1,196 @@
+//! The second stage in parts, so that no host needs the summaries of the whole network.
+//!
+//! A shard has both ends of some trustlines, and every edge of some lifts.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use serde::{Deserialize, Serialize};
+use sinbrook_protocol::Amount;
+
+use super::{FaultHistory, HistoryReport, LiftEdge, LiftKey, LogSummary, Promise, SplitFirm, Violation};
+
+/// The part of the summaries that one host checks.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Shard {
+    /// Summaries without their lift edges.
+    ends: Vec<LogSummary>,
+    /// Summaries with only the lift edges of this shard.
+    pub lift_parts: Vec<LogSummary>,
+}
+
+/// The result of checking one or more shards.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ShardReport {
+    /// The findings.
+    pub history: HistoryReport,
+    /// The lifts through a lost firm that have an open reservation.
+    pub interrupted_lift_count: usize,
+}
+
+/// Splits one host's `summaries` into its contributions to `shard_count` shards.
+pub fn split_summaries(summaries: Vec<LogSummary>, shard_count: usize) -> Vec<Shard> {
+    let mut shards = vec![Shard::default(); shard_count];
+    for mut summary in summaries {
+        let mut edges_by_shard = BTreeMap::<_, Vec<_>>::new();
+        for edge in std::mem::take(&mut summary.lift_edges) {
+            edges_by_shard.entry(edge.lift.0 as usize % shard_count).or_default().push(edge);
+        }
+        for (index, lift_edges) in edges_by_shard {
+            shards[index].lift_parts.push(LogSummary { lift_edges, ..summary.clone() });
+        }
+        shards[(summary.firm + summary.peer) as usize % shard_count].ends.push(summary);
+    }
+    shards
+}
+
+impl Shard {
+    /// Adds another host's contribution to this shard.
+    pub fn merge(&mut self, other: Self) {
+        self.ends.extend(other.ends);
+        self.lift_parts.extend(other.lift_parts);
+    }
+
+    /// Checks P1 to P4. The ends of `lost_firms` must have been summarized from their peers' logs.
+    ///
+    /// The network never healed for a lift through a lost firm, so its reservations may stay open, and the logs may
+    /// lack its last entries. It still must not split a firm that has settled both of its edges.
+    pub fn check_history(mut self, faults: &FaultHistory, lost_firms: &BTreeSet<u32>) -> ShardReport {
+        let mut report = ShardReport::default();
+        for (lift, edges) in self.take_incomplete_lifts(lost_firms) {
+            report.check_incomplete_lift(lift, &edges, lost_firms);
+        }
+        report.history.check_ends(&self.ends);
+        report.history.check_lifts(&self.lift_parts, faults);
+        report
+    }
+
+    /// Removes the lifts through `lost_firms` of which an edge is open or missing.
+    fn take_incomplete_lifts(&mut self, lost_firms: &BTreeSet<u32>) -> BTreeMap<LiftKey, Vec<([u32; 2], LiftEdge)>> {
+        let list_edges = || {
+            self.lift_parts.iter().flat_map(|part| part.lift_edges.iter().map(|&edge| ([part.firm, part.peer], edge)))
+        };
+        let lost_edges = list_edges().filter(|(firms, _)| firms.iter().any(|firm| lost_firms.contains(firm)));
+        let mut lifts: BTreeMap<_, _> = lost_edges.map(|(_, edge)| (edge.lift, Vec::new())).collect();
+        for (firms, edge) in list_edges() {
+            lifts.entry(edge.lift).and_modify(|edges| edges.push((firms, edge)));
+        }
+        lifts.retain(|_, edges| {
+            edges.iter().any(|(_, edge)| edge.settlement.is_none() || edges.len() < edge.hop_count.into())
+        });
+        self.lift_parts.iter_mut().for_each(|part| part.lift_edges.retain(|edge| !lifts.contains_key(&edge.lift)));
+        lifts
+    }
+}
+
+impl ShardReport {
+    /// Takes the creditor and the debtor with each of the known `edges` of `lift`.
+    fn check_incomplete_lift(&mut self, lift: LiftKey, edges: &[([u32; 2], LiftEdge)], lost_firms: &BTreeSet<u32>) {
+        self.interrupted_lift_count += usize::from(edges.iter().any(|(_, edge)| edge.settlement.is_none()));
+        let settled_edges = edges.iter().filter(|(_, edge)| edge.settlement.is_some());
+        let amounts =
+            settled_edges.map(|&(firms, edge)| (firms, if edge.is_committed() { edge.amount } else { Amount::ZERO }));
+        let cancelled_payables: HashMap<_, _> = amounts.clone().map(|([_, debtor], amount)| (debtor, amount)).collect();
+        for ([firm, _], amount) in amounts {
+            self.history.lifted_amount += amount;
+            let gain = cancelled_payables.get(&firm).map_or(Amount::ZERO, |&payable| payable - amount);
+            if gain != Amount::ZERO && !lost_firms.contains(&firm) {
+                let message =
+                    format!("lift {lift} through a lost host changed the net position of firm {firm} by {gain}");
+                self.history.violations.push(Violation::new(Promise::P3, message));
+                self.history.splits.push(SplitFirm { lift, firm, gain });
+            }
+        }
+    }
+
+    /// Adds the result of another shard.
+    pub fn merge(&mut self, other: Self) {
+        let HistoryReport {
+            violations,
+            splits,
+            invoice_count,
+            total_debt,
+            lifted_amount,
+            committed_lift_counts,
+            aborted_lift_count,
+            longest_reservation,
+        } = other.history;
+        let history = &mut self.history;
+        history.violations.extend(violations);
+        history.splits.extend(splits);
+        history.invoice_count += invoice_count;
+        history.total_debt += total_debt;
+        history.lifted_amount += lifted_amount;
+        for (hop_count, count) in committed_lift_counts {
+            *history.committed_lift_counts.entry(hop_count).or_default() += count;
+        }
+        history.aborted_lift_count += aborted_lift_count;
+        history.longest_reservation = history.longest_reservation.max(longest_reservation);
+        self.interrupted_lift_count += other.interrupted_lift_count;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::checker::check_history;
+    use crate::generate::{GenerateOptions, Shape, generate_workload};
+    use crate::simulator::{Options, load_workload};
+
+    fn simulate_clearing(shape: Shape, firm_count: usize) -> Vec<LogSummary> {
+        let workload = generate_workload(&GenerateOptions::new(shape, firm_count, 1)).unwrap();
+        let mut simulation = load_workload(&workload, Options::default()).unwrap();
+        simulation.switch_clearing(true);
+        assert!(simulation.run_until_idle(Duration::from_secs(600)));
+        simulation.summarize_logs()
+    }
+
+    /// Checks `summaries` in three shards, to which each host contributes five ends.
+    fn check_in_shards(summaries: &[LogSummary], lost_firms: &[u32]) -> ShardReport {
+        let (mut shards, mut report) = (vec![Shard::default(); 3], ShardReport::default());
+        for host_summaries in summaries.chunks(5) {
+            shards
+                .iter_mut()
+                .zip(split_summaries(host_summaries.to_vec(), 3))
+                .for_each(|(shard, part)| shard.merge(part));
+        }
+        let lost_firms = lost_firms.iter().copied().collect();
+        shards.into_iter().for_each(|shard| report.merge(shard.check_history(&FaultHistory::default(), &lost_firms)));
+        report
+    }
+
+    fn find_committed_edge(summaries: &mut [LogSummary], creditor: u32) -> &mut LiftEdge {
+        let ends = summaries.iter_mut().filter(|summary| summary.firm == creditor);
+        ends.flat_map(|summary| &mut summary.lift_edges)
+            .filter(|edge| edge.is_committed())
+            .min_by_key(|edge| edge.lift)
+            .unwrap()
+    }
+
+    #[test]
+    fn shards_find_what_one_check_of_all_logs_finds() {
+        let mut summaries = simulate_clearing(Shape::Uniform, 30);
+        summaries[7].head.entry_count += 1;
+        find_committed_edge(&mut summaries, 2).settlement.as_mut().unwrap().is_committed = false;
+        let mut reports =
+            [check_in_shards(&summaries, &[]).history, check_history(&summaries, &FaultHistory::default())];
+        reports.iter_mut().for_each(|report| report.violations.sort_by_key(Violation::to_string));
+        assert_eq!(reports[0], reports[1]);
+        assert_eq!(reports[0].violations.len(), 3);
+    }
+
+    #[test]
+    fn a_lost_firm_excuses_an_open_reservation_but_no_split_of_another_firm() {
+        let mut summaries = simulate_clearing(Shape::BareRings, 6);
+        let list_promises = |report: ShardReport| {
+            report.history.violations.iter().map(|violation| violation.promise).collect::<Vec<_>>()
+        };
+        find_committed_edge(&mut summaries, 0).settlement = None;
+        assert_eq!(list_promises(check_in_shards(&summaries, &[9])), [Promise::P4]);
+        let report = check_in_shards(&summaries, &[0]);
+        assert_eq!((report.interrupted_lift_count, list_promises(report)), (1, Vec::new()));
+        find_committed_edge(&mut summaries, 3).settlement.as_mut().unwrap().is_committed = false;
+        assert_eq!(list_promises(check_in_shards(&summaries, &[0])), [Promise::P3; 2]);
+    }
+}
