@@ -3,4 +3,5 @@
 pub mod calendar;
 pub mod import;
 pub mod report;
+pub mod row_store;
 pub mod table;

@@ -2,32 +2,34 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Amount, Date, Rejection, Side};
+use crate::{Amount, Date, Profile, ProfileV1, Rejection, Setting, Side, Terms};
 
 const MAX_TEXT_BYTES: usize = 200;
 const MAX_NAMED_INVOICES: usize = 100;
+const MAX_SETTINGS: usize = 32;
 
 /// Something that one firm issues on a trustline. Its [`DocumentKey`] identifies it, so a repeat is harmless.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Document {
-    /// The issuer's number for it, 1 to 200 bytes. For `Open`, `Limit` and `Close` it is any unique string.
+    /// The issuer's number for it, 1 to 200 bytes. For `Amend` and `Close` it is any unique string.
     pub number: String,
     /// The content.
     pub body: DocumentBody,
 }
 
-/// The content of a [`Document`].
+/// The content of a [`Document`]. A new kind is a new last variant, which is valid only after the
+/// [`Operation::Upgrade`](crate::Operation::Upgrade) to its version.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum DocumentBody {
-    /// Opens the issuer's side, or updates its profile. Invoices need both sides open.
+    /// Opens the issuer's side with a whole profile and all limits, as version 1 did. See [`DocumentBody::Amend`].
     Open {
         /// The issuer's name, address and currency.
-        profile: Box<Profile>,
+        profile: Box<ProfileV1>,
         /// The issuer's terms.
         terms: Terms,
     },
-    /// Replaces the issuer's terms.
+    /// Replaces all of the issuer's limits, as version 1 did.
     Limit(Terms),
     /// Raises the peer's debt to the issuer.
     Invoice {
@@ -56,45 +58,27 @@ pub enum DocumentBody {
         /// The number of the peer's [`HoldReason::Payment`] hold, which this releases.
         announcement: Option<String>,
     },
-    /// Takes part of the issuer's debt out of clearing. The balance does not change.
+    /// Takes parts of invoices out of clearing, until it is released or they are paid. The balance does not change.
     Hold {
-        /// The amount held.
+        /// The most that is held.
         amount: Amount,
         /// Why it is held.
         reason: HoldReason,
-        /// The numbers of the peer's invoices that it covers.
+        /// The numbers of the invoices that it covers. Without any it covers the oldest due.
         invoices: Vec<String>,
     },
-    /// Returns a held part of the issuer's debt to clearing. The document's number is that of its target.
+    /// Returns what the issuer holds to clearing. The document's number is that of its target.
     Release(ReleaseTarget),
     /// Closes the issuer's side. Invoices stop; payments, credit notes and lifts can still settle the balance.
     Close,
+    /// Changes some fields of the issuer's [`Party`](crate::Party), and leaves the others.
+    Amend(Vec<Setting>),
+    /// A [`DocumentBody::Payment`] with the date on which the bank credited it.
+    #[expect(missing_docs, reason = "the fields mirror Payment")]
+    DatedPayment { amount: Amount, invoices: Vec<String>, announcement: Option<String>, value_date: Date },
 }
 
-/// How a firm presents itself on a trustline.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Profile {
-    /// The firm's name.
-    pub name: String,
-    /// The `host:port` at which it accepts connections, if it does.
-    pub address: Option<String>,
-    /// The ISO 4217 code, which must be equal on both sides.
-    pub currency: String,
-}
-
-/// What one firm agrees to. The limit of a direction is the lower of `granted_limit` and `accepted_limit`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Terms {
-    /// The most that the peer may owe this firm.
-    pub granted_limit: Amount,
-    /// The most that this firm is willing to owe the peer.
-    pub accepted_limit: Amount,
-    /// The sum of the peer's invoices that is approved automatically per UTC day. An invoice beyond it is saved but
-    /// held until a [`ReleaseTarget::Invoice`]. `None` means `accepted_limit`.
-    pub daily_approval_limit: Option<Amount>,
-}
-
-/// Why a debtor holds an amount.
+/// Why a firm holds an amount.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum HoldReason {
@@ -102,6 +86,15 @@ pub enum HoldReason {
     Dispute,
     /// The debtor has sent a bank payment that the creditor has not confirmed yet.
     Payment,
+    /// The creditor holds its own invoice, which may be wrong or paid outside the trustline.
+    Receivable,
+}
+
+impl HoldReason {
+    /// Returns the side whose invoices a hold of `issuer` covers.
+    pub fn get_creditor(self, issuer: Side) -> Side {
+        if self == Self::Receivable { issuer } else { issuer.get_opposite() }
+    }
 }
 
 /// What a release ends.
@@ -141,15 +134,23 @@ pub struct DocumentKey {
     pub number: String,
 }
 
+impl DocumentBody {
+    /// Returns the body that opens the issuer's side with a whole profile and all limits.
+    pub fn build_opening(profile: Profile, terms: Terms) -> Self {
+        Self::Amend(Setting::list_opening(profile, terms))
+    }
+}
+
 impl Document {
     /// Returns the kind of the body.
     pub fn get_kind(&self) -> DocumentKind {
-        match self.body {
+        match &self.body {
             DocumentBody::Open { .. } => DocumentKind::Open,
-            DocumentBody::Limit(_) => DocumentKind::Limit,
+            DocumentBody::Amend(settings) if settings.iter().any(Setting::is_open_or_profile) => DocumentKind::Open,
+            DocumentBody::Limit(_) | DocumentBody::Amend(_) => DocumentKind::Limit,
             DocumentBody::Invoice { .. } => DocumentKind::Invoice,
             DocumentBody::CreditNote { .. } => DocumentKind::CreditNote,
-            DocumentBody::Payment { .. } => DocumentKind::Payment,
+            DocumentBody::Payment { .. } | DocumentBody::DatedPayment { .. } => DocumentKind::Payment,
             DocumentBody::Hold { .. } => DocumentKind::Hold,
             DocumentBody::Release(ReleaseTarget::Hold) => DocumentKind::Release,
             DocumentBody::Release(ReleaseTarget::Invoice) => DocumentKind::Approval,
@@ -164,8 +165,49 @@ impl Document {
 
     /// Returns the identity of the release that this document implies: a payment releases its announcement.
     pub fn get_implied_release_key(&self, issuer: Side) -> Option<DocumentKey> {
-        let DocumentBody::Payment { announcement: Some(number), .. } = &self.body else { return None };
-        Some(DocumentKey { issuer: issuer.get_opposite(), kind: DocumentKind::Release, number: number.clone() })
+        let number = self.get_announcement()?.into();
+        Some(DocumentKey { issuer: issuer.get_opposite(), kind: DocumentKind::Release, number })
+    }
+
+    /// Returns the number of the announcement that a payment confirms.
+    pub fn get_announcement(&self) -> Option<&str> {
+        match &self.body {
+            DocumentBody::Payment { announcement, .. } | DocumentBody::DatedPayment { announcement, .. } => {
+                announcement.as_deref()
+            }
+            _ => None,
+        }
+    }
+
+    /// Returns the amount of a document that has one.
+    pub fn get_amount(&self) -> Option<Amount> {
+        match self.body {
+            DocumentBody::Invoice { amount, .. }
+            | DocumentBody::CreditNote { amount, .. }
+            | DocumentBody::Payment { amount, .. }
+            | DocumentBody::DatedPayment { amount, .. }
+            | DocumentBody::Hold { amount, .. } => Some(amount),
+            _ => None,
+        }
+    }
+
+    /// Returns the issue date of an invoice or a credit note, or the value date of a payment.
+    pub fn get_date(&self) -> Option<Date> {
+        match self.body {
+            DocumentBody::Invoice { issue_date, .. } | DocumentBody::CreditNote { issue_date, .. } => issue_date,
+            DocumentBody::DatedPayment { value_date, .. } => Some(value_date),
+            _ => None,
+        }
+    }
+
+    /// Returns the fields of the issuer's [`Party`](crate::Party) that this document sets.
+    pub fn get_settings(&self) -> Vec<Setting> {
+        match &self.body {
+            DocumentBody::Open { profile, terms } => Setting::list_opening((*profile.clone()).into(), *terms),
+            DocumentBody::Limit(terms) => terms.to_settings().into(),
+            DocumentBody::Amend(settings) => settings.clone(),
+            _ => Vec::new(),
+        }
     }
 
     /// Returns every key under which a store must index this document.
@@ -177,7 +219,9 @@ impl Document {
     pub fn get_named_invoices(&self) -> &[String] {
         match &self.body {
             DocumentBody::CreditNote { invoice, .. } => invoice.as_slice(),
-            DocumentBody::Payment { invoices, .. } | DocumentBody::Hold { invoices, .. } => invoices,
+            DocumentBody::Payment { invoices, .. }
+            | DocumentBody::DatedPayment { invoices, .. }
+            | DocumentBody::Hold { invoices, .. } => invoices,
             _ => &[],
         }
     }
@@ -186,52 +230,22 @@ impl Document {
     pub fn validate(&self) -> Result<(), Rejection> {
         validate_text("number", &self.number)?;
         match &self.body {
-            DocumentBody::Open { profile, terms } => {
-                validate_text("name", &profile.name)?;
-                validate_text("currency", &profile.currency)?;
-                profile.address.iter().try_for_each(|address| validate_text("address", address))?;
-                terms.validate()
+            DocumentBody::Amend(settings) if settings.len() > MAX_SETTINGS => {
+                return Err(Rejection::Invalid(format!("a document has at most {MAX_SETTINGS} settings")));
             }
-            DocumentBody::Limit(terms) => terms.validate(),
-            DocumentBody::Invoice { amount, issue_date, due_date } => {
-                validate_date("issue_date", *issue_date)?;
-                validate_date("due_date", *due_date)?;
-                validate_amount(*amount)
-            }
-            DocumentBody::CreditNote { amount, invoice, issue_date } => {
-                validate_date("issue_date", *issue_date)?;
-                validate_invoice_numbers(invoice.as_slice())?;
-                validate_amount(*amount)
-            }
-            DocumentBody::Payment { amount, invoices, announcement } => {
-                announcement.iter().try_for_each(|number| validate_text("announcement", number))?;
-                validate_invoice_numbers(invoices)?;
-                validate_amount(*amount)
-            }
-            DocumentBody::Hold { amount, invoices, .. } => {
-                validate_invoice_numbers(invoices)?;
-                validate_amount(*amount)
-            }
-            DocumentBody::Release(_) | DocumentBody::Close => Ok(()),
+            DocumentBody::Invoice { due_date, .. } => validate_date("due_date", *due_date)?,
+            DocumentBody::DatedPayment { value_date, .. } => validate_date("value_date", Some(*value_date))?,
+            _ => {}
         }
+        validate_date("issue_date", self.get_date())?;
+        self.get_settings().iter().try_for_each(Setting::validate)?;
+        self.get_announcement().map_or(Ok(()), |number| validate_text("announcement", number))?;
+        validate_invoice_numbers(self.get_named_invoices())?;
+        self.get_amount().map_or(Ok(()), validate_amount)
     }
 }
 
-impl Terms {
-    fn validate(&self) -> Result<(), Rejection> {
-        let limits = [
-            ("granted_limit", self.granted_limit),
-            ("accepted_limit", self.accepted_limit),
-            ("daily_approval_limit", self.daily_approval_limit.unwrap_or_default()),
-        ];
-        match limits.into_iter().find(|(_, limit)| !(Amount::ZERO..=Amount::MAX).contains(limit)) {
-            Some((field, limit)) => Err(Rejection::Invalid(format!("{field} {limit} is not in 0 to {}", Amount::MAX))),
-            None => Ok(()),
-        }
-    }
-}
-
-fn validate_text(field: &str, text: &str) -> Result<(), Rejection> {
+pub(crate) fn validate_text(field: &str, text: &str) -> Result<(), Rejection> {
     if text.trim().is_empty() || text.len() > MAX_TEXT_BYTES || text.chars().any(char::is_control) {
         let message =
             format!("{field} must have 1 to {MAX_TEXT_BYTES} bytes, not be blank and have no control characters");

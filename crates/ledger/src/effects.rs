@@ -5,7 +5,7 @@
 
 use crate::{
     Amount, Document, DocumentKey, DocumentRecord, DocumentState, LedgerMessage, LiftId, LinkId, Operation, Outcome,
-    Refusal, RequestId, Reservation, Signer, StoredEntry, SubmitError,
+    Position, Queue, Refusal, RequestId, Reservation, Row, RowChanges, Signer, StoredEntry, SubmitError,
 };
 
 /// One connection of a link. An effect for an earlier connection is dropped.
@@ -17,7 +17,8 @@ pub struct ConnectionId {
     pub generation: u32,
 }
 
-/// A trustline's debts less holds and open reservations. At most one of them is above zero.
+/// A trustline's debts less holds, open reservations and what the set-off terms exclude.
+/// At most one of them is above zero.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Debts {
     /// What this node owes the peer.
@@ -84,4 +85,8 @@ pub trait Effects {
     fn find_document(&self, link: LinkId, key: &DocumentKey) -> Option<DocumentRecord>;
     /// Reads up to `limit` durable entries.
     fn read_entries(&self, link: LinkId, first_sequence: u64, limit: usize) -> Vec<StoredEntry>;
+    /// Adds the changed rows of open items to the transaction that is about to start.
+    fn write_rows(&mut self, link: LinkId, changes: RowChanges);
+    /// Reads up to `limit` rows of open items that were written, durable or not.
+    fn read_rows(&self, link: LinkId, queue: Queue, from: Position, limit: usize) -> Vec<(Position, Row)>;
 }

@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Authenticator, Digest, Document, Reserve, ReserveV1, Settle, Side, Signature, Time, TrustlineId, encoding,
+    Authenticator, Digest, Document, DocumentBody, DocumentKey, DocumentRecord, HoldReason, Reserve, ReserveV1, Settle,
+    Side, Signature, Time, TrustlineId, encoding,
 };
 
 /// One change of a trustline. Its hash covers its [`encoding::encode`] form.
@@ -44,6 +45,29 @@ pub enum Operation {
     Settle(Settle),
     /// The proposer, as creditor, reserves part of its receivable for a lift.
     Reserve(Reserve),
+    /// Makes the rules of a later version apply from here on. Version 2 binds each hold to its invoices.
+    Upgrade {
+        /// The new version, at most [`RULES_VERSION`].
+        version: u16,
+    },
+    /// Lets set-offs pay the invoices that have matured under the [`SetOffTerms`](crate::SetOffTerms).
+    Mature,
+}
+
+/// The latest version of the rules for entries.
+pub const RULES_VERSION: u16 = 2;
+
+impl Operation {
+    /// Returns whether a log must have left version 1 rules for this operation. As a log's first entry it does that.
+    pub fn needs_version_2(&self) -> bool {
+        let Self::Document(document) = self else { return false };
+        matches!(
+            document.body,
+            DocumentBody::Amend(_)
+                | DocumentBody::DatedPayment { .. }
+                | DocumentBody::Hold { reason: HoldReason::Receivable, .. }
+        )
+    }
 }
 
 /// The length of a log and the hash of its last entry. Sequence numbers start at 1, so the last one is `entry_count`.
@@ -71,6 +95,16 @@ impl Entry {
             Origin::Sequencer => Side::Sequencer,
             Origin::Follower { .. } => Side::Follower,
         }
+    }
+
+    /// Returns the record of the entry's document, if it has one, under each of its keys.
+    pub fn get_index_items(&self, sequence: u64, is_held: bool) -> impl Iterator<Item = (DocumentKey, DocumentRecord)> {
+        let document = if let Operation::Document(document) = &self.operation { Some(document) } else { None };
+        document.into_iter().flat_map(move |document| {
+            let build_record =
+                move || DocumentRecord { sequence, booked_at: self.booked_at, document: document.clone(), is_held };
+            document.get_index_keys(self.get_author()).map(move |key| (key, build_record()))
+        })
     }
 }
 

@@ -5,8 +5,11 @@ mod document;
 mod effects;
 pub mod encoding;
 mod entry;
+mod history;
 pub mod identity;
+mod items;
 mod message;
+mod party;
 mod replica;
 mod reservation;
 mod side;
@@ -16,17 +19,22 @@ mod submission;
 pub mod time;
 
 pub use amount::Amount;
-pub use document::{Document, DocumentBody, DocumentKey, DocumentKind, HoldReason, Profile, ReleaseTarget, Terms};
+pub use document::{Document, DocumentBody, DocumentKey, DocumentKind, HoldReason, ReleaseTarget};
 pub use effects::{ConnectionId, Debts, Effect, Effects, ReservationStage};
-pub use entry::{Entry, Head, Operation, Origin, SignedHead};
+pub use entry::{Entry, Head, Operation, Origin, RULES_VERSION, SignedHead};
+pub use history::{DocumentRecord, History, Replay, RowTable};
 pub use identity::{
     Authenticator, Digest, Identity, LiftId, LinkId, PublicKey, Secret, Signature, Signer, TrustlineId,
 };
+pub use items::{HoldId, Item, ItemEvent, ItemId, Position, Queue, QueueChanges, Row, RowChanges, RowReader, Share};
 pub use message::{LedgerMessage, PROTOCOL_VERSION};
+pub use party::{
+    Consent, Party, Profile, ProfileV1, SET_OFF_CLAUSE, SET_OFF_CLAUSE_VERSION, SetOffTerms, Setting, Terms,
+};
 pub use replica::{Clocks, Replica, Violation};
 pub use reservation::{MAX_HOP_COUNT, Outcome, Reserve, ReserveV1, RouteToken, Settle, Verdict};
 pub use side::{Side, Sides};
-pub use state::{Applied, DocumentRecord, Party, Rejection, Reservation, TrustlineState};
+pub use state::{Applied, Rejection, Reservation, TrustlineState};
 pub use storage::{Archive, Refusal, StoredEntry, TrustlineRecord};
 pub use submission::{DocumentState, RequestId, SubmitError};
 pub use time::{Date, Time};

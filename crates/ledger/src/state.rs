@@ -1,13 +1,16 @@
 //! The state of a trustline, and the one function that validates and applies an entry at both ends.
 
+mod documents;
+
 use serde::{Deserialize, Serialize};
 
 use crate::document::validate_amount;
+use crate::items::{Allocator, OpenItems};
 use crate::{
-    Amount, Date, Document, DocumentBody, DocumentKey, DocumentKind, Entry, Head, HoldReason, LiftId, MAX_HOP_COUNT,
-    Operation, Origin, Outcome, Profile, ReleaseTarget, Reserve, Settle, Side, Sides, Terms, Time, TrustlineId,
-    Verdict,
+    Amount, Entry, Head, History, LiftId, MAX_HOP_COUNT, Operation, Origin, Outcome, Party, RULES_VERSION, Reserve,
+    RowChanges, SetOffTerms, Settle, Side, Sides, Time, TrustlineId, Verdict,
 };
+use documents::{DocumentRules, find_hold};
 
 /// The most reservations that one creditor may keep open on a trustline.
 const MAX_OPEN_RESERVATIONS: usize = 64;
@@ -25,25 +28,13 @@ pub struct TrustlineState {
     balance: Amount,
     /// The sum of all committed lifts.
     pub lifted_amount: Amount,
-    /// Each side's profile, terms and holds.
+    /// Each side's profile and terms.
     pub parties: Sides<Party>,
     /// The open reservations, oldest first.
     pub reservations: Vec<Reservation>,
-}
-
-/// One side's part of a [`TrustlineState`].
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Party {
-    /// Empty until the side's first `Open`.
-    pub profile: Profile,
-    /// The side's current terms.
-    pub terms: Terms,
-    /// Whether the side has opened and not closed since.
-    pub is_open: bool,
-    /// The part of this side's debt that is out of clearing.
-    pub held_amount: Amount,
-    approval_date: Date,
-    approved_amount: Amount,
+    pub(crate) items: OpenItems,
+    /// Each debtor's sum of holds, while version 1 rules apply. Under them a hold is an amount that only a release ends.
+    version_1_holds: Option<Sides<Amount>>,
 }
 
 /// An open reservation.
@@ -57,17 +48,6 @@ pub struct Reservation {
     pub debtor: Side,
     /// The content of its entry.
     pub reserve: Reserve,
-}
-
-/// A document in a log.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct DocumentRecord {
-    /// The sequence number of its entry.
-    pub sequence: u64,
-    /// The document.
-    pub document: Document,
-    /// See [`Applied::is_held`].
-    pub is_held: bool,
 }
 
 /// What [`TrustlineState::apply`] derived from an entry.
@@ -107,6 +87,9 @@ pub enum Rejection {
     /// The result depends on open reservations or on queue space, so the proposer tries again later.
     #[error("the entry waits for open reservations")]
     Blocked,
+    /// The hold or the invoice that a release or an approval names has ended, because the invoices are paid.
+    #[error("the invoices are paid, so nothing is held")]
+    NoEffect,
 }
 
 impl TrustlineState {
@@ -120,6 +103,8 @@ impl TrustlineState {
             lifted_amount: Amount::ZERO,
             parties: Sides::default(),
             reservations: Vec::new(),
+            items: OpenItems::default(),
+            version_1_holds: Some(Sides::default()),
         }
     }
 
@@ -138,9 +123,54 @@ impl TrustlineState {
         self.get_reservations(debtor).map(|reservation| reservation.reserve.amount).sum()
     }
 
-    /// Returns the debt of `debtor` that is neither held nor reserved.
+    /// Returns the part of the invoices to `debtor` that either side holds, or that awaits approval.
+    pub fn get_held_amount(&self, debtor: Side) -> Amount {
+        self.version_1_holds.map_or(self.items.held[debtor.get_opposite()].get_amount(), |amounts| amounts[debtor])
+    }
+
+    /// Returns the unheld part of the invoices to `debtor` that is too recent or not due under the set-off terms.
+    pub fn get_immature_amount(&self, debtor: Side) -> Amount {
+        self.items.immature[debtor.get_opposite()].get_amount()
+    }
+
+    /// Returns the debt of `debtor` that a new lift may reserve.
     pub fn get_liftable_amount(&self, debtor: Side) -> Amount {
-        (self.get_debt(debtor) - self.parties[debtor].held_amount - self.get_reserved_amount(debtor)).max(Amount::ZERO)
+        if !self.get_set_off_terms().is_enabled {
+            return Amount::ZERO;
+        }
+        let excluded_amount = self.get_held_amount(debtor) + self.get_immature_amount(debtor);
+        (self.get_debt(debtor) - excluded_amount - self.get_reserved_amount(debtor)).max(Amount::ZERO)
+    }
+
+    /// Returns what the hold of `issuer` with `number` still covers.
+    pub fn get_hold_amount(&self, issuer: Side, number: &str, history: &mut dyn History) -> Amount {
+        let Some((hold, _)) = find_hold(history, issuer, number) else { return Amount::ZERO };
+        self.clone().get_allocator(self.booked_at, history).get_hold_amount(hold)
+    }
+
+    /// Returns the set-off terms that satisfy both sides.
+    pub fn get_set_off_terms(&self) -> SetOffTerms {
+        self.parties[Side::Sequencer].set_off.intersect_terms(self.parties[Side::Follower].set_off)
+    }
+
+    /// Returns the booking time from which an [`Operation::Mature`] is valid.
+    pub fn get_next_maturity(&self) -> Option<Time> {
+        self.items.next_maturity
+    }
+
+    /// Returns whether the log has yet to leave the rules of version 1.
+    pub fn has_version_1_rules(&self) -> bool {
+        self.version_1_holds.is_some()
+    }
+
+    /// Returns the rows of open items that differ from those of the [`History`].
+    pub fn get_item_changes(&self) -> &RowChanges {
+        &self.items.changes
+    }
+
+    /// Hands the changed rows over to the [`History`], which must show them from now on.
+    pub fn take_item_changes(&mut self) -> RowChanges {
+        self.items.changes.take_changes()
     }
 
     /// Returns whether both sides are open.
@@ -154,13 +184,7 @@ impl TrustlineState {
     }
 
     /// Validates `entry` as the next entry and applies it. An error leaves the state unchanged.
-    ///
-    /// `find_document` looks up the earlier documents of the same log by [`Document::get_index_keys`].
-    pub fn apply(
-        &mut self,
-        entry: &Entry,
-        find_document: &mut dyn FnMut(&DocumentKey) -> Option<DocumentRecord>,
-    ) -> Result<Applied, Rejection> {
+    pub fn apply(&mut self, entry: &Entry, history: &mut dyn History) -> Result<Applied, Rejection> {
         if entry.booked_at < self.booked_at || !entry.booked_at.get_date().is_in_range() {
             return Err(Rejection::Invalid("booked_at is out of range or before that of the previous entry".into()));
         }
@@ -169,20 +193,8 @@ impl TrustlineState {
             Origin::Follower { nonce, .. } if nonce > self.follower_nonce => nonce,
             Origin::Follower { nonce, .. } => return Err(Rejection::Invalid(format!("nonce {nonce} is not new"))),
         };
-        let author = entry.get_author();
-        let mut applied = Applied::default();
-        match &entry.operation {
-            Operation::Document(document) => {
-                applied.is_held = self.apply_document(author, document, entry.booked_at.get_date(), find_document)?;
-            }
-            Operation::Reserve(reserve) => {
-                applied.reservation = Some(self.apply_reserve(author, reserve, entry.booked_at)?)
-            }
-            Operation::ReserveV1(reserve) => {
-                applied.reservation = Some(self.apply_reserve(author, &Reserve::from(*reserve), entry.booked_at)?)
-            }
-            Operation::Settle(settle) => applied.reservation = Some(self.apply_settle(settle)?),
-        }
+        let applied = self.apply_operation(entry, history)?;
+        self.get_allocator(entry.booked_at, history).finish_entry();
         self.head = self.head.chain_entry(entry);
         self.booked_at = entry.booked_at;
         self.follower_nonce = follower_nonce;
@@ -193,66 +205,49 @@ impl TrustlineState {
         self.reservations.iter().filter(move |reservation| reservation.debtor == debtor)
     }
 
-    /// Returns whether the document is an invoice that is held until approved.
-    fn apply_document(
-        &mut self,
-        issuer: Side,
-        document: &Document,
-        date: Date,
-        find_document: &mut dyn FnMut(&DocumentKey) -> Option<DocumentRecord>,
-    ) -> Result<bool, Rejection> {
-        document.validate()?;
-        if let Some(earlier) = find_document(&document.get_key(issuer)) {
-            return Err(if earlier.document == *document { Rejection::Duplicate } else { Rejection::Conflict });
-        }
-        let peer = issuer.get_opposite();
-        match &document.body {
-            DocumentBody::Open { profile, terms } => self.open_side(issuer, profile, *terms)?,
-            DocumentBody::Limit(terms) => self.parties[issuer].terms = *terms,
-            DocumentBody::Invoice { amount, .. } => {
-                if !self.is_open() {
-                    return Err(Rejection::NotOpen);
-                }
-                self.raise_debt(peer, *amount)?;
-                return Ok(self.parties[peer].approve_or_hold(*amount, date));
-            }
-            DocumentBody::CreditNote { amount, invoice, .. } => {
-                check_invoices_exist(issuer, invoice.as_slice(), find_document)?;
-                self.raise_debt(issuer, *amount)?;
-            }
-            DocumentBody::Payment { amount, invoices, .. } => {
-                check_invoices_exist(issuer, invoices, find_document)?;
-                let released_amount = match document.get_implied_release_key(issuer) {
-                    Some(release_key) => find_announced_amount(release_key, find_document)?,
-                    None => Amount::ZERO,
-                };
-                self.raise_debt(issuer, *amount)?;
-                self.parties[peer].held_amount -= released_amount;
-            }
-            DocumentBody::Hold { amount, invoices, .. } => {
-                check_invoices_exist(peer, invoices, find_document)?;
-                if self.parties[issuer].held_amount + *amount > Amount::MAX {
-                    return Err(Rejection::Invalid(format!("the held amounts would exceed {}", Amount::MAX)));
-                }
-                self.parties[issuer].held_amount += *amount;
-            }
-            DocumentBody::Release(target) => {
-                self.parties[issuer].held_amount -= find_held_amount(issuer, *target, &document.number, find_document)?;
-            }
-            DocumentBody::Close => self.parties[issuer].is_open = false,
-        }
-        Ok(false)
+    fn get_allocator<'a>(&'a mut self, booked_at: Time, history: &'a mut dyn History) -> Allocator<'a> {
+        let (terms, is_version_1) = (self.get_set_off_terms(), self.has_version_1_rules());
+        let sequence = self.head.entry_count + 1;
+        Allocator { items: &mut self.items, history, terms, sequence, booked_at, is_version_1, read_count: 0 }
     }
 
-    fn open_side(&mut self, side: Side, profile: &Profile, terms: Terms) -> Result<(), Rejection> {
-        let mut currencies = self.parties.0.iter().map(|party| &party.profile.currency);
-        if let Some(currency) = currencies.find(|currency| !currency.is_empty() && **currency != profile.currency) {
-            let message = format!("currency {} differs from the trustline's currency {currency}", profile.currency);
-            return Err(Rejection::Invalid(message));
+    fn apply_operation(&mut self, entry: &Entry, history: &mut dyn History) -> Result<Applied, Rejection> {
+        let (author, booked_at) = (entry.get_author(), entry.booked_at);
+        let needs_upgrade = self.has_version_1_rules() && entry.operation.needs_version_2();
+        let mut applied = Applied::default();
+        match &entry.operation {
+            _ if needs_upgrade && self.head.entry_count > 0 => {
+                return Err(Rejection::Invalid("the entry needs an upgrade to version 2".into()));
+            }
+            Operation::Document(document) => {
+                let mut rules = DocumentRules { state: self, history, issuer: author, document, booked_at };
+                applied.is_held = rules.apply_document()?;
+                self.version_1_holds.take_if(|_| needs_upgrade);
+            }
+            Operation::Reserve(reserve) => applied.reservation = Some(self.apply_reserve(author, reserve, booked_at)?),
+            Operation::ReserveV1(reserve) => {
+                applied.reservation = Some(self.apply_reserve(author, &Reserve::from(*reserve), booked_at)?);
+            }
+            Operation::Settle(settle) => {
+                let reservation = applied.reservation.insert(self.apply_settle(settle)?);
+                if settle.outcome != Outcome::Aborted {
+                    let creditor = reservation.debtor.get_opposite();
+                    self.get_allocator(booked_at, history).apply_lift(creditor, reservation.reserve.amount);
+                }
+            }
+            Operation::Upgrade { version: RULES_VERSION } if self.has_version_1_rules() => {
+                self.version_1_holds = None;
+                self.get_allocator(booked_at, history).trim_holds();
+            }
+            Operation::Upgrade { version } => {
+                return Err(Rejection::Invalid(format!("version {version} is not the next version of the rules")));
+            }
+            Operation::Mature if self.get_next_maturity().is_some_and(|time| time <= booked_at) => {
+                self.get_allocator(booked_at, history).mature_invoices();
+            }
+            Operation::Mature => return Err(Rejection::Invalid("no invoice has matured by booked_at".into())),
         }
-        let party = &mut self.parties[side];
-        (party.profile, party.terms, party.is_open) = (profile.clone(), terms, true);
-        Ok(())
+        Ok(applied)
     }
 
     /// Raises the debt of `debtor` if it stays within the limit for every outcome of the open reservations.
@@ -307,72 +302,6 @@ impl TrustlineState {
             self.reservations = Vec::new();
         }
         Ok(reservation)
-    }
-}
-
-impl Party {
-    /// Returns whether the log has an `Open` of this side, which may have closed since.
-    pub fn has_opened(&self) -> bool {
-        !self.profile.name.is_empty()
-    }
-
-    /// Counts an invoice against this debtor's approval limit for `date`. Returns whether it is held.
-    fn approve_or_hold(&mut self, amount: Amount, date: Date) -> bool {
-        if self.approval_date != date {
-            (self.approval_date, self.approved_amount) = (date, Amount::ZERO);
-        }
-        let approval_limit = self.terms.daily_approval_limit.unwrap_or(self.terms.accepted_limit);
-        let is_held = self.approved_amount + amount > approval_limit;
-        if is_held {
-            self.held_amount = Amount(self.held_amount.0.saturating_add(amount.0).min(i64::MAX / 4));
-        } else {
-            self.approved_amount += amount;
-        }
-        is_held
-    }
-}
-
-fn check_invoices_exist(
-    issuer: Side,
-    numbers: &[String],
-    find_document: &mut dyn FnMut(&DocumentKey) -> Option<DocumentRecord>,
-) -> Result<(), Rejection> {
-    let mut keys =
-        numbers.iter().map(|number| DocumentKey { issuer, kind: DocumentKind::Invoice, number: number.clone() });
-    match keys.find(|key| find_document(key).is_none()) {
-        Some(key) => Err(Rejection::Invalid(format!("invoice {:?} is not on this trustline", key.number))),
-        None => Ok(()),
-    }
-}
-
-/// Returns the amount of the payment announcement that `release_key` would release.
-fn find_announced_amount(
-    release_key: DocumentKey,
-    find_document: &mut dyn FnMut(&DocumentKey) -> Option<DocumentRecord>,
-) -> Result<Amount, Rejection> {
-    let is_released = find_document(&release_key).is_some();
-    let hold_key = DocumentKey { kind: DocumentKind::Hold, ..release_key };
-    match find_document(&hold_key).map(|record| record.document.body) {
-        Some(DocumentBody::Hold { amount, reason: HoldReason::Payment, .. }) if !is_released => Ok(amount),
-        _ => Err(Rejection::Invalid(format!("announcement {:?} is not an open payment announcement", hold_key.number))),
-    }
-}
-
-/// Returns the amount of the debt of `debtor` that a release of `number` frees.
-fn find_held_amount(
-    debtor: Side,
-    target: ReleaseTarget,
-    number: &str,
-    find_document: &mut dyn FnMut(&DocumentKey) -> Option<DocumentRecord>,
-) -> Result<Amount, Rejection> {
-    let (issuer, kind) = match target {
-        ReleaseTarget::Hold => (debtor, DocumentKind::Hold),
-        ReleaseTarget::Invoice => (debtor.get_opposite(), DocumentKind::Invoice),
-    };
-    let record = find_document(&DocumentKey { issuer, kind, number: number.into() });
-    match record.map(|record| (record.document.body, record.is_held)) {
-        Some((DocumentBody::Hold { amount, .. }, _) | (DocumentBody::Invoice { amount, .. }, true)) => Ok(amount),
-        _ => Err(Rejection::Invalid(format!("number {number:?} names no hold and no invoice that awaits approval"))),
     }
 }
 

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Digest, Document, DocumentKey, DocumentRecord, Entry, Head, LinkId, Operation, PublicKey, Rejection, Signature,
-    SignedHead, Time, TrustlineState,
+    Digest, Document, DocumentKey, DocumentRecord, Entry, Head, LinkId, Operation, Position, PublicKey, Queue,
+    Rejection, Row, Signature, SignedHead, Time, TrustlineState,
 };
 
 /// An entry as a store keeps it.
@@ -30,12 +30,14 @@ impl StoredEntry {
 
     /// Returns what [`Archive::find_document`] yields for this entry, under each of its keys.
     pub fn get_index_items(&self) -> impl Iterator<Item = (DocumentKey, DocumentRecord)> {
-        let document = if let Operation::Document(document) = &self.entry.operation { Some(document) } else { None };
-        document.into_iter().flat_map(|document| {
-            let build_record =
-                || DocumentRecord { sequence: self.sequence, document: document.clone(), is_held: self.is_held };
-            document.get_index_keys(self.entry.get_author()).map(move |key| (key, build_record()))
-        })
+        self.entry.get_index_items(self.sequence, self.is_held)
+    }
+
+    /// Returns the record of the entry's document, if it has one.
+    pub fn into_document_record(self) -> Option<DocumentRecord> {
+        let Self { sequence, is_held, entry: Entry { booked_at, operation, .. }, .. } = self;
+        let Operation::Document(document) = operation else { return None };
+        Some(DocumentRecord { sequence, booked_at, document, is_held })
     }
 }
 
@@ -74,4 +76,6 @@ pub trait Archive: Send {
     fn find_document(&self, link: LinkId, key: &DocumentKey) -> Option<DocumentRecord>;
     /// Returns up to `limit` consecutive entries of `link`, starting at `first_sequence`.
     fn read_entries(&self, link: LinkId, first_sequence: u64, limit: usize) -> Vec<StoredEntry>;
+    /// Returns up to `limit` rows of `queue` on `link`, from position `from` on.
+    fn read_rows(&self, link: LinkId, queue: Queue, from: Position, limit: usize) -> Vec<(Position, Row)>;
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use sinbrook_books::report::{LedgerReader, Projection, ReportError, Snapshot, Trustline};
 use sinbrook_protocol::lift::Split;
 use sinbrook_protocol::storage::{Refusal, StoredEntry, TrustlineRecord};
-use sinbrook_protocol::trustline::{DocumentKey, DocumentKind};
+use sinbrook_protocol::trustline::{DocumentKey, DocumentKind, DocumentRecord};
 use sinbrook_protocol::{LinkId, PublicKey};
 
 use crate::contacts::ContactBook;
@@ -141,6 +141,10 @@ impl LedgerReader for Reader {
         entry_count: u64,
     ) -> Result<Vec<StoredEntry>, ReportError> {
         Ok(Reader::find_documents(self, link, kind, entry_count)?)
+    }
+
+    fn find_document(&self, link: LinkId, key: &DocumentKey) -> Result<Option<DocumentRecord>, ReportError> {
+        Ok(self.find_entry(link, key)?.and_then(StoredEntry::into_document_record))
     }
 
     fn read_refusals(&self, before_id: Option<i64>, limit: usize) -> Result<Vec<(i64, Refusal)>, ReportError> {

@@ -7,7 +7,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use sinbrook_protocol::trustline::{Document, DocumentBody, Profile, Terms};
+use sinbrook_protocol::trustline::{Profile, Setting};
 use sinbrook_protocol::{Identity, PublicKey, Signer};
 
 use crate::files::{
@@ -53,6 +53,10 @@ pub enum ConfigError {
 pub struct Config {
     /// The firm's name, which its peers see.
     pub name: String,
+    /// The firm's number in a company or tax register, which its peers see and set-off notices show.
+    pub registration_number: Option<String>,
+    /// The firm's postal address on one line, which its peers see and set-off notices show.
+    pub postal_address: Option<String>,
     /// The ISO 4217 code of every amount.
     pub currency: String,
     /// Whether the node takes part in clearing. `PUT /v1/clearing` rewrites it.
@@ -80,6 +84,8 @@ impl Config {
     pub fn new(name: &str, currency: &str, api_address: SocketAddr) -> Self {
         Self {
             name: name.into(),
+            registration_number: None,
+            postal_address: None,
             currency: currency.to_ascii_uppercase(),
             clearing: true,
             listen_address: None,
@@ -137,7 +143,13 @@ impl Config {
 
     /// Returns how the firm presents itself on a trustline.
     pub fn get_profile(&self) -> Profile {
-        Profile { name: self.name.clone(), address: self.advertised_address.clone(), currency: self.currency.clone() }
+        Profile {
+            name: self.name.clone(),
+            address: self.advertised_address.clone(),
+            currency: self.currency.clone(),
+            registration_number: self.registration_number.clone(),
+            postal_address: self.postal_address.clone(),
+        }
     }
 
     /// Returns the URL at which a program on the same host reaches the API.
@@ -162,8 +174,11 @@ impl Config {
             return Err("relay = true needs listen_address and advertised_address".into());
         }
         self.advertised_address.as_deref().map_or(Ok(()), validate_dial_address)?;
-        let body = DocumentBody::Open { profile: Box::new(self.get_profile()), terms: Terms::default() };
-        Document { number: "profile".into(), body }.validate().map_err(|rejection| rejection.to_string())
+        self.get_profile()
+            .into_settings()
+            .iter()
+            .try_for_each(Setting::validate)
+            .map_err(|rejection| rejection.to_string())
     }
 }
 

@@ -1,9 +1,9 @@
-//! Tells peers when the firm's name or address in `config.toml` has changed.
+//! Builds the documents that change this firm's side of a trustline, and tells peers of a new profile in `config.toml`.
 
 use std::time::Duration;
 
 use sinbrook_protocol::node::{SubmitError, TrustlineView};
-use sinbrook_protocol::trustline::{Document, DocumentBody, Profile, Terms};
+use sinbrook_protocol::trustline::{Document, DocumentBody, DocumentKind, Profile};
 use sinbrook_protocol::{LinkId, Node};
 
 use crate::engine::EngineHandle;
@@ -11,22 +11,27 @@ use crate::random::generate_random_bytes;
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
-/// Returns a document that opens this firm's side of a trustline, or replaces its profile and terms.
-pub fn build_open_document(profile: &Profile, terms: Terms) -> Document {
-    build_unnumbered_document(DocumentBody::Open { profile: Box::new(profile.clone()), terms })
-}
-
-/// Returns a document of a kind whose number means nothing to users.
-pub fn build_unnumbered_document(body: DocumentBody) -> Document {
-    Document { number: hex::encode(generate_random_bytes::<8>()), body }
-}
-
-/// Returns the last pending document of `link` that changes this firm's terms or opens or closes its side.
-pub fn find_pending_change(node: &Node, link: LinkId) -> Option<&Document> {
-    let is_change = |document: &&Document| {
-        matches!(document.body, DocumentBody::Open { .. } | DocumentBody::Limit(_) | DocumentBody::Close)
+/// Returns the document that makes the change `body` to this firm's side of `link`, or `None` if that is saved already.
+pub fn build_change(node: &Node, link: LinkId, body: DocumentBody) -> Option<(LinkId, Document)> {
+    let trustline = node.get_trustline(link);
+    let party = &trustline.record.state.parties[trustline.side];
+    // The number means nothing to users.
+    let document = Document { number: hex::encode(generate_random_bytes::<8>()), body };
+    let is_saved = match document.body {
+        DocumentBody::Close => !party.is_open,
+        _ => document.get_settings().iter().all(|setting| party.has_setting(setting)),
     };
-    node.get_pending_documents(link).filter(is_change).last()
+    match list_pending_changes(node, link).last() {
+        Some(pending) if pending.body == document.body => Some((link, pending.clone())),
+        None if trustline.has_caught_up && is_saved => None,
+        _ => Some((link, document)),
+    }
+}
+
+/// Returns the pending documents of `link` that change this firm's terms or open or close its side, in order.
+pub fn list_pending_changes(node: &Node, link: LinkId) -> impl Iterator<Item = &Document> {
+    let kinds = [DocumentKind::Open, DocumentKind::Limit, DocumentKind::Close];
+    node.get_pending_documents(link).filter(move |document| kinds.contains(&document.get_kind()))
 }
 
 /// Returns whether this firm's side of `trustline` was open and is closed.
@@ -35,7 +40,7 @@ pub fn is_side_closed(trustline: &TrustlineView<'_>) -> bool {
     party.has_opened() && !party.is_open
 }
 
-/// Enters `profile` into the log of every open trustline that has another name or address.
+/// Enters `profile` into the log of every open trustline that has another one.
 pub async fn announce_profile(engine: EngineHandle, profile: Profile) {
     loop {
         let (counted_profile, new_profile) = (profile.clone(), profile.clone());
@@ -45,24 +50,26 @@ pub async fn announce_profile(engine: EngineHandle, profile: Profile) {
         tokio::time::sleep(RETRY_DELAY).await;
         let results = engine.submit_with::<SubmitError>(move |node| build_updates(node, &new_profile)).await;
         if let Some(Err(error)) = results.into_iter().find(Result::is_err) {
-            return tracing::warn!("cannot announce the name and address in config.toml: {error}");
+            return tracing::warn!("cannot announce the profile in config.toml: {error}");
         }
     }
 }
 
-/// Returns each link whose log has another profile of this firm, with the firm's terms.
-fn list_outdated_links(node: &Node, profile: &Profile) -> impl Iterator<Item = (LinkId, Terms)> {
-    node.iter_links().filter_map(move |link| {
+/// Returns each link whose log has another profile of this firm.
+fn list_outdated_links(node: &Node, profile: &Profile) -> impl Iterator<Item = LinkId> {
+    node.iter_links().filter(move |&link| {
         let trustline = node.get_trustline(link);
         let party = &trustline.record.state.parties[trustline.side];
-        (party.is_open && party.profile != *profile).then_some((link, party.terms))
+        party.is_open && party.profile != *profile
     })
 }
 
 fn build_updates(node: &Node, profile: &Profile) -> Vec<Result<(LinkId, Document), SubmitError>> {
-    // The document repeats the terms, so they must not be those of an old disk, nor be about to change.
+    // An old disk may only lack the entry that has the profile.
     list_outdated_links(node, profile)
-        .filter(|&(link, _)| node.get_trustline(link).has_caught_up && find_pending_change(node, link).is_none())
-        .map(|(link, terms)| Ok((link, build_open_document(profile, terms))))
+        .filter(|&link| node.get_trustline(link).has_caught_up && list_pending_changes(node, link).next().is_none())
+        .filter_map(|link| {
+            build_change(node, link, DocumentBody::Amend(profile.clone().into_settings().into())).map(Ok)
+        })
         .collect()
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use sinbrook_ledger::{
     ConnectionId, Document, DocumentKey, DocumentRecord, Effect as LedgerEffect, Effects, LedgerMessage, LinkId,
-    Operation, Outcome, Signer,
+    Operation, Outcome, Position, Queue, Row, RowChanges, Signer,
 };
 use sinbrook_lift::{Schedule, Signal};
 
@@ -58,6 +58,8 @@ pub(crate) struct EffectQueue {
     durable_batch: u64,
     /// Index changes that the archive may not show yet, with their batch. `None` hides a dropped document.
     recent_documents: BTreeMap<(LinkId, DocumentKey), (u64, Option<DocumentRecord>)>,
+    /// The rows of open items in the batch in flight, which the archive may not show yet.
+    recent_rows: BTreeMap<LinkId, RowChanges>,
     waiting: VecDeque<(u64, Effect)>,
     ready: VecDeque<Effect>,
 }
@@ -73,6 +75,7 @@ impl EffectQueue {
             max_delay: Duration::MAX,
             durable_batch: 0,
             recent_documents: BTreeMap::new(),
+            recent_rows: BTreeMap::new(),
             waiting: VecDeque::new(),
             ready: VecDeque::new(),
         }
@@ -140,6 +143,7 @@ impl EffectQueue {
     pub fn handle_batch_durable(&mut self) {
         self.durable_batch = self.filling_batch - 1;
         self.recent_documents.retain(|_, (batch, _)| *batch > self.durable_batch);
+        self.recent_rows.clear();
         while let Some((_, effect)) = self.waiting.pop_front_if(|(batch, _)| *batch <= self.durable_batch) {
             self.ready.push_back(effect);
         }
@@ -215,5 +219,18 @@ impl Effects for EffectQueue {
 
     fn read_entries(&self, link: LinkId, first_sequence: u64, limit: usize) -> Vec<StoredEntry> {
         self.archive.read_entries(link, first_sequence, limit)
+    }
+
+    fn write_rows(&mut self, link: LinkId, changes: RowChanges) {
+        self.recent_rows.insert(link, changes.clone());
+        self.write_deferred(Write::Items(link, changes));
+    }
+
+    fn read_rows(&self, link: LinkId, queue: Queue, from: Position, limit: usize) -> Vec<(Position, Row)> {
+        let read_stored = |queue, from, limit| self.archive.read_rows(link, queue, from, limit);
+        match self.recent_rows.get(&link) {
+            Some(changes) => changes.read_rows(queue, from, limit, &read_stored),
+            None => read_stored(queue, from, limit),
+        }
     }
 }

@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 pub use sinbrook_ledger::{Archive, Refusal, StoredEntry, TrustlineRecord};
-use sinbrook_ledger::{Document, LiftId, LinkId};
+use sinbrook_ledger::{Document, LiftId, LinkId, RowChanges};
 use sinbrook_lift::{LiftRecord, Split};
 
 /// One change of a store.
@@ -38,6 +38,8 @@ pub enum Write {
     Refusal(Box<Refusal>),
     /// Keeps a split for the node's owner, replacing one with the same `lift_id`. The core does not read it back.
     Split(Box<Split>),
+    /// Changes the rows of a trustline's open items. They belong to the state of its record in the same batch.
+    Items(LinkId, RowChanges),
 }
 
 /// The writes of one transaction, in order.

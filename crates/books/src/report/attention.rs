@@ -264,7 +264,7 @@ impl Collector<'_> {
         };
         let build_item = |kind, amount, message| AttentionItem::new(kind, trustline, Some(amount), message);
         let (debt, limit, held_amount) =
-            (state.get_debt(debtor), state.get_limit(debtor), state.parties[debtor].held_amount);
+            (state.get_debt(debtor), state.get_limit(debtor), state.get_held_amount(debtor));
         if debt > limit {
             let message = format!("At {debt}, {} exceeds its limit of {limit}. New debt is refused.", describe_debt());
             self.add_item(order, build_item(AttentionKind::OverLimit, debt - limit, message));

@@ -12,21 +12,21 @@ const SEQUENCE_BITS: u32 = 40;
 const MAX_SEQUENCE: u64 = (1 << SEQUENCE_BITS) - 1;
 
 /// Books of any other version are rebuilt. Raise it with every change of the tables or of the allocation rule.
-pub(super) const FORMAT_VERSION: i32 = 3;
+pub(super) const FORMAT_VERSION: i32 = 4;
 
 /// The integer literals are discriminants of [`ItemKind`].
 pub(super) const TABLES: &str = "
     CREATE TABLE heads (link INTEGER PRIMARY KEY, is_sequencer, entry_count, hash);
+    CREATE TABLE states (link INTEGER PRIMARY KEY, state);
     CREATE TABLE changes (position INTEGER PRIMARY KEY, entry_id, checksum);
     CREATE TABLE items (id INTEGER PRIMARY KEY, booked_at, kind, direction, number TEXT, amount, issue_date, due_date,
-        remainder, held_amount, is_unapproved, credited_amount, status, queue, priority);
-    CREATE INDEX free_items ON items (queue, priority) WHERE queue IS NOT NULL;
+        remainder, held_amount, is_unapproved, credited_amount, status);
     CREATE INDEX invoices_by_number ON items (id >> 40, number, direction) WHERE kind = 0;
     CREATE INDEX documents_by_status ON items (status, direction, booked_at) WHERE kind < 3;
     CREATE TABLE number_blocks (id INTEGER PRIMARY KEY, booked_at, last_booked_at, numbers TEXT);
     CREATE TABLE allocations (entry_id, source_id, item_id, booked_at, amount, remainder,
         PRIMARY KEY (entry_id, source_id, item_id)) WITHOUT ROWID;
-    CREATE TABLE holds (id INTEGER PRIMARY KEY, booked_at, direction, number TEXT, is_payment, amount);
+    CREATE TABLE holds (id INTEGER PRIMARY KEY, booked_at, direction, number TEXT, is_payment, amount, is_own);
     CREATE INDEX holds_by_number ON holds (id >> 40, number, direction);
     CREATE INDEX holds_by_time ON holds (booked_at);
     CREATE TABLE held_items (hold_id, item_id, amount, PRIMARY KEY (hold_id, item_id)) WITHOUT ROWID;
@@ -35,7 +35,6 @@ pub(super) const TABLES: &str = "
     CREATE TABLE notices (link INTEGER, date INTEGER, ordinal, first_id, last_id, receivable, payable, bilateral,
         PRIMARY KEY (link, date)) WITHOUT ROWID;
     CREATE INDEX notices_by_date ON notices (date);
-    CREATE TABLE reservations (link, lift_id, direction, amount, PRIMARY KEY (link, lift_id)) WITHOUT ROWID;
     CREATE TABLE cleared (minute INTEGER PRIMARY KEY, receivable, payable, bilateral);";
 
 /// The allocations of lifts and bilateral set-offs. The parameters are a range of ids and a range of times.
@@ -176,7 +175,7 @@ pub(super) struct Item {
     pub issue_date: Option<Date>,
     pub due_date: Option<Date>,
     pub remainder: Amount,
-    /// The sum over the open holds that cover it. It exceeds `remainder` after a credit that named the invoice.
+    /// The part of `remainder` that holds cover.
     pub held_amount: Amount,
     pub is_unapproved: bool,
     /// What credit notes have cancelled of it, before or after that was paid.
@@ -216,14 +215,9 @@ impl Item {
         if self.get_claim_direction() == Direction::Receivable { self.amount } else { -self.amount }
     }
 
-    /// Returns the part of the remainder that no hold covers.
-    pub fn get_unheld_amount(&self) -> Amount {
-        (self.remainder - self.held_amount).max(Amount::ZERO)
-    }
-
     /// Returns the part of the remainder that is neither held nor awaits approval.
     pub fn get_free_amount(&self) -> Amount {
-        if self.is_unapproved { Amount::ZERO } else { self.get_unheld_amount() }
+        if self.is_unapproved { Amount::ZERO } else { self.remainder - self.held_amount }
     }
 
     /// Returns the `status` column.

@@ -3,11 +3,15 @@
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::identity::LiftId;
 use sinbrook_protocol::storage::StoredEntry;
-use sinbrook_protocol::trustline::{Document, DocumentBody, HoldReason, Operation, Outcome, Reserve, ReserveV1, Terms};
+use sinbrook_protocol::trustline::{
+    Document, DocumentBody, DocumentKind, HoldReason, Operation, Outcome, Reserve, ReserveV1, Side, Sides,
+};
 use sinbrook_protocol::{Amount, Digest, PublicKey};
 use utoipa::ToSchema;
 
 use super::FirmHistory;
+use super::firms::Firm;
+use super::settings::SettingChanges;
 use crate::calendar::{to_civil_date, to_timestamp};
 
 /// One change of a trustline. Both ends show it identically.
@@ -37,12 +41,12 @@ pub enum EntryContent {
     Open {
         issuer: String,
         #[serde(flatten)]
-        terms: EntryTerms,
+        changes: Box<SettingChanges>,
     },
     Limit {
         issuer: String,
         #[serde(flatten)]
-        terms: EntryTerms,
+        changes: Box<SettingChanges>,
     },
     Invoice {
         number: String,
@@ -69,11 +73,15 @@ pub enum EntryContent {
         amount: Amount,
         creditor: String,
         invoices: Vec<String>,
+        announcement: Option<String>,
+        #[schema(value_type = Option<String>, format = Date)]
+        value_date: Option<jiff::civil::Date>,
     },
     Hold {
         number: String,
         #[schema(value_type = String)]
         amount: Amount,
+        issuer: String,
         debtor: String,
         #[schema(value_type = String)]
         reason: HoldReason,
@@ -81,6 +89,7 @@ pub enum EntryContent {
     },
     Release {
         number: String,
+        /// The issuer, which is the creditor if it ends its hold on its own invoices.
         debtor: String,
     },
     Close {
@@ -98,17 +107,10 @@ pub enum EntryContent {
         lift_id: LiftId,
         outcome: SettleOutcome,
     },
-}
-
-/// The terms that an entry sets for its issuer.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct EntryTerms {
-    /// The most that the other firm may owe.
-    #[schema(value_type = String)]
-    pub granted_limit: Amount,
-    /// The most that the issuer is willing to owe.
-    #[schema(value_type = String)]
-    pub accepted_limit: Amount,
+    Upgrade {
+        version: u16,
+    },
+    Mature,
 }
 
 /// How a reservation ended.
@@ -121,19 +123,15 @@ pub enum SettleOutcome {
     Aborted,
 }
 
-impl From<Terms> for EntryTerms {
-    fn from(terms: Terms) -> Self {
-        Self { granted_limit: terms.granted_limit, accepted_limit: terms.accepted_limit }
-    }
-}
-
 impl LogEntry {
     /// Returns the API's form of `stored`, an entry of the trustline that has `history`.
     pub fn new(stored: StoredEntry, history: &FirmHistory) -> Self {
-        let issuer = &history.get_at_entry(stored.sequence)[stored.entry.get_author()];
-        let (author, issuer_key) = (issuer.name.clone(), issuer.public_key);
+        let (firms, side) = (history.get_at_entry(stored.sequence), stored.entry.get_author());
+        let (author, issuer_key) = (firms[side].name.clone(), firms[side].public_key);
         let content = match stored.entry.operation {
-            Operation::Document(document) => describe_document(document, author, stored.is_held),
+            Operation::Document(document) => describe_document(document, side, firms, stored.is_held),
+            Operation::Upgrade { version } => EntryContent::Upgrade { version },
+            Operation::Mature => EntryContent::Mature,
             Operation::Reserve(Reserve { lift_id, amount, .. })
             | Operation::ReserveV1(ReserveV1 { lift_id, amount, .. }) => {
                 EntryContent::Reserve { lift_id, amount, creditor: author }
@@ -154,10 +152,17 @@ impl LogEntry {
     }
 }
 
-fn describe_document(Document { number, body }: Document, issuer: String, held: bool) -> EntryContent {
-    match body {
-        DocumentBody::Open { profile, terms } => EntryContent::Open { issuer: profile.name, terms: terms.into() },
-        DocumentBody::Limit(terms) => EntryContent::Limit { issuer, terms: terms.into() },
+fn describe_document(document: Document, side: Side, firms: &Sides<Firm>, held: bool) -> EntryContent {
+    let (issuer, number, value_date) = (firms[side].name.clone(), document.number.clone(), document.get_date());
+    match document.body {
+        DocumentBody::Open { .. } | DocumentBody::Limit(_) | DocumentBody::Amend(_) => {
+            let changes = Box::new(SettingChanges::from_iter(document.get_settings()));
+            let issuer = changes.name.clone().unwrap_or(issuer);
+            match document.get_kind() {
+                DocumentKind::Open => EntryContent::Open { issuer, changes },
+                _ => EntryContent::Limit { issuer, changes },
+            }
+        }
         DocumentBody::Invoice { amount, issue_date, due_date } => {
             let (issue_date, due_date) = (issue_date.map(to_civil_date), due_date.map(to_civil_date));
             EntryContent::Invoice { number, amount, creditor: issuer, issue_date, due_date, held }
@@ -165,11 +170,14 @@ fn describe_document(Document { number, body }: Document, issuer: String, held: 
         DocumentBody::CreditNote { amount, invoice, .. } => {
             EntryContent::CreditNote { number, amount, creditor: issuer, invoice }
         }
-        DocumentBody::Payment { amount, invoices, .. } => {
-            EntryContent::Payment { number, amount, creditor: issuer, invoices }
+        DocumentBody::Payment { amount, invoices, announcement }
+        | DocumentBody::DatedPayment { amount, invoices, announcement, .. } => {
+            let value_date = value_date.map(to_civil_date);
+            EntryContent::Payment { number, amount, creditor: issuer, invoices, announcement, value_date }
         }
         DocumentBody::Hold { amount, reason, invoices } => {
-            EntryContent::Hold { number, amount, debtor: issuer, reason, invoices }
+            let debtor = firms[reason.get_creditor(side).get_opposite()].name.clone();
+            EntryContent::Hold { number, amount, issuer, debtor, reason, invoices }
         }
         DocumentBody::Release(_) => EntryContent::Release { number, debtor: issuer },
         DocumentBody::Close => EntryContent::Close { issuer },

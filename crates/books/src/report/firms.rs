@@ -3,7 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::storage::StoredEntry;
-use sinbrook_protocol::trustline::{DocumentBody, DocumentKind, Operation, Profile, Side, Sides};
+use sinbrook_protocol::trustline::{DocumentKind, Operation, Profile, Setting, Side, Sides};
 use sinbrook_protocol::{LinkId, PublicKey, Time, TrustlineId};
 use utoipa::ToSchema;
 
@@ -87,13 +87,15 @@ impl FirmHistory {
         let (Operation::Document(document), author) = (&stored.entry.operation, stored.entry.get_author()) else {
             return;
         };
-        let firms = self.get_at_entry(stored.sequence);
-        let firm = match &document.body {
-            DocumentBody::Open { profile, .. } => Firm::new(firms[author].public_key, profile),
-            _ => return,
-        };
-        let mut firms = firms.clone();
-        firms[author] = firm;
+        if !PROFILE_KINDS.contains(&document.get_kind()) {
+            return;
+        }
+        let mut firms = self.get_at_entry(stored.sequence).clone();
+        for setting in document.get_settings() {
+            if let Setting::Name(name) = setting {
+                firms[author].name = name;
+            }
+        }
         self.versions.push(Version { sequence: stored.sequence, booked_at: stored.entry.booked_at, firms });
     }
 

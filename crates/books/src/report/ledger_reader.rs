@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use sinbrook_protocol::LinkId;
 use sinbrook_protocol::lift::Split;
 use sinbrook_protocol::storage::{Refusal, StoredEntry, TrustlineRecord};
-use sinbrook_protocol::trustline::{DocumentKey, DocumentKind};
+use sinbrook_protocol::trustline::{DocumentKey, DocumentKind, DocumentRecord};
 
 use super::ReportError;
 
@@ -28,6 +28,9 @@ pub trait LedgerReader {
         kind: DocumentKind,
         entry_count: u64,
     ) -> Result<Vec<StoredEntry>, ReportError>;
+
+    /// Returns the document that is indexed under `key` on `link`. It is confirmed only if a record covers it.
+    fn find_document(&self, link: LinkId, key: &DocumentKey) -> Result<Option<DocumentRecord>, ReportError>;
 
     /// Returns up to `limit` refusals with their ids, newest first, that are older than the one with `before_id`.
     fn read_refusals(&self, before_id: Option<i64>, limit: usize) -> Result<Vec<(i64, Refusal)>, ReportError>;

@@ -21,6 +21,7 @@ mod period;
 mod projection;
 mod search;
 mod selection;
+pub mod settings;
 pub mod statement;
 #[cfg(test)]
 mod tests;
@@ -79,6 +80,9 @@ pub enum ReportError {
     /// The books are of another version, or cover entries that the ledger does not have.
     #[error("the books do not match the ledger")]
     Diverged,
+    /// An entry is not valid after those that the books cover.
+    #[error(transparent)]
+    Rejected(#[from] sinbrook_protocol::trustline::Rejection),
     /// A sum does not fit in an [`Amount`].
     #[error("a total is too large; choose a shorter period")]
     Overflow,

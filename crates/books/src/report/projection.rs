@@ -8,12 +8,13 @@ use std::{fs, io};
 
 use rusqlite::{Connection, ErrorCode, OpenFlags, params};
 use sinbrook_protocol::storage::{StoredEntry, TrustlineRecord};
-use sinbrook_protocol::trustline::{Head, Profile, Side};
-use sinbrook_protocol::{Digest, LinkId, PublicKey, TrustlineId};
+use sinbrook_protocol::trustline::{DocumentKey, Head, Operation, Profile, Side, TrustlineState};
+use sinbrook_protocol::{Digest, LinkId, PublicKey, TrustlineId, wire};
 
-use super::allocation::allocate_entry;
-use super::database::{Direction, EntryId, FORMAT_VERSION, TABLES, execute_statement, query_rows};
+use super::allocation::BookedLog;
+use super::database::{Direction, EntryId, FORMAT_VERSION, TABLES, execute_statement, find_row, query_rows};
 use super::{LedgerReader, ReportError, feed};
+use crate::row_store::{TABLE as ROW_TABLE, decode_column};
 
 /// The number of entries that are read from the ledger at a time.
 const READ_BATCH_SIZE: u64 = 1_000;
@@ -236,9 +237,9 @@ fn get_books_path(data_directory: &Path, suffix: &str) -> PathBuf {
     data_directory.join(format!("ledger.sqlite-books{suffix}"))
 }
 
-/// Prepares an empty database for [`allocate_entry`].
+/// Prepares an empty database for a [`BookedLog`].
 pub(super) fn create_tables(connection: &Connection) -> rusqlite::Result<()> {
-    connection.execute_batch(&format!("BEGIN; {TABLES} PRAGMA user_version = {FORMAT_VERSION}; COMMIT"))
+    connection.execute_batch(&format!("BEGIN; {TABLES} {ROW_TABLE} PRAGMA user_version = {FORMAT_VERSION}; COMMIT"))
 }
 
 fn read_version(connection: &Connection) -> rusqlite::Result<i32> {
@@ -250,7 +251,7 @@ fn needs_rebuild(error: &ReportError) -> bool {
         ReportError::Database(error) => {
             matches!(error.sqlite_error_code(), Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase))
         }
-        error => matches!(error, ReportError::Diverged),
+        error => matches!(error, ReportError::Diverged | ReportError::Rejected(_)),
     }
 }
 
@@ -273,26 +274,41 @@ fn read_heads(connection: &Connection, trustlines: &[Trustline]) -> Result<Vec<H
     Ok(heads.map(|(head, trustline)| head.unwrap_or_else(|| Head::from_trustline(trustline.id))).collect())
 }
 
+/// Returns the state after the entries of `trustline` that the books cover.
+fn read_state(connection: &Connection, trustline: &Trustline) -> Result<TrustlineState, ReportError> {
+    let sql = "SELECT state FROM states WHERE link = ?";
+    let state = find_row(connection, sql, [trustline.link.0], |row| Ok(decode_column(row.get_ref(0)?).ok()))?;
+    state.unwrap_or_else(|| Some(TrustlineState::new(trustline.id))).ok_or(ReportError::Diverged)
+}
+
 /// Applies the entries after `head`, and returns their number. The hash chain shows whether they continue it.
 fn apply_trustline(
     connection: &Connection,
     ledger: &dyn LedgerReader,
     trustline: &Trustline,
-    mut head: Head,
+    head: Head,
 ) -> Result<u64, ReportError> {
     let applied_count = head.entry_count;
     let mut feed = feed::Appender::open(connection)?;
+    let (link, own_side) = (trustline.link, trustline.side);
+    let mut log = BookedLog { connection, link, own_side, state: read_state(connection, trustline)? };
     trustline.visit_entries(ledger, applied_count + 1, |stored| {
-        head = head.chain_entry(&stored.entry);
-        if head.hash != stored.hash {
+        let find_document = |key: &DocumentKey| match &stored.entry.operation {
+            // The ledger has checked that the document is new.
+            Operation::Document(document) if *key == document.get_key(stored.entry.get_author()) => Ok(None),
+            _ => ledger.find_document(link, key),
+        };
+        log.book_entry(&stored.entry, &find_document)?;
+        if log.state.head.hash != stored.hash {
             return Err(ReportError::Diverged);
         }
-        allocate_entry(connection, trustline.link, trustline.side, stored)?;
-        Ok(feed.append_entry(trustline.link, stored)?)
+        Ok(feed.append_entry(link, stored)?)
     })?;
+    let head = log.state.head;
     if head != trustline.record.state.head {
         return Err(ReportError::Diverged);
     }
+    execute_statement(connection, "REPLACE INTO states VALUES (?, ?)", params![link.0, wire::encode(&log.state)])?;
     let row = params![trustline.link.0, trustline.side == Side::Sequencer, head.entry_count as i64, head.hash.0];
     execute_statement(connection, "REPLACE INTO heads VALUES (?, ?, ?, ?)", row)?;
     Ok(head.entry_count - applied_count)

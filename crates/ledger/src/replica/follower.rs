@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::history::StoredHistory;
 use super::{Clocks, MAX_BATCH_ENTRIES, Phase, Replica, Violation, WINDOW_ENTRIES};
 use crate::{
     Authenticator, Effect, Effects, Entry, Head, LedgerMessage, LiftId, Operation, Origin, PROTOCOL_VERSION, Rejection,
@@ -76,9 +77,9 @@ impl Replica {
         let mut accepted = Vec::with_capacity(entries.len());
         for entry in entries {
             let result = self.check_authenticity(&entry, clocks, effects).and_then(|()| {
-                let mut find_document =
+                let find_document =
                     |key: &_| batch_documents.get(key).cloned().or_else(|| effects.find_document(link, key));
-                Ok(self.record.state.apply(&entry, &mut find_document)?)
+                Ok(self.record.state.apply(&entry, &mut StoredHistory::new(effects, link, find_document))?)
             });
             let applied = result.inspect_err(|_| self.record.state = original_state.clone())?;
             let debts_effect = self.is_synced().then(|| self.build_debts_effect(&entry, applied));

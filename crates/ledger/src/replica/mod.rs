@@ -9,6 +9,7 @@
 mod admission;
 mod documents;
 mod follower;
+mod history;
 mod outbox;
 mod sequencer;
 
@@ -16,10 +17,9 @@ use std::collections::{BTreeMap, VecDeque};
 
 use super::{Applied, Document, Entry, Head, Operation, Outcome, Rejection, Reserve, Side, SignedHead, TrustlineState};
 use crate::{
-    ConnectionId, Debts, Effect, Effects, LedgerMessage, LinkId, PROTOCOL_VERSION, PublicKey, ReservationStage,
+    ConnectionId, Debts, Effect, Effects, LedgerMessage, LinkId, PROTOCOL_VERSION, PublicKey, ReservationStage, Sides,
     Signature, StoredEntry, Time, TrustlineId, TrustlineRecord,
 };
-use admission::Admission;
 use follower::Proposal;
 use outbox::Outbox;
 use sequencer::TailEntry;
@@ -88,7 +88,8 @@ pub struct Replica {
     /// The end of this node's durable log, including the tail.
     durable_head: Head,
     outbox: Outbox,
-    admission: Admission,
+    /// By debtor: the sequencer has blocked a hold of the follower until the open reservations settle.
+    has_blocked_hold: Sides<bool>,
     /// The sequencer's unconfirmed entries, and the state after them if there are any.
     tail: VecDeque<TailEntry>,
     tail_state: Option<Box<TrustlineState>>,
@@ -114,7 +115,7 @@ impl Replica {
             phase: Phase::Disconnected,
             durable_head: record.state.head,
             outbox: Outbox::default(),
-            admission: Admission::default(),
+            has_blocked_hold: Sides::default(),
             tail: VecDeque::new(),
             tail_state: None,
             sent_count: 0,
@@ -245,9 +246,9 @@ impl Replica {
     /// unless the connection ends first.
     pub fn offer_reserve(&mut self, reserve: Reserve, clocks: Clocks, effects: &mut dyn Effects) {
         let operation = Operation::Reserve(reserve);
-        if self.side == Side::Follower {
+        if self.side == Side::Follower && !self.has_waiting_hold(Side::Sequencer) {
             self.send_proposal(operation, Proposal::Reserve(reserve.lift_id), effects);
-        } else if self.append_own_entry(operation, clocks, effects).is_err() {
+        } else if self.side == Side::Follower || self.append_own_entry(operation, clocks, effects).is_err() {
             effects.emit(Effect::ReserveRefused(self.connection.link, reserve.lift_id));
         }
     }

@@ -32,6 +32,11 @@ impl Outbox {
         self.documents.values().map(|pending| &pending.document)
     }
 
+    pub fn get_documents_of_kind(&self, kind: DocumentKind) -> impl Iterator<Item = &Document> {
+        let positions = self.positions.range((kind, String::new())..).take_while(move |((other, _), _)| *other == kind);
+        positions.map(|(_, position)| &self.documents[position].document)
+    }
+
     pub fn get(&self, position: u64) -> Option<&PendingDocument> {
         self.documents.get(&position)
     }

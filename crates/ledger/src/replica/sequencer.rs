@@ -2,10 +2,11 @@
 
 use std::collections::VecDeque;
 
+use super::history::StoredHistory;
 use super::{Clocks, MAX_BATCH_ENTRIES, Phase, Replica, Violation, WINDOW_ENTRIES};
 use crate::{
-    Applied, Authenticator, DocumentKey, DocumentRecord, Effect, Effects, Entry, LedgerMessage, Operation, Origin,
-    Rejection, Settle, SignedHead, StoredEntry,
+    Applied, Authenticator, DocumentKey, DocumentRecord, Effect, Effects, Entry, LedgerMessage, LinkId, Operation,
+    Origin, Rejection, Settle, SignedHead, StoredEntry, TrustlineState,
 };
 
 /// An honest follower keeps the tail below this: it adds one window to the sequencer's own.
@@ -15,11 +16,30 @@ const MAX_TAIL_ENTRIES: usize = 4 * WINDOW_ENTRIES;
 #[derive(Debug)]
 pub(super) struct TailEntry {
     stored: StoredEntry,
-    /// The documents that its validation found, so that confirming it reads nothing.
+    /// The documents that its validation found, so that confirming it looks up none.
     references: Vec<(DocumentKey, DocumentRecord)>,
 }
 
+impl TailEntry {
+    /// Applies the entry to a copy of the state that accepted it.
+    fn apply_again(&self, state: &mut TrustlineState, link: LinkId, effects: &dyn Effects) -> Applied {
+        let find_reference = |key: &DocumentKey| {
+            self.references.iter().find(|(other, _)| other == key).map(|(_, record)| record.clone())
+        };
+        let mut history = StoredHistory::new(effects, link, find_reference);
+        state.apply(&self.stored.entry, &mut history).expect("the tail state accepted the entry")
+    }
+}
+
 impl Replica {
+    /// Derives the latest state from the confirmed one, whose stored rows have changed.
+    pub(super) fn rebuild_tail_state(&mut self, effects: &dyn Effects) {
+        if let Some(state) = &mut self.tail_state {
+            **state = self.record.state.clone();
+            self.tail.iter().for_each(|entry| _ = entry.apply_again(state, self.connection.link, effects));
+        }
+    }
+
     /// Reads the entries beyond the stored state. The follower may have them, so they are kept and sent again.
     pub(super) fn load_tail(&mut self, effects: &dyn Effects) {
         let first_sequence = self.record.state.head.entry_count + 1;
@@ -33,12 +53,13 @@ impl Replica {
     fn extend_tail(&mut self, entry: Entry, effects: &dyn Effects) -> Result<(&StoredEntry, Applied), Rejection> {
         let state = self.tail_state.get_or_insert_with(|| Box::new(self.record.state.clone()));
         let (sequence, mut references) = (state.head.entry_count + 1, Vec::new());
-        let result = state.apply(&entry, &mut |key| {
+        let find_document = |key: &DocumentKey| {
             let record =
                 effects.find_document(self.connection.link, key).filter(|record| record.sequence < sequence)?;
             references.push((key.clone(), record.clone()));
             Some(record)
-        });
+        };
+        let result = state.apply(&entry, &mut StoredHistory::new(effects, self.connection.link, find_document));
         let hash = state.head.hash;
         if result.is_err() && self.tail.is_empty() {
             self.tail_state = None;
@@ -48,7 +69,7 @@ impl Replica {
         Ok((&self.tail.push_back_mut(TailEntry { stored, references }).stored, applied))
     }
 
-    fn append_entry(&mut self, entry: Entry, effects: &mut dyn Effects) -> Result<(), Rejection> {
+    pub(super) fn append_entry(&mut self, entry: Entry, effects: &mut dyn Effects) -> Result<(), Rejection> {
         let (stored, applied) = self.extend_tail(entry, effects)?;
         let stored = stored.clone();
         let debts_effect = self.is_synced().then(|| self.build_debts_effect(&stored.entry, applied));
@@ -57,19 +78,6 @@ impl Replica {
         self.has_appended = true;
         debts_effect.into_iter().for_each(|effect| effects.emit_when_durable(effect));
         Ok(())
-    }
-
-    fn append_new_entry(
-        &mut self,
-        origin: Origin,
-        operation: Operation,
-        clocks: Clocks,
-        effects: &mut dyn Effects,
-    ) -> Result<(), Rejection> {
-        let state = self.tail_state.as_deref().unwrap_or(&self.record.state);
-        let entry = Entry { booked_at: clocks.booking_time.max(state.booked_at), origin, operation };
-        self.admission.check_entry(state, &entry, |key| effects.find_document(self.connection.link, key).is_some())?;
-        self.append_entry(entry, effects)
     }
 
     pub(super) fn append_own_entry(
@@ -230,14 +238,11 @@ impl Replica {
     }
 
     fn confirm_next_entry(&mut self, clocks: Clocks, effects: &mut dyn Effects) {
-        let Some(TailEntry { stored, references }) = self.tail.pop_front() else { return };
-        let mut find_reference =
-            |key: &DocumentKey| references.iter().find(|(other, _)| other == key).map(|(_, record)| record.clone());
-        let applied =
-            self.record.state.apply(&stored.entry, &mut find_reference).expect("the tail state accepted the entry");
+        let Some(entry) = self.tail.pop_front() else { return };
+        let applied = entry.apply_again(&mut self.record.state, self.connection.link, effects);
         if self.tail.is_empty() {
             (self.tail, self.tail_state) = (VecDeque::new(), None);
         }
-        self.handle_confirmed(&stored, applied, clocks, effects);
+        self.handle_confirmed(&entry.stored, applied, clocks, effects);
     }
 }

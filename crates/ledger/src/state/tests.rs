@@ -1,7 +1,10 @@
-use std::collections::BTreeMap;
+//! The rules for entries. The seller is the creditor.
 
-use super::*;
-use crate::{Authenticator, Secret};
+mod holds;
+mod set_off_terms;
+mod upgrade;
+
+use crate::*;
 
 const SELLER: Side = Side::Sequencer;
 const BUYER: Side = Side::Follower;
@@ -10,8 +13,7 @@ const DAY: i64 = 86_400_000_000;
 
 /// A log whose two sides are open with limits of 100.
 struct Log {
-    state: TrustlineState,
-    documents: BTreeMap<DocumentKey, DocumentRecord>,
+    replay: Replay,
     now: Time,
 }
 
@@ -24,16 +26,36 @@ fn build_terms(limit: i64, daily_approval_limit: i64) -> Terms {
 }
 
 fn build_open(currency: &str) -> DocumentBody {
-    let profile = Box::new(Profile { name: "Firm".into(), address: None, currency: currency.into() });
-    DocumentBody::Open { profile, terms: build_terms(100, 1000) }
+    let profile = Profile { name: "Firm".into(), currency: currency.into(), ..Profile::default() };
+    DocumentBody::build_opening(profile, build_terms(100, 1000))
+}
+
+fn list_numbers(numbers: &[&str]) -> Vec<String> {
+    numbers.iter().map(|&number| number.into()).collect()
+}
+
+fn build_hold(amount: i64, reason: HoldReason, invoices: &[&str]) -> DocumentBody {
+    DocumentBody::Hold { amount: Amount(amount), reason, invoices: list_numbers(invoices) }
+}
+
+fn build_credit_note(amount: i64, invoice: Option<&str>) -> DocumentBody {
+    DocumentBody::CreditNote { amount: Amount(amount), invoice: invoice.map(Into::into), issue_date: None }
+}
+
+fn build_payment(amount: i64, invoices: &[&str], announcement: Option<&str>) -> DocumentBody {
+    let announcement = announcement.map(Into::into);
+    DocumentBody::Payment { amount: Amount(amount), invoices: list_numbers(invoices), announcement }
 }
 
 impl Log {
     fn new() -> Self {
-        let mut log =
-            Self { state: TrustlineState::new(TrustlineId([0; 16])), documents: BTreeMap::new(), now: Time(0) };
+        Self::from_opening(&build_open("EUR"))
+    }
+
+    fn from_opening(opening: &DocumentBody) -> Self {
+        let mut log = Self { replay: Replay::new(TrustlineId([0; 16])), now: Time(0) };
         for side in Side::ALL {
-            log.issue_document(side, "open", build_open("EUR")).unwrap();
+            log.issue_document(side, "open", opening.clone()).unwrap();
         }
         log
     }
@@ -43,23 +65,23 @@ impl Log {
         let origin = match author {
             Side::Sequencer => Origin::Sequencer,
             Side::Follower => {
-                Origin::Follower { nonce: self.state.follower_nonce + 1, authenticator: Authenticator([0; 16]) }
+                Origin::Follower { nonce: self.replay.state.follower_nonce + 1, authenticator: Authenticator([0; 16]) }
             }
         };
-        let before = self.state.clone();
-        let result = self
-            .state
-            .apply(&Entry { booked_at: self.now, origin, operation }, &mut |key| self.documents.get(key).cloned());
-        assert_eq!(result.is_err(), self.state == before);
+        let before = self.replay.state.clone();
+        let result = self.replay.apply(&Entry { booked_at: self.now, origin, operation });
+        assert_eq!(result.is_err(), self.replay.state == before);
         result
     }
 
     fn issue_document(&mut self, issuer: Side, number: &str, body: DocumentBody) -> Result<Applied, Rejection> {
-        let document = Document { number: number.into(), body };
-        let applied = self.append_entry(issuer, Operation::Document(document.clone()))?;
-        let record = DocumentRecord { sequence: self.state.head.entry_count, document, is_held: applied.is_held };
-        self.documents.extend(record.document.get_index_keys(issuer).map(|key| (key, record.clone())));
-        Ok(applied)
+        self.append_entry(issuer, Operation::Document(Document { number: number.into(), body }))
+    }
+
+    /// Returns the buyer's debt, the held part of it, and the part that a lift may reserve.
+    fn get_amounts(&self) -> [i64; 3] {
+        let state = &self.replay.state;
+        [state.get_debt(BUYER), state.get_held_amount(BUYER), state.get_liftable_amount(BUYER)].map(|amount| amount.0)
     }
 
     fn issue_invoice(&mut self, issuer: Side, number: &str, amount: i64) -> Result<Applied, Rejection> {
@@ -89,7 +111,7 @@ fn tells_a_repeat_from_a_conflict() {
     assert_eq!(log.issue_invoice(SELLER, "1", 10), Err(Rejection::Duplicate));
     assert_eq!(log.issue_invoice(SELLER, "1", 11), Err(Rejection::Conflict));
     log.issue_invoice(BUYER, "1", 4).unwrap();
-    assert_eq!(log.state.get_debt(BUYER), Amount(6));
+    assert_eq!(log.replay.state.get_debt(BUYER), Amount(6));
 }
 
 #[test]
@@ -122,22 +144,24 @@ fn commit_needs_the_secret_and_no_punctual_abort() {
     assert!(log.settle_reservation(Outcome::Committed(Secret([8; 32])), Verdict::Abort).is_err());
     assert!(log.settle_reservation(Outcome::Committed(SECRET), Verdict::FinalAbort).is_err());
     log.settle_reservation(Outcome::Aborted, Verdict::FinalAbort).unwrap();
-    assert_eq!(log.state.get_liftable_amount(BUYER), Amount(50));
+    assert_eq!(log.replay.state.get_liftable_amount(BUYER), Amount(50));
 }
 
 #[test]
 fn announced_payment_is_held_until_one_confirmation() {
     let mut log = Log::new();
     log.issue_invoice(SELLER, "1", 50).unwrap();
-    let hold = DocumentBody::Hold { amount: Amount(30), reason: HoldReason::Payment, invoices: vec!["1".into()] };
+    let hold = build_hold(30, HoldReason::Payment, &["1"]);
     log.issue_document(BUYER, "transfer", hold).unwrap();
     assert!(log.reserve_debt(21).is_err());
-    let payment =
-        DocumentBody::Payment { amount: Amount(30), invoices: Vec::new(), announcement: Some("transfer".into()) };
+    let payment = build_payment(30, &[], Some("transfer"));
     log.issue_document(SELLER, "receipt", payment.clone()).unwrap();
     assert!(log.issue_document(SELLER, "second receipt", payment).is_err());
     assert!(log.issue_document(BUYER, "transfer", DocumentBody::Release(ReleaseTarget::Hold)).is_err());
-    assert_eq!((log.state.get_debt(BUYER), log.state.get_liftable_amount(BUYER)), (Amount(20), Amount(20)));
+    assert_eq!(
+        (log.replay.state.get_debt(BUYER), log.replay.state.get_liftable_amount(BUYER)),
+        (Amount(20), Amount(20))
+    );
 }
 
 #[test]
@@ -148,10 +172,10 @@ fn invoice_beyond_the_daily_approval_limit_is_held_until_approved() {
     assert!(log.issue_invoice(SELLER, "2", 20).unwrap().is_held);
     log.now = Time(DAY);
     assert!(!log.issue_invoice(SELLER, "3", 20).unwrap().is_held);
-    assert_eq!(log.state.get_liftable_amount(BUYER), Amount(40));
+    assert_eq!(log.replay.state.get_liftable_amount(BUYER), Amount(40));
     assert!(log.issue_document(BUYER, "1", DocumentBody::Release(ReleaseTarget::Invoice)).is_err());
     log.issue_document(BUYER, "2", DocumentBody::Release(ReleaseTarget::Invoice)).unwrap();
-    assert_eq!(log.state.get_liftable_amount(BUYER), Amount(60));
+    assert_eq!(log.replay.state.get_liftable_amount(BUYER), Amount(60));
 }
 
 #[test]

@@ -125,6 +125,7 @@ impl AccountRow {
     fn build_draft(&self) -> Draft {
         Draft {
             terms: self.limits.apply(Terms::default()),
+            set_off: Default::default(),
             account_code: Some(self.account_code.clone()),
             label: self.name.clone(),
             peer_address: self.peer_address.clone(),

@@ -173,7 +173,7 @@ fn list_accounts(node: &Node, contacts: &Contacts, peers: &PeerTable, is_preview
         let view: TrustlineView = node.get_trustline(link);
         let queued = node.get_pending_documents(link).filter(|_| is_preview);
         let queued_keys = queued.map(|document| document.get_key(view.side)).collect();
-        Account { side: view.side, trustline: Trustline::new(view, contacts, peers), queued_keys }
+        Account { side: view.side, trustline: Trustline::new(node, view, contacts, peers), queued_keys }
     };
     node.iter_links().map(create_account).collect()
 }

@@ -4,13 +4,15 @@ use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
-use sinbrook_protocol::trustline::Terms;
+use sinbrook_books::report::settings::SetOffControl;
+use sinbrook_protocol::trustline::{SET_OFF_CLAUSE, Terms};
 use sinbrook_protocol::{Amount, PublicKey, Time, TrustlineId};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::auth::{Access, find_access};
+use super::terms::SetOffChange;
 use super::{ApiError, AppState, Json, Page, PageQuery, Path, Query, Search};
 use crate::calendar::{read_wall_clock, to_timestamp};
 use crate::contacts::Contacts;
@@ -29,6 +31,8 @@ struct InvitationRequest {
     /// The sum of its invoices that is approved automatically per day. The default is `accepted_limit`.
     #[schema(value_type = Option<String>)]
     daily_approval_limit: Option<Amount>,
+    /// The set-off terms that both firms accept. By default every invoice may be set off at once.
+    set_off: Option<SetOffChange>,
     /// The code that the trustline gets. The invitation replaces an unused one with the same code.
     account_code: Option<String>,
     /// A note of whom it is for, which the invited firm does not see.
@@ -62,6 +66,9 @@ struct InvitationItem {
     granted_limit: Amount,
     #[schema(value_type = String)]
     accepted_limit: Amount,
+    set_off: SetOffControl,
+    /// What both firms accept with the invitation.
+    set_off_clause: &'static str,
     peer_address: Option<String>,
     #[schema(value_type = String, format = DateTime)]
     expires_at: Timestamp,
@@ -86,6 +93,8 @@ impl From<&IssuedInvitation> for InvitationItem {
             account_code: issued.account_code.clone(),
             granted_limit: invitation.terms.granted_limit,
             accepted_limit: invitation.terms.accepted_limit,
+            set_off: invitation.get_set_off_terms().into(),
+            set_off_clause: SET_OFF_CLAUSE,
             peer_address: invitation.peer_address.clone(),
             expires_at: to_timestamp(invitation.expires_at),
             trustline_id: issued.accepted_by.map(|peer_key| TrustlineId::from_keys(invitation.inviter_key, peer_key)),
@@ -128,6 +137,9 @@ struct InvitationPreview {
     accepted_limit: Amount,
     #[schema(value_type = String, format = DateTime)]
     expires_at: Timestamp,
+    set_off: SetOffControl,
+    /// What both firms accept with the invitation.
+    set_off_clause: &'static str,
     /// The two firms already have a trustline, whose terms the invitation would replace.
     replaces_terms: bool,
 }
@@ -214,7 +226,8 @@ async fn create_invitation(
         daily_approval_limit,
     };
     let expires_at = request.expires_at.map(|timestamp| Time(timestamp.as_microsecond()));
-    let draft = Draft { terms, account_code, label, peer_address, expires_at };
+    let set_off = request.set_off.unwrap_or_default().into();
+    let draft = Draft { terms, set_off, account_code, label, peer_address, expires_at };
     let issued = issue_invitations(&state, vec![draft]).await?.remove(0)?;
     Ok((
         StatusCode::CREATED,
@@ -276,8 +289,9 @@ async fn preview_invitation(
     State(state): State<AppState>,
     Json(request): Json<PreviewRequest>,
 ) -> Result<Json<InvitationPreview>, ApiError> {
-    let (invitation, invitations) = (request.invitation.parse()?, &state.endpoint.invitations);
+    let (invitation, invitations) = (request.invitation.parse::<Invitation>()?, &state.endpoint.invitations);
     invitations.check_invitation(&invitation)?;
+    let set_off = invitation.get_set_off_terms().into();
     let Invitation { inviter_key, profile, terms, expires_at, .. } = invitation;
     let id = TrustlineId::from_keys(invitations.own_key, inviter_key);
     Ok(Json(InvitationPreview {
@@ -287,6 +301,8 @@ async fn preview_invitation(
         granted_limit: terms.accepted_limit,
         accepted_limit: terms.granted_limit,
         expires_at: to_timestamp(expires_at),
+        set_off,
+        set_off_clause: SET_OFF_CLAUSE,
         replaces_terms: state.engine.read(move |node| node.find_link(id).is_some()).await,
     }))
 }

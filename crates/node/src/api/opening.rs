@@ -2,7 +2,7 @@
 
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
-use sinbrook_protocol::trustline::{Document, Profile, Terms};
+use sinbrook_protocol::trustline::{Document, DocumentBody, Profile, Setting, Terms};
 use sinbrook_protocol::{Amount, LinkId, Node, PublicKey, Signer, TrustlineId};
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
@@ -10,7 +10,7 @@ use utoipa_axum::routes;
 
 use super::{ApiError, AppState, Batch, BatchResult, Json, SaveState, UnparsedBatch};
 use crate::peer::validate_peer_address;
-use crate::profile::{build_open_document, find_pending_change};
+use crate::profile::build_change;
 
 /// This firm's side of a trustline.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -90,16 +90,9 @@ fn add_trustline(
     }
     address.iter().try_for_each(|address| validate_peer_address(address, Some(peer_key))).map_err(ApiError::invalid)?;
     let terms = Terms { granted_limit, accepted_limit, daily_approval_limit };
-    let document = build_open_document(profile, terms);
-    document.validate().map_err(ApiError::invalid)?;
+    terms.to_settings().iter().try_for_each(Setting::validate).map_err(ApiError::invalid)?;
 
     let link = node.add_trustline(peer_key, address);
-    let trustline = node.get_trustline(link);
-    let party = &trustline.record.state.parties[trustline.side];
-    let document = match find_pending_change(node, link) {
-        Some(pending) if pending.body == document.body => Some(pending.clone()),
-        None if trustline.has_caught_up && party.is_open && party.terms == terms && party.profile == *profile => None,
-        _ => Some(document),
-    };
-    Ok(Opening { trustline_id: trustline.id, document: document.map(|document| (link, document)) })
+    let document = build_change(node, link, DocumentBody::build_opening(profile.clone(), terms));
+    Ok(Opening { trustline_id: node.get_trustline(link).id, document })
 }

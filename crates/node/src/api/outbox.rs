@@ -4,7 +4,7 @@ use axum::extract::State;
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::node::TrustlineView;
 use sinbrook_protocol::storage::Refusal;
-use sinbrook_protocol::trustline::{Document, DocumentBody, HoldReason, ReleaseTarget};
+use sinbrook_protocol::trustline::{Document, DocumentBody, DocumentKind, HoldReason, ReleaseTarget};
 use sinbrook_protocol::{Amount, Node, TrustlineId};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
@@ -34,13 +34,15 @@ struct UnsavedDocument {
 impl UnsavedDocument {
     fn new(trustline: &TrustlineView<'_>, document: &Document) -> Self {
         let (kind, amount) = match document.body {
-            DocumentBody::Open { .. } => ("open", None),
-            DocumentBody::Limit(_) => ("limit", None),
+            _ if document.get_kind() == DocumentKind::Open => ("open", None),
+            DocumentBody::Open { .. } | DocumentBody::Limit(_) | DocumentBody::Amend(_) => ("limit", None),
             DocumentBody::Invoice { amount, .. } => ("invoice", Some(amount)),
             DocumentBody::CreditNote { amount, .. } => ("credit_note", Some(amount)),
-            DocumentBody::Payment { amount, .. } => ("payment", Some(amount)),
+            DocumentBody::Payment { amount, .. } | DocumentBody::DatedPayment { amount, .. } => {
+                ("payment", Some(amount))
+            }
             DocumentBody::Hold { amount, reason: HoldReason::Payment, .. } => ("announcement", Some(amount)),
-            DocumentBody::Hold { amount, reason: HoldReason::Dispute, .. } => ("dispute", Some(amount)),
+            DocumentBody::Hold { amount, .. } => ("dispute", Some(amount)),
             DocumentBody::Release(ReleaseTarget::Hold) => ("release", None),
             DocumentBody::Release(ReleaseTarget::Invoice) => ("approval", None),
             DocumentBody::Close => ("close", None),

@@ -1,9 +1,10 @@
-//! Changing this firm's limits on a trustline, and closing it.
+//! Changing this firm's limits and set-off terms on a trustline, and closing and reopening it.
 
 use axum::extract::State;
-use serde::{Deserialize, Deserializer};
+use serde::{Deserialize, Serialize};
+use sinbrook_books::report::settings::deserialize_present;
 use sinbrook_protocol::node::{DocumentState, SubmitError};
-use sinbrook_protocol::trustline::{Document, DocumentBody, Terms};
+use sinbrook_protocol::trustline::{Document, DocumentBody, SET_OFF_CLAUSE_VERSION, SetOffTerms, Setting, Terms};
 use sinbrook_protocol::{Amount, LinkId, Node, TrustlineId};
 use tokio::sync::oneshot;
 use utoipa::ToSchema;
@@ -11,7 +12,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::{ApiError, AppState, Json, LinkFinder, Path, Receipt};
-use crate::profile::{build_unnumbered_document, find_pending_change};
+use crate::profile::build_change;
 
 /// New limits. An omitted field stays as it is.
 #[derive(Clone, Copy, Debug, Default, Deserialize, ToSchema)]
@@ -29,9 +30,28 @@ pub(super) struct LimitChange {
     pub daily_approval_limit: Option<Option<Amount>>,
 }
 
-/// Tells a null from an omitted field.
-fn deserialize_present<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Option<Amount>>, D::Error> {
-    Option::deserialize(deserializer).map(Some)
+/// New set-off terms. An omitted field stays as it is.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SetOffChange {
+    /// Whether anything is set off.
+    pub enabled: Option<bool>,
+    /// No invoice is set off before its due date.
+    pub after_due_date: Option<bool>,
+    /// No invoice is set off until this many hours after it was saved.
+    pub delay_hours: Option<u16>,
+}
+
+impl From<SetOffChange> for SetOffTerms {
+    /// Applies the change to the default terms.
+    fn from(SetOffChange { enabled, after_due_date, delay_hours }: SetOffChange) -> Self {
+        let default = Self::default();
+        Self {
+            is_enabled: enabled.unwrap_or(default.is_enabled),
+            after_due_date: after_due_date.unwrap_or(default.after_due_date),
+            delay_hours: delay_hours.unwrap_or(default.delay_hours),
+        }
+    }
 }
 
 impl LimitChange {
@@ -46,28 +66,19 @@ impl LimitChange {
 
     /// Returns the document that makes this change on trustline `id`, or `None` if the saved terms already have it.
     pub fn build_document(self, node: &Node, links: LinkFinder, id: TrustlineId) -> Change {
-        let link = links.find_link(node, id)?;
-        let trustline = node.get_trustline(link);
-        let pending = node.get_pending_documents(link).filter_map(|document| match document.body {
-            DocumentBody::Open { terms, .. } | DocumentBody::Limit(terms) => Some((terms, document)),
-            _ => None,
-        });
-        let pending = pending.last();
-        if self.granted_limit.is_none() || self.accepted_limit.is_none() || self.daily_approval_limit.is_none() {
-            // The omitted limits would come from a disk that may be old.
-            links.find_caught_up_link(node, id).map_err(|mut error| {
-                error.detail.message += "; until then, give granted_limit, accepted_limit and daily_approval_limit";
-                error
-            })?;
-        }
-        let saved_terms = trustline.record.state.parties[trustline.side].terms;
-        let terms = self.apply(pending.map_or(saved_terms, |(terms, _)| terms));
-        Ok(match pending {
-            Some((pending_terms, document)) if pending_terms == terms => Some((link, document.clone())),
-            None if trustline.has_caught_up && terms == saved_terms => None,
-            _ => Some((link, build_unnumbered_document(DocumentBody::Limit(terms)))),
-        })
+        let settings = [
+            self.granted_limit.map(Setting::GrantedLimit),
+            self.accepted_limit.map(Setting::AcceptedLimit),
+            self.daily_approval_limit.map(Setting::DailyApprovalLimit),
+        ];
+        Ok(build_amendment(node, links.find_link(node, id)?, settings))
     }
+}
+
+/// Returns the document with the `settings` that are given, unless it would change nothing.
+fn build_amendment(node: &Node, link: LinkId, settings: [Option<Setting>; 3]) -> Option<(LinkId, Document)> {
+    let settings: Vec<_> = settings.into_iter().flatten().collect();
+    if settings.is_empty() { None } else { build_change(node, link, DocumentBody::Amend(settings)) }
 }
 
 /// The document that makes a change, or `None` if the saved state already has it.
@@ -115,8 +126,23 @@ pub(super) async fn submit_changes(
     results.into_iter().map(to_receipt).collect()
 }
 
+/// Issues the change that `build_document` derives for trustline `id`.
+async fn submit_change(
+    state: AppState,
+    id: TrustlineId,
+    build_document: impl FnOnce(&Node, LinkId) -> Option<(LinkId, Document)> + Send + 'static,
+) -> Result<Receipt, ApiError> {
+    let build_changes = move |node: &Node| vec![state.links.find_link(node, id).map(|link| build_document(node, link))];
+    submit_changes(&state, build_changes).await.remove(0)
+}
+
 pub(super) fn build_router() -> OpenApiRouter<AppState> {
-    OpenApiRouter::new().routes(routes!(put_limits)).routes(routes!(close_trustline))
+    OpenApiRouter::new()
+        .routes(routes!(put_limits))
+        .routes(routes!(put_set_off))
+        .routes(routes!(post_consent))
+        .routes(routes!(close_trustline))
+        .routes(routes!(reopen_trustline))
 }
 
 /// Change this firm's limits
@@ -132,21 +158,53 @@ async fn put_limits(
     submit_changes(&state, move |node| vec![change.build_document(node, state.links, id)]).await.remove(0)
 }
 
+/// Change when this firm allows set-offs
+///
+/// The stricter of the two firms' terms apply in both directions, also to the invoices that are open already. A lift
+/// that has reserved its amount still finishes.
+#[utoipa::path(put, path = "/v1/trustlines/{id}/set-off", tag = "trustlines", params(("id" = String, Path)),
+    request_body = SetOffChange, responses((status = "2XX", description = "As for an invoice", body = Receipt)))]
+async fn put_set_off(
+    State(state): State<AppState>,
+    Path(id): Path<TrustlineId>,
+    Json(SetOffChange { enabled, after_due_date, delay_hours }): Json<SetOffChange>,
+) -> Result<Receipt, ApiError> {
+    let settings = [
+        enabled.map(Setting::SetOffEnabled),
+        after_due_date.map(Setting::AfterDueDate),
+        delay_hours.map(Setting::DelayHours),
+    ];
+    submit_change(state, id, |node, link| build_amendment(node, link, settings)).await
+}
+
+/// Record that this firm accepts the set-off clause with the current terms
+///
+/// An invitation does this for both firms. It remains for trustlines that were opened by key or by an older release.
+#[utoipa::path(post, path = "/v1/trustlines/{id}/consent", tag = "trustlines", params(("id" = String, Path)),
+    responses((status = "2XX", description = "As for an invoice", body = Receipt)))]
+async fn post_consent(State(state): State<AppState>, Path(id): Path<TrustlineId>) -> Result<Receipt, ApiError> {
+    let build_consent = |node: &Node, link| {
+        let terms = node.get_trustline(link).record.state.get_set_off_terms();
+        let consent = Setting::Consent { clause_version: SET_OFF_CLAUSE_VERSION, terms };
+        build_change(node, link, DocumentBody::Amend(vec![consent]))
+    };
+    submit_change(state, id, build_consent).await
+}
+
 /// Close this firm's side
 ///
 /// Invoices stop in both directions. Payments, credit notes and set-offs can still settle the balance.
 #[utoipa::path(post, path = "/v1/trustlines/{id}/close", tag = "trustlines", params(("id" = String, Path)),
     responses((status = "2XX", description = "As for an invoice", body = Receipt)))]
 async fn close_trustline(State(state): State<AppState>, Path(id): Path<TrustlineId>) -> Result<Receipt, ApiError> {
-    submit_changes(&state, move |node| vec![build_close_document(node, state.links, id)]).await.remove(0)
+    submit_change(state, id, |node, link| build_change(node, link, DocumentBody::Close)).await
 }
 
-fn build_close_document(node: &Node, links: LinkFinder, id: TrustlineId) -> Change {
-    let link = links.find_link(node, id)?;
-    let trustline = node.get_trustline(link);
-    Ok(match find_pending_change(node, link) {
-        Some(pending) if pending.body == DocumentBody::Close => Some((link, pending.clone())),
-        None if trustline.has_caught_up && !trustline.record.state.parties[trustline.side].is_open => None,
-        _ => Some((link, build_unnumbered_document(DocumentBody::Close))),
-    })
+/// Reopen this firm's side
+///
+/// Its limits and set-off terms are those that it had. Invoices need both sides open.
+#[utoipa::path(post, path = "/v1/trustlines/{id}/reopen", tag = "trustlines", params(("id" = String, Path)),
+    responses((status = "2XX", description = "As for an invoice", body = Receipt)))]
+async fn reopen_trustline(State(state): State<AppState>, Path(id): Path<TrustlineId>) -> Result<Receipt, ApiError> {
+    submit_change(state, id, |node, link| build_change(node, link, DocumentBody::Amend(vec![Setting::Open]))).await
 }

@@ -2,16 +2,19 @@
 
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
+use sinbrook_books::report::settings::{SetOffControl, SettingChanges};
 use sinbrook_protocol::node::TrustlineView;
-use sinbrook_protocol::trustline::{Party, Terms};
+use sinbrook_protocol::trustline::{Document, Party, Side, Terms, TrustlineState};
 use sinbrook_protocol::{Amount, Digest, Node, PublicKey, TrustlineId};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::{ApiError, AppState, Json, Page, PageQuery, Path, Query, Search};
+use crate::calendar::to_timestamp;
 use crate::contacts::{Contacts, WriteOff};
 use crate::peer::{ConnectionStatus, PeerTable};
+use crate::profile::list_pending_changes;
 
 /// A trustline after the entries that both ends have.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -51,6 +54,10 @@ pub struct Trustline {
     pub own: TrustlineSide,
     /// The peer's terms and holds.
     pub peer: TrustlineSide,
+    /// The stricter of the two firms' set-off terms, which apply.
+    pub set_off: SetOffControl,
+    /// This firm's changes of its terms that are not saved yet.
+    pub pending_changes: SettingChanges,
     /// The length of the log.
     pub entry_count: u64,
     /// The chain hash of the last entry.
@@ -84,22 +91,63 @@ pub struct TrustlineSide {
     /// The sum of received invoices that the firm approves automatically per day. Null means `accepted_limit`.
     #[schema(value_type = Option<String>)]
     pub daily_approval_limit: Option<Amount>,
-    /// The part of the firm's debt that is out of clearing.
+    /// The part of the firm's debt that either firm holds, or that awaits approval.
     #[schema(value_type = String)]
     #[serde(deserialize_with = "Amount::deserialize_total")]
     pub held: Amount,
+    /// The unheld part of the firm's debt that is too recent or not due under the set-off terms.
+    #[schema(value_type = String)]
+    pub immature: Amount,
+    /// The part of the firm's debt that a new lift may cancel.
+    #[schema(value_type = String)]
+    pub clearable: Amount,
+    /// When the firm allows set-offs.
+    pub set_off: SetOffControl,
+    /// The firm's latest acceptance of the set-off clause.
+    pub consent: Option<SetOffConsent>,
+    /// The number that the firm gave as its own in a company or tax register.
+    pub registration_number: Option<String>,
+    /// The postal address that the firm gave.
+    pub postal_address: Option<String>,
 }
 
-impl From<&Party> for TrustlineSide {
-    fn from(party: &Party) -> Self {
-        let Terms { granted_limit, accepted_limit, daily_approval_limit } = party.terms;
-        Self { open: party.is_open, granted_limit, accepted_limit, daily_approval_limit, held: party.held_amount }
+/// The log's record that a firm has accepted the set-off clause.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct SetOffConsent {
+    /// The booking time of the entry.
+    #[schema(value_type = String, format = DateTime)]
+    pub accepted_at: jiff::Timestamp,
+    /// The terms that it accepted.
+    pub set_off: SetOffControl,
+}
+
+impl TrustlineSide {
+    fn new(state: &TrustlineState, side: Side) -> Self {
+        let Party { profile, terms, set_off, consent, is_open, .. } = &state.parties[side];
+        let Terms { granted_limit, accepted_limit, daily_approval_limit } = *terms;
+        Self {
+            open: *is_open,
+            granted_limit,
+            accepted_limit,
+            daily_approval_limit,
+            held: state.get_held_amount(side),
+            immature: state.get_immature_amount(side),
+            clearable: state.get_liftable_amount(side),
+            set_off: (*set_off).into(),
+            consent: consent.map(|consent| SetOffConsent {
+                accepted_at: to_timestamp(consent.accepted_at),
+                set_off: consent.terms.into(),
+            }),
+            registration_number: profile.registration_number.clone(),
+            postal_address: profile.postal_address.clone(),
+        }
     }
 }
 
 impl Trustline {
-    pub(super) fn new(view: TrustlineView<'_>, contacts: &Contacts, peers: &PeerTable) -> Self {
+    pub(super) fn new(node: &Node, view: TrustlineView<'_>, contacts: &Contacts, peers: &PeerTable) -> Self {
         let state = &view.record.state;
+        let pending_changes = node.find_link(view.id).into_iter().flat_map(|link| list_pending_changes(node, link));
         let (own, peer) = (view.side, view.side.get_opposite());
         Self {
             id: view.id,
@@ -113,8 +161,10 @@ impl Trustline {
             cleared: state.lifted_amount,
             receivable_limit: state.get_limit(peer),
             payable_limit: state.get_limit(own),
-            own: (&state.parties[own]).into(),
-            peer: (&state.parties[peer]).into(),
+            own: TrustlineSide::new(state, own),
+            peer: TrustlineSide::new(state, peer),
+            set_off: state.get_set_off_terms().into(),
+            pending_changes: pending_changes.flat_map(Document::get_settings).collect(),
             entry_count: state.head.entry_count,
             head_hash: state.head.hash,
             pending_count: view.pending_count,
@@ -196,7 +246,7 @@ fn read_page(
             Order::Payable => -own_debt,
         }
     });
-    page.select_page(views.into_iter(), |view| Trustline::new(view, contacts, peers))
+    page.select_page(views.into_iter(), |view| Trustline::new(node, view, contacts, peers))
 }
 
 /// Show one trustline
@@ -210,7 +260,12 @@ async fn get_trustline(
     state
         .engine
         .read(move |node| {
-            Ok(Json(Trustline::new(node.get_trustline(state.links.find_link(node, id)?), &contacts, &state.peers)))
+            Ok(Json(Trustline::new(
+                node,
+                node.get_trustline(state.links.find_link(node, id)?),
+                &contacts,
+                &state.peers,
+            )))
         })
         .await
 }

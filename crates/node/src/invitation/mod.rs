@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::node::{DocumentState, SubmitError};
-use sinbrook_protocol::trustline::{Profile, Rejection, Terms};
+use sinbrook_protocol::trustline::{Profile, Rejection, SetOffTerms, Terms};
 use sinbrook_protocol::{Digest, Node, PublicKey, Time, TrustlineId};
 pub use text::{Extension, Invitation};
 
@@ -56,6 +56,8 @@ pub enum InvitationError {
 pub struct Draft {
     /// The inviter's terms.
     pub terms: Terms,
+    /// See [`Extension::set_off`].
+    pub set_off: SetOffTerms,
     /// The code that the trustline gets.
     pub account_code: Option<String>,
     /// A note of whom it is for.
@@ -162,7 +164,7 @@ impl Invitations {
     }
 
     fn build_invitation(&self, draft: Draft, created_at: Time) -> Result<IssuedInvitation, InvitationError> {
-        let Draft { terms, account_code, label, peer_address, expires_at } = draft;
+        let Draft { terms, set_off, account_code, label, peer_address, expires_at } = draft;
         let relays = self.peers.watch_own_announcement().borrow().relays.clone();
         if self.profile.address.is_none() && relays.is_empty() && peer_address.is_none() {
             return Err(InvitationError::Unreachable(
@@ -173,12 +175,13 @@ impl Invitations {
         }
         let invitation = Invitation {
             inviter_key: self.own_key,
-            profile: self.profile.clone(),
+            // The rest of the profile reaches the peer in the log.
+            profile: Profile { registration_number: None, postal_address: None, ..self.profile.clone() },
             terms,
             expires_at: expires_at.unwrap_or(created_at + DEFAULT_VALIDITY),
             peer_address,
             nonce: generate_random_bytes(),
-            extension: Some(Extension { relays }),
+            extension: Some(Extension { relays, set_off }),
         };
         Ok(IssuedInvitation { invitation, created_at, account_code, label, accepted_by: None })
     }

@@ -6,7 +6,9 @@ use std::str::FromStr;
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use serde::{Deserialize, Serialize};
-use sinbrook_protocol::trustline::{Document, DocumentBody, Profile, Terms};
+use sinbrook_protocol::trustline::{
+    Document, DocumentBody, Profile, SET_OFF_CLAUSE_VERSION, SetOffTerms, Setting, Terms,
+};
 use sinbrook_protocol::{Amount, Digest, PublicKey, Time, wire};
 
 use super::InvitationError;
@@ -42,6 +44,8 @@ pub struct Invitation {
 pub struct Extension {
     /// The `host:port` of each relay that forwards to the inviter.
     pub relays: Vec<String>,
+    /// The set-off terms that both firms accept.
+    pub set_off: SetOffTerms,
 }
 
 /// The encoding of format 1, with which every invitation starts. Proofs are hashes of it, so it never changes.
@@ -62,7 +66,7 @@ struct BaseFields {
 impl Invitation {
     fn encode(&self) -> Vec<u8> {
         let Self { inviter_key, profile, terms, expires_at, peer_address, nonce, extension } = self.clone();
-        let (Profile { name, address, currency }, Terms { granted_limit, accepted_limit, daily_approval_limit }) =
+        let (Profile { name, address, currency, .. }, Terms { granted_limit, accepted_limit, daily_approval_limit }) =
             (profile, terms);
         let mut bytes = wire::encode(&BaseFields {
             inviter_key,
@@ -85,7 +89,7 @@ impl Invitation {
         let BaseFields { name, address, currency, granted_limit, accepted_limit, daily_approval_limit, .. } = base;
         Some(Self {
             inviter_key: base.inviter_key,
-            profile: Profile { name, address, currency },
+            profile: Profile { name, address, currency, ..Profile::default() },
             terms: Terms { granted_limit, accepted_limit, daily_approval_limit },
             expires_at: base.expires_at,
             peer_address: base.peer_address,
@@ -97,6 +101,11 @@ impl Invitation {
     /// Returns the `host:port` of each relay that forwards to the inviter.
     pub fn get_relays(&self) -> &[String] {
         self.extension.as_ref().map_or(&[], |extension| &extension.relays)
+    }
+
+    /// Returns the set-off terms that the invitation states.
+    pub fn get_set_off_terms(&self) -> SetOffTerms {
+        self.extension.as_ref().map(|extension| extension.set_off).unwrap_or_default()
     }
 
     /// Returns every address of the inviter, the direct one first.
@@ -117,8 +126,15 @@ impl Invitation {
 
     /// Returns the document with which either firm opens its side. Its number makes a repeat harmless.
     pub(super) fn build_open_document(&self, profile: Profile, terms: Terms) -> Document {
-        let body = DocumentBody::Open { profile: Box::new(profile), terms };
-        Document { number: format!("invitation-{}", self.get_id()), body }
+        let mut settings = Setting::list_opening(profile, terms);
+        if let Some(Extension { set_off, .. }) = self.extension {
+            settings.extend(set_off.to_settings());
+            settings.push(Setting::Consent { clause_version: SET_OFF_CLAUSE_VERSION, terms: set_off });
+        }
+        // A side that reopens keeps the restrictions that it had.
+        let defaults = SetOffTerms::default().to_settings();
+        settings.retain(|setting| !defaults.contains(setting) && *setting != Setting::DailyApprovalLimit(None));
+        Document { number: format!("invitation-{}", self.get_id()), body: DocumentBody::Amend(settings) }
     }
 
     /// Checks the ranges of all fields.
@@ -174,12 +190,20 @@ mod tests {
     fn build_invitation(name: &str) -> Invitation {
         Invitation {
             inviter_key: PublicKey([1; 32]),
-            profile: Profile { name: name.into(), address: Some("127.0.0.1:2000".into()), currency: "EUR".into() },
+            profile: Profile {
+                name: name.into(),
+                address: Some("127.0.0.1:2000".into()),
+                currency: "EUR".into(),
+                ..Profile::default()
+            },
             terms: Terms::default(),
             expires_at: Time(1),
             peer_address: None,
             nonce: [2; 16],
-            extension: Some(Extension { relays: vec!["127.0.0.1:2002".into()] }),
+            extension: Some(Extension {
+                relays: vec!["127.0.0.1:2002".into()],
+                set_off: SetOffTerms { delay_hours: 48, ..SetOffTerms::default() },
+            }),
         }
     }
 

@@ -10,10 +10,11 @@ use rusqlite::Connection;
 use rusqlite::types::FromSql;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use sinbrook_books::row_store::TABLE as ROW_TABLE;
 use sinbrook_protocol::identity::LiftId;
 use sinbrook_protocol::lift::LiftRecordV1;
 use sinbrook_protocol::storage::{StoredEntry, TrustlineRecord, Write};
-use sinbrook_protocol::trustline::{Head, Side, SignedHead, TrustlineState};
+use sinbrook_protocol::trustline::{Head, Replay, Side, SignedHead};
 use sinbrook_protocol::{Amount, Date, LinkId, PublicKey, Time, TrustlineId};
 
 use super::StoreError;
@@ -60,7 +61,7 @@ pub(super) fn migrate_format_1(connection: &Connection, mut log_bytes: &[u8]) ->
             }
         }
     }
-    connection.execute_batch(&format!("DELETE FROM lifts; PRAGMA user_version = {FORMAT_VERSION};"))?;
+    connection.execute_batch(&format!("{ROW_TABLE} DELETE FROM lifts; PRAGMA user_version = {FORMAT_VERSION};"))?;
     apply_writes(
         connection,
         lifts.into_iter().map(|(lift_id, record)| Write::Lift(lift_id, Some(Box::new((*record).into())))),
@@ -81,25 +82,23 @@ fn migrate_trustline(connection: &Connection, link: LinkId, record: TrustlineRec
     let TrustlineRecordV1 { peer_key, dial_address, head, peer_head, .. } = record;
     let build_error = |cause: &dyn Display| StoreError::Corrupt(format!("the log with {peer_key} is invalid: {cause}"));
     // A ledger has no trustline ids. Only the hash of the first entry depends on the id, and that hash is stored.
-    let mut state = TrustlineState::new(TrustlineId([0; 16]));
-    let mut documents = BTreeMap::new();
+    let mut replay = Replay::new(TrustlineId([0; 16]));
     let mut statement =
         connection.prepare_cached("SELECT record FROM entries WHERE key BETWEEN ? AND ? ORDER BY key")?;
     let keys = [1, head.entry_count].map(|sequence| get_entry_key(link, sequence));
     for stored in statement.query_and_then(keys, |row| decode_record::<StoredEntry>(row, 0))? {
         let stored = stored?;
-        state
-            .apply(&stored.entry, &mut |key| documents.get(key).cloned())
-            .map_err(|rejection| build_error(&rejection))?;
-        documents.extend(stored.get_index_items());
+        replay.apply(&stored.entry).map_err(|rejection| build_error(&rejection))?;
         if stored.sequence == 1 {
-            state.head = stored.get_head();
+            replay.state.head = stored.get_head();
         }
     }
+    let mut state = replay.into_state();
     if head.entry_count > 0 && state.head != head {
         return Err(build_error(&format!("its entries do not lead to the hash of entry {}", head.entry_count)));
     }
     state.head = head;
+    let items = Write::Items(link, state.take_item_changes());
     let record = TrustlineRecord { peer_key, dial_address, state, peer_head };
-    apply_writes(connection, [Write::Trustline(link, Box::new(record))])
+    apply_writes(connection, [items, Write::Trustline(link, Box::new(record))])
 }

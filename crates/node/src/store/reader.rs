@@ -7,11 +7,12 @@ use std::path::{Path, PathBuf};
 
 use rusqlite::{Connection, OpenFlags, Params, Row, params};
 use serde::de::DeserializeOwned;
+use sinbrook_books::row_store;
 use sinbrook_protocol::LinkId;
 use sinbrook_protocol::identity::LiftId;
 use sinbrook_protocol::lift::Split;
 use sinbrook_protocol::storage::{Archive, Refusal, Snapshot, StoredEntry, TrustlineRecord};
-use sinbrook_protocol::trustline::{DocumentKey, DocumentKind, DocumentRecord, Operation, Side};
+use sinbrook_protocol::trustline::{DocumentKey, DocumentKind, DocumentRecord, Position, Queue, Row as ItemRow, Side};
 
 use super::StoreError;
 use super::log::{Overlay, Salt, read_log, sync_log};
@@ -238,10 +239,14 @@ impl Reader {
 impl Archive for Reader {
     fn find_document(&self, link: LinkId, key: &DocumentKey) -> Option<DocumentRecord> {
         let stored = self.find_entry(link, key).unwrap_or_else(|error| stop_process(&error))?;
-        let Operation::Document(document) = stored.entry.operation else {
-            stop_process(&StoreError::Corrupt(format!("entry {} of {link:?} is not a document", stored.sequence)))
-        };
-        Some(DocumentRecord { sequence: stored.sequence, document, is_held: stored.is_held })
+        let sequence = stored.sequence;
+        let build_error = || StoreError::Corrupt(format!("entry {sequence} of {link:?} is not a document"));
+        Some(stored.into_document_record().unwrap_or_else(|| stop_process(&build_error())))
+    }
+
+    fn read_rows(&self, link: LinkId, queue: Queue, from: Position, limit: usize) -> Vec<(Position, ItemRow)> {
+        row_store::read_rows(&self.connection, link, queue, from, limit)
+            .unwrap_or_else(|error| stop_process(&error.into()))
     }
 
     fn read_entries(&self, link: LinkId, first_sequence: u64, limit: usize) -> Vec<StoredEntry> {

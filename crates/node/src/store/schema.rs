@@ -4,6 +4,7 @@ use std::path::Path;
 
 use rusqlite::{Connection, Row};
 use serde::de::DeserializeOwned;
+use sinbrook_books::row_store::TABLE as ROW_TABLE;
 use sinbrook_protocol::trustline::{DocumentKind, Side};
 use sinbrook_protocol::{LinkId, wire};
 
@@ -47,7 +48,8 @@ pub(super) fn is_empty(connection: &Connection) -> rusqlite::Result<bool> {
 /// Creates the tables in one transaction.
 pub(super) fn create_tables(connection: &Connection) -> rusqlite::Result<()> {
     connection.execute_batch(&format!(
-        "BEGIN; {TABLES} PRAGMA application_id = {APPLICATION_ID}; PRAGMA user_version = {FORMAT_VERSION}; COMMIT;"
+        "BEGIN; {TABLES} {ROW_TABLE}
+         PRAGMA application_id = {APPLICATION_ID}; PRAGMA user_version = {FORMAT_VERSION}; COMMIT;"
     ))
 }
 

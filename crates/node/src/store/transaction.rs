@@ -1,6 +1,7 @@
 //! Applies writes to the tables.
 
 use rusqlite::{Connection, Params, params};
+use sinbrook_books::row_store;
 use sinbrook_protocol::storage::{StoredEntry, Write};
 use sinbrook_protocol::trustline::Operation;
 use sinbrook_protocol::{LinkId, wire};
@@ -59,6 +60,7 @@ fn apply_write(connection: &Connection, write: &Write) -> rusqlite::Result<()> {
             execute_statement(connection, sql, params![link.0, wire::encode(record)])
         }
         Write::Entry(link, stored) => insert_entry(connection, *link, stored),
+        Write::Items(link, changes) => row_store::write_rows(connection, *link, changes),
         Write::Truncate { link, entry_count } => {
             let keys = [get_entry_key(*link, *entry_count), get_entry_key(*link, MAX_SEQUENCE)];
             execute_statement(connection, "DELETE FROM entries WHERE key > ? AND key <= ?", keys)?;

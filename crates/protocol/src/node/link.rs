@@ -25,6 +25,8 @@ pub(super) struct Link {
     pub is_listed_sending: bool,
     /// The link's earliest entry in the node's timers.
     pub timer: Option<Time>,
+    /// The link's entry in the node's maturity timers.
+    pub maturity_timer: Option<Time>,
 }
 
 impl Link {
@@ -38,6 +40,7 @@ impl Link {
             is_listed_dirty: false,
             is_listed_sending: false,
             timer: None,
+            maturity_timer: None,
         }
     }
 

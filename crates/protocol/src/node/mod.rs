@@ -9,6 +9,7 @@
 mod clearing;
 mod lifts;
 mod link;
+mod maturity;
 mod peers;
 mod types;
 mod write_pacer;
@@ -48,6 +49,7 @@ pub struct Node {
     /// The links whose documents wait for their turn.
     sending_links: VecDeque<LinkId>,
     link_timers: BinaryHeap<Reverse<(Time, LinkId)>>,
+    maturity_timers: BTreeSet<(Time, LinkId)>,
     /// The timeout, link and outbox position of each submission, oldest first.
     reply_timers: VecDeque<(Time, LinkId, u64)>,
     discovery: Discovery,
@@ -79,6 +81,7 @@ impl Node {
             active_links: Vec::new(),
             sending_links: VecDeque::new(),
             link_timers: BinaryHeap::new(),
+            maturity_timers: BTreeSet::new(),
             reply_timers: VecDeque::new(),
             discovery: Discovery::new(u64::from_be_bytes(std::array::from_fn(|index| discovery_seed[index]))),
             lifts: Participant::new(options.seed, signer.as_ref(), snapshot.lifts),
@@ -163,6 +166,7 @@ impl Node {
     /// Does the work that inputs and timers have made due, and assembles one frame for each link.
     pub fn advance(&mut self, now: Time) {
         self.expire_connection_timers(now);
+        self.expire_maturity_timers(now);
         self.send_documents(now);
         self.expire_reply_timers(now);
         self.process_effects(now);
@@ -178,6 +182,7 @@ impl Node {
     fn send_documents(&mut self, now: Time) {
         for index in 0..self.active_links.len() {
             let link = self.active_links[index];
+            self.schedule_due_entry(now, link);
             let state = &mut self.links[link.get_index()];
             if state.replica.can_send_documents() && !std::mem::replace(&mut state.is_listed_sending, true) {
                 self.sending_links.push_back(link);
@@ -270,6 +275,7 @@ impl Node {
         let timeouts = [
             link_timeout,
             reply_timeout,
+            self.maturity_timers.first().map(|(time, _)| *time),
             (!self.sending_links.is_empty()).then(Time::default),
             self.lifts.poll_timeout(),
             self.get_write_timeout(),

@@ -50,6 +50,7 @@ impl Node {
             (state.is_listed_dirty, state.replica.has_appended) = (false, false);
             self.write_state.in_flight_heads.push((link, state.replica.get_latest_state().head));
             if std::mem::take(&mut state.replica.is_dirty) {
+                state.replica.flush_rows(&mut self.effects);
                 self.effects.write_deferred(Write::Trustline(link, Box::new(state.replica.record.clone())));
             }
         }

@@ -102,7 +102,7 @@ fn refused_credit_note_says_who_must_raise_which_limit() {
     mill.run_json(&["limit", "Bakery", "--accepted-limit", "0"]);
     bakery.run_json(&["limit", "Mill", "--granted-limit", "5"]);
     wait_for_agreement(mill, bakery, firms.trustline);
-    let credit_note = ["credit-note", "Bakery", "N1", "170", "--invoice", "A"];
+    let credit_note = ["credit-note", "Bakery", "N1", "170"];
 
     let message = mill.run_failing(&credit_note);
     assert!(message.contains("this firm must raise its accepted_limit from 0.00 to 20.00"), "{message}");
@@ -156,15 +156,21 @@ fn queued_document_that_is_refused_later_is_listed() {
 }
 
 #[test]
-fn partial_limit_change_waits_until_the_trustline_has_caught_up() {
+fn queued_limit_changes_carry_only_their_own_fields() {
     let Firms { mill, bakery, trustline } = &mut Firms::launch();
     bakery.stop(Signal::TERM);
     mill.stop(Signal::TERM);
     mill.start();
     let path = format!("/v1/trustlines/{trustline}/limits");
-    assert_eq!(get_error(mill.client.put::<Value>(&path, &json!({"granted_limit": "0"}))), (503, "catching_up".into()));
-    let terms = json!({"granted_limit": "0", "accepted_limit": "0", "daily_approval_limit": null});
-    assert_eq!(mill.client.put::<Value>(&path, &terms).unwrap()["state"], "queued");
+    for change in [json!({"granted_limit": "500"}), json!({"accepted_limit": "70"})] {
+        assert_eq!(mill.client.put::<Value>(&path, &change).unwrap()["state"], "queued");
+    }
+    let pending_changes = json!(mill.get_trustline(*trustline).unwrap().pending_changes);
+    assert_eq!(pending_changes, json!({"granted_limit": "500.00", "accepted_limit": "70.00"}));
+    bakery.start();
+    wait_for_agreement(mill, bakery, *trustline);
+    let terms = bakery.get_trustline(*trustline).unwrap().peer;
+    assert_eq!([terms.granted_limit.to_string(), terms.accepted_limit.to_string()], ["500.00", "70.00"]);
 }
 
 #[test]

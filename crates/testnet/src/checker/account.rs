@@ -1,9 +1,11 @@
 //! The checker's own bookkeeping of one trustline.
 
-use std::collections::HashMap;
+use sinbrook_protocol::trustline::{
+    Document, DocumentBody, HoldReason, ReleaseTarget, SetOffTerms, Setting, Side, Sides, Terms,
+};
+use sinbrook_protocol::{Date, Time};
 
-use sinbrook_protocol::Date;
-use sinbrook_protocol::trustline::{Document, DocumentBody, ReleaseTarget, Side, Sides, Terms};
+use super::claims::{Claim, Claims, cancel_claims};
 
 /// Amounts in minor units. They are 128 bits wide, so no log can overflow them.
 #[derive(Default)]
@@ -13,8 +15,12 @@ pub(super) struct Account {
     /// The open reservations of each side's debt.
     reserved_amounts: Sides<i128>,
     terms: Sides<Terms>,
-    /// Each side's open holds, by whether the hold is automatic and by number.
-    holds: Sides<HashMap<(bool, String), i128>>,
+    set_off_terms: Sides<SetOffTerms>,
+    /// By creditor.
+    claims: Sides<Claims>,
+    /// The sequence number and the booking time of the current entry.
+    sequence: u64,
+    booked_at: Time,
     /// The last day on which each side was invoiced, and the sum that it approved on that day.
     approvals: Sides<(Date, i128)>,
 }
@@ -33,9 +39,34 @@ impl Account {
         self.terms[debtor].accepted_limit.min(self.terms[debtor.get_opposite()].granted_limit).0.into()
     }
 
-    /// Returns the debt of `debtor` that is neither held nor reserved.
+    /// Returns the debt of `debtor` that is neither held, reserved nor excluded by the set-off terms.
     pub fn get_free_debt(&self, debtor: Side) -> i128 {
-        self.get_debt(debtor) - self.reserved_amounts[debtor] - self.holds[debtor].values().sum::<i128>()
+        let excluded_amount = self.reserved_amounts[debtor] + self.claims[debtor.get_opposite()].get_excluded_amount();
+        if self.get_set_off_terms().is_enabled { self.get_debt(debtor) - excluded_amount } else { 0 }
+    }
+
+    fn get_set_off_terms(&self) -> SetOffTerms {
+        let [first, second] = self.set_off_terms.0;
+        SetOffTerms {
+            is_enabled: first.is_enabled.min(second.is_enabled),
+            after_due_date: first.after_due_date.max(second.after_due_date),
+            delay_hours: first.delay_hours.max(second.delay_hours),
+        }
+    }
+
+    pub fn start_entry(&mut self, booked_at: Time) {
+        (self.sequence, self.booked_at) = (self.sequence + 1, booked_at);
+        self.claims.0.iter_mut().for_each(|claims| claims.set_time(booked_at));
+    }
+
+    pub fn finish_entry(&mut self) {
+        let is_enabled = self.get_set_off_terms().is_enabled;
+        cancel_claims(&mut self.claims, is_enabled);
+    }
+
+    pub fn update_maturities(&mut self) {
+        let terms = self.get_set_off_terms();
+        self.claims.0.iter_mut().for_each(|claims| claims.set_terms(terms));
     }
 
     pub fn reserve(&mut self, debtor: Side, amount: i128) {
@@ -46,40 +77,81 @@ impl Account {
         self.reserved_amounts[debtor] -= amount;
         if is_committed {
             self.gross_debts[debtor] -= amount;
+            let rest = self.claims[debtor.get_opposite()].pay_unheld_claims(amount);
+            self.claims[debtor].add_credit(self.sequence, rest);
         }
     }
 
-    pub fn apply_document(&mut self, issuer: Side, document: &Document, date: Date) {
-        let peer = issuer.get_opposite();
-        match &document.body {
-            DocumentBody::Open { terms, .. } | DocumentBody::Limit(terms) => self.terms[issuer] = *terms,
-            DocumentBody::Invoice { amount, .. } => self.add_invoice(peer, &document.number, amount.0.into(), date),
-            DocumentBody::CreditNote { amount, .. } => self.gross_debts[peer] -= i128::from(amount.0),
-            DocumentBody::Payment { amount, announcement, .. } => {
-                self.gross_debts[peer] -= i128::from(amount.0);
-                if let Some(number) = announcement {
-                    self.holds[peer].remove(&(false, number.clone()));
-                }
+    pub fn apply_document(&mut self, issuer: Side, document: &Document) {
+        let (peer, number, named) = (issuer.get_opposite(), document.number.as_str(), document.get_named_invoices());
+        let amount = i128::from(document.get_amount().unwrap_or_default().0);
+        match document.body {
+            DocumentBody::Invoice { issue_date, due_date, .. } => {
+                self.gross_debts[peer] += amount;
+                let is_unapproved = !self.approve_invoice(peer, amount);
+                let claim = Claim { remainder: amount, booked_at: self.booked_at, is_unapproved, is_immature: false };
+                let due_date = due_date.or(issue_date).or(Some(self.booked_at.get_date()));
+                self.claims[issuer].add_invoice(number, (due_date, self.sequence), claim);
             }
-            DocumentBody::Hold { amount, .. } => {
-                self.holds[issuer].insert((false, document.number.clone()), amount.0.into());
+            DocumentBody::CreditNote { .. } => self.apply_credit(issuer, amount, HoldReason::Dispute, named, None),
+            DocumentBody::Payment { .. } | DocumentBody::DatedPayment { .. } => {
+                let matched = self.claims[issuer].match_announcement(number, amount, named);
+                let announcement = document.get_announcement().or(matched.as_deref());
+                self.apply_credit(issuer, amount, HoldReason::Payment, named, announcement);
             }
-            DocumentBody::Release(target) => {
-                self.holds[issuer].remove(&(*target == ReleaseTarget::Invoice, document.number.clone()));
+            DocumentBody::Hold { reason, .. } => {
+                self.claims[reason.get_creditor(issuer)].add_hold(number, reason, amount, named)
             }
-            DocumentBody::Close => {}
+            DocumentBody::Release(ReleaseTarget::Hold) => {
+                self.claims[issuer].release_hold(number, HoldReason::Receivable);
+                self.claims[peer].release_hold(number, HoldReason::Dispute);
+            }
+            DocumentBody::Release(ReleaseTarget::Invoice) => self.claims[peer].approve_invoice(number),
+            _ => self.apply_settings(issuer, document.get_settings()),
         }
     }
 
-    fn add_invoice(&mut self, debtor: Side, number: &str, amount: i128, date: Date) {
-        self.gross_debts[debtor] += amount;
-        let terms = self.terms[debtor];
+    fn apply_settings(&mut self, issuer: Side, settings: Vec<Setting>) {
+        let get_timing = |terms: SetOffTerms| (terms.after_due_date, terms.delay_hours);
+        let earlier_timing = get_timing(self.get_set_off_terms());
+        for setting in settings {
+            match setting {
+                Setting::GrantedLimit(limit) => self.terms[issuer].granted_limit = limit,
+                Setting::AcceptedLimit(limit) => self.terms[issuer].accepted_limit = limit,
+                Setting::DailyApprovalLimit(limit) => self.terms[issuer].daily_approval_limit = limit,
+                Setting::SetOffEnabled(is_enabled) => self.set_off_terms[issuer].is_enabled = is_enabled,
+                Setting::AfterDueDate(is_set) => self.set_off_terms[issuer].after_due_date = is_set,
+                Setting::DelayHours(hours) => self.set_off_terms[issuer].delay_hours = hours,
+                _ => {}
+            }
+        }
+        if get_timing(self.get_set_off_terms()) != earlier_timing {
+            self.update_maturities();
+        }
+    }
+
+    fn apply_credit(
+        &mut self,
+        creditor: Side,
+        amount: i128,
+        reason: HoldReason,
+        named: &[String],
+        announcement: Option<&str>,
+    ) {
+        self.gross_debts[creditor.get_opposite()] -= amount;
+        let rest = self.claims[creditor].apply_credit(amount, reason, named, announcement);
+        self.claims[creditor.get_opposite()].add_credit(self.sequence, rest);
+    }
+
+    /// Counts an invoice against the daily approval limit of `debtor`. Returns whether it fits.
+    fn approve_invoice(&mut self, debtor: Side, amount: i128) -> bool {
+        let (terms, date) = (self.terms[debtor], self.booked_at.get_date());
         let (approval_date, approved_amount) = self.approvals[debtor];
-        let approved_amount = if approval_date == date { approved_amount } else { 0 };
-        if approved_amount + amount <= terms.daily_approval_limit.unwrap_or(terms.accepted_limit).0.into() {
-            self.approvals[debtor] = (date, approved_amount + amount);
-        } else {
-            self.holds[debtor].insert((true, number.into()), amount);
+        let approved_amount = amount + if approval_date == date { approved_amount } else { 0 };
+        let is_approved = approved_amount <= terms.daily_approval_limit.unwrap_or(terms.accepted_limit).0.into();
+        if is_approved {
+            self.approvals[debtor] = (date, approved_amount);
         }
+        is_approved
     }
 }

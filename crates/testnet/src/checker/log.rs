@@ -7,7 +7,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::identity::LiftId;
 use sinbrook_protocol::trustline::{
-    Document, DocumentBody, DocumentKey, DocumentKind, Entry, Head, Operation, Outcome, Reserve, Settle, Side,
+    Document, DocumentKey, DocumentKind, Entry, Head, Operation, Outcome, Reserve, Settle, Side,
 };
 use sinbrook_protocol::{Amount, Time, TrustlineId};
 
@@ -110,7 +110,12 @@ pub struct LogSummary {
 impl ClientRecord {
     /// Creates the record of `document`.
     pub fn from_document(document: &Document, answer: Answer) -> Self {
-        Self { kind: document.get_kind(), number: document.number.clone(), amount: get_amount(document), answer }
+        Self {
+            kind: document.get_kind(),
+            number: document.number.clone(),
+            amount: document.get_amount().unwrap_or_default(),
+            answer,
+        }
     }
 }
 
@@ -200,12 +205,16 @@ impl<'a> Replay<'a> {
     fn apply_entry(&mut self, entry: &Entry) {
         self.summary.head = self.summary.head.chain_entry(entry);
         let earlier_exposures = Side::ALL.map(|debtor| self.account.get_exposure(debtor));
+        self.account.start_entry(entry.booked_at);
         match &entry.operation {
             Operation::Document(document) => self.apply_document(entry, document),
             Operation::Reserve(reserve) => self.apply_reserve(entry, reserve),
             Operation::ReserveV1(reserve) => self.apply_reserve(entry, &Reserve::from(*reserve)),
             Operation::Settle(settle) => self.apply_settle(entry, settle),
+            Operation::Mature => self.account.update_maturities(),
+            Operation::Upgrade { .. } => {}
         }
+        self.account.finish_entry();
         // A limit that was lowered below the exposure follows it down, so only a rise can break it.
         for (debtor, earlier_exposure) in Side::ALL.into_iter().zip(earlier_exposures) {
             let (exposure, limit) = (self.account.get_exposure(debtor), self.account.get_limit(debtor));
@@ -223,8 +232,8 @@ impl<'a> Replay<'a> {
     fn apply_document(&mut self, entry: &Entry, document: &Document) {
         let key = document.get_key(entry.get_author());
         self.summary.invoice_count += u64::from(key.issuer == self.end.side && key.kind == DocumentKind::Invoice);
-        self.account.apply_document(key.issuer, document, entry.booked_at.get_date());
-        if self.document_amounts.insert(key, get_amount(document)).is_some() {
+        self.account.apply_document(key.issuer, document);
+        if self.document_amounts.insert(key, document.get_amount().unwrap_or_default()).is_some() {
             self.report_violation(
                 Promise::P1,
                 format!("{:?} {:?} is saved twice", document.get_kind(), document.number),
@@ -281,15 +290,5 @@ impl<'a> Replay<'a> {
                 self.report_violation(Promise::P1, format!("Invoice {:?} is saved, but no client sent it", key.number));
             }
         }
-    }
-}
-
-fn get_amount(document: &Document) -> Amount {
-    match document.body {
-        DocumentBody::Invoice { amount, .. }
-        | DocumentBody::CreditNote { amount, .. }
-        | DocumentBody::Payment { amount, .. }
-        | DocumentBody::Hold { amount, .. } => amount,
-        _ => Amount::ZERO,
     }
 }

@@ -5,6 +5,7 @@
 //! ends together. The arithmetic is independent of the node's, so that a mistake there does not hide itself.
 
 mod account;
+mod claims;
 mod history;
 mod log;
 mod shard;

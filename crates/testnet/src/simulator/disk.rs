@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use sinbrook_protocol::identity::LiftId;
 use sinbrook_protocol::lift::{LiftRecord, Split};
 use sinbrook_protocol::storage::{Archive, Refusal, Snapshot, StoredEntry, TrustlineRecord, Write};
-use sinbrook_protocol::trustline::{Document, DocumentKey, DocumentRecord, Operation};
+use sinbrook_protocol::trustline::{Document, DocumentKey, DocumentRecord, Operation, Position, Queue, Row, RowTable};
 use sinbrook_protocol::{LinkId, wire};
 
 /// The writes of one node that have been synced.
@@ -25,6 +25,7 @@ pub struct Disk {
 struct Log {
     record: Option<Box<TrustlineRecord>>,
     entries: Vec<Box<[u8]>>,
+    rows: RowTable,
 }
 
 impl Disk {
@@ -38,9 +39,7 @@ impl Disk {
     /// Returns the document that is indexed under `key` on `link`.
     pub fn find_document(&self, link: LinkId, key: &DocumentKey) -> Option<DocumentRecord> {
         let sequence = *self.document_sequences.get(&(link, key.clone()))?;
-        let stored = self.read_entries(link, sequence).next()?;
-        let Operation::Document(document) = stored.entry.operation else { return None };
-        Some(DocumentRecord { sequence, document, is_held: stored.is_held })
+        self.read_entries(link, sequence).next()?.into_document_record()
     }
 
     /// Returns the queued documents that were refused later.
@@ -80,6 +79,7 @@ impl Disk {
         match write {
             Write::Trustline(link, record) => self.get_log_mut(link).record = Some(record),
             Write::Entry(link, stored) => self.append_entry(link, &stored),
+            Write::Items(link, changes) => self.get_log_mut(link).rows.apply_changes(changes),
             Write::Truncate { link, entry_count } => {
                 self.get_log_mut(link).entries.truncate(entry_count as usize);
                 self.document_sequences.retain(|(other, _), sequence| *other != link || *sequence <= entry_count);
@@ -130,5 +130,9 @@ impl Archive for SharedDisk {
 
     fn read_entries(&self, link: LinkId, first_sequence: u64, limit: usize) -> Vec<StoredEntry> {
         self.lock().read_entries(link, first_sequence).take(limit).collect()
+    }
+
+    fn read_rows(&self, link: LinkId, queue: Queue, from: Position, limit: usize) -> Vec<(Position, Row)> {
+        self.lock().logs.get(link.get_index()).map(|log| log.rows.read_rows(queue, from, limit)).unwrap_or_default()
     }
 }

@@ -130,14 +130,14 @@ impl Simulation {
             let slot =
                 self.scheduler.update_host(firm, |host| host.add_neighbour(now, peer, keys[other], slots[other]));
             self.slots.insert((firm, peer), slot);
-            let profile = Box::new(Profile { name: firm.to_string(), address: None, currency: "EUR".into() });
+            let profile = Profile { name: firm.to_string(), currency: "EUR".into(), ..Profile::default() };
             let daily_approval_limit = Some(Amount::MAX);
             let terms = Terms { granted_limit: limits[own], accepted_limit: limits[other], daily_approval_limit };
             self.submit(
                 now,
                 firm,
                 peer,
-                Document { number: "open".into(), body: DocumentBody::Open { profile, terms } },
+                Document { number: "open".into(), body: DocumentBody::build_opening(profile, terms) },
             );
         }
     }

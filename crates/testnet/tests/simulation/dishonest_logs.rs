@@ -7,8 +7,8 @@ use sinbrook_protocol::node::NodeOptions;
 use sinbrook_protocol::storage::{Archive, Snapshot, StoredEntry};
 use sinbrook_protocol::trustline::Verdict;
 use sinbrook_protocol::trustline::{
-    DocumentBody, DocumentKey, DocumentRecord, Entry, Head, Operation, Origin, Outcome, Rejection, Reserve, Settle,
-    Side, SignedHead,
+    DocumentBody, DocumentKey, DocumentRecord, Entry, Head, Operation, Origin, Outcome, Position, Queue, Rejection,
+    Reserve, Row, Settle, Side, SignedHead,
 };
 use sinbrook_protocol::wire::{Frame, LedgerMessage, Message};
 use sinbrook_protocol::{Amount, Identity, LinkId, Node, Signer, Time, TrustlineId};
@@ -324,6 +324,10 @@ struct EmptyArchive;
 impl Archive for EmptyArchive {
     fn find_document(&self, _: LinkId, _: &DocumentKey) -> Option<DocumentRecord> {
         None
+    }
+
+    fn read_rows(&self, _: LinkId, _: Queue, _: Position, _: usize) -> Vec<(Position, Row)> {
+        Vec::new()
     }
 
     fn read_entries(&self, _: LinkId, _: u64, _: usize) -> Vec<StoredEntry> {

@@ -15,7 +15,7 @@ use super::evidence::SignedLog;
 use super::json_array::stream_array;
 use super::{Header, STATEMENT_VERSION, Statement, StatementKind, StatementScope};
 use crate::calendar::to_protocol_date;
-use crate::report::allocation::allocate_entry;
+use crate::report::allocation::BookedLog;
 use crate::report::projection::{Snapshot, Trustline, create_tables};
 use crate::report::{FirmHistory, ReportError};
 
@@ -193,25 +193,26 @@ fn replay_log(
     log: &SignedLog,
 ) -> Result<(TrustlineState, FirmHistory), String> {
     let (id, own_side) = (TrustlineId::from_keys(own_key, peer_key), Side::from_keys(own_key, peer_key));
-    let mut state = TrustlineState::new(id);
+    let mut booked = BookedLog { connection, link, own_side, state: TrustlineState::new(id) };
     let (mut documents, mut history) = (BTreeMap::new(), FirmHistory::new(own_key, peer_key));
     for (text, sequence) in log.entries.iter().zip(1..) {
         let mut replay_entry = || -> Result<(), Box<dyn std::error::Error>> {
             let entry: Entry = wire::decode(&hex::decode(text)?)?;
-            let is_held = state.apply(&entry, &mut |key| documents.get(key).cloned())?.is_held;
-            let stored = StoredEntry { sequence, hash: state.head.hash, entry, is_held, sequencer_signature: None };
+            let is_held = booked.book_entry(&entry, &|key| Ok(documents.get(key).cloned()))?.is_held;
+            let stored =
+                StoredEntry { sequence, hash: booked.state.head.hash, entry, is_held, sequencer_signature: None };
             documents.extend(stored.get_index_items());
             history.add_entry(&stored);
-            Ok(allocate_entry(connection, link, own_side, &stored)?)
+            Ok(())
         };
         replay_entry().map_err(|error| format!("entry {sequence}: {error}"))?;
     }
     for (key, side) in [(own_key, own_side), (peer_key, own_side.get_opposite())] {
-        if !key.verify(&state.head.get_signed_message(id), &log.signatures[side]) {
+        if !key.verify(&booked.state.head.get_signed_message(id), &log.signatures[side]) {
             return Err(format!("key {key} did not sign these {} entries", log.entries.len()));
         }
     }
-    Ok((state, history))
+    Ok((booked.state, history))
 }
 
 /// Returns an error that names the first field in which the values differ.

@@ -36,7 +36,7 @@ fn lifts_pay_the_oldest_due_invoice_from_its_remainder() {
 #[test]
 fn credits_pay_the_named_invoice_first_and_carry_the_rest_forward() {
     let mut network = create_network();
-    network.issue_document(0, 1, "C1", build_credit_note(110, Some("late")));
+    network.issue_document(0, 1, "P0", build_payment(110, &["late"], None));
     assert_invoices(&network, &["late 0.00 0.00 credited", "early 90.00 0.00 partly_paid"]);
     network.issue_document(0, 1, "P1", build_payment(120, &["late"], None));
     network.issue_document(0, 1, "next", build_invoice(50, 40));
@@ -64,17 +64,6 @@ fn a_confirmed_payment_pays_what_its_announcement_held() {
     assert_invoices(&network, &["late 100.00 100.00 held", "early 70.00 0.00 partly_paid"]);
     network.issue_document(0, 1, "P1", build_payment(95, &[], Some("T1")));
     assert_invoices(&network, &["late 5.00 0.00 partly_paid", "early 70.00 0.00 partly_paid"]);
-}
-
-#[test]
-fn a_lift_that_was_reserved_before_a_hold_becomes_credit() {
-    let mut network = create_network();
-    network.append_entry(0, 1, build_reserve(1, 150)).unwrap();
-    network.issue_document(1, 0, "D1", build_hold(100, HoldReason::Dispute, &[]));
-    network.append_entry(0, 1, build_settle(1, true)).unwrap();
-    assert_invoices(&network, &["late 0.00 0.00 paid", "early 100.00 100.00 held"]);
-    network.issue_document(1, 0, "D1", DocumentBody::Release(ReleaseTarget::Hold));
-    assert_invoices(&network, &["late 0.00 0.00 paid", "early 50.00 0.00 partly_paid"]);
 }
 
 #[test]

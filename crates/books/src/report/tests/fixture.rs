@@ -1,7 +1,5 @@
 //! Firms with real books, to whose logs a test appends entries directly.
 
-use std::collections::BTreeMap;
-
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
@@ -33,9 +31,8 @@ pub struct Firm {
 /// A trustline between two firms, which are named by their index.
 struct Log {
     firms: [usize; 2],
-    state: TrustlineState,
+    replay: Replay,
     entries: Vec<StoredEntry>,
-    documents: BTreeMap<DocumentKey, DocumentRecord>,
 }
 
 pub struct Network {
@@ -50,17 +47,17 @@ impl Network {
         let create_firm = |(name, seed): (&&str, u8)| {
             let (identity, directory) = (Identity::from_seed([seed; 32]), TempDir::new().unwrap());
             let projection = Projection::new(directory.path(), identity.get_public_key());
-            let profile = Profile { name: (*name).into(), address: None, currency: "EUR".into() };
+            let profile = Profile { name: (*name).into(), currency: "EUR".into(), ..Profile::default() };
             Firm { identity, profile, directory, projection }
         };
         let firms = names.iter().zip(1..).map(create_firm).collect();
         let mut network = Self { firms, logs: Vec::new(), now: Time(i64::from(FIRST_DATE) * MICROSECONDS_PER_DAY) };
         for peer in 1..names.len() {
-            let state = TrustlineState::new(network.get_trustline_id(peer));
-            network.logs.push(Log { firms: [0, peer], state, entries: Vec::new(), documents: BTreeMap::new() });
+            let replay = Replay::new(network.get_trustline_id(peer));
+            network.logs.push(Log { firms: [0, peer], replay, entries: Vec::new() });
             for (issuer, other) in [(0, peer), (peer, 0)] {
-                let profile = Box::new(network.firms[issuer].profile.clone());
-                network.issue_document(issuer, other, "open", DocumentBody::Open { profile, terms: build_terms(None) });
+                let profile = network.firms[issuer].profile.clone();
+                network.issue_document(issuer, other, "open", DocumentBody::build_opening(profile, build_terms(None)));
             }
         }
         network
@@ -75,7 +72,7 @@ impl Network {
     }
 
     pub fn get_debt(&self, debtor: usize, creditor: usize) -> Amount {
-        self.logs[debtor.max(creditor) - 1].state.get_debt(self.get_side(debtor, creditor))
+        self.logs[debtor.max(creditor) - 1].replay.state.get_debt(self.get_side(debtor, creditor))
     }
 
     fn get_side(&self, firm: usize, peer: usize) -> Side {
@@ -85,16 +82,16 @@ impl Network {
     pub fn append_entry(&mut self, author: usize, peer: usize, operation: Operation) -> Result<(), Rejection> {
         let side = self.get_side(author, peer);
         let log = &mut self.logs[author.max(peer) - 1];
-        let sequence = log.state.head.entry_count + 1;
+        let sequence = log.replay.state.head.entry_count + 1;
         let origin = match side {
             Side::Sequencer => Origin::Sequencer,
             Side::Follower => Origin::Follower { nonce: sequence, authenticator: Authenticator([0; 16]) },
         };
         self.now = self.now.shift(1);
         let entry = Entry { booked_at: self.now, origin, operation };
-        let is_held = log.state.apply(&entry, &mut |key| log.documents.get(key).cloned())?.is_held;
-        let stored = StoredEntry { sequence, hash: log.state.head.hash, entry, is_held, sequencer_signature: None };
-        log.documents.extend(stored.get_index_items());
+        let is_held = log.replay.apply(&entry)?.is_held;
+        let stored =
+            StoredEntry { sequence, hash: log.replay.state.head.hash, entry, is_held, sequencer_signature: None };
         log.entries.push(stored);
         Ok(())
     }
@@ -104,8 +101,8 @@ impl Network {
     }
 
     pub fn rename_firm(&mut self, firm: usize, peer: usize, name: &str) {
-        let profile = Box::new(Profile { name: name.into(), ..self.firms[firm].profile.clone() });
-        self.issue_document(firm, peer, name, DocumentBody::Open { profile, terms: build_terms(None) });
+        let profile = Profile { name: name.into(), ..self.firms[firm].profile.clone() };
+        self.issue_document(firm, peer, name, DocumentBody::Amend(profile.into_settings().into()));
     }
 
     pub fn append_lift(&mut self, creditor: usize, debtor: usize, lift_index: u8, units: i64) {
@@ -117,10 +114,10 @@ impl Network {
     pub fn build_ledger(&self, firm: usize) -> MemoryLedger {
         let mut ledger = MemoryLedger::default();
         for log in self.logs.iter().filter(|log| log.firms.contains(&firm)) {
-            let (peer, head) = (&self.firms[log.firms[0] + log.firms[1] - firm].identity, log.state.head);
+            let (peer, head) = (&self.firms[log.firms[0] + log.firms[1] - firm].identity, log.replay.state.head);
             let signature = peer.sign(&head.get_signed_message(self.get_trustline_id(log.firms[1])));
             let (peer_key, peer_head) = (peer.get_public_key(), Some(SignedHead { head, signature }));
-            let record = TrustlineRecord { peer_key, dial_address: None, state: log.state.clone(), peer_head };
+            let record = TrustlineRecord { peer_key, dial_address: None, state: log.replay.state.clone(), peer_head };
             ledger.logs.push((record, log.entries.clone()));
         }
         ledger

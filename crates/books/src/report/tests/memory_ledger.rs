@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use sinbrook_protocol::LinkId;
 use sinbrook_protocol::lift::Split;
 use sinbrook_protocol::storage::{Refusal, StoredEntry, TrustlineRecord};
-use sinbrook_protocol::trustline::{DocumentKey, DocumentKind, Operation};
+use sinbrook_protocol::trustline::{DocumentKey, DocumentKind, DocumentRecord, Operation};
 
 use crate::report::{LedgerReader, ReportError};
 
@@ -43,6 +43,10 @@ impl LedgerReader for MemoryLedger {
     ) -> Result<Vec<StoredEntry>, ReportError> {
         let has_kind = |stored: &&StoredEntry| matches!(&stored.entry.operation, Operation::Document(document) if document.get_kind() == kind);
         Ok(self.logs[link.get_index()].1[..entry_count as usize].iter().filter(has_kind).cloned().collect())
+    }
+
+    fn find_document(&self, link: LinkId, key: &DocumentKey) -> Result<Option<DocumentRecord>, ReportError> {
+        Ok(self.find_confirmed_entry(link, key)?.and_then(StoredEntry::into_document_record))
     }
 
     fn read_refusals(&self, before_id: Option<i64>, limit: usize) -> Result<Vec<(i64, Refusal)>, ReportError> {

@@ -1,0 +1,180 @@
+//! Which invoices a credit note, a payment or a set-off pays.
+
+use super::{Allocator, HoldId, Item, ItemEvent, ItemId, Position, Queue, Row};
+use crate::{Amount, HoldReason, Side};
+
+/// What a credit note or a payment refers to.
+pub(crate) struct CreditTarget {
+    /// The invoices that it names.
+    pub invoices: Vec<ItemId>,
+    /// The announcement that it confirms.
+    pub announcement: Option<HoldId>,
+    /// The debtor's holds that it resolves: disputes for a credit note, announcements for a payment.
+    pub reason: HoldReason,
+}
+
+impl Allocator<'_> {
+    /// Applies a committed lift of the debt to `creditor`.
+    pub fn apply_lift(&mut self, creditor: Side, amount: Amount) {
+        let mut credit = self.build_credit(creditor, amount);
+        self.pay_unheld_items(&mut credit);
+        self.add_credit(&credit);
+    }
+
+    /// Applies a credit note or a payment of `creditor`. It pays, in this order:
+    ///
+    /// 1. the parts of the named invoices whose holds it resolves,
+    /// 2. the unheld parts of the named invoices,
+    /// 3. what its announcement held,
+    /// 4. the rest of the named invoices,
+    /// 5. the unheld parts of all invoices,
+    /// 6. if it refers to nothing, the held invoices.
+    pub fn apply_credit(&mut self, creditor: Side, amount: Amount, target: &CreditTarget) {
+        let mut credit = self.build_credit(creditor, amount);
+        if !self.is_version_1 {
+            self.resolve_holds(&mut credit, target);
+        }
+        let announced = target.announcement.map(|hold| self.release_hold(hold)).unwrap_or_default();
+        for &id in &target.invoices {
+            self.pay_invoice(&mut credit, id, Item::get_unheld_amount);
+        }
+        for (id, announced_amount) in announced {
+            self.pay_invoice(&mut credit, id, |_| announced_amount);
+        }
+        for &id in &target.invoices {
+            self.pay_invoice(&mut credit, id, |invoice| invoice.remainder);
+        }
+        self.pay_unheld_items(&mut credit);
+        if !self.is_version_1 && target.invoices.is_empty() && target.announcement.is_none() {
+            self.pay_held_items(&mut credit, target.reason);
+        }
+        self.add_credit(&credit);
+    }
+
+    /// Returns the sum of the credit notes that name the invoice `id` of `creditor`.
+    pub fn get_credited_amount(&self, creditor: Side, id: ItemId) -> Amount {
+        match self.find_row((Queue::Credited(creditor), Position::from_sequence(id.sequence))) {
+            Some(Row::Credited(amount)) => amount,
+            _ => Amount::ZERO,
+        }
+    }
+
+    /// Counts a credit note that names the invoice `id` of `creditor`.
+    pub fn add_credited_amount(&mut self, creditor: Side, id: ItemId, amount: Amount) {
+        self.history.record_event(ItemEvent::Credited { invoice: id, amount });
+        let row = Row::Credited((self.get_credited_amount(creditor, id) + amount).min(Amount::MAX));
+        self.items.changes.write_row((Queue::Credited(creditor), Position::from_sequence(id.sequence)), Some(row));
+    }
+
+    /// Applies unapplied credits, and then cancels the two firms' free invoices against each other.
+    pub(super) fn cancel_free_claims(&mut self) {
+        let changes = &self.items.changes;
+        let may_have_claims =
+            |side| changes.may_have_rows(Queue::Free(side)) || changes.may_have_rows(Queue::Immature(side));
+        if !Side::ALL.into_iter().all(may_have_claims) {
+            return;
+        }
+        for side in Side::ALL {
+            while let Some(mut credit) = self.load_item(Queue::Free(side), 0).filter(|item| item.id.is_credit())
+                && self.load_unheld_item(side.get_opposite()).is_some()
+            {
+                self.update_item(&mut credit, Self::pay_unheld_items);
+            }
+        }
+        while self.terms.is_enabled
+            && let [Some(first), Some(second)] = Side::ALL.map(|side| self.load_item(Queue::Free(side), 0))
+        {
+            let amount = first.get_free_amount().min(second.get_free_amount());
+            [first, second].into_iter().for_each(|item| self.reduce_item(None, item, amount));
+        }
+    }
+
+    fn build_credit(&self, creditor: Side, amount: Amount) -> Item {
+        Item::new(ItemId::from_credit(self.sequence), creditor.get_opposite(), amount)
+    }
+
+    /// Carries the remainder of the entry's credit forward.
+    fn add_credit(&mut self, credit: &Item) {
+        self.history.record_event(ItemEvent::Added(credit));
+        self.insert_item(credit);
+    }
+
+    /// Pays the parts of the named invoices that the creditor holds, or that the debtor holds for this credit.
+    fn resolve_holds(&mut self, credit: &mut Item, target: &CreditTarget) {
+        let is_creditor_hold = |hold: HoldId| hold.reason == HoldReason::Receivable;
+        let is_debtor_hold = |hold: HoldId| match target.reason {
+            // Another transfer than the announced one leaves that on its way.
+            HoldReason::Payment => target.announcement == Some(hold),
+            reason => hold.reason == reason,
+        };
+        for &id in &target.invoices {
+            self.pay_shares(credit, id, &[&is_creditor_hold, &is_debtor_hold]);
+        }
+    }
+
+    /// Pays the part of an invoice that the selected holds cover, and lowers each selection by the amount paid.
+    fn pay_shares(&mut self, credit: &mut Item, id: ItemId, selectors: &[&dyn Fn(HoldId) -> bool]) {
+        let Some(mut invoice) = self.find_item(credit.creditor.get_opposite(), id) else { return };
+        let held_amount = selectors.iter().map(|is_selected| invoice.sum_shares(is_selected)).max();
+        let amount = held_amount.unwrap_or_default().min(credit.remainder);
+        if amount > Amount::ZERO {
+            self.update_item(&mut invoice, |allocator, invoice| {
+                selectors.iter().for_each(|is_selected| allocator.reduce_shares(invoice, amount, is_selected));
+            });
+            self.pay_item(credit, invoice, amount);
+        }
+    }
+
+    fn pay_invoice(&mut self, credit: &mut Item, id: ItemId, get_limit: impl FnOnce(&Item) -> Amount) {
+        if credit.remainder > Amount::ZERO
+            && let Some(invoice) = self.find_item(credit.creditor.get_opposite(), id)
+        {
+            let limit = get_limit(&invoice);
+            self.pay_item(credit, invoice, limit);
+        }
+    }
+
+    fn pay_unheld_items(&mut self, credit: &mut Item) {
+        while credit.remainder > Amount::ZERO
+            && let Some(item) = self.load_unheld_item(credit.creditor.get_opposite())
+        {
+            let free_amount = item.get_free_amount();
+            self.pay_item(credit, item, free_amount);
+        }
+    }
+
+    /// Pays held invoices by due date. A payment pays the announced parts first.
+    fn pay_held_items(&mut self, credit: &mut Item, reason: HoldReason) {
+        let creditor = credit.creditor.get_opposite();
+        while reason == HoldReason::Payment
+            && credit.remainder > Amount::ZERO
+            && let Some((announcement, invoices)) = self.load_announcement(creditor, 0)
+        {
+            invoices.into_iter().for_each(|id| self.pay_shares(credit, id, &[&|hold| hold == announcement]));
+        }
+        while credit.remainder > Amount::ZERO
+            && let Some(item) = self.load_item(Queue::Held(creditor), 0)
+        {
+            self.pay_item(credit, item, Amount::MAX);
+        }
+    }
+
+    /// Applies up to `limit` of `credit` to `item`.
+    fn pay_item(&mut self, credit: &mut Item, item: Item, limit: Amount) {
+        let amount = limit.min(credit.remainder).min(item.remainder);
+        if amount > Amount::ZERO {
+            credit.remainder -= amount;
+            self.reduce_item(Some(credit.id.sequence), item, amount);
+        }
+    }
+
+    fn reduce_item(&mut self, source: Option<u64>, mut item: Item, amount: Amount) {
+        self.update_item(&mut item, |allocator, item| {
+            item.remainder -= amount;
+            if !allocator.is_version_1 || item.remainder == Amount::ZERO {
+                allocator.trim_shares(item);
+            }
+        });
+        self.history.record_event(ItemEvent::Paid { source, item: &item, amount });
+    }
+}

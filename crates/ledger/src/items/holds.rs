@@ -1,0 +1,199 @@
+//! Which parts of which invoices a hold covers.
+
+use super::{Allocator, HoldId, Item, ItemEvent, ItemId, Queue, Row, Share};
+use crate::{Amount, HoldReason, Side};
+
+/// The most invoices that a hold covers without naming them, which bounds the time and memory of its entries.
+const MAX_COVERED_INVOICES: usize = 1000;
+/// The most holds of one side on one invoice, which bounds the size of its row.
+const MAX_SHARES_PER_SIDE: usize = 100;
+/// The most announcements with which an unannounced payment is compared.
+const MAX_COMPARED_ANNOUNCEMENTS: usize = 100;
+
+/// The parts of invoices that a new hold would cover.
+#[derive(Default)]
+pub(crate) struct HoldPlan {
+    shares: Vec<(Item, Amount)>,
+    /// The sum of the parts.
+    pub amount: Amount,
+    /// The index of the first named invoice of which nothing can be held.
+    pub exhausted_index: Option<usize>,
+    /// The hold would cover more than [`MAX_COVERED_INVOICES`].
+    pub is_too_long: bool,
+}
+
+impl HoldPlan {
+    /// Returns what the hold would take out of clearing.
+    pub fn get_excluded_amount(&self) -> Amount {
+        self.shares.iter().map(|(invoice, amount)| invoice.get_free_amount().min(*amount)).sum()
+    }
+
+    fn add_share(&mut self, invoice: Item, amount: Amount) {
+        if amount > Amount::ZERO {
+            self.amount += amount;
+            self.shares.push((invoice, amount));
+        }
+    }
+}
+
+impl Allocator<'_> {
+    /// Spreads up to `amount` over the `named` invoices, or over the oldest due ones if it names none.
+    pub fn plan_hold(&mut self, hold: HoldId, amount: Amount, named: &[ItemId]) -> HoldPlan {
+        if named.is_empty() {
+            return self.plan_unnamed_hold(hold, amount);
+        }
+        let mut plan = HoldPlan::default();
+        for (index, &id) in named.iter().enumerate().filter(|(index, id)| !named[..*index].contains(id)) {
+            let invoice = self.find_item(hold.get_creditor(), id);
+            match invoice.map(|invoice| (self.get_holdable_amount(hold, &invoice), invoice)) {
+                Some((Amount::ZERO, _)) | None => plan.exhausted_index = plan.exhausted_index.or(Some(index)),
+                Some((holdable_amount, invoice)) => plan.add_share(invoice, holdable_amount.min(amount - plan.amount)),
+            }
+        }
+        plan
+    }
+
+    fn plan_unnamed_hold(&mut self, hold: HoldId, amount: Amount) -> HoldPlan {
+        let mut plan = HoldPlan::default();
+        let queue_count = if self.is_version_1 { 1 } else { 3 };
+        for build_queue in [Queue::Free, Queue::Immature, Queue::Held].into_iter().take(queue_count) {
+            let mut index = 0;
+            while plan.amount < amount
+                && let Some(item) = self.load_item(build_queue(hold.get_creditor()), index)
+            {
+                if !self.is_version_1 && plan.shares.len().max(index) >= MAX_COVERED_INVOICES {
+                    return HoldPlan { is_too_long: true, ..plan };
+                }
+                let share_amount = self.get_holdable_amount(hold, &item).min(amount - plan.amount);
+                plan.add_share(item, share_amount);
+                index += 1;
+            }
+        }
+        plan
+    }
+
+    fn get_holdable_amount(&self, hold: HoldId, item: &Item) -> Amount {
+        let is_own = |other: HoldId| other.issuer == hold.issuer;
+        let is_refused = item.shares.iter().filter(|share| is_own(share.hold)).count() >= MAX_SHARES_PER_SIDE
+            || (item.is_unapproved && hold.reason == HoldReason::Payment);
+        if item.id.is_credit() || (is_refused && !self.is_version_1) {
+            return Amount::ZERO;
+        }
+        (item.remainder - item.sum_shares(is_own)).max(Amount::ZERO)
+    }
+
+    /// Adds the entry's hold.
+    pub fn add_hold(&mut self, hold: HoldId, plan: HoldPlan) {
+        let mut invoices = Vec::with_capacity(plan.shares.len());
+        for (mut invoice, amount) in plan.shares {
+            self.update_item(&mut invoice, |_, invoice| invoice.shares.push(Share { hold, amount }));
+            self.history.record_event(ItemEvent::Held { hold, invoice: invoice.id, change: amount });
+            invoices.push(invoice.id);
+        }
+        invoices.sort_unstable_by_key(|id| id.sequence);
+        self.write_hold(hold, invoices);
+    }
+
+    /// Returns the invoices that `hold` covers, with its share of each. There are none once it has ended.
+    fn find_shares(&self, hold: HoldId) -> Vec<(Item, Amount)> {
+        let invoices = self.read_hold(hold).into_iter().filter_map(|id| self.find_item(hold.get_creditor(), id));
+        let add_share = |invoice: Item| {
+            let amount = invoice.sum_shares(|other| other == hold);
+            (invoice, amount)
+        };
+        invoices.map(add_share).collect()
+    }
+
+    /// Returns what `hold` still covers.
+    pub fn get_hold_amount(&self, hold: HoldId) -> Amount {
+        self.find_shares(hold).into_iter().map(|(_, amount)| amount).sum()
+    }
+
+    /// Ends `hold`, and returns the invoices that it covered with its share of each.
+    pub fn release_hold(&mut self, hold: HoldId) -> Vec<(ItemId, Amount)> {
+        let shares = self.find_shares(hold);
+        self.write_hold(hold, Vec::new());
+        let release_share = |(mut invoice, amount): (Item, Amount)| {
+            self.update_item(&mut invoice, |allocator, invoice| {
+                allocator.reduce_shares(invoice, amount, |other| other == hold);
+            });
+            (invoice.id, amount)
+        };
+        shares.into_iter().map(release_share).collect()
+    }
+
+    /// Returns the oldest announcement to `creditor` that holds exactly `amount`, all of it on the `named` invoices if
+    /// there are any.
+    pub fn match_announcement(&mut self, creditor: Side, amount: Amount, named: &[ItemId]) -> Option<HoldId> {
+        for index in 0..MAX_COMPARED_ANNOUNCEMENTS {
+            let (hold, invoices) = self.load_announcement(creditor, index)?;
+            let is_named = named.is_empty() || invoices.iter().all(|id| named.contains(id));
+            if is_named && self.get_hold_amount(hold) == amount {
+                return Some(hold);
+            }
+        }
+        None
+    }
+
+    /// Converts the holds of version 1, by cutting each side's holds on an invoice down to its remainder.
+    pub fn trim_holds(&mut self) {
+        for creditor in Side::ALL {
+            let mut index = 0;
+            while let Some(mut invoice) = self.load_item(Queue::Held(creditor), index) {
+                if invoice.sum_shares(|_| true) > invoice.remainder {
+                    self.update_item(&mut invoice, Self::trim_shares);
+                }
+                index += 1;
+            }
+        }
+    }
+
+    pub(super) fn load_announcement(&mut self, creditor: Side, index: usize) -> Option<(HoldId, Vec<ItemId>)> {
+        let (position, Row::Hold(invoices)) = self.load_row(Queue::Announcements(creditor), index)? else {
+            return None;
+        };
+        let (issuer, reason) = (creditor.get_opposite(), HoldReason::Payment);
+        Some((HoldId { sequence: position.sequence, issuer, reason }, invoices))
+    }
+
+    /// Cuts each side's holds down to the remainder. Announcements go last, because their money is on its way.
+    pub(super) fn trim_shares(&mut self, invoice: &mut Item) {
+        for reason in [HoldReason::Receivable, HoldReason::Dispute, HoldReason::Payment] {
+            let is_same_side =
+                |hold: HoldId| (hold.reason == HoldReason::Receivable) == (reason == HoldReason::Receivable);
+            let excess = invoice.sum_shares(is_same_side) - invoice.remainder;
+            self.reduce_shares(invoice, excess, |hold| hold.reason == reason);
+        }
+    }
+
+    /// Lowers the selected holds on `invoice` by up to `amount` in all, oldest first. A hold ends with its last share.
+    pub(super) fn reduce_shares(
+        &mut self,
+        invoice: &mut Item,
+        mut amount: Amount,
+        is_selected: impl Fn(HoldId) -> bool,
+    ) {
+        for share in invoice.shares.iter_mut().filter(|share| is_selected(share.hold)) {
+            let reduction = share.amount.min(amount);
+            if reduction <= Amount::ZERO {
+                break;
+            }
+            amount -= reduction;
+            share.amount -= reduction;
+            self.history.record_event(ItemEvent::Held { hold: share.hold, invoice: invoice.id, change: -reduction });
+            if share.amount == Amount::ZERO {
+                let others = self.read_hold(share.hold).into_iter().filter(|&id| id != invoice.id).collect();
+                self.write_hold(share.hold, others);
+            }
+        }
+        invoice.shares.retain(|share| share.amount > Amount::ZERO);
+    }
+
+    fn read_hold(&self, hold: HoldId) -> Vec<ItemId> {
+        if let Some(Row::Hold(invoices)) = self.find_row(hold.get_key()) { invoices } else { Vec::new() }
+    }
+
+    fn write_hold(&mut self, hold: HoldId, invoices: Vec<ItemId>) {
+        self.items.changes.write_row(hold.get_key(), (!invoices.is_empty()).then_some(Row::Hold(invoices)));
+    }
+}

@@ -1,0 +1,49 @@
+//! A replica's access to the stored part of its state.
+
+use super::Replica;
+use crate::{Amount, DocumentKey, DocumentRecord, Effects, History, LinkId, Position, Queue, Row};
+
+/// The number of buffered rows at which they leave the trustline's record for the store's table. Below it a commit
+/// writes no page for them. `journal/open-items.md` has the measurements.
+const MAX_BUFFERED_ROWS: usize = 8;
+
+/// The stored rows of one link, with the caller's lookup of documents.
+pub(super) struct StoredHistory<'a, F> {
+    effects: &'a dyn Effects,
+    link: LinkId,
+    find_document: F,
+}
+
+impl<'a, F: FnMut(&DocumentKey) -> Option<DocumentRecord>> StoredHistory<'a, F> {
+    pub fn new(effects: &'a dyn Effects, link: LinkId, find_document: F) -> Self {
+        Self { effects, link, find_document }
+    }
+}
+
+impl<F: FnMut(&DocumentKey) -> Option<DocumentRecord>> History for StoredHistory<'_, F> {
+    fn find_document(&mut self, key: &DocumentKey) -> Option<DocumentRecord> {
+        (self.find_document)(key)
+    }
+
+    fn read_rows(&self, queue: Queue, from: Position, limit: usize) -> Vec<(Position, Row)> {
+        self.effects.read_rows(self.link, queue, from, limit)
+    }
+}
+
+impl Replica {
+    /// Empties the confirmed state's buffer of rows if it is full. The record must join the same transaction.
+    pub fn flush_rows(&mut self, effects: &mut dyn Effects) {
+        // The tail is applied again afterwards, which this limit keeps to one entry for each row.
+        if self.record.state.get_item_changes().get_row_count() >= MAX_BUFFERED_ROWS.max(self.tail.len()) {
+            effects.write_rows(self.connection.link, self.record.state.take_item_changes());
+            self.rebuild_tail_state(effects);
+        }
+    }
+
+    /// Returns what this node's confirmed hold with `number` still covers.
+    pub fn get_hold_amount(&self, number: &str, effects: &dyn Effects) -> Amount {
+        let link = self.connection.link;
+        let mut history = StoredHistory::new(effects, link, |key| effects.find_document(link, key));
+        self.record.state.get_hold_amount(self.side, number, &mut history)
+    }
+}

@@ -1,0 +1,280 @@
+//! The rules for each kind of document. Each checks everything before it changes anything.
+
+use super::{Rejection, TrustlineState};
+use crate::items::{Allocator, CreditTarget, HoldId, HoldPlan, Item, ItemId};
+use crate::{
+    Amount, Document, DocumentBody, DocumentKey, DocumentKind, DocumentRecord, History, HoldReason, Profile,
+    ReleaseTarget, SetOffTerms, Side, Time,
+};
+
+/// A change of when invoices mature sorts all open invoices again, so a peer must not repeat it at will.
+const MAX_DAILY_TIMING_CHANGES: u8 = 20;
+
+/// The application of one document to a state.
+pub(super) struct DocumentRules<'a> {
+    pub state: &'a mut TrustlineState,
+    pub history: &'a mut dyn History,
+    pub issuer: Side,
+    pub document: &'a Document,
+    pub booked_at: Time,
+}
+
+impl DocumentRules<'_> {
+    /// Returns whether the document is an invoice that is held until approved.
+    pub fn apply_document(&mut self) -> Result<bool, Rejection> {
+        self.document.validate()?;
+        if let Some(earlier) = self.history.find_document(&self.document.get_key(self.issuer)) {
+            return Err(if earlier.document == *self.document { Rejection::Duplicate } else { Rejection::Conflict });
+        }
+        match self.document.body {
+            DocumentBody::Invoice { amount, issue_date, due_date } => {
+                let id = ItemId::from_invoice(self.state.head.entry_count + 1, self.booked_at, due_date.or(issue_date));
+                return self.apply_invoice(Item::new(id, self.issuer, amount));
+            }
+            DocumentBody::Open { .. } | DocumentBody::Limit(_) | DocumentBody::Amend(_) => self.apply_settings()?,
+            DocumentBody::CreditNote { amount, .. } => self.apply_credit_note(amount)?,
+            DocumentBody::Payment { amount, .. } | DocumentBody::DatedPayment { amount, .. } => {
+                self.apply_payment(amount)?;
+            }
+            DocumentBody::Hold { amount, reason, .. } => self.apply_hold(amount, reason)?,
+            DocumentBody::Release(ReleaseTarget::Hold) => self.apply_release()?,
+            DocumentBody::Release(ReleaseTarget::Invoice) => self.apply_approval()?,
+            DocumentBody::Close => self.state.parties[self.issuer].is_open = false,
+        }
+        Ok(false)
+    }
+
+    fn apply_settings(&mut self) -> Result<(), Rejection> {
+        let mut party = self.state.parties[self.issuer].clone();
+        self.document.get_settings().into_iter().for_each(|setting| party.apply_setting(setting, self.booked_at));
+        if party.is_open || party.profile != Profile::default() {
+            self.check_profile(&party.profile)?;
+        }
+        let old_terms = self.state.get_set_off_terms();
+        let terms = party.set_off.intersect_terms(self.state.parties[self.issuer.get_opposite()].set_off);
+        if (SetOffTerms { is_enabled: old_terms.is_enabled, ..terms }) != old_terms {
+            if party.count_timing_change(self.booked_at.get_date()) > MAX_DAILY_TIMING_CHANGES {
+                return Err(Rejection::Invalid(format!(
+                    "after_due_date and delay_hours can change at most {MAX_DAILY_TIMING_CHANGES} times per UTC day"
+                )));
+            }
+            self.get_allocator().change_terms(terms);
+        }
+        self.state.parties[self.issuer] = party;
+        Ok(())
+    }
+
+    fn check_profile(&self, profile: &Profile) -> Result<(), Rejection> {
+        if profile.name.is_empty() || profile.currency.is_empty() {
+            return Err(Rejection::Invalid("a profile needs a name and a currency".into()));
+        }
+        let mut currencies = self.state.parties.0.iter().map(|party| &party.profile.currency);
+        match currencies.find(|currency| !currency.is_empty() && **currency != profile.currency) {
+            Some(currency) => Err(Rejection::Invalid(format!(
+                "currency {} differs from the trustline's currency {currency}",
+                profile.currency
+            ))),
+            None => Ok(()),
+        }
+    }
+
+    fn apply_invoice(&mut self, invoice: Item) -> Result<bool, Rejection> {
+        if !self.state.is_open() {
+            return Err(Rejection::NotOpen);
+        }
+        let (debtor, amount) = (self.issuer.get_opposite(), invoice.remainder);
+        self.state.raise_debt(debtor, amount)?;
+        let is_unapproved = self.state.parties[debtor].approve_or_hold(amount, self.booked_at.get_date());
+        if is_unapproved {
+            self.add_version_1_hold(debtor, amount);
+        }
+        self.get_allocator().add_invoice(Item { is_unapproved, ..invoice });
+        Ok(is_unapproved)
+    }
+
+    fn apply_credit_note(&mut self, amount: Amount) -> Result<(), Rejection> {
+        let (issuer, named) = (self.issuer, self.document.get_named_invoices().first());
+        let invoice = named.map(|number| self.find_invoice(issuer, number)).transpose()?;
+        if let Some((number, invoice)) = named.zip(invoice).filter(|_| !self.state.has_version_1_rules()) {
+            let uncredited_amount = invoice.amount - self.get_allocator().get_credited_amount(issuer, invoice.id);
+            if amount > uncredited_amount {
+                return Err(Rejection::Invalid(format!(
+                    "amount {amount} exceeds the {} of invoice {number:?} that is not credited yet; a credit note that \
+                     names no invoice may be larger",
+                    uncredited_amount.max(Amount::ZERO)
+                )));
+            }
+        }
+        self.state.raise_debt(issuer, amount)?;
+        let invoices: Vec<_> = invoice.iter().map(|invoice| invoice.id).collect();
+        let mut allocator = self.get_allocator();
+        invoices.iter().for_each(|&id| allocator.add_credited_amount(issuer, id, amount));
+        let target = CreditTarget { invoices, announcement: None, reason: HoldReason::Dispute };
+        allocator.apply_credit(issuer, amount, &target);
+        Ok(())
+    }
+
+    fn apply_payment(&mut self, amount: Amount) -> Result<(), Rejection> {
+        let issuer = self.issuer;
+        let invoices = self.find_named_invoices(issuer)?;
+        let release_key = self.document.get_implied_release_key(issuer);
+        let announced = release_key.map(|key| self.find_open_announcement(&key)).transpose()?;
+        self.state.raise_debt(issuer, amount)?;
+        let announcement = match announced {
+            Some((hold, announced_amount)) => {
+                self.add_version_1_hold(hold.issuer, -announced_amount);
+                Some(hold)
+            }
+            None if self.state.has_version_1_rules() => None,
+            None => self.match_announcement(amount, &invoices),
+        };
+        let target = CreditTarget { invoices, announcement, reason: HoldReason::Payment };
+        self.get_allocator().apply_credit(issuer, amount, &target);
+        Ok(())
+    }
+
+    /// Returns the announcement that a payment confirms without naming it: one with its number, or with its amount.
+    fn match_announcement(&mut self, amount: Amount, invoices: &[ItemId]) -> Option<HoldId> {
+        let creditor = self.issuer;
+        let numbered = find_hold(self.history, creditor.get_opposite(), &self.document.number).map(|(hold, _)| hold);
+        let mut allocator = self.get_allocator();
+        numbered
+            .filter(|&hold| hold.reason == HoldReason::Payment && allocator.get_hold_amount(hold) > Amount::ZERO)
+            .or_else(|| allocator.match_announcement(creditor, amount, invoices))
+    }
+
+    /// Returns the announcement that `release_key` would release, with its original amount.
+    fn find_open_announcement(&mut self, release_key: &DocumentKey) -> Result<(HoldId, Amount), Rejection> {
+        let is_released = self.history.find_document(release_key).is_some();
+        match find_hold(self.history, release_key.issuer, &release_key.number) {
+            Some((hold, amount)) if hold.reason == HoldReason::Payment && !is_released && self.is_open(hold) => {
+                Ok((hold, amount))
+            }
+            _ => Err(Rejection::Invalid(format!(
+                "announcement {:?} is not an open payment announcement: its payment may be recorded already",
+                release_key.number
+            ))),
+        }
+    }
+
+    fn apply_hold(&mut self, amount: Amount, reason: HoldReason) -> Result<(), Rejection> {
+        let hold = HoldId { sequence: self.state.head.entry_count + 1, issuer: self.issuer, reason };
+        let invoices = self.find_named_invoices(hold.get_creditor())?;
+        let plan = self.get_allocator().plan_hold(hold, amount, &invoices);
+        match self.state.version_1_holds {
+            Some(held_amounts) if held_amounts[self.issuer] + amount > Amount::MAX => {
+                return Err(Rejection::Invalid(format!("the held amounts would exceed {}", Amount::MAX)));
+            }
+            Some(_) => self.add_version_1_hold(self.issuer, amount),
+            None => self.check_hold(hold, amount, &plan)?,
+        }
+        self.get_allocator().add_hold(hold, plan);
+        Ok(())
+    }
+
+    /// A dispute covers what is left of its invoices. An announcement must be covered in full, or its issuer would pay
+    /// what a set-off has paid.
+    fn check_hold(&self, hold: HoldId, amount: Amount, plan: &HoldPlan) -> Result<(), Rejection> {
+        let is_announcement = hold.reason == HoldReason::Payment;
+        let causes = if is_announcement {
+            "paid, set off, announced, disputed or not approved"
+        } else {
+            "paid, set off or held by this firm"
+        };
+        let is_refused = if is_announcement { plan.amount < amount } else { plan.amount == Amount::ZERO };
+        let debtor = hold.get_creditor().get_opposite();
+        Err(match plan.exhausted_index.map(|index| &self.document.get_named_invoices()[index]) {
+            _ if plan.is_too_long => Rejection::Invalid(format!("amount {amount} covers too many invoices; name them")),
+            Some(number) if is_refused || is_announcement => {
+                Rejection::Invalid(format!("nothing is left to hold of invoice {number:?}: it is {causes}"))
+            }
+            _ if is_refused => Rejection::Invalid(format!(
+                "amount {amount} exceeds the {} that is owed and not held: the rest is {causes}",
+                plan.amount
+            )),
+            _ if self.state.get_reserved_amount(debtor) > Amount::ZERO
+                && plan.get_excluded_amount() > self.state.get_liftable_amount(debtor) =>
+            {
+                Rejection::Blocked
+            }
+            _ => return Ok(()),
+        })
+    }
+
+    fn apply_release(&mut self) -> Result<(), Rejection> {
+        let number = &self.document.number;
+        let (hold, amount) = find_hold(self.history, self.issuer, number)
+            .ok_or_else(|| Rejection::Invalid(format!("number {number:?} names no hold of this firm")))?;
+        if !self.is_open(hold) {
+            return Err(Rejection::NoEffect);
+        }
+        self.add_version_1_hold(self.issuer, -amount);
+        self.get_allocator().release_hold(hold);
+        Ok(())
+    }
+
+    fn apply_approval(&mut self) -> Result<(), Rejection> {
+        let (creditor, number) = (self.issuer.get_opposite(), &self.document.number);
+        let invoice = self.find_invoice(creditor, number)?;
+        if !invoice.is_held {
+            return Err(Rejection::Invalid(format!("number {number:?} names no invoice that awaits approval")));
+        }
+        match self.get_allocator().find_item(creditor, invoice.id) {
+            Some(item) => self.get_allocator().approve_invoice(item),
+            None if self.state.has_version_1_rules() => {}
+            None => return Err(Rejection::NoEffect),
+        }
+        self.add_version_1_hold(self.issuer, -invoice.amount);
+        Ok(())
+    }
+
+    /// Returns whether a hold without a release is open. Under version 1 rules it outlives its invoices.
+    fn is_open(&mut self, hold: HoldId) -> bool {
+        self.state.has_version_1_rules() || self.get_allocator().get_hold_amount(hold) > Amount::ZERO
+    }
+
+    fn add_version_1_hold(&mut self, debtor: Side, amount: Amount) {
+        if let Some(held_amounts) = &mut self.state.version_1_holds {
+            held_amounts[debtor] = (held_amounts[debtor] + amount).min(Amount(i64::MAX / 4));
+        }
+    }
+
+    fn get_allocator(&mut self) -> Allocator<'_> {
+        self.state.get_allocator(self.booked_at, self.history)
+    }
+
+    fn find_named_invoices(&mut self, issuer: Side) -> Result<Vec<ItemId>, Rejection> {
+        self.document.get_named_invoices().iter().map(|number| Ok(self.find_invoice(issuer, number)?.id)).collect()
+    }
+
+    fn find_invoice(&mut self, issuer: Side, number: &str) -> Result<SavedInvoice, Rejection> {
+        match self.history.find_document(&DocumentKey { issuer, kind: DocumentKind::Invoice, number: number.into() }) {
+            Some(DocumentRecord {
+                document: Document { body: DocumentBody::Invoice { amount, issue_date, due_date }, .. },
+                sequence,
+                booked_at,
+                is_held,
+            }) => Ok(SavedInvoice {
+                id: ItemId::from_invoice(sequence, booked_at, due_date.or(issue_date)),
+                amount,
+                is_held,
+            }),
+            _ => Err(Rejection::Invalid(format!("invoice {number:?} is not on this trustline"))),
+        }
+    }
+}
+
+/// An invoice as its entry has it.
+#[derive(Clone, Copy)]
+struct SavedInvoice {
+    id: ItemId,
+    amount: Amount,
+    is_held: bool,
+}
+
+/// Returns the hold of `issuer` with `number`, open or not, and its original amount.
+pub(super) fn find_hold(history: &mut dyn History, issuer: Side, number: &str) -> Option<(HoldId, Amount)> {
+    let record = history.find_document(&DocumentKey { issuer, kind: DocumentKind::Hold, number: number.into() })?;
+    let DocumentBody::Hold { amount, reason, .. } = record.document.body else { return None };
+    Some((HoldId { sequence: record.sequence, issuer, reason }, amount))
+}
