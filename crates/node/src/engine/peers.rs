@@ -41,12 +41,13 @@ impl Engine {
         }
     }
 
-    /// Enters every trustline into the peer table, and dials those that need it.
+    /// Enters new trustlines and new addresses into the peer table, and dials them.
     pub(super) fn register_links(&mut self) {
         for link in self.node.iter_links() {
             let record = self.node.get_trustline(link).record;
-            self.peers.add_peer(record.peer_key, record.dial_address.as_deref());
-            self.request_dial(link, false);
+            if self.peers.add_peer(record.peer_key, record.dial_address.as_deref()) {
+                self.request_dial(link, false);
+            }
         }
     }
 

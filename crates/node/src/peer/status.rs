@@ -43,10 +43,10 @@ pub enum DisconnectionCause {
     NoAddress,
     #[error("the other firm's node does not answer at its address; it may be off, or have a new address")]
     Unreachable,
-    #[error("no relay of the other firm answers; one of the two firms needs another relay or an open port")]
-    RelayUnreachable,
     #[error("another node answers at the other firm's address; ask for its current address")]
     WrongKey,
+    #[error("no relay of the other firm answers; one of the two firms needs another relay or an open port")]
+    RelayUnreachable,
     #[error("the other firm's node is not connected to its relay, so it is probably off")]
     PeerOffline,
     #[error("the other firm's relay is at its quota; one of the two firms needs another relay or an open port")]

@@ -110,15 +110,23 @@ impl PeerTable {
         addresses
     }
 
-    /// Lists the peer of a trustline, with the address that the user gave.
-    pub(crate) fn add_peer(&self, peer_key: PublicKey, given_address: Option<&str>) {
-        let old_record = self
-            .lock_peers()
+    /// Lists the peer of a trustline, with the address that the user gave. Returns false if this run has both already.
+    pub(crate) fn add_peer(&self, peer_key: PublicKey, given_address: Option<&str>) -> bool {
+        let mut peers = self.lock_peers();
+        let is_known = peers.states.contains_key(&peer_key);
+        if peers
             .list
-            .update_record(peer_key, |record| record.given_address = given_address.map(Into::into));
-        if old_record.is_some_and(|record| record.given_address.as_deref() != given_address) {
+            .get_records()
+            .get(&peer_key)
+            .is_some_and(|record| record.given_address.as_deref() == given_address)
+        {
+            return !is_known;
+        }
+        peers.list.update_record(peer_key, |record| record.given_address = given_address.map(Into::into));
+        if is_known {
             self.address_signal.send_replace(());
         }
+        true
     }
 
     /// Records how `peer_key` can be reached.
@@ -183,5 +191,35 @@ impl PeerTable {
 
     fn lock_peers(&self) -> MutexGuard<'_, Peers> {
         self.peers.lock().expect("no holder of the lock panics")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keeps_its_relays_until_one_disconnects_and_remembers_them() {
+        let directory = tempfile::tempdir().unwrap();
+        let config = Config::new("Mill", "EUR", "127.0.0.1:2001".parse().unwrap());
+        let open_table = || PeerTable::open(directory.path(), PublicKey([0; 32]), &config);
+        let list_ports = |table: &PeerTable| {
+            let mut ports: Vec<_> = table.list_own_addresses().iter_mut().filter_map(String::pop).collect();
+            ports.sort();
+            String::from_iter(ports)
+        };
+        let table = open_table();
+        let announce = |port: u8, is_relay| {
+            let announcement =
+                Announcement { address: Some(format!("127.0.0.1:{port}")), relays: Vec::new(), is_relay };
+            table.set_connected(PublicKey([port; 32]), None);
+            table.set_announcement(PublicKey([port; 32]), announcement);
+        };
+        (1..=6).for_each(|port| announce(port, port != 1));
+        assert_eq!(list_ports(&table), "2345");
+        table.set_disconnected(PublicKey([3; 32]), DisconnectionCause::Connecting);
+        assert_eq!(list_ports(&table), "2456");
+        announce(2, false);
+        assert_eq!([list_ports(&table), list_ports(&open_table())], ["3456", "3456"]);
     }
 }

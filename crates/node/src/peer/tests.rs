@@ -2,13 +2,18 @@
 
 use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
+use std::time::Duration;
 
+use mio::{Events, Interest, Poll, Token};
 use rustls::{ClientConfig, ClientConnection, ServerConnection};
 use sinbrook_protocol::trustline::Rejection;
 use sinbrook_protocol::wire::{Frame, LedgerMessage, MAX_FRAME_BYTES, Message};
 use sinbrook_protocol::{Identity, Signer, Time};
 
 use super::{Connection, Packet, Selection, tls};
+
+/// Only bounds a failing test.
+const EVENT_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Returns the sockets and TLS states of a dialer with `client_config`, and of a listener, after their handshake.
 fn run_handshake(client_config: ClientConfig, listener: &Identity) -> [(TcpStream, rustls::Connection); 2] {
@@ -60,15 +65,24 @@ fn build_frame(byte_count: usize) -> Packet {
     })
 }
 
-/// Sends `frames`, and reads them in pieces of at most `read_bytes`.
+/// Sends `frames`, and reads them in pieces of at most `read_bytes`. Like the engine, it reads only after an event
+/// or a result that asks for more.
 fn transfer_frames(frames: &[Packet], read_bytes: usize) -> std::io::Result<Vec<Packet>> {
     let [mut sender, mut receiver] = connect_pair(None);
     frames.iter().for_each(|frame| sender.queue_message(frame, &mut Vec::new()).unwrap());
     let (mut received, mut buffer) = (Vec::new(), vec![0; read_bytes]);
+    let (mut poll, mut events) = (Poll::new()?, Events::with_capacity(2));
+    poll.registry().register(sender.get_socket(), Token(0), Interest::WRITABLE)?;
+    poll.registry().register(receiver.get_socket(), Token(1), Interest::READABLE)?;
     while received.len() < frames.len() {
         sender.flush()?;
-        receiver.read_socket(&mut buffer)?;
-        receiver.drain_packets(|frame| received.push(frame))?;
+        poll.poll(&mut events, Some(EVENT_TIMEOUT))?;
+        assert!(!events.is_empty(), "read_socket left input that no event announces");
+        let mut has_more = events.iter().any(|event| event.is_readable());
+        while has_more {
+            has_more = receiver.read_socket(&mut buffer)?;
+            receiver.drain_packets(|frame| received.push(frame))?;
+        }
     }
     Ok(received)
 }
