@@ -27,7 +27,7 @@ pub use identity::{
     Authenticator, Digest, Identity, LiftId, LinkId, PublicKey, Secret, Signature, Signer, TrustlineId,
 };
 pub use items::{HoldId, Item, ItemEvent, ItemId, Position, Queue, QueueChanges, Row, RowChanges, RowReader, Share};
-pub use message::{LedgerMessage, PROTOCOL_VERSION};
+pub use message::LedgerMessage;
 pub use party::{
     Consent, Party, Profile, ProfileV1, SET_OFF_CLAUSE, SET_OFF_CLAUSE_VERSION, SetOffTerms, Setting, Terms,
 };

@@ -2,21 +2,15 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::encoding::deserialize_bounded;
+use crate::replica::MAX_BATCH_ENTRIES;
 use crate::{Authenticator, Entry, Head, Operation, Rejection, Signature, SignedHead};
-
-/// The version in [`LedgerMessage::Hello`]. Peers with different versions do not connect.
-pub const PROTOCOL_VERSION: u32 = 2;
 
 /// One message of the log protocol.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum LedgerMessage {
-    /// The first message of a connection.
-    Hello {
-        /// The sender's [`PROTOCOL_VERSION`].
-        version: u32,
-        /// From the follower: its signed head.
-        follower_head: Option<SignedHead>,
-    },
+    /// The follower's first message: its signed head. It leaves before versions are agreed, so it never changes.
+    Hello(SignedHead),
     /// The sequencer asks for a batch of the follower's entries.
     Fetch {
         /// The first entry that it needs.
@@ -27,6 +21,7 @@ pub enum LedgerMessage {
         /// The sequence number of the first entry.
         first_sequence: u64,
         /// The entries.
+        #[serde(deserialize_with = "deserialize_bounded::<_, _, MAX_BATCH_ENTRIES>")]
         entries: Vec<Entry>,
         /// The sequencer's signature of the head after the last entry.
         signature: Signature,
@@ -57,7 +52,7 @@ impl LedgerMessage {
     /// Returns the name under which statistics count this message.
     pub fn get_kind(&self) -> &'static str {
         match self {
-            Self::Hello { .. } | Self::Fetch { .. } | Self::Synced(_) => "sync",
+            Self::Hello(_) | Self::Fetch { .. } | Self::Synced(_) => "sync",
             Self::Entries { .. } => "entries",
             Self::Acknowledge(_) => "acknowledge",
             Self::Propose { .. } => "propose",

@@ -67,13 +67,11 @@ impl Books {
         query(&snapshot).inspect_err(|error| self.projection.discard_if_damaged(error))
     }
 
-    /// Records the length of each log, unless the node keeps no books.
+    /// Records the length of each log.
     pub async fn save_entry_counts(self: &Arc<Self>) {
-        if self.background_start.is_completed() {
-            let (books, counts) = (self.clone(), self.engine.read(EntryCounts::collect_counts).await);
-            if let Ok(Err(error)) = tokio::task::spawn_blocking(move || books.entry_counts.save(counts)).await {
-                tracing::warn!("cannot record the lengths of the logs: {error}");
-            }
+        let (books, counts) = (self.clone(), self.engine.read(EntryCounts::collect_counts).await);
+        if let Ok(Err(error)) = tokio::task::spawn_blocking(move || books.entry_counts.save(counts)).await {
+            tracing::warn!("cannot record the lengths of the logs: {error}");
         }
     }
 

@@ -36,6 +36,12 @@ impl EntryCounts {
         self.initial_counts.get(&trustline.id).is_some_and(|&count| count <= trustline.record.state.head.entry_count)
     }
 
+    /// Returns how many entries `trustline` is known to have had that neither end had at their first comparison.
+    pub fn count_lost_entries(&self, trustline: &TrustlineView<'_>) -> u64 {
+        let counts = self.initial_counts.get(&trustline.id).zip(trustline.caught_up_count);
+        counts.map_or(0, |(known_count, caught_up_count)| known_count.saturating_sub(caught_up_count))
+    }
+
     /// Returns the length of each log that has been compared with the peer's in this run.
     pub fn collect_counts(node: &Node) -> Vec<(TrustlineId, u64)> {
         let trustlines = node.iter_links().map(|link| node.get_trustline(link)).filter(|view| view.has_caught_up);

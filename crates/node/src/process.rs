@@ -112,6 +112,7 @@ async fn serve_node(data_directory: &Path, config: Config, options: RunOptions) 
         Invitations { own_key: public_key, profile: config.get_profile(), contacts, peers, engine: handle.clone() };
     let endpoint = Arc::new(Endpoint::new(&identity, handle.clone(), invitations, config.relay.then(Relay::default)));
     tokio::spawn(endpoint.clone().resume_invitations());
+    tokio::spawn(endpoint.clone().dial_own_addresses());
     tokio::spawn(peer::run_dialer(dial_requests, endpoint.clone()));
     if options.is_supervised {
         tokio::spawn(watch_isolation_signals(endpoint.clone())?);

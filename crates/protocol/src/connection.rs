@@ -1,9 +1,12 @@
-//! One connection to a neighbour: framing, acknowledgements, pings and transit times.
+//! One connection to a neighbour: versions, framing, acknowledgements, pings and transit times.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use crate::Time;
-use crate::wire::{Frame, MAX_FRAME_BYTES, Message};
+use crate::node::InstanceId;
+use crate::trustline::Violation;
+use crate::wire::{Frame, MAX_FRAME_BYTES, Message, Versions};
 
 /// A frame that needs an acknowledgement gets an empty one after this long, unless another frame carries it first.
 const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(2500);
@@ -44,8 +47,21 @@ enum Liveness {
     Pinged(Time),
 }
 
+/// The protocols, each of which needs the ones before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Protocol {
+    Ledger,
+    Lift,
+    Discovery,
+}
+
 #[derive(Debug)]
 pub(crate) struct Connection {
+    pub peer_instance: InstanceId,
+    /// The last protocol for which the ends have a common version, once the peer's versions have arrived.
+    top_protocol: Option<Protocol>,
+    /// The later of the peer's two clocks in its last frame, and that frame's arrival.
+    peer_clock: Option<(Time, Time)>,
     outgoing: Vec<Message>,
     sent_count: u64,
     /// The last sent frame that needs an acknowledgement, and the last one that has one.
@@ -65,13 +81,16 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
-    pub fn new() -> Self {
+    pub fn new(now: Time, peer_instance: InstanceId) -> Self {
         Self {
+            peer_instance,
+            top_protocol: None,
+            peer_clock: None,
             outgoing: Vec::new(),
             sent_count: 0,
             awaited_count: 0,
             acknowledged_count: 0,
-            liveness: Liveness::Idle,
+            liveness: Liveness::Waiting(now),
             received_count: 0,
             reported_count: 0,
             acknowledge_at: None,
@@ -82,7 +101,47 @@ impl Connection {
         }
     }
 
+    /// Takes the versions of the peer's [`Message::Hello`].
+    pub fn negotiate_versions(&mut self, peer: &Versions) -> Result<(), Violation> {
+        let own = Versions::SUPPORTED;
+        if self.top_protocol.is_some() {
+            return Err("the peer sent its versions twice".into());
+        }
+        let has_overlap = |own: &RangeInclusive<u16>, peer: &RangeInclusive<u16>| {
+            own.start().max(peer.start()) <= own.end().min(peer.end())
+        };
+        let protocols = [
+            (Protocol::Ledger, has_overlap(&own.ledger, &peer.ledger)),
+            (Protocol::Lift, has_overlap(&own.lift, &peer.lift)),
+            (Protocol::Discovery, has_overlap(&own.discovery, &peer.discovery)),
+        ];
+        self.top_protocol =
+            protocols.into_iter().map_while(|(protocol, is_common)| is_common.then_some(protocol)).last();
+        self.top_protocol.map(drop).ok_or_else(|| {
+            Violation(format!(
+                "ledger versions {:?} and {:?} do not overlap; upgrade the older node",
+                own.ledger, peer.ledger
+            ))
+        })
+    }
+
+    pub fn has_protocol(&self, protocol: Protocol) -> bool {
+        self.top_protocol >= Some(protocol)
+    }
+
+    /// Returns whether the agreed versions allow `message`. Both ends drop any other.
+    pub fn is_allowed(&self, message: &Message) -> bool {
+        match message {
+            Message::Lift(..) | Message::Clearing { .. } => self.has_protocol(Protocol::Lift),
+            Message::Discovery(_) => self.has_protocol(Protocol::Discovery),
+            _ => true,
+        }
+    }
+
     pub fn send_message(&mut self, message: Message) {
+        if !self.is_allowed(&message) {
+            return;
+        }
         self.is_pong_pending &= !matches!(message, Message::Pong);
         let is_congested = self.sent_count - self.acknowledged_count >= CONGESTION_FRAME_COUNT;
         if !(is_congested && matches!(&message, Message::Discovery(message) if message.is_droppable())) {
@@ -100,6 +159,10 @@ impl Connection {
     /// Takes the header of a received frame. Returns the frame's queueing delay.
     pub fn handle_header(&mut self, now: Time, frame: &Frame) -> Duration {
         self.received_count += 1;
+        self.peer_clock = Some((frame.get_wall_time().max(frame.sent_at), now));
+        if self.awaited_count == 0 {
+            self.liveness = Liveness::Idle;
+        }
         if self.received_count - self.reported_count >= ACKNOWLEDGEMENT_FRAME_COUNT {
             self.acknowledge_at = Some(now);
         } else if frame.needs_acknowledgement {
@@ -132,9 +195,9 @@ impl Connection {
         transits.map_or(0, |(inbound, outbound)| inbound.get_bound(now).saturating_add(outbound.get_bound(now)))
     }
 
-    /// Returns the peer's protocol clock less one transit time, once a frame has arrived.
-    pub fn get_peer_time(&self, now: Time) -> Option<Time> {
-        Some(now.shift(self.inbound_transit?.microseconds.saturating_neg()))
+    /// Returns the clock against which the peer checks booking times, and the age of that reading.
+    pub fn get_peer_time(&self, now: Time) -> Option<(Time, Duration)> {
+        self.peer_clock.map(|(time, received_at)| (time + (now - received_at), now - received_at))
     }
 
     /// Returns whether one end's clock has jumped or stood still, as in a paused virtual machine. The lowest transit
@@ -166,9 +229,12 @@ impl Connection {
     }
 
     /// Returns the next frame, if there are messages or an acknowledgement is due.
-    pub fn poll_frame(&mut self, now: Time) -> Option<Frame> {
+    pub fn poll_frame(&mut self, now: Time, wall_clock_offset: i64) -> Option<Frame> {
         if self.outgoing.is_empty() && self.acknowledge_at.is_none_or(|time| now < time) {
             return None;
+        }
+        if self.sent_count == 0 {
+            self.outgoing.insert(0, Message::Hello(Versions::SUPPORTED));
         }
         let mut size_bound = 0;
         let fitting_count = self.outgoing.iter().position(|message| {
@@ -187,6 +253,13 @@ impl Connection {
         }
         (self.reported_count, self.acknowledge_at) = (self.received_count, None);
         let min_transit = self.inbound_transit.map(|minimum| minimum.get_bound(now));
-        Some(Frame { sent_at: now, min_transit, received_count: self.received_count, needs_acknowledgement, messages })
+        Some(Frame {
+            sent_at: now,
+            wall_clock_offset_seconds: wall_clock_offset / 1_000_000,
+            min_transit,
+            received_count: self.received_count,
+            needs_acknowledgement,
+            messages,
+        })
     }
 }

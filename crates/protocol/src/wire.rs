@@ -1,24 +1,34 @@
 //! What neighbours send each other.
 
-use serde::de::{SeqAccess, Visitor};
-use serde::{Deserialize, Deserializer, Serialize};
+use std::ops::RangeInclusive;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use sinbrook_discovery::DiscoveryMessage;
 pub use sinbrook_ledger::LedgerMessage;
+use sinbrook_ledger::encoding::deserialize_weighted;
 pub use sinbrook_ledger::encoding::{DecodeError, decode, encode};
 use sinbrook_ledger::{LiftId, Operation, Time};
 pub use sinbrook_lift::Signal;
+
+use crate::node::{DuplicateProof, InstanceId};
 
 /// The largest encoded [`Frame`] that a node sends or accepts.
 pub const MAX_FRAME_BYTES: usize = 4 << 20;
 
 /// The most messages in a [`Frame`]. A message of one byte takes hundreds in memory, so the size alone is no bound.
 pub const MAX_FRAME_MESSAGES: usize = 2048;
+/// The index of [`Message::Discovery`]. A message from there on may be [`Message::Unknown`] to its receiver.
+const FIRST_OPTIONAL_TAG: u8 = 9;
 
 /// Everything that a node has for one neighbour at one moment. A connection delivers frames in order.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+///
+/// The fields are the same in all versions.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Frame {
     /// The sender's protocol clock.
     pub sent_at: Time,
+    /// The sender's wall clock minus its protocol clock.
+    pub wall_clock_offset_seconds: i64,
     /// The sender's lowest recent value of (its clock at arrival − `sent_at`) in microseconds. The two directions
     /// together bound the clock offset.
     pub min_transit: Option<i64>,
@@ -27,13 +37,53 @@ pub struct Frame {
     /// The sender expects a frame that acknowledges this one.
     pub needs_acknowledgement: bool,
     /// The messages, in order.
-    #[serde(deserialize_with = "deserialize_messages")]
+    #[serde(serialize_with = "serialize_messages", deserialize_with = "deserialize_messages")]
     pub messages: Vec<Message>,
 }
 
-/// One message of a [`Frame`].
+impl Frame {
+    /// Returns the sender's wall clock.
+    pub fn get_wall_time(&self) -> Time {
+        self.sent_at.shift(self.wall_clock_offset_seconds.saturating_mul(1_000_000))
+    }
+}
+
+/// The versions of each protocol that a node supports. A connection uses the highest one that both ends support.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Versions {
+    /// Without a common version the nodes do not connect, and documents queue.
+    pub ledger: RangeInclusive<u16>,
+    /// Without a common version the trustline carries only documents, and its reservations wait.
+    pub lift: RangeInclusive<u16>,
+    /// Without a common version the trustline takes part in no new lift.
+    pub discovery: RangeInclusive<u16>,
+}
+
+impl Versions {
+    /// The versions of this release.
+    pub const SUPPORTED: Self = Self { ledger: 2..=2, lift: 2..=2, discovery: 2..=2 };
+}
+
+/// One message of a [`Frame`]. The order of the variants never changes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Message {
+    /// The first message of a connection.
+    Hello(Versions),
+    /// Why the sender closes the connection, for the receiver's owner.
+    Close {
+        /// The violation that the sender found.
+        cause: String,
+        /// Neither of the two logs continues the other.
+        has_log_conflict: bool,
+    },
+    /// Asks for a [`Message::Pong`].
+    Ping,
+    /// Answers a [`Message::Ping`], after all writes that preceded it are durable.
+    Pong,
+    /// Another instance has dialled the sender with the receiver's key.
+    Challenge(InstanceId),
+    /// Answers a [`Message::Challenge`].
+    Proof(Box<DuplicateProof>),
     /// Replication of the trustline's log.
     Ledger(LedgerMessage),
     /// The sender's current signal for a lift that is reserved on this trustline.
@@ -47,10 +97,8 @@ pub enum Message {
     },
     /// Soft state of loop detection.
     Discovery(DiscoveryMessage),
-    /// Asks for a [`Message::Pong`].
-    Ping,
-    /// Answers a [`Message::Ping`], after all writes that preceded it are durable.
-    Pong,
+    /// What a receiver gets for a message of loop detection, or of a later release, that it cannot decode.
+    Unknown,
 }
 
 impl From<LedgerMessage> for Message {
@@ -68,6 +116,7 @@ impl Message {
             Self::Clearing { .. } => "clearing",
             Self::Discovery(message) => message.get_kind(),
             Self::Ping | Self::Pong => "ping",
+            Self::Hello(_) | Self::Close { .. } | Self::Challenge(_) | Self::Proof(_) | Self::Unknown => "sync",
         }
     }
 
@@ -76,17 +125,22 @@ impl Message {
         match self {
             Self::Discovery(message) => message.needs_acknowledgement(),
             Self::Ledger(message) => message.needs_acknowledgement(),
-            Self::Clearing { .. } | Self::Pong => false,
+            Self::Clearing { .. } | Self::Pong | Self::Hello(_) | Self::Proof(_) => false,
             _ => true,
         }
     }
 
-    /// Returns an upper bound of the encoded size.
+    /// Returns an upper bound of the size, encoded or in memory.
     pub(crate) fn get_size_bound(&self) -> usize {
         const FIXED_BYTES: usize = MAX_FRAME_BYTES / MAX_FRAME_MESSAGES;
         let get_operation_bound = |operation: &Operation| match operation {
             Operation::Document(document) => {
-                FIXED_BYTES + document.get_named_invoices().iter().map(|number| number.len() + 2).sum::<usize>()
+                FIXED_BYTES
+                    + document
+                        .get_named_invoices()
+                        .iter()
+                        .map(|number| number.len() + size_of::<String>())
+                        .sum::<usize>()
             }
             _ => FIXED_BYTES,
         };
@@ -100,26 +154,20 @@ impl Message {
     }
 }
 
-/// Reads a sequence of messages, and stops at the first one beyond [`MAX_FRAME_MESSAGES`].
-fn deserialize_messages<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Message>, D::Error> {
-    struct MessagesVisitor;
-    impl<'de> Visitor<'de> for MessagesVisitor {
-        type Value = Vec<Message>;
-
-        fn expecting(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-            write!(formatter, "at most {MAX_FRAME_MESSAGES} messages")
-        }
-
-        fn visit_seq<A: SeqAccess<'de>>(self, mut sequence: A) -> Result<Self::Value, A::Error> {
-            let mut messages = Vec::with_capacity(sequence.size_hint().unwrap_or(0).min(MAX_FRAME_MESSAGES));
-            while let Some(message) = sequence.next_element()? {
-                if messages.len() == MAX_FRAME_MESSAGES {
-                    return Err(serde::de::Error::invalid_length(messages.len() + 1, &self));
-                }
-                messages.push(message);
-            }
-            Ok(messages)
-        }
-    }
-    deserializer.deserialize_seq(MessagesVisitor)
+/// Writes each message as a byte string, so that a receiver can skip one.
+fn serialize_messages<S: Serializer>(messages: &[Message], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_seq(messages.iter().map(|message| serde_bytes::ByteBuf::from(encode(message))))
 }
+
+/// Reads messages whose size bounds add up to at most [`MAX_FRAME_BYTES`].
+fn deserialize_messages<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Message>, D::Error> {
+    deserialize_weighted(deserializer, MAX_FRAME_BYTES, |bytes: &[u8]| {
+        let is_optional = bytes.first().is_some_and(|&tag| tag >= FIRST_OPTIONAL_TAG);
+        let message = decode(bytes).or_else(|error| is_optional.then_some(Message::Unknown).ok_or(error))?;
+        let size_bound = message.get_size_bound();
+        Ok((message, size_bound))
+    })
+}
+
+#[cfg(test)]
+mod tests;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::lift::{ReservationStatus, Split, SplitEdge};
-use sinbrook_protocol::node::TrustlineView;
+use sinbrook_protocol::node::{Duplicate, TrustlineView};
 use sinbrook_protocol::storage::Refusal;
 use sinbrook_protocol::trustline::{DocumentBody, Outcome, Party, Rejection, Side};
 use sinbrook_protocol::{Amount, Time, TrustlineId};
@@ -18,6 +18,9 @@ use crate::calendar::to_timestamp;
 
 /// An older reservation waits for a firm that is away, or is on a loop of hundreds of hops.
 const OLD_RESERVATION_AGE: Duration = Duration::from_secs(30);
+
+/// How long a duplicate node stays in the list after it was last seen.
+const DUPLICATE_MAX_AGE: Duration = Duration::from_hours(24);
 
 const DEFAULT_MAX_AGE_DAYS: u16 = 30;
 
@@ -46,6 +49,12 @@ pub struct AttentionFilter {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum AttentionKind {
+    /// Two nodes use the key of this firm or of the peer.
+    DuplicateNode,
+    /// Neither of the two firms' logs continues the other, so nothing is saved.
+    LogConflict,
+    /// Both firms have lost entries.
+    LostEntries,
     /// A set-off changed only one of this firm's two debts.
     SplitLift,
     /// A set-off is close to its deadline, at which this node must be running.
@@ -101,6 +110,12 @@ pub struct LinkStatus {
     pub pending_count: usize,
     /// The protocol violation that ended the last connection.
     pub violation: Option<String>,
+    /// Neither of the two logs continues the other.
+    pub has_log_conflict: bool,
+    /// The number of entries that this node once had, and that neither end had when they compared their logs.
+    pub lost_entry_count: u64,
+    /// The last time that two instances of one end met.
+    pub duplicate: Option<Duplicate>,
 }
 
 /// Since when and why a peer is not connected.
@@ -123,6 +138,8 @@ impl From<TrustlineView<'_>> for LinkStatus {
             is_stale: !has_caught_up && (is_in_use || is_connected),
             pending_count,
             violation: view.violation.map(Into::into),
+            has_log_conflict: view.has_log_conflict,
+            duplicate: view.duplicate,
             ..Self::default()
         }
     }
@@ -152,6 +169,7 @@ pub fn list_attention(
         collector.add_split(trustlines, split, index);
     }
     for (trustline, status) in trustlines.iter().zip(statuses) {
+        collector.add_recovery_problems(trustline, status, now);
         collector.add_connection(trustline, status, now);
         Side::ALL.into_iter().for_each(|debtor| collector.add_debt(trustline, debtor));
         collector.add_reservations(trustlines, trustline, status, now);
@@ -218,6 +236,33 @@ impl Collector<'_> {
         }
         let item = AttentionItem::new(AttentionKind::SplitLift, trustline, Some(split.amount), message);
         self.add_item(-index, item.with_since(split.detected_at));
+    }
+
+    fn add_recovery_problems(&mut self, trustline: &Trustline, status: &LinkStatus, now: Time) {
+        let name = trustline.get_peer_label();
+        let mut add_problem =
+            |kind, message| self.add_item(trustline.link.0.into(), AttentionItem::new(kind, trustline, None, message));
+        if let Some(duplicate) = status.duplicate.filter(|duplicate| now - duplicate.detected_at < DUPLICATE_MAX_AGE) {
+            let message = match duplicate.is_own_key {
+                true => format!("{name} reports a second node with your key. Run only one copy of this node."),
+                false => format!("Two nodes use the key of {name}. The second one was refused."),
+            };
+            add_problem(AttentionKind::DuplicateNode, message);
+        }
+        if status.has_log_conflict {
+            let message = format!(
+                "Your log and that of {name} differ, so no document is saved. Compare your statements and agree on one \
+                 log. The other firm then stops its node, moves its files ledger.sqlite* elsewhere, and starts it again."
+            );
+            add_problem(AttentionKind::LogConflict, message);
+        }
+        if status.lost_entry_count > 0 {
+            let message = format!(
+                "Both you and {name} have lost entries of your log: {} or more. Issue the missing documents again.",
+                status.lost_entry_count
+            );
+            add_problem(AttentionKind::LostEntries, message);
+        }
     }
 
     fn add_connection(&mut self, trustline: &Trustline, status: &LinkStatus, now: Time) {

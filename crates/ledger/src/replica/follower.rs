@@ -6,8 +6,8 @@ use std::time::Duration;
 use super::history::StoredHistory;
 use super::{Clocks, MAX_BATCH_ENTRIES, Phase, Replica, Violation, WINDOW_ENTRIES};
 use crate::{
-    Authenticator, Effect, Effects, Entry, Head, LedgerMessage, LiftId, Operation, Origin, PROTOCOL_VERSION, Rejection,
-    Reservation, Signature, SignedHead, StoredEntry, Verdict, encoding,
+    Authenticator, Effect, Effects, Entry, Head, LedgerMessage, LiftId, Operation, Origin, Rejection, Reservation,
+    Signature, SignedHead, StoredEntry, Verdict, encoding,
 };
 
 /// How far a booking time may be ahead of the follower's clock. It bounds how many daily approval limits a dishonest
@@ -28,8 +28,7 @@ impl Replica {
     /// Completes [`Effect::SendHello`].
     pub fn send_hello(&mut self, effects: &mut dyn Effects) {
         (self.phase, self.sent_count) = (Phase::CatchingUp, 0);
-        let follower_head = Some(self.sign_head(self.record.state.head, effects));
-        self.send_message(LedgerMessage::Hello { version: PROTOCOL_VERSION, follower_head }, effects);
+        self.send_message(LedgerMessage::Hello(self.sign_head(self.record.state.head, effects)), effects);
     }
 
     /// Sends the next batch that ends at an entry whose head the sequencer signed. No entry is sent twice on one
@@ -50,7 +49,7 @@ impl Replica {
 
     pub(super) fn handle_sequencer_head(&mut self, head: Head, effects: &mut dyn Effects) -> Result<(), Violation> {
         if head != self.durable_head || head != self.record.state.head {
-            return Err(Violation(format!("the logs differ at or before entry {}", head.entry_count)));
+            return Err(self.report_conflict(head.entry_count));
         }
         self.phase = Phase::Finishing;
         effects.emit(Effect::Synced(self.connection));

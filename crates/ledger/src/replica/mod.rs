@@ -17,15 +17,15 @@ use std::collections::{BTreeMap, VecDeque};
 
 use super::{Applied, Document, Entry, Head, Operation, Outcome, Rejection, Reserve, Side, SignedHead, TrustlineState};
 use crate::{
-    ConnectionId, Debts, Effect, Effects, LedgerMessage, LinkId, PROTOCOL_VERSION, PublicKey, ReservationStage, Sides,
-    Signature, StoredEntry, Time, TrustlineId, TrustlineRecord,
+    ConnectionId, Debts, Effect, Effects, LedgerMessage, LinkId, PublicKey, ReservationStage, Sides, Signature,
+    StoredEntry, Time, TrustlineId, TrustlineRecord,
 };
 use follower::Proposal;
 use outbox::Outbox;
 use sequencer::TailEntry;
 
 /// The most entries in one [`LedgerMessage::Entries`].
-const MAX_BATCH_ENTRIES: usize = 128;
+pub(crate) const MAX_BATCH_ENTRIES: usize = 128;
 /// The most entries or proposals that an end sends ahead of the peer's answer.
 const WINDOW_ENTRIES: usize = 1024;
 
@@ -83,6 +83,8 @@ pub struct Replica {
     pub has_appended: bool,
     /// The trustline has been synced in this run.
     pub has_caught_up: bool,
+    /// The last comparison found that neither log continues the other.
+    pub has_conflict: bool,
     connection: ConnectionId,
     phase: Phase,
     /// The end of this node's durable log, including the tail.
@@ -111,6 +113,7 @@ impl Replica {
             is_dirty: false,
             has_appended: false,
             has_caught_up: false,
+            has_conflict: false,
             connection: ConnectionId { link, generation: 0 },
             phase: Phase::Disconnected,
             durable_head: record.state.head,
@@ -157,11 +160,8 @@ impl Replica {
     /// Starts a connection. The previous one must have ended.
     pub fn handle_connected(&mut self, effects: &mut dyn Effects) {
         self.phase = Phase::Connected;
-        match self.side {
-            Side::Sequencer => {
-                self.send_message(LedgerMessage::Hello { version: PROTOCOL_VERSION, follower_head: None }, effects)
-            }
-            Side::Follower => effects.emit_when_durable(Effect::SendHello(self.connection)),
+        if self.side == Side::Follower {
+            effects.emit_when_durable(Effect::SendHello(self.connection));
         }
     }
 
@@ -182,12 +182,7 @@ impl Replica {
     ) -> Result<(), Violation> {
         use Side::{Follower, Sequencer};
         match (self.side, self.phase, message) {
-            (_, _, LedgerMessage::Hello { version, .. }) if version != PROTOCOL_VERSION => {
-                Err(Violation(format!("the peer has protocol version {version}; this node has {PROTOCOL_VERSION}")))
-            }
-            (Sequencer, Phase::Connected, LedgerMessage::Hello { follower_head: Some(head), .. }) => {
-                self.handle_follower_head(head, effects)
-            }
+            (Sequencer, Phase::Connected, LedgerMessage::Hello(head)) => self.handle_follower_head(head, effects),
             (Sequencer, Phase::Fetching(target), LedgerMessage::Entries { first_sequence, entries, signature }) => {
                 self.verify_batch(first_sequence, &entries, &signature, effects)?;
                 self.adopt_entries(entries, target, clocks, effects)
@@ -198,7 +193,6 @@ impl Replica {
             (Sequencer, Phase::Synced, LedgerMessage::Propose { nonce, authenticator, operation }) => {
                 self.handle_proposal(nonce, authenticator, operation, clocks, effects)
             }
-            (Follower, Phase::Connected | Phase::CatchingUp, LedgerMessage::Hello { .. }) => Ok(()),
             (Follower, Phase::CatchingUp, LedgerMessage::Fetch { first_sequence }) => {
                 self.answer_fetch(first_sequence, effects)
             }
@@ -222,7 +216,7 @@ impl Replica {
 
     /// Completes [`Effect::Synced`].
     pub fn finish_sync(&mut self, effects: &mut dyn Effects) {
-        (self.phase, self.has_caught_up) = (Phase::Synced, true);
+        (self.phase, self.has_caught_up, self.has_conflict) = (Phase::Synced, true, false);
         if self.side == Side::Sequencer {
             self.send_message(LedgerMessage::Synced(self.record.state.head), effects);
         }
@@ -270,7 +264,7 @@ impl Replica {
 
     /// Checks that `entries` continue the confirmed log, and that the sequencer signed the head after them.
     fn verify_batch(
-        &self,
+        &mut self,
         first_sequence: u64,
         entries: &[Entry],
         signature: &Signature,
@@ -287,7 +281,14 @@ impl Replica {
         let key =
             if self.side == Side::Sequencer { effects.get_signer().get_public_key() } else { self.record.peer_key };
         let head = entries.iter().fold(head, |head, entry| head.chain_entry(entry));
-        self.verify_head(key, &SignedHead { head, signature: *signature }, effects)
+        let result = self.verify_head(key, &SignedHead { head, signature: *signature }, effects);
+        result.map_err(|violation| if self.is_synced() { violation } else { self.report_conflict(first_sequence - 1) })
+    }
+
+    /// Records that the peer's log has other entries than this one up to `sequence`.
+    fn report_conflict(&mut self, sequence: u64) -> Violation {
+        self.has_conflict = true;
+        Violation(format!("the logs differ at or before entry {sequence}"))
     }
 
     /// Makes later effects wait for the write of `entry`. The entries of a lift that is on schedule are paced.

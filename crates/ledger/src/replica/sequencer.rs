@@ -157,7 +157,7 @@ impl Replica {
             return Ok(());
         }
         if target.entry_count == confirmed.entry_count && target != confirmed {
-            return Err(Violation(format!("the logs differ at or before entry {}", target.entry_count)));
+            return Err(self.report_conflict(target.entry_count));
         }
         // The stored signature is the only proof that the follower accepted the log, so only a signature of that same
         // log replaces it.

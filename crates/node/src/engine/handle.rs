@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::mpsc::Sender;
 
 use mio::Waker;
-use sinbrook_protocol::node::{DocumentState, SubmitError};
+use sinbrook_protocol::node::{DocumentState, DuplicateProof, InstanceId, SubmitError};
 use sinbrook_protocol::trustline::Document;
 use sinbrook_protocol::{LinkId, Node, PublicKey, Time};
 use tokio::sync::{oneshot, watch};
@@ -101,17 +101,19 @@ impl EngineHandle {
         self.clock.read_time()
     }
 
-    /// Returns the trustline that `admit` finds or creates for an inbound connection.
-    pub(crate) async fn admit_peer(
-        &self,
-        admit: impl FnOnce(&mut Node) -> Option<LinkId> + Send + 'static,
-    ) -> Option<LinkId> {
+    /// Returns the result of `admit`, a step in the admission of a connection, without waiting for the disk.
+    pub(crate) async fn call_node<T: Send + 'static>(&self, admit: impl FnOnce(&mut Node) -> T + Send + 'static) -> T {
         self.call_engine(|engine| admit(&mut engine.node)).await
     }
 
+    /// Makes the engine stop without another frame or write, if `proof` shows that this process is a duplicate.
+    pub(crate) fn stop_if_duplicate(&self, proof: DuplicateProof) {
+        self.send_command(move |engine| engine.is_duplicate |= engine.node.is_duplicate(&proof));
+    }
+
     /// Hands over an admitted connection.
-    pub(crate) fn attach_connection(&self, link: LinkId, connection: Box<Connection>) {
-        self.send_command(move |engine| engine.attach_connection(link, connection));
+    pub(crate) fn attach_connection(&self, link: LinkId, instance: InstanceId, connection: Box<Connection>) {
+        self.send_command(move |engine| engine.attach_connection(link, instance, connection));
     }
 
     /// Returns where to dial `link`. After `None` the caller must stop dialing: the engine asks again when needed.

@@ -94,9 +94,11 @@ impl Links {
         Ok(true)
     }
 
-    /// Closes the connection of `link`.
+    /// Closes the connection of `link`, after one attempt to write its last frames.
     pub fn detach_connection(&mut self, link: LinkId) {
-        self.get_slot(link).connection = None;
+        if let Some(mut connection) = self.get_slot(link).connection.take().filter(|_| !self.is_isolated) {
+            connection.flush().ok();
+        }
         self.get_dial_state(link).tried_addresses.clear();
     }
 

@@ -59,6 +59,9 @@ pub enum EngineError {
     /// A transaction failed, so the disk's content is unknown.
     #[error("cannot write the ledger, so the node stops; nothing that it reported as saved is lost")]
     Commit(#[source] StoreError),
+    /// Another process has proved that it runs with this node's key.
+    #[error("another node is running with this firm's key, so this one stops; run only one copy of a data directory")]
+    Duplicate,
     /// A thread or the event queue failed.
     #[error("the event loop failed")]
     Io(#[from] io::Error),
@@ -82,6 +85,7 @@ pub(crate) struct Engine {
     /// The node has had input since its last `advance`.
     has_late_input: bool,
     is_stopping: bool,
+    is_duplicate: bool,
 }
 
 impl Engine {
@@ -118,6 +122,7 @@ impl Engine {
             encode_buffer: Vec::new(),
             has_late_input: true,
             is_stopping: false,
+            is_duplicate: false,
         };
         engine.restore_trustlines();
         engine.register_links();
@@ -139,6 +144,9 @@ impl Engine {
                 result => result?,
             }
             self.handle_inputs(&events, std::mem::take(&mut was_paused))?;
+            if self.is_duplicate {
+                return Err(EngineError::Duplicate);
+            }
             self.node.advance(self.clock.read_time());
             // The storage thread commits while the frames leave. A commit on this thread would delay them.
             let inline_batch = match self.node.poll_write() {
@@ -205,10 +213,14 @@ impl Engine {
             match output {
                 Output::Frame(link, frame) => self.send_packet(link, &Packet::Frame(frame)),
                 Output::Disconnect(link, reason) => {
-                    if let DisconnectReason::Violation(_) = reason {
+                    if let DisconnectReason::Violation(_) | DisconnectReason::ClosedByPeer(_) = reason {
                         tracing::warn!(trustline = %self.node.get_trustline(link).id, "{reason}");
                     }
                     self.close_link(link, &reason);
+                }
+                Output::Duplicate(link, duplicate) => {
+                    let owner = if duplicate.is_own_key { "this firm" } else { "the peer" };
+                    tracing::warn!(trustline = %self.node.get_trustline(link).id, "two nodes use the key of {owner}");
                 }
                 Output::Reply(request, result) => self.requests.handle_reply(request, result),
                 Output::Barrier(request) => self.requests.handle_barrier(request),

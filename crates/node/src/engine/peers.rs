@@ -4,6 +4,7 @@ use std::fmt::Display;
 use std::io;
 use std::sync::Arc;
 
+use sinbrook_protocol::node::{InstanceCheck, InstanceId};
 use sinbrook_protocol::{LinkId, PublicKey, Signer, TrustlineId};
 use tokio::sync::Semaphore;
 
@@ -51,14 +52,18 @@ impl Engine {
         }
     }
 
-    pub(super) fn attach_connection(&mut self, link: LinkId, connection: Box<Connection>) {
+    pub(super) fn attach_connection(&mut self, link: LinkId, instance: InstanceId, connection: Box<Connection>) {
+        // Another instance of the peer may have connected during the handshake.
+        if self.node.check_instance(link, instance) != InstanceCheck::Admitted {
+            return;
+        }
         let relay_address = connection.relay_address.clone();
         match self.links.attach_connection(link, connection) {
             Ok(true) => {
                 let trustline = self.node.get_trustline(link);
                 tracing::debug!(trustline = %trustline.id, relay_address, "connected");
                 self.peers.set_connected(trustline.record.peer_key, relay_address);
-                self.node.handle_connected(self.clock.read_time(), link);
+                self.node.handle_connected(self.clock.read_time(), link, instance);
                 self.send_announcement(link);
             }
             Ok(false) => {}
@@ -105,7 +110,7 @@ impl Engine {
         if self.links.get_connection(link).is_some() {
             self.links.get_dial_state(link).tried_addresses.clone_from(&addresses);
         }
-        Some(DialTarget::new(&self.node.get_trustline(link), addresses))
+        Some(DialTarget::new(&self.node.get_trustline(link), self.node.get_instance(), addresses))
     }
 
     /// Returns the addresses that `link` needs dialed, and records whether there are any. A relayed link tries the

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use sinbrook_protocol::node::TrustlineView;
+use sinbrook_protocol::node::{InstanceId, TrustlineView};
 use sinbrook_protocol::trustline::Side;
 use sinbrook_protocol::{LinkId, PublicKey};
 use tokio::sync::mpsc::UnboundedReceiver;
@@ -61,9 +61,9 @@ pub struct DialTarget {
 }
 
 impl DialTarget {
-    /// Returns the target that dials the peer of `trustline` at `addresses`, in their order.
-    pub fn new(trustline: &TrustlineView<'_>, addresses: Vec<String>) -> Self {
-        let admission = Admission::Trustline { credential: trustline.record.peer_head };
+    /// Returns the target by which `instance` dials the peer of `trustline` at `addresses`, in their order.
+    pub fn new(trustline: &TrustlineView<'_>, instance: InstanceId, addresses: Vec<String>) -> Self {
+        let admission = Admission::Trustline { credential: trustline.record.peer_head, instance };
         Self { addresses, peer_key: trustline.record.peer_key, admission }
     }
 

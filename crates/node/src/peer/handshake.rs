@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use sinbrook_protocol::node::InstanceId;
 use sinbrook_protocol::trustline::{Side, SignedHead};
 use sinbrook_protocol::{Digest, Identity, LinkId, PublicKey, Signer, wire};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -35,7 +36,11 @@ pub enum Admission {
     Trustline {
         /// The listener's own signature on that trustline, which convinces it if its disk has lost the trustline.
         credential: Option<SignedHead>,
+        /// The dialing process.
+        instance: InstanceId,
     },
+    /// The dialing process has the listener's key, and asks whether the listener is another process.
+    OwnAddress(InstanceId),
     /// The dialing node accepts an invitation of the listener.
     Acceptance {
         /// Shows that it has the invitation.
@@ -140,7 +145,8 @@ impl Endpoint {
                 cause: DisconnectionCause::Refused,
                 detail: format!("the peer refused: {}", cause.escape_debug()),
             })?;
-            Ok(self.attach_stream(link, target.peer_key, stream, relay_address).await?)
+            let instance = self.read_instance_result(&mut stream).await?;
+            Ok(self.attach_stream(link, target.peer_key, instance, stream, relay_address).await?)
         };
         timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(io::Error::from)?
     }
@@ -161,8 +167,12 @@ impl Endpoint {
             socket::configure_stream(&stream)?;
             let mut stream = Stream::from(self.acceptor.accept(stream).await?);
             let peer_key = get_peer_key(&stream)?;
-            let credential = match read_message(&mut stream).await? {
-                Admission::Trustline { credential } => credential,
+            let (credential, instance) = match read_message(&mut stream).await? {
+                Admission::Trustline { credential, instance } => (credential, instance),
+                Admission::OwnAddress(instance) if peer_key == self.own_key => {
+                    return self.answer_own_dial(&mut stream, instance).await;
+                }
+                Admission::OwnAddress(_) => return Ok(()),
                 Admission::Acceptance { proof } => return self.answer_acceptance(&mut stream, peer_key, proof).await,
                 Admission::Offer { id } => return self.answer_offer(&mut stream, peer_key, &id).await,
                 // A relay's partner does not relay in turn, so that a chain of sessions cannot bypass its admission.
@@ -178,10 +188,12 @@ impl Endpoint {
                 }
             };
             self.complete_waiting_acceptance(peer_key).await?;
-            let link = self.engine.admit_peer(move |node| node.admit_peer(peer_key, credential.as_ref())).await;
+            let link = self.engine.call_node(move |node| node.admit_peer(peer_key, credential.as_ref())).await;
             let result = link.ok_or_else(|| format!("no trustline with {peer_key}"));
             write_message(&mut stream, &result.as_ref().map(drop)).await?;
-            self.attach_stream(result.map_err(io::Error::other)?, peer_key, stream, relay_address).await
+            let link = result.map_err(io::Error::other)?;
+            self.admit_instance(&mut stream, link, instance).await?;
+            self.attach_stream(link, peer_key, instance, stream, relay_address).await
         };
         timeout(HANDSHAKE_TIMEOUT, handshake).await?
     }
@@ -190,6 +202,7 @@ impl Endpoint {
         &self,
         link: LinkId,
         peer_key: PublicKey,
+        instance: InstanceId,
         mut stream: Stream,
         relay_address: Option<String>,
     ) -> io::Result<()> {
@@ -199,7 +212,7 @@ impl Endpoint {
         };
         let (socket, tls) = split_stream(stream);
         let socket = mio::net::TcpStream::from_std(socket.into_std()?);
-        self.engine.attach_connection(link, Box::new(Connection::new(socket, tls, selection, relay_address)));
+        self.engine.attach_connection(link, instance, Box::new(Connection::new(socket, tls, selection, relay_address)));
         Ok(())
     }
 }

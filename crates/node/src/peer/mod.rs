@@ -15,6 +15,7 @@ mod connection;
 mod connector;
 mod dialer;
 mod handshake;
+mod instances;
 mod invitations;
 mod quota;
 mod relay;

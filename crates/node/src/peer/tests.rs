@@ -8,7 +8,7 @@ use mio::{Events, Interest, Poll, Token};
 use rustls::{ClientConfig, ClientConnection, ServerConnection};
 use sinbrook_protocol::trustline::Rejection;
 use sinbrook_protocol::wire::{Frame, LedgerMessage, MAX_FRAME_BYTES, Message};
-use sinbrook_protocol::{Identity, Signer, Time};
+use sinbrook_protocol::{Identity, Signer};
 
 use super::{Connection, Packet, Selection, tls};
 
@@ -56,13 +56,7 @@ fn build_frame(byte_count: usize) -> Packet {
         nonce: 1,
         rejection: Rejection::Invalid("x".repeat(byte_count)),
     })];
-    Packet::Frame(Frame {
-        sent_at: Time(1),
-        min_transit: None,
-        received_count: 0,
-        needs_acknowledgement: false,
-        messages,
-    })
+    Packet::Frame(Frame { messages, ..Frame::default() })
 }
 
 /// Sends `frames`, and reads them in pieces of at most `read_bytes`. Like the engine, it reads only after an event

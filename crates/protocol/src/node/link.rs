@@ -3,13 +3,16 @@
 use std::time::Duration;
 
 use super::clearing::ClearingLink;
+use super::instances::{Challenge, Duplicate};
 use crate::Time;
 use crate::connection::Connection;
-use crate::trustline::{Clocks, Replica};
+use crate::trustline::{Clocks, Replica, Side};
 
 /// How far a sequencer's booking times may lead the follower's clock. A wrong wall clock would otherwise put entries
 /// into the log that the follower refuses until that time comes.
 const MAX_BOOKING_OFFSET: Duration = Duration::from_hours(1);
+/// An older reading of the follower's clock is repeated before it lowers a booking time.
+const MAX_CLOCK_READING_AGE: Duration = Duration::from_secs(10);
 
 #[derive(Debug)]
 pub(super) struct Link {
@@ -17,6 +20,10 @@ pub(super) struct Link {
     pub connection: Option<Connection>,
     pub clearing: ClearingLink,
     pub violation: Option<String>,
+    pub challenge: Option<Box<Challenge>>,
+    pub duplicate: Option<Duplicate>,
+    /// The length of the log when it was first synced in this run.
+    pub caught_up_count: Option<u64>,
     /// The link is in the node's list of links with work for the next advance.
     pub is_active: bool,
     /// The link is in the node's list of changed records.
@@ -36,6 +43,9 @@ impl Link {
             connection: None,
             clearing: ClearingLink::default(),
             violation: None,
+            challenge: None,
+            duplicate: None,
+            caught_up_count: None,
             is_active: false,
             is_listed_dirty: false,
             is_listed_sending: false,
@@ -50,8 +60,18 @@ impl Link {
 
     pub fn get_clocks(&self, now: Time, wall_clock_offset: i64) -> Clocks {
         let wall_time = now.shift(wall_clock_offset);
-        let peer_time =
-            self.connection.as_ref().and_then(|connection| connection.get_peer_time(now)).unwrap_or(wall_time);
-        Clocks { wall_time: wall_time.max(now), booking_time: wall_time.min(peer_time + MAX_BOOKING_OFFSET) }
+        let booking_time = self.get_booking_limit(now).map_or(wall_time, |(limit, _)| limit.min(wall_time));
+        Clocks { wall_time: wall_time.max(now), booking_time }
+    }
+
+    /// Returns whether a booking time would rest on an old reading of a clock that the peer may have corrected since.
+    pub fn needs_clock_reading(&self, now: Time, wall_clock_offset: i64) -> bool {
+        let is_outdated = |(limit, age)| limit < now.shift(wall_clock_offset) && age > MAX_CLOCK_READING_AGE;
+        self.replica.side == Side::Sequencer && self.get_booking_limit(now).is_some_and(is_outdated)
+    }
+
+    /// Returns the latest booking time that the peer's clock allows, and the age of that reading.
+    fn get_booking_limit(&self, now: Time) -> Option<(Time, Duration)> {
+        self.connection.as_ref()?.get_peer_time(now).map(|(time, age)| (time + MAX_BOOKING_OFFSET, age))
     }
 }

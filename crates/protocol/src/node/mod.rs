@@ -7,6 +7,7 @@
 //! The node withholds every frame and reply until the writes that it depends on are durable.
 
 mod clearing;
+mod instances;
 mod lifts;
 mod link;
 mod maturity;
@@ -19,6 +20,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 use std::time::Duration;
 
+pub use instances::{Duplicate, DuplicateProof, InstanceCheck, InstanceId};
 pub use types::*;
 
 use crate::discovery::Discovery;
@@ -38,6 +40,9 @@ const MAX_SENDING_LINKS: usize = 128;
 
 /// One firm's node, without IO.
 pub struct Node {
+    instance: InstanceId,
+    /// The last instance with this node's key against which it has signed a proof.
+    refused_instance: Option<InstanceId>,
     wall_clock_offset: i64,
     /// How often clearing was switched in this run. It is on if the count is odd.
     switch_count: u32,
@@ -73,6 +78,8 @@ impl Node {
     ) -> Self {
         let discovery_seed = Digest::compute(&[b"discovery", &options.seed]).0;
         let mut node = Self {
+            instance: InstanceId::new(now, options.seed),
+            refused_instance: None,
             wall_clock_offset: 0,
             switch_count: u32::from(options.is_clearing_enabled),
             links: Vec::with_capacity(snapshot.trustlines.len()),
@@ -184,8 +191,12 @@ impl Node {
             let link = self.active_links[index];
             self.schedule_due_entry(now, link);
             let state = &mut self.links[link.get_index()];
-            if state.replica.can_send_documents() && !std::mem::replace(&mut state.is_listed_sending, true) {
-                self.sending_links.push_back(link);
+            if state.replica.can_send_documents() {
+                if state.needs_clock_reading(now, self.wall_clock_offset) {
+                    self.send_ping(link);
+                } else if !std::mem::replace(&mut state.is_listed_sending, true) {
+                    self.sending_links.push_back(link);
+                }
             }
             self.activate_link(link);
         }
@@ -251,6 +262,7 @@ impl Node {
         let state = &mut self.links[id.link.get_index()];
         state.replica.finish_sync(&mut self.effects);
         state.violation = None;
+        state.caught_up_count.get_or_insert(state.replica.record.state.head.entry_count);
         state.clearing.synced_count = state.replica.record.state.head.entry_count;
         state.clearing.debts = state.replica.get_debts();
         self.lifts.handle_synced(id.link, &state.replica.record.state.reservations);
@@ -301,7 +313,7 @@ impl Node {
 
     /// Returns the current view of a trustline.
     pub fn get_trustline(&self, link: LinkId) -> TrustlineView<'_> {
-        let Link { replica, connection, violation, .. } = &self.links[link.get_index()];
+        let Link { replica, connection, violation, duplicate, caught_up_count, .. } = &self.links[link.get_index()];
         TrustlineView {
             id: replica.id,
             side: replica.side,
@@ -311,6 +323,9 @@ impl Node {
             has_caught_up: replica.has_caught_up,
             pending_count: replica.get_pending_documents().len(),
             violation: violation.as_deref(),
+            has_log_conflict: replica.has_conflict,
+            duplicate: *duplicate,
+            caught_up_count: *caught_up_count,
         }
     }
 

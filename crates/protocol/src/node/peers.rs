@@ -3,8 +3,8 @@
 use std::cmp::Reverse;
 
 use super::clearing::ClearingLink;
-use super::{DisconnectReason, Node, Output};
-use crate::connection::Connection;
+use super::{DisconnectReason, InstanceId, Node, Output};
+use crate::connection::{Connection, Protocol};
 use crate::effects::Effect;
 use crate::trustline::Violation;
 use crate::wire::{Frame, Message};
@@ -12,20 +12,24 @@ use crate::{LinkId, Time};
 
 /// Connection timers are rounded up to this many microseconds, so that those of many links share one wakeup.
 const TIMER_RESOLUTION: i64 = 250_000;
+/// The most characters of a peer's [`Message::Close`] that are shown.
+const MAX_CAUSE_LENGTH: usize = 300;
 
 impl Node {
     /// Starts a new connection on `link`, which fences the previous one: the driver passes no more of its frames.
     ///
-    /// Outputs for `link` that were not polled yet are discarded.
-    pub fn handle_connected(&mut self, now: Time, link: LinkId) {
+    /// Outputs for `link` that were not polled yet are discarded. [`Node::check_instance`] must just have admitted
+    /// `peer_instance`.
+    pub fn handle_connected(&mut self, now: Time, link: LinkId, peer_instance: InstanceId) {
         self.handle_disconnected(now, link);
         self.outputs.retain(
             |output| !matches!(output, Output::Frame(other, _) | Output::Disconnect(other, _) if *other == link),
         );
         let state = &mut self.links[link.get_index()];
-        state.connection = Some(Connection::new());
+        state.connection = Some(Connection::new(now, peer_instance));
         self.lifts.handle_connected(now);
         state.replica.handle_connected(&mut self.effects);
+        self.activate_link(link);
         self.process_effects(now);
     }
 
@@ -35,6 +39,7 @@ impl Node {
         if state.connection.take().is_none() {
             return;
         }
+        state.challenge = None;
         self.lifts.handle_disconnected(link);
         let clocks = state.get_clocks(now, self.wall_clock_offset);
         state.replica.handle_disconnected(clocks, &mut self.effects);
@@ -51,15 +56,13 @@ impl Node {
         if connection.has_clock_jumped(now) {
             return self.disconnect_link(now, link, DisconnectReason::ClockJump);
         }
-        self.lifts.handle_peer_clock(now, frame.sent_at);
+        self.lifts.handle_peer_clock(now, frame.get_wall_time());
         self.statistics.received_message_count += frame.messages.len() as u64;
         for message in frame.messages {
             let result = self.handle_message(now, link, message);
             self.process_effects(now);
             if let Err(Violation(text)) = result {
-                self.links[link.get_index()].violation = Some(text.clone());
-                self.disconnect_link(now, link, DisconnectReason::Violation(text));
-                break;
+                self.handle_violation(now, link, text);
             }
         }
         self.activate_link(link);
@@ -67,25 +70,43 @@ impl Node {
 
     fn handle_message(&mut self, now: Time, link: LinkId, message: Message) -> Result<(), Violation> {
         let state = &mut self.links[link.get_index()];
+        let Some(connection) = state.connection.as_mut().filter(|connection| connection.is_allowed(&message)) else {
+            return Ok(());
+        };
         match message {
+            Message::Hello(versions) => connection.negotiate_versions(&versions)?,
+            Message::Close { cause, has_log_conflict } => {
+                let cause = format!("{:?}", cause.chars().take(MAX_CAUSE_LENGTH).collect::<String>());
+                (state.violation, state.replica.has_conflict) =
+                    (Some(format!("the peer reports {cause}")), has_log_conflict);
+                self.disconnect_link(now, link, DisconnectReason::ClosedByPeer(cause));
+            }
+            Message::Challenge(instance) => self.handle_challenge(now, link, instance)?,
+            Message::Proof(proof) => self.handle_proof(now, link, *proof)?,
+            // Loop detection relies on every message of an epoch, so the link leaves clearing for this connection.
+            Message::Unknown => {
+                if !std::mem::replace(&mut state.clearing.is_suspended, true) && state.replica.is_synced() {
+                    self.effects.emit_when_durable(Effect::AnnounceClearing(state.replica.get_connection_id()));
+                }
+            }
             Message::Discovery(message) => self.handle_discovery_message(now, link, message),
             Message::Lift(lift_id, signal) if state.replica.is_synced() => {
                 self.lifts.handle_signal(link, lift_id, signal)?
             }
             Message::Clearing { switch_count, peer_switch_count } if state.replica.is_synced() => {
                 self.lifts.handle_caught_up(now, link);
-                self.handle_peer_switch(now, link, (switch_count, peer_switch_count));
+                if connection.has_protocol(Protocol::Discovery) {
+                    self.handle_peer_switch(now, link, (switch_count, peer_switch_count));
+                }
             }
             // The answer waits for the disk, so that a node that cannot sync a verdict counts as unreachable.
             Message::Ping => {
-                if let Some(connection) = &mut state.connection
-                    && !std::mem::replace(&mut connection.is_pong_pending, true)
-                {
+                if !std::mem::replace(&mut connection.is_pong_pending, true) {
                     self.effects.emit_when_durable(Effect::Send(state.replica.get_connection_id(), Message::Pong));
                 }
             }
             Message::Pong => {
-                state.connection.iter_mut().for_each(|connection| connection.is_ping_pending = false);
+                connection.is_ping_pending = false;
                 self.lifts.handle_pong(link);
             }
             Message::Lift(..) | Message::Clearing { .. } => {
@@ -97,6 +118,16 @@ impl Node {
             }
         }
         Ok(())
+    }
+
+    /// Closes the connection with a last frame that tells the peer's owner the cause.
+    fn handle_violation(&mut self, now: Time, link: LinkId, cause: String) {
+        let state = &mut self.links[link.get_index()];
+        state.violation = Some(cause.clone());
+        let message = Message::Close { cause: cause.clone(), has_log_conflict: state.replica.has_conflict };
+        self.outputs
+            .push_back(Output::Frame(link, Frame { sent_at: now, messages: vec![message], ..Frame::default() }));
+        self.disconnect_link(now, link, DisconnectReason::Violation(cause));
     }
 
     fn disconnect_link(&mut self, now: Time, link: LinkId, reason: DisconnectReason) {
@@ -161,7 +192,7 @@ impl Node {
             let state = &mut self.links[link.get_index()];
             state.is_active = false;
             let Some(connection) = &mut state.connection else { continue };
-            while let Some(frame) = connection.poll_frame(now) {
+            while let Some(frame) = connection.poll_frame(now, self.wall_clock_offset) {
                 self.statistics.sent_frame_count += 1;
                 let empty_kind = frame.messages.is_empty().then_some("receipt");
                 for kind in frame.messages.iter().map(Message::get_kind).chain(empty_kind) {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use super::Duplicate;
 use crate::storage::TrustlineRecord;
 use crate::trustline::Side;
 pub use crate::trustline::{DocumentState, RequestId, SubmitError};
@@ -26,6 +27,8 @@ pub enum Output {
     Disconnect(LinkId, DisconnectReason),
     /// Answer a submitted document.
     Reply(RequestId, Result<DocumentState, SubmitError>),
+    /// Tell the owner that two processes use one key.
+    Duplicate(LinkId, Duplicate),
     /// Answer a submitted barrier.
     Barrier(RequestId),
 }
@@ -42,6 +45,9 @@ pub enum DisconnectReason {
     /// The peer broke the protocol, or its log differs from this one.
     #[error("protocol violation: {0}")]
     Violation(String),
+    /// The peer has found a violation.
+    #[error("the peer closed the connection: {0}")]
+    ClosedByPeer(String),
 }
 
 /// A trustline as its node sees it.
@@ -61,8 +67,14 @@ pub struct TrustlineView<'a> {
     pub has_caught_up: bool,
     /// The number of this node's documents that are not saved yet.
     pub pending_count: usize,
-    /// The peer's last protocol violation since the trustline was last synced.
+    /// The last protocol violation that either end found since the trustline was last synced.
     pub violation: Option<&'a str>,
+    /// That violation is that neither of the two logs continues the other.
+    pub has_log_conflict: bool,
+    /// The last time in this run that two instances of one end met.
+    pub duplicate: Option<Duplicate>,
+    /// The length of the log when it was first synced in this run.
+    pub caught_up_count: Option<u64>,
 }
 
 impl TrustlineView<'_> {

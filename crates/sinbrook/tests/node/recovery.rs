@@ -9,7 +9,8 @@ use serde_json::{Value, json};
 use sinbrook_node::api::entries::{EntryContent, LogEntry};
 use sinbrook_node::store::LEDGER_FILE_NAME;
 
-use crate::support::{TestNode, get_error, launch_pair, wait_for_agreement, wait_until};
+use crate::invitations::launch_without_listener;
+use crate::support::{TestNode, get_error, launch_pair, open_trustline, wait_for_agreement, wait_until};
 
 fn list_invoice_numbers(entries: &[LogEntry]) -> Vec<String> {
     let get_number = |entry: &LogEntry| match &entry.content {
@@ -169,5 +170,69 @@ fn stops_without_an_answer_when_the_ledger_cannot_be_written() {
         nodes[index].start();
         nodes[index].post_invoice(trustline, "1", "5.00").unwrap();
         assert_eq!(list_invoice_numbers(&wait_for_agreement(&nodes[0], &nodes[1], trustline)).len(), index + 1);
+    }
+}
+
+fn has_attention_item(node: &TestNode, kind: &str) -> bool {
+    node.run_json(&["attention"])["items"].as_array().unwrap().iter().any(|item| item["kind"] == kind)
+}
+
+#[test]
+fn copy_of_a_running_node_stops_and_is_reported() {
+    let mut nodes = [TestNode::launch("Mill"), launch_without_listener("Bakery")];
+    let trustline = open_trustline(&nodes[0], &nodes[1]);
+    // The bakery's copy dials the mill. The mill's copy can dial only its own former address.
+    for index in [0, 1] {
+        nodes[index].stop(Signal::TERM);
+        let mut copy = TestNode::create("Copy");
+        for file in fs::read_dir(&nodes[index].data_directory).unwrap().map(Result::unwrap) {
+            fs::copy(file.path(), copy.data_directory.join(file.file_name())).unwrap();
+        }
+        copy.config.save(&copy.data_directory).unwrap();
+        nodes[index].start();
+        let entries = wait_for_agreement(&nodes[0], &nodes[1], trustline);
+
+        copy.spawn();
+        assert_eq!(copy.wait_for_exit().code(), Some(1));
+        assert!(copy.read_log().contains("another node is running with this firm's key"));
+        assert_eq!(wait_for_agreement(&nodes[0], &nodes[1], trustline), entries);
+    }
+    assert!(nodes[0].read_log().contains("a second process with this node's key"));
+    assert!(nodes.iter().all(|node| has_attention_item(node, "duplicate_node")));
+}
+
+/// Stops `node`, replaces its ledger with `ledger`, and returns the one that it had.
+fn swap_ledger(node: &mut TestNode, ledger: &[(PathBuf, Vec<u8>)]) -> Vec<(PathBuf, Vec<u8>)> {
+    node.stop(Signal::TERM);
+    let earlier_ledger = take_ledger(node);
+    put_ledger(ledger);
+    earlier_ledger
+}
+
+#[test]
+fn both_owners_learn_of_lost_entries_and_of_conflicting_logs() {
+    for (index, extra_count) in [(0, 0), (0, 2), (1, 2)] {
+        let (mut nodes, trustline) = launch_pair();
+        let old_ledgers = nodes.each_mut().map(|node| swap_ledger(node, &[]));
+        old_ledgers.iter().for_each(|ledger| put_ledger(ledger));
+        nodes.iter_mut().for_each(TestNode::start);
+        (0..=extra_count)
+            .for_each(|number| drop(nodes[0].post_invoice(trustline, &format!("lost {number}"), "1.00").unwrap()));
+        let first_entries = wait_for_agreement(&nodes[0], &nodes[1], trustline);
+
+        let newer_ledgers = [0, 1].map(|index| swap_ledger(&mut nodes[index], &old_ledgers[index]));
+        nodes.iter_mut().for_each(TestNode::start);
+        nodes[1].post_invoice(trustline, "other branch", "2.00").unwrap();
+        wait_for_agreement(&nodes[0], &nodes[1], trustline);
+        assert!(nodes.iter().all(|node| has_attention_item(node, "lost_entries")));
+
+        swap_ledger(&mut nodes[index], &newer_ledgers[index]);
+        nodes[index].start();
+        wait_until("both report the conflict", || nodes.iter().all(|node| has_attention_item(node, "log_conflict")));
+
+        swap_ledger(&mut nodes[1 - index], &[]);
+        nodes[1 - index].start();
+        assert_eq!(wait_for_agreement(&nodes[0], &nodes[1], trustline), first_entries);
+        assert!(!nodes.iter().any(|node| has_attention_item(node, "log_conflict")));
     }
 }

@@ -4,6 +4,7 @@ use std::cmp::Ordering;
 use std::time::Duration;
 
 use sinbrook_protocol::Time;
+use sinbrook_protocol::node::InstanceId;
 use sinbrook_protocol::trustline::SignedHead;
 use sinbrook_protocol::wire::{Frame, Message};
 
@@ -51,8 +52,8 @@ pub(super) enum Input {
 pub(super) struct ConnectionId(pub Time, pub u32);
 
 pub(super) enum Payload {
-    Dial(Option<Box<SignedHead>>),
-    Accept,
+    Dial(InstanceId, Option<Box<SignedHead>>),
+    Accept(InstanceId),
     Frame(Frame),
     Close,
 }

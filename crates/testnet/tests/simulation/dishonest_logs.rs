@@ -169,9 +169,9 @@ fn sequencer_cannot_roll_back_or_skip_its_signature() {
 fn sequencer_cannot_fetch_one_batch_over_and_over() {
     let mut attack = Attack::new(Side::Sequencer);
     let (attacker, victim) = (attack.attacker, attack.victim);
-    attack
-        .simulation
-        .withhold_messages(attacker, |_, message| !matches!(message, Message::Ledger(LedgerMessage::Hello { .. })));
+    attack.simulation.withhold_messages(attacker, |_, message| {
+        !matches!(message, Message::Hello(_) | Message::Ledger(LedgerMessage::Hello(_)))
+    });
     attack.simulation.start_fault(FaultKind::ResetConnection(attacker, victim), SECOND);
     attack.simulation.run_for(SECOND);
     assert!(attack.simulation.get_view(victim, attacker).is_connected);
@@ -220,7 +220,7 @@ fn follower_cannot_replace_its_stored_signature_by_announcing_a_longer_log() {
     let announced = attack.sign_head(Head { entry_count: 5, ..attack.get_head() });
     let announce = move |_, _, _, frame: &mut Frame| {
         for message in &mut frame.messages {
-            if let Message::Ledger(LedgerMessage::Hello { follower_head: Some(head), .. }) = message {
+            if let Message::Ledger(LedgerMessage::Hello(head)) = message {
                 *head = announced;
             }
         }
@@ -319,7 +319,7 @@ fn pings_during_a_sync_share_one_pong() {
     }
 }
 
-struct EmptyArchive;
+pub struct EmptyArchive;
 
 impl Archive for EmptyArchive {
     fn find_document(&self, _: LinkId, _: &DocumentKey) -> Option<DocumentRecord> {

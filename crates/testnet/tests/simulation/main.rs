@@ -2,6 +2,7 @@
 
 mod campaign;
 mod commit_wave;
+mod connections;
 mod contention;
 mod cutoffs;
 mod dishonest_discovery;

@@ -27,6 +27,7 @@ async fn read_link_statuses(state: &AppState) -> Vec<LinkStatus> {
             absence: connection
                 .map(|status| Absence { since: status.since, cause: status.message.unwrap_or_default() }),
             has_known_entries: books.entry_counts.has_known_entries(&view),
+            lost_entry_count: books.entry_counts.count_lost_entries(&view),
             is_written_off: contacts.write_offs.contains_key(&view.id),
             ..view.into()
         }

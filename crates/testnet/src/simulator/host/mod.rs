@@ -203,6 +203,7 @@ impl Host {
                 Output::Disconnect(link, reason) => self.handle_disconnect(link, reason),
                 Output::Reply(request, result) => self.handle_reply(request, result),
                 Output::Barrier(_) => has_drained = true,
+                Output::Duplicate(..) => {}
             }
         }
         if has_drained {

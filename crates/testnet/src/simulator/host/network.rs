@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use sinbrook_protocol::node::DisconnectReason;
+use sinbrook_protocol::node::{DisconnectReason, InstanceCheck, InstanceId};
 use sinbrook_protocol::trustline::{Head, Side, SignedHead};
 use sinbrook_protocol::wire::{Frame, Message};
 use sinbrook_protocol::{Amount, LinkId, PublicKey, Time, TrustlineId};
@@ -142,7 +142,7 @@ impl Host {
             let interval = REDIAL_INTERVAL + 2 * self.options.link_delay;
             let absence = neighbour.absences.iter().find(|absence| absence.contains(&self.now));
             let skipped_count = absence.map_or(0, |absence| (absence.end - self.now).div_duration_f64(interval) as u32);
-            self.send_packet(slot, ConnectionId(self.now, self.firm), Payload::Dial(credential));
+            self.send_packet(slot, ConnectionId(self.now, self.firm), Payload::Dial(node.get_instance(), credential));
             self.schedule_redial(slot, self.now + interval * skipped_count.max(1));
         }
     }
@@ -182,7 +182,7 @@ impl Host {
         if neighbour.is_connected {
             neighbour.injected_count += 1;
             let sent_at = self.now - self.options.link_delay;
-            let frame = Frame { sent_at, min_transit: None, received_count: 0, needs_acknowledgement: false, messages };
+            let frame = Frame { sent_at, messages, ..Frame::default() };
             self.receive_frame(slot, frame);
         }
     }
@@ -191,7 +191,7 @@ impl Host {
         let Input::Packet { slot, connection, ref payload } = event.input else { return };
         let neighbour = &self.neighbours[slot as usize];
         if let Some(outage) = neighbour.outages.iter().find(|outage| outage.contains(&event.time)) {
-            if !matches!(payload, Payload::Dial(_)) {
+            if !matches!(payload, Payload::Dial(..)) {
                 event.time = outage.end;
                 self.events.push(event);
             }
@@ -201,33 +201,55 @@ impl Host {
         let is_current = connection == neighbour.connection && neighbour.is_connected;
         let Input::Packet { payload, .. } = event.input else { return };
         match payload {
-            Payload::Dial(credential) if is_new => self.accept_dial(slot, connection, credential.as_deref()),
-            Payload::Accept if is_new && neighbour.link.is_some() && connection.0 >= self.down_until => {
-                self.start_connection(slot, connection)
+            Payload::Dial(instance, credential) if is_new => {
+                self.accept_dial(slot, connection, instance, credential.as_deref())
             }
-            Payload::Accept => self.send_packet(slot, connection, Payload::Close),
+            Payload::Accept(instance)
+                if is_new && connection.0 >= self.down_until && self.admit_instance(slot, instance) =>
+            {
+                self.start_connection(slot, connection, instance)
+            }
+            Payload::Accept(_) => self.send_packet(slot, connection, Payload::Close),
             Payload::Frame(frame) if is_current => self.receive_frame(slot, frame),
             Payload::Frame(_) if self.node.is_some() => self.send_packet(slot, connection, Payload::Close),
             Payload::Close if is_current => self.end_connection(slot, true),
-            Payload::Dial(_) | Payload::Frame(_) | Payload::Close => {}
+            Payload::Dial(..) | Payload::Frame(_) | Payload::Close => {}
         }
     }
 
-    fn accept_dial(&mut self, slot: u32, connection: ConnectionId, credential: Option<&SignedHead>) {
+    fn accept_dial(
+        &mut self,
+        slot: u32,
+        connection: ConnectionId,
+        instance: InstanceId,
+        credential: Option<&SignedHead>,
+    ) {
         let neighbour = &mut self.neighbours[slot as usize];
         let Some(link) = self.node.as_mut().and_then(|node| node.admit_peer(neighbour.key, credential)) else { return };
         if neighbour.link.replace(link).is_none() {
             self.slots_by_link.push(slot);
         }
-        self.send_packet(slot, connection, Payload::Accept);
-        self.start_connection(slot, connection);
+        if self.admit_instance(slot, instance)
+            && let Some(node) = &self.node
+        {
+            self.send_packet(slot, connection, Payload::Accept(node.get_instance()));
+            self.start_connection(slot, connection, instance);
+        }
     }
 
-    fn start_connection(&mut self, slot: u32, connection: ConnectionId) {
+    /// Returns whether the node lets `instance` of the neighbour in `slot` connect. Otherwise that one dials again.
+    fn admit_instance(&mut self, slot: u32, instance: InstanceId) -> bool {
+        let (Some(link), Some((node, _))) = (self.neighbours[slot as usize].link, self.get_node()) else {
+            return false;
+        };
+        node.check_instance(link, instance) == InstanceCheck::Admitted
+    }
+
+    fn start_connection(&mut self, slot: u32, connection: ConnectionId, instance: InstanceId) {
         let neighbour = &mut self.neighbours[slot as usize];
         (neighbour.connection, neighbour.is_connected, neighbour.injected_count) = (connection, true, 0);
         if let (Some(link), Some((node, now))) = (neighbour.link, self.get_node()) {
-            node.handle_connected(now, link);
+            node.handle_connected(now, link, instance);
         }
     }
 

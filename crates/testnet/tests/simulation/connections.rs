@@ -1,0 +1,156 @@
+//! Versions, clocks and instances on one connection.
+
+use std::time::Duration;
+
+use sinbrook_protocol::node::{DuplicateProof, InstanceCheck, NodeOptions, Output};
+use sinbrook_protocol::storage::Snapshot;
+use sinbrook_protocol::trustline::Side;
+use sinbrook_protocol::wire::{Frame, Message, Versions};
+use sinbrook_protocol::{Amount, Identity, LinkId, Node, Signer, Time};
+use sinbrook_testnet::simulator::{CrashKind, Direction, FaultKind, Options, Simulation, build_invoice};
+
+use crate::dishonest_logs::EmptyArchive;
+use crate::support::{DAY, DEBT, MINUTE, QUEUED, SAVED, SECOND, SimulationExt, add_loop, build_pair};
+
+const LINK: LinkId = LinkId(0);
+
+/// Runs a loop of three firms with clearing on, while `change` rewrites all messages between firms 0 and 1.
+fn run_loop(change: impl Fn(&mut Message) + Send + 'static) -> Simulation {
+    let mut simulation = Simulation::new(3, Options { repeats_queued_documents: false, ..Options::default() });
+    let intercept = move |_, _: Direction, peer, frame: &mut Frame| {
+        frame.messages.iter_mut().filter(|_| peer == 1).for_each(&change)
+    };
+    simulation.set_interceptor(0, Some(Box::new(intercept)));
+    add_loop(&mut simulation, &[0, 1, 2]);
+    simulation.switch_clearing(true);
+    simulation.run_for(10 * MINUTE);
+    simulation
+}
+
+#[test]
+fn only_a_ledger_version_mismatch_stops_invoices() {
+    for (versions, expected_reply, expected_debt) in [
+        (Versions { ledger: 1..=9, lift: 1..=9, discovery: 1..=9 }, SAVED, Amount::ZERO),
+        (Versions { discovery: 9..=9, ..Versions::SUPPORTED }, SAVED, DEBT),
+        (Versions { lift: 9..=9, ..Versions::SUPPORTED }, SAVED, DEBT),
+        (Versions { ledger: 9..=9, ..Versions::SUPPORTED }, QUEUED, DEBT),
+    ] {
+        let mut simulation = run_loop(move |message| {
+            if let Message::Hello(sent_versions) = message {
+                sent_versions.clone_from(&versions);
+            }
+        });
+        assert_eq!(simulation.get_debt(2, 1), expected_debt);
+        for firm in [0, 1] {
+            assert_eq!(simulation.post_document(firm, 1 - firm, build_invoice("later", Amount(1))), expected_reply);
+            let violation = simulation.get_view(firm, 1 - firm).violation;
+            assert_eq!(violation.is_some_and(|text| text.contains("upgrade")), expected_reply == QUEUED);
+        }
+    }
+}
+
+#[test]
+fn unknown_messages_of_loop_detection_do_not_stop_invoices() {
+    let mut simulation = run_loop(|message| {
+        if let Message::Discovery(_) = message {
+            *message = Message::Unknown;
+        }
+    });
+    assert!(simulation.is_idle());
+    assert_eq!(simulation.get_debt(1, 0), DEBT);
+    for firm in [0, 1] {
+        assert_eq!(simulation.post_document(firm, 1 - firm, build_invoice("later", Amount(1))), SAVED);
+        assert_eq!(simulation.get_accusation(firm, 1 - firm), None);
+    }
+}
+
+#[test]
+fn booking_times_are_right_once_the_follower_has_corrected_its_clock() {
+    let step_microseconds = (3 * DAY).as_micros() as i64;
+    for (is_frozen, issuer_side) in
+        [false, true].into_iter().flat_map(|is_frozen| Side::ALL.map(|side| (is_frozen, side)))
+    {
+        let (mut simulation, follower, sequencer) = build_pair(Side::Follower);
+        if is_frozen {
+            simulation.start_fault(FaultKind::Freeze(follower), 3 * DAY);
+        } else {
+            simulation.start_fault(FaultKind::ClockStep(follower, -step_microseconds), Duration::ZERO);
+            simulation.start_fault(FaultKind::Crash(follower, CrashKind::Kill), 3 * DAY);
+        }
+        simulation.run_for(3 * DAY + MINUTE);
+        simulation.post_document(sequencer, follower, build_invoice("before", Amount(1)));
+        simulation.run_for(MINUTE);
+        simulation.start_fault(FaultKind::ClockStep(follower, step_microseconds), Duration::ZERO);
+        simulation.run_for(MINUTE);
+        let issuer = if issuer_side == Side::Sequencer { sequencer } else { follower };
+        assert_eq!(simulation.post_document(issuer, 1 - issuer, build_invoice("after", Amount(1))), SAVED);
+        assert!(simulation.get_time() - simulation.get_view(follower, sequencer).record.state.booked_at < SECOND);
+    }
+}
+
+/// Starts run `run_index` of the firm with `key_byte`, which has one trustline with the firm with `peer_key_byte`.
+fn start_instance(key_byte: u8, peer_key_byte: u8, run_index: u8) -> Node {
+    let options = NodeOptions { seed: [run_index; 32], is_clearing_enabled: false };
+    let signer = Box::new(Identity::from_seed([key_byte; 32]));
+    let mut node = Node::new(Time(run_index.into()), options, signer, Box::new(EmptyArchive), Snapshot::default());
+    node.add_trustline(Identity::from_seed([peer_key_byte; 32]).get_public_key(), None);
+    node
+}
+
+/// Returns a new peer that is connected to `connected`, and that `candidate` has just dialled.
+fn start_challenge(connected: &mut Node, candidate: &Node) -> Node {
+    let mut peer = start_instance(2, 1, 0);
+    peer.handle_connected(Time(9), LINK, connected.get_instance());
+    connected.handle_connected(Time(9), LINK, peer.get_instance());
+    assert_eq!(peer.check_instance(LINK, connected.get_instance()), InstanceCheck::Admitted);
+    assert_eq!(peer.check_instance(LINK, candidate.get_instance()), InstanceCheck::Pending);
+    peer
+}
+
+fn deliver_frames(sender: &mut Node, receiver: &mut Node) {
+    sender.advance(Time(9));
+    while let Some(output) = sender.poll_output() {
+        if let Output::Frame(_, frame) = output {
+            receiver.handle_frame(Time(9), LINK, frame);
+        }
+    }
+}
+
+fn obtain_proof(connected: &mut Node, candidate: &Node) -> DuplicateProof {
+    let mut peer = start_challenge(connected, candidate);
+    deliver_frames(&mut peer, connected);
+    deliver_frames(connected, &mut peer);
+    assert_eq!([&peer, connected].map(|node| node.get_trustline(LINK).duplicate.unwrap().is_own_key), [false, true]);
+    let InstanceCheck::Refused(proof) = peer.check_instance(LINK, candidate.get_instance()) else { panic!("no proof") };
+    proof
+}
+
+#[test]
+fn proof_stops_only_the_refused_instance() {
+    let [mut original, copy, later_run] = [1, 2, 3].map(|run_index| start_instance(1, 2, run_index));
+    let proof = obtain_proof(&mut original, &copy);
+    assert_eq!([&original, &copy, &later_run].map(|node| node.is_duplicate(&proof)), [false, true, false]);
+    assert_eq!(original.sign_duplicate_proof(original.get_instance()), None);
+    let proof_of_neighbour = start_instance(2, 1, 0).sign_duplicate_proof(original.get_instance()).unwrap();
+    assert!(!original.is_duplicate(&proof_of_neighbour));
+}
+
+#[test]
+fn earlier_instance_keeps_running_when_both_are_refused() {
+    let [mut earlier, mut later] = [1, 2].map(|run_index| start_instance(1, 2, run_index));
+    let proof_against_earlier = obtain_proof(&mut later, &earlier);
+    assert!(earlier.is_duplicate(&proof_against_earlier));
+    assert!(later.is_duplicate(&obtain_proof(&mut earlier, &later)));
+    assert!(!earlier.is_duplicate(&proof_against_earlier));
+}
+
+#[test]
+fn new_instance_replaces_one_that_does_not_answer() {
+    let [mut silent, restarted] = [1, 2].map(|run_index| start_instance(1, 2, run_index));
+    let mut peer = start_challenge(&mut silent, &restarted);
+    for (seconds, expected) in [(0, InstanceCheck::Pending), (5, InstanceCheck::Pending), (9, InstanceCheck::Admitted)]
+    {
+        peer.advance(Time(9) + seconds * SECOND);
+        assert_eq!(peer.check_instance(LINK, restarted.get_instance()), expected);
+    }
+}
