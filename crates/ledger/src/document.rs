@@ -5,7 +5,8 @@ use serde::{Deserialize, Serialize};
 use crate::{Amount, Date, Profile, ProfileV1, Rejection, Setting, Side, Terms};
 
 const MAX_TEXT_BYTES: usize = 200;
-const MAX_NAMED_INVOICES: usize = 100;
+/// The most invoices that a payment or a hold names.
+pub const MAX_NAMED_INVOICES: usize = 100;
 const MAX_SETTINGS: usize = 32;
 
 /// Something that one firm issues on a trustline. Its [`DocumentKey`] identifies it, so a repeat is harmless.

@@ -9,6 +9,7 @@ use std::sync::{Arc, Mutex};
 use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
+use sinbrook_books::table::is_equal_ignoring_case;
 use sinbrook_protocol::{Node, PublicKey, Time, TrustlineId};
 use tokio::sync::watch;
 
@@ -77,7 +78,7 @@ impl Contacts {
 
     /// Returns the trustline that has `account_code`.
     fn find_account(&self, account_code: &str) -> Option<TrustlineId> {
-        self.account_codes.iter().find(|(_, code)| code.eq_ignore_ascii_case(account_code)).map(|(id, _)| *id)
+        self.account_codes.iter().find(|(_, code)| is_equal_ignoring_case(code, account_code)).map(|(id, _)| *id)
     }
 
     /// Fails if `account_code` is malformed, or belongs to a trustline other than `owner`.

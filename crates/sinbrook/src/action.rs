@@ -4,6 +4,7 @@ use std::io::{self, Write};
 
 use anyhow::bail;
 use serde_json::{Value, json};
+use sinbrook_books::table::is_equal_ignoring_case;
 use sinbrook_node::api::trustlines::Trustline;
 use sinbrook_node::api::{Receipt, SaveState};
 use sinbrook_node::client::Client;
@@ -64,7 +65,8 @@ pub fn find_trustline(client: &Client, peer: &str) -> anyhow::Result<TrustlineId
         return Ok(id);
     }
     let similar: Vec<Trustline> = client.list_all("/v1/trustlines", &[("search", peer)])?;
-    let has_code = |trustline: &&Trustline| trustline.account_code.iter().any(|code| code.eq_ignore_ascii_case(peer));
+    let has_code =
+        |trustline: &&Trustline| trustline.account_code.iter().any(|code| is_equal_ignoring_case(code, peer));
     let named: Vec<_> =
         similar.iter().filter(|trustline| trustline.peer_name.to_lowercase() == peer.to_lowercase()).collect();
     match (similar.iter().find(has_code), &named[..]) {

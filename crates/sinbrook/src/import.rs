@@ -1,26 +1,31 @@
-//! `sinbrook import`.
+//! `sinbrook import` and `sinbrook bank-statement`.
 
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use serde::Serialize;
 use serde_json::Value;
-use sinbrook_books::import::{MAX_FILE_BYTES, parse_file};
+use sinbrook_books::import::bank::parse_statement;
+use sinbrook_books::import::{FormatOptions, MAX_DOCUMENT_COUNT, MAX_FILE_BYTES, parse_file};
+use sinbrook_node::api::Batch;
+use sinbrook_node::api::status::Status;
 
 use crate::connection::ConnectionArguments;
-use crate::listing::{borrow_query, build_query, print_table};
+use crate::listing::{borrow_query, build_query, format_cell, print_table};
 
-const ITEM_COLUMNS: [&str; 8] =
-    ["row", "kind", "number", "counterparty", "amount", "currency", "issue_date", "due_date"];
+/// The most files in one request, which keeps its URL short.
+const MAX_REQUEST_FILE_COUNT: usize = 500;
+/// The states of rows that need the user, and make the command fail.
+const UNRESOLVED_STATES: [&str; 3] = ["held", "refused", "unmatched"];
 
-/// The arguments of `sinbrook import`. The serialized fields are the query of `POST /v1/imports`.
+/// The files of a command, and how to read them. The serialized fields are query parameters.
 #[derive(clap::Args, Serialize)]
-pub struct Arguments {
-    /// CSV, UBL or CII files
+pub struct FileArguments {
+    /// The files to read
     #[arg(required = true, value_name = "FILE")]
     #[serde(skip)]
     files: Vec<PathBuf>,
@@ -40,7 +45,7 @@ pub struct Arguments {
     /// The encoding of files without a byte order mark, such as windows-1252 [default: UTF-8]
     #[arg(long)]
     encoding: Option<String>,
-    /// The columns of counterparty, number, amount, tax, issue_date, due_date, kind, status, currency and invoice
+    /// Columns with unknown names, such as counterparty=Firma,open_amount=Rest,ignore=Note. docs/import.md lists the fields
     #[arg(long, value_name = "FIELD=COLUMN,...")]
     columns: Option<String>,
     #[command(flatten)]
@@ -48,45 +53,191 @@ pub struct Arguments {
     connection: ConnectionArguments,
 }
 
-/// Imports each file in turn. It fails at the first malformed file, or at the end if a document was refused.
-pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    let mut state_counts = BTreeMap::<String, usize>::new();
-    for path in &arguments.files {
-        let report = import_file(path, &arguments).with_context(|| path.display().to_string())?;
-        let [items, skipped] = ["items", "skipped"].map(|name| report[name].as_array().map_or(&[][..], Vec::as_slice));
-        let states = items.iter().map(|item| item["state"].as_str().unwrap_or("read"));
-        for state in states.chain(skipped.iter().map(|_| "skipped")) {
-            *state_counts.entry(state.replace('_', " ")).or_default() += 1;
-        }
-        if arguments.json {
-            writeln!(io::stdout(), "{report}")?;
-            continue;
-        }
-        let result_columns = ["state", "error/message"].into_iter().filter(|_| arguments.connection.is_given());
-        print_table(items, &ITEM_COLUMNS.into_iter().chain(result_columns).collect::<Vec<_>>())?;
-        if !skipped.is_empty() {
-            writeln!(io::stdout(), "\nSkipped:")?;
-            print_table(skipped, &["row", "number", "reason"])?;
-        }
-    }
-    let counts: Vec<String> = state_counts.iter().map(|(state, count)| format!("{count} {state}")).collect();
-    let summary = if counts.is_empty() { "no documents".into() } else { counts.join(", ") };
-    let summary = if arguments.dry_run { format!("{summary}; nothing was posted") } else { summary };
-    if state_counts.contains_key("refused") {
-        bail!(summary);
-    }
-    if !arguments.json {
-        writeln!(io::stdout(), "\n{summary}")?;
-    }
-    Ok(())
+/// The arguments of `sinbrook import`. The serialized fields are query parameters.
+#[derive(clap::Args, Serialize)]
+pub struct Arguments {
+    /// The files list every open invoice of this firm: hold those that they lack
+    #[arg(long)]
+    complete: bool,
+    /// Book what the files show as paid or cancelled as payments and credit notes, instead of holding it
+    #[arg(long)]
+    settle: bool,
+    /// End earlier imports' holds on what the files show as open
+    #[arg(long)]
+    release: bool,
+    /// Numbers restart each year: a saved number with a date in another year is a new document
+    #[arg(long)]
+    yearly_numbers: bool,
+    /// This firm's name or identifier in the files, if it differs from the node's name
+    #[arg(long, value_name = "NAME")]
+    seller: Option<String>,
+    #[command(flatten)]
+    #[serde(flatten)]
+    input: FileArguments,
 }
 
-fn import_file(path: &Path, arguments: &Arguments) -> anyhow::Result<Value> {
+/// Files that are sent as one request.
+#[derive(Default)]
+struct Upload {
+    body: Vec<u8>,
+    file_sizes: Vec<String>,
+    document_count: usize,
+}
+
+/// Imports the files together. A malformed one fails the command before anything is posted.
+pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    let input = &arguments.input;
+    let reports = if input.needs_node() {
+        post_files(&arguments)?
+    } else {
+        input.map_files(|bytes, format| Ok(serde_json::to_value(parse_file(bytes, format, None)?.into_listing())?))?
+    };
+    input.print_reports(
+        &reports,
+        &["row", "kind", "number", "counterparty", "amount", "currency", "issue_date", "due_date"],
+    )
+}
+
+/// Imports each bank statement in turn.
+pub fn import_bank_statements(input: FileArguments) -> anyhow::Result<()> {
+    let reports = input.map_files(|bytes, format| {
+        if !input.needs_node() {
+            return Ok(serde_json::to_value(parse_statement(bytes, format, None)?)?);
+        }
+        Ok(input.connection.connect()?.post_bytes(
+            "/v1/bank-statements",
+            &borrow_query(&build_query(&input)?),
+            bytes,
+        )?)
+    })?;
+    input.print_reports(&reports, &["row", "value_date", "counterparty", "amount", "currency", "reference", "invoices"])
+}
+
+fn post_files(arguments: &Arguments) -> anyhow::Result<Vec<Value>> {
+    let client = arguments.input.connection.connect()?;
+    let Status { currency, .. } = client.get("/v1/status", &[])?;
+    let (mut uploads, mut upload) = (Vec::new(), Upload::default());
+    arguments.input.map_files(|bytes, format| {
+        let document_count = parse_file(bytes, format, Some(&currency))?.count_documents().max(1);
+        if upload.body.len() + bytes.len() > MAX_FILE_BYTES
+            || upload.document_count + document_count > MAX_DOCUMENT_COUNT
+            || upload.file_sizes.len() == MAX_REQUEST_FILE_COUNT
+        {
+            uploads.push(std::mem::take(&mut upload));
+        }
+        upload.body.extend(bytes);
+        upload.file_sizes.push(bytes.len().to_string());
+        upload.document_count += document_count;
+        Ok(())
+    })?;
+    ensure!(
+        uploads.is_empty() || !arguments.complete,
+        "--complete takes at most {MAX_REQUEST_FILE_COUNT} files with {MAX_FILE_BYTES} bytes and {MAX_DOCUMENT_COUNT} documents in all"
+    );
+    let mut reports = Vec::new();
+    for Upload { body, file_sizes, .. } in uploads.into_iter().chain([upload]) {
+        let query = [build_query(arguments)?, vec![("file_sizes".into(), file_sizes.join(","))]].concat();
+        reports.extend(client.post_bytes::<Batch<Value>>("/v1/imports/batch", &borrow_query(&query), &body)?.items);
+    }
+    Ok(reports)
+}
+
+impl FileArguments {
+    fn needs_node(&self) -> bool {
+        !self.dry_run || self.connection.is_given()
+    }
+
+    /// Returns the result of `convert` for the content of each file. An error names the file.
+    fn map_files<T>(
+        &self,
+        mut convert: impl FnMut(&[u8], &FormatOptions) -> anyhow::Result<T>,
+    ) -> anyhow::Result<Vec<T>> {
+        let format = serde_json::from_value(serde_json::to_value(self)?)?;
+        let convert_file = |path: &PathBuf| {
+            read_file(path).and_then(|bytes| convert(&bytes, &format)).with_context(|| path.display().to_string())
+        };
+        self.files.iter().map(convert_file).collect()
+    }
+
+    /// Prints `reports` and the number of rows in each state. It fails if a row needs the user.
+    fn print_reports(&self, reports: &[Value], columns: &[&str]) -> anyhow::Result<()> {
+        let mut state_counts = BTreeMap::<&str, usize>::new();
+        for report in reports {
+            for (list, default_state) in [("items", "read"), ("refused", "refused"), ("skipped", "skipped")] {
+                let states = get_list(report, list).iter().map(|item| item["state"].as_str().unwrap_or(default_state));
+                states.for_each(|state| *state_counts.entry(state).or_default() += 1);
+            }
+            if self.json { writeln!(io::stdout(), "{report}") } else { print_report(report, columns) }?;
+        }
+        let counts: Vec<_> =
+            state_counts.iter().map(|(state, count)| format!("{count} {}", state.replace('_', " "))).collect();
+        let mut summary = if counts.is_empty() { "no documents".into() } else { counts.join(", ") };
+        if self.dry_run {
+            summary += "; nothing was posted";
+        }
+        if state_counts.contains_key("unmatched") {
+            summary += "\nConfirm an unmatched payment with `sinbrook confirm-payment --value-date`.";
+        }
+        let mut items = reports.iter().flat_map(|report| get_list(report, "items"));
+        if items.any(|item| item["state"] == "held" && item["difference"]["kind"].is_string()) {
+            summary += "\nTo book the differences as shown, repeat the command as `sinbrook import --settle`.";
+        }
+        if UNRESOLVED_STATES.iter().any(|state| state_counts.contains_key(state)) {
+            bail!(summary);
+        }
+        Ok(if self.json { Ok(()) } else { writeln!(io::stdout(), "\n{summary}") }?)
+    }
+}
+
+fn read_file(path: &Path) -> anyhow::Result<Vec<u8>> {
     let mut bytes = Vec::new();
     File::open(path)?.take(MAX_FILE_BYTES as u64 + 1).read_to_end(&mut bytes)?;
-    if bytes.len() > MAX_FILE_BYTES || (arguments.dry_run && !arguments.connection.is_given()) {
-        let options = serde_json::from_value(serde_json::to_value(arguments)?)?;
-        return Ok(serde_json::to_value(parse_file(&bytes, &options)?)?);
+    ensure!(bytes.len() <= MAX_FILE_BYTES, sinbrook_books::import::ImportError::TooLarge);
+    Ok(bytes)
+}
+
+fn get_list<'a>(report: &'a Value, name: &str) -> &'a [Value] {
+    report[name].as_array().map_or(&[], Vec::as_slice)
+}
+
+fn print_report(report: &Value, columns: &[&str]) -> io::Result<()> {
+    let items = get_list(report, "items");
+    let mut columns = [columns, &["saved_number", "state", "message", "error/message"]].concat();
+    columns.retain(|column| {
+        items.iter().any(|item| item.pointer(&format!("/{column}")).is_some_and(|value| !value.is_null()))
+    });
+    print_table(items, &columns)?;
+    for (heading, rows) in [("Refused", get_list(report, "refused")), ("Skipped", get_list(report, "skipped"))] {
+        if !rows.is_empty() {
+            writeln!(io::stdout(), "\n{heading}:")?;
+            print_table(rows, &["row", "number", "counterparty", "amount", "reason"])?;
+        }
     }
-    Ok(arguments.connection.connect()?.post_bytes("/v1/imports", &borrow_query(&build_query(arguments)?), &bytes)?)
+    let commands: String = items.iter().flat_map(list_settlement_commands).collect();
+    if !commands.is_empty() {
+        write!(io::stdout(), "\nTo settle a held amount by hand:\n{commands}")?;
+    }
+    if !get_list(report, "ignored_columns").is_empty() {
+        writeln!(io::stdout(), "\nIgnored columns: {}", report["ignored_columns"])?;
+    }
+    get_list(report, "warnings")
+        .iter()
+        .filter_map(Value::as_str)
+        .try_for_each(|warning| writeln!(io::stdout(), "\nWarning: {warning}"))
+}
+
+/// Returns a line for each command that may settle the held part of `item`.
+fn list_settlement_commands(item: &Value) -> Vec<String> {
+    let difference = &item["difference"];
+    if item["state"] != "held" || difference.is_null() {
+        return Vec::new();
+    }
+    let number = format_cell(item.get("saved_number").unwrap_or(&item["number"])).replace('\'', r"'\''");
+    let (trustline, amount) = (format_cell(&item["trustline_id"]), format_cell(&difference["amount"]));
+    let commands =
+        [("payment", "confirm-payment", "REFERENCE --unannounced --amount"), ("credit_note", "credit-note", "NUMBER")];
+    (commands.into_iter())
+        .filter(|(kind, ..)| difference["kind"].is_null() || difference["kind"] == *kind)
+        .map(|(_, command, rest)| format!("  sinbrook {command} {trustline} {rest} {amount} --invoice='{number}'\n"))
+        .collect()
 }

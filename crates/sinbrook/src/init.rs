@@ -6,6 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use sinbrook_books::report::create_books;
+use sinbrook_books::table::get_decimal_count;
 use sinbrook_node::config::{self, Config};
 use sinbrook_node::random::generate_random_bytes;
 
@@ -41,6 +42,13 @@ pub struct Arguments {
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    // A node that is recovered from its key keeps the currency of its trustlines.
+    let decimal_count = get_decimal_count(&arguments.currency);
+    anyhow::ensure!(
+        decimal_count <= 2 || arguments.data_directory.join(config::IDENTITY_FILE_NAME).exists(),
+        "currency {} has {decimal_count} decimal places, but amounts have at most two",
+        arguments.currency
+    );
     let api_address = choose_address(arguments.api_address, Ipv4Addr::LOCALHOST.into(), arguments.listen_address)?;
     let mut config = Config::new(&arguments.name, &arguments.currency, api_address);
     if !arguments.no_listen {

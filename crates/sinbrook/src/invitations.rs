@@ -34,6 +34,9 @@ pub enum Command {
     Accounts {
         /// Columns: account_code, granted_limit, accepted_limit, daily_approval_limit, name, peer_address
         file: PathBuf,
+        /// Show what would change
+        #[arg(long)]
+        dry_run: bool,
         #[command(flatten)]
         action: ActionArguments,
     },
@@ -96,7 +99,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
             action.connection.connect()?.delete(&format!("/v1/invitations/{id}"))?;
             action.print_result(&json!({}), "The invitation is revoked.")
         }
-        Command::Accounts { file, action } => import_accounts(&file, &action),
+        Command::Accounts { file, dry_run, action } => import_accounts(&file, dry_run, &action),
     }
 }
 
@@ -159,15 +162,18 @@ fn describe_preview(preview: &Value) -> String {
     )
 }
 
-fn import_accounts(file: &Path, action: &ActionArguments) -> anyhow::Result<()> {
+fn import_accounts(file: &Path, dry_run: bool, action: &ActionArguments) -> anyhow::Result<()> {
     let bytes = std::fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
-    let response: Value = action.connection.connect()?.post_bytes("/v1/accounts/import", &[], &bytes)?;
+    let response: Value =
+        action.connection.connect()?.post_bytes("/v1/accounts/import", &[("dry_run", &dry_run.to_string())], &bytes)?;
     let rows = response["items"].as_array().map_or(&[][..], Vec::as_slice);
-    let columns = ["account_code", "name", "result", "invitation", "message"];
+    let details: &[_] =
+        if dry_run { &["granted_limit", "accepted_limit", "daily_approval_limit"] } else { &["invitation"] };
+    let columns = [&["account_code", "name", "result"], details, &["message"]].concat();
     let mut table = csv::Writer::from_writer(Vec::new());
-    table.write_record(columns)?;
+    table.write_record(&columns)?;
     for row in rows {
-        table.write_record(columns.map(|column| protect_cell(&format_cell(&row[column])).into_owned()))?;
+        table.write_record(columns.iter().map(|column| protect_cell(&format_cell(&row[column])).into_owned()))?;
     }
     action.print_result(&response, String::from_utf8(table.into_inner()?)?.trim_end())?;
     match rows.iter().filter(|row| row["result"] == "refused").count() {

@@ -40,8 +40,10 @@ enum Command {
     Run(run::Arguments),
     /// Print a link that opens the node's web page
     Page(page::Arguments),
-    /// Post the invoices and credit notes of CSV, UBL or CII files
+    /// Post the new invoices and credit notes of CSV, XML or PDF files, and hold those that are no longer open
     Import(import::Arguments),
+    /// Confirm the payments in camt.053 or CSV bank statements
+    BankStatement(import::FileArguments),
     /// Generate workloads and run them on real node processes
     #[command(subcommand)]
     Testnet(testnet::Command),
@@ -74,6 +76,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Testnet(command) => testnet::run_command(command),
         Command::Init(arguments) => init::run_command(arguments),
         Command::Page(arguments) => page::run_command(arguments),
+        Command::BankStatement(arguments) => import::import_bank_statements(arguments),
         Command::Import(arguments) => import::run_command(arguments),
         Command::Run(arguments) => run::run_command(arguments),
         Command::Simulate(arguments) => simulate::run_command(arguments),

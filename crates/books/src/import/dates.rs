@@ -3,20 +3,7 @@
 use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
 
-const MONTH_NAMES: [&str; 12] = [
-    "january",
-    "february",
-    "march",
-    "april",
-    "may",
-    "june",
-    "july",
-    "august",
-    "september",
-    "october",
-    "november",
-    "december",
-];
+use super::vocabulary::VOCABULARY;
 
 /// The order of a numeric date that ends with the year.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
@@ -67,6 +54,11 @@ pub(super) fn parse_date(text: &str, order: Option<DateOrder>) -> Result<Date, D
     date.ok_or_else(|| DateError::Invalid(text.into(), order_name))
 }
 
+/// Returns whether `text` is a date in either order.
+pub(super) fn is_date(text: &str) -> bool {
+    !matches!(parse_date(text, None), Err(DateError::Invalid(..)))
+}
+
 fn split_parts(text: &str) -> Vec<&str> {
     let parts = text.split([' ', '-', '/', '.', ',', '+']).filter(|part| !part.is_empty());
     parts.take(3).collect()
@@ -89,8 +81,7 @@ fn parse_with_order(text: &str, order: DateOrder) -> Option<Date> {
 }
 
 fn find_month_name(text: &str) -> Option<i8> {
-    let is_match = |name: &str| name.get(..text.len().max(3)).is_some_and(|prefix| prefix.eq_ignore_ascii_case(text));
-    (1..).zip(MONTH_NAMES).find_map(|(month, name)| is_match(name).then_some(month))
+    text.starts_with(char::is_alphabetic).then(|| VOCABULARY.find_month(text)).flatten()
 }
 
 #[cfg(test)]
@@ -112,6 +103,8 @@ mod tests {
             "2 Jun 2027",
             "02-JUN-27",
             "June 2, 2027",
+            "2. Juni 2027",
+            "2 juin 2027",
         ] {
             assert_eq!(parse_date(text, None), Ok(date(2027, 6, 2)), "{text}");
         }

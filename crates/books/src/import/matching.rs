@@ -1,107 +1,117 @@
-//! Checks a file's documents against the firm's trustlines and currency.
+//! Compares the firms that a file names with this firm and its peers.
 
 use std::collections::{BTreeSet, HashMap};
 
-use super::ImportItem;
-use crate::table::normalize_keyword;
+use sinbrook_protocol::LinkId;
 
-/// The currencies that are written with `$` although their code does not end in `D`.
-const OTHER_DOLLAR_SIGN_CURRENCIES: [&str; 6] = ["ARS", "CLP", "COP", "DOP", "MXN", "UYU"];
+use super::RowError;
+use super::vocabulary::VOCABULARY;
+use crate::table::{fold_case, normalize_keyword};
 
-/// Why a document belongs to no trustline of this firm.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum MatchError {
-    /// No trustline matches.
-    #[error(
-        "no trustline has the account code or name {0:?}; invite that firm, or set it as a trustline's account code"
-    )]
-    UnknownCounterparty(String),
-    /// Several trustlines match.
-    #[error("{1} trustlines match {0:?}; set it as the account code of exactly one")]
-    AmbiguousCounterparty(String, usize),
-    /// The document is in another currency.
-    #[error("the document is in {0}, but this firm's trustlines are in {1}")]
-    WrongCurrency(String, String),
-}
+/// The most words of a peer's name that are looked for in a text.
+const MAX_NAME_WORD_COUNT: usize = 8;
 
 /// Finds trustlines by account code, in any letter case, or else by the letters and digits of the peer's name.
-pub struct CounterpartyIndex {
-    currency: String,
-    indexes_by_code: HashMap<String, Vec<usize>>,
-    indexes_by_name: HashMap<String, Vec<usize>>,
+#[derive(Default)]
+pub(super) struct CounterpartyIndex {
+    links_by_code: HashMap<String, LinkId>,
+    /// By the name without its legal form.
+    peers_by_name: HashMap<String, Vec<(LinkId, String)>>,
 }
 
 impl CounterpartyIndex {
-    /// Indexes the peer name and account code of each trustline.
-    pub fn new<'a>(currency: &str, trustlines: impl Iterator<Item = (&'a str, Option<&'a str>)>) -> Self {
-        let mut indexes_by_code = HashMap::<_, Vec<_>>::new();
-        let mut indexes_by_name = HashMap::<_, Vec<_>>::new();
-        for (index, (name, code)) in trustlines.enumerate() {
-            indexes_by_name.entry(normalize_keyword(name)).or_default().push(index);
-            indexes_by_code.entry(code.unwrap_or_default().to_lowercase()).or_default().push(index);
+    pub fn add_trustline(&mut self, link: LinkId, peer_name: &str, account_code: Option<&str>) {
+        self.links_by_code.extend(account_code.map(|code| (fold_case(code), link)));
+        let (base_name, _) = split_legal_form(peer_name);
+        if !base_name.is_empty() {
+            self.peers_by_name.entry(base_name).or_default().push((link, peer_name.into()));
         }
-        indexes_by_name.remove("");
-        indexes_by_code.remove("");
-        Self { currency: currency.into(), indexes_by_code, indexes_by_name }
     }
 
-    /// Returns the index of the trustline of `item`. An account code wins, because a peer chooses its own name.
-    pub fn find_trustline(&self, item: &ImportItem) -> Result<usize, MatchError> {
-        if let Some(currency) = item.currency.as_ref().filter(|currency| !self.is_own_currency(currency)) {
-            return Err(MatchError::WrongCurrency(currency.clone(), self.currency.clone()));
-        }
-        let find_matches = |indexes: &HashMap<String, Vec<usize>>, normalize: fn(&str) -> String| -> BTreeSet<usize> {
-            let keys = std::iter::once(&item.counterparty).chain(&item.counterparty_aliases);
-            keys.filter_map(|key| indexes.get(&normalize(key))).flatten().copied().collect()
+    /// Returns the trustline of the firm with `name` and `aliases`. An account code wins, because a peer chooses its
+    /// own name, and a whole name wins over one that lacks the legal form.
+    pub fn find_link(&self, name: &str, aliases: &[String]) -> Result<LinkId, RowError> {
+        let names = || std::iter::once(name).chain(aliases.iter().map(String::as_str));
+        let find_by_name = |is_match: fn(&str, &str) -> bool| -> BTreeSet<LinkId> {
+            let find_peers = |name| {
+                let peers = self.peers_by_name.get(&split_legal_form(name).0).into_iter().flatten();
+                peers.filter(move |(_, peer_name)| is_match(name, peer_name)).map(|(link, _)| *link)
+            };
+            names().flat_map(find_peers).collect()
         };
-        let mut matches = find_matches(&self.indexes_by_code, str::to_lowercase);
-        if matches.is_empty() {
-            matches = find_matches(&self.indexes_by_name, normalize_keyword);
+        let mut links: BTreeSet<_> =
+            names().filter_map(|name| self.links_by_code.get(&fold_case(name)).copied()).collect();
+        for is_match in
+            [|first: &str, second: &str| normalize_keyword(first) == normalize_keyword(second), is_same_firm]
+        {
+            if links.is_empty() {
+                links = find_by_name(is_match);
+            }
         }
-        match (matches.first(), matches.len()) {
-            (None, _) => Err(MatchError::UnknownCounterparty(item.counterparty.clone())),
-            (Some(index), 1) => Ok(*index),
-            (_, count) => Err(MatchError::AmbiguousCounterparty(item.counterparty.clone(), count)),
+        match (links.first(), links.len()) {
+            (Some(link), 1) => Ok(*link),
+            (None, _) => Err(RowError::new(
+                "unknown_counterparty",
+                format!(
+                    "no trustline has the account code or name {name:?}; invite that firm, or set it as a trustline's account code"
+                ),
+            )),
+            (_, count) => Err(RowError::new(
+                "ambiguous_counterparty",
+                format!("{count} trustlines match {name:?}; set it as the account code of exactly one"),
+            )),
         }
     }
 
-    fn is_own_currency(&self, code_or_symbol: &str) -> bool {
-        let own = self.currency.as_str();
-        match code_or_symbol {
-            "$" => own.ends_with('D') || OTHER_DOLLAR_SIGN_CURRENCIES.contains(&own),
-            "€" => own == "EUR",
-            "£" => matches!(own, "GBP" | "EGP" | "FKP" | "GIP" | "SHP"),
-            "¥" => matches!(own, "JPY" | "CNY"),
-            code => code == own,
-        }
+    /// Returns the trustline of the only peer whose name `text` contains as whole words.
+    pub fn find_link_in_text(&self, text: &str) -> Option<LinkId> {
+        let words: Vec<_> = text.split_whitespace().map(normalize_keyword).collect();
+        let phrases = (1..=MAX_NAME_WORD_COUNT).flat_map(|count| words.windows(count)).map(<[_]>::concat);
+        let peers = phrases.filter_map(|phrase| self.peers_by_name.get(&phrase)).flatten();
+        let links: BTreeSet<_> = peers.map(|(link, _)| *link).collect();
+        links.first().copied().filter(|_| links.len() == 1)
     }
+}
+
+/// Returns whether two names have the same letters and digits, apart from a legal form that only one of them has.
+pub(super) fn is_same_firm(first: &str, second: &str) -> bool {
+    let [(first_name, first_form), (second_name, second_form)] = [first, second].map(split_legal_form);
+    first_name == second_name && (first_form == second_form || first_form.is_empty() || second_form.is_empty())
+}
+
+/// Splits `Stone Mill GmbH & Co. KG` into `stonemill` and `gmbhcokg`.
+fn split_legal_form(name: &str) -> (String, String) {
+    let words: Vec<_> = name.split_whitespace().map(normalize_keyword).filter(|word| !word.is_empty()).collect();
+    let is_legal_form = |word: &&String| VOCABULARY.words.legal_forms.find_index(word).is_some();
+    let form_word_count = words.iter().skip(1).rev().take_while(is_legal_form).count();
+    let (name, form) = words.split_at(words.len() - form_word_count);
+    (name.concat(), form.concat().replace("limited", "ltd"))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::import::{ImportOptions, parse_file};
 
-    fn match_row(row: &str) -> Result<usize, MatchError> {
-        let trustlines =
-            [("Nord Ltd.", None), ("Mill", Some("M-1")), ("MILL", Some("nord")), ("Nord", None), ("", None)];
-        let text = format!("counterparty,amount,currency,number\n{row},1\n");
-        let file = parse_file(text.as_bytes(), &ImportOptions::default()).unwrap();
-        CounterpartyIndex::new("EUR", trustlines.into_iter()).find_trustline(&file.items[0])
+    fn find_index(name: &str) -> Result<u32, String> {
+        let trustlines = [
+            ("Nord Ltd.", None),
+            ("Mill", Some("MÜ-1")),
+            ("MILL", Some("nord")),
+            ("Nord", None),
+            ("", None),
+            ("Deli GmbH", None),
+        ];
+        let mut index = CounterpartyIndex::default();
+        (0..).zip(trustlines).for_each(|(link, (name, code))| index.add_trustline(LinkId(link), name, code));
+        index.find_link(name, &[]).map(|link| link.0).map_err(|error| error.code)
     }
 
     #[test]
-    fn prefers_an_account_code_to_a_name() {
-        assert_eq!(["NORD LTD,5,", "m-1,5,", "Nord,5,"].map(match_row), [Ok(0), Ok(1), Ok(2)]);
-        assert_eq!(match_row("Mill,5,"), Err(MatchError::AmbiguousCounterparty("Mill".into(), 2)));
-        assert_eq!(match_row("M1,5,"), Err(MatchError::UnknownCounterparty("M1".into())));
-        assert_eq!(match_row("?,5,"), Err(MatchError::UnknownCounterparty("?".into())));
-    }
-
-    #[test]
-    fn checks_the_currency_code_or_symbol() {
-        assert_eq!(["M-1,5,eur", "M-1,€5,"].map(match_row), [Ok(1), Ok(1)]);
-        assert_eq!(match_row("M-1,5,SEK"), Err(MatchError::WrongCurrency("SEK".into(), "EUR".into())));
-        assert_eq!(match_row("M-1,$5,"), Err(MatchError::WrongCurrency("$".into(), "EUR".into())));
+    fn prefers_an_account_code_and_then_the_whole_name() {
+        assert_eq!(["NORD LTD", "mü-1", "Nord", "Deli"].map(find_index), [Ok(0), Ok(1), Ok(2), Ok(5)]);
+        assert_eq!(find_index("Mill"), Err("ambiguous_counterparty".into()));
+        for name in ["MÜ1", "?", "Deli AG"] {
+            assert_eq!(find_index(name), Err("unknown_counterparty".into()), "{name}");
+        }
     }
 }

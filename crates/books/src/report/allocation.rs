@@ -13,6 +13,7 @@ use super::database::{Direction, EntryId, HistoryEventKind, Item, ItemKind, exec
 use super::history::InvoiceEvent;
 use super::selection::index_number;
 use super::{ReportError, cleared};
+use crate::import::get_number_key;
 use crate::row_store;
 
 /// The number of buffered rows of open items at which they move to their table.
@@ -158,8 +159,10 @@ impl Recorder<'_> {
             item.remainder.0,
             item.is_unapproved,
             item.get_status_column(),
+            (item.direction == Direction::Receivable && item.kind != ItemKind::Lift)
+                .then(|| get_number_key(&item.number)),
         ];
-        execute_statement(self.connection, "INSERT INTO items VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, 0, ?, 0, ?)", row)?;
+        execute_statement(self.connection, "INSERT INTO items VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, 0, ?, 0, ?, ?)", row)?;
         index_number(self.connection, &item)?;
         match item.kind {
             ItemKind::Invoice => return Ok(()),

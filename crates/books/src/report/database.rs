@@ -20,8 +20,8 @@ pub(super) const TABLES: &str = "
     CREATE TABLE states (link INTEGER PRIMARY KEY, state);
     CREATE TABLE changes (position INTEGER PRIMARY KEY, entry_id, checksum);
     CREATE TABLE items (id INTEGER PRIMARY KEY, booked_at, kind, direction, number TEXT, amount, issue_date, due_date,
-        remainder, held_amount, is_unapproved, credited_amount, status);
-    CREATE INDEX invoices_by_number ON items (id >> 40, number, direction) WHERE kind = 0;
+        remainder, held_amount, is_unapproved, credited_amount, status, number_key TEXT);
+    CREATE INDEX receivables_by_number_key ON items (number_key) WHERE number_key IS NOT NULL;
     CREATE INDEX documents_by_status ON items (status, direction, booked_at) WHERE kind < 3;
     CREATE TABLE number_blocks (id INTEGER PRIMARY KEY, booked_at, last_booked_at, numbers TEXT);
     CREATE TABLE allocations (entry_id, source_id, item_id, booked_at, amount, remainder,

@@ -19,12 +19,13 @@ pub mod lists;
 pub mod notices;
 mod period;
 mod projection;
+pub mod receivables;
 mod search;
 mod selection;
 pub mod settings;
 pub mod statement;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 pub use completeness::check_completeness;
 pub use cursor::{Cursor, Page};

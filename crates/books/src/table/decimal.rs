@@ -4,9 +4,9 @@ use serde::{Deserialize, Serialize};
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::amount::ParseAmountError;
 
-/// The symbols that may stand beside an amount.
-pub const CURRENCY_SYMBOLS: [char; 4] = ['$', '€', '£', '¥'];
-const MINUS_SIGNS: [char; 2] = ['-', '\u{2212}'];
+use super::find_currency;
+
+const MINUS_SIGNS: [char; 3] = ['-', '\u{2212}', '\u{2013}'];
 
 /// The character between the units and the fraction. The other one may separate thousands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
@@ -40,7 +40,7 @@ pub enum DecimalError {
     Invalid(#[from] ParseAmountError),
 }
 
-/// Parses an amount that may have thousands separators, a currency symbol, and parentheses or a trailing minus sign.
+/// Parses an amount that may have thousands separators, a currency, and parentheses or a trailing minus sign.
 ///
 /// Without a `separator`, a value such as `1,240` is an error.
 pub fn parse_decimal(text: &str, separator: Option<DecimalSeparator>) -> Result<Amount, DecimalError> {
@@ -60,11 +60,14 @@ fn remove_formatting(text: &str, separator: DecimalSeparator) -> Option<String> 
         DecimalSeparator::Point => ('.', ','),
         DecimalSeparator::Comma => (',', '.'),
     };
-    let text = trim_currency(text);
+    let text = text.replacen(find_currency(text).unwrap_or_default(), "", 1);
+    let text = text.trim();
+    // The dash in `1.240,-` stands for the fraction, and is no sign.
+    let text = text.strip_suffix(MINUS_SIGNS).filter(|rest| rest.ends_with(['.', ','])).unwrap_or(text);
     let negated = (text.strip_prefix('(').and_then(|rest| rest.strip_suffix(')')))
         .or_else(|| text.strip_prefix(MINUS_SIGNS))
         .or_else(|| text.strip_suffix(MINUS_SIGNS));
-    let digits = trim_currency(negated.unwrap_or_else(|| text.strip_prefix('+').unwrap_or(text)));
+    let digits = negated.unwrap_or_else(|| text.strip_prefix('+').unwrap_or(text)).trim();
     let (units, fraction) = digits.split_once(decimal_mark).unwrap_or((digits, ""));
 
     let groups: Vec<&str> =
@@ -84,10 +87,6 @@ fn remove_formatting(text: &str, separator: DecimalSeparator) -> Option<String> 
     (is_grouping_valid && has_only_digits).then(|| format!("{sign}{:0>1}.{fraction:0<1}", groups.concat()))
 }
 
-fn trim_currency(text: &str) -> &str {
-    text.trim().trim_matches(CURRENCY_SYMBOLS).trim()
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -104,6 +103,22 @@ mod tests {
     }
 
     #[test]
+    fn parses_an_amount_beside_a_currency() {
+        for currency in ["kr", "kr.", "zł", "Kč", "R", "₹", "A$", "US$", "R$", "Fr.", "CHF"] {
+            for text in [format!("1 240,50 {currency}"), format!("{currency}1,240.50"), format!("{currency} 1240.5")] {
+                assert_eq!((parse_decimal(&text, None), find_currency(&text)), (Ok(Amount(124_050)), Some(currency)));
+            }
+        }
+    }
+
+    #[test]
+    fn reads_a_dash_after_the_separator_as_a_zero_fraction() {
+        for text in ["1.240,-", "1240,- Kč", "Fr. 1'240.\u{2013}"] {
+            assert_eq!(parse_decimal(text, None), Ok(Amount(124_000)), "{text}");
+        }
+    }
+
+    #[test]
     fn requires_a_separator_for_three_trailing_digits() {
         assert_eq!(parse_decimal("1,240", None), Err(DecimalError::Ambiguous("1,240".into())));
         assert_eq!(parse_decimal("1,240", Some(DecimalSeparator::Point)), Ok(Amount(124_000)));
@@ -114,7 +129,8 @@ mod tests {
 
     #[test]
     fn rejects_other_text() {
-        for text in ["", "-", ".", "n/a", "1.2E+11", "1,2,3", "12 50", "--1", "(-1)", "0.125", "1.240.5"] {
+        for text in ["", "-", ".", "n/a", "1.2E+11", "1,2,3", "12 50", "--1", "(-1)", "0.125", "1.240.5", "5k", "5 CR"]
+        {
             assert!(matches!(parse_decimal(text, None), Err(DecimalError::Invalid(_))), "{text}");
         }
         assert!(parse_decimal("12,50", Some(DecimalSeparator::Point)).is_err());

@@ -15,13 +15,15 @@
 //! # Ok::<(), sinbrook_books::table::TableError>(())
 //! ```
 
+mod currency;
 mod decimal;
 
 use std::borrow::Cow;
 use std::fmt::Display;
 use std::io::Read;
 
-pub use decimal::{CURRENCY_SYMBOLS, DecimalError, DecimalSeparator, parse_decimal};
+pub use currency::{denotes_currency, find_currency, get_decimal_count, is_currency};
+pub use decimal::{DecimalError, DecimalSeparator, parse_decimal};
 use encoding_rs::{Encoding, UTF_8};
 use sinbrook_protocol::Amount;
 use unicode_normalization::UnicodeNormalization;
@@ -69,8 +71,25 @@ pub fn normalize_keyword(text: &str) -> String {
     text.nfkc().filter(|character| character.is_alphanumeric()).flat_map(char::to_lowercase).collect()
 }
 
+/// Returns the form in which account codes are compared: NFKC without letter case, so `MÜLLER` equals `müller`.
+pub fn fold_case(text: &str) -> String {
+    if text.is_ascii() {
+        return text.to_ascii_lowercase();
+    }
+    text.nfkc().flat_map(char::to_uppercase).flat_map(char::to_lowercase).collect()
+}
+
+/// Returns whether two texts have the same [`fold_case`].
+pub fn is_equal_ignoring_case(first: &str, second: &str) -> bool {
+    if first.is_ascii() && second.is_ascii() {
+        first.eq_ignore_ascii_case(second)
+    } else {
+        fold_case(first) == fold_case(second)
+    }
+}
+
 /// A column of a [`Table`].
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Column<'a> {
     index: usize,
     /// The name as the file spells it.
@@ -114,8 +133,12 @@ impl Row {
 
     fn find_columns(&self, name: &str) -> impl Iterator<Item = Column<'_>> {
         let keyword = normalize_keyword(name);
-        let columns = self.get_cells().enumerate().map(|(index, name)| Column { index, name });
-        columns.filter(move |column| !column.name.is_empty() && normalize_keyword(column.name) == keyword)
+        self.list_columns().filter(move |column| !column.name.is_empty() && normalize_keyword(column.name) == keyword)
+    }
+
+    /// Returns the columns that this row has as a header, also those without a name.
+    pub fn list_columns(&self) -> impl Iterator<Item = Column<'_>> {
+        self.get_cells().enumerate().map(|(index, name)| Column { index, name })
     }
 }
 
@@ -167,6 +190,24 @@ impl<'a> Table<'a> {
     /// Returns a required column.
     pub fn get_column(&self, name: &str) -> Result<Column<'_>, TableError> {
         self.find_column(name)?.ok_or_else(|| TableError::MissingColumns(name.into()))
+    }
+
+    /// Fails if `row` is wider than the header, and the amount in `column` continues in the next cell as `8,500` does.
+    pub fn check_amount_is_whole(&self, row: &Row, column: Column) -> Result<(), TableError> {
+        if self.separator != b',' || row.cells.len() <= self.header.cells.len() {
+            return Ok(());
+        }
+        let (text, next_text) = (row.get_text(column), row.cells.get(column.index + 1).unwrap_or_default());
+        let continues_digits = text.ends_with(char::is_numeric) && next_text.starts_with(char::is_numeric);
+        if continues_digits
+            && !matches!(parse_decimal(&format!("{text},{next_text}"), None), Err(DecimalError::Invalid(_)))
+        {
+            return Err(row.create_error(format_args!(
+                "it has more cells than the header, and {text:?} and {next_text:?} may be one amount; \
+                 quote amounts that contain ','"
+            )));
+        }
+        Ok(())
     }
 
     /// Returns the rows below the header, except repeats of it, as in concatenated files.

@@ -4,21 +4,20 @@ use std::collections::BTreeMap;
 
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
-use sinbrook_books::table::{Column, Row, Table, TableError};
-use sinbrook_protocol::trustline::Terms;
+use sinbrook_books::import::limits::{AccountLimits, parse_limits};
+use sinbrook_books::table::fold_case;
 use sinbrook_protocol::{Node, TrustlineId};
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::extract::RawBody;
+use super::imports::PreviewQuery;
 use super::invitations::issue_invitations;
 use super::terms::{LimitChange, submit_changes};
-use super::{ApiError, AppState, Batch, Json, Path, SaveState};
+use super::{ApiError, AppState, Batch, Json, Path, Query, Receipt, SaveState};
 use crate::contacts::{Contacts, validate_label};
-use crate::invitation::Draft;
-
-const MAX_ROWS: usize = 10_000;
+use crate::invitation::{Draft, IssuedInvitation};
 
 /// The peer's code in this firm's accounting system, which the peer does not see.
 #[derive(Clone, Serialize, Deserialize, ToSchema)]
@@ -28,16 +27,15 @@ struct AccountCode {
     account_code: Option<String>,
 }
 
-struct AccountRow {
-    account_code: String,
-    name: Option<String>,
-    peer_address: Option<String>,
-    limits: LimitChange,
-}
-
-#[derive(Serialize, ToSchema)]
+#[derive(Clone, Copy, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
-enum RowOutcome {
+enum AccountOutcome {
+    /// Only in a preview: the row would get a new invitation.
+    WouldInvite,
+    /// Only in a preview: the limits of the trustline with the code would change.
+    WouldChange,
+    /// Only in a preview: the trustline or the open invitation has these limits.
+    Unchanged,
     /// No trustline has the code, so the row has an invitation.
     Invited,
     /// The trustline with the code has the limits.
@@ -50,14 +48,24 @@ enum RowOutcome {
 
 /// The result of one row.
 #[derive(Serialize, ToSchema)]
-struct RowResult {
-    account_code: String,
-    name: Option<String>,
-    result: RowOutcome,
+struct AccountResult {
+    #[serde(flatten)]
+    limits: AccountLimits,
+    result: AccountOutcome,
+    /// Nothing changed, because the trustline or the open invitation had these limits.
+    is_repeat: bool,
     /// The string to send to that firm.
     invitation: Option<String>,
     /// The cause of a refusal.
     message: Option<String>,
+}
+
+/// What an accepted row does.
+struct RowEffect {
+    outcome: AccountOutcome,
+    /// The trustline or the open invitation had the limits before.
+    is_repeat: bool,
+    invitation: Option<String>,
 }
 
 pub(super) fn build_router() -> OpenApiRouter<AppState> {
@@ -83,93 +91,105 @@ async fn put_account_code(
 /// Invite firms and set limits from a CSV file
 ///
 /// The columns are `account_code` and any of `granted_limit`, `accepted_limit`, `daily_approval_limit`, `name` and
-/// `peer_address`. A code that a trustline has sets its limits, where an empty cell changes nothing. Any other code gets
-/// an invitation. A repeat is harmless, and returns the same invitations.
-#[utoipa::path(post, path = "/v1/accounts/import", tag = "invitations",
-    request_body(content = String, content_type = "application/octet-stream"), responses((status = 200, body = Batch<RowResult>)))]
+/// `peer_address`. A code that a trustline has sets its limits, and any other code gets an invitation. An empty cell
+/// changes nothing. A repeat is harmless, and returns the same invitations.
+#[utoipa::path(post, path = "/v1/accounts/import", tag = "invitations", params(PreviewQuery),
+    request_body(content = String, content_type = "application/octet-stream"),
+    responses((status = 200, body = Batch<AccountResult>)))]
 async fn import_accounts(
     State(state): State<AppState>,
+    Query(PreviewQuery { dry_run }): Query<PreviewQuery>,
     RawBody(body): RawBody,
-) -> Result<Json<Batch<RowResult>>, ApiError> {
-    let rows = parse_rows(&body).map_err(ApiError::invalid)?;
+) -> Result<Json<Batch<AccountResult>>, ApiError> {
+    let rows = parse_limits(&body).map_err(ApiError::invalid)?;
+    rows.iter().try_for_each(|row| validate_label("account_code", &row.account_code)).map_err(ApiError::invalid)?;
     let contacts = state.contacts.get();
+    // Codes of an earlier release may differ only in the case of an accented letter, so the exact spelling wins.
+    let folded_codes = contacts.account_codes.iter().map(|(id, code)| (fold_case(code), *id));
     let ids: BTreeMap<_, _> =
-        contacts.account_codes.iter().map(|(id, code)| (code.to_ascii_lowercase(), *id)).collect();
-    let find_id = |row: &AccountRow| ids.get(&row.account_code.to_ascii_lowercase()).copied();
+        folded_codes.chain(contacts.account_codes.iter().map(|(id, code)| (code.clone(), *id))).collect();
+    let find_id = |row: &AccountLimits| ids.get(&row.account_code).or(ids.get(&fold_case(&row.account_code))).copied();
 
-    let drafts = rows.iter().filter(|row| find_id(row).is_none()).map(AccountRow::build_draft).collect();
-    let mut invitations = issue_invitations(&state, drafts).await?.into_iter();
-    let changes: Vec<_> = rows.iter().filter_map(|row| Some((find_id(row)?, row.limits))).collect();
-    let build_all = move |node: &Node| {
-        changes.into_iter().map(|(id, change)| change.build_document(node, state.links, id)).collect()
-    };
-    let mut receipts = submit_changes(&state, build_all).await.into_iter();
+    let drafts = build_drafts(&contacts, rows.iter().filter(|row| find_id(row).is_none()));
+    let mut invitations = invite_firms(&state, drafts, dry_run).await?.into_iter();
+    let changes = rows.iter().filter_map(|row| Some((find_id(row)?, LimitChange::from(row)))).collect();
+    let mut receipts = change_limits(&state, changes, dry_run).await.into_iter();
 
-    let build_result = |row: AccountRow| {
-        let outcome = match find_id(&row) {
-            Some(_) => receipts.next().expect("each change has a result").map(|receipt| match receipt.state {
-                SaveState::Saved => (RowOutcome::Saved, None),
-                SaveState::Queued => (RowOutcome::Queued, None),
-            }),
-            None => (invitations.next().expect("each draft has a result").map_err(ApiError::from))
-                .map(|issued| (RowOutcome::Invited, Some(issued.invitation.to_string()))),
+    let build_result = |row: AccountLimits| {
+        let effect = if find_id(&row).is_some() { receipts.next() } else { invitations.next() };
+        let (effect, message) = match effect.expect("each row has a result") {
+            Ok(effect) => (effect, None),
+            Err(error) => (
+                RowEffect { outcome: AccountOutcome::Refused, is_repeat: false, invitation: None },
+                Some(error.detail.message),
+            ),
         };
-        let message = outcome.as_ref().err().map(|error| error.detail.message.clone());
-        let (result, invitation) = outcome.unwrap_or((RowOutcome::Refused, None));
-        RowResult { account_code: row.account_code, name: row.name, result, invitation, message }
+        let result = if dry_run && effect.is_repeat { AccountOutcome::Unchanged } else { effect.outcome };
+        AccountResult { limits: row, result, is_repeat: effect.is_repeat, invitation: effect.invitation, message }
     };
     Ok(Json(Batch { items: rows.into_iter().map(build_result).collect() }))
 }
 
-impl AccountRow {
-    fn build_draft(&self) -> Draft {
+/// Returns the invitation of each row. An empty cell keeps the value of the code's unused invitation.
+fn build_drafts<'a>(contacts: &Contacts, rows: impl Iterator<Item = &'a AccountLimits>) -> Vec<Draft> {
+    let unused = contacts.invitations.values().filter(|issued| issued.accepted_by.is_none());
+    let predecessors: BTreeMap<_, _> = unused.filter_map(|issued| Some((issued.get_code_key()?, issued))).collect();
+    let build_draft = |row: &AccountLimits| {
+        let predecessor = predecessors.get(&fold_case(&row.account_code));
+        let invitation = predecessor.map(|issued| &issued.invitation);
         Draft {
-            terms: self.limits.apply(Terms::default()),
-            set_off: Default::default(),
-            account_code: Some(self.account_code.clone()),
-            label: self.name.clone(),
-            peer_address: self.peer_address.clone(),
+            terms: LimitChange::from(row).apply(invitation.map(|invitation| invitation.terms).unwrap_or_default()),
+            set_off: invitation.and_then(|invitation| Some(invitation.extension.as_ref()?.set_off)).unwrap_or_default(),
+            account_code: Some(row.account_code.clone()),
+            label: row.name.clone().or_else(|| predecessor?.label.clone()),
+            peer_address: row.peer_address.clone().or_else(|| invitation?.peer_address.clone()),
             expires_at: None,
         }
-    }
+    };
+    rows.map(build_draft).collect()
 }
 
-/// Reads the whole file before anything changes.
-fn parse_rows(bytes: &[u8]) -> Result<Vec<AccountRow>, TableError> {
-    let table = Table::open(bytes, &["account_code"])?;
-    let (code, name, address) =
-        (table.get_column("account_code")?, table.find_column("name")?, table.find_column("peer_address")?);
-    let (granted, accepted) = (table.find_column("granted_limit")?, table.find_column("accepted_limit")?);
-    let daily_approval = table.find_column("daily_approval_limit")?;
-    if granted.or(accepted).or(daily_approval).is_none() {
-        return Err(TableError::MissingColumns("granted_limit or accepted_limit".into()));
-    }
-    let mut row_numbers = BTreeMap::new();
-    let parse_row = |row: Result<Row, TableError>| {
-        let row = row?;
-        let account_code = row.get_text(code);
-        validate_label("account_code", account_code).map_err(|cause| row.create_error(cause))?;
-        if let Some(earlier) = row_numbers.insert(account_code.to_ascii_lowercase(), row.number) {
-            return Err(row.create_error(format_args!("account_code {account_code:?} is also in row {earlier}")));
-        }
-        if row_numbers.len() > MAX_ROWS {
-            return Err(row.create_error(format_args!("a file may have at most {MAX_ROWS} rows")));
-        }
-        let is_filled = |column: &Column<'_>| !row.get_text(*column).is_empty();
-        let get_text = |column: Option<_>| column.filter(is_filled).map(|column| row.get_text(column).to_owned());
-        let parse_limit =
-            |column: Option<_>| column.filter(is_filled).map(|column| row.parse_amount(column)).transpose();
-        let limits = LimitChange {
-            granted_limit: parse_limit(granted)?,
-            accepted_limit: parse_limit(accepted)?,
-            daily_approval_limit: parse_limit(daily_approval)?.map(Some),
-        };
-        Ok(AccountRow {
-            account_code: account_code.into(),
-            name: get_text(name),
-            peer_address: get_text(address),
-            limits,
-        })
+async fn invite_firms(
+    state: &AppState,
+    drafts: Vec<Draft>,
+    is_preview: bool,
+) -> Result<Vec<Result<RowEffect, ApiError>>, ApiError> {
+    let contacts = state.contacts.get();
+    let (outcome, results) = if is_preview {
+        (AccountOutcome::WouldInvite, state.endpoint.invitations.issue_all(&mut Contacts::clone(&contacts), drafts))
+    } else {
+        (AccountOutcome::Invited, issue_invitations(state, drafts).await?)
     };
-    table.read_rows().map(parse_row).collect()
+    let build_effect = |IssuedInvitation { invitation, .. }| {
+        let is_repeat = contacts.invitations.contains_key(&invitation.get_id());
+        RowEffect { outcome, is_repeat, invitation: (!is_preview).then(|| invitation.to_string()) }
+    };
+    Ok(results.into_iter().map(|result| Ok(build_effect(result?))).collect())
+}
+
+async fn change_limits(
+    state: &AppState,
+    changes: Vec<(TrustlineId, LimitChange)>,
+    is_preview: bool,
+) -> Vec<Result<RowEffect, ApiError>> {
+    let links = state.links;
+    let build_documents = move |node: &Node| -> Vec<_> {
+        changes.into_iter().map(|(id, change)| change.build_document(node, links, id)).collect()
+    };
+    let build_effect = |outcome, is_repeat| RowEffect { outcome, is_repeat, invitation: None };
+    if is_preview {
+        let documents = state.engine.look_up(build_documents).await.into_iter();
+        return documents.map(|document| Ok(build_effect(AccountOutcome::WouldChange, document?.is_none()))).collect();
+    }
+    let convert_receipt = |receipt: Receipt| match receipt.state {
+        SaveState::Saved => build_effect(AccountOutcome::Saved, receipt.repeat),
+        SaveState::Queued => build_effect(AccountOutcome::Queued, false),
+    };
+    submit_changes(state, build_documents).await.into_iter().map(|receipt| receipt.map(convert_receipt)).collect()
+}
+
+impl From<&AccountLimits> for LimitChange {
+    fn from(&AccountLimits { granted_limit, accepted_limit, daily_approval_limit, .. }: &AccountLimits) -> Self {
+        Self { granted_limit, accepted_limit, daily_approval_limit: daily_approval_limit.map(Some) }
+    }
 }

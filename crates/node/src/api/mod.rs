@@ -10,7 +10,7 @@ pub mod documents;
 pub mod entries;
 mod error;
 mod extract;
-pub mod imports;
+mod imports;
 mod invitations;
 pub mod invoices;
 mod links;
@@ -70,6 +70,8 @@ pub struct AppState {
     pub identity: Arc<Identity>,
     /// The derived database of invoices and allocations.
     pub(crate) books: Arc<Books>,
+    /// Held from an import's comparison until the engine has its documents, so that the next import sees them.
+    import_lock: Arc<tokio::sync::Mutex<()>>,
     /// The account codes and invitations.
     pub contacts: Arc<ContactBook>,
     /// The addresses and the connection state of every peer.
@@ -96,6 +98,7 @@ impl AppState {
                 engine.clone(),
                 endpoint.invitations.contacts.clone(),
             ),
+            import_lock: Arc::default(),
             contacts: endpoint.invitations.contacts.clone(),
             peers: endpoint.peers.clone(),
             endpoint,

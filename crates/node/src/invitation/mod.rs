@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use sinbrook_books::table::fold_case;
 use sinbrook_protocol::node::{DocumentState, SubmitError};
 use sinbrook_protocol::trustline::{Profile, Rejection, SetOffTerms, Terms};
 use sinbrook_protocol::{Digest, Node, PublicKey, Time, TrustlineId};
@@ -90,8 +91,8 @@ impl IssuedInvitation {
     }
 
     /// Returns the account code in the form in which codes are compared.
-    fn get_code_key(&self) -> Option<String> {
-        self.account_code.as_deref().map(str::to_ascii_lowercase)
+    pub fn get_code_key(&self) -> Option<String> {
+        self.account_code.as_deref().map(fold_case)
     }
 
     /// Returns whether it is open and makes the same offer as `other`, whose relays and default expiry do not count.

@@ -1,12 +1,11 @@
-//! `sinbrook import` and `POST /v1/imports`.
+//! `sinbrook import`, `sinbrook bank-statement` and `sinbrook accounts`.
 
 use std::process::Command;
 
 use rustix::process::Signal;
 use serde_json::Value;
-use sinbrook_books::import::MAX_FILE_BYTES;
+use sinbrook_books::import::{ImportReport, ImportState, MAX_FILE_BYTES};
 use sinbrook_node::api::entries::EntryContent;
-use sinbrook_node::api::imports::{ImportReport, ImportState};
 use sinbrook_protocol::Amount;
 
 use crate::support::{TestNode, build_command, get_error, open_trustline, wait_for_agreement};
@@ -17,7 +16,9 @@ fn run_import(mut command: Command, text: &str) -> (bool, Vec<String>) {
     std::fs::write(&file, text).unwrap();
     let output = command.arg(file.path()).arg("--json").output().unwrap();
     let report: Value = serde_json::from_slice(&output.stdout).unwrap_or_else(|_| panic!("{output:?}"));
-    let get_result = |item: &Value| item["error"]["code"].as_str().or(item["state"].as_str()).unwrap().to_owned();
+    let get_result = |item: &Value| {
+        item["error"]["code"].as_str().or(item["state"].as_str()).or(item["result"].as_str()).unwrap().to_owned()
+    };
     (output.status.success(), report["items"].as_array().unwrap().iter().map(get_result).collect())
 }
 
@@ -54,7 +55,7 @@ fn previews_posts_and_repeats_a_file() {
     assert_eq!(bakery.get_trustline(trustline).unwrap().balance, Amount::ZERO);
     assert_eq!(run_import(bakery.build_command(&["import"]), text), expect("saved"));
     assert_eq!(run_import(bakery.build_command(&["import"]), text), expect("already_saved"));
-    let changed_text = "counterparty,number,amount\nMill,1,500000";
+    let changed_text = "counterparty,number,amount\nMill,1,700000";
     assert_eq!(run_import(bakery.build_command(&["import"]), changed_text), (false, vec!["conflict".into()]));
     assert_eq!(mill.get_trustline(trustline).unwrap().balance.to_string(), "-599900.00");
 }
@@ -71,8 +72,8 @@ fn keeps_the_order_of_a_long_file_and_queues_for_a_stopped_peer() {
     for dry_run in ["false", "true", "false"] {
         let report: ImportReport =
             bakery.client.post_bytes("/v1/imports", &[("dry_run", dry_run)], text.as_bytes()).unwrap();
-        assert!(report.items.iter().step_by(2).all(|item| item.state == ImportState::Queued));
-        assert!(report.items.iter().all(|item| item.error.is_none()));
+        assert!(report.items.iter().step_by(2).all(|item| item.outcome.state == ImportState::Queued));
+        assert!(report.items.iter().all(|item| item.outcome.error.is_none()));
     }
     farm.start();
     for (peer, trustline) in [(&mill, mill_trustline), (&farm, farm_trustline)] {
@@ -91,4 +92,71 @@ fn posts_nothing_of_a_malformed_or_oversized_file() {
     assert_eq!(upload(b"counterparty,number,amount\nMill,1,5\nMill,2,five"), (422, "invalid".into()));
     assert_eq!(upload(&vec![b' '; MAX_FILE_BYTES + 1]), (413, "too_large".into()));
     assert_eq!(bakery.get_trustline(trustline).unwrap().balance, Amount::ZERO);
+}
+
+#[test]
+fn holds_a_paid_invoice_until_the_bank_statement_or_the_user_confirms_it() {
+    let [bakery, mill] = ["Bakery", "Mill"].map(TestNode::launch);
+    let trustline = open_trustline(&bakery, &mill);
+    let run_command = |arguments: &[&str], text: &str| {
+        let (is_success, results) = run_import(mill.build_command(arguments), text);
+        (is_success, results.join(" "))
+    };
+    let export = "Customer,Invoice,Total,Status\nBakery,S-1,500,Paid\nBakery,S-2,70,Void";
+    assert_eq!(run_command(&["import", "--columns", "status="], export), (true, "saved saved".into()));
+    assert_eq!(run_command(&["import"], export), (false, "held held".into()));
+    // Without the holds this invoice would be set off against both.
+    bakery.post_invoice(trustline, "R-1", "900").unwrap();
+    let statement = "Value Date,Payer,Amount,Reference\n2027-01-05,Bakery,500,Invoice S-1";
+    assert_eq!(run_command(&["bank-statement", "--dry-run"], statement), (true, "new".into()));
+    assert_eq!(run_command(&["bank-statement"], statement), (true, "saved".into()));
+    assert_eq!(run_command(&["bank-statement"], statement), (true, "already_saved".into()));
+    assert_eq!(run_command(&["import", "--settle"], export), (true, "saved".into()));
+    assert_eq!(run_command(&["import"], export), (true, String::new()));
+    assert_eq!(mill.get_trustline(trustline).unwrap().balance.to_string(), "-900.00");
+}
+
+#[test]
+fn posts_what_the_preview_showed_while_the_peer_is_stopped() {
+    let [mut bakery, mill] = ["Bakery", "Mill"].map(TestNode::launch);
+    let trustline = open_trustline(&bakery, &mill);
+    bakery.stop(Signal::TERM);
+    let files = [1, 2].map(|number| format!("counterparty,number,amount\nBakery,{number},600000"));
+    let file_sizes = format!("{0},{0}", files[0].len());
+    for (dry_run, first_state) in [("true", "new"), ("false", "queued"), ("true", "queued")] {
+        let query = [("dry_run", dry_run), ("file_sizes", &file_sizes)];
+        let reports: Value = mill.client.post_bytes("/v1/imports/batch", &query, files.concat().as_bytes()).unwrap();
+        assert_eq!([0, 1].map(|index| reports["items"][index]["items"][0]["state"].clone()), [first_state, "refused"]);
+    }
+    let export = "counterparty,number,total,balance\nBakery,1,600000,100";
+    for _ in 0..2 {
+        assert_eq!(run_import(mill.build_command(&["import"]), export), (false, vec!["held".into()]));
+    }
+    assert_eq!(mill.get_trustline(trustline).unwrap().pending_count, 2);
+    bakery.start();
+    wait_for_agreement(&bakery, &mill, trustline);
+    assert_eq!(mill.run_json(&["holds"])["items"][0]["amount"], "599900.00");
+}
+
+#[test]
+fn previews_accounts_and_keeps_an_open_invitation_for_an_empty_cell() {
+    let mill = TestNode::launch("Mill");
+    let run_command = |arguments: &[&str], row: &str| {
+        run_import(mill.build_command(arguments), &format!("account_code,granted_limit\n{row}\nTotal,800")).1
+    };
+    assert_eq!(run_command(&["accounts", "--dry-run"], "MÜLLER,800"), ["would_invite"]);
+    assert_eq!(mill.run_json(&["invitations"])["items"], Value::Array(Vec::new()));
+    assert_eq!(run_command(&["accounts"], "MÜLLER,800"), ["invited"]);
+    let invitations = mill.run_json(&["invitations"]);
+    assert_eq!(run_command(&["accounts", "--dry-run"], "müller,"), ["unchanged"]);
+    assert_eq!(run_command(&["accounts"], "müller,"), ["invited"]);
+    assert_eq!(mill.run_json(&["invitations"]), invitations);
+}
+
+#[test]
+fn creates_no_node_in_a_currency_with_three_decimals() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut command = build_command(&["init", "--name", "Mill", "--currency", "kwd", "--data-directory"]);
+    let output = command.arg(directory.path()).output().unwrap();
+    assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains("3 decimal places"));
 }

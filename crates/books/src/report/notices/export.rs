@@ -13,6 +13,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::content::read_settled_claims;
 use super::{NoticeRow, get_first_provisional_date, visit_notice_rows};
 use crate::calendar::to_civil_date;
+use crate::import::remove_year;
 use crate::report::database::Direction;
 use crate::report::statement::MovementKind;
 use crate::report::{LedgerReader, Period, ReportError, Snapshot, protect_cell};
@@ -107,9 +108,10 @@ fn visit_payments(
     let directions = [Direction::Receivable, Direction::Payable];
     for (claims, claim_direction) in read_settled_claims(snapshot, notice)?.iter().zip(directions) {
         let lines = claims.documents.iter().map(|line| {
+            let document_number = remove_year(&line.number);
             // A refund belongs to the account that had the credit.
             let is_refund = line.kind != MovementKind::Invoice;
-            (if is_refund { claim_direction.get_opposite() } else { claim_direction }, &*line.number, line.applied)
+            (if is_refund { claim_direction.get_opposite() } else { claim_direction }, document_number, line.applied)
         });
         let on_account = (claims.unapplied != Amount::ZERO).then_some((claim_direction, "", claims.unapplied));
         for (direction, document_number, amount) in lines.chain(on_account) {

@@ -12,7 +12,7 @@ pub(super) use content::Notice;
 pub use export::{AccountingLayout, ExportOptions, export_notices};
 pub use list::{ListedNotice, NoticeFilter, list_notices};
 use rusqlite::{Connection, Row, params};
-use sinbrook_protocol::{Amount, Date, LinkId, Time};
+use sinbrook_protocol::{Amount, Date, LinkId, Time, TrustlineId};
 
 use super::database::{Direction, EntryId, execute_statement, query_row, query_rows};
 use super::{Period, ReportError, Snapshot};
@@ -80,6 +80,11 @@ pub(super) fn visit_notice_rows(
     rows.try_for_each(|row| visit(row?))
 }
 
+/// Returns how the number of every notice of `trustline` starts.
+pub(crate) fn format_number_prefix(trustline: TrustlineId) -> String {
+    format!("SO-{:.12}-", trustline.to_string())
+}
+
 impl NoticeRow {
     /// Decodes a row of `SELECT * FROM notices`.
     fn from_row(row: &Row<'_>) -> rusqlite::Result<Self> {
@@ -100,7 +105,7 @@ impl NoticeRow {
 
     /// Returns the number. The start of the trustline's id makes it unique among the notices of both firms.
     pub fn format_number(&self, snapshot: &Snapshot) -> String {
-        format!("SO-{:.12}-{}", snapshot.trustlines[self.link.get_index()].id.to_string(), self.ordinal)
+        format!("{}{}", format_number_prefix(snapshot.trustlines[self.link.get_index()].id), self.ordinal)
     }
 
     /// Returns all that was set off of the debt in `direction`.

@@ -2,7 +2,7 @@
 
 mod allocation;
 mod exports;
-mod fixture;
+pub(crate) mod fixture;
 mod journal;
 mod lists;
 mod memory_ledger;

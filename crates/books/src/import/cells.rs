@@ -1,0 +1,134 @@
+//! Reads the cells of a CSV file by field, in the spelling of dates and amounts that the file proves.
+
+use std::fmt::Display;
+
+use jiff::civil::Date;
+use sinbrook_protocol::Amount;
+
+use super::columns::{ColumnMapping, Field, split_header};
+use super::dates::{DateOrder, parse_date};
+use super::{FormatOptions, ImportError};
+use crate::table::{
+    Column, DecimalError, DecimalSeparator, Row, Table, TableError, find_currency, get_decimal_count, parse_decimal,
+};
+
+/// How to read the cells of one file.
+pub(super) struct CellReader<'a> {
+    pub table: &'a Table<'a>,
+    pub columns: Vec<(Field, Column<'a>)>,
+    pub date_order: Option<DateOrder>,
+    decimal_separator: Option<DecimalSeparator>,
+    /// The currency of a row that names none.
+    default_currency: Option<&'a str>,
+}
+
+impl<'a> CellReader<'a> {
+    pub fn new(
+        table: &'a Table,
+        mapping: &ColumnMapping,
+        options: &FormatOptions,
+        default_currency: Option<&'a str>,
+    ) -> Result<Self, TableError> {
+        let columns = mapping.assign_columns(table)?;
+        let mut reader = Self { table, columns, date_order: None, decimal_separator: None, default_currency };
+        reader.date_order = options.date_order.or_else(|| reader.find_evidence(Field::is_date, DateOrder::infer));
+        reader.decimal_separator =
+            options.decimal_separator.or_else(|| reader.find_evidence(Field::is_amount, DecimalSeparator::infer));
+        Ok(reader)
+    }
+
+    /// Returns what the first conclusive cell proves. A later cell that contradicts it fails to parse.
+    fn find_evidence<T>(&self, is_relevant: fn(Field) -> bool, infer: fn(&str) -> Option<T>) -> Option<T> {
+        let columns: Vec<_> = self.columns.iter().filter(|(field, _)| is_relevant(*field)).collect();
+        // A total or a footer may be spelled by other rules.
+        let is_document = |row: &Row| !self.has_field(Field::Number) || self.find_text(row, Field::Number).is_some();
+        let mut rows = self.table.read_rows().map_while(Result::ok).filter(is_document);
+        rows.find_map(|row| columns.iter().find_map(|(_, column)| infer(row.get_text(*column))))
+    }
+
+    /// Fails unless each of `requirements`, a field's name and whether the file has it, is met.
+    pub fn require_fields(&self, requirements: &[(&str, bool)]) -> Result<(), ImportError> {
+        let missing: Vec<_> = requirements.iter().filter(|(_, is_met)| !is_met).map(|(name, _)| *name).collect();
+        if missing.is_empty() {
+            return Ok(());
+        }
+        let header = self.table.get_header().get_cells().take(50).map(Into::into).collect();
+        Err(ImportError::MissingFields { fields: missing.into_iter().map(Into::into).collect(), header })
+    }
+
+    pub fn list_columns(&self, field: Field) -> impl Iterator<Item = Column<'a>> {
+        self.columns.iter().filter(move |(other, _)| *other == field).map(|(_, column)| *column)
+    }
+
+    /// Returns the columns that no field has.
+    pub fn list_unassigned_columns(&self) -> impl Iterator<Item = Column<'a>> {
+        self.table.get_header().list_columns().filter(|column| self.columns.iter().all(|(_, used)| used != column))
+    }
+
+    pub fn has_field(&self, field: Field) -> bool {
+        self.list_columns(field).next().is_some()
+    }
+
+    /// Returns the name of the column of `field`, which is empty if it has none.
+    pub fn get_name(&self, field: Field) -> &'a str {
+        self.list_columns(field).next().map_or("", |column| column.name)
+    }
+
+    /// Returns the cell of `field` unless it is empty.
+    pub fn find_text<'r>(&self, row: &'r Row, field: Field) -> Option<&'r str> {
+        self.list_columns(field).map(|column| row.get_text(column)).find(|text| !is_blank(text))
+    }
+
+    pub fn create_error(&self, row: &Row, field: Field, cause: impl Display) -> TableError {
+        row.create_error(format_args!("column {:?}: {cause}", self.get_name(field)))
+    }
+
+    /// Returns the currency of the amount in `field`: that beside it, in its header or in the currency column.
+    pub fn read_currency(&self, row: &Row, field: Field) -> Option<String> {
+        let beside_amount = self.find_text(row, field).and_then(find_currency);
+        let sources = [beside_amount, split_header(self.get_name(field)).1, self.find_text(row, Field::Currency)];
+        let is_code = |text: &&str| text.len() == 3 && text.bytes().all(|byte| byte.is_ascii_alphabetic());
+        let mut sources = sources.into_iter().flatten();
+        sources.clone().find(is_code).map(str::to_uppercase).or_else(|| sources.next().map(Into::into))
+    }
+
+    /// Returns the sum of the cells of `field`, or `None` if all are empty.
+    pub fn read_amount(&self, row: &Row, field: Field) -> Result<Option<Amount>, TableError> {
+        let mut sum = None;
+        for column in self.list_columns(field).filter(|column| !is_blank(row.get_text(*column))) {
+            self.table.check_amount_is_whole(row, column)?;
+            *sum.get_or_insert_default() += self.parse_amount(row, field, row.get_text(column))?;
+        }
+        Ok(sum)
+    }
+
+    fn parse_amount(&self, row: &Row, field: Field, text: &str) -> Result<Amount, TableError> {
+        let has_no_decimals = || {
+            let currency = self.read_currency(row, field);
+            currency.as_deref().into_iter().chain(self.default_currency).any(|code| get_decimal_count(code) == 0)
+        };
+        let result = match parse_decimal(text, self.decimal_separator) {
+            Err(DecimalError::Ambiguous(_)) if has_no_decimals() => parse_decimal(&text.replace(['.', ','], ""), None),
+            result => result,
+        };
+        result.map_err(|error| {
+            let depends_on_separator = matches!(error, DecimalError::Ambiguous(_)) || parse_decimal(text, None).is_ok();
+            let advice = match self.decimal_separator {
+                _ if !depends_on_separator => "",
+                None => ", or set --decimal-separator point or --decimal-separator comma",
+                Some(_) => " with the decimal separator of the other rows or of --decimal-separator",
+            };
+            self.create_error(row, field, format_args!("{error}{advice}"))
+        })
+    }
+
+    pub fn read_date(&self, row: &Row, field: Field) -> Result<Option<Date>, TableError> {
+        let date = self.find_text(row, field).map(|text| parse_date(text, self.date_order));
+        date.transpose().map_err(|error| self.create_error(row, field, error))
+    }
+}
+
+/// Returns whether a cell has no value. Accounting formats show zero as a dash, also beside a currency symbol.
+pub(super) fn is_blank(text: &str) -> bool {
+    matches!(text.trim_matches(['$', '€', '£', ' ']), "" | "-" | "\u{2013}" | "\u{2014}")
+}

@@ -1,0 +1,233 @@
+//! Finds what the node shows as open although it is not, and holds or books it.
+
+use std::collections::HashSet;
+
+use sinbrook_protocol::Amount;
+use sinbrook_protocol::trustline::{Document, DocumentBody, DocumentKind, HoldReason, ReleaseTarget};
+
+use super::history::{ReductionHistory, get_unexplained_amount};
+use super::trustline::{Comparison, IdentifiedRows, add_capped};
+use super::{Difference, ImportedItem};
+use crate::import::item::ItemStatus;
+use crate::import::numbers::get_number_key;
+use crate::import::{ImportItem, ImportState, SettlementKind};
+use crate::report::ReportError;
+use crate::report::receivables::Receivable;
+
+/// The start of the numbers of the holds and settlements that an import issues.
+const NUMBER_PREFIX: &str = "import ";
+/// They quote at most this much of the invoice's number, so that they stay valid.
+const MAX_QUOTED_NUMBER_BYTES: usize = 150;
+
+/// An invoice that the node has, beside its row.
+pub(super) struct KnownInvoice<'r> {
+    pub row: &'r mut ImportedItem,
+    pub saved: Receivable,
+    /// The part of the remainder that is not really open.
+    pub difference: Amount,
+    /// What the node has applied to it and the file has not.
+    pub surplus: Amount,
+    /// Why `difference` is not booked, if the row alone does not say so.
+    pub doubt: Option<String>,
+}
+
+impl Comparison<'_> {
+    /// Holds or books the differences of the known invoices. Returns those invoices among them that are in no file.
+    pub(super) fn resolve_differences(
+        &mut self,
+        rows: &mut IdentifiedRows,
+        payments: &[ImportItem],
+    ) -> Result<Vec<ImportedItem>, ReportError> {
+        let payments = self.remove_recorded_payments(payments)?;
+        let needs_unlisted = self.options.complete || !payments.is_empty();
+        let mut unlisted_items =
+            if needs_unlisted { self.list_unlisted_invoices(&rows.known_invoices)? } else { Vec::new() };
+        let mut history = ReductionHistory::default();
+        let mut invoices = Vec::new();
+        for row in unlisted_items.iter_mut().chain(rows.known_invoices.iter_mut().map(|row| &mut **row)) {
+            if let Some(saved) = self.account.find_exact(DocumentKind::Invoice, row.get_saved_number())?.cloned() {
+                invoices.push(self.compare_invoice(row, saved, &mut history)?);
+            }
+        }
+        self.offset_reallocated_credits(&mut invoices, rows.applied_credit, &mut history)?;
+        self.apply_payments(&payments, &mut invoices, &mut rows.new_invoices, &mut history)?;
+        invoices.into_iter().try_for_each(|invoice| self.resolve_difference(invoice))?;
+        unlisted_items.retain(|row| row.difference.is_some());
+        Ok(unlisted_items)
+    }
+
+    /// Returns a row for each open invoice that no file lists. It is closed only if the files are complete.
+    fn list_unlisted_invoices(&mut self, listed: &[&mut ImportedItem]) -> Result<Vec<ImportedItem>, ReportError> {
+        let listed_numbers: HashSet<_> = listed.iter().map(|row| row.get_saved_number()).collect();
+        let mut invoices = self.account.list_open_invoices()?;
+        invoices.retain(|invoice| !listed_numbers.contains(invoice.number.as_str()));
+        let build_row = |Receivable { number, remainder, issue_date, .. }| {
+            // A row whose counterparty has no trustline may be this invoice.
+            let may_be_listed = self.listed_numbers.contains(&(None, get_number_key(&number)));
+            let counterparty = self.account.get_peer_name().into();
+            let mut item = ImportItem { number, amount: remainder, counterparty, issue_date, ..ImportItem::default() };
+            if self.options.complete {
+                (item.amount, item.status) = (Amount::ZERO, ItemStatus::Closed("the complete export lacks it".into()));
+                item.settlement = Some(SettlementKind::Payment).filter(|_| !may_be_listed);
+            }
+            ImportedItem::new(item, self.account.build_outcome())
+        };
+        Ok(invoices.into_iter().map(build_row).collect())
+    }
+
+    fn compare_invoice<'r>(
+        &mut self,
+        row: &'r mut ImportedItem,
+        saved: Receivable,
+        history: &mut ReductionHistory,
+    ) -> Result<KnownInvoice<'r>, ReportError> {
+        let open_amount =
+            if row.item.status == ItemStatus::Open { row.item.amount.min(saved.amount) } else { Amount::ZERO };
+        let mut difference = (saved.remainder - open_amount).max(Amount::ZERO);
+        let lower_total =
+            row.item.total.filter(|total| (Amount(1)..saved.amount).contains(total) && !row.item.is_cancelled);
+        let mut doubt = lower_total.map(|total| format!("the file lowers its amount to {total} without a cause"));
+        if saved.remainder < open_amount && open_amount < saved.amount && saved.remainder > Amount::ZERO {
+            let reductions = history.list_reductions(&self.account, &saved.number)?;
+            difference = get_unexplained_amount(saved.amount - open_amount, reductions).min(saved.remainder);
+            if difference != self.get_held_amount(&saved.number) {
+                doubt =
+                    Some("the file has a reduction that equals no set-off, payment or credit note on the node".into());
+            }
+        }
+        if row.item.is_cancelled && saved.remainder + saved.credited_amount < saved.amount {
+            let (credited_amount, _) = history.sum_credits(&self.account, &saved.number)?;
+            let set_off_amount = saved.amount - saved.remainder - credited_amount;
+            if set_off_amount > Amount::ZERO {
+                self.warnings.push(format!(
+                    "invoice {:?} is cancelled, but {set_off_amount} of it was set off; {:?} gets that back only by a credit note",
+                    saved.number,
+                    self.account.get_peer_name()
+                ));
+            }
+        }
+        let surplus = (open_amount + difference - saved.remainder).max(Amount::ZERO);
+        Ok(KnownInvoice { row, saved, difference, surplus, doubt })
+    }
+
+    /// The node applies a credit that names no invoice to the oldest one, and an accounting program to any. Where the
+    /// files show that much of the credit notes as applied, the differences cancel out. Other such differences are
+    /// held, but booking them could count the credit twice.
+    fn offset_reallocated_credits(
+        &self,
+        invoices: &mut [KnownInvoice],
+        applied_credit: Amount,
+        history: &mut ReductionHistory,
+    ) -> Result<(), ReportError> {
+        let may_be_credited = |invoice: &KnownInvoice| {
+            invoice.difference > Amount::ZERO && invoice.row.item.settlement.is_some() && !invoice.row.item.is_cancelled
+        };
+        if !invoices.iter().any(may_be_credited) {
+            return Ok(());
+        }
+        let mut reallocated_amount = Amount::ZERO;
+        for invoice in invoices.iter().filter(|invoice| invoice.surplus > Amount::ZERO) {
+            let (_, unnamed_amount) = history.sum_credits(&self.account, &invoice.saved.number)?;
+            reallocated_amount = add_capped(reallocated_amount, unnamed_amount.min(invoice.surplus));
+        }
+        let mut explained_amount = reallocated_amount.min(applied_credit);
+        for invoice in invoices.iter_mut().filter(|invoice| may_be_credited(invoice)) {
+            let amount = explained_amount.min(invoice.difference);
+            explained_amount -= amount;
+            invoice.difference -= amount;
+            if reallocated_amount > applied_credit {
+                invoice.doubt = Some("the node may have applied its payment or credit note to another invoice".into());
+            }
+        }
+        Ok(())
+    }
+
+    fn resolve_difference(&mut self, invoice: KnownInvoice) -> Result<(), ReportError> {
+        let KnownInvoice { row, saved, difference, doubt, .. } = invoice;
+        // Another file's row may have settled the invoice since it was compared.
+        let remainder =
+            self.account.find_exact(saved.kind, &saved.number)?.map_or(saved.remainder, |saved| saved.remainder);
+        let amount = (difference - (saved.remainder - remainder)).max(Amount::ZERO);
+        let held_amount = self.release_excess_holds(row, &saved.number, amount)?;
+        if amount == Amount::ZERO {
+            return Ok(());
+        }
+        let staleness = self.firm.check_caught_up(self.account.link).err().filter(|_| self.options.settle);
+        let doubt = doubt.or(staleness.map(|error| error.message));
+        let kind = row.item.settlement.filter(|_| doubt.is_none() && !row.is_refused());
+        let cause = doubt.unwrap_or_else(|| match &row.item.status {
+            ItemStatus::Open => format!("the file has {} open", row.item.amount),
+            ItemStatus::Closed(reason) | ItemStatus::Unclear(reason) => reason.clone(),
+        });
+        let (state, action) = match kind {
+            Some(kind) if self.options.settle => (ImportState::New, format!("booked as a {kind}")),
+            Some(kind) => (ImportState::Held, format!("held; import again with --settle to book it as a {kind}")),
+            None => (ImportState::Held, "held until a payment or a credit note names the invoice".into()),
+        };
+        row.difference = Some(Difference { amount, kind });
+        row.outcome.error = None;
+        row.outcome.set_state(state, format!("the node has {remainder} open, but {cause}; {amount} is {action}"));
+        let document = match kind.filter(|_| self.options.settle) {
+            Some(kind) => build_settlement(&saved.number, kind, amount, remainder - amount),
+            None if held_amount >= amount => return Ok(()),
+            None => build_hold(&saved.number, amount - held_amount, self.account.count_entries()),
+        };
+        self.plan_document(row, document)
+    }
+
+    /// Handles earlier imports' holds beyond `difference`, and returns what stays held. They end only on request,
+    /// because the file may be older than the one that caused them.
+    fn release_excess_holds(
+        &mut self,
+        row: &mut ImportedItem,
+        invoice: &str,
+        difference: Amount,
+    ) -> Result<Amount, ReportError> {
+        let held_amount = self.get_held_amount(invoice);
+        let holds: Vec<_> = self
+            .account
+            .list_own_holds(invoice)
+            .filter(|share| share.hold.starts_with(NUMBER_PREFIX))
+            .cloned()
+            .collect();
+        let import_amount: Amount = holds.iter().map(|share| share.amount).sum();
+        let is_listed = self.listed_numbers.contains(&(Some(self.account.link), get_number_key(invoice)));
+        if import_amount <= difference || row.is_refused() || !is_listed {
+            return Ok(held_amount);
+        }
+        if !self.options.release {
+            let advice = "if this file is the latest export, import it again with --release";
+            row.outcome.set_state(ImportState::Held, format!("an earlier import holds {import_amount}; {advice}"));
+            return Ok(held_amount);
+        }
+        row.outcome.set_state(ImportState::New, format!("the hold of {import_amount} is released"));
+        for share in holds {
+            self.plan_document(row, Document { number: share.hold, body: DocumentBody::Release(ReleaseTarget::Hold) })?;
+        }
+        Ok(held_amount - import_amount)
+    }
+
+    fn get_held_amount(&self, invoice: &str) -> Amount {
+        self.account.list_own_holds(invoice).map(|share| share.amount).sum()
+    }
+}
+
+fn build_hold(invoice: &str, amount: Amount, entry_count: u64) -> Document {
+    let body = DocumentBody::Hold { amount, reason: HoldReason::Receivable, invoices: vec![invoice.into()] };
+    Document { number: format!("{} #{entry_count}", build_number_stem(invoice)), body }
+}
+
+/// Its number names the `remainder` that it leaves, which never recurs.
+fn build_settlement(invoice: &str, kind: SettlementKind, amount: Amount, remainder: Amount) -> Document {
+    let body = match kind {
+        SettlementKind::Payment => DocumentBody::Payment { amount, invoices: vec![invoice.into()], announcement: None },
+        SettlementKind::CreditNote => {
+            DocumentBody::CreditNote { amount, invoice: Some(invoice.into()), issue_date: None }
+        }
+    };
+    Document { number: format!("{} to {remainder}", build_number_stem(invoice)), body }
+}
+
+fn build_number_stem(invoice: &str) -> String {
+    format!("{NUMBER_PREFIX}{}", &invoice[..invoice.floor_char_boundary(MAX_QUOTED_NUMBER_BYTES)])
+}

@@ -1,0 +1,280 @@
+use proptest::prelude::*;
+use sinbrook_protocol::LinkId;
+use sinbrook_protocol::trustline::{Document, DocumentBody, DocumentKind, HoldReason, ReleaseTarget, Terms};
+
+use super::Amount;
+use crate::import::fixture::*;
+
+const UBL_INVOICE: &str = include_str!("../invoices/fixtures/ubl-invoice.xml");
+
+/// Returns an export of the bakery's `rows` of number, total, open amount, and optionally status and type.
+fn build_export(rows: &[&str]) -> String {
+    let rows: String = rows.iter().map(|row| format!("Bakery,{row}\n")).collect();
+    format!("ContactName,InvoiceNumber,Total,InvoiceAmountDue,Status,Type\n{rows}")
+}
+
+#[test]
+fn holds_what_a_later_export_shows_as_settled_and_books_it_on_request() {
+    let mut mill = Mill::with_invoices("Bakery,S-1,500\nBakery,S-2,70\nBakery,S-3,100");
+    let export = build_export(&["S-1,500,0,Paid", "S-2,70,70,Voided", "S-3,100,60,Awaiting Payment"]);
+    for document_count in [3, 0] {
+        assert_eq!(mill.import_file(&export, ""), ["S-1 held 500.00", "S-2 held 70.00", "S-3 held 40.00"]);
+        assert_eq!((mill.get_debts(), mill.documents.len()), ((670, 60), document_count));
+    }
+    assert_eq!(mill.import_file(&export, "settle=true"), ["S-1 new 500.00", "S-2 new 70.00", "S-3 new 40.00"]);
+    let kinds: Vec<_> = mill.documents.iter().map(Document::get_kind).collect();
+    assert_eq!(kinds, [DocumentKind::Payment, DocumentKind::CreditNote, DocumentKind::Payment]);
+    assert_eq!(mill.import_file(&export, "settle=true"), ["S-3 already_saved"]);
+    assert_eq!(mill.get_debts(), (60, 60));
+}
+
+#[test]
+fn keeps_a_hold_when_an_older_export_is_imported_again() {
+    let mut mill = Mill::with_invoices("Bakery,1,500");
+    mill.import_file(&build_export(&["1,500,0"]), "");
+    assert_eq!(mill.import_file(&build_export(&["1,500,500"]), ""), ["1 held"]);
+    assert_eq!(mill.get_debts(), (500, 0));
+    mill.import_file(&build_export(&["1,500,400"]), "release=true");
+    assert_eq!(mill.get_debts(), (500, 400));
+    mill.import_file(&build_export(&["1,500,500"]), "release=true");
+    assert_eq!(mill.get_debts(), (500, 500));
+}
+
+#[test]
+fn holds_but_never_books_an_invoice_whose_row_is_unclear() {
+    let mut mill = Mill::with_invoices("Bakery,1,500\nBakery,2,70");
+    let export = build_export(&["1,500,500,With lawyer", "2,70,70,Draft", "3,9,9,With lawyer"]);
+    assert_eq!(mill.import_file(&export, "settle=true"), ["1 held 500.00", "2 held 70.00", "3 unclear"]);
+    assert_eq!(mill.get_debts(), (570, 0));
+}
+
+#[test]
+fn books_nothing_for_a_lower_total_or_on_a_disk_that_may_be_old() {
+    let mut mill = Mill::with_invoices("Bakery,1,500\nBakery,A-2,70");
+    assert_eq!(mill.import_file(&build_export(&["1,450,450"]), "settle=true"), ["1 held 50.00"]);
+    mill.view.stale_links.insert(LinkId(0));
+    assert_eq!(mill.import_file(&build_export(&["A-2,70,0"]), "settle=true"), ["A-2 held 70.00"]);
+    assert_eq!(mill.import_statement("2027-01-05,Bakery,70,A-2"), ["catching_up"]);
+    assert_eq!(mill.get_debts(), (570, 450));
+}
+
+#[test]
+fn keeps_a_paid_invoice_held_when_the_customer_withdraws_its_announcement() {
+    let mut mill = Mill::with_invoices("Bakery,1,500");
+    mill.network.issue_document(1, 0, "T-1", build_hold(500, HoldReason::Payment, &["1"]));
+    mill.import_file(&build_export(&["1,500,0"]), "");
+    mill.network.issue_document(1, 0, "T-1", DocumentBody::Release(ReleaseTarget::Hold));
+    assert_eq!(mill.get_debts(), (500, 0));
+}
+
+#[test]
+fn tells_a_booked_set_off_from_a_payment() {
+    for (open_units, expected) in [
+        (500, "1 already_saved"),
+        (350, "1 already_saved"),
+        (300, "1 already_saved"),
+        (220, "1 held 80.00"),
+        (340, "1 held 160.00"),
+    ] {
+        let mut mill = Mill::with_invoices("Bakery,1,500");
+        mill.append_lift(150);
+        mill.append_lift(50);
+        assert_eq!(mill.import_file(&build_export(&[&format!("1,500,{open_units}")]), ""), [expected]);
+    }
+}
+
+#[test]
+fn warns_of_a_cancelled_invoice_that_was_set_off() {
+    let mut mill = Mill::with_invoices("Bakery,1,500");
+    mill.append_lift(200);
+    assert_eq!(mill.import_file(&build_export(&["1,500,0,Voided"]), ""), ["1 held 300.00"]);
+    assert!(mill.messages.contains("200.00 of it was set off"), "{}", mill.messages);
+}
+
+#[test]
+fn closes_a_missing_invoice_only_if_the_export_is_complete() {
+    let mut mill = Mill::with_invoices("Bakery,1,500\nBakery,2,70\nDeli,3,9");
+    let export = build_export(&["1,500,500"]);
+    assert_eq!(mill.import_file(&export, ""), ["1 already_saved"]);
+    assert_eq!(mill.import_file(&export, "complete=true"), ["1 already_saved", "2 held 70.00", "3 held 9.00"]);
+    mill.import_file(&format!("{export}Bakery (renamed),2,70,70"), "complete=true&settle=true");
+    assert_eq!((mill.get_debts(), mill.network.get_debt(2, 0)), ((570, 500), Amount::ZERO));
+}
+
+#[test]
+fn recognizes_look_alike_numbers_and_added_dates() {
+    let mut mill = Mill::with_invoices("Bakery,000417,120\nBakery,INV-7,30");
+    let text = "counterparty,number,amount,date,status\nBakery,417,120,2027-01-04,\nBakery,inv 007,30,,Paid";
+    assert_eq!(mill.import_file(text, ""), ["000417 already_saved", "INV-7 held 30.00"]);
+    assert_eq!(mill.import_file(&build_export(&["417,121,121"]), ""), ["000417 conflict"]);
+    assert_eq!(mill.get_debts(), (150, 120));
+}
+
+#[test]
+fn separates_numbers_that_restart_each_year() {
+    let build_file = |rows: &str| format!("counterparty,number,amount,date\n{rows}");
+    let mut mill = Mill::new();
+    let text = build_file("Bakery,1,60,2026-01-05\nBakery,1,60,2027-01-05");
+    assert_eq!(mill.import_file(&text, ""), ["1 new", "1 (2027) new"]);
+    assert_eq!(mill.import_file(&text, ""), ["1 already_saved", "1 (2027) already_saved"]);
+    assert_eq!(mill.import_file(&build_file("Bakery,1,85,2028-01-04"), ""), ["1 (2028) new"]);
+    assert_eq!(mill.import_file(&build_file("Bakery,1,85,"), ""), ["1 ambiguous_number"]);
+    // This could also be the last one with a corrected year.
+    let text = build_file("Bakery,1,85,2029-01-04");
+    assert_eq!(mill.import_file(&text, ""), ["1 ambiguous_number"]);
+    assert_eq!(mill.import_file(&text, "yearly_numbers=true"), ["1 (2029) new"]);
+    assert_eq!(mill.get_debts(), (290, 290));
+}
+
+#[test]
+fn keeps_debt_that_an_unapplied_payment_covers_out_of_clearing() {
+    let export = build_export(&["1,90,90", "2,400,400", ",-400,-400,,Sales overpayment"]);
+    let mut mill = Mill::new();
+    assert_eq!(mill.import_file(&export, ""), ["1 new", "2 unapplied_payment"]);
+    assert!(mill.messages.starts_with("\"Bakery\" has 400.00 of unapplied payments"), "{}", mill.messages);
+
+    let mut mill = Mill::with_invoices("Bakery,2,400");
+    assert_eq!(mill.import_file(&export, "settle=true"), ["1 new", "2 held 400.00"]);
+    mill.issue_document("P-1", build_payment(400, &["2"], None));
+    assert_eq!(mill.import_file(&export, ""), ["1 already_saved", "2 already_saved"]);
+    assert_eq!(mill.get_debts(), (90, 90));
+}
+
+#[test]
+fn holds_an_earlier_invoice_for_a_receipt_in_a_list_of_transactions() {
+    let mut mill = Mill::with_invoices("Bakery,1,120");
+    let text = "Type,Account Reference,Date,Reference,Net Amount,Tax Amount\nSR,Bakery,02/01/2027,BACS,120,0\nSI,Bakery,02/01/2027,2,50,10";
+    assert_eq!(mill.import_file(text, ""), ["2 new", "1 held 120.00"]);
+    assert_eq!(mill.get_debts(), (180, 60));
+}
+
+#[test]
+fn takes_a_booked_set_off_notice_for_no_further_payment() {
+    let mut mill = Mill::with_invoices("Bakery,1,120");
+    mill.append_lift(20);
+    let notice = crate::report::notices::format_number_prefix(mill.network.get_trustline_id(1)) + "1";
+    let text = format!("Type,Num,Name,Open Balance\nInvoice,1,Bakery,120\nJournal Entry,{notice},Bakery,-20");
+    assert_eq!(mill.import_file(&text, ""), ["1 already_saved"]);
+    assert_eq!(mill.import_file(&text.replace(&notice, "J-4"), ""), ["1 held 20.00"]);
+}
+
+#[test]
+fn saves_a_credit_note_wherever_its_invoice_is() {
+    let mut mill = Mill::new();
+    let text = "counterparty,number,amount,invoice\nBakery,C-1,-10,1\nBakery,C-2,-5,old\nBakery,1,100,";
+    assert_eq!(mill.import_file(text, ""), ["C-1 new", "C-2 new", "1 new"]);
+    assert_eq!(mill.documents[1].get_named_invoices(), ["1"]);
+    assert_eq!(mill.import_file(text, ""), ["C-1 already_saved", "C-2 already_saved", "1 already_saved"]);
+    let text = "counterparty,number,amount,invoice\nBakery,1,65,\nBakery,C-3,-20,1";
+    assert_eq!(mill.import_file(text, ""), ["1 already_saved", "C-3 new"]);
+    assert_eq!(mill.get_debts(), (65, 65));
+}
+
+#[test]
+fn counts_a_credit_once_that_the_export_applies_to_another_invoice() {
+    let mut mill = Mill::with_invoices("Bakery,1,100\nBakery,2,100");
+    mill.issue_document("C-1", build_credit_note(30, None));
+    let export = build_export(&["1,100,100", "2,100,70", "C-1,-30,0,Paid,Sales credit note"]);
+    assert_eq!(mill.import_file(&export, "settle=true"), ["1 already_saved", "2 already_saved"]);
+    assert_eq!(
+        mill.import_file(&build_export(&["1,100,100", "2,100,70"]), "settle=true"),
+        ["1 already_saved", "2 held 30.00"]
+    );
+    assert_eq!(mill.get_debts(), (170, 140));
+}
+
+#[test]
+fn shares_a_limit_between_files_and_the_outbox() {
+    let mut mill = Mill::new();
+    mill.issue_document("limit", DocumentBody::Limit(Terms { granted_limit: Amount(10_000), ..Terms::default() }));
+    let body = DocumentBody::Invoice { amount: Amount(3000), issue_date: None, due_date: None };
+    mill.view.queued_documents.insert(LinkId(0), vec![Document { number: "Q".into(), body }]);
+    let files = [build_export(&["Q,30,30", "1,40,40"]), build_export(&["1,40,40", "2,40,40"])];
+    assert_eq!(mill.import_files(&[&files[0], &files[1]], ""), ["Q queued", "1 new", "2 rejected"]);
+    for row in ["Q,20,20", "Q,31,31"] {
+        assert_eq!(mill.import_file(&build_export(&[row]), ""), ["Q conflict"]);
+    }
+}
+
+#[test]
+fn posts_nothing_that_one_of_several_files_shows_as_paid() {
+    let (open, paid) = (build_export(&["1,40,40"]), build_export(&["1,40,0"]));
+    for files in [[open.as_str(), &paid], [&paid, &open]] {
+        let mut mill = Mill::new();
+        assert!(mill.import_files(&files, "").contains(&"1 conflict".into()));
+        assert_eq!(mill.get_debts(), (0, 0));
+    }
+    let mut mill = Mill::with_invoices("Bakery,1,40\nBakery,2,100");
+    mill.import_files(&[&paid, &paid], "settle=true");
+    assert_eq!(mill.get_debts(), (100, 100));
+}
+
+#[test]
+fn refuses_invoices_that_are_saved_under_a_moved_account_code() {
+    let (mut mill, text) = (Mill::new(), "counterparty,number,amount\nK-1,1,40");
+    for (peer, expected) in [(1, "1 new"), (2, "1 saved_elsewhere")] {
+        mill.account_codes = [(mill.network.get_trustline_id(peer), "K-1".into())].into();
+        assert_eq!(mill.import_file(text, ""), [expected]);
+    }
+}
+
+#[test]
+fn posts_an_e_invoice_only_if_it_is_owed_to_this_firm() {
+    let build_invoice = |seller: &str, payee: &str| {
+        let payee = format!(
+            "<cac:PayeeParty><cac:PartyName><cbc:Name>{payee}</cbc:Name></cac:PartyName></cac:PayeeParty><cac:LegalM"
+        );
+        UBL_INVOICE.replace("Corner Bakery", seller).replace("Café Nord", "Bakery").replace("<cac:LegalM", &payee)
+    };
+    for (seller, payee, query, expected) in [
+        ("Mill Ltd.", "", "", "new"),
+        ("Mill", "MILL", "", "new"),
+        ("Valley Dairy", "Mill", "", "new"),
+        ("Valley Dairy", "", "seller=Valley Dairy", "new"),
+        ("Valley Dairy", "", "", "other_seller"),
+        ("Mill", "River Finance", "", "unclear"),
+    ] {
+        assert_eq!(Mill::new().import_file(&build_invoice(seller, payee), query), [format!("2027 / 17 {expected}")]);
+    }
+}
+
+#[test]
+fn checks_the_currency_and_its_decimals() {
+    let text = "counterparty;number;amount\nBakery;1;€5\nBakery;2;5 kr\nBakery;3;USD 5";
+    assert_eq!(Mill::new().import_file(text, ""), ["1 new", "2 wrong_currency", "3 wrong_currency"]);
+    let mut mill = Mill::new();
+    mill.view.currency = "JPY".into();
+    assert_eq!(mill.import_file("counterparty;number;amount\nBakery;1;¥12,400", ""), ["1 new"]);
+    assert_eq!(mill.import_file("counterparty;number;amount\nBakery;2;12.40", ""), ["2 unclear"]);
+    assert_eq!(mill.get_debts(), (12_400, 12_400));
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(48))]
+
+    /// Each week has a set-off that the accounting program books, and payments of which only it knows.
+    #[test]
+    fn leaves_exactly_the_open_amounts_clearable_after_each_export(
+        weeks in prop::collection::vec((0..300i64, prop::collection::vec((0..4usize, 1..400i64), 0..3), any::<bool>()), 1..6),
+    ) {
+        let mut mill = Mill::with_invoices("Bakery,0,500\nBakery,1,500\nBakery,2,500\nBakery,3,500");
+        let mut open_units = [500; 4];
+        for (lift_units, payments, is_settled) in weeks {
+            let mut rest = lift_units.min(open_units.iter().sum());
+            if rest > 0 {
+                mill.append_lift(rest);
+            }
+            for units in &mut open_units {
+                let applied_units = rest.min(*units);
+                (*units, rest) = (*units - applied_units, rest - applied_units);
+            }
+            payments.into_iter().for_each(|(index, units)| open_units[index] -= units.min(open_units[index]));
+            let rows: Vec<_> = (0..4).map(|index| format!("{index},500,{}", open_units[index])).collect();
+            let export = build_export(&rows.iter().map(String::as_str).collect::<Vec<_>>());
+            mill.import_file(&export, &format!("settle={is_settled}"));
+            let (debt, clearable_debt) = mill.get_debts();
+            prop_assert_eq!(clearable_debt, open_units.iter().sum::<i64>());
+            prop_assert!(!is_settled || debt == clearable_debt);
+        }
+    }
+}

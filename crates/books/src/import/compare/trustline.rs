@@ -1,0 +1,229 @@
+//! Compares the rows of one trustline with its account, and plans the new documents.
+
+use std::collections::{HashMap, HashSet};
+
+use sinbrook_protocol::Amount;
+use sinbrook_protocol::trustline::{Document, DocumentBody, DocumentKind};
+
+use super::identity::{Identity, find_conflict, identify_item};
+use super::{CompareOptions, ImportedItem, ListedNumbers, TrustlineRows};
+use crate::calendar::to_protocol_date;
+use crate::import::account::Account;
+use crate::import::item::ItemStatus;
+use crate::import::matching::is_same_firm;
+use crate::import::numbers::get_number_key;
+use crate::import::{Firm, ImportItem, ImportState, ItemKind, RowError, Submission};
+use crate::report::ReportError;
+use crate::report::receivables::Receivable;
+
+/// A number that this many documents have is counted for each customer, and says nothing about a duplicate.
+const SHARED_NUMBER_COUNT: u32 = 8;
+
+/// The comparison of one trustline.
+pub(super) struct Comparison<'a> {
+    pub firm: &'a Firm<'a>,
+    pub options: &'a CompareOptions,
+    pub listed_numbers: &'a ListedNumbers,
+    pub account: Account<'a>,
+    pub submissions: &'a mut Vec<Submission>,
+    pub warnings: &'a mut Vec<String>,
+}
+
+/// The rows of a trustline, by what the node knows of them.
+#[derive(Default)]
+pub(super) struct IdentifiedRows<'r> {
+    pub known_invoices: Vec<&'r mut ImportedItem>,
+    pub new_invoices: Vec<&'r mut ImportedItem>,
+    new_credit_notes: Vec<&'r mut ImportedItem>,
+    /// What the files show as applied of the credit notes that the node has.
+    pub applied_credit: Amount,
+}
+
+impl Comparison<'_> {
+    /// Sets the outcome of each row. Returns the invoices that have a difference but are in no file.
+    pub fn compare_rows(mut self, rows: TrustlineRows) -> Result<Vec<ImportedItem>, ReportError> {
+        let mut identified = self.identify_rows(rows.items)?;
+        // A credit note for a known invoice may explain that invoice's lower open amount.
+        let mut other_credit_notes = Vec::new();
+        for row in std::mem::take(&mut identified.new_credit_notes) {
+            let document = self.build_document(row)?;
+            if document.get_named_invoices().is_empty() || self.account.check_document(&document).is_err() {
+                other_credit_notes.push(row);
+            } else {
+                self.plan_row(row)?;
+            }
+        }
+        let unlisted_items = self.resolve_differences(&mut identified, &rows.payments)?;
+        // An invoice that is over the limit may fit after the credit notes.
+        let mut deferred_invoices = Vec::new();
+        for row in identified.new_invoices.into_iter().filter(|row| !row.is_refused()) {
+            let document = self.build_document(row)?;
+            match self.account.check_document(&document) {
+                Ok(()) => self.plan_document(row, document)?,
+                Err(_) => deferred_invoices.push(row),
+            }
+        }
+        other_credit_notes.into_iter().chain(deferred_invoices).try_for_each(|row| self.plan_row(row))?;
+        Ok(unlisted_items)
+    }
+
+    fn identify_rows<'r>(&mut self, rows: Vec<&'r mut ImportedItem>) -> Result<IdentifiedRows<'r>, ReportError> {
+        let get_key = |item: &ImportItem| (item.kind, get_number_key(&item.number));
+        let listed_dates: HashSet<_> = rows.iter().map(|row| (get_key(&row.item), row.item.issue_date)).collect();
+        let mut new_documents = HashMap::<_, Vec<Receivable>>::new();
+        let mut identified = IdentifiedRows::default();
+        for row in rows {
+            row.outcome = self.account.build_outcome();
+            let (key, kind) = (get_key(&row.item), row.item.get_document_kind());
+            let is_distinct = |date| self.options.yearly_numbers || listed_dates.contains(&(key.clone(), Some(date)));
+            let earlier_rows = new_documents.entry(key.clone()).or_default();
+            let look_alikes = [self.account.find_look_alikes(kind, &row.item.number)?, earlier_rows.clone()].concat();
+            let identity = identify_item(&row.item, look_alikes, is_distinct);
+            if let Ok(Identity::Known(Receivable { number, .. }) | Identity::New(number)) = &identity {
+                row.saved_number = Some(number.clone()).filter(|number| *number != row.item.number);
+            }
+            if let ItemStatus::Unclear(reason) = &row.item.status {
+                row.outcome.set_error(RowError::new("unclear", reason));
+            }
+            match identity {
+                Err(error) => row.outcome.set_error(error),
+                Ok(Identity::Known(known)) if earlier_rows.iter().any(|earlier| earlier.number == known.number) => {
+                    identified.add_repeat(row, &known);
+                }
+                Ok(Identity::Known(known)) => self.add_known_row(&mut identified, row, &known),
+                Ok(Identity::New(number)) => {
+                    earlier_rows.push(Receivable::new(
+                        self.account.link,
+                        kind,
+                        number,
+                        row.item.amount,
+                        row.item.issue_date,
+                    ));
+                    self.add_new_row(&mut identified, row)?;
+                }
+            }
+        }
+        Ok(identified)
+    }
+
+    fn add_known_row<'r>(&mut self, rows: &mut IdentifiedRows<'r>, row: &'r mut ImportedItem, known: &Receivable) {
+        let state = self.account.get_state(known.kind, &known.number);
+        let is_changed_in_outbox =
+            state == ImportState::Queued && row.item.total == Some(row.item.amount) && row.item.amount != known.amount;
+        let outbox_conflict = is_changed_in_outbox
+            .then(|| RowError::new("conflict", format!("it is queued with the amount {}", known.amount)));
+        match outbox_conflict.or_else(|| find_conflict(&row.item, known)) {
+            _ if row.is_refused() => {}
+            Some(conflict) => row.outcome.set_error(conflict),
+            None => row.outcome.state = state,
+        }
+        match row.item.kind {
+            _ if is_changed_in_outbox => {}
+            ItemKind::Invoice => rows.known_invoices.push(row),
+            ItemKind::CreditNote if row.item.is_cancelled => self.warnings.push(format!(
+                "credit note {:?} of {} is cancelled in the file but saved on the trustline; an invoice reverses it",
+                known.number, known.amount
+            )),
+            ItemKind::CreditNote => {
+                rows.applied_credit = add_capped(rows.applied_credit, known.amount - row.item.amount)
+            }
+        }
+    }
+
+    fn add_new_row<'r>(&self, rows: &mut IdentifiedRows<'r>, row: &'r mut ImportedItem) -> Result<(), ReportError> {
+        if row.item.status != ItemStatus::Open {
+            return Ok(());
+        }
+        match (self.find_on_other_trustline(&row.item)?, row.item.kind) {
+            (Some(saved), _) => {
+                let message = format!(
+                    "the same number, amount and date are saved on the trustline with {:?}; check the account code, \
+                     or cancel it there with a credit note",
+                    self.firm.get_peer_name(saved.link)
+                );
+                row.outcome.set_error(RowError::new("saved_elsewhere", message));
+            }
+            (None, ItemKind::Invoice) => rows.new_invoices.push(row),
+            (None, ItemKind::CreditNote) => rows.new_credit_notes.push(row),
+        }
+        Ok(())
+    }
+
+    /// Finds `item` on a trustline to which no row assigns it, as after its account code has moved.
+    fn find_on_other_trustline(&self, item: &ImportItem) -> Result<Option<Receivable>, ReportError> {
+        // Without a code that can have moved, an equal number and amount prove too little.
+        if item.counterparty_aliases.is_empty()
+            && is_same_firm(&item.counterparty, self.account.get_peer_name())
+            && item.issue_date.is_none()
+        {
+            return Ok(None);
+        }
+        let key = get_number_key(&item.number);
+        let documents = self.account.receivables.find_by_number(&key, None, SHARED_NUMBER_COUNT)?;
+        let is_shared = documents.len() == SHARED_NUMBER_COUNT as usize;
+        let is_same_document = |saved: &Receivable| {
+            (saved.kind, saved.issue_date) == (item.get_document_kind(), item.issue_date)
+                && [item.total, Some(item.amount)].contains(&Some(saved.amount))
+                && saved.credited_amount < saved.amount
+                && !self.listed_numbers.contains(&(Some(saved.link), key.clone()))
+        };
+        Ok(documents.into_iter().find(is_same_document).filter(|_| !is_shared))
+    }
+
+    fn build_document(&self, row: &ImportedItem) -> Result<Document, ReportError> {
+        let (amount, issue_date) = (row.item.amount, row.item.issue_date.map(to_protocol_date));
+        let body = match row.item.kind {
+            ItemKind::Invoice => {
+                DocumentBody::Invoice { amount, issue_date, due_date: row.item.due_date.map(to_protocol_date) }
+            }
+            ItemKind::CreditNote => {
+                DocumentBody::CreditNote { amount, invoice: self.find_credited_invoice(&row.item)?, issue_date }
+            }
+        };
+        Ok(Document { number: row.get_saved_number().into(), body })
+    }
+
+    /// Returns the saved number of the invoice that `credit_note` names, if the trustline has that much of it open.
+    /// Otherwise the credit note lowers the customer's debt as a whole.
+    fn find_credited_invoice(&self, credit_note: &ImportItem) -> Result<Option<String>, ReportError> {
+        let Some(number) = &credit_note.invoice else { return Ok(None) };
+        let mut invoices = self.account.find_look_alikes(DocumentKind::Invoice, number)?;
+        invoices.retain(|invoice| invoice.remainder >= credit_note.amount);
+        Ok(<[_; 1]>::try_from(invoices).ok().map(|[invoice]| invoice.number))
+    }
+
+    fn plan_row(&mut self, row: &mut ImportedItem) -> Result<(), ReportError> {
+        let document = self.build_document(row)?;
+        if let Some(invoice) = row.item.invoice.as_ref().filter(|_| document.get_named_invoices().is_empty()) {
+            row.outcome.message = Some(format!("it credits the account, because less is open of invoice {invoice:?}"));
+        }
+        self.plan_document(row, document)
+    }
+
+    pub fn plan_document(&mut self, row: &mut ImportedItem, document: Document) -> Result<(), ReportError> {
+        row.outcome.submission_index = Some(self.account.plan_document(document, self.submissions)?);
+        Ok(())
+    }
+}
+
+impl IdentifiedRows<'_> {
+    /// Handles a row whose new document `first` is also in an earlier file. If the two differ, neither is posted.
+    fn add_repeat(&mut self, row: &mut ImportedItem, first: &Receivable) {
+        if row.item.amount == first.amount && !row.is_refused() {
+            row.item.status = ItemStatus::Closed("an earlier file has it too".into());
+            return;
+        }
+        let error = RowError::new("conflict", "another file has it with another open amount");
+        let mut earlier_rows = self.new_invoices.iter_mut().chain(&mut self.new_credit_notes);
+        let is_first = |earlier: &&mut &mut ImportedItem| {
+            earlier.item.kind == row.item.kind && earlier.get_saved_number() == first.number
+        };
+        earlier_rows.find(is_first).into_iter().for_each(|earlier| earlier.outcome.set_error(error.clone()));
+        row.outcome.set_error(error);
+    }
+}
+
+/// Adds the positive part of `amount` to `total`, up to [`Amount::MAX`]. No limit bounds the sums of a file.
+pub(super) fn add_capped(total: Amount, amount: Amount) -> Amount {
+    (total + amount.max(Amount::ZERO)).min(Amount::MAX)
+}

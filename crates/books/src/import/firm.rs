@@ -1,0 +1,78 @@
+//! What an import knows about the firm that runs it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use jiff::civil::Date;
+use sinbrook_protocol::trustline::{Document, Side, TrustlineState};
+use sinbrook_protocol::{LinkId, TrustlineId};
+
+use super::RowError;
+use super::account::Account;
+use super::matching::CounterpartyIndex;
+use crate::report::ReportError;
+use crate::report::receivables::Receivables;
+use crate::table::denotes_currency;
+
+/// What the running node has besides its books.
+#[derive(Clone, Debug, Default)]
+pub struct NodeView {
+    /// The firm's name and its identifiers.
+    pub names: Vec<String>,
+    /// The ISO 4217 code of every amount.
+    pub currency: String,
+    /// The outbox. It must be read before the books.
+    pub queued_documents: BTreeMap<LinkId, Vec<Document>>,
+    /// The trustlines that may still show an old disk.
+    pub stale_links: BTreeSet<LinkId>,
+    /// The current date.
+    pub today: Date,
+}
+
+/// The firm with whose accounts files are compared.
+pub struct Firm<'a> {
+    pub(super) view: &'a NodeView,
+    pub(super) counterparties: CounterpartyIndex,
+    pub(super) receivables: Receivables<'a>,
+    trustlines: Vec<(TrustlineId, Side, &'a TrustlineState)>,
+}
+
+impl<'a> Firm<'a> {
+    /// Indexes the trustlines of `receivables`.
+    pub fn new(view: &'a NodeView, receivables: Receivables<'a>) -> Self {
+        let trustlines: Vec<_> = receivables.list_trustlines().collect();
+        let mut firm = Self { view, counterparties: CounterpartyIndex::default(), receivables, trustlines };
+        for link in firm.list_links() {
+            firm.counterparties.add_trustline(link, firm.get_peer_name(link), receivables.find_account_code(link));
+        }
+        firm
+    }
+
+    pub(super) fn list_links(&self) -> impl Iterator<Item = LinkId> + use<> {
+        (0..).map(LinkId).take(self.trustlines.len())
+    }
+
+    pub(super) fn get_peer_name(&self, link: LinkId) -> &'a str {
+        let (_, side, state) = self.trustlines[link.get_index()];
+        &state.parties[side.get_opposite()].profile.name
+    }
+
+    pub(super) fn load_account(&self, link: LinkId) -> Result<Account<'a>, ReportError> {
+        let queued_documents = self.view.queued_documents.get(&link).map_or(&[][..], Vec::as_slice);
+        Account::load(self.receivables, link, self.trustlines[link.get_index()], queued_documents)
+    }
+
+    /// Fails if the books of `link` may lack a payment, which would then be booked twice.
+    pub(super) fn check_caught_up(&self, link: LinkId) -> Result<(), RowError> {
+        let message = "the trustline has not caught up with the peer since this node started";
+        if self.view.stale_links.contains(&link) { Err(RowError::new("catching_up", message)) } else { Ok(()) }
+    }
+
+    /// Fails if a row has a `currency` that is not this firm's.
+    pub(super) fn check_currency(&self, currency: Option<&str>) -> Result<(), RowError> {
+        let own_currency = &self.view.currency;
+        currency.filter(|currency| !denotes_currency(currency, own_currency)).map_or(Ok(()), |currency| {
+            let message = format!("the document is in {currency}, but this firm's trustlines are in {own_currency}");
+            Err(RowError::new("wrong_currency", message))
+        })
+    }
+}

@@ -1,0 +1,126 @@
+//! Derives the total and the open amount of a row from the amount columns that its file has.
+
+use sinbrook_protocol::Amount;
+
+use crate::import::ImportError;
+use crate::import::cells::CellReader;
+use crate::import::columns::{ColumnMapping, Field};
+use crate::import::vocabulary::RowStatus;
+use crate::table::{Row, TableError};
+
+/// The signed amounts of a row.
+pub(super) struct RowAmounts {
+    /// With tax, and before payments.
+    pub total: Option<Amount>,
+    pub open: Option<Amount>,
+    /// Credits have lowered the open amount, and no payment has.
+    pub is_credited: bool,
+}
+
+/// Reads the amounts of one file's rows, in order.
+pub(super) struct AmountReader {
+    open_field: Option<Field>,
+    total_field: Option<Field>,
+    /// The total is `total_field` plus the tax.
+    pub adds_tax: bool,
+    previous_balance: Amount,
+}
+
+impl AmountReader {
+    pub fn new(cells: &CellReader, mapping: &ColumnMapping) -> Result<Self, ImportError> {
+        let find_field = |fields: &[Field]| {
+            let present_fields = fields.iter().copied().filter(|field| cells.has_field(*field));
+            present_fields.min_by_key(|field| !mapping.is_given(*field))
+        };
+        let open_field = find_field(&[Field::OpenAmount, Field::Balance]);
+        let mut total_field = find_field(&[Field::Total, Field::NetAmount, Field::Amount]);
+        let [net_name, amount_name, tax_name] =
+            [Field::NetAmount, Field::Amount, Field::Tax].map(|field| cells.get_name(field));
+        let has_tax = cells.has_field(Field::Tax);
+        if total_field == Some(Field::NetAmount) && !has_tax && cells.has_field(Field::Amount) {
+            total_field = Some(Field::Amount);
+        }
+        let doubt = match total_field {
+            Some(Field::NetAmount) if !has_tax => Some(format!(
+                "column {net_name:?} excludes tax; export the total, or set --columns \"amount={net_name}\""
+            )),
+            Some(Field::Amount) if has_tax && !mapping.is_given(Field::Tax) && !mapping.is_given(Field::Amount) => {
+                Some(format!(
+                    "column {amount_name:?} may or may not include {tax_name:?}; \
+                     set --columns \"tax={tax_name}\" to add it, or --columns tax= if it is included"
+                ))
+            }
+            _ => None,
+        };
+        if let Some(doubt) = doubt {
+            open_field.ok_or(ImportError::Option(doubt))?;
+            total_field = None;
+        }
+        let is_net = total_field.is_some_and(|field| cells.get_name(field) == net_name);
+        let adds_tax = has_tax && (is_net || mapping.is_given(Field::Tax));
+        Ok(Self { open_field, total_field, adds_tax, previous_balance: Amount::ZERO })
+    }
+
+    /// Returns the field from which the debt comes.
+    pub fn get_main_field(&self) -> Field {
+        self.open_field.or(self.total_field).unwrap_or(Field::Amount)
+    }
+
+    pub fn has_open_amount(&self) -> bool {
+        self.open_field.is_some()
+    }
+
+    pub fn read_total(&self, cells: &CellReader, row: &Row) -> Result<Option<Amount>, TableError> {
+        let Some(field) = self.total_field else { return Ok(None) };
+        let tax = if self.adds_tax { cells.read_amount(row, Field::Tax)? } else { None };
+        Ok(cells.read_amount(row, field)?.map(|amount| amount + tax.unwrap_or_default()))
+    }
+
+    pub fn read_amounts(&mut self, cells: &CellReader, row: &Row, is_payment: bool) -> Result<RowAmounts, TableError> {
+        let total = self.read_total(cells, row)?;
+        // Programs differ in the sign that they give to these.
+        let paid = cells.read_amount(row, Field::PaidAmount)?.unwrap_or_default().abs();
+        let credited = cells.read_amount(row, Field::CreditedAmount)?.unwrap_or_default().abs();
+        let unpaid =
+            total.map(|total| if total < Amount::ZERO { total + paid + credited } else { total - paid - credited });
+        let mut open = self.open_field.map_or(Ok(unpaid), |field| cells.read_amount(row, field))?;
+        if self.open_field == Some(Field::Balance) {
+            self.check_balance(cells, row, total.unwrap_or_default(), open.unwrap_or_default(), is_payment)?;
+        }
+        // Some programs keep the original amount under a name such as `Total Due`.
+        let [open_name, total_name] = [self.open_field, self.total_field].map(|field| Some(cells.get_name(field?)));
+        if open == total && open_name != total_name {
+            open = unpaid;
+        }
+        let is_unpaid = paid == Amount::ZERO && (credited > Amount::ZERO || cells.has_field(Field::PaidAmount));
+        Ok(RowAmounts { total, open, is_credited: is_unpaid && total.is_some() && open != total })
+    }
+
+    /// Fails if `balance` continues that of the previous row, as on an account statement.
+    fn check_balance(
+        &mut self,
+        cells: &CellReader,
+        row: &Row,
+        total: Amount,
+        balance: Amount,
+        is_payment: bool,
+    ) -> Result<(), TableError> {
+        let previous_balance = std::mem::replace(&mut self.previous_balance, balance);
+        let change = if is_payment { -total.abs() } else { total };
+        if previous_balance == Amount::ZERO || change == Amount::ZERO || balance != previous_balance + change {
+            return Ok(());
+        }
+        let name = cells.get_name(Field::Balance);
+        let cause = format!(
+            "it looks like a running balance; export the open amount of each invoice, \
+             or set --columns \"open_amount={name}\" if this is it"
+        );
+        Err(cells.create_error(row, Field::Balance, cause))
+    }
+
+    /// Returns the part of a payment that the file's invoices do not show as paid.
+    pub fn get_unapplied_amount(&self, cells: &CellReader, amounts: &RowAmounts, status: RowStatus) -> Amount {
+        let is_applied = !self.has_open_amount() && (status == RowStatus::Paid || cells.has_field(Field::PaidAmount));
+        amounts.open.filter(|_| !is_applied && status <= RowStatus::Paid).unwrap_or_default().abs()
+    }
+}

@@ -1,0 +1,146 @@
+//! Reads a CSV file of invoices: its layout, its groups, and the documents that take several rows.
+
+use std::borrow::Cow;
+use std::collections::HashMap;
+
+use sinbrook_protocol::Amount;
+
+use super::rows::{RowContent, RowReader};
+use crate::import::cells::CellReader;
+use crate::import::columns::{ColumnMapping, Field};
+use crate::import::item::ItemStatus;
+use crate::import::numbers::get_number_key;
+use crate::import::vocabulary::fold_word;
+use crate::import::{
+    DateOrder, FormatOptions, ImportError, ImportItem, ItemKind, Layout, ParsedFile, check_document_count,
+};
+use crate::table::{Row, TableError, fold_case};
+
+/// The rows that share a kind, a counterparty and a number.
+struct DocumentRows {
+    /// The first row, or the sum of all if they are lines.
+    item: ImportItem,
+    /// The sum of all rows' totals.
+    total_sum: i128,
+    /// The first row that differs from `item`.
+    conflicting_row: Option<u64>,
+}
+
+/// Collects the rows of each document.
+#[derive(Default)]
+struct RowMerger {
+    file: ParsedFile,
+    documents: Vec<DocumentRows>,
+    /// By kind, counterparty, number key and year.
+    indexes: HashMap<(ItemKind, String, String, Option<i16>), usize>,
+}
+
+pub(super) fn parse_csv(
+    text: Cow<str>,
+    mapping: &ColumnMapping,
+    options: &FormatOptions,
+    default_currency: Option<&str>,
+) -> Result<ParsedFile, ImportError> {
+    let table = mapping.find_table(text)?;
+    let mut cells = CellReader::new(&table, mapping, options, default_currency)?;
+    let layout = detect_layout(table.get_header());
+    if layout == Layout::Sage {
+        cells.date_order = options.date_order.or(Some(DateOrder::DayFirst));
+        if !mapping.is_given(Field::Number) {
+            // The column `No` counts the lines of the audit trail.
+            cells.columns.retain(|(field, _)| *field != Field::Number);
+            cells.columns.push((Field::Number, table.get_column("Reference")?));
+        }
+    }
+    let ignored_columns = cells.list_unassigned_columns().chain(cells.list_columns(Field::Ignore));
+    let ignored_columns = ignored_columns.map(|column| column.name.to_owned()).filter(|name| !name.is_empty());
+    let file = ParsedFile { layout, ignored_columns: ignored_columns.collect(), ..ParsedFile::default() };
+    let mut merger = RowMerger { file, ..RowMerger::default() };
+    let mut reader = RowReader::new(cells, layout, mapping)?;
+    for row in table.read_rows() {
+        let row = row?;
+        match reader.read_row(&row)? {
+            RowContent::Document(item) if item.number.is_empty() => merger.file.items.push(item.normalize_sign()),
+            RowContent::Document(item) => merger.add_row(item, &row)?,
+            RowContent::Payment(item) => {
+                merger.file.skipped.push(item.to_skipped("it is an unapplied payment"));
+                merger.file.payments.push(item);
+            }
+            RowContent::Skipped(reason) => merger.file.skipped.push(reader.build_skipped_item(&row, reason)),
+            RowContent::Filler => {}
+        }
+        check_document_count(merger.documents.len() + merger.file.count_documents())?;
+    }
+    Ok(merger.into_file()?)
+}
+
+fn detect_layout(header: &Row) -> Layout {
+    let signatures: [(Layout, &[&[&str]]); 4] = [
+        (Layout::Sage, &[&["Account Reference"], &["Reference"], &["Type"], &["Net Amount"], &["Tax Amount"]]),
+        (Layout::Xero, &[&["ContactName"], &["InvoiceNumber"]]),
+        (Layout::Quickbooks, &[&["Num", "No."], &["Transaction Type", "Type"], &["Open Balance", "Amount"]]),
+        (Layout::Odoo, &[&["Number"], &["Amount Due", "Amount Due Signed"]]),
+    ];
+    let has_any = |names: &&[&str]| names.iter().any(|name| header.has_column(name));
+    let layout = signatures.into_iter().find(|(_, signature)| signature.iter().all(has_any));
+    layout.filter(|_| !header.has_column("counterparty")).map_or(Layout::Plain, |(layout, _)| layout)
+}
+
+impl RowMerger {
+    fn add_row(&mut self, item: ImportItem, row: &Row) -> Result<(), TableError> {
+        let counterparty = fold_case(item.counterparty_aliases.first().unwrap_or(&item.counterparty));
+        let key = (item.kind, counterparty, get_number_key(&item.number), item.issue_date.map(|date| date.year()));
+        let index = *self.indexes.entry(key).or_insert(self.documents.len());
+        let total = i128::from(item.total.unwrap_or(item.amount).0);
+        let Some(document) = self.documents.get_mut(index) else {
+            self.documents.push(DocumentRows { item, total_sum: total, conflicting_row: None });
+            return Ok(());
+        };
+        document.total_sum += total;
+        let first = &mut document.item;
+        let has_equal_terms = (first.issue_date, first.due_date, &first.currency, &first.invoice, &first.payee)
+            == (item.issue_date, item.due_date, &item.currency, &item.invoice, &item.payee);
+        if self.file.layout == Layout::Quickbooks && first.amount != item.amount {
+            document.conflicting_row.get_or_insert(row.number);
+            if row.get_cells().any(|cell| fold_word(cell).contains("accountsreceivable")) {
+                *first = item;
+            }
+        } else if first.status != item.status {
+            first.status = match (&first.status, &item.status) {
+                (unclear @ ItemStatus::Unclear(_), _) | (_, unclear @ ItemStatus::Unclear(_)) => unclear.clone(),
+                _ => ItemStatus::Unclear(format!("row {} has the same number and another status", row.number)),
+            };
+        } else if has_equal_terms && self.file.layout == Layout::Sage {
+            first.amount += item.amount;
+            first.total = first.total.zip(item.total).map(|(first, second)| first + second);
+            if first.amount.abs().max(first.total.unwrap_or_default().abs()) > Amount::MAX {
+                return Err(row.create_error(format_args!("the lines add up to more than {}", Amount::MAX)));
+            }
+        } else if !has_equal_terms || first.amount != item.amount {
+            document.conflicting_row.get_or_insert(row.number);
+        } else if self.file.layout != Layout::Xero {
+            self.file.skipped.push(item.to_skipped(&format!("it repeats row {}", first.row.unwrap_or_default())));
+        }
+        Ok(())
+    }
+
+    fn into_file(mut self) -> Result<ParsedFile, TableError> {
+        for DocumentRows { mut item, total_sum, conflicting_row } in self.documents {
+            // QuickBooks lists a transaction with its splits, which balance it.
+            let is_split = self.file.layout == Layout::Quickbooks && total_sum == 0;
+            if let Some(row_number) = conflicting_row.filter(|_| !is_split) {
+                let (number, first_row) = (item.number, item.row.unwrap_or_default());
+                let cause =
+                    format!("number {number:?} is also in row {first_row}, with another amount, date or currency");
+                return Err(TableError::Row { row_number, cause });
+            }
+            if item.kind == ItemKind::CreditNote {
+                // Programs differ in the sign that they give to a credit note.
+                (item.amount, item.total) = (item.amount.abs(), item.total.map(Amount::abs));
+            }
+            self.file.items.push(item.normalize_sign());
+        }
+        self.file.items.sort_by_key(|item| item.row);
+        Ok(self.file)
+    }
+}

@@ -1,0 +1,177 @@
+//! Reads EN 16931 e-invoices.
+
+use roxmltree::Node;
+use sinbrook_protocol::Amount;
+
+use super::status::find_payment_method_doubt;
+use super::syntax::{SYNTAXES, Syntax};
+use crate::import::columns::{ColumnMapping, Field};
+use crate::import::item::ItemStatus;
+use crate::import::matching::is_same_firm;
+use crate::import::xml::{
+    describe_missing, find_elements, find_text, get_element, list_texts, parse_document, read_amount, read_date,
+};
+use crate::import::{ImportItem, ItemKind, Layout, ParsedFile, SettlementKind};
+
+/// A party has no more names and identifiers that matter. It bounds the comparison of two parties.
+const MAX_PARTY_NAME_COUNT: usize = 32;
+
+/// What a type code of UNTDID 1001 means for the debt.
+#[derive(Clone, Copy, PartialEq)]
+enum DocumentType {
+    Invoice,
+    CreditNote,
+    /// It corrects an earlier invoice, whose amount it may include.
+    Correction,
+    /// The debt is assigned to a factor.
+    Factored,
+    /// It asks for no payment.
+    Informational,
+    Unknown,
+}
+
+impl DocumentType {
+    /// Classifies the codes that rule BR-CL-01 of EN 16931 allows.
+    fn from_code(code: &str) -> Self {
+        match code.parse::<u16>().unwrap_or_default() {
+            71 | 80 | 82 | 84 | 102 | 218 | 219 | 326 | 331 | 380 | 382 | 383 | 385..=389 | 394 | 456 | 457 | 500 => {
+                Self::Invoice
+            }
+            527 | 553 | 575 | 623 | 633 | 780 | 817 | 875..=877 => Self::Invoice,
+            81 | 83 | 261 | 262 | 296 | 308 | 381 | 420 | 458 | 503 | 532 => Self::CreditNote,
+            384 | 471 => Self::Correction,
+            390 | 393 | 396 | 472 | 473 | 501 | 502 => Self::Factored,
+            130 | 325 | 395 | 751 | 870 | 935 => Self::Informational,
+            _ => Self::Unknown,
+        }
+    }
+}
+
+/// Reads every e-invoice in `text`, also inside an envelope such as Peppol's `StandardBusinessDocument`.
+pub(super) fn parse_einvoices(text: &str, mapping: &ColumnMapping) -> Result<ParsedFile, String> {
+    let document = parse_document(text)?;
+    let mut file = ParsedFile::default();
+    for root in document.descendants() {
+        let is_root = |syntax: &&Syntax| syntax.roots.iter().any(|name| root.has_tag_name(*name));
+        if let Some(syntax) = SYNTAXES.iter().find(is_root) {
+            file.layout = syntax.layout;
+            add_document(&mut file, root, syntax, mapping)?;
+        }
+    }
+    if file.count_documents() == 0 {
+        let name = document.root_element().tag_name();
+        return Err(format!("{name:?} is not a UBL Invoice, a UBL CreditNote or a CrossIndustryInvoice"));
+    }
+    Ok(file)
+}
+
+fn add_document(file: &mut ParsedFile, root: Node, syntax: &Syntax, mapping: &ColumnMapping) -> Result<(), String> {
+    let code = match find_text(get_element(root, syntax.header)?, syntax.type_code) {
+        Some(code) => code,
+        None if syntax.layout == Layout::Ubl => "380".into(),
+        // CII has one root element for both kinds.
+        None => return Err(describe_missing(&format!("{}/{}", syntax.header, syntax.type_code[0]))),
+    };
+    let document_type = DocumentType::from_code(&code);
+    let is_credit_note = root.tag_name().name() == "CreditNote" || document_type == DocumentType::CreditNote;
+    let kind = if is_credit_note { ItemKind::CreditNote } else { ItemKind::Invoice };
+    let mut item = ImportItem { kind, ..read_item(root, syntax)? }.normalize_sign();
+    let is_test = matches!(find_text(root, syntax.test_indicator).as_deref(), Some("true" | "1"));
+    if is_test || document_type == DocumentType::Informational {
+        let reason = if is_test { "it is a test".into() } else { format!("its type {code} asks for no payment") };
+        file.skipped.push(item.to_skipped(&reason));
+        return Ok(());
+    }
+    let is_open_invoice = item.kind == ItemKind::Invoice && item.status == ItemStatus::Open;
+    let doubt = match document_type {
+        DocumentType::Factored => Some(format!("its type {code} says that it is assigned to a factor")),
+        DocumentType::Unknown => Some(format!("its type code {code:?} is not that of an invoice or a credit note")),
+        // A negative correction can only be a difference, and is a credit note like any negative invoice.
+        DocumentType::Correction if item.kind == ItemKind::Invoice => {
+            item = build_corrected_item(
+                item,
+                find_text(get_element(root, syntax.settlement)?, &[syntax.preceding_invoice]),
+            );
+            None
+        }
+        _ if is_open_invoice && !mapping.is_given(Field::PaymentMethod) => {
+            let settlement = get_element(root, syntax.settlement)?;
+            let mandate = find_text(settlement, &[syntax.mandate]).map(|_| "direct debit".into());
+            let mut methods = mandate.into_iter().chain(list_texts(settlement, &[syntax.payment_means]));
+            methods.find_map(|method| find_payment_method_doubt(&method))
+        }
+        _ => None,
+    };
+    if let Some(doubt) = doubt {
+        (item.status, item.settlement) = (ItemStatus::Unclear(doubt), None);
+    }
+    file.items.push(item);
+    Ok(())
+}
+
+/// Returns the invoice that `correction` replaces, as one that is no longer owed as it was.
+fn build_corrected_item(correction: ImportItem, corrected_number: Option<String>) -> ImportItem {
+    let reason = format!(
+        "the corrected invoice {:?} of {} may replace or add to the original; \
+         issue the difference as an invoice or a credit note",
+        correction.number, correction.amount
+    );
+    let number = corrected_number.unwrap_or_else(|| correction.number.clone());
+    let status = ItemStatus::Closed(reason);
+    ImportItem { number, amount: Amount::ZERO, status, settlement: None, issue_date: None, ..correction }
+}
+
+fn read_item(root: Node, syntax: &Syntax) -> Result<ImportItem, String> {
+    let (header, agreement) = (get_element(root, syntax.header)?, get_element(root, syntax.agreement)?);
+    let settlement = get_element(root, syntax.settlement)?;
+    let list_names = |parent, path| -> Vec<_> {
+        let names = find_elements(parent, path).into_iter().flat_map(|party| list_texts(party, syntax.party_names));
+        names.take(MAX_PARTY_NAME_COUNT).collect()
+    };
+    let mut buyer_names =
+        list_names(agreement, syntax.buyer).into_iter().chain(list_texts(agreement, syntax.account_code));
+    let (seller, mut payee) = (list_names(agreement, syntax.seller), list_names(settlement, syntax.payee));
+    if payee.first().is_some_and(|payee| seller.iter().any(|seller| is_same_firm(seller, payee))) {
+        payee.clear();
+    }
+    // With several preceding invoices, the share of each is unknown.
+    let preceding_invoices = <[String; 1]>::try_from(list_texts(settlement, &[syntax.preceding_invoice]));
+    Ok(ImportItem {
+        number: find_text(header, &[syntax.number]).ok_or_else(|| describe_missing(syntax.number))?,
+        counterparty: buyer_names.next().ok_or_else(|| describe_missing(syntax.buyer))?,
+        counterparty_aliases: buyer_names.collect(),
+        seller,
+        payee,
+        issue_date: read_date(header, &[syntax.issue_date])?,
+        due_date: read_date(settlement, syntax.due_date)?,
+        invoice: preceding_invoices.ok().map(|[number]| number),
+        ..read_amounts(settlement, syntax)?
+    })
+}
+
+/// Returns an item that has only the amounts, their currency and the status that they imply.
+fn read_amounts(settlement: Node, syntax: &Syntax) -> Result<ImportItem, String> {
+    let totals = get_element(settlement, syntax.totals)?;
+    let find_amount = |path| get_element(totals, path).ok().map(read_amount).transpose();
+    let total = find_amount(syntax.total_amount)?;
+    let rounding = find_amount(syntax.rounding_amount)?.unwrap_or_default();
+    let total = total.map(|total| total + rounding);
+    let prepaid = find_amount(syntax.prepaid_amount)?.unwrap_or_default();
+    let payable = get_element(settlement, &format!("{}/{}", syntax.totals, syntax.payable_amount))?;
+    let amount = read_amount(payable)?;
+    let currency = match (find_text(settlement, &[syntax.currency]), payable.attribute("currencyID").map(str::trim)) {
+        (Some(currency), Some(other)) if !currency.eq_ignore_ascii_case(other) => {
+            return Err(format!("the document is in {currency}, but its payable amount is in {other}"));
+        }
+        (currency, other) => currency.or(other.map(Into::into)).ok_or_else(|| describe_missing(syntax.currency))?,
+    };
+    // Rule BR-CO-16 of EN 16931.
+    let (status, settlement) = match total.filter(|total| prepaid != Amount::ZERO && amount > *total - prepaid) {
+        Some(total) => {
+            let reason = format!("its payable amount {amount} exceeds its total {total} less the prepaid {prepaid}");
+            (ItemStatus::Unclear(reason), None)
+        }
+        None => (ItemStatus::Open, Some(SettlementKind::Payment)),
+    };
+    Ok(ImportItem { amount, currency: Some(currency.to_uppercase()), status, settlement, ..ImportItem::default() })
+}

@@ -1,0 +1,33 @@
+//! Reads files of invoices and credit notes: CSV exports, e-invoices, and PDF files that embed one.
+
+mod amounts;
+mod csv;
+mod einvoice;
+pub(super) mod pdf;
+mod rows;
+mod status;
+mod syntax;
+#[cfg(test)]
+mod tests;
+
+use super::columns::ColumnMapping;
+use super::vocabulary::VOCABULARY;
+use super::{FormatOptions, ImportError, ParsedFile, check_document_count, decode_file, is_xml};
+
+/// Reads a CSV, UBL, CII or PDF file. `default_currency` is that of the amounts that name none.
+///
+/// A malformed row fails the whole file, so a misread file is never posted in part.
+pub fn parse_file(
+    bytes: &[u8],
+    options: &FormatOptions,
+    default_currency: Option<&str>,
+) -> Result<ParsedFile, ImportError> {
+    let mapping = ColumnMapping::parse(options.columns.as_deref(), &VOCABULARY.invoice_columns)?;
+    let bytes = if pdf::is_pdf(bytes) { pdf::extract_einvoice(bytes)? } else { bytes.into() };
+    let text = decode_file(&bytes, options)?;
+    if !is_xml(&text) {
+        return csv::parse_csv(text, &mapping, options, default_currency);
+    }
+    let file = einvoice::parse_einvoices(&text, &mapping).map_err(ImportError::Xml)?;
+    check_document_count(file.count_documents()).map(|()| file)
+}

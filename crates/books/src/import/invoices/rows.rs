@@ -1,0 +1,270 @@
+//! Turns one row of a CSV file into a document.
+
+use sinbrook_protocol::Amount;
+
+use super::amounts::{AmountReader, RowAmounts};
+use super::status::StatusReader;
+use crate::import::cells::{CellReader, is_blank};
+use crate::import::columns::{ColumnMapping, Field};
+use crate::import::item::ItemStatus;
+use crate::import::vocabulary::{RowStatus, RowType, VOCABULARY, fold_word};
+use crate::import::{ImportError, ImportItem, ItemKind, Layout, SettlementKind, SkippedItem};
+use crate::table::{Row, TableError};
+
+/// The prefixes of Odoo's default numbering.
+const ODOO_PREFIXES: [&str; 4] = ["inv", "rinv", "bill", "rbill"];
+/// QuickBooks nests customers this deep.
+const MAX_HEADING_DEPTH: usize = 5;
+
+/// What one row turns out to be.
+pub(super) enum RowContent {
+    /// A document, or one line of it. Its amounts are still signed.
+    Document(ImportItem),
+    /// A customer's payment, with the amount that the file applies to no invoice.
+    Payment(ImportItem),
+    /// Something that the user is told was left out, with the reason.
+    Skipped(String),
+    /// A heading, a footer or a continuation row.
+    Filler,
+}
+
+/// Reads the rows of one file, in order.
+pub(super) struct RowReader<'a> {
+    cells: CellReader<'a>,
+    amounts: AmountReader,
+    statuses: StatusReader<'a>,
+    layout: Layout,
+    /// The user has named the column of the type, or declared that there is none.
+    is_kind_given: bool,
+    /// The customers are headings, and have no column.
+    is_grouped: bool,
+    /// The headings whose totals have not come yet, the outermost first.
+    headings: Vec<String>,
+}
+
+impl<'a> RowReader<'a> {
+    pub fn new(cells: CellReader<'a>, layout: Layout, mapping: &ColumnMapping) -> Result<Self, ImportError> {
+        let has_counterparty = cells.has_field(Field::Counterparty) || cells.has_field(Field::AccountCode);
+        let has_unnamed_column = cells.table.get_header().get_cells().any(str::is_empty);
+        let is_grouped = layout == Layout::Quickbooks && !has_counterparty && has_unnamed_column;
+        let amounts = AmountReader::new(&cells, mapping)?;
+        cells.require_fields(&[
+            ("counterparty", has_counterparty || is_grouped),
+            ("number", cells.has_field(Field::Number)),
+            ("amount", cells.has_field(amounts.get_main_field())),
+        ])?;
+        let statuses = StatusReader::new(&cells, &amounts, mapping);
+        let is_kind_given = mapping.is_given(Field::Kind);
+        Ok(Self { cells, amounts, statuses, layout, is_kind_given, is_grouped, headings: Vec::new() })
+    }
+
+    pub fn read_row(&mut self, row: &Row) -> Result<RowContent, TableError> {
+        if let Some(content) = self.read_structure(row) {
+            return Ok(content);
+        }
+        let row_type = self.read_type(row);
+        let (status, cause) = self.statuses.read_status(&self.cells, row);
+        // Only Odoo's numbering implies a type that is skipped.
+        let type_name = self.cells.find_text(row, Field::Kind).unwrap_or("Vendor Bill");
+        let skip_type = || Ok(RowContent::Skipped(format!("its type is {type_name:?}")));
+        let is_document = matches!(row_type, Ok(RowType::Invoice | RowType::CreditNote));
+        let lacks_counterparty = self.cells.has_field(Field::Kind) && self.get_counterparty(row).is_empty();
+        if row_type == Ok(RowType::Other) || (!is_document && lacks_counterparty) {
+            return skip_type();
+        }
+        let is_payment = row_type == Ok(RowType::Payment);
+        let amounts = self.amounts.read_amounts(&self.cells, row, is_payment)?;
+        let mut item = self.read_item(row, &amounts)?;
+        if is_payment {
+            item.amount = self.amounts.get_unapplied_amount(&self.cells, &amounts, status);
+            return if item.amount > Amount::ZERO { Ok(RowContent::Payment(item)) } else { skip_type() };
+        }
+        if status >= RowStatus::Paid && (item.number.is_empty() || item.counterparty.is_empty()) {
+            return Ok(RowContent::Skipped(cause));
+        }
+        if is_document {
+            self.check_identity(row, &item)?;
+            if status < RowStatus::Paid && amounts.open.or(amounts.total).is_none() {
+                return Err(self.cells.create_error(row, self.amounts.get_main_field(), "it is empty"));
+            }
+        }
+        item.kind = if row_type == Ok(RowType::CreditNote) { ItemKind::CreditNote } else { ItemKind::Invoice };
+        if let Err(doubt) = row_type {
+            item.status =
+                if status >= RowStatus::Paid { ItemStatus::Closed(cause) } else { ItemStatus::Unclear(doubt) };
+            return Ok(RowContent::Document(item));
+        }
+        let doubt = self.find_doubt(row, &item, &amounts, status, &cause);
+        item.is_cancelled = status == RowStatus::Cancelled;
+        (item.status, item.settlement) = resolve_status(status, cause, doubt, &amounts);
+        Ok(RowContent::Document(item))
+    }
+
+    /// Returns the content of a row that is no transaction, and follows the groups that it opens or closes.
+    fn read_structure(&mut self, row: &Row) -> Option<RowContent> {
+        let [number, kind, amount] =
+            [Field::Number, Field::Kind, self.amounts.get_main_field()].map(|field| self.cells.find_text(row, field));
+        let counterparty = self.find_counterparty_cell(row);
+        let has_type = kind.is_some_and(|text| VOCABULARY.find_type(text).is_some());
+        if has_type || (number.is_some() && (counterparty.is_some() || self.is_grouped)) {
+            return None;
+        }
+        if number.or(kind).or(amount).is_none() {
+            let heading = row.get_cells().find(|cell| self.is_grouped && !is_blank(cell));
+            let ends_group = |text: &str| {
+                let names_group = |name: &String| text.len() > name.len() && text.ends_with(name);
+                VOCABULARY.is_total_label(text) && self.headings.last().is_some_and(names_group)
+            };
+            match heading {
+                Some(text) if ends_group(text) => drop(self.headings.pop()),
+                _ => self.headings.extend(heading.map(Into::into)),
+            }
+            return Some(RowContent::Filler);
+        }
+        if !row.get_cells().any(|cell| VOCABULARY.is_total_label(cell)) && counterparty.or(number).or(kind).is_some() {
+            return None;
+        }
+        self.headings.pop();
+        Some(RowContent::Skipped("it is a total, or has neither counterparty nor number".into()))
+    }
+
+    fn find_counterparty_cell<'r>(&self, row: &'r Row) -> Option<&'r str> {
+        self.cells.find_text(row, Field::Counterparty).or_else(|| self.cells.find_text(row, Field::AccountCode))
+    }
+
+    /// An inner heading is a job or a sub-customer, which QuickBooks calls `Customer:Job`.
+    fn get_counterparty(&self, row: &Row) -> String {
+        let headings = &self.headings[..self.headings.len().min(MAX_HEADING_DEPTH)];
+        self.find_counterparty_cell(row).map_or_else(|| headings.join(":"), Into::into)
+    }
+
+    /// Returns the type of `row`, or why it is unclear.
+    fn read_type(&self, row: &Row) -> Result<RowType, String> {
+        let is_negative = || {
+            let amount = self.cells.read_amount(row, self.amounts.get_main_field());
+            amount.ok().flatten().is_some_and(|amount| amount < Amount::ZERO)
+        };
+        let credit_sign = self.cells.find_text(row, Field::Sign).filter(|sign| !VOCABULARY.words.debit.contains(sign));
+        let type_name = self.cells.find_text(row, Field::Kind);
+        match (type_name, type_name.and_then(|name| VOCABULARY.find_type(name)), credit_sign) {
+            (_, Some(RowType::Invoice), Some(sign)) | (None, _, Some(sign)) => {
+                return Err(format!("with the sign {sign:?} it may be a credit note or a payment"));
+            }
+            (_, Some(RowType::Journal), _) if is_negative() => return Ok(RowType::Payment),
+            (_, Some(RowType::Journal), _) => return Ok(RowType::Other),
+            (_, Some(row_type), _) => return Ok(row_type),
+            (Some(name), None, _) => {
+                return Err(format!("its type {name:?} is unknown; if all rows are invoices, set --columns kind="));
+            }
+            (None, None, None) => {}
+        }
+        let number = self.cells.find_text(row, Field::Number).unwrap_or_default();
+        let prefix = number.split(char::is_numeric).next().unwrap_or_default();
+        // Odoo's `Amount Due` is positive for every type, but its default numbering shows the type.
+        match (self.layout, VOCABULARY.find_type(prefix)) {
+            (Layout::Odoo, Some(row_type)) if ODOO_PREFIXES.contains(&fold_word(prefix).as_str()) => Ok(row_type),
+            (Layout::Odoo, None) | (_, Some(RowType::CreditNote)) if !self.is_kind_given && !is_negative() => {
+                Err(format!(
+                    "{number:?} may be an invoice, a credit note or a bill; export the column \"Type\", \
+                 or set --columns kind= if all such rows are invoices"
+                ))
+            }
+            _ => Ok(RowType::Invoice),
+        }
+    }
+
+    fn read_item(&self, row: &Row, amounts: &RowAmounts) -> Result<ImportItem, TableError> {
+        let find_text = |field| self.cells.find_text(row, field).map(String::from);
+        let counterparty = self.get_counterparty(row);
+        Ok(ImportItem {
+            row: Some(row.number),
+            // Odoo shows a slash in place of a draft's number.
+            number: find_text(Field::Number).filter(|number| number != "/").unwrap_or_default(),
+            amount: amounts.open.unwrap_or_default(),
+            total: amounts.total,
+            currency: self.cells.read_currency(row, self.amounts.get_main_field()),
+            counterparty_aliases: Vec::from_iter(find_text(Field::AccountCode).filter(|code| *code != counterparty)),
+            counterparty,
+            seller: Vec::from_iter(find_text(Field::Seller)),
+            payee: Vec::from_iter(find_text(Field::Payee)),
+            issue_date: self.cells.read_date(row, Field::IssueDate)?,
+            due_date: self.cells.read_date(row, Field::DueDate)?,
+            invoice: find_text(Field::Invoice),
+            ..ImportItem::default()
+        })
+    }
+
+    fn check_identity(&self, row: &Row, item: &ImportItem) -> Result<(), TableError> {
+        let number = &item.number;
+        if item.counterparty.is_empty() && self.is_grouped {
+            return Err(row.create_error("neither a column nor a heading above it names its customer"));
+        }
+        if number.is_empty() || item.counterparty.is_empty() {
+            let field = if number.is_empty() { Field::Number } else { Field::Counterparty };
+            return Err(self.cells.create_error(row, field, "it is empty"));
+        }
+        if number.contains("E+") && number.replace(',', ".").parse::<f64>().is_ok() {
+            let cause = format!("a spreadsheet has rounded {number:?}; format the column as text and export again");
+            return Err(self.cells.create_error(row, Field::Number, cause));
+        }
+        Ok(())
+    }
+
+    /// Returns why the row does not prove that the amount of `item` is owed.
+    fn find_doubt(
+        &self,
+        row: &Row,
+        item: &ImportItem,
+        amounts: &RowAmounts,
+        status: RowStatus,
+        status_cause: &str,
+    ) -> Option<String> {
+        let is_reduced = self.amounts.has_open_amount() || amounts.open != amounts.total;
+        match (amounts.open, amounts.total) {
+            // QuickBooks leaves the open balance of a paid invoice empty.
+            (None, _) if self.layout == Layout::Quickbooks => None,
+            (None, _) => Some("its open amount is empty".into()),
+            _ if status == RowStatus::Unknown => Some(status_cause.into()),
+            (Some(Amount::ZERO), _) => None,
+            (Some(open), Some(total)) if open.abs() > total.abs() => {
+                Some(format!("its open amount {open} exceeds its total {total}"))
+            }
+            (Some(open), Some(total))
+                if open < Amount::ZERO && total > Amount::ZERO && item.kind == ItemKind::Invoice =>
+            {
+                Some(format!("it is overpaid by {}", -open))
+            }
+            _ if status == RowStatus::PartlyPaid && !is_reduced => {
+                Some(format!("{status_cause}, but no column has the open or the paid amount"))
+            }
+            _ => self.statuses.find_doubt(&self.cells, row, item),
+        }
+    }
+
+    pub fn build_skipped_item(&self, row: &Row, reason: String) -> SkippedItem {
+        SkippedItem {
+            row: Some(row.number),
+            number: self.cells.find_text(row, Field::Number).unwrap_or_default().into(),
+            counterparty: self.get_counterparty(row),
+            amount: self.amounts.read_total(&self.cells, row).ok().flatten(),
+            reason,
+        }
+    }
+}
+
+/// Returns the status of a document, and what has lowered its open amount. A closed one leaves no doubt.
+fn resolve_status(
+    status: RowStatus,
+    cause: String,
+    doubt: Option<String>,
+    amounts: &RowAmounts,
+) -> (ItemStatus, Option<SettlementKind>) {
+    let reduction = if amounts.is_credited { SettlementKind::CreditNote } else { SettlementKind::Payment };
+    match (status, doubt) {
+        (RowStatus::Cancelled, _) => (ItemStatus::Closed(cause), Some(SettlementKind::CreditNote)),
+        (RowStatus::Draft, _) => (ItemStatus::Closed(cause), None),
+        (RowStatus::Paid, _) => (ItemStatus::Closed(cause), Some(reduction)),
+        (_, Some(doubt)) => (ItemStatus::Unclear(doubt), None),
+        (_, None) => (ItemStatus::Open, Some(reduction)),
+    }
+}

@@ -1,0 +1,175 @@
+//! The layouts and spellings of CSV files.
+
+use super::*;
+
+#[test]
+fn reads_an_irregular_plain_file_like_a_clean_one() {
+    let expected = [
+        "Invoice A-1 to Café Nord: 1240.50 2027-01-04 2027-02-03",
+        "Invoice A-2 to Mill Lane Deli: 2000.00 2027-01-15",
+        "CreditNote C-1 to Café Nord: 40.00 2027-01-20 A-1",
+    ];
+    assert_content(include_str!("../fixtures/plain.csv"), Layout::Plain, &expected);
+    let irregular = "\u{feff}Sales, January\r\n\r\nAmount;COUNTERPARTY;Number;Issue Date;Due Date;Invoice;\r\n\
+                 1.240,50;Café Nord;A-1;04.01.2027;03.02.2027;;\r\n;;;;;;\r\n\
+                 2.000; Mill Lane Deli ;A-2;15.01.2027\r\n(40,00);Café Nord;C-1;20 Jan 2027;;A-1\r\n3.200,50;Total\r\n";
+    let total = "row 8: it is a total, or has neither counterparty nor number";
+    assert_content(irregular, Layout::Plain, &[&expected[..], &[total]].concat());
+}
+
+#[test]
+fn reads_a_status_a_type_and_a_currency_code_in_a_plain_file() {
+    let text = "counterparty;number;amount;type;status\nNord;1;EUR 1.240;;Due in 5 days\nNord;2;7,50 CHF;Credit note;\n\
+                Nord;3;5;;Paid\n";
+    let expected =
+        ["Invoice 1 to Nord: 1240.00 EUR", "CreditNote 2 to Nord: 7.50 CHF", "row 4: its status is \"Paid\""];
+    assert_content(text, Layout::Plain, &expected);
+}
+
+#[test]
+fn takes_the_open_amount_of_a_xero_invoice_once() {
+    let expected = [
+        "Invoice INV-101 to Café Nord: 400.00 GBP 2027-01-04 2027-01-18",
+        "CreditNote CN-7 to Café Nord: 36.00 GBP 2027-01-09",
+        "row 4: its status is \"Draft\"",
+        "row 5: its status is \"Paid\"",
+        "row 6: its type is \"Bill\"",
+    ];
+    assert_content(include_str!("../fixtures/xero.csv"), Layout::Xero, &expected);
+}
+
+#[test]
+fn leaves_out_other_quickbooks_transactions() {
+    let expected = [
+        "Invoice 1041 to Hill, Dale & Co: 1240.00 $ 2027-01-04 2027-02-03",
+        "CreditNote 1044 to Café Nord: 25.50 $ 2027-01-21",
+        "row 7: its type is \"Payment\"",
+        "row 8: its type is \"Estimate\"",
+        "row 9: nothing is left to pay",
+        "row 11: it is a total, or has neither counterparty nor number",
+    ];
+    assert_content(include_str!("../fixtures/quickbooks.csv"), Layout::Quickbooks, &expected);
+}
+
+#[test]
+fn sums_net_and_tax_over_sage_split_rows() {
+    let expected = [
+        "Invoice 501 to NORD01: 158.00 2027-02-01",
+        "CreditNote 501 to NORD01: 12.00 2027-02-03",
+        "row 6: its type is \"PI\"",
+    ];
+    let text = include_str!("../fixtures/sage.csv");
+    assert_content(text, Layout::Sage, &expected);
+    assert_content(&text.replace("SI,NORD01,4001", "ｓｉ,Nord01,4001"), Layout::Sage, &expected);
+}
+
+#[test]
+fn reads_the_odoo_type_from_the_number() {
+    let expected = [
+        "Invoice INV/2027/00001 to Café Nord: 1150.00 2027-01-04 2027-02-03",
+        "CreditNote RINV/2027/00001 to Café Nord: 57.50 2027-01-08 2027-01-08",
+        "row 4: its status is \"Draft\"",
+        "row 6: its type is \"Vendor Bill\"",
+    ];
+    assert_content(include_str!("../fixtures/odoo.csv"), Layout::Odoo, &expected);
+}
+
+#[test]
+fn requires_the_odoo_type_for_other_numbers() {
+    let text = "Number,Partner,Amount Due\nGS/2027/1,Nord,5.0\n";
+    assert_refusal(text, "\"GS/2027/1\" may be an invoice, a credit note or a bill");
+    let typed_text = text.replace("Due", "Due,Type").replace("5.0", "5.0,Customer Credit Note");
+    assert_content(&typed_text, Layout::Odoo, &["CreditNote GS/2027/1 to Nord: 5.00"]);
+    let options = FormatOptions { columns: Some("kind=".into()), ..FormatOptions::default() };
+    assert_eq!(summarize_file(text, &options).1, ["Invoice GS/2027/1 to Nord: 5.00"]);
+}
+
+#[test]
+fn resolves_ambiguous_values_by_options() {
+    let text = "Wer;Was;Betrag;Datum\nNord;7;1.240;01/02/2027\n";
+    assert_error(text, "no column for counterparty, number among [\"Wer\", \"Was\", \"Betrag\", \"Datum\"]");
+    let columns = Some("counterparty=Wer, number=was, amount=Betrag, issue_date=Datum".into());
+    let mut options = FormatOptions { columns, ..FormatOptions::default() };
+    let get_message = |options: &FormatOptions| parse_file(text.as_bytes(), options, None).unwrap_err().to_string();
+
+    let message = get_message(&options);
+    assert!(message.starts_with("row 2: column \"Betrag\"") && message.contains("--decimal-separator"), "{message}");
+    options.decimal_separator = Some(DecimalSeparator::Comma);
+    let message = get_message(&options);
+    assert!(message.starts_with("row 2: column \"Datum\"") && message.contains("--date-order"), "{message}");
+    options.date_order = Some(DateOrder::MonthFirst);
+    assert_eq!(summarize_file(text, &options).1, ["Invoice 7 to Nord: 1240.00 2027-01-02"]);
+}
+
+#[test]
+fn reads_another_encoding_by_option() {
+    let bytes = b"counterparty,number,amount\nCaf\xe9,1,5\n";
+    assert!(parse_file(bytes, &FormatOptions::default(), None).unwrap_err().to_string().contains("--encoding"));
+    let options = FormatOptions { encoding: Some("windows-1252".into()), ..FormatOptions::default() };
+    assert_eq!(parse_file(bytes, &options, None).unwrap().items[0].counterparty, "Café");
+}
+
+#[test]
+fn names_the_row_and_cause_of_bad_values() {
+    for (rows, expected) in [
+        ("Nord,,5", "row 2: column \"number\": it is empty"),
+        (",1,5", "row 2: column \"counterparty\": it is empty"),
+        ("Nord,1.23457E+11,5", "row 2: column \"number\": a spreadsheet has rounded"),
+        ("Nord,1,", "row 2: column \"amount\": it is empty"),
+        ("Nord,1,n/a", "row 2: column \"amount\": amount \"n/a\" is not a decimal number"),
+        ("Nord,1,1,240.00,,", "row 2: it has more cells than the header"),
+        ("Nord,1,5\nNord,1,6", "row 3: number \"1\" is also in row 2"),
+        ("Nord,1,5,13/01/2027\nNord,2,5,01/13/2027", "row 3: column \"due_date\": \"01/13/2027\" is not a day-first"),
+        ("Nord,1,5.50\nNord,2,\"5,50\"", "with the decimal separator of the other rows"),
+    ] {
+        assert_error(&format!("counterparty,number,amount,due_date,kind\n{rows}\n"), expected);
+    }
+}
+
+#[test]
+fn refuses_oversized_input() {
+    assert_error(&"a,;".repeat(100_000), "too long for a header");
+    for filler in [",", "é", "\n"] {
+        let text = format!("counterparty,number,amount\n{}\nNord,1,5\n", filler.repeat(300_000));
+        assert_error(&text, "more than 262144 bytes");
+    }
+    let rows: String = (0..=MAX_DOCUMENT_COUNT).map(|number| format!("Nord,{number},1\n")).collect();
+    assert_error(&format!("counterparty,number,amount\n{rows}"), "100000 documents");
+}
+
+#[test]
+fn takes_the_customer_of_a_grouped_report_from_its_headings() {
+    let (layout, lines) = summarize_file(include_str!("../fixtures/quickbooks-grouped.csv"), &FormatOptions::default());
+    let expected = [
+        "Invoice 301 to Total Foods: 210.00 2026-12-21 2027-01-20",
+        "Invoice 302 to Total Foods:Kiosk: 45.00 2026-12-22 2027-01-21",
+        "CreditNote 303 to Café Nord: 5.00 2026-12-23",
+    ];
+    assert_eq!((layout, &lines[..3], lines.len()), (Layout::Quickbooks, &expected.map(String::from)[..], 7));
+}
+
+#[test]
+fn counts_a_quickbooks_invoice_with_splits_once() {
+    let rows = ["Accounts Receivable,110.00,210.00", "Flour,,-195.00", "Delivery,-15.00,-15.00"];
+    for order in [[0, 1, 2], [1, 2, 0]] {
+        let rows = order.map(|index| format!("Invoice,301,Nord,{}\n", rows[index])).concat();
+        let text = format!("Type,Num,Name,Account,Open Balance,Amount\n{rows}");
+        assert_content(&text, Layout::Quickbooks, &["Invoice 301 to Nord: 110.00"]);
+    }
+}
+
+#[test]
+fn understands_the_headers_of_other_programs_and_languages() {
+    for header in [
+        "Customer Name;Invoice #;Invoice Date;Due;Total;Balance",
+        "To;Number;Date;Due Date;Invoice Amount;Due",
+        "Kunde;Rechnungs-Nr.;Belegdatum;Fällig am;Brutto;Offener Betrag",
+        "Client;N° de facture;Date;ECHEANCE;Total TTC;Reste à payer",
+        "Cliente;Nº factura;Fecha;Vencimiento;Importe total;Pendiente",
+        "Kontrahent;Numer faktury;Data wystawienia;Termin płatności;Brutto;Pozostało",
+    ] {
+        let text = format!("{header}\nNord;7;14.01.2027;13.02.2027;640,00;140,00");
+        assert_content(&text, Layout::Plain, &["Invoice 7 to Nord: 140.00 2027-01-14 2027-02-13"]);
+    }
+    assert_content("Kunde;Nummer;Betrag in CHF\nNord;7;5.-", Layout::Plain, &["Invoice 7 to Nord: 5.00 CHF"]);
+}

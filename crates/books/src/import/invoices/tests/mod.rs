@@ -1,0 +1,43 @@
+mod einvoices;
+mod layouts;
+mod statuses;
+
+use super::*;
+use crate::import::{DateOrder, Layout, MAX_DOCUMENT_COUNT, MAX_FILE_BYTES};
+use crate::table::DecimalSeparator;
+
+/// Returns one line for each item, then one for each skipped and refused row.
+fn summarize_file(text: &str, options: &FormatOptions) -> (Layout, Vec<String>) {
+    let file = parse_file(text.as_bytes(), options, None).unwrap().into_listing();
+    let items = file.items.into_iter().map(|item| {
+        let dates = [item.issue_date, item.due_date].map(|date| date.map(|date| date.to_string()));
+        let details: Vec<String> = [item.currency].into_iter().chain(dates).chain([item.invoice]).flatten().collect();
+        format!("{:?} {} to {}: {} {}", item.kind, item.number, item.counterparty, item.amount, details.join(" "))
+    });
+    let skipped = file
+        .skipped
+        .into_iter()
+        .chain(file.refused)
+        .map(|row| format!("row {}: {}", row.row.unwrap_or_default(), row.reason));
+    (file.layout, items.chain(skipped).map(|line| line.trim_end().to_owned()).collect())
+}
+
+#[track_caller]
+fn assert_content(text: &str, expected_layout: Layout, expected_lines: &[&str]) {
+    let (layout, lines) = summarize_file(text, &FormatOptions::default());
+    assert_eq!(lines, expected_lines);
+    assert_eq!(layout, expected_layout);
+}
+
+#[track_caller]
+fn assert_error(text: &str, expected: &str) {
+    let message = parse_file(text.as_bytes(), &FormatOptions::default(), None).unwrap_err().to_string();
+    assert!(message.contains(expected), "{message}");
+}
+
+/// Asserts that the file has no open document, and that its first is refused for the `expected` reason.
+#[track_caller]
+fn assert_refusal(text: &str, expected: &str) {
+    let file = parse_file(text.as_bytes(), &FormatOptions::default(), None).unwrap().into_listing();
+    assert!(file.items.is_empty() && file.refused.first().is_some_and(|row| row.reason.contains(expected)), "{file:?}");
+}

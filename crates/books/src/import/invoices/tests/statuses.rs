@@ -1,0 +1,98 @@
+//! Whatever could change the amount or the sign of a CSV row is understood, or stops the row.
+
+use super::*;
+
+/// Returns a file whose one row has the number 7, and `values` in the further `columns`.
+fn build_file(columns: &str, values: &str) -> String {
+    format!("Customer;Number;{columns}\nNord;7;{values}\n")
+}
+
+#[test]
+fn derives_the_open_amount() {
+    for (columns, values) in [
+        ("Total;InvoiceAmountPaid", "800;300"),
+        ("Total;Paid;Credits Applied", "800;-200,00;100"),
+        ("Total;Balance;Invoice Status", "800;500;Partially paid"),
+        ("Total;Total Due;Amount Paid", "800;800;300"),
+        ("Netto;MwSt;Bezahlt", "420,17;79,83;nein"),
+        ("Amount;Tax;Total;Tax %", "400;100;500;25"),
+        ("Amount;Status;Payment Status", "500;Posted;Overdue 12 days (Viewed)"),
+        ("Amount;Paid;Date Paid;Payment Method", "500;0;;Bank transfer"),
+        ("Amount;State;Payment Terms;Credit Limit;Notes;Email Status", "500;SC;Net 30;9000;call first;Bounced"),
+    ] {
+        assert_eq!(
+            summarize_file(&build_file(columns, values), &FormatOptions::default()).1,
+            ["Invoice 7 to Nord: 500.00"],
+            "{columns}"
+        );
+    }
+    assert_content(&build_file("Betrag;Belegart", "5;Gutschrift"), Layout::Plain, &["CreditNote 7 to Nord: 5.00"]);
+}
+
+#[test]
+fn skips_what_is_not_owed() {
+    let statuses =
+        ["Paid in full", "Written off", "Deposited", "Abandoned", "Bezahlt", "Brouillon", "PAGADA", "Sent, paid"];
+    let others = [
+        ("Status;Payment Status", "Posted;In Payment"),
+        ("State", "cancel"),
+        ("Paid", "Yes"),
+        ("Paid?", "1"),
+        ("Paid", "500,00"),
+        ("Paid", "2027-01-04"),
+        ("Open", "FALSE"),
+        ("Due", "0"),
+        ("Storniert", "x"),
+        ("Type", "Devis"),
+    ];
+    for (columns, values) in statuses.map(|status| ("Status", status)).into_iter().chain(others) {
+        let text = build_file(&format!("Amount;{columns}"), &format!("500;{values}"));
+        let file = parse_file(text.as_bytes(), &FormatOptions::default(), None).unwrap().into_listing();
+        assert_eq!((file.items.len(), file.refused.len(), file.skipped.len()), (0, 0, 1), "{text}");
+    }
+}
+
+#[test]
+fn stops_a_row_that_it_does_not_understand() {
+    for (columns, values, expected) in [
+        ("Status", "Disputed", "\"Disputed\" in column \"Status\" is not understood"),
+        ("Status", "3", "\"3\" in column \"Status\""),
+        ("Status", "Partially paid", "no column has the open or the paid amount"),
+        ("Type", "Korekta", "its type \"Korekta\" is unknown"),
+        ("Vorgang", "Gutschrift", "\"Gutschrift\" in column \"Vorgang\""),
+        ("Memo", "VOID", "\"VOID\" in column \"Memo\""),
+        ("Retention held", "50,00", "\"50,00\" in column \"Retention held\""),
+        ("Left to collect", "0", "\"0\" in column \"Left to collect\""),
+        ("Type;S/H", "Rechnung;H", "may be a credit note or a payment"),
+        ("In dispute", "yes", "\"yes\" in column \"In dispute\""),
+        ("Zahlungsart", "Lastschrift", "is no bank transfer"),
+        ("S/H", "H", "may be a credit note or a payment"),
+        ("Balance", "", "its open amount is empty"),
+        ("Balance", "600", "exceeds its total"),
+        ("Amount Paid", "600", "overpaid by 100.00"),
+    ] {
+        assert_refusal(&build_file(&format!("Amount;{columns}"), &format!("500;{values}")), expected);
+    }
+    assert_refusal("Customer,Number,Amount\nNord,CN-7,5", "may be an invoice, a credit note or a bill");
+}
+
+#[test]
+fn ignores_a_column_on_request() {
+    for columns in ["status=", "ignore=Status"] {
+        let options = FormatOptions { columns: Some(columns.into()), ..FormatOptions::default() };
+        let file = parse_file(build_file("Amount;Status;Note", "5;Closed;").as_bytes(), &options, None)
+            .unwrap()
+            .into_listing();
+        assert_eq!((file.items.len(), file.ignored_columns.len()), (1, 2));
+    }
+}
+
+#[test]
+fn stops_a_file_whose_amounts_are_not_the_debts() {
+    assert_error(&build_file("Amount;VAT", "100;20"), "may or may not include \"VAT\"");
+    assert_error(&build_file("Subtotal", "100"), "excludes tax");
+    for second_row in ["Invoice,2,Nord,50,150", "Payment,,Nord,-100,0"] {
+        let text = format!("Type,Num,Name,Amount,Balance\nInvoice,1,Nord,100,100\n{second_row}");
+        assert_error(&text, "row 3: column \"Balance\": it looks like a running balance");
+    }
+}

@@ -1,0 +1,222 @@
+//! The content of a file of invoices, whatever its format.
+
+use std::fmt;
+
+use jiff::civil::Date;
+use serde::{Deserialize, Serialize};
+use sinbrook_protocol::Amount;
+use sinbrook_protocol::trustline::DocumentKind;
+use utoipa::ToSchema;
+
+/// The format of a file.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Layout {
+    /// Any other CSV file.
+    #[default]
+    Plain,
+    /// Xero's export of sales invoices.
+    Xero,
+    /// A QuickBooks report.
+    Quickbooks,
+    /// Sage 50 audit trail transactions.
+    Sage,
+    /// Odoo's export of invoices.
+    Odoo,
+    /// OASIS Universal Business Language 2.
+    Ubl,
+    /// UN/CEFACT Cross Industry Invoice, which ZUGFeRD and Factur-X use.
+    Cii,
+}
+
+/// The direction in which a document moves the counterparty's debt.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+#[schema(as = ImportItemKind)]
+pub enum ItemKind {
+    /// Raises it.
+    #[default]
+    Invoice,
+    /// Lowers it.
+    CreditNote,
+}
+
+/// The document that books a difference between a file and the node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum SettlementKind {
+    /// The invoice is paid.
+    Payment,
+    /// The invoice is cancelled, credited or written off.
+    CreditNote,
+}
+
+impl fmt::Display for SettlementKind {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(if *self == Self::Payment { "payment" } else { "credit note" })
+    }
+}
+
+/// Whether a file shows a document as owed.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(super) enum ItemStatus {
+    #[default]
+    Open,
+    /// Nothing is owed, for this reason.
+    Closed(String),
+    /// The file does not prove what is owed, for this reason.
+    Unclear(String),
+}
+
+/// A document as a file states it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ImportItem {
+    /// The line of a CSV file on which it starts.
+    pub row: Option<u64>,
+    /// A negative invoice is a credit note.
+    pub kind: ItemKind,
+    /// The issuer's number.
+    pub number: String,
+    /// The amount that is still to be paid or credited. It is never negative.
+    #[schema(value_type = String)]
+    pub amount: Amount,
+    /// The ISO 4217 code, or else the symbol beside the amount, if the file has one.
+    pub currency: Option<String>,
+    /// The customer's name or account code.
+    pub counterparty: String,
+    /// The customer's other names and identifiers.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub counterparty_aliases: Vec<String>,
+    /// The names and identifiers of the seller, if the file has any.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub seller: Vec<String>,
+    /// Those of the firm that is to be paid, if it is not the seller.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub payee: Vec<String>,
+    /// The date on the document.
+    #[schema(value_type = Option<String>, format = Date)]
+    pub issue_date: Option<Date>,
+    /// The date by which it is to be paid.
+    #[schema(value_type = Option<String>, format = Date)]
+    pub due_date: Option<Date>,
+    /// The number of the invoice that a credit note corrects.
+    pub invoice: Option<String>,
+    /// The amount before payments and credits, if the file has it.
+    #[serde(skip)]
+    pub(super) total: Option<Amount>,
+    #[serde(skip)]
+    pub(super) status: ItemStatus,
+    /// What has lowered the open amount. Without it, a difference is held but never booked.
+    #[serde(skip)]
+    pub(super) settlement: Option<SettlementKind>,
+    /// It is void or written off.
+    #[serde(skip)]
+    pub(super) is_cancelled: bool,
+}
+
+/// A row or document that is not posted.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SkippedItem {
+    /// The line of a CSV file on which it starts.
+    pub row: Option<u64>,
+    /// Its number, which may be empty.
+    pub number: String,
+    /// The other firm, which may be empty.
+    pub counterparty: String,
+    /// Its amount before payments, if it has one.
+    #[schema(value_type = Option<String>)]
+    pub amount: Option<Amount>,
+    /// Why it is not posted.
+    pub reason: String,
+}
+
+/// The content of a file.
+#[derive(Clone, Debug, Default)]
+pub struct ParsedFile {
+    pub(super) layout: Layout,
+    /// Invoices and credit notes of every status, in the order of the file.
+    pub(super) items: Vec<ImportItem>,
+    /// Customers' payments that no open amount in the file accounts for.
+    pub(super) payments: Vec<ImportItem>,
+    pub(super) skipped: Vec<SkippedItem>,
+    pub(super) ignored_columns: Vec<String>,
+}
+
+/// What a file says by itself, without a node.
+#[derive(Clone, Debug, Serialize)]
+pub struct FileListing {
+    /// The recognized format.
+    pub layout: Layout,
+    /// The open documents.
+    pub items: Vec<ImportItem>,
+    /// The documents whose debt the file does not prove.
+    pub refused: Vec<SkippedItem>,
+    /// Drafts, paid invoices, totals and the like.
+    pub skipped: Vec<SkippedItem>,
+    /// The columns that were not read.
+    pub ignored_columns: Vec<String>,
+    /// Why a node may not post all of `items`.
+    pub warnings: Vec<String>,
+}
+
+impl ImportItem {
+    /// Turns a document with a negative amount into one of the other kind, and closes one without an amount.
+    pub(super) fn normalize_sign(mut self) -> Self {
+        if self.total.filter(|total| *total != Amount::ZERO).unwrap_or(self.amount) < Amount::ZERO {
+            self.kind = if self.kind == ItemKind::Invoice { ItemKind::CreditNote } else { ItemKind::Invoice };
+        }
+        if self.amount == Amount::ZERO && self.status == ItemStatus::Open {
+            self.status = ItemStatus::Closed("nothing is left to pay".into());
+        }
+        if let ItemStatus::Closed(_) = self.status {
+            self.total.get_or_insert(std::mem::take(&mut self.amount));
+        }
+        self.invoice.take_if(|_| self.kind == ItemKind::Invoice);
+        Self { amount: self.amount.abs(), total: self.total.map(Amount::abs), ..self }
+    }
+
+    pub(super) fn get_document_kind(&self) -> DocumentKind {
+        if self.kind == ItemKind::Invoice { DocumentKind::Invoice } else { DocumentKind::CreditNote }
+    }
+
+    pub(super) fn to_skipped(&self, reason: &str) -> SkippedItem {
+        let (number, counterparty) = (self.number.clone(), self.counterparty.clone());
+        SkippedItem {
+            row: self.row,
+            number,
+            counterparty,
+            amount: self.total.or(Some(self.amount)),
+            reason: reason.into(),
+        }
+    }
+}
+
+impl ParsedFile {
+    /// Returns the number of documents, with the skipped ones.
+    pub fn count_documents(&self) -> usize {
+        self.items.len() + self.skipped.len()
+    }
+
+    /// Sorts the documents by their status.
+    pub fn into_listing(self) -> FileListing {
+        let Self { layout, mut skipped, ignored_columns, .. } = self;
+        let describe_payment = |item: &ImportItem| describe_unapplied_amount(&item.counterparty, item.amount);
+        let mut warnings: Vec<_> = self.payments.iter().map(describe_payment).collect();
+        let (mut items, mut refused) = (Vec::new(), Vec::new());
+        for item in self.items {
+            warnings
+                .extend(item.payee.first().map(|payee| format!("{:?} is owed to the payee {payee:?}", item.number)));
+            match &item.status {
+                ItemStatus::Open => items.push(item),
+                ItemStatus::Closed(reason) => skipped.push(item.to_skipped(reason)),
+                ItemStatus::Unclear(reason) => refused.push(item.to_skipped(reason)),
+            }
+        }
+        skipped.sort_by_key(|item| item.row);
+        FileListing { layout, items, refused, skipped, ignored_columns, warnings }
+    }
+}
+
+pub(super) fn describe_unapplied_amount(counterparty: &str, amount: Amount) -> String {
+    format!("{counterparty:?} has {amount} of unapplied payments, and owes that much less than its invoices show")
+}

@@ -1,0 +1,159 @@
+//! Reads a CSV file of account codes and their limits.
+
+use std::collections::HashMap;
+
+use sinbrook_protocol::Amount;
+
+use super::vocabulary::VOCABULARY;
+use crate::table::{Column, DecimalSeparator, Row, Table, TableError, fold_case, normalize_keyword, parse_decimal};
+
+const MAX_ROW_COUNT: usize = 10_000;
+const TEXT_COLUMNS: [&str; 3] = ["account_code", "name", "peer_address"];
+const LIMIT_COLUMNS: [&str; 3] = ["granted_limit", "accepted_limit", "daily_approval_limit"];
+
+/// A row of the file. An empty cell is `None`.
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, utoipa::ToSchema)]
+pub struct AccountLimits {
+    /// The peer's code in the firm's accounting program.
+    pub account_code: String,
+    /// A note of whom the code stands for.
+    pub name: Option<String>,
+    /// The address at which the peer accepts connections.
+    pub peer_address: Option<String>,
+    /// The most that the peer may owe this firm.
+    #[schema(value_type = Option<String>)]
+    pub granted_limit: Option<Amount>,
+    /// The most that this firm is willing to owe the peer.
+    #[schema(value_type = Option<String>)]
+    pub accepted_limit: Option<Amount>,
+    /// The sum of the peer's invoices that is approved automatically per day.
+    #[schema(value_type = Option<String>)]
+    pub daily_approval_limit: Option<Amount>,
+}
+
+/// Reads every row except totals. A malformed row fails the whole file.
+pub fn parse_limits(bytes: &[u8]) -> Result<Vec<AccountLimits>, TableError> {
+    let table = Table::open(bytes, &TEXT_COLUMNS[..1])?;
+    check_header(table.get_header())?;
+    let find_columns = |[first, second, third]: [&str; 3]| {
+        Ok::<_, TableError>([table.find_column(first)?, table.find_column(second)?, table.find_column(third)?])
+    };
+    let (text_columns, limit_columns) = (find_columns(TEXT_COLUMNS)?, find_columns(LIMIT_COLUMNS)?);
+    if limit_columns == [None; 3] {
+        return Err(TableError::MissingColumns("granted_limit or accepted_limit".into()));
+    }
+    let infer_separator =
+        |row: Row| limit_columns.iter().flatten().find_map(|column| DecimalSeparator::infer(row.get_text(*column)));
+    let separator = table.read_rows().map_while(Result::ok).find_map(infer_separator);
+    let (mut accounts, mut row_numbers) = (Vec::new(), HashMap::new());
+    for row in table.read_rows() {
+        let row = row?;
+        let is_filled = |column: &Column<'_>| !row.get_text(*column).is_empty();
+        let [code, name, peer_address] =
+            text_columns.map(|column| Some(row.get_text(column.filter(is_filled)?).to_owned()));
+        if is_total(&row, code.as_deref(), name.as_deref()) {
+            continue;
+        }
+        let account_code = code.ok_or_else(|| row.create_error("account_code is empty"))?;
+        if let Some(earlier) = row_numbers.insert(fold_case(&account_code), row.number) {
+            return Err(row.create_error(format_args!("account_code {account_code:?} is also in row {earlier}")));
+        }
+        if row_numbers.len() > MAX_ROW_COUNT {
+            return Err(row.create_error(format_args!("a file may have at most {MAX_ROW_COUNT} rows")));
+        }
+        let [granted, accepted, daily] = limit_columns.map(|column| {
+            column.filter(is_filled).map(|column| parse_limit(&table, &row, column, separator)).transpose()
+        });
+        let (granted_limit, accepted_limit, daily_approval_limit) = (granted?, accepted?, daily?);
+        accounts.push(AccountLimits {
+            account_code,
+            name,
+            peer_address,
+            granted_limit,
+            accepted_limit,
+            daily_approval_limit,
+        });
+    }
+    Ok(accounts)
+}
+
+/// Fails on a column that looks like a misspelled known one, whose values would otherwise be ignored.
+fn check_header(header: &Row) -> Result<(), TableError> {
+    for name in header.get_cells() {
+        let keyword = normalize_keyword(name);
+        let get_distance = |known: &str| strsim::osa_distance(&keyword, &normalize_keyword(known));
+        let Some(nearest) = LIMIT_COLUMNS.into_iter().chain(TEXT_COLUMNS).min_by_key(|known| get_distance(known))
+        else {
+            continue;
+        };
+        let distance = get_distance(nearest);
+        let is_about_limits = ["limit", "grant", "accept", "approv"].iter().any(|stem| keyword.contains(stem));
+        if distance > 0 && (distance <= nearest.len() / 4 || is_about_limits) {
+            let known = [TEXT_COLUMNS, LIMIT_COLUMNS].concat().join(", ");
+            return Err(header
+                .create_error(format_args!("column {name:?} is unknown; remove it, or rename it to one of {known}")));
+        }
+    }
+    Ok(())
+}
+
+/// A firm may have the code `TOTAL`, and then needs a name.
+fn is_total(row: &Row, code: Option<&str>, name: Option<&str>) -> bool {
+    match code {
+        Some(code) => name.is_none() && VOCABULARY.is_total_label(code),
+        None => row.get_cells().any(|cell| VOCABULARY.is_total_label(cell)),
+    }
+}
+
+fn parse_limit(
+    table: &Table,
+    row: &Row,
+    column: Column,
+    separator: Option<DecimalSeparator>,
+) -> Result<Amount, TableError> {
+    table.check_amount_is_whole(row, column)?;
+    let text = row.get_text(column);
+    let cause = match parse_decimal(text, separator) {
+        _ if text.starts_with('0') && text.bytes().take_while(u8::is_ascii_digit).count() > 1 => {
+            format!("{text:?} looks like the end of an amount; quote amounts that contain ','")
+        }
+        Ok(limit) if limit < Amount::ZERO => format!("limit {limit} is negative"),
+        Ok(limit) => return Ok(limit),
+        Err(error) => error.to_string(),
+    };
+    Err(row.create_error(format_args!("column {:?}: {cause}", column.name)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reads_limits_and_leaves_out_totals() {
+        let text = "Account Code;Name;Granted Limit;Email\nC-2;Cafe;2.500;a@b\nTOTAL;Total Oil;40,50;\nC-4;;;\nTotal;;2540,50\n;Summe;2540,50";
+        let limits: Vec<_> = parse_limits(text.as_bytes())
+            .unwrap()
+            .into_iter()
+            .map(|row| (row.account_code, row.granted_limit))
+            .collect();
+        assert_eq!(
+            limits,
+            [("C-2".into(), Some(Amount(250_000))), ("TOTAL".into(), Some(Amount(4050))), ("C-4".into(), None)]
+        );
+    }
+
+    #[test]
+    fn refuses_what_would_set_a_wrong_limit() {
+        for (text, expected) in [
+            ("granted_limit,acepted_limit\nK-1,5,5", "column \"acepted_limit\" is unknown"),
+            ("granted_limit,peer_adress\nK-1,5,a:1", "column \"peer_adress\" is unknown"),
+            ("granted_limit,accepted_limit\nK-3,8,000,", "may be one amount"),
+            ("granted_limit,accepted_limit\nK-3,8,500,", "may be one amount"),
+            ("granted_limit,accepted_limit\nK-3,8,000", "looks like the end of an amount"),
+            ("granted_limit\nMÜLLER,5\nmu\u{308}ller,6", "is also in row 2"),
+        ] {
+            let message = parse_limits(format!("account_code,{text}").as_bytes()).unwrap_err().to_string();
+            assert!(message.contains(expected), "{message}");
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! The column names and keywords of `vocabulary.toml`.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::LazyLock;
+
+use serde::Deserialize;
+use unicode_normalization::UnicodeNormalization;
+
+use super::columns::Field;
+
+/// Parsed by the first import, so that other nodes spend no memory on it.
+pub(super) static VOCABULARY: LazyLock<Vocabulary> =
+    LazyLock::new(|| toml::from_str(include_str!("vocabulary.toml")).expect("the tests parse vocabulary.toml"));
+
+#[derive(Deserialize)]
+pub(super) struct Vocabulary {
+    pub invoice_columns: BTreeMap<Field, WordList>,
+    pub bank_columns: BTreeMap<Field, WordList>,
+    pub words: Words,
+    types: BTreeMap<RowType, WordList>,
+    statuses: BTreeMap<RowStatus, WordList>,
+    months: BTreeMap<String, WordList>,
+}
+
+/// The lists of the section `words`, which describes them.
+#[derive(Deserialize)]
+pub(super) struct Words {
+    pub total: WordList,
+    pub yes: WordList,
+    pub no: WordList,
+    pub debit: WordList,
+    pub credit: WordList,
+    pub booked: WordList,
+    pub customer_initiated: WordList,
+    pub legal_forms: WordList,
+    pub number_prefixes: WordList,
+    pub status_stems: WordList,
+    pub balance_stems: WordList,
+    pub reduction_stems: WordList,
+    pub charge_stems: WordList,
+    pub rate_stems: WordList,
+}
+
+/// The kind of transaction in a row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum RowType {
+    Invoice,
+    CreditNote,
+    /// Money from a customer.
+    Payment,
+    /// A journal entry, which counts as a payment if it lowers a customer's debt.
+    Journal,
+    /// It does not change what a customer owes.
+    Other,
+}
+
+/// The status of a row. Of several, the greatest applies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum RowStatus {
+    Open,
+    PartlyPaid,
+    Unknown,
+    Paid,
+    Draft,
+    Cancelled,
+}
+
+/// Folded words, each with its index in the list.
+#[derive(Deserialize)]
+#[serde(from = "String")]
+pub(super) struct WordList(HashMap<String, usize>);
+
+impl From<String> for WordList {
+    fn from(text: String) -> Self {
+        Self(text.split(',').map(fold_word).zip(0..).collect())
+    }
+}
+
+impl WordList {
+    pub fn contains(&self, text: &str) -> bool {
+        self.0.contains_key(&fold_word(text))
+    }
+
+    /// Returns whether a word of the list is a substring of `text`.
+    pub fn has_substring_of(&self, text: &str) -> bool {
+        let text = fold_word(text);
+        self.0.keys().any(|word| text.contains(word))
+    }
+
+    /// Returns the index of `folded_word`, which is a result of [`fold_word`].
+    pub fn find_index(&self, folded_word: &str) -> Option<usize> {
+        self.0.get(folded_word).copied()
+    }
+}
+
+impl Vocabulary {
+    pub fn find_type(&self, text: &str) -> Option<RowType> {
+        find_key(&self.types, text).copied()
+    }
+
+    pub fn find_month(&self, text: &str) -> Option<i8> {
+        find_key(&self.months, text)?.parse().ok()
+    }
+
+    /// Classifies a status cell, which may have several parts, as in `Overdue 3 days (partially paid)`.
+    pub fn get_status(&self, text: &str) -> RowStatus {
+        let parts = text.split([',', ';', '(', '/', '|']).flat_map(|part| part.split(" - "));
+        let classify_part = |part: &str| find_key(&self.statuses, &part.replace(char::is_numeric, "")).copied();
+        let statuses = parts.filter(|part| part.contains(char::is_alphabetic)).map(classify_part);
+        statuses.map(|status| status.unwrap_or(RowStatus::Unknown)).max().unwrap_or(RowStatus::Unknown)
+    }
+
+    /// Returns whether `text` labels a sum, as `Total` and `Total for Corner Bakery` do.
+    pub fn is_total_label(&self, text: &str) -> bool {
+        self.words.total.contains(text) || text.split_once(' ').is_some_and(|(word, _)| self.words.total.contains(word))
+    }
+}
+
+fn find_key<'a, Key>(lists: &'a BTreeMap<Key, WordList>, text: &str) -> Option<&'a Key> {
+    let word = fold_word(text);
+    lists.iter().find(|(_, list)| list.0.contains_key(&word)).map(|(key, _)| key)
+}
+
+/// Returns the lowercase letters and digits of `text`, without accents. `Tax %` and `Customer #` stay distinct from
+/// `Tax` and `Customer`.
+pub(super) fn fold_word(text: &str) -> String {
+    let mut word = String::with_capacity(text.len());
+    for character in text.nfkd() {
+        match character {
+            '#' => word.push_str("no"),
+            '°' => word.push('o'),
+            _ if character.is_alphanumeric() || character == '%' => word.extend(character.to_lowercase()),
+            _ => {}
+        }
+    }
+    word
+}

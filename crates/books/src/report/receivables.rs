@@ -1,0 +1,200 @@
+//! What an import reads from the books: the documents that this firm has issued, and what has paid or holds them.
+
+use jiff::civil::Date;
+use rusqlite::{Params, Row, params};
+use sinbrook_protocol::trustline::{Document, DocumentKey, DocumentKind, Operation, Side, TrustlineState};
+use sinbrook_protocol::{Amount, LinkId, Time, TrustlineId};
+
+use super::database::{EntryId, ItemKind, query_rows};
+use super::{LedgerReader, ReportError, Snapshot};
+use crate::calendar::to_civil_date;
+
+const SELECT_RECEIVABLES: &str =
+    "SELECT id, booked_at, kind, number, amount, issue_date, remainder, credited_amount FROM items WHERE direction = 0";
+
+/// The debts owed to this firm, at one moment.
+#[derive(Clone, Copy)]
+pub struct Receivables<'a> {
+    /// The books.
+    pub snapshot: &'a Snapshot,
+    /// The ledger that they cover.
+    pub ledger: &'a dyn LedgerReader,
+}
+
+/// An invoice, a credit note or a payment that this firm has issued.
+#[derive(Clone, Debug)]
+pub(crate) struct Receivable {
+    pub link: LinkId,
+    pub kind: DocumentKind,
+    pub number: String,
+    pub amount: Amount,
+    pub issue_date: Option<Date>,
+    /// `None` until it is saved.
+    pub booking_date: Option<Date>,
+    pub remainder: Amount,
+    /// What credit notes have cancelled of it, also of its settled part.
+    pub credited_amount: Amount,
+}
+
+impl Receivable {
+    /// Returns a document that is not saved yet.
+    pub fn new(link: LinkId, kind: DocumentKind, number: String, amount: Amount, issue_date: Option<Date>) -> Self {
+        Self {
+            link,
+            kind,
+            number,
+            amount,
+            issue_date,
+            booking_date: None,
+            remainder: amount,
+            credited_amount: Amount::ZERO,
+        }
+    }
+}
+
+/// A part of an invoice that one entry paid.
+#[derive(Clone, Debug)]
+pub(crate) struct Reduction {
+    pub invoice: String,
+    pub amount: Amount,
+    pub booking_date: Date,
+    /// The kind and number of the credit note or payment, or `None` for a set-off.
+    pub source: Option<(DocumentKind, String)>,
+}
+
+/// A part of an invoice that one hold covers.
+#[derive(Clone, Debug)]
+pub(crate) struct HeldShare {
+    pub hold: String,
+    pub invoice: String,
+    pub amount: Amount,
+    /// The hold is the peer's announcement. Otherwise it is this firm's own.
+    pub is_announced: bool,
+}
+
+impl<'a> Receivables<'a> {
+    /// Returns the id, this firm's side and the state of each trustline, in the order of links.
+    pub(crate) fn list_trustlines(self) -> impl Iterator<Item = (TrustlineId, Side, &'a TrustlineState)> {
+        self.snapshot.trustlines.iter().map(|trustline| (trustline.id, trustline.side, &trustline.record.state))
+    }
+
+    /// Returns the peer's code in this firm's accounting program.
+    pub(crate) fn find_account_code(self, link: LinkId) -> Option<&'a str> {
+        self.snapshot.trustlines[link.get_index()].account_code.as_deref()
+    }
+
+    /// Returns the latest `limit` documents with `number_key`, on `link` or on all trustlines.
+    pub(crate) fn find_by_number(
+        self,
+        number_key: &str,
+        link: Option<LinkId>,
+        limit: u32,
+    ) -> Result<Vec<Receivable>, ReportError> {
+        let (first_id, last_id) = EntryId::get_range(link);
+        let filter = "kind < 3 AND number_key = ? AND id BETWEEN ? AND ? ORDER BY id DESC";
+        let mut row_count = 0;
+        self.query_receivables(filter, params![number_key, first_id, last_id], |_| {
+            row_count += 1;
+            row_count <= limit
+        })
+    }
+
+    /// Returns the invoices of `link` that have a remainder, oldest first.
+    pub(crate) fn list_open_invoices(self, link: LinkId) -> Result<Vec<Receivable>, ReportError> {
+        let filter = "kind = 0 AND remainder > 0 AND id BETWEEN ? AND ? ORDER BY id";
+        self.query_receivables(filter, EntryId::get_range(Some(link)), |_| true)
+    }
+
+    /// Returns the payments of `link` that were saved on `first_date` or later, newest first.
+    pub(crate) fn list_payments(self, link: LinkId, first_date: Date) -> Result<Vec<Receivable>, ReportError> {
+        let filter = "kind < 3 AND id BETWEEN ? AND ? ORDER BY id DESC";
+        let is_recent = |receivable: &Receivable| receivable.booking_date >= Some(first_date);
+        let mut receivables = self.query_receivables(filter, EntryId::get_range(Some(link)), is_recent)?;
+        receivables.retain(|receivable| receivable.kind == DocumentKind::Payment);
+        Ok(receivables)
+    }
+
+    /// Returns everything that has paid an invoice of `link`, oldest first.
+    pub(crate) fn list_reductions(self, link: LinkId) -> Result<Vec<Reduction>, ReportError> {
+        let sql = "SELECT invoice.number, allocations.amount, allocations.booked_at, source.kind, source.number
+                   FROM allocations CROSS JOIN items AS invoice ON invoice.id = item_id
+                   LEFT JOIN items AS source ON source.id = source_id AND source.kind IN (1, 2)
+                   WHERE entry_id BETWEEN ? AND ? AND invoice.kind = 0 AND invoice.direction = 0 ORDER BY entry_id";
+        let decode_row = |row: &Row<'_>| {
+            Ok(Reduction {
+                invoice: row.get(0)?,
+                amount: Amount(row.get(1)?),
+                booking_date: to_civil_date(Time(row.get(2)?).get_date()),
+                source: row.get::<_, Option<ItemKind>>(3)?.map(to_document_kind).zip(row.get(4)?),
+            })
+        };
+        Ok(query_rows(&self.snapshot.connection, sql, EntryId::get_range(Some(link)), decode_row)?)
+    }
+
+    /// Returns what this firm's holds and the peer's announcements cover on `link`.
+    pub(crate) fn list_held_shares(self, link: LinkId) -> Result<Vec<HeldShare>, ReportError> {
+        let sql = "SELECT holds.number, items.number, held_items.amount, is_payment
+                   FROM holds CROSS JOIN held_items ON hold_id = holds.id CROSS JOIN items ON items.id = item_id
+                   WHERE holds.id BETWEEN ? AND ? AND holds.direction = 0 AND (is_payment OR is_own)";
+        let decode_row = |row: &Row<'_>| {
+            Ok(HeldShare {
+                hold: row.get(0)?,
+                invoice: row.get(1)?,
+                amount: Amount(row.get(2)?),
+                is_announced: row.get(3)?,
+            })
+        };
+        Ok(query_rows(&self.snapshot.connection, sql, EntryId::get_range(Some(link)), decode_row)?)
+    }
+
+    /// Returns a saved document of this firm.
+    pub(crate) fn find_document(
+        self,
+        link: LinkId,
+        kind: DocumentKind,
+        number: &str,
+    ) -> Result<Option<Document>, ReportError> {
+        let trustline = &self.snapshot.trustlines[link.get_index()];
+        let stored = self
+            .ledger
+            .find_confirmed_entry(link, &DocumentKey { issuer: trustline.side, kind, number: number.into() })?;
+        let stored = stored.filter(|stored| stored.sequence <= trustline.record.state.head.entry_count);
+        Ok(match stored.map(|stored| stored.entry.operation) {
+            Some(Operation::Document(document)) => Some(document),
+            _ => None,
+        })
+    }
+
+    /// Returns the rows of a query until one fails `is_included`.
+    fn query_receivables(
+        self,
+        filter: &str,
+        parameters: impl Params,
+        mut is_included: impl FnMut(&Receivable) -> bool,
+    ) -> Result<Vec<Receivable>, ReportError> {
+        let decode_row = |row: &Row<'_>| {
+            Ok(Receivable {
+                link: EntryId(row.get(0)?).get_link(),
+                booking_date: Some(to_civil_date(Time(row.get(1)?).get_date())),
+                kind: to_document_kind(row.get(2)?),
+                number: row.get(3)?,
+                amount: Amount(row.get(4)?),
+                issue_date: row.get::<_, Option<i32>>(5)?.map(sinbrook_protocol::Date).map(to_civil_date),
+                remainder: Amount(row.get(6)?),
+                credited_amount: Amount(row.get(7)?),
+            })
+        };
+        let mut statement = self.snapshot.connection.prepare_cached(&format!("{SELECT_RECEIVABLES} AND {filter}"))?;
+        let rows = statement.query_map(parameters, decode_row)?;
+        Ok(rows.take_while(|row| row.as_ref().map_or(true, &mut is_included)).collect::<Result<_, _>>()?)
+    }
+}
+
+/// The queries select no lift.
+fn to_document_kind(kind: ItemKind) -> DocumentKind {
+    match kind {
+        ItemKind::Invoice => DocumentKind::Invoice,
+        ItemKind::CreditNote => DocumentKind::CreditNote,
+        ItemKind::Payment | ItemKind::Lift => DocumentKind::Payment,
+    }
+}

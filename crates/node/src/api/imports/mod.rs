@@ -1,0 +1,153 @@
+//! The routes that take files of invoices and bank statements.
+
+mod posting;
+
+use axum::body::Bytes;
+use axum::extract::rejection::BytesRejection;
+use axum::extract::{DefaultBodyLimit, State};
+use axum::http::StatusCode;
+use axum::response::Response;
+use posting::run_import;
+use serde::Deserialize;
+use sinbrook_books::import::bank::{BankReport, match_statement, parse_statement};
+use sinbrook_books::import::{
+    CompareOptions, FormatOptions, ImportError, ImportReport, MAX_FILE_BYTES, ParsedFile, check_document_count,
+    compare_files, parse_file,
+};
+use utoipa::IntoParams;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::{ApiError, AppState, Batch, Query};
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct PreviewQuery {
+    /// Changes nothing, and returns what the request would do.
+    #[serde(default)]
+    pub dry_run: bool,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct BatchQuery {
+    /// The number of bytes of each file in the body, separated by commas.
+    file_sizes: String,
+}
+
+pub(super) fn build_router() -> OpenApiRouter<AppState> {
+    let router = OpenApiRouter::new().routes(routes!(post_import)).routes(routes!(post_imports));
+    router.routes(routes!(post_bank_statement)).layer(DefaultBodyLimit::max(MAX_FILE_BYTES))
+}
+
+/// Import a CSV, UBL, CII, ZUGFeRD or Factur-X file
+///
+/// It posts the new documents, and holds what the node shows as open although the file does not. A malformed file
+/// changes nothing. Otherwise each document has its own result, and a repeat is harmless.
+#[utoipa::path(post, path = "/v1/imports", tag = "documents", params(PreviewQuery, FormatOptions, CompareOptions),
+    request_body(content = String, content_type = "application/octet-stream"), responses(
+    (status = 200, body = ImportReport),
+    (status = 422, description = "The file is malformed or ambiguous", body = super::ErrorBody)))]
+async fn post_import(
+    State(state): State<AppState>,
+    Query(preview): Query<PreviewQuery>,
+    Query(format): Query<FormatOptions>,
+    Query(options): Query<CompareOptions>,
+    body: Result<Bytes, BytesRejection>,
+) -> Result<Response, ApiError> {
+    let file = parse_body(&state, body, move |bytes, currency| Ok(parse_file(bytes, &format, currency)?)).await?;
+    run_import(&state, preview, move |firm| {
+        Ok(compare_files(firm, vec![file], &options)?.map_report(|mut reports| reports.remove(0)))
+    })
+    .await
+}
+
+/// Import several files as one
+///
+/// The body is the files, one after the other. They share the trustlines' limits, and `complete` applies to all of them
+/// together. The limits of size apply to their sum.
+#[utoipa::path(post, path = "/v1/imports/batch", tag = "documents",
+    params(BatchQuery, PreviewQuery, FormatOptions, CompareOptions),
+    request_body(content = String, content_type = "application/octet-stream"), responses(
+    (status = 200, body = Batch<ImportReport>),
+    (status = 422, description = "A file is malformed or ambiguous", body = super::ErrorBody)))]
+async fn post_imports(
+    State(state): State<AppState>,
+    Query(BatchQuery { file_sizes }): Query<BatchQuery>,
+    Query(preview): Query<PreviewQuery>,
+    Query(format): Query<FormatOptions>,
+    Query(options): Query<CompareOptions>,
+    body: Result<Bytes, BytesRejection>,
+) -> Result<Response, ApiError> {
+    let files =
+        parse_body(&state, body, move |bytes, currency| parse_files(bytes, &file_sizes, &format, currency)).await?;
+    run_import(&state, preview, move |firm| {
+        Ok(compare_files(firm, files, &options)?.map_report(|items| Batch { items }))
+    })
+    .await
+}
+
+/// Import a bank statement in camt.053 or CSV format
+///
+/// It confirms each credit whose payer has a trustline and whose text names an announcement or invoices, with its value
+/// date. A repeat is harmless, and statements may overlap.
+#[utoipa::path(post, path = "/v1/bank-statements", tag = "documents", params(PreviewQuery, FormatOptions),
+    request_body(content = String, content_type = "application/octet-stream"), responses(
+    (status = 200, body = BankReport),
+    (status = 422, description = "The file is malformed or ambiguous", body = super::ErrorBody)))]
+async fn post_bank_statement(
+    State(state): State<AppState>,
+    Query(preview): Query<PreviewQuery>,
+    Query(format): Query<FormatOptions>,
+    body: Result<Bytes, BytesRejection>,
+) -> Result<Response, ApiError> {
+    let statement =
+        parse_body(&state, body, move |bytes, currency| Ok(parse_statement(bytes, &format, currency)?)).await?;
+    run_import(&state, preview, move |firm| match_statement(firm, statement)).await
+}
+
+/// Runs `parse` on another thread, with the body and the node's currency.
+async fn parse_body<T: Send + 'static>(
+    state: &AppState,
+    body: Result<Bytes, BytesRejection>,
+    parse: impl FnOnce(&[u8], Option<&str>) -> Result<T, ApiError> + Send + 'static,
+) -> Result<T, ApiError> {
+    let body = body.map_err(|rejection| match rejection.status() {
+        StatusCode::PAYLOAD_TOO_LARGE => ImportError::TooLarge.into(),
+        _ => ApiError::bad_request(rejection.body_text()),
+    })?;
+    let config = state.config.clone();
+    tokio::task::spawn_blocking(move || parse(&body, Some(&config.currency))).await.map_err(ApiError::internal)?
+}
+
+fn parse_files(
+    mut bytes: &[u8],
+    file_sizes: &str,
+    format: &FormatOptions,
+    currency: Option<&str>,
+) -> Result<Vec<ParsedFile>, ApiError> {
+    let size_error =
+        ApiError::bad_request(format!("file_sizes is not a list of numbers that add up to {}", bytes.len()));
+    let (mut files, mut document_count) = (Vec::new(), 0);
+    for (size, file_number) in file_sizes.split(',').zip(1..) {
+        let file_bytes =
+            size.parse().ok().and_then(|size: usize| bytes.split_off(..size)).ok_or_else(|| size_error.clone())?;
+        let file = parse_file(file_bytes, format, currency).map_err(ApiError::from).map_err(|mut error| {
+            error.detail.message.insert_str(0, &format!("file {file_number}: "));
+            error
+        })?;
+        document_count += file.count_documents().max(1);
+        check_document_count(document_count)?;
+        files.push(file);
+    }
+    if bytes.is_empty() { Ok(files) } else { Err(size_error) }
+}
+
+impl From<ImportError> for ApiError {
+    fn from(error: ImportError) -> Self {
+        match error {
+            ImportError::TooLarge => Self::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", error),
+            _ => Self::invalid(error),
+        }
+    }
+}

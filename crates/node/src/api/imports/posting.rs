@@ -1,0 +1,154 @@
+//! Plans an import against the running node, and issues the plan's documents unless it is a preview.
+
+use std::time::Duration;
+
+use axum::response::{IntoResponse, Response};
+use sinbrook_books::import::bank::BankReport;
+use sinbrook_books::import::{Firm, ImportReport, ImportState, NodeView, Plan, RowError, RowOutcome, Submission};
+use sinbrook_books::report::ReportError;
+use sinbrook_books::report::receivables::Receivables;
+use sinbrook_protocol::node::{DocumentState, SubmitError};
+use sinbrook_protocol::trustline::Document;
+use sinbrook_protocol::{LinkId, Node};
+use tokio::task::JoinHandle;
+
+use super::PreviewQuery;
+use crate::api::documents::explain_refusal;
+use crate::api::{ApiError, AppState, Batch, Json};
+use crate::calendar::{read_wall_clock, to_civil_date};
+use crate::store::Reader;
+
+/// The documents that enter the engine in one turn, which other invoices wait for. See `journal/import.md`.
+const CHUNK_DOCUMENT_COUNT: usize = 32;
+/// Leaves the engine and the disk to other invoices between two chunks.
+const CHUNK_PAUSE: Duration = Duration::from_millis(4);
+
+type SubmitResult = Result<DocumentState, SubmitError>;
+
+/// A response whose rows may have submissions.
+pub(super) trait Report: serde::Serialize + Send + 'static {
+    fn iter_outcomes(&mut self) -> impl Iterator<Item = &mut RowOutcome>;
+}
+
+impl Report for ImportReport {
+    fn iter_outcomes(&mut self) -> impl Iterator<Item = &mut RowOutcome> {
+        self.items.iter_mut().map(|item| &mut item.outcome)
+    }
+}
+
+impl Report for Batch<ImportReport> {
+    fn iter_outcomes(&mut self) -> impl Iterator<Item = &mut RowOutcome> {
+        self.items.iter_mut().flat_map(Report::iter_outcomes)
+    }
+}
+
+impl Report for BankReport {
+    fn iter_outcomes(&mut self) -> impl Iterator<Item = &mut RowOutcome> {
+        self.items.iter_mut().map(|item| &mut item.outcome)
+    }
+}
+
+/// Returns the report of `build_plan`, with the result of each submission.
+pub(super) async fn run_import<R: Report>(
+    state: &AppState,
+    PreviewQuery { dry_run }: PreviewQuery,
+    build_plan: impl FnOnce(&Firm) -> Result<Plan<R>, ReportError> + Send + 'static,
+) -> Result<Response, ApiError> {
+    let guard = state.import_lock.lock().await;
+    let (view, books) = (read_node_view(state).await, state.books.clone());
+    let query_books = move |ledger: &Reader| {
+        Ok(books.run_query(ledger, |snapshot| build_plan(&Firm::new(&view, Receivables { snapshot, ledger })))?)
+    };
+    let Plan { mut report, submissions } = state.read_ledger(query_books).await?;
+    let mut documents = Vec::new();
+    let take_document =
+        |Submission { link, document }| (link, document.map(|document| documents.push((link, document))));
+    let predictions: Vec<_> = submissions.into_iter().map(take_document).collect();
+    let tasks = if dry_run { Vec::new() } else { submit_documents(state, &documents).await };
+    drop(guard);
+
+    let mut answers = Vec::new();
+    for task in tasks {
+        answers.extend(task.await.map_err(ApiError::internal)?);
+    }
+    let mut answers = answers.into_iter();
+    let add_answer = |(link, prediction): (_, Result<(), _>)| {
+        (link, prediction.map_err(SubmitError::Rejected).and_then(|()| answers.next().transpose()))
+    };
+    let results = explain_refusals(state, predictions.into_iter().map(add_answer).collect()).await;
+    // A long report would hold up the thread that serves all requests.
+    let build_response = move || {
+        for outcome in report.iter_outcomes() {
+            outcome.submission_index.into_iter().for_each(|index| apply_result(outcome, &results[index]));
+        }
+        Json(report).into_response()
+    };
+    tokio::task::spawn_blocking(build_response).await.map_err(ApiError::internal)
+}
+
+async fn read_node_view(state: &AppState) -> NodeView {
+    let list_queued = |node: &Node| {
+        node.iter_links().map(|link| (link, node.get_pending_documents(link).cloned().collect())).collect()
+    };
+    let list_stale = |node: &Node| node.iter_links().filter(|link| !node.get_trustline(*link).has_caught_up).collect();
+    NodeView {
+        stale_links: state.engine.look_up(list_stale).await,
+        names: [Some(&state.config.name), state.config.registration_number.as_ref()]
+            .into_iter()
+            .flatten()
+            .cloned()
+            .collect(),
+        currency: state.config.currency.clone(),
+        queued_documents: state.engine.read(list_queued).await,
+        today: to_civil_date(read_wall_clock().get_date()),
+    }
+}
+
+/// Returns once the engine has all `documents`. No chunk waits for the peers' answers to an earlier one, so a silent
+/// peer delays no other.
+async fn submit_documents(state: &AppState, documents: &[(LinkId, Document)]) -> Vec<JoinHandle<Vec<SubmitResult>>> {
+    let mut tasks = Vec::new();
+    for chunk in documents.chunks(CHUNK_DOCUMENT_COUNT).map(<[_]>::to_vec) {
+        let engine = state.engine.clone();
+        tasks.push(tokio::spawn(async move { engine.submit_all(chunk).await }));
+        // The task sends its chunk meanwhile, which keeps the order, and a busy engine slows the import down.
+        state.engine.look_up(|_| ()).await;
+        tokio::time::sleep(CHUNK_PAUSE).await;
+    }
+    tasks
+}
+
+async fn explain_refusals(
+    state: &AppState,
+    results: Vec<(LinkId, Result<Option<DocumentState>, SubmitError>)>,
+) -> Vec<Result<Option<DocumentState>, ApiError>> {
+    let mut explained = Vec::with_capacity(results.len());
+    // An explanation costs the engine far less than a document.
+    for chunk in results.chunks(32 * CHUNK_DOCUMENT_COUNT).map(<[_]>::to_vec) {
+        let explain_chunk = |node: &Node| -> Vec<_> {
+            let explain_result = |(link, result): (_, Result<_, _>)| {
+                result.map_err(|error| explain_refusal(&node.get_trustline(link), error))
+            };
+            chunk.into_iter().map(explain_result).collect()
+        };
+        explained.extend(state.engine.look_up(explain_chunk).await);
+    }
+    explained
+}
+
+/// Updates `outcome` with the `result` of its document, which is `Ok(None)` in a preview.
+fn apply_result(outcome: &mut RowOutcome, result: &Result<Option<DocumentState>, ApiError>) {
+    match (result, outcome.state) {
+        (Err(ApiError { detail, .. }), _) => {
+            outcome.message = None;
+            outcome.set_error(RowError { code: detail.code.clone(), message: detail.message.clone() });
+        }
+        (Ok(Some(DocumentState::Queued)), ImportState::Held) => {
+            outcome.message.get_or_insert_default().push_str("; the hold is queued until the peer answers");
+        }
+        (Ok(None), _) | (_, ImportState::Held) => {}
+        (Ok(Some(DocumentState::Saved)), _) => outcome.state = ImportState::Saved,
+        (Ok(Some(DocumentState::AlreadySaved)), _) => outcome.state = ImportState::AlreadySaved,
+        (Ok(Some(DocumentState::Queued)), _) => outcome.state = ImportState::Queued,
+    }
+}
