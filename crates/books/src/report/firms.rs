@@ -20,6 +20,12 @@ pub(super) struct Firm {
     /// Its identity.
     #[schema(value_type = String)]
     pub public_key: PublicKey,
+    /// Its number in a company or tax register.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub registration_number: Option<String>,
+    /// Its postal address, on one line.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub postal_address: Option<String>,
 }
 
 /// The other firm of a listed item.
@@ -52,7 +58,8 @@ struct Version {
 impl Firm {
     /// Returns the firm with `public_key` and `profile`.
     pub(super) fn new(public_key: PublicKey, profile: &Profile) -> Self {
-        Self { name: profile.name.clone(), public_key }
+        let Profile { name, registration_number, postal_address, .. } = profile.clone();
+        Self { name, public_key, registration_number, postal_address }
     }
 }
 
@@ -92,8 +99,11 @@ impl FirmHistory {
         }
         let mut firms = self.get_at_entry(stored.sequence).clone();
         for setting in document.get_settings() {
-            if let Setting::Name(name) = setting {
-                firms[author].name = name;
+            match setting {
+                Setting::Name(name) => firms[author].name = name,
+                Setting::RegistrationNumber(number) => firms[author].registration_number = number,
+                Setting::PostalAddress(address) => firms[author].postal_address = address,
+                _ => {}
             }
         }
         self.versions.push(Version { sequence: stored.sequence, booked_at: stored.entry.booked_at, firms });

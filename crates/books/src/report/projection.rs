@@ -1,5 +1,6 @@
 //! Keeps the books in step with the ledger's confirmed entries.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
@@ -196,6 +197,7 @@ impl Projection {
         match read_version(&connection)? {
             0 => create_tables(&connection)?,
             FORMAT_VERSION => {}
+            1..FORMAT_VERSION => reset_derived_tables(&connection)?,
             _ => return Err(ReportError::Diverged),
         }
         Ok(connection)
@@ -211,8 +213,11 @@ impl Projection {
         let heads = read_heads(&connection, trustlines)?;
         let mut uncommitted_count = 0;
         connection.execute_batch("BEGIN")?;
+        // Links are booked in order, so after an upgrade the later ones may have a feed but no state yet.
+        let last_booked_link: Option<u32> =
+            connection.query_row("SELECT max(link) FROM states", [], |row| row.get(0))?;
         for (trustline, head) in trustlines.iter().zip(heads) {
-            if head != trustline.record.state.head {
+            if head != trustline.record.state.head || Some(trustline.link.0) > last_booked_link {
                 uncommitted_count += apply_trustline(&connection, ledger, trustline, head)?;
             }
             if uncommitted_count > TRANSACTION_SIZE {
@@ -242,6 +247,15 @@ pub(super) fn create_tables(connection: &Connection) -> rusqlite::Result<()> {
     connection.execute_batch(&format!("BEGIN; {TABLES} {ROW_TABLE} PRAGMA user_version = {FORMAT_VERSION}; COMMIT"))
 }
 
+/// Empties books of an earlier version, except for the feed and its heads, so that the feed's cursors stay valid.
+fn reset_derived_tables(connection: &Connection) -> rusqlite::Result<()> {
+    let sql = "SELECT name FROM sqlite_schema WHERE type = 'table' AND name NOT IN ('changes', 'heads')";
+    for table in query_rows(connection, sql, [], |row| row.get::<_, String>(0))? {
+        connection.execute_batch(&format!("DROP TABLE {table}"))?;
+    }
+    create_tables(connection)
+}
+
 fn read_version(connection: &Connection) -> rusqlite::Result<i32> {
     connection.pragma_query_value(None, "user_version", |row| row.get(0))
 }
@@ -255,7 +269,7 @@ fn needs_rebuild(error: &ReportError) -> bool {
     }
 }
 
-/// Returns the head up to which the books cover each of `trustlines`.
+/// Returns the head up to which the feed covers each of `trustlines`.
 fn read_heads(connection: &Connection, trustlines: &[Trustline]) -> Result<Vec<Head>, ReportError> {
     let rows = query_rows(connection, "SELECT * FROM heads", [], |row| {
         let head = Head { entry_count: row.get::<_, i64>(2)? as u64, hash: Digest(row.get(3)?) };
@@ -281,17 +295,18 @@ fn read_state(connection: &Connection, trustline: &Trustline) -> Result<Trustlin
     state.unwrap_or_else(|| Some(TrustlineState::new(trustline.id))).ok_or(ReportError::Diverged)
 }
 
-/// Applies the entries after `head`, and returns their number. The hash chain shows whether they continue it.
+/// Books the new entries, adds those after `feed_head` to the feed, and returns the number booked. The hash chain shows
+/// whether they continue what the books have.
 fn apply_trustline(
     connection: &Connection,
     ledger: &dyn LedgerReader,
     trustline: &Trustline,
-    head: Head,
+    feed_head: Head,
 ) -> Result<u64, ReportError> {
-    let applied_count = head.entry_count;
     let mut feed = feed::Appender::open(connection)?;
     let (link, own_side) = (trustline.link, trustline.side);
     let mut log = BookedLog { connection, link, own_side, state: read_state(connection, trustline)? };
+    let applied_count = log.state.head.entry_count;
     trustline.visit_entries(ledger, applied_count + 1, |stored| {
         let find_document = |key: &DocumentKey| match &stored.entry.operation {
             // The ledger has checked that the document is new.
@@ -299,13 +314,15 @@ fn apply_trustline(
             _ => ledger.find_document(link, key),
         };
         log.book_entry(&stored.entry, &find_document)?;
-        if log.state.head.hash != stored.hash {
-            return Err(ReportError::Diverged);
+        match stored.sequence.cmp(&feed_head.entry_count) {
+            _ if log.state.head.hash != stored.hash => Err(ReportError::Diverged),
+            Ordering::Equal if feed_head.hash != stored.hash => Err(ReportError::Diverged),
+            Ordering::Less | Ordering::Equal => Ok(()),
+            Ordering::Greater => Ok(feed.append_entry(link, stored)?),
         }
-        Ok(feed.append_entry(link, stored)?)
     })?;
     let head = log.state.head;
-    if head != trustline.record.state.head {
+    if head != trustline.record.state.head || head.entry_count < feed_head.entry_count {
         return Err(ReportError::Diverged);
     }
     execute_statement(connection, "REPLACE INTO states VALUES (?, ?)", params![link.0, wire::encode(&log.state)])?;

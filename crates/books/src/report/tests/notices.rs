@@ -2,6 +2,7 @@
 
 use jiff::civil::date;
 use serde_json::Value;
+use sinbrook_protocol::trustline::{DocumentBody, Setting};
 
 use super::exports::{NAMES, create_network};
 use super::fixture::*;
@@ -66,6 +67,19 @@ fn a_notice_sums_up_one_day_with_one_counterparty() {
         ["2027-01-02 Bakery 70.00 0.00 25.00 false", "2027-01-01 Bakery 60.00 0.00 0.00 true"]
     );
     assert_eq!(read_list("search=farm&to=2027-01-01"), ["2027-01-01 Farm 0.00 60.00 0.00 true"]);
+}
+
+#[test]
+fn a_notice_has_the_registration_numbers_and_addresses_of_its_day() {
+    let mut network = create_network(NAMES, "S1");
+    let settings =
+        vec![Setting::RegistrationNumber(Some("HRB 7".into())), Setting::PostalAddress(Some("1 Field Lane".into()))];
+    network.append_lift(2, 0, 3, 5);
+    network.issue_document(2, 0, "profile", DocumentBody::Amend(settings));
+    let [earlier, later] =
+        [2, 3].map(|day| network.write_statement(0, ALL_NOTICES, build_period(day, day), Format::Html));
+    assert!(later.contains("1 Field Lane<br>Registration number HRB 7"), "{later}");
+    assert!(earlier.contains("Farm") && !earlier.contains("HRB 7"));
 }
 
 #[test]
