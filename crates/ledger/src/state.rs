@@ -7,10 +7,10 @@ use serde::{Deserialize, Serialize};
 use crate::document::validate_amount;
 use crate::items::{Allocator, OpenItems};
 use crate::{
-    Amount, Entry, Head, History, LiftId, MAX_HOP_COUNT, Operation, Origin, Outcome, Party, RULES_VERSION, Reserve,
-    RowChanges, SetOffTerms, Settle, Side, Sides, Time, TrustlineId, Verdict,
+    Amount, Entry, Head, History, HoldId, HoldReason, LiftId, MAX_HOP_COUNT, Operation, Origin, Outcome, Party,
+    RULES_VERSION, Reserve, RowChanges, SetOffTerms, Settle, Side, Sides, Time, TrustlineId, Verdict,
 };
-use documents::{DocumentRules, find_hold};
+use documents::{DocumentRules, find_hold, find_invoice};
 
 /// The most reservations that one creditor may keep open on a trustline.
 const MAX_OPEN_RESERVATIONS: usize = 64;
@@ -146,6 +146,20 @@ impl TrustlineState {
     pub fn get_hold_amount(&self, issuer: Side, number: &str, history: &mut dyn History) -> Amount {
         let Some((hold, _)) = find_hold(history, issuer, number) else { return Amount::ZERO };
         self.clone().get_allocator(self.booked_at, history).get_hold_amount(hold)
+    }
+
+    /// Returns the most that a new hold of `issuer` can cover of `invoices`, or of any if there are none.
+    pub fn get_holdable_amount(
+        &self,
+        issuer: Side,
+        reason: HoldReason,
+        invoices: &[String],
+        history: &mut dyn History,
+    ) -> Amount {
+        let hold = HoldId { sequence: self.head.entry_count + 1, issuer, reason };
+        let find_id = |number: &String| Some(find_invoice(history, hold.get_creditor(), number).ok()?.id);
+        let Some(ids) = invoices.iter().map(find_id).collect::<Option<Vec<_>>>() else { return Amount::ZERO };
+        self.clone().get_allocator(self.booked_at, history).plan_hold(hold, Amount::MAX, &ids).amount
     }
 
     /// Returns the set-off terms that satisfy both sides.

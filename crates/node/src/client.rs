@@ -7,10 +7,10 @@ use std::time::Duration;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
-use ureq::http::{Response, StatusCode};
+use ureq::http::Response;
 use ureq::{Agent, Body, RequestBuilder};
 
-use crate::api::{Receipt, STALE_COUNT_HEADER};
+use crate::api::STALE_COUNT_HEADER;
 use crate::config::{Config, ConfigError};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -108,13 +108,6 @@ impl Client {
     /// Sends a `POST` request with a JSON body, and parses the response.
     pub fn post<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T, ClientError> {
         self.send_json(self.agent.post(self.url.clone() + path), body)
-    }
-
-    /// Posts a document, and returns its receipt with `repeat`, which only the status code shows.
-    pub fn post_document(&self, path: &str, body: &impl Serialize) -> Result<Receipt, ClientError> {
-        let response = self.add_authorization(self.agent.post(self.url.clone() + path)).send(serde_json::to_vec(body)?);
-        let repeat = response.as_ref().is_ok_and(|response| response.status() == StatusCode::OK);
-        Ok(Receipt { repeat, ..parse_body(self.check_response(response)?)? })
     }
 
     /// Sends a `POST` request with `query` and a body of raw bytes, and parses the response.

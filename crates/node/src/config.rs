@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use sinbrook_protocol::trustline::{Profile, Setting};
 use sinbrook_protocol::{Identity, PublicKey, Signer};
 
+use crate::clearing::{ClearingHours, ClearingSchedule};
 use crate::files::{
     FileError, attach_path, create_private_directory, create_private_file, read_text_file, write_private_file,
 };
@@ -77,6 +78,8 @@ pub struct Config {
     pub api_token: String,
     /// The bearer token for `GET` requests only.
     pub read_only_api_token: String,
+    /// The part of each day in which the node clears. `PUT /v1/clearing` rewrites it.
+    pub clearing_hours: Option<ClearingHours>,
 }
 
 impl Config {
@@ -88,6 +91,7 @@ impl Config {
             postal_address: None,
             currency: currency.to_ascii_uppercase(),
             clearing: true,
+            clearing_hours: None,
             listen_address: None,
             advertised_address: None,
             relay: false,
@@ -112,7 +116,7 @@ impl Config {
 
     /// Replaces `config.toml` in `data_directory` atomically and durably.
     pub fn save(&self, data_directory: &Path) -> Result<(), ConfigError> {
-        let text = toml::to_string(self).expect("the settings are flat strings and booleans");
+        let text = toml::to_string(self).expect("the settings are strings and booleans");
         Ok(write_private_file(data_directory, CONFIG_FILE_NAME, &text)?)
     }
 
@@ -139,6 +143,23 @@ impl Config {
         let write_value =
             |file: File| file.write_all_at(value.as_bytes(), span.start as u64).and_then(|()| file.sync_data());
         Ok(File::options().write(true).open(&path).and_then(write_value).map_err(attach_path(&path))?)
+    }
+
+    /// Sets or removes `clearing_hours` in the `config.toml` of `data_directory` durably, and keeps its comments.
+    pub fn save_clearing_hours(data_directory: &Path, hours: Option<ClearingHours>) -> Result<(), ConfigError> {
+        let path = data_directory.join(CONFIG_FILE_NAME);
+        let document = read_text_file(&path)?.parse::<toml_edit::DocumentMut>();
+        let mut document = document.map_err(|error| ConfigError::Invalid { path, message: error.to_string() })?;
+        document["clearing_hours"] = hours.map_or(toml_edit::Item::None, |ClearingHours { start, end }| {
+            let fields = [("start", start), ("end", end)].map(|(name, time)| (name, time.strftime("%R").to_string()));
+            toml_edit::value(toml_edit::InlineTable::from_iter(fields))
+        });
+        Ok(write_private_file(data_directory, CONFIG_FILE_NAME, &document.to_string())?)
+    }
+
+    /// Returns when the node takes part in clearing.
+    pub fn get_clearing_schedule(&self) -> ClearingSchedule {
+        ClearingSchedule { is_enabled: self.clearing, hours: self.clearing_hours }
     }
 
     /// Returns how the firm presents itself on a trustline.
@@ -173,6 +194,7 @@ impl Config {
         if self.relay && (self.listen_address.is_none() || self.advertised_address.is_none()) {
             return Err("relay = true needs listen_address and advertised_address".into());
         }
+        self.clearing_hours.map_or(Ok(()), ClearingHours::validate)?;
         self.advertised_address.as_deref().map_or(Ok(()), validate_dial_address)?;
         self.get_profile()
             .into_settings()

@@ -3,6 +3,7 @@
 pub mod api;
 pub mod backup;
 mod books;
+pub mod clearing;
 pub mod client;
 pub mod config;
 pub mod contacts;

@@ -101,7 +101,8 @@ async fn serve_node(data_directory: &Path, config: Config, options: RunOptions) 
     let public_key = identity.get_public_key();
     let peers = Arc::new(PeerTable::open(data_directory, public_key, &config));
     let (dial_sender, dial_requests) = mpsc::unbounded_channel();
-    let (engine, handle) = Engine::new(peers.clone(), store, identity.clone(), config.clearing, dial_sender)?;
+    let is_clearing = config.get_clearing_schedule().is_active();
+    let (engine, handle) = Engine::new(peers.clone(), store, identity.clone(), is_clearing, dial_sender)?;
     let (result_sender, engine_result) = oneshot::channel();
     thread::Builder::new().name("engine".into()).spawn(move || result_sender.send(engine.run()))?;
 

@@ -40,6 +40,8 @@ pub enum Write {
     Split(Box<Split>),
     /// Changes the rows of a trustline's open items. They belong to the state of its record in the same batch.
     Items(LinkId, RowChanges),
+    /// Deletes the refusal to which the store gave this id.
+    DismissRefusal(i64),
 }
 
 /// The writes of one transaction, in order.

@@ -30,14 +30,9 @@ impl ActionArguments {
 
     /// Prints how far a document has come.
     pub fn print_receipt(&self, receipt: Receipt) -> anyhow::Result<()> {
-        let text = match receipt.state {
-            SaveState::Saved if receipt.repeat => "Nothing changed: an earlier request saved this already.",
-            SaveState::Saved => "Saved: both firms have it.",
-            SaveState::Queued => {
-                "Queued: it is sent when the peer answers, and may still be refused. See `sinbrook outbox`."
-            }
-        };
-        self.print_result(&json!(receipt), text)
+        let text = receipt.message.as_deref().unwrap_or("Saved: both firms have it.");
+        let advice = if receipt.state == SaveState::Queued { " See `sinbrook outbox`." } else { "" };
+        self.print_result(&json!(receipt), &format!("{text}{advice}"))
     }
 }
 
@@ -56,6 +51,12 @@ impl PeerArguments {
         let client = self.action.connection.connect()?;
         let trustline = find_trustline(&client, &self.peer)?;
         Ok((client, trustline))
+    }
+
+    /// Posts to the trustline's route `name`, which takes no body, and prints the receipt.
+    pub fn post_action(&self, name: &str) -> anyhow::Result<()> {
+        let (client, id) = self.connect()?;
+        self.action.print_receipt(client.post(&format!("/v1/trustlines/{id}/{name}"), &())?)
     }
 }
 

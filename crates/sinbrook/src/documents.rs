@@ -1,16 +1,16 @@
 //! The commands that issue documents, and those that list unsaved ones.
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{anyhow, bail};
 use clap::{Args, Subcommand};
 use jiff::civil::Date;
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use serde_json::{Value, json};
 use sinbrook_node::api::documents::OVER_OWN_LIMIT;
 use sinbrook_node::client::ClientError;
 use sinbrook_protocol::Amount;
 
-use crate::action::PeerArguments;
-use crate::listing::ListArguments;
+use crate::action::{ActionArguments, PeerArguments};
+use crate::listing::{ListArguments, format_cell};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -45,19 +45,45 @@ pub enum Command {
         /// The customer did not announce it
         #[arg(long, requires = "amount")]
         unannounced: bool,
+        /// The date on which the bank credited it
+        #[arg(long, value_name = "YYYY-MM-DD")]
+        value_date: Option<Date>,
         #[command(flatten)]
         limit: RaiseLimit,
     },
     /// Approve a supplier's invoice that exceeded the daily approval limit
     Approve(ReleaseArguments),
-    /// Dispute all or part of a supplier's invoices, which keeps that amount out of set-offs
-    Dispute(HoldArguments),
+    /// Keep all or part of a supplier's invoices, or of this firm's own, out of set-offs
+    Dispute {
+        #[command(flatten)]
+        hold: HoldArguments,
+        /// Whose invoices, if both firms have such: the other firm's (payable) or this firm's (receivable)
+        #[arg(long, value_parser = ["payable", "receivable"])]
+        direction: Option<String>,
+    },
     /// End a dispute, or withdraw a payment announcement
     Release(ReleaseArguments),
     /// List the documents that wait for their peer
     Outbox(ListArguments),
     /// List the queued documents that were refused later, newest first
     Refusals(ListArguments),
+    /// Withdraw a queued document that was never sent
+    Withdraw {
+        #[command(flatten)]
+        peer: PeerArguments,
+        /// Its number or its id in `sinbrook outbox`
+        number: String,
+        /// Also if it may have been sent, as before a restart. It still becomes saved if the other firm got it
+        #[arg(long)]
+        force: bool,
+    },
+    /// Remove a refusal from the list
+    Dismiss {
+        /// Its id in `sinbrook refusals`
+        id: u64,
+        #[command(flatten)]
+        action: ActionArguments,
+    },
 }
 
 #[derive(Args, Serialize)]
@@ -112,17 +138,29 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::CreditNote { peer, document, invoice, limit } => {
             issue_document(&peer, &document, json!({"kind": "credit_note", "invoice": invoice}), limit)
         }
-        Command::AnnouncePayment(hold) => issue_hold(hold, "announcement"),
-        Command::ConfirmPayment { payment, unannounced, limit } => {
+        Command::AnnouncePayment(hold) => {
+            issue_document(&hold.peer, &hold, json!({"kind": "announcement"}), keep_limit)
+        }
+        Command::ConfirmPayment { payment, unannounced, value_date, limit } => {
             let announcement = Some(&payment.number).filter(|_| !unannounced);
-            issue_document(&payment.peer, &payment, json!({"kind": "payment", "announcement": announcement}), limit)
+            let request = json!({"kind": "payment", "announcement": announcement, "value_date": value_date});
+            issue_document(&payment.peer, &payment, request, limit)
         }
         Command::Approve(release) => issue_document(&release.peer, &release, json!({"kind": "approval"}), keep_limit),
-        Command::Dispute(hold) => issue_hold(hold, "dispute"),
+        Command::Dispute { hold, direction } => {
+            issue_document(&hold.peer, &hold, json!({"kind": "dispute", "direction": direction}), keep_limit)
+        }
         Command::Release(release) => issue_document(&release.peer, &release, json!({"kind": "release"}), keep_limit),
-        Command::Outbox(list) => list.print_list("/v1/outbox", &(), &["peer_name", "kind", "number", "amount"]),
+        Command::Outbox(list) => {
+            list.print_list("/v1/outbox", &(), &["id", "peer_name", "kind", "number", "amount", "reason"])
+        }
+        Command::Withdraw { peer, number, force } => withdraw_document(&peer, &number, force),
+        Command::Dismiss { id, action } => {
+            action.connection.connect()?.delete(&format!("/v1/refusals/{id}"))?;
+            action.print_result(&json!({}), "The refusal is removed.")
+        }
         Command::Refusals(list) => {
-            list.print_list("/v1/refusals", &(), &["refused_at", "peer_name", "kind", "number", "error/message"])
+            list.print_list("/v1/refusals", &(), &["id", "refused_at", "peer_name", "kind", "number", "error/message"])
         }
     }
 }
@@ -139,7 +177,7 @@ fn issue_document(
     for (name, value) in json!(arguments).as_object().into_iter().flatten() {
         request[name] = value.clone();
     }
-    match client.post_document(&format!("/v1/documents?raise_limit={}", limit.raise_limit), &request) {
+    match client.post(&format!("/v1/documents?raise_limit={}", limit.raise_limit), &request) {
         Err(ClientError::Api { code, message, .. }) if code == OVER_OWN_LIMIT => {
             Err(anyhow!("{message}; repeat the command with --raise-limit to do that"))
         }
@@ -147,41 +185,19 @@ fn issue_document(
     }
 }
 
-fn issue_hold(mut hold: HoldArguments, kind: &str) -> anyhow::Result<()> {
-    if hold.amount.is_none() {
-        ensure!(!hold.invoices.is_empty(), "give --invoice, --amount or both");
-        hold.invoices.sort();
-        hold.invoices.dedup();
-        let amount = find_default_amount(&hold)?;
-        eprintln!("The amount is {amount}.");
-        hold.amount = Some(amount);
-    }
-    issue_document(&hold.peer, &hold, json!({"kind": kind}), RaiseLimit::default())
-}
-
-/// Returns the part of the invoices that is neither paid nor held, or the amount of the hold that this one repeats.
-fn find_default_amount(hold: &HoldArguments) -> anyhow::Result<Amount> {
-    let (client, trustline) = hold.peer.connect()?;
-    let trustline = trustline.to_string();
-    let is_stale = client.get::<Value>("/v1/holds", &[("trustline_id", &trustline)])?["stale_trustline_count"] != 0;
-    ensure!(!is_stale, "the trustline has not caught up since the node started; wait for the peer, or give --amount");
-    let find_item = |path: &str, number: &str| {
-        let query = [("trustline_id", &*trustline), ("direction", "payable"), ("search", number)];
-        anyhow::Ok(client.list_all::<Value>(path, &query)?.into_iter().find(|item| item["number"] == number))
+fn withdraw_document(peer: &PeerArguments, number: &str, is_forced: bool) -> anyhow::Result<()> {
+    let (client, trustline) = peer.connect()?;
+    let mut queued: Vec<Value> = client.list_all("/v1/outbox", &[("trustline_id", &trustline.to_string())])?;
+    let has_number = queued.iter().any(|item| item["number"] == number);
+    queued.retain(|item| item[if has_number { "number" } else { "id" }] == number);
+    let [item] = &queued[..] else {
+        bail!("{} queued documents have the number {number:?}; see their ids in `sinbrook outbox`", queued.len());
     };
-    if let Some(repeated) = find_item("/v1/holds", &hold.number)? {
-        return Ok(Amount::deserialize(&repeated["amount"])?);
-    }
-    let find_unheld_amount = |number: &String| {
-        let invoice = find_item("/v1/invoices", number)?.filter(|invoice| invoice["status"] != "paid");
-        let invoice = invoice.with_context(|| format!("this supplier has no unpaid invoice {number:?}"))?;
-        let mut amount = Amount::deserialize(&invoice["remainder"])?;
-        // All of an unapproved invoice counts as held, although no dispute or payment covers it.
-        if invoice["status"] == "held" {
-            amount -= Amount::deserialize(&invoice["held_amount"])?;
-        }
-        ensure!(amount > Amount::ZERO, "invoice {number:?} is already disputed or announced; see `sinbrook holds`");
-        Ok(amount)
+    client.delete(&format!("/v1/trustlines/{trustline}/outbox/{}?force={is_forced}", format_cell(&item["id"])))?;
+    let text = if item["can_withdraw"] == true && !is_forced {
+        "Withdrawn: the other firm never got it."
+    } else {
+        "Withdrawn: it is not sent again. If the other firm got it earlier, it still becomes saved."
     };
-    hold.invoices.iter().map(find_unheld_amount).sum()
+    peer.action.print_result(&json!({}), text)
 }

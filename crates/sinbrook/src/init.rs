@@ -21,6 +21,12 @@ pub struct Arguments {
     /// The firm's name, which its peers see
     #[arg(long)]
     name: String,
+    /// The firm's number in a company or tax register, for set-off notices
+    #[arg(long, value_name = "NUMBER")]
+    registration_number: Option<String>,
+    /// The firm's postal address on one line, for set-off notices
+    #[arg(long, value_name = "ADDRESS")]
+    postal_address: Option<String>,
     /// The ISO 4217 code of every amount, such as EUR
     #[arg(long, value_name = "CODE")]
     currency: String,
@@ -51,6 +57,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     );
     let api_address = choose_address(arguments.api_address, Ipv4Addr::LOCALHOST.into(), arguments.listen_address)?;
     let mut config = Config::new(&arguments.name, &arguments.currency, api_address);
+    (config.registration_number, config.postal_address) = (arguments.registration_number, arguments.postal_address);
     if !arguments.no_listen {
         let listen_address = choose_address(arguments.listen_address, Ipv4Addr::UNSPECIFIED.into(), Some(api_address))?;
         (config.listen_address, config.relay) = (Some(listen_address), arguments.relay);

@@ -9,9 +9,11 @@ use clap::{Args, Subcommand};
 use serde::Serialize;
 use serde_json::{Value, json};
 use sinbrook_books::report::protect_cell;
+use sinbrook_node::api::terms::SetOffChange;
 use sinbrook_node::calendar::{read_wall_clock, to_timestamp};
 
 use crate::action::ActionArguments;
+use crate::control::{SetOffArguments, describe_terms};
 use crate::listing::{ListArguments, format_cell};
 use crate::trustlines::Limits;
 
@@ -57,6 +59,8 @@ struct SideArguments {
 pub struct InviteArguments {
     #[command(flatten)]
     side: SideArguments,
+    #[command(flatten)]
+    set_off: SetOffArguments,
     /// A note of whom it is for, which the other firm does not see
     #[arg(long)]
     label: Option<String>,
@@ -104,9 +108,10 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
 }
 
 fn create_invitation(
-    InviteArguments { side, label, peer_address, valid_days, action }: InviteArguments,
+    InviteArguments { side, set_off, label, peer_address, valid_days, action }: InviteArguments,
 ) -> anyhow::Result<()> {
     let mut request = json!(side);
+    request["set_off"] = json!(SetOffChange::from(set_off));
     request["label"] = json!(label);
     request["peer_address"] = json!(peer_address);
     request["expires_at"] =
@@ -118,6 +123,7 @@ fn create_invitation(
         eprintln!(
             "Send this line to the other firm, for `sinbrook accept`. Whoever has it can use it once, until {expires_at}."
         );
+        eprintln!("{}", describe_set_off(&response)?);
     }
     Ok(())
 }
@@ -128,9 +134,9 @@ fn accept_invitation(
     let client = action.connection.connect()?;
     let preview: Value = client.post("/v1/invitations/preview", &json!({"invitation": invitation}))?;
     if dry_run {
-        return action.print_result(&preview, &describe_preview(&preview));
+        return action.print_result(&preview, &describe_preview(&preview)?);
     }
-    eprintln!("{}", describe_preview(&preview));
+    eprintln!("{}", describe_preview(&preview)?);
     if !yes {
         ensure!(io::stdin().is_terminal(), "nothing was accepted; repeat the command with --yes");
         eprint!("Accept? [y/N] ");
@@ -147,7 +153,14 @@ fn accept_invitation(
     action.print_result(&receipt, text)
 }
 
-fn describe_preview(preview: &Value) -> String {
+/// Returns the set-off terms and the clause that `invitation` states.
+fn describe_set_off(invitation: &Value) -> anyhow::Result<String> {
+    let terms = describe_terms(serde_json::from_value(invitation["set_off"].clone())?);
+    Ok(format!("  Set-off           {terms}\n{}", format_cell(&invitation["set_off_clause"])))
+}
+
+fn describe_preview(preview: &Value) -> anyhow::Result<String> {
+    let set_off = describe_set_off(preview)?;
     let [name, key, currency, granted_limit, accepted_limit] =
         ["peer_name", "peer_key", "currency", "granted_limit", "accepted_limit"]
             .map(|field| format_cell(&preview[field]));
@@ -156,10 +169,10 @@ fn describe_preview(preview: &Value) -> String {
     } else {
         ""
     };
-    format!(
+    Ok(format!(
         "Invitation from {name}\n  Public key        {key}\n  You may owe them  {accepted_limit} {currency}\n  \
-         They may owe you  {granted_limit} {currency}{warning}"
-    )
+         They may owe you  {granted_limit} {currency}\n{set_off}{warning}"
+    ))
 }
 
 fn import_accounts(file: &Path, dry_run: bool, action: &ActionArguments) -> anyhow::Result<()> {

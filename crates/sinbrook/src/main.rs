@@ -4,6 +4,7 @@ mod action;
 mod addresses;
 mod backup;
 pub mod connection;
+mod control;
 mod demo;
 mod documents;
 mod import;
@@ -56,6 +57,8 @@ enum Command {
     #[command(flatten)]
     Addresses(addresses::Command),
     #[command(flatten)]
+    Control(control::Command),
+    #[command(flatten)]
     Documents(documents::Command),
     #[command(flatten)]
     Report(report::Command),
@@ -83,6 +86,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Invitations(command) => invitations::run_command(command),
         Command::Trustlines(command) => trustlines::run_command(command),
         Command::Addresses(command) => addresses::run_command(command),
+        Command::Control(command) => control::run_command(command),
         Command::Documents(command) => documents::run_command(command),
         Command::Backup(command) => backup::run_command(command),
         Command::Report(command) => report::run_command(command),

@@ -36,8 +36,10 @@ pub enum Command {
         /// The peer's code in this firm's accounting system. Without it, the code is removed
         account_code: Option<String>,
     },
-    /// Close a trustline. Invoices stop; payments, credit notes and set-offs can still settle the balance
+    /// Close a trustline. Invoices stop; payments, credit notes and, unless `set-off` stops them, set-offs continue
     Close(PeerArguments),
+    /// Reopen this firm's side of a trustline, with the terms that it had
+    Reopen(PeerArguments),
     /// Note that a firm is gone for good. No new set-off uses its trustline, and it blocks no export
     WriteOff {
         #[command(flatten)]
@@ -87,10 +89,8 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
                 .map_or("The account code is removed.".into(), |code| format!("The account code is {code}."));
             peer.action.print_result(&client.put(&format!("/v1/trustlines/{id}/account-code"), &request)?, &text)
         }
-        Command::Close(peer) => {
-            let (client, id) = peer.connect()?;
-            peer.action.print_receipt(client.post_document(&format!("/v1/trustlines/{id}/close"), &())?)
-        }
+        Command::Close(peer) => peer.post_action("close"),
+        Command::Reopen(peer) => peer.post_action("reopen"),
         Command::WriteOff { peer, note, undo } => {
             let (client, id) = peer.connect()?;
             let path = format!("/v1/trustlines/{id}/write-off");

@@ -75,7 +75,7 @@ macro_rules! define_column_enum {
         $(#[$attribute])*
         #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
         #[serde(rename_all = "snake_case")]
-        pub(super) enum $name {
+        pub enum $name {
             $($(#[$variant_attribute])* $variant = $value,)*
         }
 
@@ -153,7 +153,7 @@ impl ItemKind {
 }
 
 impl Direction {
-    pub fn get_opposite(self) -> Self {
+    pub(super) fn get_opposite(self) -> Self {
         match self {
             Self::Receivable => Self::Payable,
             Self::Payable => Self::Receivable,

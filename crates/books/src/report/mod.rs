@@ -29,6 +29,7 @@ pub(crate) mod tests;
 
 pub use completeness::check_completeness;
 pub use cursor::{Cursor, Page};
+pub use database::Direction;
 pub use firms::{FirmHistory, PeerReference};
 pub use ledger_reader::LedgerReader;
 pub use period::Period;

@@ -169,7 +169,9 @@ impl Replica {
         let link = self.connection.link;
         if pending.is_stored {
             effects.delete_queued_document(link, position);
-            if let Err(rejection) = &result {
+            if let Err(rejection) = &result
+                && *rejection != Rejection::NoEffect
+            {
                 let (document, rejection) = (pending.document, rejection.clone());
                 effects.write_refusal(Refusal { link, document, rejection, refused_at: clocks.wall_time });
             }

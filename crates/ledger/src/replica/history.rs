@@ -1,7 +1,7 @@
 //! A replica's access to the stored part of its state.
 
 use super::Replica;
-use crate::{Amount, DocumentKey, DocumentRecord, Effects, History, LinkId, Position, Queue, Row};
+use crate::{Amount, DocumentKey, DocumentRecord, Effects, History, HoldReason, LinkId, Position, Queue, Row};
 
 /// The number of buffered rows at which they leave the trustline's record for the store's table. Below it a commit
 /// writes no page for them. `journal/open-items.md` has the measurements.
@@ -40,10 +40,18 @@ impl Replica {
         }
     }
 
-    /// Returns what this node's confirmed hold with `number` still covers.
+    /// Returns what this node's hold with `number` still covers.
     pub fn get_hold_amount(&self, number: &str, effects: &dyn Effects) -> Amount {
+        self.get_latest_state().get_hold_amount(self.side, number, &mut self.get_history(effects))
+    }
+
+    /// Returns the most that a new hold of this node can cover of `invoices`.
+    pub fn get_holdable_amount(&self, reason: HoldReason, invoices: &[String], effects: &dyn Effects) -> Amount {
+        self.get_latest_state().get_holdable_amount(self.side, reason, invoices, &mut self.get_history(effects))
+    }
+
+    fn get_history(&self, effects: &dyn Effects) -> impl History {
         let link = self.connection.link;
-        let mut history = StoredHistory::new(effects, link, |key| effects.find_document(link, key));
-        self.record.state.get_hold_amount(self.side, number, &mut history)
+        StoredHistory::new(effects, link, move |key| effects.find_document(link, key))
     }
 }

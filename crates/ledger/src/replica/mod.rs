@@ -11,6 +11,7 @@ mod documents;
 mod follower;
 mod history;
 mod outbox;
+mod pending;
 mod sequencer;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -22,6 +23,7 @@ use crate::{
 };
 use follower::Proposal;
 use outbox::Outbox;
+pub use pending::{PendingView, WaitReason, WithdrawError};
 use sequencer::TailEntry;
 
 /// The most entries in one [`LedgerMessage::Entries`].

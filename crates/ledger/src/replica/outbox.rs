@@ -11,6 +11,10 @@ pub(super) struct PendingDocument {
     pub requests: Vec<RequestId>,
     /// The document is in the durable outbox.
     pub is_stored: bool,
+    /// It was sent and not rejected since, or it is from an earlier run, which may have sent it.
+    pub may_be_logged: bool,
+    /// The sequencer has rejected it for now.
+    pub is_blocked: bool,
     /// [`Outbox::unblock_count`] when it was last proposed.
     unblock_count: u64,
 }
@@ -47,7 +51,15 @@ impl Outbox {
 
     /// Returns the position of the pending document with the identity of `document`.
     pub fn find_position(&self, document: &Document) -> Option<u64> {
-        self.positions.get(&(document.get_kind(), document.number.clone())).copied()
+        self.find_number(document.get_kind(), &document.number)
+    }
+
+    pub fn find_number(&self, kind: DocumentKind, number: &str) -> Option<u64> {
+        self.positions.get(&(kind, number.into())).copied()
+    }
+
+    pub fn get_positions(&self) -> impl Iterator<Item = u64> {
+        self.documents.keys().copied()
     }
 
     /// Adds an unsent document, at the end or at the position where the disk has it. Returns its position.
@@ -56,8 +68,17 @@ impl Outbox {
         self.next_position = self.next_position.max(position + 1);
         self.positions.insert((document.get_kind(), document.number.clone()), position);
         let is_stored = stored_position.is_some();
-        self.documents
-            .insert(position, PendingDocument { document, requests: Vec::new(), is_stored, unblock_count: 0 });
+        self.documents.insert(
+            position,
+            PendingDocument {
+                document,
+                requests: Vec::new(),
+                is_stored,
+                may_be_logged: is_stored,
+                is_blocked: false,
+                unblock_count: 0,
+            },
+        );
         self.unsent.insert(position);
         position
     }
@@ -81,7 +102,7 @@ impl Outbox {
     pub fn pop_unsent(&mut self) -> Option<(u64, Document)> {
         while let Some(position) = self.unsent.pop_first() {
             if let Some(pending) = self.documents.get_mut(&position) {
-                pending.unblock_count = self.unblock_count;
+                (pending.unblock_count, pending.may_be_logged, pending.is_blocked) = (self.unblock_count, true, false);
                 return Some((position, pending.document.clone()));
             }
         }
@@ -90,7 +111,9 @@ impl Outbox {
 
     /// Blocks a document until [`Outbox::unblock_documents`], unless that was called since it was proposed.
     pub fn block_document(&mut self, position: u64) {
-        if self.get(position).is_some_and(|pending| pending.unblock_count == self.unblock_count) {
+        let Some(pending) = self.documents.get_mut(&position) else { return };
+        (pending.may_be_logged, pending.is_blocked) = (false, true);
+        if pending.unblock_count == self.unblock_count {
             self.blocked.push(position);
         } else {
             self.unsent.insert(position);

@@ -94,7 +94,7 @@ impl DocumentRules<'_> {
 
     fn apply_credit_note(&mut self, amount: Amount) -> Result<(), Rejection> {
         let (issuer, named) = (self.issuer, self.document.get_named_invoices().first());
-        let invoice = named.map(|number| self.find_invoice(issuer, number)).transpose()?;
+        let invoice = named.map(|number| find_invoice(self.history, issuer, number)).transpose()?;
         if let Some((number, invoice)) = named.zip(invoice).filter(|_| !self.state.has_version_1_rules()) {
             let uncredited_amount = invoice.amount - self.get_allocator().get_credited_amount(issuer, invoice.id);
             if amount > uncredited_amount {
@@ -215,7 +215,7 @@ impl DocumentRules<'_> {
 
     fn apply_approval(&mut self) -> Result<(), Rejection> {
         let (creditor, number) = (self.issuer.get_opposite(), &self.document.number);
-        let invoice = self.find_invoice(creditor, number)?;
+        let invoice = find_invoice(self.history, creditor, number)?;
         if !invoice.is_held {
             return Err(Rejection::Invalid(format!("number {number:?} names no invoice that awaits approval")));
         }
@@ -244,32 +244,34 @@ impl DocumentRules<'_> {
     }
 
     fn find_named_invoices(&mut self, issuer: Side) -> Result<Vec<ItemId>, Rejection> {
-        self.document.get_named_invoices().iter().map(|number| Ok(self.find_invoice(issuer, number)?.id)).collect()
-    }
-
-    fn find_invoice(&mut self, issuer: Side, number: &str) -> Result<SavedInvoice, Rejection> {
-        match self.history.find_document(&DocumentKey { issuer, kind: DocumentKind::Invoice, number: number.into() }) {
-            Some(DocumentRecord {
-                document: Document { body: DocumentBody::Invoice { amount, issue_date, due_date }, .. },
-                sequence,
-                booked_at,
-                is_held,
-            }) => Ok(SavedInvoice {
-                id: ItemId::from_invoice(sequence, booked_at, due_date.or(issue_date)),
-                amount,
-                is_held,
-            }),
-            _ => Err(Rejection::Invalid(format!("invoice {number:?} is not on this trustline"))),
-        }
+        self.document
+            .get_named_invoices()
+            .iter()
+            .map(|number| Ok(find_invoice(self.history, issuer, number)?.id))
+            .collect()
     }
 }
 
 /// An invoice as its entry has it.
 #[derive(Clone, Copy)]
-struct SavedInvoice {
-    id: ItemId,
+pub(super) struct SavedInvoice {
+    pub id: ItemId,
     amount: Amount,
     is_held: bool,
+}
+
+pub(super) fn find_invoice(history: &mut dyn History, issuer: Side, number: &str) -> Result<SavedInvoice, Rejection> {
+    let key = DocumentKey { issuer, kind: DocumentKind::Invoice, number: number.into() };
+    if let Some(DocumentRecord { sequence, booked_at, document, is_held }) = history.find_document(&key)
+        && let DocumentBody::Invoice { amount, issue_date, due_date } = document.body
+    {
+        return Ok(SavedInvoice {
+            id: ItemId::from_invoice(sequence, booked_at, due_date.or(issue_date)),
+            amount,
+            is_held,
+        });
+    }
+    Err(Rejection::Invalid(format!("invoice {number:?} is not on this trustline")))
 }
 
 /// Returns the hold of `issuer` with `number`, open or not, and its original amount.

@@ -15,7 +15,7 @@ use super::extract::RawBody;
 use super::imports::PreviewQuery;
 use super::invitations::issue_invitations;
 use super::terms::{LimitChange, submit_changes};
-use super::{ApiError, AppState, Batch, Json, Path, Query, Receipt, SaveState};
+use super::{ApiError, AppState, Batch, Json, Path, Query, Receipt, RequestEffect, SaveState};
 use crate::contacts::{Contacts, validate_label};
 use crate::invitation::{Draft, IssuedInvitation};
 
@@ -182,7 +182,7 @@ async fn change_limits(
         return documents.map(|document| Ok(build_effect(AccountOutcome::WouldChange, document?.is_none()))).collect();
     }
     let convert_receipt = |receipt: Receipt| match receipt.state {
-        SaveState::Saved => build_effect(AccountOutcome::Saved, receipt.repeat),
+        SaveState::Saved => build_effect(AccountOutcome::Saved, receipt.effect != RequestEffect::New),
         SaveState::Queued => build_effect(AccountOutcome::Queued, false),
     };
     submit_changes(state, build_documents).await.into_iter().map(|receipt| receipt.map(convert_receipt)).collect()

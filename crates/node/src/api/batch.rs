@@ -1,15 +1,12 @@
-//! Requests that issue documents, singly or in batches.
+//! Batch requests and their results.
 
-use axum::http::StatusCode;
-use axum::response::{IntoResponse, Response};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
-use sinbrook_protocol::node::DocumentState;
 use utoipa::ToSchema;
 
 use super::extract::parse_json;
-use super::{ApiError, ErrorDetail, Json};
+use super::{ApiError, ErrorDetail};
 
 /// The most items in one batch.
 pub const MAX_BATCH_ITEMS: usize = 1000;
@@ -55,48 +52,5 @@ impl<T> FromIterator<Result<T, ApiError>> for Batch<BatchResult<T>> {
             result.map_or_else(|error| BatchResult::Refused { error: error.detail }, BatchResult::Accepted)
         };
         Self { items: results.into_iter().map(convert).collect() }
-    }
-}
-
-/// How far an accepted document has come.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum SaveState {
-    /// Both ends have written it durably.
-    Saved,
-    /// It is in this node's durable outbox, and is sent when the peer answers.
-    Queued,
-}
-
-impl From<DocumentState> for SaveState {
-    fn from(state: DocumentState) -> Self {
-        if state == DocumentState::Queued { Self::Queued } else { Self::Saved }
-    }
-}
-
-/// The result of an accepted document.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Receipt {
-    /// How far the document has come.
-    pub state: SaveState,
-    /// An earlier request had saved the same document. Only the HTTP status code shows this.
-    #[serde(skip)]
-    pub repeat: bool,
-}
-
-impl From<DocumentState> for Receipt {
-    fn from(state: DocumentState) -> Self {
-        Self { state: state.into(), repeat: state == DocumentState::AlreadySaved }
-    }
-}
-
-impl IntoResponse for Receipt {
-    fn into_response(self) -> Response {
-        let status = match self.state {
-            SaveState::Saved if self.repeat => StatusCode::OK,
-            SaveState::Saved => StatusCode::CREATED,
-            SaveState::Queued => StatusCode::ACCEPTED,
-        };
-        (status, Json(self)).into_response()
     }
 }

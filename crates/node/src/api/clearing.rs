@@ -1,19 +1,42 @@
-//! The clearing switch.
+//! The clearing switch and the clearing hours.
 
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
+use sinbrook_books::report::settings::deserialize_present;
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::{ApiError, AppState, Json};
+use crate::clearing::{ClearingHours, ClearingSchedule};
 use crate::config::Config;
 
 /// Whether the node takes part in clearing.
 #[derive(Clone, Copy, Serialize, Deserialize, ToSchema)]
+pub struct Clearing {
+    /// The switch.
+    pub enabled: bool,
+    /// Null means all day.
+    pub hours: Option<ClearingHours>,
+    /// The switch is on, and it is within the hours now.
+    pub active: bool,
+}
+
+/// New settings. An omitted field stays as it is.
+#[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
-struct Clearing {
-    enabled: bool,
+struct ClearingChange {
+    enabled: Option<bool>,
+    /// Null means all day.
+    #[serde(default, deserialize_with = "deserialize_present")]
+    #[schema(value_type = Option<ClearingHours>)]
+    hours: Option<Option<ClearingHours>>,
+}
+
+impl From<ClearingSchedule> for Clearing {
+    fn from(schedule: ClearingSchedule) -> Self {
+        Self { enabled: schedule.is_enabled, hours: schedule.hours, active: schedule.is_active() }
+    }
 }
 
 pub(super) fn build_router() -> OpenApiRouter<AppState> {
@@ -23,21 +46,33 @@ pub(super) fn build_router() -> OpenApiRouter<AppState> {
 /// Show whether clearing is on
 #[utoipa::path(get, path = "/v1/clearing", tag = "node", responses((status = 200, body = Clearing)))]
 async fn get_clearing(State(state): State<AppState>) -> Json<Clearing> {
-    Json(Clearing { enabled: state.engine.read(|node| node.is_clearing_enabled()).await })
+    Json((*state.clearing.borrow()).into())
 }
 
-/// Switch clearing on or off
+/// Switch clearing on or off, or set its hours
 ///
-/// The setting is kept in `config.toml`, so it survives a restart and the loss of the ledger. Lifts that have started
-/// still finish.
-#[utoipa::path(put, path = "/v1/clearing", tag = "node", request_body = Clearing,
+/// The settings are kept in `config.toml`, so they survive a restart and the loss of the ledger. Lifts that have
+/// started still finish.
+#[utoipa::path(put, path = "/v1/clearing", tag = "node", request_body = ClearingChange,
     responses((status = 200, body = Clearing)))]
 async fn put_clearing(
     State(state): State<AppState>,
-    Json(clearing): Json<Clearing>,
+    Json(change): Json<ClearingChange>,
 ) -> Result<Json<Clearing>, ApiError> {
+    if change.enabled.is_none() && change.hours.is_none() {
+        return Err(ApiError::invalid("give enabled, hours or both"));
+    }
     // The file is written on this thread, so no other request and no disconnect can come between the two steps.
-    Config::save_clearing(&state.data_directory, clearing.enabled).map_err(ApiError::internal)?;
-    state.engine.set_clearing(clearing.enabled).await;
+    if let Some(hours) = change.hours {
+        hours.map_or(Ok(()), ClearingHours::validate).map_err(ApiError::invalid)?;
+        Config::save_clearing_hours(&state.data_directory, hours)?;
+        state.clearing.send_modify(|schedule| schedule.hours = hours);
+    }
+    if let Some(is_enabled) = change.enabled {
+        Config::save_clearing(&state.data_directory, is_enabled)?;
+        state.clearing.send_modify(|schedule| schedule.is_enabled = is_enabled);
+    }
+    let clearing = Clearing::from(*state.clearing.borrow());
+    state.engine.set_clearing(clearing.active).await;
     Ok(Json(clearing))
 }

@@ -12,6 +12,7 @@ use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use super::holds::HoldRequest;
 use super::invoices::InvoiceRequest;
 use super::terms::{LimitChange, submit_changes};
 use super::trustlines::get_peer_name;
@@ -33,7 +34,7 @@ pub enum DocumentRequest {
     Announcement(HoldRequest),
     /// This firm has received a bank payment, which lowers the peer's debt.
     Payment(PaymentRequest),
-    /// This firm disputes part of its debt, which stays in the balance and leaves clearing.
+    /// This firm holds part of the peer's invoices or of its own, which stays in the balance and leaves clearing.
     Dispute(HoldRequest),
     /// Ends this firm's dispute or announcement with that number.
     Release(ReleaseRequest),
@@ -60,23 +61,6 @@ pub struct CreditNoteRequest {
     pub issue_date: Option<jiff::civil::Date>,
 }
 
-/// A part of this firm's debt that leaves clearing. Disputes and announcements share one set of numbers.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct HoldRequest {
-    /// The trustline with the supplier.
-    #[schema(value_type = String)]
-    pub trustline_id: TrustlineId,
-    /// A reference, such as that of the bank transfer.
-    pub number: String,
-    /// The amount held.
-    #[schema(value_type = String)]
-    pub amount: Amount,
-    /// The numbers of the peer's invoices that it covers, at most 100.
-    #[serde(default)]
-    pub invoices: Vec<String>,
-}
-
 /// A bank payment that this firm has received.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -92,15 +76,19 @@ pub struct PaymentRequest {
     /// The numbers of this firm's invoices that it pays first, at most 100. The default is the announced ones.
     #[serde(default)]
     pub invoices: Vec<String>,
-    /// The number of the payer's announcement, whose hold ends.
+    /// The number of the payer's announcement, whose hold ends. Without it, an announcement with the same number or
+    /// amount ends.
     pub announcement: Option<String>,
+    /// The date on which the bank credited it.
+    #[schema(value_type = Option<String>, format = Date)]
+    pub value_date: Option<jiff::civil::Date>,
 }
 
 /// Names a hold to end.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct ReleaseRequest {
-    /// The trustline with the supplier.
+    /// The trustline.
     #[schema(value_type = String)]
     pub trustline_id: TrustlineId,
     /// The number of the dispute, announcement or invoice.
@@ -138,9 +126,6 @@ impl PaymentRequest {
 
 impl DocumentRequest {
     fn into_submission(self, node: &Node, links: LinkFinder) -> Result<(LinkId, Document), ApiError> {
-        let build_hold = |HoldRequest { trustline_id, number, amount, invoices }, reason| {
-            (trustline_id, number, DocumentBody::Hold { amount, reason, invoices })
-        };
         let build_release =
             |ReleaseRequest { trustline_id, number }, target| (trustline_id, number, DocumentBody::Release(target));
         let (trustline_id, number, body) = match self {
@@ -149,12 +134,16 @@ impl DocumentRequest {
                 let issue_date = issue_date.map(to_protocol_date);
                 (trustline_id, number, DocumentBody::CreditNote { amount, invoice, issue_date })
             }
-            Self::Payment(PaymentRequest { trustline_id, number, amount, invoices, announcement }) => {
+            Self::Payment(PaymentRequest { trustline_id, number, amount, invoices, announcement, value_date }) => {
                 let amount = amount.ok_or_else(|| ApiError::invalid("a payment needs an amount or an announcement"))?;
-                (trustline_id, number, DocumentBody::Payment { amount, invoices, announcement })
+                let body = match value_date.map(to_protocol_date) {
+                    Some(value_date) => DocumentBody::DatedPayment { amount, invoices, announcement, value_date },
+                    None => DocumentBody::Payment { amount, invoices, announcement },
+                };
+                (trustline_id, number, body)
             }
-            Self::Announcement(hold) => build_hold(hold, HoldReason::Payment),
-            Self::Dispute(hold) => build_hold(hold, HoldReason::Dispute),
+            Self::Announcement(hold) => return hold.into_submission(node, links, HoldReason::Payment),
+            Self::Dispute(hold) => return hold.into_submission(node, links, HoldReason::Dispute),
             Self::Release(release) => build_release(release, ReleaseTarget::Hold),
             Self::Approval(release) => build_release(release, ReleaseTarget::Invoice),
         };
@@ -199,55 +188,50 @@ async fn issue_documents(
             *request = Err(error);
         }
     }
-    let links = state.links;
-    let resolve_all =
-        move |node: &Node| requests.into_iter().map(|request| request?.into_submission(node, links)).collect();
-    let items: Vec<_> = state.engine.look_up(resolve_all).await;
-    let mut results = state.engine.submit_all(items.iter().flatten().cloned().collect()).await.into_iter();
-    let mut receipts = Vec::with_capacity(items.len());
-    for item in items {
-        receipts.push(match item.map(|item| (item, results.next().expect("each document has a result"))) {
-            Err(error) => Err(error),
-            Ok((_, Ok(document_state))) => Ok(document_state.into()),
-            Ok(((link, document), Err(_))) if raise_limit => submit_with_raised_limit(state, link, document).await,
-            Ok(((link, _), Err(error))) => Err(describe_refusal(state, link, error).await),
-        });
+    let retries = if raise_limit { requests.clone() } else { Vec::new() };
+    let mut receipts = submit_requests(state, requests).await;
+    for (receipt, request) in receipts.iter_mut().zip(retries) {
+        if let (Err(_), Ok(request)) = (&receipt, request) {
+            *receipt = submit_with_raised_limit(state, request).await;
+        }
     }
     receipts
 }
 
-async fn describe_refusal(state: &AppState, link: LinkId, error: SubmitError) -> ApiError {
-    state.engine.look_up(move |node| explain_refusal(&node.get_trustline(link), error)).await
+async fn submit_requests(
+    state: &AppState,
+    requests: Vec<Result<DocumentRequest, ApiError>>,
+) -> Vec<Result<Receipt, ApiError>> {
+    let links = state.links;
+    let resolve_all =
+        move |node: &Node| requests.into_iter().map(|request| request?.into_submission(node, links)).collect();
+    state.submit_documents(resolve_all).await
 }
 
 /// Starts with a new attempt, because the rest of the batch has changed the exposure since the first.
-async fn submit_with_raised_limit(state: &AppState, link: LinkId, document: Document) -> Result<Receipt, ApiError> {
-    let mut result = state.engine.submit_document(link, document.clone()).await;
-    if let Err(SubmitError::Rejected(Rejection::OverLimit { .. })) = result {
-        let (body, links) = (document.body.clone(), state.links);
-        let build_limit = move |node: &Node| {
-            let trustline = node.get_trustline(link);
-            let Some(limit) = find_required_limit(&trustline.record.state, trustline.side, &body) else {
-                return Ok(None);
-            };
-            let change = LimitChange { accepted_limit: Some(limit), ..LimitChange::default() };
-            change.build_document(node, links, trustline.id)
-        };
-        submit_changes(state, move |node| vec![build_limit(node)]).await.remove(0)?;
-        result = state.engine.submit_document(link, document).await;
+async fn submit_with_raised_limit(state: &AppState, request: DocumentRequest) -> Result<Receipt, ApiError> {
+    let result = submit_requests(state, vec![Ok(request.clone())]).await.remove(0);
+    if !result.as_ref().is_err_and(|error| [OVER_OWN_LIMIT, "over_limit"].contains(&&*error.detail.code)) {
+        return result;
     }
-    match result {
-        Ok(document_state) => Ok(document_state.into()),
-        Err(error) => Err(describe_refusal(state, link, error).await),
-    }
+    let (refused, links) = (request.clone(), state.links);
+    let build_limit = move |node: &Node| {
+        let (link, document) = refused.into_submission(node, links)?;
+        let trustline = node.get_trustline(link);
+        let accepted_limit = find_required_limit(&trustline.record.state, trustline.side, &document);
+        LimitChange { accepted_limit, ..LimitChange::default() }.build_document(node, links, trustline.id)
+    };
+    submit_changes(state, move |node| vec![build_limit(node)]).await.remove(0)?;
+    submit_requests(state, vec![Ok(request)]).await.remove(0)
 }
 
-/// Returns the `accepted_limit` that `issuer` needs for `body`, if its current one is too low.
+/// Returns the `accepted_limit` that `issuer` needs for `document`, if its current one is too low.
 ///
 /// It uses this node's own log. The figures in a refusal may come from the peer, which must not choose the limit.
-fn find_required_limit(state: &TrustlineState, issuer: Side, body: &DocumentBody) -> Option<Amount> {
-    let (DocumentBody::CreditNote { amount, .. } | DocumentBody::Payment { amount, .. }) = body else { return None };
-    Some(state.get_debt(issuer) + *amount).filter(|&debt| debt > state.parties[issuer].terms.accepted_limit)
+fn find_required_limit(state: &TrustlineState, issuer: Side, document: &Document) -> Option<Amount> {
+    let is_credit = [DocumentKind::CreditNote, DocumentKind::Payment].contains(&document.get_kind());
+    let amount = document.get_amount().filter(|_| is_credit)?;
+    Some(state.get_debt(issuer) + amount).filter(|&debt| debt > state.parties[issuer].terms.accepted_limit)
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -298,7 +282,7 @@ mod tests {
     fn requires_a_limit_only_for_the_debt_that_the_document_creates() {
         let mut state = TrustlineState::new(TrustlineId([1; 16]));
         state.parties[Side::Follower].terms.accepted_limit = Amount(500);
-        let find_limit = |body| find_required_limit(&state, Side::Follower, &body);
+        let find_limit = |body| find_required_limit(&state, Side::Follower, &Document { number: "1".into(), body });
         let build_credit_note = |amount| DocumentBody::CreditNote { amount, invoice: None, issue_date: None };
         assert_eq!(find_limit(build_credit_note(Amount(501))), Some(Amount(501)));
         assert_eq!(find_limit(build_credit_note(Amount(500))), None);

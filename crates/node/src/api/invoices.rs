@@ -53,8 +53,7 @@ pub(super) fn build_router() -> OpenApiRouter<AppState> {
     (status = 409, description = "The number is used with other content", body = super::ErrorBody),
     (status = 422, description = "It is over the limit, or invalid", body = super::ErrorBody)))]
 async fn post_invoice(State(state): State<AppState>, Json(invoice): Json<InvoiceRequest>) -> Result<Receipt, ApiError> {
-    let mut results = state.engine.submit_with(move |node| vec![invoice.into_submission(node, state.links)]).await;
-    results.remove(0).map(Into::into)
+    state.submit_documents(move |node| vec![invoice.into_submission(node, state.links)]).await.remove(0)
 }
 
 /// Issue up to 1,000 invoices
@@ -69,6 +68,5 @@ async fn post_invoices(
     let invoices = batch.parse_items::<InvoiceRequest>()?;
     let resolve_all =
         move |node: &Node| invoices.into_iter().map(|invoice| invoice?.into_submission(node, state.links)).collect();
-    let results = state.engine.submit_with(resolve_all).await;
-    Ok(Json(results.into_iter().map(|result| result.map(Into::into)).collect()))
+    Ok(Json(state.submit_documents(resolve_all).await.into_iter().collect()))
 }

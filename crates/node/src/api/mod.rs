@@ -5,11 +5,12 @@ pub mod addresses;
 mod auth;
 mod backup;
 mod batch;
-mod clearing;
+pub mod clearing;
 pub mod documents;
 pub mod entries;
 mod error;
 mod extract;
+pub mod holds;
 mod imports;
 mod invitations;
 pub mod invoices;
@@ -19,12 +20,13 @@ pub mod openapi;
 pub mod opening;
 mod outbox;
 mod page;
+mod receipt;
 mod reports;
 mod reservations;
 mod server;
 mod splits;
 pub mod status;
-mod terms;
+pub mod terms;
 pub mod trustlines;
 pub mod web;
 mod write_offs;
@@ -35,18 +37,21 @@ use std::time::SystemTime;
 use axum::Router;
 use axum::extract::DefaultBodyLimit;
 use axum::http::{Method, StatusCode, Uri};
-pub use batch::{Batch, BatchResult, MAX_BATCH_ITEMS, Receipt, SaveState, UnparsedBatch};
+pub use batch::{Batch, BatchResult, MAX_BATCH_ITEMS, UnparsedBatch};
 pub use error::{ApiError, ErrorBody, ErrorDetail};
 pub use extract::{Json, Path, Query, RawBody};
 pub(crate) use links::LinkFinder;
 pub use page::PageQuery;
+pub use receipt::{QueueReason, Receipt, RequestEffect, SaveState};
 pub use reports::STALE_COUNT_HEADER;
 pub(crate) use server::serve_api;
 pub use sinbrook_books::report::{Page, Search};
 use sinbrook_protocol::{Identity, Signer};
+use tokio::sync::watch;
 use utoipa_axum::router::OpenApiRouter;
 
 use crate::books::Books;
+use crate::clearing::{ClearingSchedule, follow_schedule};
 use crate::config::Config;
 use crate::contacts::ContactBook;
 use crate::engine::EngineHandle;
@@ -76,6 +81,8 @@ pub struct AppState {
     pub contacts: Arc<ContactBook>,
     /// The addresses and the connection state of every peer.
     pub peers: Arc<PeerTable>,
+    /// The current clearing switch and hours.
+    clearing: watch::Sender<ClearingSchedule>,
     /// Dials other firms for invitations.
     endpoint: Arc<Endpoint>,
     /// Finds the trustlines that requests name.
@@ -91,7 +98,10 @@ impl AppState {
         endpoint: Arc<Endpoint>,
         recovery_end: Option<SystemTime>,
     ) -> Self {
+        let (clearing, schedule) = watch::channel(config.get_clearing_schedule());
+        tokio::spawn(follow_schedule(engine.clone(), schedule));
         Self {
+            clearing,
             books: Books::new(
                 data_directory,
                 identity.get_public_key(),

@@ -8,7 +8,7 @@ use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::{ApiError, AppState, Batch, BatchResult, Json, SaveState, UnparsedBatch};
+use super::{ApiError, AppState, Batch, BatchResult, Json, Receipt, RequestEffect, SaveState, UnparsedBatch};
 use crate::peer::validate_peer_address;
 use crate::profile::build_change;
 
@@ -42,6 +42,8 @@ pub struct OpenReceipt {
     pub trustline_id: TrustlineId,
     /// How far this firm's `open` entry has come.
     pub state: SaveState,
+    /// What the request has changed.
+    pub effect: RequestEffect,
 }
 
 /// A trustline, and the document that opens this side unless it is already open as requested.
@@ -73,7 +75,8 @@ async fn open_trustlines(
     let mut results = state.engine.submit_all(documents).await.into_iter();
     let mut build_receipt = |opening: Opening| {
         let result = opening.document.and_then(|_| results.next()).transpose()?;
-        Ok(OpenReceipt { trustline_id: opening.trustline_id, state: result.map_or(SaveState::Saved, Into::into) })
+        let Receipt { state, effect, .. } = result.map_or_else(|| Receipt::without_effect("it is open"), Into::into);
+        Ok(OpenReceipt { trustline_id: opening.trustline_id, state, effect })
     };
     Ok(Json(openings.into_iter().map(|opening| build_receipt(opening?)).collect()))
 }

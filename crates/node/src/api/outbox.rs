@@ -1,10 +1,15 @@
 //! Documents that are queued, and queued documents that were refused later.
 
 use axum::extract::State;
+use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
+use sinbrook_books::report::PeerReference;
+use sinbrook_books::report::settings::SettingChanges;
 use sinbrook_protocol::node::TrustlineView;
 use sinbrook_protocol::storage::Refusal;
-use sinbrook_protocol::trustline::{Document, DocumentBody, DocumentKind, HoldReason, ReleaseTarget};
+use sinbrook_protocol::trustline::{
+    Document, DocumentBody, DocumentKind, HoldReason, PendingView, Rejection, WithdrawError,
+};
 use sinbrook_protocol::{Amount, Node, TrustlineId};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
@@ -12,44 +17,86 @@ use utoipa_axum::routes;
 
 use super::documents::explain_refusal;
 use super::trustlines::get_peer_name;
-use super::{ApiError, AppState, ErrorDetail, Json, Page, PageQuery, Query, Search};
+use super::{ApiError, AppState, ErrorDetail, Json, Page, PageQuery, Path, Query, QueueReason, Search};
 use crate::calendar::to_timestamp;
+use crate::contacts::Contacts;
 
 /// The refusals that one turn of the engine filters.
 const REFUSAL_CHUNK_SIZE: usize = 1024;
 
+/// A kind of `POST /v1/documents`, or a change of this firm's side.
+#[derive(Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum UnsavedKind {
+    Open,
+    Limit,
+    Invoice,
+    CreditNote,
+    Payment,
+    Announcement,
+    Dispute,
+    Release,
+    Approval,
+    Close,
+}
+
 /// A document of this firm that is not in its trustline's log.
 #[derive(Serialize, ToSchema)]
 struct UnsavedDocument {
-    #[schema(value_type = String)]
-    trustline_id: TrustlineId,
-    peer_name: String,
-    /// A kind of `POST /v1/documents`, or `open`, `limit` or `close`.
-    kind: &'static str,
+    /// Names it in a `DELETE` request.
+    id: String,
+    #[serde(flatten)]
+    peer: PeerReference,
+    kind: UnsavedKind,
     number: String,
     #[schema(value_type = Option<String>)]
     amount: Option<Amount>,
+    /// The numbers of the invoices that it names.
+    invoices: Vec<String>,
+    /// The terms that it sets.
+    changes: SettingChanges,
 }
 
 impl UnsavedDocument {
-    fn new(trustline: &TrustlineView<'_>, document: &Document) -> Self {
-        let (kind, amount) = match document.body {
-            _ if document.get_kind() == DocumentKind::Open => ("open", None),
-            DocumentBody::Open { .. } | DocumentBody::Limit(_) | DocumentBody::Amend(_) => ("limit", None),
-            DocumentBody::Invoice { amount, .. } => ("invoice", Some(amount)),
-            DocumentBody::CreditNote { amount, .. } => ("credit_note", Some(amount)),
-            DocumentBody::Payment { amount, .. } | DocumentBody::DatedPayment { amount, .. } => {
-                ("payment", Some(amount))
-            }
-            DocumentBody::Hold { amount, reason: HoldReason::Payment, .. } => ("announcement", Some(amount)),
-            DocumentBody::Hold { amount, .. } => ("dispute", Some(amount)),
-            DocumentBody::Release(ReleaseTarget::Hold) => ("release", None),
-            DocumentBody::Release(ReleaseTarget::Invoice) => ("approval", None),
-            DocumentBody::Close => ("close", None),
+    fn new(id: impl ToString, trustline: &TrustlineView<'_>, contacts: &Contacts, document: &Document) -> Self {
+        let is_announcement = matches!(document.body, DocumentBody::Hold { reason: HoldReason::Payment, .. });
+        let kind = match document.get_kind() {
+            DocumentKind::Open => UnsavedKind::Open,
+            DocumentKind::Limit => UnsavedKind::Limit,
+            DocumentKind::Invoice => UnsavedKind::Invoice,
+            DocumentKind::CreditNote => UnsavedKind::CreditNote,
+            DocumentKind::Payment => UnsavedKind::Payment,
+            DocumentKind::Hold if is_announcement => UnsavedKind::Announcement,
+            DocumentKind::Hold => UnsavedKind::Dispute,
+            DocumentKind::Release => UnsavedKind::Release,
+            DocumentKind::Approval => UnsavedKind::Approval,
+            DocumentKind::Close => UnsavedKind::Close,
         };
-        let (peer_name, number) = (get_peer_name(trustline).into(), document.number.clone());
-        Self { trustline_id: trustline.id, peer_name, kind, number, amount }
+        let account_code = contacts.account_codes.get(&trustline.id).cloned();
+        Self {
+            id: id.to_string(),
+            peer: PeerReference {
+                trustline_id: trustline.id,
+                peer_name: get_peer_name(trustline).into(),
+                account_code,
+            },
+            kind,
+            number: document.number.clone(),
+            amount: document.get_amount(),
+            invoices: document.get_named_invoices().into(),
+            changes: document.get_settings().into_iter().collect(),
+        }
     }
+}
+
+/// A document in the outbox.
+#[derive(Serialize, ToSchema)]
+struct QueuedDocument {
+    #[serde(flatten)]
+    document: UnsavedDocument,
+    reason: QueueReason,
+    /// It is certain that the peer does not have it.
+    can_withdraw: bool,
 }
 
 /// A queued document that its trustline refused.
@@ -82,31 +129,89 @@ impl DocumentFilter {
     }
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct KindFilter {
+    /// With `false`, invoices are left out.
+    invoices: Option<bool>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct WithdrawQuery {
+    /// Also withdraws a document that an absent peer may have. If it has, the document still becomes saved.
+    #[serde(default)]
+    force: bool,
+}
+
 pub(super) fn build_router() -> OpenApiRouter<AppState> {
-    OpenApiRouter::new().routes(routes!(list_outbox)).routes(routes!(list_refusals))
+    OpenApiRouter::new()
+        .routes(routes!(list_outbox))
+        .routes(routes!(withdraw_document))
+        .routes(routes!(list_refusals))
+        .routes(routes!(dismiss_refusal))
 }
 
 /// List the documents that are not saved yet, in order for each trustline
-#[utoipa::path(get, path = "/v1/outbox", tag = "documents", params(PageQuery, DocumentFilter),
-    responses((status = 200, body = Page<UnsavedDocument>)))]
+#[utoipa::path(get, path = "/v1/outbox", tag = "documents", params(PageQuery, DocumentFilter, KindFilter),
+    responses((status = 200, body = Page<QueuedDocument>)))]
 async fn list_outbox(
     State(state): State<AppState>,
     Query(page): Query<PageQuery>,
     Query(filter): Query<DocumentFilter>,
-) -> Result<Json<Page<UnsavedDocument>>, ApiError> {
+    Query(kinds): Query<KindFilter>,
+) -> Result<Json<Page<QueuedDocument>>, ApiError> {
+    let contacts = state.contacts.get();
     let read_page = move |node: &Node| {
         let documents = node
             .iter_links()
-            .flat_map(|link| node.get_pending_documents(link).map(move |document| (node.get_trustline(link), document)))
-            .filter(|(trustline, document)| filter.is_match(trustline, document));
-        page.select_page(documents, |(trustline, document)| UnsavedDocument::new(&trustline, document))
+            .flat_map(|link| node.list_outbox(link).map(move |pending| (node.get_trustline(link), pending)))
+            .filter(|(_, pending)| {
+                kinds.invoices != Some(false) || pending.document.get_kind() != DocumentKind::Invoice
+            })
+            .filter(|(trustline, pending)| filter.is_match(trustline, pending.document));
+        page.select_page(documents, |(trustline, PendingView { position, document, reason, can_withdraw })| {
+            let document = UnsavedDocument::new(position, &trustline, &contacts, document);
+            QueuedDocument { document, reason: reason.into(), can_withdraw }
+        })
     };
     state.engine.read(read_page).await.map(Json)
 }
 
+/// Withdraw a queued document that was never sent
+#[utoipa::path(delete, path = "/v1/trustlines/{id}/outbox/{item_id}", tag = "documents",
+    params(("id" = String, Path), ("item_id" = String, Path), WithdrawQuery),
+    responses((status = 204), (status = 409, description = "`already_sent`", body = super::ErrorBody)))]
+async fn withdraw_document(
+    State(state): State<AppState>,
+    Path((id, position)): Path<(TrustlineId, u64)>,
+    Query(query): Query<WithdrawQuery>,
+) -> Result<StatusCode, ApiError> {
+    let withdraw =
+        move |node: &mut Node| match node.withdraw_document(state.links.find_link(node, id)?, position, query.force) {
+            Ok(()) => Ok(StatusCode::NO_CONTENT),
+            Err(error @ WithdrawError::NotQueued) => Err(ApiError::not_found(error)),
+            Err(error) => Err(ApiError::new(StatusCode::CONFLICT, "already_sent", error)),
+        };
+    state.engine.update(withdraw).await
+}
+
+/// Remove a refusal from the list
+#[utoipa::path(delete, path = "/v1/refusals/{id}", tag = "documents", params(("id" = String, Path)),
+    responses((status = 204)))]
+async fn dismiss_refusal(State(state): State<AppState>, Path(id): Path<i64>) -> Result<StatusCode, ApiError> {
+    let found = state.read_ledger(move |reader| Ok(reader.read_refusals(Some(id.saturating_add(1)), 1)?)).await?;
+    if found.first().is_none_or(|(found_id, _)| *found_id != id) {
+        return Err(ApiError::not_found(format!("there is no refusal {id}")));
+    }
+    state.engine.update(move |node| node.dismiss_refusal(id)).await;
+    Ok(StatusCode::NO_CONTENT)
+}
+
 /// List the queued documents that were refused, newest first
 ///
-/// They are not sent again. Remove the cause, and issue them again under the same number.
+/// They are not sent again. Remove the cause, and issue them again under the same number, which takes them off this
+/// list.
 #[utoipa::path(get, path = "/v1/refusals", tag = "documents", params(PageQuery, DocumentFilter),
     responses((status = 200, body = Page<RefusedDocument>)))]
 async fn list_refusals(
@@ -120,11 +225,12 @@ async fn list_refusals(
         let chunk = state.read_ledger(move |reader| Ok(reader.read_refusals(before_id, REFUSAL_CHUNK_SIZE)?)).await?;
         let Some(&(last_id, _)) = chunk.last() else { break };
         before_id = Some(last_id);
-        let filter = filter.clone();
+        let (filter, contacts) = (filter.clone(), state.contacts.get());
         let describe_matches = move |node: &Node| -> Vec<_> {
             (chunk.into_iter())
                 .filter(|(_, refusal)| filter.is_match(&node.get_trustline(refusal.link), &refusal.document))
-                .map(|(id, refusal)| (id, describe_refusal(node, refusal)))
+                .filter(|(_, refusal)| !is_resolved(node, refusal))
+                .map(|(id, refusal)| (id, describe_refusal(node, &contacts, id, refusal)))
                 .collect()
         };
         matches.extend(state.engine.read(describe_matches).await);
@@ -133,10 +239,19 @@ async fn list_refusals(
     Ok(Json(Page { items: matches.into_iter().take(limit).map(|(_, item)| item).collect(), next_cursor }))
 }
 
-fn describe_refusal(node: &Node, refusal: Refusal) -> RefusedDocument {
+/// Returns whether the number of the refused document has been saved or queued again.
+fn is_resolved(node: &Node, Refusal { link, document, rejection, .. }: &Refusal) -> bool {
+    let key = document.get_key(node.get_trustline(*link).side);
+    // After a conflict the log has other content under the same key, from the start.
+    *rejection != Rejection::Conflict
+        && (node.find_pending_document(*link, key.kind, &key.number).is_some()
+            || node.find_document(*link, &key).is_some())
+}
+
+fn describe_refusal(node: &Node, contacts: &Contacts, id: i64, refusal: Refusal) -> RefusedDocument {
     let trustline = node.get_trustline(refusal.link);
     RefusedDocument {
-        document: UnsavedDocument::new(&trustline, &refusal.document),
+        document: UnsavedDocument::new(id, &trustline, contacts, &refusal.document),
         refused_at: to_timestamp(refusal.refused_at),
         error: explain_refusal(&trustline, refusal.rejection.into()).detail,
     }

@@ -3,7 +3,6 @@
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
 use sinbrook_books::report::settings::deserialize_present;
-use sinbrook_protocol::node::{DocumentState, SubmitError};
 use sinbrook_protocol::trustline::{Document, DocumentBody, SET_OFF_CLAUSE_VERSION, SetOffTerms, Setting, Terms};
 use sinbrook_protocol::{Amount, LinkId, Node, TrustlineId};
 use tokio::sync::oneshot;
@@ -84,46 +83,35 @@ fn build_amendment(node: &Node, link: LinkId, settings: [Option<Setting>; 3]) ->
 /// The document that makes a change, or `None` if the saved state already has it.
 type Change = Result<Option<(LinkId, Document)>, ApiError>;
 
-/// Why a [`Change`] has no result from the engine.
-enum Skip {
-    Unchanged,
-    Failed(ApiError),
-}
-
-impl From<SubmitError> for Skip {
-    fn from(error: SubmitError) -> Self {
-        Self::Failed(error.into())
-    }
-}
-
 /// Derives changes from the current terms and issues them in one step, so that concurrent requests lose none.
 pub(super) async fn submit_changes(
     state: &AppState,
     build_changes: impl FnOnce(&Node) -> Vec<Change> + Send + 'static,
 ) -> Vec<Result<Receipt, ApiError>> {
-    let to_item = |change: Change| change.map_err(Skip::Failed)?.ok_or(Skip::Unchanged);
+    let (flag_sender, unchanged_flags) = oneshot::channel::<Vec<_>>();
     let (id_sender, changed_ids) = oneshot::channel();
-    let submit = state.engine.submit_with(move |node| {
+    let submit = state.submit_documents(move |node| {
         let changes = build_changes(node);
         id_sender.send(changes.iter().flatten().flatten().map(|(link, _)| node.get_trustline(*link).id).collect()).ok();
-        changes.into_iter().map(to_item).collect()
+        flag_sender.send(changes.iter().map(|change| matches!(change, Ok(None))).collect()).ok();
+        changes.into_iter().filter_map(Result::transpose).collect()
     });
     let invitations = state.endpoint.invitations.clone();
     // In a task of its own, it also finishes if the client disconnects.
     let supersede =
         tokio::spawn(async move { invitations.supersede_invitations(changed_ids.await.unwrap_or_default()).await });
-    let results = submit.await;
+    let mut results = submit.await.into_iter();
+    let unchanged_flags = unchanged_flags.await.unwrap_or_default();
     if let Ok(Err(error)) = supersede.await {
-        return results.iter().map(|_| Err(ApiError::internal(&error))).collect();
+        return unchanged_flags.iter().map(|_| Err(ApiError::internal(&error))).collect();
     }
     // An unchanged state counts as saved only once it is durable at this end.
     state.engine.read(|_| ()).await;
-    let to_receipt = |result| match result {
-        Ok(document_state) => Ok(Receipt::from(document_state)),
-        Err(Skip::Unchanged) => Ok(DocumentState::AlreadySaved.into()),
-        Err(Skip::Failed(error)) => Err(error),
+    let take_result = |is_unchanged: bool| {
+        let result = if is_unchanged { None } else { results.next() };
+        result.unwrap_or_else(|| Ok(Receipt::without_effect("the trustline is as requested already")))
     };
-    results.into_iter().map(to_receipt).collect()
+    unchanged_flags.into_iter().map(take_result).collect()
 }
 
 /// Issues the change that `build_document` derives for trustline `id`.

@@ -83,6 +83,7 @@ fn apply_write(connection: &Connection, write: &Write) -> rusqlite::Result<()> {
         Write::Refusal(refusal) => {
             execute_statement(connection, "INSERT INTO refusals VALUES (NULL, ?)", [wire::encode(refusal)])
         }
+        Write::DismissRefusal(id) => execute_statement(connection, "DELETE FROM refusals WHERE id = ?", [id]),
         Write::Split(split) => execute_statement(
             connection,
             "REPLACE INTO splits VALUES (?, ?)",

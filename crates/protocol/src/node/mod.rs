@@ -7,6 +7,7 @@
 //! The node withholds every frame and reply until the writes that it depends on are durable.
 
 mod clearing;
+mod documents;
 mod instances;
 mod lifts;
 mod link;

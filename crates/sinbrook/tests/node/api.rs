@@ -32,8 +32,9 @@ fn answers_an_invoice_with_its_state() {
                 json!({"trustline_id": trustline, "number": number, "amount": amount, "due_date": "2030-02-28"});
             send_json(node, "POST", "/v1/invoices", &invoice.to_string())
         };
-        assert_eq!(post("1", "12.50"), (201, json!({"state": "saved"})));
-        assert_eq!(post("1", "12.50"), (200, json!({"state": "saved"})));
+        assert_eq!(post("1", "12.50"), (201, json!({"state": "saved", "effect": "new"})));
+        let (status, body) = post("1", "12.50");
+        assert_eq!(json!([status, body["state"], body["effect"]]), json!([200, "saved", "repeat"]));
         assert_eq!(post("1", "13.00").0, 409);
         let (status, body) = post("2", "2000000.00");
         assert_eq!((status, body["error"]["code"].as_str()), (422, Some("over_limit")));

@@ -6,15 +6,15 @@ use sinbrook_protocol::TrustlineId;
 
 use crate::support::{TestNode, get_error, open_trustline, wait_for_agreement, wait_until};
 
-struct Firms {
-    mill: TestNode,
-    bakery: TestNode,
-    trustline: TrustlineId,
+pub struct Firms {
+    pub mill: TestNode,
+    pub bakery: TestNode,
+    pub trustline: TrustlineId,
 }
 
 impl Firms {
     /// The bakery owes the mill 100.00 for invoice A and 50.00 for invoice B.
-    fn launch() -> Self {
+    pub fn launch() -> Self {
         let [mill, bakery] = ["Mill", "Bakery"].map(TestNode::launch);
         let trustline = open_trustline(&mill, &bakery);
         mill.run_json(&["invoice", "Bakery", "A", "100", "--due-date", "2030-01-31"]);
@@ -25,7 +25,7 @@ impl Firms {
     }
 
     /// Returns the bakery's debt and its held part, once both ends agree.
-    fn get_debt_and_hold(&self) -> [String; 2] {
+    pub fn get_debt_and_hold(&self) -> [String; 2] {
         wait_for_agreement(&self.mill, &self.bakery, self.trustline);
         let view = self.mill.get_trustline(self.trustline).unwrap();
         [view.balance.to_string(), view.peer.held.to_string()]
@@ -60,7 +60,7 @@ fn an_announcement_leaves_out_what_is_already_held() {
         bakery.run_json(&["announce-payment", "Mill", "T1", "--invoice", "A"]);
         assert_eq!(firms.get_debt_and_hold(), ["150.00", "100.00"]);
     }
-    assert!(bakery.run_failing(&["announce-payment", "Mill", "T2", "--invoice", "A"]).contains("already disputed"));
+    assert!(bakery.run_failing(&["announce-payment", "Mill", "T2", "--invoice", "A"]).contains("nothing is left"));
 }
 
 #[test]
@@ -76,9 +76,28 @@ fn disputes_and_unapproved_invoices_are_held_until_released() {
     assert_eq!(firms.get_debt_and_hold(), ["175.00", "40.00"]);
     bakery.run_json(&["release", "Mill", "D1"]);
     assert_eq!(firms.get_debt_and_hold(), ["175.00", "0.00"]);
-    let repeat = bakery.build_command(&["dispute", "Mill", "D1", "--invoice", "A", "--amount", "40"]).output().unwrap();
-    assert!(repeat.stdout.starts_with(b"Nothing changed"), "{repeat:?}");
-    assert!(bakery.run_failing(&["dispute", "Mill", "D2", "--invoice", "Z"]).contains("no unpaid invoice \"Z\""));
+    let message = bakery.run_failing(&["dispute", "Mill", "D1", "--invoice", "A", "--amount", "40"]);
+    assert!(message.contains("already recorded on") && message.contains("nothing is held"), "{message}");
+    assert!(bakery.run_failing(&["dispute", "Mill", "D2", "--invoice", "Z"]).contains("invoice \"Z\" is not on"));
+}
+
+#[test]
+fn creditor_disputes_its_own_invoice_up_to_the_remainder() {
+    let firms @ Firms { mill, bakery, .. } = &Firms::launch();
+    assert_eq!(
+        mill.run_json(&["dispute", "Bakery", "D1", "--invoice", "B", "--amount", "500"])["held_amount"],
+        "50.00"
+    );
+    mill.run_json(&["dispute", "Bakery", "D2", "--amount", "7"]);
+    assert_eq!(firms.get_debt_and_hold(), ["150.00", "57.00"]);
+    let hold = &bakery.run_json(&["holds", "--search", "D1"])["items"][0];
+    assert_eq!(json!([hold["amount"], hold["is_own"], hold["invoices"]]), json!(["50.00", false, ["B"]]));
+    assert!(bakery.run_failing(&["release", "Mill", "D1"]).contains("no hold of this firm"));
+
+    mill.run_json(&["credit-note", "Bakery", "N1", "50", "--invoice", "B"]);
+    assert_eq!(firms.get_debt_and_hold(), ["100.00", "7.00"]);
+    assert_eq!(mill.run_json(&["holds", "--search", "D1"])["items"], json!([]));
+    assert_eq!(mill.run_json(&["release", "Bakery", "D1"])["effect"], "no_effect");
 }
 
 #[test]

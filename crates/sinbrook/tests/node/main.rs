@@ -3,11 +3,13 @@
 mod api;
 mod backup;
 mod books;
+mod control;
 mod documents;
 mod format;
 mod import;
 mod invitations;
 mod peers;
+mod receipts;
 mod recovery;
 mod relays;
 mod support;

@@ -8,6 +8,8 @@ mod account;
 mod claims;
 mod history;
 mod log;
+#[cfg(test)]
+mod property_tests;
 mod shard;
 #[cfg(test)]
 mod tests;

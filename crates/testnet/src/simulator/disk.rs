@@ -91,6 +91,7 @@ impl Disk {
             Write::Lift(lift_id, Some(record)) => drop(self.lifts.insert(lift_id, *record)),
             Write::Lift(lift_id, None) => drop(self.lifts.remove(&lift_id)),
             Write::Refusal(refusal) => self.refusals.push(*refusal),
+            Write::DismissRefusal(index) => drop(self.refusals.remove(index as usize)),
             Write::Split(split) => drop(self.splits.insert(split.lift_id, *split)),
         }
     }

@@ -2,7 +2,7 @@
 
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::node::DocumentState;
-use sinbrook_protocol::trustline::{Document, DocumentBody, HoldReason, Side};
+use sinbrook_protocol::trustline::{Document, DocumentBody, DocumentKind, HoldReason, Side, WaitReason};
 use sinbrook_testnet::simulator::{FaultKind, Options, Reply, build_invoice};
 
 use crate::support::{DEBT, QUEUED, Ring, SAVED, SECOND, SimulationExt, build_pair, is_refusal};
@@ -14,21 +14,22 @@ fn build_hold(number: &str, amount: Amount, reason: HoldReason) -> Document {
 }
 
 #[test]
-fn announcement_is_saved_or_its_debt_is_lifted_but_never_both() {
-    let mut outcomes = Vec::new();
-    for position in 0..HOP_COUNT {
-        for step_count in 0..12 {
+fn hold_is_saved_or_its_debt_is_lifted_but_never_both() {
+    for reason in [HoldReason::Payment, HoldReason::Dispute, HoldReason::Receivable] {
+        let mut outcomes = Vec::new();
+        for (position, step_count) in (0..HOP_COUNT).flat_map(|position| (0..12).map(move |count| (position, count))) {
             let mut ring = Ring::start(HOP_COUNT, Options::default());
             let (creditor, debtor) = (ring.get_firm(position), ring.get_firm(position + 1));
-            (0..step_count).for_each(|_| _ = ring.simulation.run_step([debtor]));
-            let reply = ring.simulation.post_document(debtor, creditor, build_hold("1", DEBT, HoldReason::Payment));
+            let (firm, peer) = if reason != HoldReason::Receivable { (debtor, creditor) } else { (creditor, debtor) };
+            (0..step_count).for_each(|_| _ = ring.simulation.run_step([firm]));
+            let reply = ring.simulation.post_document(firm, peer, build_hold("1", DEBT, reason));
             ring.simulation.assert_promises(&[]);
             let is_lifted = ring.is_cancelled(position);
             assert!(if is_lifted { is_refusal(&reply) } else { reply == SAVED }, "{position} {step_count}: {reply:?}");
             outcomes.push(is_lifted);
         }
+        assert!(outcomes.contains(&true) && outcomes.contains(&false));
     }
-    assert!(outcomes.contains(&true) && outcomes.contains(&false));
 }
 
 #[test]
@@ -50,6 +51,9 @@ fn hold_waits_only_if_it_needs_reserved_debt_and_no_new_lift_passes_it() {
             simulation.post_document(debtor, creditor, build_hold("all", DEBT + NEW_DEBT, HoldReason::Dispute)),
             QUEUED
         );
+        let (node, link) = (simulation.get_node(debtor).unwrap(), simulation.get_link(debtor, creditor).unwrap());
+        let pending = node.find_pending_document(link, DocumentKind::Hold, "all").unwrap();
+        assert_eq!((pending.reason, pending.can_withdraw), (WaitReason::Reservation, true));
         // A second loop shares the edge.
         for (firm, peer) in [(debtor, spare), (spare, creditor)] {
             simulation.open_trustline([firm, peer], [DEBT; 2]);

@@ -1,0 +1,218 @@
+//! The answer to an accepted document, which tells a new one from a repeat and from one without effect.
+
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use serde::{Deserialize, Serialize};
+use sinbrook_protocol::node::{DocumentState, SubmitError};
+use sinbrook_protocol::trustline::{Document, DocumentKey, DocumentKind, Rejection, WaitReason};
+use sinbrook_protocol::{Amount, LinkId, Node};
+use tokio::sync::oneshot;
+use utoipa::ToSchema;
+
+use super::documents::explain_refusal;
+use super::{ApiError, AppState, Json};
+use crate::calendar::to_timestamp;
+use crate::engine::SubmitResult;
+
+/// How far an accepted document has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum SaveState {
+    /// Both ends have written it durably.
+    Saved,
+    /// It is in this node's durable outbox, and is sent when the peer answers.
+    Queued,
+}
+
+/// What a request has changed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum RequestEffect {
+    /// It has saved or queued the document.
+    New,
+    /// Nothing: an earlier request saved or queued the same document.
+    Repeat,
+    /// Nothing: the trustline is as requested already, so no entry was written.
+    NoEffect,
+}
+
+/// What a queued document waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum QueueReason {
+    /// A connection to the peer.
+    PeerOffline,
+    /// The end of a lift that has reserved the same debt.
+    Reservation,
+    /// The peer's side of the trustline to open.
+    PeerNotOpen,
+    /// The answer of the connected peer.
+    NoAnswer,
+}
+
+/// The result of an accepted document.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Receipt {
+    /// How far the document has come.
+    pub state: SaveState,
+    /// What the request has changed.
+    pub effect: RequestEffect,
+    /// When the document that this one repeats was booked.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub recorded_at: Option<jiff::Timestamp>,
+    /// What a queued document waits for.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub reason: Option<QueueReason>,
+    /// What a saved dispute or announcement holds. For a dispute it may be less than its `amount`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub held_amount: Option<Amount>,
+    /// The result for people, unless the document is simply new and saved.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub message: Option<String>,
+}
+
+impl From<WaitReason> for QueueReason {
+    fn from(reason: WaitReason) -> Self {
+        match reason {
+            WaitReason::Connection => Self::PeerOffline,
+            WaitReason::Reservation => Self::Reservation,
+            WaitReason::Opening => Self::PeerNotOpen,
+            WaitReason::Answer => Self::NoAnswer,
+        }
+    }
+}
+
+impl From<DocumentState> for Receipt {
+    fn from(state: DocumentState) -> Self {
+        match state {
+            DocumentState::Saved => Self::new(SaveState::Saved, RequestEffect::New),
+            DocumentState::AlreadySaved => Self::new(SaveState::Saved, RequestEffect::Repeat),
+            DocumentState::Queued => Self::new(SaveState::Queued, RequestEffect::New),
+        }
+    }
+}
+
+impl Receipt {
+    fn new(state: SaveState, effect: RequestEffect) -> Self {
+        Self { state, effect, recorded_at: None, reason: None, held_amount: None, message: None }
+    }
+
+    /// Returns the receipt of a request that needed no entry, because of `cause`.
+    pub(super) fn without_effect(cause: impl std::fmt::Display) -> Self {
+        let message = Some(format!("Nothing changed: {cause}."));
+        Self { message, ..Self::new(SaveState::Saved, RequestEffect::NoEffect) }
+    }
+}
+
+impl IntoResponse for Receipt {
+    fn into_response(self) -> Response {
+        let status = match self.state {
+            SaveState::Saved if self.effect == RequestEffect::New => StatusCode::CREATED,
+            SaveState::Saved => StatusCode::OK,
+            SaveState::Queued => StatusCode::ACCEPTED,
+        };
+        (status, Json(self)).into_response()
+    }
+}
+
+/// A document that was passed to the core.
+struct Submission {
+    link: LinkId,
+    key: DocumentKey,
+    /// The outbox had its identity already.
+    was_pending: bool,
+}
+
+impl Submission {
+    fn build_receipt(&self, node: &Node, result: SubmitResult) -> Result<Receipt, ApiError> {
+        match result {
+            Ok(DocumentState::Queued) => Ok(self.describe_queued(node)),
+            Ok(state) => self.describe_saved(node, state.into()),
+            Err(SubmitError::Rejected(cause @ Rejection::NoEffect)) => Ok(Receipt::without_effect(cause)),
+            Err(error) => Err(explain_refusal(&node.get_trustline(self.link), error)),
+        }
+    }
+
+    fn describe_queued(&self, node: &Node) -> Receipt {
+        let pending = node.find_pending_document(self.link, self.key.kind, &self.key.number);
+        let reason = pending.map_or(QueueReason::NoAnswer, |pending| pending.reason.into());
+        let event = match reason {
+            QueueReason::PeerOffline => "the other firm's node is connected",
+            QueueReason::Reservation => "a set-off that has reserved the same debt ends",
+            QueueReason::PeerNotOpen => "the other firm opens its side",
+            QueueReason::NoAnswer => "the other firm's node answers",
+        };
+        let (effect, prefix) = if self.was_pending {
+            (RequestEffect::Repeat, "Nothing changed: this is queued already")
+        } else {
+            (RequestEffect::New, "Queued")
+        };
+        let message = Some(format!("{prefix}. It is not saved until {event}, and may still be refused."));
+        Receipt { reason: Some(reason), message, ..Receipt::new(SaveState::Queued, effect) }
+    }
+
+    fn describe_saved(&self, node: &Node, mut receipt: Receipt) -> Result<Receipt, ApiError> {
+        let Self { link, key: key @ DocumentKey { kind, number, .. }, .. } = self;
+        receipt.held_amount = (*kind == DocumentKind::Hold).then(|| node.get_hold_amount(*link, number));
+        let Some(record) = node.find_document(*link, key).filter(|_| receipt.effect == RequestEffect::Repeat) else {
+            return Ok(Receipt {
+                message: receipt.held_amount.map(|amount| format!("Saved: {amount} is held.")),
+                ..receipt
+            });
+        };
+        let recorded_at = to_timestamp(record.booked_at);
+        let cause = format!("{number:?} was already recorded on {}", recorded_at.strftime("%F at %R UTC"));
+        // A saved hold means that no set-off pays its invoices, so one that may have ended must not look saved.
+        match receipt.held_amount {
+            Some(Amount::ZERO) => Err(ApiError::new(
+                StatusCode::CONFLICT,
+                "hold_ended",
+                format!("{cause} and has ended, so nothing changed and nothing is held; use a new number"),
+            )),
+            Some(_) if !node.get_trustline(*link).has_caught_up => Err(ApiError::catching_up(format!(
+                "{cause}, and may have ended: the trustline has not caught up since this node started"
+            ))),
+            _ => {
+                let message = Some(format!("Nothing changed: {cause}. A further document needs a new number."));
+                Ok(Receipt { recorded_at: Some(recorded_at), message, ..receipt })
+            }
+        }
+    }
+}
+
+impl AppState {
+    /// Issues the documents that `build` derives from the node, in order on each trustline and before anything else
+    /// changes the node. Returns one result for each item of `build`.
+    pub(super) async fn submit_documents(
+        &self,
+        build: impl FnOnce(&Node) -> Vec<Result<(LinkId, Document), ApiError>> + Send + 'static,
+    ) -> Vec<Result<Receipt, ApiError>> {
+        let (sender, submissions) = oneshot::channel::<Vec<_>>();
+        let list_documents = move |node: &Node| {
+            let mut documents = Vec::new();
+            let mut add_document = |(link, document): (LinkId, Document)| {
+                let key = document.get_key(node.get_trustline(link).side);
+                documents.push(Ok((link, document)));
+                Submission { link, was_pending: node.find_pending_document(link, key.kind, &key.number).is_some(), key }
+            };
+            sender.send(build(node).into_iter().map(|item| item.map(&mut add_document)).collect()).ok();
+            documents
+        };
+        let results = self.engine.submit_with::<SubmitError>(list_documents).await;
+        let submissions = submissions.await.unwrap_or_default();
+        let is_plain = results.iter().all(|result| *result == Ok(DocumentState::Saved))
+            && submissions.iter().flatten().all(|submission| submission.key.kind != DocumentKind::Hold);
+        if is_plain {
+            // The usual answer needs no further turn of the engine.
+            return submissions.into_iter().map(|item| item.map(|_| DocumentState::Saved.into())).collect();
+        }
+        let build_receipts = move |node: &Node| {
+            let mut results = results.into_iter();
+            let mut take_result = || results.next().expect("each document has a result");
+            submissions.into_iter().map(|item| item?.build_receipt(node, take_result())).collect()
+        };
+        self.engine.look_up(build_receipts).await
+    }
+}

@@ -1,0 +1,95 @@
+//! When the node takes part in clearing: its switch and its clearing hours.
+
+use std::time::Duration;
+
+use jiff::ZonedDateTime;
+use jiff::civil::Time;
+use serde::{Deserialize, Serialize, Serializer};
+use tokio::sync::watch;
+use utoipa::ToSchema;
+
+use crate::engine::EngineHandle;
+
+/// The local time may step, as after a suspension or with daylight saving, so it is read this often.
+const CLOCK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The part of each day in which the node takes part in clearing, in the time zone of its computer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ClearingHours {
+    /// When clearing starts.
+    #[serde(serialize_with = "serialize_minute")]
+    #[schema(value_type = String, example = "08:00")]
+    pub start: Time,
+    /// When it stops. If that is before `start`, it is on the next day.
+    #[serde(serialize_with = "serialize_minute")]
+    #[schema(value_type = String, example = "17:00")]
+    pub end: Time,
+}
+
+fn serialize_minute<S: Serializer>(time: &Time, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_str(&time.strftime("%R"))
+}
+
+impl ClearingHours {
+    /// Checks that the two times are whole minutes and differ.
+    pub fn validate(self) -> Result<(), String> {
+        let is_whole_minute = |time: Time| time.second() == 0 && time.subsec_nanosecond() == 0;
+        if self.start != self.end && [self.start, self.end].into_iter().all(is_whole_minute) {
+            return Ok(());
+        }
+        Err("the start and the end of the clearing hours must be two different times of the form HH:MM".into())
+    }
+
+    fn contains(self, time: Time) -> bool {
+        if self.start < self.end {
+            (self.start..self.end).contains(&time)
+        } else {
+            !(self.end..self.start).contains(&time)
+        }
+    }
+}
+
+/// What the owner has set.
+#[derive(Clone, Copy, Debug)]
+pub struct ClearingSchedule {
+    /// The switch.
+    pub is_enabled: bool,
+    /// `None` means all day.
+    pub hours: Option<ClearingHours>,
+}
+
+impl ClearingSchedule {
+    /// Returns whether the node should take part in clearing now.
+    pub fn is_active(self) -> bool {
+        self.is_enabled && self.hours.is_none_or(|hours| hours.contains(ZonedDateTime::now().time()))
+    }
+}
+
+/// Switches clearing at the start and the end of the clearing hours. It sleeps while there are none.
+pub(crate) async fn follow_schedule(engine: EngineHandle, mut schedule: watch::Receiver<ClearingSchedule>) {
+    while schedule.wait_for(|schedule| schedule.hours.is_some()).await.is_ok() {
+        let is_active = schedule.borrow().is_active();
+        engine.set_clearing(is_active).await;
+        while matches!(schedule.has_changed(), Ok(false)) && schedule.borrow().is_active() == is_active {
+            tokio::time::sleep(CLOCK_CHECK_INTERVAL).await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use jiff::civil::time;
+
+    use super::*;
+
+    #[test]
+    fn hours_include_their_start_and_may_span_midnight() {
+        let [morning, evening] = [time(8, 0, 0, 0), time(17, 0, 0, 0)];
+        let times = [Time::midnight(), morning, time(16, 59, 59, 0), evening];
+        let day = ClearingHours { start: morning, end: evening };
+        assert_eq!(times.map(|time| day.contains(time)), [false, true, true, false]);
+        let night = ClearingHours { start: evening, end: morning };
+        assert_eq!(times.map(|time| night.contains(time)), [true, false, false, true]);
+    }
+}

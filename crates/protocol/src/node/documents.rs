@@ -1,0 +1,45 @@
+//! What the node's owner can ask about documents, and can take back.
+
+use sinbrook_ledger::{
+    Amount, DocumentKey, DocumentKind, DocumentRecord, Effects, HoldReason, LinkId, PendingView, WithdrawError,
+};
+
+use super::Node;
+use crate::storage::Write;
+
+impl Node {
+    /// Returns a document of the log of `link`, which the peer may not have confirmed yet.
+    pub fn find_document(&self, link: LinkId, key: &DocumentKey) -> Option<DocumentRecord> {
+        self.effects.find_document(link, key)
+    }
+
+    /// Returns the documents of `link` that are not saved yet, in order, with what they wait for.
+    pub fn list_outbox(&self, link: LinkId) -> impl Iterator<Item = PendingView<'_>> {
+        self.links[link.get_index()].replica.list_outbox()
+    }
+
+    /// Returns the document of `link` with that identity if it is not saved yet.
+    pub fn find_pending_document(&self, link: LinkId, kind: DocumentKind, number: &str) -> Option<PendingView<'_>> {
+        self.links[link.get_index()].replica.find_pending_document(kind, number)
+    }
+
+    /// Returns what this node's hold with `number` still covers.
+    pub fn get_hold_amount(&self, link: LinkId, number: &str) -> Amount {
+        self.links[link.get_index()].replica.get_hold_amount(number, &self.effects)
+    }
+
+    /// Returns the most that a new hold of this node can cover of `invoices`.
+    pub fn get_holdable_amount(&self, link: LinkId, reason: HoldReason, invoices: &[String]) -> Amount {
+        self.links[link.get_index()].replica.get_holdable_amount(reason, invoices, &self.effects)
+    }
+
+    /// See [`Replica::withdraw_document`](sinbrook_ledger::Replica::withdraw_document).
+    pub fn withdraw_document(&mut self, link: LinkId, position: u64, is_forced: bool) -> Result<(), WithdrawError> {
+        self.links[link.get_index()].replica.withdraw_document(position, is_forced, &mut self.effects)
+    }
+
+    /// Deletes the refusal to which the store gave `id`.
+    pub fn dismiss_refusal(&mut self, id: i64) {
+        self.effects.write(Write::DismissRefusal(id));
+    }
+}

@@ -1,0 +1,130 @@
+//! The commands that decide when debt is set off.
+
+use anyhow::Context;
+use clap::{Args, Subcommand, ValueEnum};
+use serde_json::{Value, json};
+use sinbrook_books::report::settings::SetOffControl;
+use sinbrook_node::api::clearing::Clearing;
+use sinbrook_node::api::terms::SetOffChange;
+use sinbrook_node::api::trustlines::{Trustline, TrustlineSide};
+use sinbrook_node::clearing::ClearingHours;
+use sinbrook_protocol::trustline::SET_OFF_CLAUSE;
+
+use crate::action::{ActionArguments, PeerArguments};
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Show or change when this firm allows set-offs on a trustline. The stricter of the two firms' terms apply
+    SetOff {
+        #[command(flatten)]
+        peer: PeerArguments,
+        #[command(flatten)]
+        terms: SetOffArguments,
+    },
+    /// Record that this firm accepts the clause that `set-off` shows, on a trustline that no invitation did that for
+    Consent(PeerArguments),
+    /// Show or change whether this node takes part in clearing
+    Clearing {
+        /// The switch. Set-offs that have started still finish
+        switch: Option<Switch>,
+        /// Clear only in these hours of each day, in the time zone of the node's computer
+        #[arg(long, value_name = "HH:MM-HH:MM", value_parser = parse_hours)]
+        hours: Option<ClearingHours>,
+        /// Remove the clearing hours
+        #[arg(long, conflicts_with = "hours")]
+        all_day: bool,
+        #[command(flatten)]
+        action: ActionArguments,
+    },
+}
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+pub enum Switch {
+    On,
+    Off,
+}
+
+/// When invoices may be set off.
+#[derive(Args, Clone, Copy, Default, PartialEq)]
+pub struct SetOffArguments {
+    /// Whether anything is set off
+    #[arg(long)]
+    set_off: Option<Switch>,
+    /// Set no invoice off before its due date
+    #[arg(long, num_args = 0..=1, default_missing_value = "on")]
+    after_due_date: Option<Switch>,
+    /// Set no invoice off until this many hours after it was saved
+    #[arg(long, value_name = "HOURS")]
+    delay_hours: Option<u16>,
+}
+
+impl From<SetOffArguments> for SetOffChange {
+    fn from(SetOffArguments { set_off, after_due_date, delay_hours }: SetOffArguments) -> Self {
+        let [enabled, after_due_date] = [set_off, after_due_date].map(|switch| Some(switch? == Switch::On));
+        Self { enabled, after_due_date, delay_hours }
+    }
+}
+
+fn parse_hours(text: &str) -> anyhow::Result<ClearingHours> {
+    let times = text.split_once('-').and_then(|(start, end)| {
+        let [start, end] = [start, end].map(|time| jiff::civil::Time::strptime("%H:%M", time.trim()).ok());
+        Some(ClearingHours { start: start?, end: end? })
+    });
+    times.context("expected two times of day, such as 08:00-17:00")
+}
+
+pub fn run_command(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::SetOff { peer, terms } if terms == SetOffArguments::default() => print_terms(&peer),
+        Command::SetOff { peer, terms } => {
+            let (client, id) = peer.connect()?;
+            peer.action.print_receipt(client.put(&format!("/v1/trustlines/{id}/set-off"), &SetOffChange::from(terms))?)
+        }
+        Command::Consent(peer) => peer.post_action("consent"),
+        Command::Clearing { switch, hours, all_day, action } => {
+            let client = action.connection.connect()?;
+            let mut change = serde_json::Map::new();
+            change.extend(switch.map(|switch| ("enabled".into(), json!(switch == Switch::On))));
+            change.extend((all_day || hours.is_some()).then(|| ("hours".into(), json!(hours))));
+            let clearing =
+                if change.is_empty() { client.get("/v1/clearing", &[]) } else { client.put("/v1/clearing", &change) }?;
+            action.print_result(&json!(clearing), &describe_clearing(clearing))
+        }
+    }
+}
+
+fn describe_clearing(Clearing { enabled, hours, active }: Clearing) -> String {
+    match hours {
+        _ if !enabled => "Clearing is off.".into(),
+        None => "Clearing is on all day.".into(),
+        Some(ClearingHours { start, end }) => {
+            let (start, end) = (start.strftime("%R"), end.strftime("%R"));
+            format!("Clearing is on from {start} to {end}, so it is {} now.", if active { "running" } else { "paused" })
+        }
+    }
+}
+
+/// Returns set-off terms in words.
+pub fn describe_terms(SetOffControl { enabled, after_due_date, delay_hours }: SetOffControl) -> String {
+    match (enabled, after_due_date, delay_hours) {
+        (false, ..) => "never".into(),
+        (true, false, 0) => "at once".into(),
+        (true, true, 0) => "from the due date".into(),
+        (true, false, hours) => format!("{hours} h after an invoice is saved"),
+        (true, true, hours) => format!("from the due date, and at least {hours} h after an invoice is saved"),
+    }
+}
+
+fn print_terms(peer: &PeerArguments) -> anyhow::Result<()> {
+    let (client, id) = peer.connect()?;
+    let response: Value = client.get(&format!("/v1/trustlines/{id}"), &[])?;
+    let trustline: Trustline = serde_json::from_value(response.clone())?;
+    let describe_side = |TrustlineSide { set_off, consent, .. }: TrustlineSide| match consent {
+        Some(consent) => format!("{}; accepted the clause at {:.0}", describe_terms(set_off), consent.accepted_at),
+        None => format!("{}; no acceptance of the clause is recorded", describe_terms(set_off)),
+    };
+    let [own, other] = [trustline.own, trustline.peer].map(describe_side);
+    let terms = describe_terms(trustline.set_off);
+    let text = format!("Set-off     {terms}\nThis firm   {own}\nOther firm  {other}\nClause      {SET_OFF_CLAUSE}");
+    peer.action.print_result(&response, &text)
+}

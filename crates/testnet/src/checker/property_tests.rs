@@ -1,0 +1,158 @@
+//! Random sequences of every document and of lifts, on two ends that store their open items differently and in the
+//! checker's own model.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::rngs::Xoshiro256PlusPlus as Random;
+use rand::{RngExt, SeedableRng};
+use sinbrook_protocol::trustline::*;
+
+use super::account::Account;
+
+const TRUSTLINE: TrustlineId = TrustlineId([0; 16]);
+const SEED_COUNT: u64 = 300;
+const STEP_COUNT: u64 = 400;
+
+/// An end whose rows move to its table at any moment.
+#[derive(Clone, Default)]
+struct Store {
+    documents: BTreeMap<DocumentKey, DocumentRecord>,
+    table: RowTable,
+}
+
+impl History for Store {
+    fn find_document(&mut self, key: &DocumentKey) -> Option<DocumentRecord> {
+        self.documents.get(key).cloned()
+    }
+
+    fn read_rows(&self, queue: Queue, from: Position, limit: usize) -> Vec<(Position, Row)> {
+        self.table.read_rows(queue, from, limit)
+    }
+}
+
+fn list_rows(state: &TrustlineState, table: &RowTable) -> BTreeMap<(Queue, Position), Row> {
+    let changes = state.get_item_changes();
+    let read_queue = |&QueueChanges { queue, .. }: &QueueChanges| {
+        let rows = changes
+            .read_rows(queue, Position::MIN, usize::MAX, &|queue, from, limit| table.read_rows(queue, from, limit));
+        rows.into_iter().map(move |(position, row)| ((queue, position), row))
+    };
+    changes.queues.iter().flat_map(read_queue).collect()
+}
+
+/// Draws the numbers of recent steps, so that documents often name open ones.
+fn draw_operation(random: &mut Random, step: u64) -> Operation {
+    let draw_number = |random: &mut Random| (step / 8).saturating_sub(random.random_range(0..6)).to_string();
+    let amount = Amount(10 * random.random_range(1..7));
+    let invoices: Vec<_> = (0..random.random_range(0..3)).map(|_| draw_number(random)).collect();
+    let other = random.random_bool(0.5).then(|| draw_number(random));
+    let secret = Secret([random.random_range(0..3); 32]);
+    let date = Date((step / 20) as i32 + random.random_range(-2..3));
+    let body = match random.random_range(0..22) {
+        0..=5 => DocumentBody::Invoice { amount: amount + amount, issue_date: None, due_date: other.map(|_| date) },
+        6 => DocumentBody::CreditNote { amount, invoice: other, issue_date: None },
+        7 => DocumentBody::Payment { amount, invoices, announcement: other },
+        8 => DocumentBody::DatedPayment { amount, invoices, announcement: other, value_date: date },
+        9 | 10 => DocumentBody::Hold { amount, reason: HoldReason::Payment, invoices },
+        11 => DocumentBody::Hold { amount, reason: HoldReason::Dispute, invoices },
+        12 => DocumentBody::Hold { amount, reason: HoldReason::Receivable, invoices },
+        13 => DocumentBody::Release(ReleaseTarget::Hold),
+        14 => DocumentBody::Release(ReleaseTarget::Invoice),
+        15 => DocumentBody::Amend(vec![Setting::Open, Setting::SetOffEnabled(random.random_bool(0.9))]),
+        16 if other.is_some() => DocumentBody::Amend(vec![Setting::AfterDueDate(random.random_bool(0.3))]),
+        16 if random.random_bool(0.1) => DocumentBody::Close,
+        16 => DocumentBody::Amend(vec![Setting::DelayHours(random.random_range(0..30u16).saturating_sub(20))]),
+        17 => return Operation::Mature,
+        18 | 19 => return Operation::Reserve(Reserve::new(secret.get_lift_id(), amount, 0, 3)),
+        _ => {
+            let outcome = if random.random_bool(0.8) { Outcome::Committed(secret) } else { Outcome::Aborted };
+            let (follower_verdict, consent) = (Verdict::Abort, Authenticator([0; 16]));
+            return Operation::Settle(Settle { lift_id: secret.get_lift_id(), outcome, follower_verdict, consent });
+        }
+    };
+    Operation::Document(Document { number: draw_number(random), body })
+}
+
+fn build_opening() -> Operation {
+    let profile = Profile { name: "Firm".into(), currency: "EUR".into(), ..Profile::default() };
+    let terms =
+        Terms { granted_limit: Amount::MAX, accepted_limit: Amount::MAX, daily_approval_limit: Some(Amount(150)) };
+    Operation::Document(Document { number: "open".into(), body: DocumentBody::build_opening(profile, terms) })
+}
+
+/// Asserts that the remainders add up to the balance, and that every held cent belongs to a listed open invoice.
+fn assert_rows_explain_state(state: &TrustlineState, rows: &BTreeMap<(Queue, Position), Row>) {
+    let (mut remainders, mut held_amounts) = (Sides::<Amount>::default(), Sides::<Amount>::default());
+    let (mut shares, mut listed_shares) = (Vec::new(), Vec::new());
+    for ((_, position), row) in rows {
+        if let Row::Hold(invoices) = row {
+            listed_shares.extend(invoices.iter().map(|id| (position.sequence, id.sequence)));
+        } else if let Row::Item(item) = row {
+            assert!(item.remainder > Amount::ZERO && item.shares.iter().all(|share| share.amount > Amount::ZERO));
+            assert!(Side::ALL.iter().all(|&side| item.sum_shares(|hold| hold.issuer == side) <= item.remainder));
+            remainders[item.creditor] += item.remainder;
+            held_amounts[item.creditor.get_opposite()] += item.remainder - item.get_free_amount();
+            shares.extend(item.shares.iter().map(|share| (share.hold.sequence, item.id.sequence)));
+        }
+    }
+    assert_eq!(remainders[Side::Sequencer] - remainders[Side::Follower], state.get_debt(Side::Follower));
+    assert_eq!(held_amounts.0, Side::ALL.map(|debtor| state.get_held_amount(debtor)));
+    shares.sort_unstable();
+    listed_shares.sort_unstable();
+    assert_eq!(shares, listed_shares);
+}
+
+/// Returns the number of entries that were valid.
+fn run_sequence(seed: u64) -> u64 {
+    let mut random = Random::seed_from_u64(seed);
+    let (mut replay, mut state, mut store) = (Replay::new(TRUSTLINE), TrustlineState::new(TRUSTLINE), Store::default());
+    let (mut model, mut booked_at) = (Account::default(), Time(0));
+    let (follower_share, flush_rate) = (random.random_range(0.1..0.9), random.random_range(0.0..0.5));
+    for step in 0..STEP_COUNT {
+        booked_at = booked_at + Duration::from_secs(random.random_range(0..8_640));
+        let is_follower = if step < 2 { step == 1 } else { random.random_bool(follower_share) };
+        let follower = Origin::Follower { nonce: step, authenticator: Authenticator([0; 16]) };
+        let operation = if step < 2 { build_opening() } else { draw_operation(&mut random, step) };
+        let entry = Entry { booked_at, origin: if is_follower { follower } else { Origin::Sequencer }, operation };
+        let earlier_rows = list_rows(&state, &store.table);
+        let result = state.apply(&entry, &mut store);
+        assert_eq!(result, replay.apply(&entry), "seed {seed}");
+        if random.random_bool(flush_rate) {
+            store.table.apply_changes(state.take_item_changes());
+        }
+        let rows = list_rows(&state, &store.table);
+        let Ok(applied) = result else {
+            assert_eq!(rows, earlier_rows, "seed {seed}");
+            continue;
+        };
+        store.documents.extend(entry.get_index_items(state.head.entry_count, applied.is_held));
+        assert_rows_explain_state(&state, &rows);
+        apply_to_model(&mut model, &entry, applied);
+        for debtor in Side::ALL {
+            let expected = Amount(model.get_free_debt(debtor).max(0) as i64);
+            assert_eq!(state.get_liftable_amount(debtor), expected, "seed {seed}: {entry:?}");
+        }
+    }
+    assert_eq!(list_rows(&state, &store.table), list_rows(&replay.into_state(), &RowTable::default()), "seed {seed}");
+    state.head.entry_count
+}
+
+fn apply_to_model(model: &mut Account, entry: &Entry, applied: Applied) {
+    model.start_entry(entry.booked_at);
+    match (&entry.operation, applied.reservation) {
+        (Operation::Document(document), _) => model.apply_document(entry.get_author(), document),
+        (Operation::Settle(settle), Some(Reservation { debtor, reserve, .. })) => {
+            model.settle(debtor, reserve.amount.0.into(), settle.outcome != Outcome::Aborted);
+        }
+        (_, Some(Reservation { debtor, reserve, .. })) => model.reserve(debtor, reserve.amount.0.into()),
+        _ => model.update_maturities(),
+    }
+    model.finish_entry();
+}
+
+#[test]
+fn open_items_explain_the_balance_and_the_holds_at_both_ends() {
+    let entry_count: u64 = (0..SEED_COUNT).map(run_sequence).sum();
+    assert!(entry_count > SEED_COUNT * STEP_COUNT / 4, "only {entry_count} entries were valid");
+}
