@@ -93,7 +93,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
     }
 }
 
-fn describe_clearing(Clearing { enabled, hours, active }: Clearing) -> String {
+fn describe_clearing(Clearing { enabled, hours, active, .. }: Clearing) -> String {
     match hours {
         _ if !enabled => "Clearing is off.".into(),
         None => "Clearing is on all day.".into(),

@@ -3,6 +3,7 @@
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
 use sinbrook_books::report::settings::deserialize_present;
+use sinbrook_protocol::trustline::SET_OFF_CLAUSE;
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -12,7 +13,7 @@ use crate::clearing::{ClearingHours, ClearingSchedule};
 use crate::config::Config;
 
 /// Whether the node takes part in clearing.
-#[derive(Clone, Copy, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
 pub struct Clearing {
     /// The switch.
     pub enabled: bool,
@@ -20,6 +21,8 @@ pub struct Clearing {
     pub hours: Option<ClearingHours>,
     /// The switch is on, and it is within the hours now.
     pub active: bool,
+    /// What a firm accepts with an invitation or a consent.
+    pub set_off_clause: String,
 }
 
 /// New settings. An omitted field stays as it is.
@@ -35,7 +38,12 @@ struct ClearingChange {
 
 impl From<ClearingSchedule> for Clearing {
     fn from(schedule: ClearingSchedule) -> Self {
-        Self { enabled: schedule.is_enabled, hours: schedule.hours, active: schedule.is_active() }
+        Self {
+            enabled: schedule.is_enabled,
+            hours: schedule.hours,
+            active: schedule.is_active(),
+            set_off_clause: SET_OFF_CLAUSE.into(),
+        }
     }
 }
 

@@ -3,8 +3,8 @@
 use axum::extract::State;
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
-use sinbrook_books::report::PeerReference;
 use sinbrook_books::report::settings::SettingChanges;
+use sinbrook_books::report::{Direction, PeerReference};
 use sinbrook_protocol::node::TrustlineView;
 use sinbrook_protocol::storage::Refusal;
 use sinbrook_protocol::trustline::{
@@ -51,7 +51,9 @@ struct UnsavedDocument {
     number: String,
     #[schema(value_type = Option<String>)]
     amount: Option<Amount>,
-    /// The numbers of the invoices that it names.
+    /// The debt that it concerns. Null for a release and for a change of this firm's side.
+    direction: Option<Direction>,
+    /// The numbers of the invoices that it names or approves.
     invoices: Vec<String>,
     /// The terms that it sets.
     changes: SettingChanges,
@@ -59,19 +61,21 @@ struct UnsavedDocument {
 
 impl UnsavedDocument {
     fn new(id: impl ToString, trustline: &TrustlineView<'_>, contacts: &Contacts, document: &Document) -> Self {
-        let is_announcement = matches!(document.body, DocumentBody::Hold { reason: HoldReason::Payment, .. });
-        let kind = match document.get_kind() {
-            DocumentKind::Open => UnsavedKind::Open,
-            DocumentKind::Limit => UnsavedKind::Limit,
-            DocumentKind::Invoice => UnsavedKind::Invoice,
-            DocumentKind::CreditNote => UnsavedKind::CreditNote,
-            DocumentKind::Payment => UnsavedKind::Payment,
-            DocumentKind::Hold if is_announcement => UnsavedKind::Announcement,
-            DocumentKind::Hold => UnsavedKind::Dispute,
-            DocumentKind::Release => UnsavedKind::Release,
-            DocumentKind::Approval => UnsavedKind::Approval,
-            DocumentKind::Close => UnsavedKind::Close,
+        let (payable, receivable) = (Some(Direction::Payable), Some(Direction::Receivable));
+        let (kind, direction) = match (document.get_kind(), &document.body) {
+            (DocumentKind::Open, _) => (UnsavedKind::Open, None),
+            (DocumentKind::Limit, _) => (UnsavedKind::Limit, None),
+            (DocumentKind::Invoice, _) => (UnsavedKind::Invoice, receivable),
+            (DocumentKind::CreditNote, _) => (UnsavedKind::CreditNote, receivable),
+            (DocumentKind::Payment, _) => (UnsavedKind::Payment, receivable),
+            (_, DocumentBody::Hold { reason: HoldReason::Payment, .. }) => (UnsavedKind::Announcement, payable),
+            (_, DocumentBody::Hold { reason: HoldReason::Receivable, .. }) => (UnsavedKind::Dispute, receivable),
+            (DocumentKind::Hold, _) => (UnsavedKind::Dispute, payable),
+            (DocumentKind::Release, _) => (UnsavedKind::Release, None),
+            (DocumentKind::Approval, _) => (UnsavedKind::Approval, payable),
+            (DocumentKind::Close, _) => (UnsavedKind::Close, None),
         };
+        let approved = Some(&document.number).filter(|_| document.get_kind() == DocumentKind::Approval);
         let account_code = contacts.account_codes.get(&trustline.id).cloned();
         Self {
             id: id.to_string(),
@@ -83,7 +87,8 @@ impl UnsavedDocument {
             kind,
             number: document.number.clone(),
             amount: document.get_amount(),
-            invoices: document.get_named_invoices().into(),
+            direction,
+            invoices: document.get_named_invoices().iter().chain(approved).cloned().collect(),
             changes: document.get_settings().into_iter().collect(),
         }
     }

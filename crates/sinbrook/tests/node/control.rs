@@ -67,5 +67,6 @@ fn clearing_hours_and_the_switch_survive_a_restart() {
     mill.run_json(&["clearing", "off", "--all-day"]);
     mill.stop(Signal::KILL);
     mill.start();
-    assert_eq!(mill.run_json(&["clearing"]), json!({"enabled": false, "hours": null, "active": false}));
+    let clearing = mill.run_json(&["clearing"]);
+    assert_eq!(json!([clearing["enabled"], clearing["hours"], clearing["active"]]), json!([false, null, false]));
 }
