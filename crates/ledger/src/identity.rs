@@ -1,6 +1,9 @@
 //! Keys, signatures, hashes and identifiers.
 
-use ed25519_dalek::{Signer as _, SigningKey, VerifyingKey};
+use std::sync::LazyLock;
+
+use curve25519_dalek::constants::EIGHT_TORSION;
+use ed25519_dalek::{Signer as _, SigningKey, Verifier, VerifyingKey};
 use hmac::{Hmac, KeyInit, Mac};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
@@ -129,8 +132,28 @@ impl Secret {
 impl PublicKey {
     /// Returns whether `signature` is this key's Ed25519 signature of `message`.
     pub fn verify(&self, message: &[u8], signature: &Signature) -> bool {
+        self.decompress().is_some_and(|key| key.verify(message, signature))
+    }
+
+    /// Returns the form that verifies, or `None` if this key is malformed or anyone could sign for it.
+    pub fn decompress(&self) -> Option<DecompressedKey> {
+        VerifyingKey::from_bytes(&self.0).ok().filter(|key| !key.is_weak()).map(DecompressedKey)
+    }
+}
+
+/// A [`PublicKey`] as a curve point. Keeping it saves a square root in each verification.
+#[derive(Clone, Copy, Debug)]
+pub struct DecompressedKey(VerifyingKey);
+
+impl DecompressedKey {
+    /// Returns the result of [`VerifyingKey::verify_strict`], without its square root of the signature's point R.
+    ///
+    /// Plain verification accepts only a canonical R, so R has a small order only if it is one of eight byte strings.
+    pub fn verify(&self, message: &[u8], signature: &Signature) -> bool {
+        static SMALL_ORDER_POINTS: LazyLock<[[u8; 32]; 8]> =
+            LazyLock::new(|| EIGHT_TORSION.map(|point| point.compress().to_bytes()));
         let signature = ed25519_dalek::Signature::from_bytes(&signature.0);
-        VerifyingKey::from_bytes(&self.0).is_ok_and(|key| key.verify_strict(message, &signature).is_ok())
+        !SMALL_ORDER_POINTS.contains(signature.r_bytes()) && self.0.verify(message, &signature).is_ok()
     }
 }
 
@@ -182,5 +205,30 @@ impl Signer for Identity {
     fn authenticate(&self, message: &[u8]) -> Authenticator {
         let code = self.authentication_key.clone().chain_update(message).finalize().into_bytes();
         Authenticator(std::array::from_fn(|index| code[index]))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use curve25519_dalek::Scalar;
+    use curve25519_dalek::constants::ED25519_BASEPOINT_COMPRESSED;
+    use sha2::Sha512;
+
+    use super::*;
+
+    #[test]
+    fn refuses_the_small_order_points_that_only_strict_verification_refuses() {
+        let (signing_key, neutral_point) = (SigningKey::from_bytes(&[1; 32]), EIGHT_TORSION[0].compress().to_bytes());
+        let key = signing_key.verifying_key().to_bytes();
+        let challenge = Scalar::from_bytes_mod_order_wide(&Sha512::digest([neutral_point, key].concat()).into());
+        for (key, point, scalar) in [
+            (key, neutral_point, challenge * signing_key.to_scalar()),
+            (neutral_point, ED25519_BASEPOINT_COMPRESSED.to_bytes(), Scalar::ONE),
+        ] {
+            let signature = ed25519_dalek::Signature::from_components(point, scalar.to_bytes());
+            let reference = VerifyingKey::from_bytes(&key).unwrap();
+            assert!(reference.verify(b"", &signature).is_ok() && reference.verify_strict(b"", &signature).is_err());
+            assert!(!PublicKey(key).verify(b"", &Signature(signature.to_bytes())));
+        }
     }
 }

@@ -3,10 +3,10 @@
 //! The core verifies one signature at a time, so the engine predicts those of the received frames and verifies them
 //! first. A wrong prediction only wastes time: a result counts only for the same key, message and signature.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use sinbrook_protocol::identity::Authenticator;
+use sinbrook_protocol::identity::{Authenticator, DecompressedKey};
 use sinbrook_protocol::node::TrustlineView;
 use sinbrook_protocol::trustline::SignedHead;
 use sinbrook_protocol::wire::{LedgerMessage, Message};
@@ -22,17 +22,18 @@ struct Check {
     message: Vec<u8>,
 }
 
-/// The node's key pair, and the predicted checks that were valid. Clones share those checks.
+/// The node's key pair, the predicted checks that were valid, and the keys of its peers. Clones share them.
 #[derive(Clone)]
 pub struct ParallelSigner {
     identity: Identity,
     valid_checks: Arc<Mutex<BTreeSet<Check>>>,
+    decompressed_keys: Arc<Mutex<BTreeMap<PublicKey, Option<DecompressedKey>>>>,
 }
 
 impl ParallelSigner {
     /// Returns a signer for `identity`.
     pub fn new(identity: Identity) -> Self {
-        Self { identity, valid_checks: Arc::default() }
+        Self { identity, valid_checks: Arc::default(), decompressed_keys: Arc::default() }
     }
 
     /// Verifies the signatures in `packets`, which `node` is about to handle.
@@ -51,6 +52,11 @@ impl ParallelSigner {
     fn run_checks(&self, checks: Vec<Check>) {
         let verify = |check: Check| check.key.verify(&check.message, &check.signature).then_some(check);
         *self.lock_valid_checks() = BTreeSet::from_iter(filter_map_in_parallel(checks, verify));
+    }
+
+    fn decompress_key(&self, key: &PublicKey) -> Option<DecompressedKey> {
+        let mut keys = self.decompressed_keys.lock().expect("no holder of the lock panics");
+        *keys.entry(*key).or_insert_with(|| key.decompress())
     }
 
     fn lock_valid_checks(&self) -> MutexGuard<'_, BTreeSet<Check>> {
@@ -88,7 +94,8 @@ impl Signer for ParallelSigner {
 
     fn verify(&self, key: &PublicKey, message: &[u8], signature: &Signature) -> bool {
         let check = Check { signature: *signature, key: *key, message: message.into() };
-        self.lock_valid_checks().remove(&check) || self.identity.verify(key, message, signature)
+        self.lock_valid_checks().remove(&check)
+            || self.decompress_key(key).is_some_and(|key| key.verify(message, signature))
     }
 
     fn authenticate(&self, message: &[u8]) -> Authenticator {
