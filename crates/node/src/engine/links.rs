@@ -1,12 +1,13 @@
 //! The current connection of each trustline.
 
 use std::cell::RefCell;
+use std::collections::VecDeque;
 use std::io;
 
 use mio::{Interest, Registry, Token};
 use sinbrook_protocol::LinkId;
 
-use super::workers::filter_map_in_parallel;
+use super::workers::{filter_map_in_parallel, is_parallel};
 use crate::peer::{Connection, Packet, Selection};
 
 /// The most that one turn reads from one link, so that a bulk transfer cannot starve the others.
@@ -39,8 +40,8 @@ struct Slot {
 pub struct Links {
     registry: Registry,
     slots: Vec<Slot>,
-    readable: Vec<LinkId>,
-    unflushed: Vec<LinkId>,
+    readable: VecDeque<LinkId>,
+    unflushed: VecDeque<LinkId>,
     /// The latest selection that this node made as sequencer.
     selection: Selection,
     /// Both lists are held back, as if the network were cut.
@@ -51,7 +52,14 @@ impl Links {
     /// Returns an empty table that registers each socket with `registry`, under the index of its link.
     pub fn new(registry: Registry) -> Self {
         let selection = Selection::start_run();
-        Self { registry, slots: Vec::new(), readable: Vec::new(), unflushed: Vec::new(), selection, is_isolated: false }
+        Self {
+            registry,
+            slots: Vec::new(),
+            readable: VecDeque::new(),
+            unflushed: VecDeque::new(),
+            selection,
+            is_isolated: false,
+        }
     }
 
     fn get_slot(&mut self, link: LinkId) -> &mut Slot {
@@ -124,78 +132,78 @@ impl Links {
         self.get_connection(link).map_or(Ok(()), |connection| connection.queue_message(packet, buffer))
     }
 
-    /// Lists `link` for [`Links::take_readable`].
+    /// Lists `link` for [`Links::read_packets`].
     fn mark_readable(&mut self, link: LinkId) {
         if !std::mem::replace(&mut self.get_slot(link).is_readable, true) {
-            self.readable.push(link);
+            self.readable.push_back(link);
         }
     }
 
     fn mark_unflushed(&mut self, link: LinkId) {
         if !std::mem::replace(&mut self.get_slot(link).is_unflushed, true) {
-            self.unflushed.push(link);
+            self.unflushed.push_back(link);
         }
     }
 
-    /// Returns whether a link has input that no event will announce.
-    pub fn has_readable(&self) -> bool {
-        !self.is_isolated && !self.readable.is_empty()
+    /// Returns the number of links that may have input which no further event will announce.
+    pub fn get_readable_count(&self) -> usize {
+        if self.is_isolated { 0 } else { self.readable.len() }
     }
 
-    /// Returns up to `max_count` links that may have input, in the order in which they got it.
-    pub fn take_readable(&mut self, max_count: usize) -> Vec<LinkId> {
-        if self.is_isolated {
-            return Vec::new();
-        }
-        let later_links = self.readable.split_off(max_count.min(self.readable.len()));
-        self.readable.iter().for_each(|link| self.slots[link.get_index()].is_readable = false);
-        std::mem::replace(&mut self.readable, later_links)
-    }
-
-    /// Reads each of `links` once. Returns the packets in order, and the links that failed after them.
-    pub fn read_packets(&mut self, links: &[LinkId]) -> (Vec<(LinkId, Packet)>, Failures) {
-        let inputs = self.filter_map_connections(links, |link, connection| {
-            let mut packets = Vec::new();
-            let has_more = READ_BUFFER.with_borrow_mut(|buffer| connection.read_socket(buffer)).and_then(|has_more| {
-                connection.drain_packets(|packet| packets.push((link, packet))).map(|()| has_more)
-            });
-            Some((link, packets, has_more))
-        });
-        let (mut all_packets, mut failures) = (Vec::new(), Vec::new());
-        for (link, packets, has_more) in inputs {
-            all_packets.extend(packets);
-            match has_more {
-                Ok(true) => self.mark_readable(link),
-                Ok(false) => {}
+    /// Reads the first `link_count` readable links once. Appends their packets in order to `packets`, and returns the
+    /// links that failed after them.
+    pub fn read_packets(&mut self, link_count: usize, packets: &mut Vec<(LinkId, Packet)>) -> Failures {
+        let (mut unfinished_links, mut failures) = (Vec::new(), Vec::new());
+        let read_socket =
+            |connection: &mut Connection| READ_BUFFER.with_borrow_mut(|buffer| connection.read_socket(buffer));
+        self.readable.range(..link_count).for_each(|link| self.slots[link.get_index()].is_readable = false);
+        run_operation(&mut self.slots, self.readable.drain(..link_count), read_socket, |link, connection, result| {
+            let drain_packets =
+                |has_more| connection.drain_packets(|packet| packets.push((link, packet))).map(|()| has_more);
+            match result.and_then(drain_packets) {
+                Ok(has_more) => unfinished_links.extend(has_more.then_some(link)),
                 Err(error) => failures.push((link, error)),
             }
-        }
-        (all_packets, failures)
+        });
+        unfinished_links.into_iter().for_each(|link| self.mark_readable(link));
+        failures
     }
 
     /// Writes the buffered output of every link once, and returns the links that failed.
     pub fn flush(&mut self) -> Failures {
-        if self.is_isolated {
-            return Vec::new();
+        let mut failures = Vec::new();
+        if !self.is_isolated {
+            self.unflushed.iter().for_each(|link| self.slots[link.get_index()].is_unflushed = false);
+            run_operation(&mut self.slots, self.unflushed.drain(..), Connection::flush, |link, _, result| {
+                failures.extend(result.err().map(|error| (link, error)));
+            });
         }
-        let links = std::mem::take(&mut self.unflushed);
-        links.iter().for_each(|link| self.slots[link.get_index()].is_unflushed = false);
-        self.filter_map_connections(&links, |link, connection| Some((link, connection.flush().err()?)))
+        failures
     }
+}
 
-    /// Calls `function` for those of `links` that have a connection, in parallel if they are many.
-    fn filter_map_connections<R: Send>(
-        &mut self,
-        links: &[LinkId],
-        function: impl Fn(LinkId, &mut Connection) -> Option<R> + Send + Sync,
-    ) -> Vec<R> {
-        let mut connections: Vec<_> =
-            links.iter().filter_map(|&link| Some((link, self.get_slot(link).connection.take()?))).collect();
-        let results =
-            filter_map_in_parallel(connections.iter_mut().collect(), |(link, connection)| function(*link, connection));
-        for (link, connection) in connections {
-            self.get_slot(link).connection = Some(connection);
+/// Runs `operation` on those of `links` that have a connection, and passes the results in order to `handle_result`.
+/// Many operations run in parallel. A few allocate nothing, because the allocator is cold after a wakeup.
+fn run_operation<R: Send>(
+    slots: &mut [Slot],
+    links: impl ExactSizeIterator<Item = LinkId>,
+    operation: impl Fn(&mut Connection) -> R + Send + Sync,
+    mut handle_result: impl FnMut(LinkId, &mut Connection, R),
+) {
+    if !is_parallel(links.len()) {
+        for link in links {
+            if let Some(connection) = &mut slots[link.get_index()].connection {
+                let result = operation(connection);
+                handle_result(link, connection, result);
+            }
         }
-        results
+        return;
+    }
+    let connections = links.filter_map(|link| Some((link, slots[link.get_index()].connection.take()?))).collect();
+    let results = filter_map_in_parallel(connections, |(link, mut connection)| {
+        Some((link, operation(&mut connection), connection))
+    });
+    for (link, result, connection) in results {
+        handle_result(link, slots[link.get_index()].connection.insert(connection), result);
     }
 }

@@ -82,6 +82,7 @@ pub(crate) struct Engine {
     dial_requests: UnboundedSender<DialRequest>,
     commit_signal: watch::Sender<()>,
     encode_buffer: Vec<u8>,
+    packet_buffer: Vec<(LinkId, Packet)>,
     /// The node has had input since its last `advance`.
     has_late_input: bool,
     is_stopping: bool,
@@ -120,6 +121,7 @@ impl Engine {
             dial_requests,
             commit_signal: commit_signal.clone(),
             encode_buffer: Vec::new(),
+            packet_buffer: Vec::new(),
             has_late_input: true,
             is_stopping: false,
             is_duplicate: false,
@@ -164,7 +166,7 @@ impl Engine {
     }
 
     fn get_timeout(&self) -> Option<Duration> {
-        if self.has_late_input || self.links.has_readable() {
+        if self.has_late_input || self.links.get_readable_count() > 0 {
             return Some(Duration::ZERO);
         }
         self.node.poll_timeout().map(|time| time - self.clock.read_time())
@@ -182,7 +184,10 @@ impl Engine {
         let is_pipelined = self.requests.get_document_count() > PIPELINE_LINK_COUNT && !was_paused;
         workers::set_pipelined(is_pipelined);
         let max_count = if is_pipelined { PIPELINE_LINK_COUNT } else { usize::MAX };
-        self.links.take_readable(max_count).chunks(MAX_LINKS_PER_READ).for_each(|links| self.read_links(links));
+        let link_count = self.links.get_readable_count().min(max_count);
+        for read_count in (0..link_count).step_by(MAX_LINKS_PER_READ) {
+            self.read_links(MAX_LINKS_PER_READ.min(link_count - read_count));
+        }
         self.has_late_input = false;
         Ok(())
     }
@@ -193,11 +198,12 @@ impl Engine {
         self.commit_signal.send(()).ok();
     }
 
-    fn read_links(&mut self, links: &[LinkId]) {
-        let (packets, mut failures) = self.links.read_packets(links);
+    fn read_links(&mut self, link_count: usize) {
+        let mut packets = std::mem::take(&mut self.packet_buffer);
+        let mut failures = self.links.read_packets(link_count, &mut packets);
         self.signer.verify_packets(&self.node, &packets);
         let now = self.clock.read_time();
-        for (link, packet) in packets {
+        for (link, packet) in packets.drain(..) {
             match packet {
                 Packet::Frame(frame) => self.node.handle_frame(now, link, frame),
                 Packet::Control(control) => {
@@ -205,6 +211,8 @@ impl Engine {
                 }
             }
         }
+        packets.shrink_to(MAX_LINKS_PER_READ);
+        self.packet_buffer = packets;
         failures.into_iter().for_each(|(link, error)| self.fail_link(link, &error));
     }
 
