@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::encoding::deserialize_bounded;
 use crate::{Amount, Date, Profile, ProfileV1, Rejection, Setting, Side, Terms};
 
 const MAX_TEXT_BYTES: usize = 200;
@@ -55,6 +56,7 @@ pub enum DocumentBody {
         /// The amount received.
         amount: Amount,
         /// The numbers of the issuer's invoices that it pays first.
+        #[serde(deserialize_with = "deserialize_bounded::<_, _, MAX_NAMED_INVOICES>")]
         invoices: Vec<String>,
         /// The number of the peer's [`HoldReason::Payment`] hold, which this releases.
         announcement: Option<String>,
@@ -66,6 +68,7 @@ pub enum DocumentBody {
         /// Why it is held.
         reason: HoldReason,
         /// The numbers of the invoices that it covers. Without any it covers the oldest due.
+        #[serde(deserialize_with = "deserialize_bounded::<_, _, MAX_NAMED_INVOICES>")]
         invoices: Vec<String>,
     },
     /// Returns what the issuer holds to clearing. The document's number is that of its target.
@@ -73,10 +76,16 @@ pub enum DocumentBody {
     /// Closes the issuer's side. Invoices stop; payments, credit notes and lifts can still settle the balance.
     Close,
     /// Changes some fields of the issuer's [`Party`](crate::Party), and leaves the others.
-    Amend(Vec<Setting>),
+    Amend(#[serde(deserialize_with = "deserialize_bounded::<_, _, MAX_SETTINGS>")] Vec<Setting>),
     /// A [`DocumentBody::Payment`] with the date on which the bank credited it.
     #[expect(missing_docs, reason = "the fields mirror Payment")]
-    DatedPayment { amount: Amount, invoices: Vec<String>, announcement: Option<String>, value_date: Date },
+    DatedPayment {
+        amount: Amount,
+        #[serde(deserialize_with = "deserialize_bounded::<_, _, MAX_NAMED_INVOICES>")]
+        invoices: Vec<String>,
+        announcement: Option<String>,
+        value_date: Date,
+    },
 }
 
 /// Why a firm holds an amount.

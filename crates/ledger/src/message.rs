@@ -29,7 +29,12 @@ pub enum LedgerMessage {
     /// The follower has this head durably.
     Acknowledge(SignedHead),
     /// The sequencer has found that both ends have this head, and starts to append.
-    Synced(Head),
+    Synced {
+        /// The head.
+        head: Head,
+        /// The follower lacked entries that it had acknowledged, so its disk is an old one.
+        is_follower_rolled_back: bool,
+    },
     /// The follower asks the sequencer to append an entry.
     Propose {
         /// See [`Origin::Follower`](crate::Origin::Follower).
@@ -52,7 +57,7 @@ impl LedgerMessage {
     /// Returns the name under which statistics count this message.
     pub fn get_kind(&self) -> &'static str {
         match self {
-            Self::Hello(_) | Self::Fetch { .. } | Self::Synced(_) => "sync",
+            Self::Hello(_) | Self::Fetch { .. } | Self::Synced { .. } => "sync",
             Self::Entries { .. } => "entries",
             Self::Acknowledge(_) => "acknowledge",
             Self::Propose { .. } => "propose",

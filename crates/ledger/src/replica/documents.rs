@@ -26,6 +26,7 @@ impl Replica {
         clocks: Clocks,
         effects: &mut dyn Effects,
     ) -> Option<u64> {
+        self.outbox.advance_position(clocks.wall_time);
         let position = match self.add_document(document) {
             Ok(position) => position,
             Err(error) => {
@@ -150,7 +151,11 @@ impl Replica {
     }
 
     /// Returns the result that the confirmed log dictates for a pending document.
-    fn find_saved_result(&self, position: u64, effects: &dyn Effects) -> Option<Result<DocumentState, Rejection>> {
+    pub(super) fn find_saved_result(
+        &self,
+        position: u64,
+        effects: &dyn Effects,
+    ) -> Option<Result<DocumentState, Rejection>> {
         let document = &self.outbox.get(position)?.document;
         let record = effects.find_document(self.connection.link, &document.get_key(self.side))?;
         let result =
@@ -158,7 +163,7 @@ impl Replica {
         (record.sequence <= self.record.state.head.entry_count).then_some(result)
     }
 
-    fn resolve_document(
+    pub(super) fn resolve_document(
         &mut self,
         position: u64,
         result: Result<DocumentState, Rejection>,

@@ -12,6 +12,7 @@ mod follower;
 mod history;
 mod outbox;
 mod pending;
+mod rollback;
 mod sequencer;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -87,6 +88,8 @@ pub struct Replica {
     pub has_caught_up: bool,
     /// The last comparison found that neither log continues the other.
     pub has_conflict: bool,
+    /// The ends that were found to have an old disk since the trustline was last synced.
+    is_rolled_back: Sides<bool>,
     connection: ConnectionId,
     phase: Phase,
     /// The end of this node's durable log, including the tail.
@@ -116,6 +119,7 @@ impl Replica {
             has_appended: false,
             has_caught_up: false,
             has_conflict: false,
+            is_rolled_back: Sides::default(),
             connection: ConnectionId { link, generation: 0 },
             phase: Phase::Disconnected,
             durable_head: record.state.head,
@@ -206,7 +210,10 @@ impl Replica {
                 self.verify_batch(first_sequence, &entries, &signature, effects)?;
                 self.follow_entries(entries, signature, clocks, effects)
             }
-            (Follower, Phase::CatchingUp, LedgerMessage::Synced(head)) => self.handle_sequencer_head(head, effects),
+            (Follower, Phase::CatchingUp, LedgerMessage::Synced { head, is_follower_rolled_back }) => {
+                self.is_rolled_back[Follower] = is_follower_rolled_back;
+                self.handle_sequencer_head(head, effects)
+            }
             (Follower, Phase::Synced, LedgerMessage::Reject { nonce, rejection }) => {
                 self.handle_rejection(nonce, rejection, clocks, effects)
             }
@@ -217,10 +224,15 @@ impl Replica {
     }
 
     /// Completes [`Effect::Synced`].
-    pub fn finish_sync(&mut self, effects: &mut dyn Effects) {
+    pub fn finish_sync(&mut self, clocks: Clocks, effects: &mut dyn Effects) {
         (self.phase, self.has_caught_up, self.has_conflict) = (Phase::Synced, true, false);
+        let is_rolled_back = std::mem::take(&mut self.is_rolled_back);
         if self.side == Side::Sequencer {
-            self.send_message(LedgerMessage::Synced(self.record.state.head), effects);
+            let is_follower_rolled_back = is_rolled_back[Side::Follower];
+            self.send_message(LedgerMessage::Synced { head: self.record.state.head, is_follower_rolled_back }, effects);
+        }
+        if is_rolled_back[self.side] {
+            self.refuse_outdated_documents(clocks, effects);
         }
     }
 

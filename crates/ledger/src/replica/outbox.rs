@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::{Document, DocumentKind, RequestId};
+use crate::{Document, DocumentKind, RequestId, Time};
 
 #[derive(Debug)]
 pub(super) struct PendingDocument {
@@ -20,6 +20,8 @@ pub(super) struct PendingDocument {
 }
 
 /// Pending documents by position. Each is unsent, blocked, or on its way into the log.
+///
+/// A position is the time of the submission in microseconds, raised as far as needed to keep the order.
 #[derive(Debug, Default)]
 pub(super) struct Outbox {
     documents: BTreeMap<u64, PendingDocument>,
@@ -27,6 +29,8 @@ pub(super) struct Outbox {
     unsent: BTreeSet<u64>,
     blocked: Vec<u64>,
     next_position: u64,
+    /// The documents below this position come from the disk.
+    restored_end: u64,
     /// Counts the entries that may have made a blocked document valid.
     unblock_count: u64,
 }
@@ -62,12 +66,26 @@ impl Outbox {
         self.documents.keys().copied()
     }
 
+    /// Gives the next document the position of `time`, unless an earlier document has a later one.
+    pub fn advance_position(&mut self, time: Time) {
+        self.next_position = self.next_position.max(time.0.try_into().unwrap_or(0));
+    }
+
+    /// Returns the positions of the documents from the disk that were submitted before `time`.
+    pub fn list_restored_positions(&self, time: Time) -> Vec<u64> {
+        let end = self.restored_end.min(time.0.try_into().unwrap_or(0));
+        self.documents.range(..end).map(|(&position, _)| position).collect()
+    }
+
     /// Adds an unsent document, at the end or at the position where the disk has it. Returns its position.
     pub fn insert(&mut self, document: Document, stored_position: Option<u64>) -> u64 {
         let position = stored_position.unwrap_or(self.next_position);
         self.next_position = self.next_position.max(position + 1);
         self.positions.insert((document.get_kind(), document.number.clone()), position);
         let is_stored = stored_position.is_some();
+        if is_stored {
+            self.restored_end = self.next_position;
+        }
         self.documents.insert(
             position,
             PendingDocument {

@@ -164,6 +164,7 @@ impl Replica {
         if target == confirmed && target.entry_count > 0 && self.record.peer_head != Some(signed) {
             (self.record.peer_head, self.is_dirty) = (Some(signed), true);
         }
+        self.is_rolled_back[self.side.get_opposite()] |= target.entry_count < confirmed.entry_count;
         self.phase = Phase::CatchingUp;
         (self.sent_count, self.acknowledged_count) = (target.entry_count, target.entry_count);
         self.continue_catching_up(effects);
@@ -191,6 +192,7 @@ impl Replica {
                 self.drop_tail(effects);
             }
             if self.tail.is_empty() {
+                self.is_rolled_back[self.side] = true;
                 self.append_entry(entry, effects)?;
             }
             self.confirm_next_entry(clocks, effects);

@@ -13,6 +13,7 @@ mod lifts;
 mod link;
 mod maturity;
 mod peers;
+mod timers;
 mod types;
 mod write_pacer;
 mod writes;
@@ -171,22 +172,6 @@ impl Node {
         self.activate_link(link);
     }
 
-    /// Does the work that inputs and timers have made due, and assembles one frame for each link.
-    pub fn advance(&mut self, now: Time) {
-        self.expire_connection_timers(now);
-        self.expire_maturity_timers(now);
-        self.send_documents(now);
-        self.expire_reply_timers(now);
-        self.process_effects(now);
-        self.discovery.advance(now);
-        self.drain_discovery(now);
-        self.process_effects(now);
-        self.advance_lifts(now);
-        self.process_effects(now);
-        self.schedule_writes(now);
-        self.assemble_frames(now);
-    }
-
     fn send_documents(&mut self, now: Time) {
         for index in 0..self.active_links.len() {
             let link = self.active_links[index];
@@ -261,7 +246,7 @@ impl Node {
 
     fn handle_synced(&mut self, now: Time, id: ConnectionId) {
         let state = &mut self.links[id.link.get_index()];
-        state.replica.finish_sync(&mut self.effects);
+        state.replica.finish_sync(state.get_clocks(now, self.wall_clock_offset), &mut self.effects);
         state.violation = None;
         state.caught_up_count.get_or_insert(state.replica.record.state.head.entry_count);
         state.clearing.synced_count = state.replica.record.state.head.entry_count;
@@ -279,22 +264,6 @@ impl Node {
             self.outputs.shrink_to(64);
         }
         output
-    }
-
-    /// Returns when [`Node::advance`] is due without further input. It is `None` for an idle node.
-    pub fn poll_timeout(&self) -> Option<Time> {
-        let link_timeout = self.link_timers.peek().map(|Reverse((time, _))| *time);
-        let reply_timeout = self.reply_timers.front().map(|(time, ..)| *time);
-        let timeouts = [
-            link_timeout,
-            reply_timeout,
-            self.maturity_timers.first().map(|(time, _)| *time),
-            (!self.sending_links.is_empty()).then(Time::default),
-            self.lifts.poll_timeout(),
-            self.get_write_timeout(),
-            self.discovery.poll_timeout(),
-        ];
-        timeouts.into_iter().flatten().min()
     }
 
     /// Returns the number of trustlines. Every [`LinkId`] below it is valid.

@@ -202,3 +202,28 @@ fn saves_a_batch_that_spans_more_trustlines_than_one_advance_sends() {
     assert!(indexes.into_iter().all(|index| simulation.get_submissions(0)[index].reply == SAVED));
     simulation.assert_promises(&[]);
 }
+
+#[test]
+fn old_disk_sends_only_the_queued_documents_that_cannot_have_been_refused() {
+    for side in Side::ALL {
+        let (mut simulation, firm, peer) = build_pair(side);
+        assert_eq!(simulation.post_document(firm, peer, build_invoice("first", LIMIT)), SAVED);
+        simulation.start_fault(FaultKind::Crash(peer, CrashKind::Kill), 10 * SECOND);
+        simulation.run_for(SECOND);
+        assert_eq!(simulation.post_document(firm, peer, build_invoice("refused", CENT)), QUEUED);
+        let backup = simulation.take_backup(firm);
+        simulation.run_for(60 * SECOND);
+        assert_eq!(simulation.post_document(peer, firm, build_invoice("counterclaim", LIMIT)), SAVED);
+        assert_eq!(simulation.post_document(firm, peer, build_invoice("replacement", CENT)), SAVED);
+        let history = list_numbers(&simulation, peer);
+
+        simulation.start_fault(FaultKind::CutLink(firm, peer), 30 * SECOND);
+        simulation.start_fault(FaultKind::Crash(firm, CrashKind::OldDisk(backup)), SECOND);
+        assert_eq!(simulation.post_document(firm, peer, build_invoice("new", CENT)), QUEUED);
+        simulation.start_fault(FaultKind::Crash(firm, CrashKind::Kill), SECOND);
+        simulation.assert_promises(&[]);
+        assert_eq!(list_numbers(&simulation, firm), [history, vec!["new".into()]].concat());
+        assert!(simulation.get_disk(firm).get_refusals()[0].rejection.to_string().contains("restored ledger"));
+        assert_eq!(simulation.post_document(firm, peer, build_invoice("refused", CENT)), SAVED);
+    }
+}

@@ -1,0 +1,72 @@
+//! Every timer of a node, and the order in which one advance serves them.
+
+use std::cmp::Reverse;
+
+use super::Node;
+use crate::Time;
+
+/// A part of the node that has work at a time that it sets itself.
+#[derive(Clone, Copy, Debug)]
+enum Timer {
+    /// Acknowledgements, pings and timeouts of connections.
+    Connection,
+    /// The entries that a sequencer appends by itself.
+    Maturity,
+    /// Documents that wait for their link's turn.
+    Send,
+    /// Submissions that are answered as queued.
+    Reply,
+    Discovery,
+    Lift,
+    /// Paced and deferred writes.
+    Write,
+}
+
+impl Timer {
+    /// Each comes after those that can give it work.
+    const ALL: [Self; 7] =
+        [Self::Connection, Self::Maturity, Self::Send, Self::Reply, Self::Discovery, Self::Lift, Self::Write];
+}
+
+impl Node {
+    /// Does the work that inputs and timers have made due, and assembles one frame for each link.
+    pub fn advance(&mut self, now: Time) {
+        for timer in Timer::ALL {
+            self.run_timer(now, timer);
+            self.process_effects(now);
+        }
+        self.assemble_frames(now);
+    }
+
+    /// Returns when [`Node::advance`] is due without further input. It is `None` for an idle node.
+    pub fn poll_timeout(&self) -> Option<Time> {
+        Timer::ALL.into_iter().filter_map(|timer| self.get_timeout(timer)).min()
+    }
+
+    fn run_timer(&mut self, now: Time, timer: Timer) {
+        match timer {
+            Timer::Connection => self.expire_connection_timers(now),
+            Timer::Maturity => self.expire_maturity_timers(now),
+            Timer::Send => self.send_documents(now),
+            Timer::Reply => self.expire_reply_timers(now),
+            Timer::Discovery => {
+                self.discovery.advance(now);
+                self.drain_discovery(now);
+            }
+            Timer::Lift => self.advance_lifts(now),
+            Timer::Write => self.schedule_writes(now),
+        }
+    }
+
+    fn get_timeout(&self, timer: Timer) -> Option<Time> {
+        match timer {
+            Timer::Connection => self.link_timers.peek().map(|Reverse((time, _))| *time),
+            Timer::Maturity => self.maturity_timers.first().map(|(time, _)| *time),
+            Timer::Send => (!self.sending_links.is_empty()).then(Time::default),
+            Timer::Reply => self.reply_timers.front().map(|(time, ..)| *time),
+            Timer::Discovery => self.discovery.poll_timeout(),
+            Timer::Lift => self.lifts.poll_timeout(),
+            Timer::Write => self.get_write_timeout(),
+        }
+    }
+}
