@@ -2,17 +2,51 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::net::SocketAddr;
 use std::time::Duration;
 
+use futures_util::TryFutureExt;
+use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-/// At the maximum, the oldest admission is closed at this age, so that silent connections cannot keep others out.
+/// At the maximum, the oldest connection is closed at this age, so that stalled connections cannot keep others out.
 const EVICTION_AGE: Duration = Duration::from_secs(2);
+const MAX_SILENT_CONNECTIONS: u64 = 8192;
+const FIRST_BYTE_TIMEOUT: Duration = Duration::from_secs(30);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(200);
 
-/// Runs `admit` for each connection, at most `max_admissions` at once. Others wait in the kernel's backlog.
+/// Tasks of which only a bounded number run at once.
+struct TaskQueue {
+    tasks: VecDeque<(Instant, JoinHandle<()>)>,
+    max_count: usize,
+}
+
+impl TaskQueue {
+    fn new(max_count: usize) -> Self {
+        Self { tasks: VecDeque::new(), max_count }
+    }
+
+    /// Starts `task` once there is room.
+    async fn spawn_task(&mut self, task: impl Future<Output = ()> + Send + 'static) {
+        while self.tasks.pop_front_if(|(_, task)| task.is_finished()).is_some() {}
+        if self.tasks.len() == self.max_count {
+            self.tasks.retain(|(_, task)| !task.is_finished());
+        }
+        if self.tasks.len() == self.max_count
+            && let Some((started_at, mut oldest_task)) = self.tasks.pop_front()
+            && timeout_at(started_at + EVICTION_AGE, &mut oldest_task).await.is_err()
+        {
+            oldest_task.abort();
+        }
+        // The box frees the task's state when it ends, although its handle stays in the queue.
+        self.tasks.push_back((Instant::now(), tokio::spawn(Box::pin(task))));
+    }
+}
+
+/// Runs `admit` for each connection that has sent a byte, at most `max_admissions` at once.
 ///
 /// `admit` must return once it has refused the connection or handed it on.
 pub(crate) async fn accept_connections<F: Future<Output = io::Result<()>> + Send + 'static>(
@@ -20,7 +54,22 @@ pub(crate) async fn accept_connections<F: Future<Output = io::Result<()>> + Send
     max_admissions: usize,
     admit: impl Fn(TcpStream) -> F,
 ) {
-    let mut admissions: VecDeque<(Instant, JoinHandle<()>)> = VecDeque::new();
+    let (sender, mut readable_streams) = mpsc::channel(1);
+    let run_admissions = async move {
+        let mut admissions = TaskQueue::new(max_admissions);
+        while let Some((stream, address)) = readable_streams.recv().await {
+            let log_error = move |error| tracing::debug!(%address, "inbound connection failed: {error}");
+            admissions.spawn_task(admit(stream).unwrap_or_else(log_error)).await;
+        }
+    };
+    tokio::join!(wait_for_first_bytes(listener, sender), run_admissions);
+}
+
+/// Passes each connection to `sender` once it is readable. A silent one costs little but a file descriptor, so many of
+/// them can wait here without delaying the admissions.
+async fn wait_for_first_bytes(listener: TcpListener, sender: mpsc::Sender<(TcpStream, SocketAddr)>) {
+    let file_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let mut silent_connections = TaskQueue::new((file_limit / 8).clamp(1, MAX_SILENT_CONNECTIONS) as usize);
     loop {
         let (stream, address) = match listener.accept().await {
             Ok(accepted) => accepted,
@@ -30,20 +79,12 @@ pub(crate) async fn accept_connections<F: Future<Output = io::Result<()>> + Send
                 continue;
             }
         };
-        admissions.retain(|(_, task)| !task.is_finished());
-        if admissions.len() == max_admissions
-            && let Some((started_at, mut task)) = admissions.pop_front()
-            && timeout_at(started_at + EVICTION_AGE, &mut task).await.is_err()
-        {
-            task.abort();
-        }
-        // The box frees the admission's state when it ends, although its handle stays in the queue.
-        let admission = Box::pin(admit(stream));
-        let task = tokio::spawn(async move {
-            if let Err(error) = admission.await {
-                tracing::debug!(%address, "inbound connection failed: {error}");
+        let sender = sender.clone();
+        let wait_for_byte = async move {
+            if timeout(FIRST_BYTE_TIMEOUT, stream.readable()).await.is_ok() {
+                sender.send((stream, address)).await.ok();
             }
-        });
-        admissions.push_back((Instant::now(), task));
+        };
+        silent_connections.spawn_task(wait_for_byte).await;
     }
 }

@@ -4,6 +4,7 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
+use futures_util::StreamExt;
 use tokio_util::io::ReaderStream;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -23,6 +24,7 @@ pub(super) fn build_router() -> OpenApiRouter<AppState> {
 #[utoipa::path(post, path = "/v1/backup", tag = "node",
     responses((status = 200, content_type = "application/octet-stream")))]
 async fn download_backup(State(state): State<AppState>) -> Result<impl IntoResponse, ApiError> {
+    let permit = state.limits.admit_download().await?;
     state.engine.flush().await;
     let create_file = move || {
         let backup = create_temporary_backup(&state.data_directory, &state.data_directory);
@@ -36,5 +38,9 @@ async fn download_backup(State(state): State<AppState>) -> Result<impl IntoRespo
         (header::CONTENT_LENGTH, byte_count.to_string()),
         (header::CACHE_CONTROL, "no-store".into()),
     ];
-    Ok((headers, Body::from_stream(ReaderStream::with_capacity(tokio::fs::File::from_std(file), CHUNK_BYTES))))
+    let chunks = ReaderStream::with_capacity(tokio::fs::File::from_std(file), CHUNK_BYTES);
+    let hold_permit = move |_: &_| {
+        let _permit = &permit;
+    };
+    Ok((headers, Body::from_stream(chunks.inspect(hold_permit))))
 }

@@ -14,6 +14,7 @@ pub mod holds;
 mod imports;
 mod invitations;
 pub mod invoices;
+mod limits;
 mod links;
 mod metrics;
 pub mod openapi;
@@ -87,6 +88,7 @@ pub struct AppState {
     endpoint: Arc<Endpoint>,
     /// Finds the trustlines that requests name.
     pub(crate) links: LinkFinder,
+    limits: limits::Limits,
 }
 
 impl AppState {
@@ -112,6 +114,7 @@ impl AppState {
             contacts: endpoint.invitations.contacts.clone(),
             peers: endpoint.peers.clone(),
             endpoint,
+            limits: limits::Limits::new(),
             links: LinkFinder { recovery_end },
             engine,
             config: config.into(),
@@ -168,6 +171,7 @@ fn merge_routes(modules: &[BuildRouter]) -> Router<AppState> {
 fn build_application(state: AppState) -> Router {
     let token_layer = axum::middleware::from_fn_with_state(state.clone(), auth::check_token);
     merge_routes(PROTECTED_MODULES)
+        .route_layer(axum::middleware::from_fn_with_state(state.limits.clone(), limits::limit_body))
         .route_layer(token_layer)
         .merge(merge_routes(PUBLIC_MODULES))
         .fallback(async |uri: Uri| ApiError::not_found(format!("there is no route {}", uri.path())))

@@ -29,6 +29,10 @@ use crate::listener::accept_connections;
 const MAX_CONNECTIONS: usize = 4096;
 const MAX_UNADMITTED_CONNECTIONS: usize = 512;
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(30);
+/// The kernel closes a connection whose client reads nothing of a response for this long.
+const UNREAD_RESPONSE_TIMEOUT: Duration = Duration::from_secs(30);
+/// The size of the buffer of each connection, and so the limit of the headers of a request.
+const MAX_BUFFER_BYTES: usize = 32 << 10;
 /// How long requests in progress may take after a stop signal. Documents are answered within about 2 s.
 const REQUEST_DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -61,10 +65,13 @@ pub(crate) async fn serve_api(listener: TcpListener, state: AppState, stop_signa
 /// Serves `stream` until it closes or is admitted. An admitted connection continues in a task of its own.
 async fn admit_connection(stream: TcpStream, responder: Arc<Responder>, shutdown: Watcher) -> io::Result<()> {
     stream.set_nodelay(true)?;
+    rustix::net::sockopt::set_tcp_user_timeout(&stream, UNREAD_RESPONSE_TIMEOUT.as_millis() as u32)?;
     let service_responder = responder.clone();
     let service = service_fn(move |request| service_responder.clone().answer_request(request));
     let mut connection =
-        Box::pin(shutdown.watch(http1::Builder::new().serve_connection(TokioIo::new(stream), service)));
+        Box::pin(shutdown.watch(
+            http1::Builder::new().max_buf_size(MAX_BUFFER_BYTES).serve_connection(TokioIo::new(stream), service),
+        ));
     tokio::select! {
         result = timeout(ADMISSION_TIMEOUT, &mut connection) => result?.map_err(io::Error::other)?,
         () = responder.admission.notified() => drop(tokio::spawn(connection)),
@@ -74,14 +81,14 @@ async fn admit_connection(stream: TcpStream, responder: Arc<Responder>, shutdown
 
 impl Responder {
     async fn answer_request(self: Arc<Self>, request: Request<Incoming>) -> Result<Response, Infallible> {
-        let mut response = if self.is_over_limit {
+        let mut response = if find_access(&self.config, request.headers()).is_none() {
+            self.application.call(request).await?
+        } else if self.is_over_limit {
             let message = format!("the node has {MAX_CONNECTIONS} open connections, which is the maximum");
             ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "too_many_connections", message).into_response()
-        } else if find_access(&self.config, request.headers()).is_some() {
+        } else {
             self.admission.notify_one();
             return self.application.call(request).await;
-        } else {
-            self.application.call(request).await?
         };
         response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
         Ok(response)

@@ -91,6 +91,20 @@ fn reassembles_frames_from_reads_of_any_size() {
     assert!(transfer_frames(&large_frames, 1 << 18).unwrap() == large_frames);
 }
 
+/// The socket is polled edge-triggered, so input would stay unread after a wrong `false`.
+#[test]
+fn read_reports_whether_the_socket_has_more_input() {
+    let [mut sender, mut receiver] = connect_pair(None);
+    let frame = build_frame(1_000);
+    sender.queue_message(&frame, &mut Vec::new()).unwrap();
+    sender.flush().unwrap();
+    while receiver.get_socket().peek(&mut [0]).is_err() {}
+    let (mut received, mut buffer) = (Vec::new(), [0; 100]);
+    let read_count = (1..100).find(|_| !receiver.read_socket(&mut buffer).unwrap());
+    receiver.drain_packets(|packet| received.push(packet)).unwrap();
+    assert!(received == [frame] && read_count == Some(11), "{read_count:?} reads");
+}
+
 #[test]
 fn refuses_an_oversized_frame() {
     let error = transfer_frames(&[build_frame(MAX_FRAME_BYTES)], 4096).map(drop).unwrap_err();

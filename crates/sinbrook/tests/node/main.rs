@@ -8,6 +8,7 @@ mod documents;
 mod format;
 mod import;
 mod invitations;
+mod limits;
 mod peers;
 mod receipts;
 mod recovery;

@@ -54,10 +54,11 @@ fn admits_a_peer_beside_silent_and_malformed_connections() {
     malformed.read_to_end(&mut response).unwrap();
     assert!(!response.starts_with(b"HTTP"));
 
-    let mut silent: Vec<_> = (0..300).map(|_| open_stream()).collect();
+    let [_silent, mut stalled]: [Vec<_>; 2] = [(); 2].map(|()| (0..300).map(|_| open_stream()).collect());
+    stalled.iter_mut().for_each(|stream| stream.write_all(&[0x16]).unwrap());
     let trustline = open_trustline(&node, &peer);
     assert_eq!(node.post_invoice(trustline, "1", "1.00").unwrap(), "saved");
-    assert_eq!(silent[0].read(&mut [0]).unwrap(), 0, "the oldest silent connection is closed");
+    assert_eq!(stalled[0].read(&mut [0]).unwrap(), 0, "the oldest stalled handshake is closed");
 }
 
 #[test]

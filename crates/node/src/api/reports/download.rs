@@ -85,10 +85,12 @@ impl Download {
         export: impl FnOnce(&Snapshot, &Reader, Option<LinkId>, &mut dyn Write) -> Result<(), ReportError> + Send + 'static,
     ) -> Result<Response, ApiError> {
         self.period.validate()?;
+        let permit = state.limits.admit_download().await?;
         let statuses = if self.stale.allow_stale { Vec::new() } else { read_link_statuses(&state).await };
         state.engine.flush().await;
         let ((sender, mut chunks), (header_sender, headers)) = (mpsc::channel(QUEUED_CHUNK_COUNT), oneshot::channel());
         tokio::task::spawn_blocking(move || {
+            let _permit = permit;
             let mut output = BufWriter::with_capacity(CHUNK_BYTES, ChunkWriter(sender));
             let result = Reader::open(&state.data_directory).map_err(ReportError::from).and_then(|ledger| {
                 state.books.run_query(&ledger, |snapshot| {

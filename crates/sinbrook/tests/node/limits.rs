@@ -1,0 +1,91 @@
+//! Clients that stall, at a node with 1 GiB of address space.
+
+use std::collections::BTreeSet;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use rustix::process::{Resource, Rlimit, prlimit};
+use serde_json::{Value, json};
+use sinbrook_node::process::raise_open_file_limit;
+use sinbrook_protocol::TrustlineId;
+
+use crate::support::{TestNode, launch_pair, wait_for_agreement};
+
+fn launch_limited_pair() -> ([TestNode; 2], TrustlineId) {
+    raise_open_file_limit().unwrap();
+    let (nodes, trustline) = launch_pair();
+    prlimit(Some(nodes[0].get_pid()), Resource::As, Rlimit { current: Some(1 << 30), maximum: Some(1 << 30) }).unwrap();
+    (nodes, trustline)
+}
+
+/// Sends a request that declares `declared_bytes` of body, but has only `sent_bytes`.
+fn send_partial_request(node: &TestNode, target: &str, declared_bytes: usize, sent_bytes: usize) -> TcpStream {
+    let mut stream = TcpStream::connect(node.config.api_address).unwrap();
+    let token = &node.config.api_token;
+    let head =
+        format!("{target} HTTP/1.1\r\nAuthorization: Bearer {token}\r\nContent-Length: {declared_bytes}\r\n\r\n");
+    stream.write_all(head.as_bytes()).unwrap();
+    // A refusal closes the connection.
+    stream.write_all(&vec![b' '; sent_bytes]).ok();
+    stream
+}
+
+fn read_status_codes(streams: &[TcpStream]) -> Vec<u16> {
+    let read_status_code = |mut stream: &TcpStream| {
+        let mut status_line = [0; 12];
+        stream.read_exact(&mut status_line).unwrap();
+        str::from_utf8(&status_line[9..]).unwrap().parse::<u16>().unwrap()
+    };
+    streams.iter().map(read_status_code).collect::<BTreeSet<_>>().into_iter().collect()
+}
+
+#[track_caller]
+fn assert_serving(node: &TestNode, trustline: TrustlineId) {
+    let mut stream = TcpStream::connect(node.config.api_address).unwrap();
+    stream.write_all(b"GET /health HTTP/1.1\r\n\r\n").unwrap();
+    assert_eq!(read_status_codes(&[stream]), [200]);
+    node.post_invoice(trustline, "beside stalled clients", "1.00").unwrap();
+}
+
+#[test]
+fn stalled_large_bodies_are_refused_or_time_out() {
+    let ([node, _peer], trustline) = launch_limited_pair();
+    let requests = [vec![("POST /v1/imports", 32 << 20); 28], vec![("POST /v1/invoices", 2 << 20); 600]].concat();
+    let send_request = |(target, byte_count)| send_partial_request(&node, target, byte_count, byte_count - 1);
+    let streams: Vec<_> = requests.into_iter().map(send_request).collect();
+    assert_serving(&node, trustline);
+    assert_eq!(read_status_codes(&streams), [408, 503]);
+    assert_eq!(read_status_codes(&[send_partial_request(&node, "POST /v1/invoices", 2 << 20, 2 << 20)]), [400]);
+}
+
+#[test]
+fn silent_connections_and_stalled_small_bodies_keep_no_client_out() {
+    let ([node, _peer], trustline) = launch_limited_pair();
+    let silent_streams: Vec<_> = (0..6_000).map(|_| TcpStream::connect(node.config.api_address).unwrap()).collect();
+    assert_serving(&node, trustline);
+    drop(silent_streams);
+    let streams: Vec<_> = (0..4_200).map(|_| send_partial_request(&node, "POST /v1/invoices", 100, 1)).collect();
+    assert_serving(&node, trustline);
+    assert_eq!(read_status_codes(&streams)[0], 408);
+    node.run_json(&["status"]);
+}
+
+#[test]
+fn unread_exports_are_refused_beyond_the_limit() {
+    let ([node, peer], trustline) = launch_limited_pair();
+    // The statement must exceed the socket buffers.
+    for batch in 0..12 {
+        let build_invoice =
+            |index| json!({"trustline_id": trustline, "number": format!("{batch}-{index:0190}"), "amount": "1"});
+        node.client
+            .post::<Value>("/v1/invoices/batch", &json!({"items": Vec::from_iter((0..1_000).map(build_invoice))}))
+            .unwrap();
+    }
+    wait_for_agreement(&node, &peer, trustline);
+    let target = format!("GET /v1/statements/counterparty?trustline_id={trustline}");
+    let streams: Vec<_> = (0..100).map(|_| send_partial_request(&node, &target, 0, 0)).collect();
+    assert_eq!(read_status_codes(&streams), [200, 503]);
+    assert_serving(&node, trustline);
+    drop(streams);
+    assert_eq!(read_status_codes(&[send_partial_request(&node, &target, 0, 0)]), [200]);
+}
