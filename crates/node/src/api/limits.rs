@@ -1,4 +1,4 @@
-//! Bounds the memory and the time that stalled clients can hold.
+//! Bounds the memory, threads and time that clients can hold.
 
 use std::io;
 use std::sync::{Arc, Mutex, PoisonError};
@@ -26,17 +26,35 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 const MIN_BYTES_PER_SECOND: f64 = 4096.0;
 /// Each download takes a thread and a snapshot of the ledger until its client has read it.
 const MAX_DOWNLOADS: usize = 4;
+/// Each query or parse of a file takes a thread, for which the allocator reserves 64 MiB of address space.
+const MAX_BLOCKING_TASKS: usize = 4;
 
 /// What all requests share.
 #[derive(Clone)]
 pub(super) struct Limits {
     body_bytes: Arc<Semaphore>,
     downloads: Arc<Semaphore>,
+    blocking_tasks: Arc<Semaphore>,
 }
 
 impl Limits {
     pub fn new() -> Self {
-        Self { body_bytes: Semaphore::new(SHARED_BODY_BYTES).into(), downloads: Semaphore::new(MAX_DOWNLOADS).into() }
+        let [body_bytes, downloads, blocking_tasks] =
+            [SHARED_BODY_BYTES, MAX_DOWNLOADS, MAX_BLOCKING_TASKS].map(|count| Arc::new(Semaphore::new(count)));
+        Self { body_bytes, downloads, blocking_tasks }
+    }
+
+    /// Runs `task` on another thread, once it is its turn.
+    pub async fn run_blocking<T: Send + 'static>(
+        &self,
+        task: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, ApiError> {
+        let permit = self.blocking_tasks.clone().acquire_owned().await;
+        let run_task = move || {
+            let _permit = permit;
+            task()
+        };
+        tokio::task::spawn_blocking(run_task).await.map_err(ApiError::internal)
     }
 
     /// Waits for the turn of a download, which lasts until the permit is dropped.

@@ -130,7 +130,7 @@ impl AppState {
     ) -> Result<T, ApiError> {
         self.engine.flush().await;
         let data_directory = self.data_directory.clone();
-        tokio::task::spawn_blocking(move || query(&Reader::open(&data_directory)?)).await.map_err(ApiError::internal)?
+        self.limits.run_blocking(move || query(&Reader::open(&data_directory)?)).await?
     }
 }
 

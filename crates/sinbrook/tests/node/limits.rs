@@ -89,3 +89,10 @@ fn unread_exports_are_refused_beyond_the_limit() {
     drop(streams);
     assert_eq!(read_status_codes(&[send_partial_request(&node, &target, 0, 0)]), [200]);
 }
+
+#[test]
+fn concurrent_queries_are_all_answered() {
+    let ([node, _peer], _) = launch_limited_pair();
+    let streams: Vec<_> = (0..900).map(|_| send_partial_request(&node, "GET /v1/invoices", 0, 0)).collect();
+    assert_eq!(read_status_codes(&streams), [200]);
+}

@@ -117,7 +117,7 @@ async fn parse_body<T: Send + 'static>(
         _ => ApiError::bad_request(rejection.body_text()),
     })?;
     let config = state.config.clone();
-    tokio::task::spawn_blocking(move || parse(&body, Some(&config.currency))).await.map_err(ApiError::internal)?
+    state.limits.run_blocking(move || parse(&body, Some(&config.currency))).await?
 }
 
 fn parse_files(

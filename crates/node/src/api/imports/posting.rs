@@ -83,7 +83,7 @@ pub(super) async fn run_import<R: Report>(
         }
         Json(report).into_response()
     };
-    tokio::task::spawn_blocking(build_response).await.map_err(ApiError::internal)
+    state.limits.run_blocking(build_response).await
 }
 
 async fn read_node_view(state: &AppState) -> NodeView {
