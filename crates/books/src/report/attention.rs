@@ -123,7 +123,7 @@ pub struct LinkStatus {
 pub struct Absence {
     /// The end of the last connection.
     pub since: Timestamp,
-    /// The cause, in full sentences.
+    /// The cause, as a clause.
     pub cause: String,
 }
 
@@ -278,7 +278,7 @@ impl Collector<'_> {
         let mut message = format!("The trustline with {} {problem}.", trustline.get_peer_label());
         if let Some(Absence { since, cause }) = &status.absence {
             let duration = format_duration(to_timestamp(now).duration_since(*since));
-            message += &format!(" It has had no connection for {duration}. {cause}");
+            message += &format!(" It has had no connection for {duration}: {cause}.");
         }
         if status.pending_count > 0 {
             message += &format!(" Queued documents: {}.", status.pending_count);

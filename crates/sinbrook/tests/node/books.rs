@@ -12,7 +12,7 @@ use crate::support::{
     TestNode, build_command, create_pair, get_error, launch_pair, open_trustline, wait_for_agreement, wait_until,
 };
 
-fn get_stdout(mut command: Command) -> String {
+pub fn get_stdout(mut command: Command) -> String {
     let Output { status, stdout, stderr } = command.output().unwrap();
     assert!(status.success(), "{}", String::from_utf8_lossy(&stderr));
     String::from_utf8(stdout).unwrap()

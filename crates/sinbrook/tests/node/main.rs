@@ -9,6 +9,7 @@ mod format;
 mod import;
 mod invitations;
 mod limits;
+mod month;
 mod peers;
 mod receipts;
 mod recovery;
