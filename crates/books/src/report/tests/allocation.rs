@@ -37,10 +37,10 @@ fn lifts_pay_the_oldest_due_invoice_from_its_remainder() {
 fn credits_pay_the_named_invoice_first_and_carry_the_rest_forward() {
     let mut network = create_network();
     network.issue_document(0, 1, "P0", build_payment(110, &["late"], None));
-    assert_invoices(&network, &["late 0.00 0.00 credited", "early 90.00 0.00 partly_paid"]);
+    assert_invoices(&network, &["late 0.00 0.00 paid", "early 90.00 0.00 partly_paid"]);
     network.issue_document(0, 1, "P1", build_payment(120, &["late"], None));
     network.issue_document(0, 1, "next", build_invoice(50, 40));
-    assert_invoices(&network, &["late 0.00 0.00 credited", "early 0.00 0.00 paid", "next 20.00 0.00 partly_paid"]);
+    assert_invoices(&network, &["late 0.00 0.00 paid", "early 0.00 0.00 paid", "next 20.00 0.00 partly_paid"]);
 }
 
 #[test]
