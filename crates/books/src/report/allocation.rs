@@ -11,26 +11,34 @@ use sinbrook_protocol::{Amount, LinkId};
 
 use super::database::{Direction, EntryId, HistoryEventKind, Item, ItemKind, execute_statement, query_row};
 use super::history::InvoiceEvent;
-use super::selection::index_number;
+use super::item_buffer::ItemBuffer;
 use super::{ReportError, cleared};
-use crate::import::get_number_key;
 use crate::row_store;
 
 /// The number of buffered rows of open items at which they move to their table.
-const MAX_BUFFERED_ROWS: usize = 32;
+const MAX_BUFFERED_ROWS: usize = 512;
+
+/// The same for a finished state, which is stored with its buffer.
+const MAX_STORED_ROWS: usize = 32;
 
 /// Looks up a document of one log.
 pub(super) type DocumentFinder<'a> = &'a dyn Fn(&DocumentKey) -> Result<Option<DocumentRecord>, ReportError>;
 
 /// One trustline's log, as far as the books cover it.
 pub(super) struct BookedLog<'a> {
-    pub connection: &'a Connection,
-    pub link: LinkId,
-    pub own_side: Side,
+    connection: &'a Connection,
+    link: LinkId,
+    own_side: Side,
+    items: ItemBuffer,
     pub state: TrustlineState,
 }
 
-impl BookedLog<'_> {
+impl<'a> BookedLog<'a> {
+    /// Continues after `state`. The tables are complete only after `finish`.
+    pub fn new(connection: &'a Connection, link: LinkId, own_side: Side, state: TrustlineState) -> Self {
+        Self { connection, link, own_side, items: ItemBuffer::default(), state }
+    }
+
     /// Validates and books the next entry.
     pub fn book_entry(&mut self, entry: &Entry, find_document: DocumentFinder<'_>) -> Result<Applied, ReportError> {
         let &mut Self { connection, link, own_side, .. } = self;
@@ -41,19 +49,33 @@ impl BookedLog<'_> {
             _ => None,
         };
         let (amount, error) = (amount.unwrap_or_default(), Cell::new(None));
-        let mut recorder = Recorder { connection, own_side, id, entry, amount, find_document, error };
+        let mut recorder =
+            Recorder { connection, items: &mut self.items, own_side, id, entry, amount, find_document, error };
         let result = self.state.apply(entry, &mut recorder);
         recorder.error.take().map_or(Ok(()), Err)?;
-        if self.state.get_item_changes().get_row_count() >= MAX_BUFFERED_ROWS {
-            row_store::write_rows(connection, link, &self.state.take_item_changes())?;
-        }
+        self.spill_rows(MAX_BUFFERED_ROWS)?;
         Ok(result?)
+    }
+
+    /// Writes what is buffered, and returns the state.
+    pub fn finish(mut self) -> Result<TrustlineState> {
+        self.items.write_items(self.connection)?;
+        self.spill_rows(MAX_STORED_ROWS)?;
+        Ok(self.state)
+    }
+
+    fn spill_rows(&mut self, max_row_count: usize) -> Result<()> {
+        if self.state.get_item_changes().get_row_count() >= max_row_count {
+            row_store::write_rows(self.connection, self.link, &self.state.take_item_changes())?;
+        }
+        Ok(())
     }
 }
 
 /// The books' view of one entry.
 struct Recorder<'a> {
     connection: &'a Connection,
+    items: &'a mut ItemBuffer,
     own_side: Side,
     id: EntryId,
     entry: &'a Entry,
@@ -74,13 +96,14 @@ impl History for Recorder<'_> {
     }
 
     fn record_event(&mut self, event: ItemEvent<'_>) {
-        self.keep_error(match event {
+        let result = match event {
             ItemEvent::Added(item) => self.insert_item(item),
             ItemEvent::Changed(item) => self.change_item(item),
-            ItemEvent::Credited { invoice, amount } => self.credit_settled_part(self.get_id(invoice.sequence), amount),
+            ItemEvent::Credited { invoice, amount } => self.credit_settled_part(invoice.sequence, amount),
             ItemEvent::Paid { source, item, amount } => self.record_payment(source, item, amount),
             ItemEvent::Held { hold, invoice, change } => self.update_hold(hold, self.get_id(invoice.sequence), change),
-        });
+        };
+        self.keep_error(result);
     }
 }
 
@@ -144,82 +167,55 @@ impl Recorder<'_> {
     }
 
     /// Adds the entry's item. What a credit has not paid is recorded as an allocation to itself.
-    fn insert_item(&self, added: &trustline::Item) -> Result<()> {
+    fn insert_item(&mut self, added: &trustline::Item) -> Result<()> {
         let item = self.build_item(added);
-        let [issue_date, due_date] = [item.issue_date, item.due_date].map(|date| date.map(|date| date.0));
-        let row = params![
-            item.id.0,
-            item.booked_at.0,
-            item.kind,
-            item.direction,
-            item.number,
-            item.amount.0,
-            issue_date,
-            due_date,
-            item.remainder.0,
-            item.is_unapproved,
-            item.get_status_column(),
-            (item.direction == Direction::Receivable && item.kind != ItemKind::Lift)
-                .then(|| get_number_key(&item.number)),
-        ];
-        execute_statement(self.connection, "INSERT INTO items VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, 0, ?, 0, ?, ?)", row)?;
-        index_number(self.connection, &item)?;
-        match item.kind {
+        let Item { kind, direction, amount, remainder, .. } = item;
+        self.items.add_item(self.connection, item)?;
+        match kind {
             ItemKind::Invoice => return Ok(()),
-            ItemKind::Lift => self.count_set_off(Some(item.direction), item.amount)?,
+            ItemKind::Lift => self.count_set_off(Some(direction), amount)?,
             ItemKind::CreditNote | ItemKind::Payment => {}
         }
-        if item.remainder > Amount::ZERO { self.record_allocation(self.id, added, item.remainder) } else { Ok(()) }
+        if remainder > Amount::ZERO { self.record_allocation(self.id, added, remainder) } else { Ok(()) }
     }
 
-    fn change_item(&self, changed: &trustline::Item) -> Result<()> {
-        let item = Item::read(self.connection, self.get_id(changed.id.sequence))?;
-        let &trustline::Item { remainder, is_unapproved, .. } = changed;
-        if item.is_unapproved && !is_unapproved {
-            self.record_invoice_event(HistoryEventKind::Approval, &item.number, item.id, remainder)?;
+    fn load_item(&mut self, sequence: u64) -> Result<&mut Item> {
+        self.items.load_item(self.connection, self.get_id(sequence))
+    }
+
+    fn change_item(&mut self, changed: &trustline::Item) -> Result<()> {
+        let item = self.load_item(changed.id.sequence)?;
+        (item.remainder, item.held_amount) = (changed.remainder, changed.remainder - changed.get_unheld_amount());
+        if std::mem::replace(&mut item.is_unapproved, changed.is_unapproved) && !changed.is_unapproved {
+            let (id, number) = (item.id, item.number.clone());
+            self.record_invoice_event(HistoryEventKind::Approval, &number, id, changed.remainder)?;
         }
-        self.update_item(&Item {
-            remainder,
-            held_amount: remainder - changed.get_unheld_amount(),
-            is_unapproved,
-            ..item
-        })
-    }
-
-    fn update_item(&self, item: &Item) -> Result<()> {
-        let sql = "UPDATE items SET remainder = ?, held_amount = ?, is_unapproved = ?, credited_amount = ?, status = ?
-                   WHERE id = ?";
-        let Item { id, remainder, held_amount, is_unapproved, credited_amount, .. } = item;
-        let row = params![remainder.0, held_amount.0, is_unapproved, credited_amount.0, item.get_status_column(), id.0];
-        execute_statement(self.connection, sql, row)
+        Ok(())
     }
 
     /// Counts the part of a credit note that corrects what is already paid of the invoice that it names.
-    fn credit_settled_part(&self, id: EntryId, amount: Amount) -> Result<()> {
-        let invoice = Item::read(self.connection, id)?;
+    fn credit_settled_part(&mut self, sequence: u64, amount: Amount) -> Result<()> {
+        let invoice = self.load_item(sequence)?;
         let settled_part = amount.min(invoice.amount - invoice.credited_amount) - invoice.remainder;
         if settled_part <= Amount::ZERO {
             return Ok(());
         }
-        self.record_invoice_event(HistoryEventKind::CreditNote, &self.get_number(), id, settled_part)?;
-        self.add_credited_amount(id, settled_part)
+        invoice.credited_amount += settled_part;
+        self.record_invoice_event(HistoryEventKind::CreditNote, &self.get_number(), self.get_id(sequence), settled_part)
     }
 
-    fn add_credited_amount(&self, id: EntryId, amount: Amount) -> Result<()> {
-        let item = Item::read(self.connection, id)?;
-        self.update_item(&Item { credited_amount: item.credited_amount + amount, ..item })
-    }
-
-    fn record_payment(&self, source: Option<u64>, item: &trustline::Item, amount: Amount) -> Result<()> {
-        let source = source.map(|sequence| self.get_id(sequence));
-        let read_kind = |id| {
-            if id == self.id { Ok(self.get_item_kind()) } else { Item::read(self.connection, id).map(|item| item.kind) }
+    fn record_payment(&mut self, source: Option<u64>, item: &trustline::Item, amount: Amount) -> Result<()> {
+        let source_kind = match source {
+            Some(sequence) if sequence == self.id.get_sequence() => Some(self.get_item_kind()),
+            Some(sequence) => Some(self.load_item(sequence)?.kind),
+            None => None,
         };
-        match source.map(read_kind).transpose()? {
+        let source = source.map(|sequence| self.get_id(sequence));
+        match source_kind {
             // A bilateral set-off pays one invoice of each side.
             None if item.creditor == self.own_side => self.count_set_off(None, amount)?,
             Some(ItemKind::Lift) if source != Some(self.id) => self.count_set_off(None, Amount::ZERO)?,
-            Some(ItemKind::CreditNote) => self.add_credited_amount(self.get_id(item.id.sequence), amount)?,
+            Some(ItemKind::CreditNote) => self.load_item(item.id.sequence)?.credited_amount += amount,
             _ => {}
         }
         self.record_allocation(source.unwrap_or(EntryId::BILATERAL), item, amount)

@@ -4,16 +4,15 @@ use std::time::Duration;
 
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
-use sinbrook_protocol::lift::{ReservationStatus, Split, SplitEdge};
-use sinbrook_protocol::node::{Duplicate, TrustlineView};
+use sinbrook_protocol::lift::{Split, SplitEdge};
 use sinbrook_protocol::storage::Refusal;
-use sinbrook_protocol::trustline::{DocumentBody, Outcome, Party, Rejection, Side};
+use sinbrook_protocol::trustline::{DocumentBody, Outcome, Rejection, Side};
 use sinbrook_protocol::{Amount, Time, TrustlineId};
 use utoipa::{IntoParams, ToSchema};
 
 use super::cursor::{Cursor, build_page};
 use super::projection::Trustline;
-use super::{LedgerReader, Page, PeerReference, ReportError, Search};
+use super::{Absence, LedgerReader, LinkStatus, Page, PeerReference, ReportError, Search};
 use crate::calendar::to_timestamp;
 
 /// An older reservation waits for a firm that is away, or is on a loop of hundreds of hops.
@@ -89,60 +88,6 @@ pub struct AttentionItem {
     since: Option<Timestamp>,
     /// What is wrong, in full sentences.
     message: String,
-}
-
-/// What the running node knows about a trustline and the ledger does not.
-#[derive(Clone, Default)]
-pub struct LinkStatus {
-    /// The peer is not connected, although the trustline is in use: it is not both closed and settled.
-    pub is_offline: bool,
-    /// The trustline is in use, and its log may still be that of an old disk.
-    pub is_stale: bool,
-    /// Set while there is no connection.
-    pub absence: Option<Absence>,
-    /// The log has every entry that the node is known to have had in an earlier run.
-    pub has_known_entries: bool,
-    /// This firm has written the peer off.
-    pub is_written_off: bool,
-    /// The open reservations, oldest first.
-    pub reservations: Vec<ReservationStatus>,
-    /// The number of documents in the outbox.
-    pub pending_count: usize,
-    /// The protocol violation that ended the last connection.
-    pub violation: Option<String>,
-    /// Neither of the two logs continues the other.
-    pub has_log_conflict: bool,
-    /// The number of entries that this node once had, and that neither end had when they compared their logs.
-    pub lost_entry_count: u64,
-    /// The last time that two instances of one end met.
-    pub duplicate: Option<Duplicate>,
-}
-
-/// Since when and why a peer is not connected.
-#[derive(Clone)]
-pub struct Absence {
-    /// The end of the last connection.
-    pub since: Timestamp,
-    /// The cause, as a clause.
-    pub cause: String,
-}
-
-impl From<TrustlineView<'_>> for LinkStatus {
-    fn from(view: TrustlineView<'_>) -> Self {
-        let TrustlineView { is_connected, has_caught_up, pending_count, record, .. } = view;
-        // A log that a side has not opened yet may be that of an empty disk.
-        let was_opened = record.state.parties.0.iter().all(Party::has_opened);
-        let is_in_use = !was_opened || record.state.is_open() || record.state.get_debt(view.side) != Amount::ZERO;
-        Self {
-            is_offline: !is_connected && (is_in_use || pending_count > 0),
-            is_stale: !has_caught_up && (is_in_use || is_connected),
-            pending_count,
-            violation: view.violation.map(Into::into),
-            has_log_conflict: view.has_log_conflict,
-            duplicate: view.duplicate,
-            ..Self::default()
-        }
-    }
 }
 
 /// Collects the items that pass the filter and follow the cursor, each with its sort key.

@@ -2,8 +2,7 @@
 
 use sinbrook_protocol::{LinkId, Time};
 
-use super::attention::LinkStatus;
-use super::{Period, ReportError, Snapshot};
+use super::{LinkStatus, Period, ReportError, Snapshot};
 
 /// Refuses an export of `link`, or of all links, that may lack entries of `period`. Otherwise returns the number of
 /// trustlines for which only this node's own records, and not the peer, show that it lacks none.

@@ -305,7 +305,7 @@ fn apply_trustline(
 ) -> Result<u64, ReportError> {
     let mut feed = feed::Appender::open(connection)?;
     let (link, own_side) = (trustline.link, trustline.side);
-    let mut log = BookedLog { connection, link, own_side, state: read_state(connection, trustline)? };
+    let mut log = BookedLog::new(connection, link, own_side, read_state(connection, trustline)?);
     let applied_count = log.state.head.entry_count;
     trustline.visit_entries(ledger, applied_count + 1, |stored| {
         let find_document = |key: &DocumentKey| match &stored.entry.operation {
@@ -321,11 +321,11 @@ fn apply_trustline(
             Ordering::Greater => Ok(feed.append_entry(link, stored)?),
         }
     })?;
-    let head = log.state.head;
+    let state @ TrustlineState { head, .. } = log.finish()?;
     if head != trustline.record.state.head || head.entry_count < feed_head.entry_count {
         return Err(ReportError::Diverged);
     }
-    execute_statement(connection, "REPLACE INTO states VALUES (?, ?)", params![link.0, wire::encode(&log.state)])?;
+    execute_statement(connection, "REPLACE INTO states VALUES (?, ?)", params![link.0, wire::encode(&state)])?;
     let row = params![trustline.link.0, trustline.side == Side::Sequencer, head.entry_count as i64, head.hash.0];
     execute_statement(connection, "REPLACE INTO heads VALUES (?, ?, ?, ?)", row)?;
     Ok(head.entry_count - applied_count)

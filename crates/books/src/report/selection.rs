@@ -40,15 +40,17 @@ pub(super) struct Selection<'a> {
     keys: Vec<Cursor>,
 }
 
-/// Makes `item` visible to searches, unless it is a lift.
-pub(super) fn index_number(connection: &Connection, item: &Item) -> Result<()> {
-    if item.kind == ItemKind::Lift {
-        return Ok(());
-    }
-    let sql = "INSERT INTO number_blocks VALUES (?1, ?2, ?2, ?3)
-               ON CONFLICT DO UPDATE SET last_booked_at = ?2, numbers = numbers || char(10) || ?3";
-    let first_id = item.id.0 - item.id.0 % BLOCK_SIZE;
-    execute_statement(connection, sql, params![first_id, item.booked_at.0, item.number.to_lowercase()])
+/// Makes the documents among `items`, which are new and in log order, visible to searches.
+pub(super) fn index_numbers(connection: &Connection, items: &[Item]) -> Result<()> {
+    let sql = "INSERT INTO number_blocks VALUES (?1, ?2, ?3, ?4)
+               ON CONFLICT DO UPDATE SET last_booked_at = ?3, numbers = numbers || char(10) || ?4";
+    let documents: Vec<_> = items.iter().filter(|item| item.kind != ItemKind::Lift).collect();
+    let get_block_id = |item: &Item| item.id.0 - item.id.0 % BLOCK_SIZE;
+    documents.chunk_by(|first, second| get_block_id(first) == get_block_id(second)).try_for_each(|block| {
+        let numbers = Vec::from_iter(block.iter().map(|item| item.number.to_lowercase())).join("\n");
+        let (first, last) = (block[0], block[block.len() - 1]);
+        execute_statement(connection, sql, params![get_block_id(first), first.booked_at.0, last.booked_at.0, numbers])
+    })
 }
 
 impl<'a> Selection<'a> {

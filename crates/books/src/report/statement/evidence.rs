@@ -54,7 +54,13 @@ impl<'a> Evidence<'a> {
             write!(output, "{separator}\n{{\"signatures\":{signatures},\"entries\":[")?;
             trustline.visit_entries(self.ledger, 1, |stored| {
                 let separator = if stored.sequence == 1 { "" } else { "," };
-                Ok(write!(output, "{separator}\n\"{}\"", hex::encode(wire::encode(&stored.entry)))?)
+                let bytes = wire::encode(&stored.entry);
+                // `hex::encode` would append one character at a time.
+                let mut digits = vec![0; 2 * bytes.len()];
+                hex::encode_to_slice(bytes, &mut digits).expect("digits has two bytes for each byte");
+                Ok([separator.as_bytes(), b"\n\"", &digits, b"\""]
+                    .into_iter()
+                    .try_for_each(|part| output.write_all(part))?)
             })?;
             write!(output, "]}}")?;
         }

@@ -167,7 +167,9 @@ fn replay_logs(
 ) -> Result<(Snapshot, Vec<FirmHistory>), VerifyError> {
     // The empty name is a temporary database that spills to disk.
     let connection = Connection::open("").map_err(ReportError::from)?;
-    create_tables(&connection).and_then(|()| connection.execute_batch("BEGIN")).map_err(ReportError::from)?;
+    // Only lists and imports use these indexes.
+    let sql = "BEGIN; DROP INDEX documents_by_status; DROP INDEX receivables_by_number_key";
+    create_tables(&connection).and_then(|()| connection.execute_batch(sql)).map_err(ReportError::from)?;
     let own_key = header.party.public_key;
     let (mut records, mut histories, mut peer_keys) = (Vec::new(), Vec::new(), BTreeSet::new());
     for ((agreement, log), index) in header.agreements.iter().zip(logs).zip(0..) {
@@ -193,7 +195,7 @@ fn replay_log(
     log: &SignedLog,
 ) -> Result<(TrustlineState, FirmHistory), String> {
     let (id, own_side) = (TrustlineId::from_keys(own_key, peer_key), Side::from_keys(own_key, peer_key));
-    let mut booked = BookedLog { connection, link, own_side, state: TrustlineState::new(id) };
+    let mut booked = BookedLog::new(connection, link, own_side, TrustlineState::new(id));
     let (mut documents, mut history) = (BTreeMap::new(), FirmHistory::new(own_key, peer_key));
     for (text, sequence) in log.entries.iter().zip(1..) {
         let mut replay_entry = || -> Result<(), Box<dyn std::error::Error>> {
@@ -207,12 +209,13 @@ fn replay_log(
         };
         replay_entry().map_err(|error| format!("entry {sequence}: {error}"))?;
     }
+    let state = booked.finish().map_err(|error| error.to_string())?;
     for (key, side) in [(own_key, own_side), (peer_key, own_side.get_opposite())] {
-        if !key.verify(&booked.state.head.get_signed_message(id), &log.signatures[side]) {
+        if !key.verify(&state.head.get_signed_message(id), &log.signatures[side]) {
             return Err(format!("key {key} did not sign these {} entries", log.entries.len()));
         }
     }
-    Ok((booked.state, history))
+    Ok((state, history))
 }
 
 /// Returns an error that names the first field in which the values differ.

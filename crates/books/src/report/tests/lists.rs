@@ -11,14 +11,14 @@ use sinbrook_protocol::trustline::{Document, DocumentBody, HoldReason, Outcome, 
 use sinbrook_protocol::{Amount, LinkId};
 
 use super::fixture::*;
-use crate::report::ReportError;
-use crate::report::attention::{LinkStatus, list_attention};
+use crate::report::attention::list_attention;
 use crate::report::cleared::{Interval, list_cleared};
 use crate::report::database::EntryId;
 use crate::report::feed::list_changes;
 use crate::report::history::list_history;
 use crate::report::lists::{list_credits, list_holds, list_invoices};
 use crate::report::period::Period;
+use crate::report::{LinkStatus, ReportError};
 
 fn create_network() -> Network {
     let mut network = Network::new(&["Mill", "Bäckerei", "Farm"]);
@@ -220,6 +220,27 @@ fn only_the_owner_can_read_the_books() {
     for file in std::fs::read_dir(directory).unwrap().map(Result::unwrap) {
         assert_eq!(file.metadata().unwrap().mode() & 0o077, 0, "{}", file.path().display());
     }
+}
+
+#[test]
+fn books_that_overflow_the_write_buffer_equal_those_built_in_steps() {
+    let mut network = Network::new(&["Mill", "Bakery"]);
+    for index in 0..5_000 {
+        network.issue_document(0, 1, &format!("N{index}"), build_invoice(2, index % 7));
+        if index % 1_000 == 999 {
+            network.append_lift(0, 1, (index / 1_000) as u8, 1_801);
+            network.read_books(0);
+        }
+    }
+    let read_invoices = || {
+        let snapshot = network.read_books(0).1;
+        let list = |cursor| list_invoices(&snapshot, &parse_query("search=n"), &Default::default(), cursor, 1_000);
+        read_all(&["number", "remainder", "status"], list)
+    };
+    let expected = read_invoices();
+    assert_eq!(expected.len(), 5_000);
+    network.firms[0].projection.discard_if_damaged(&ReportError::Diverged);
+    assert_eq!(read_invoices(), expected);
 }
 
 #[test]

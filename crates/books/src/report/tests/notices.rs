@@ -6,11 +6,10 @@ use sinbrook_protocol::trustline::{DocumentBody, Setting};
 
 use super::exports::{NAMES, create_network};
 use super::fixture::*;
-use crate::report::attention::LinkStatus;
 use crate::report::notices::{export_notices, list_notices};
 use crate::report::period::get_day_end;
 use crate::report::statement::Format;
-use crate::report::{Period, ReportError, check_completeness};
+use crate::report::{LinkStatus, Period, ReportError, check_completeness};
 
 /// Returns `date ordinal creditor amount unapplied: documents` for each debt that a notice of `period` changes.
 fn describe_notices(network: &Network, period: Period) -> Vec<String> {

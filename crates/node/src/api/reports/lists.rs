@@ -10,8 +10,8 @@ use sinbrook_books::report::lists::{
     self, CreditFilter, Filter, HoldFilter, InvoiceFilter, ListedCredit, ListedHold, ListedInvoice,
 };
 use sinbrook_books::report::notices::{self, ListedNotice, NoticeFilter};
-use sinbrook_books::report::{Cursor, LedgerReader, Period, ReportError, Snapshot, Trustline};
-use sinbrook_protocol::{LinkId, Signer, TrustlineId};
+use sinbrook_books::report::{Cursor, LedgerReader, LinkStatus, Period, ReportError, Snapshot, Trustline};
+use sinbrook_protocol::{Node, Signer, TrustlineId};
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -51,14 +51,15 @@ async fn read_page<T: Send + 'static>(
     list: impl FnOnce(&Snapshot, &dyn LedgerReader, Option<Cursor>, usize) -> Result<T, ReportError> + Send + 'static,
 ) -> Result<Json<CheckedPage<T>>, ApiError> {
     let (cursor, limit) = (page.parse_cursor()?, page.get_limit()?);
-    let (books, statuses) = (state.books.clone(), read_link_statuses(&state).await);
+    let count_stale_trustlines = move |node: &Node| {
+        let views = node.iter_links().map(|link| node.get_trustline(link));
+        let covered = views.filter(|view| !view.has_caught_up && trustline_id.is_none_or(|id| id == view.id));
+        covered.map(LinkStatus::from).filter(|status| status.is_stale).count()
+    };
+    let (books, stale_trustline_count) = (state.books.clone(), state.engine.look_up(count_stale_trustlines).await);
     let query = move |ledger: &Reader| {
-        Ok(books.run_query(ledger, |snapshot| {
-            let index = snapshot.find_link(trustline_id)?.map(LinkId::get_index);
-            let covered = statuses.iter().enumerate().filter(|(other, _)| index.is_none_or(|index| index == *other));
-            let stale_trustline_count = covered.filter(|(_, status)| status.is_stale).count();
-            Ok(Json(CheckedPage { page: list(snapshot, ledger, cursor, limit)?, stale_trustline_count }))
-        })?)
+        let page = books.run_query(ledger, |snapshot| list(snapshot, ledger, cursor, limit))?;
+        Ok(Json(CheckedPage { page, stale_trustline_count }))
     };
     state.read_ledger(query).await
 }

@@ -6,8 +6,7 @@ mod lists;
 
 use axum::http::StatusCode;
 pub use download::STALE_COUNT_HEADER;
-use sinbrook_books::report::ReportError;
-use sinbrook_books::report::attention::{Absence, LinkStatus};
+use sinbrook_books::report::{Absence, LinkStatus, ReportError};
 use sinbrook_protocol::Node;
 use utoipa_axum::router::OpenApiRouter;
 
