@@ -50,6 +50,8 @@ pub struct OpenReceipt {
 struct Opening {
     trustline_id: TrustlineId,
     document: Option<(LinkId, Document)>,
+    /// The document changes a side that was opened before.
+    is_change: bool,
 }
 
 pub(super) fn build_router() -> OpenApiRouter<AppState> {
@@ -71,6 +73,8 @@ async fn open_trustlines(
         requests.into_iter().map(|request| add_trustline(node, own_key, &profile, request?)).collect()
     };
     let openings = state.engine.update(add_all).await;
+    let changes = openings.iter().flatten().filter(|opening| opening.is_change);
+    state.endpoint.invitations.supersede_invitations(changes.map(|opening| opening.trustline_id).collect()).await?;
     let documents = openings.iter().flatten().filter_map(|opening| opening.document.clone()).collect();
     let mut results = state.engine.submit_all(documents).await.into_iter();
     let mut build_receipt = |opening: Opening| {
@@ -97,5 +101,7 @@ fn add_trustline(
 
     let link = node.add_trustline(peer_key, address);
     let document = build_change(node, link, DocumentBody::build_opening(profile.clone(), terms));
-    Ok(Opening { trustline_id: node.get_trustline(link).id, document })
+    let trustline = node.get_trustline(link);
+    let is_change = document.is_some() && trustline.record.state.parties[trustline.side].has_opened();
+    Ok(Opening { trustline_id: trustline.id, document, is_change })
 }

@@ -185,6 +185,8 @@ async fn post_consent(State(state): State<AppState>, Path(id): Path<TrustlineId>
 #[utoipa::path(post, path = "/v1/trustlines/{id}/close", tag = "trustlines", params(("id" = String, Path)),
     responses((status = "2XX", description = "As for an invoice", body = Receipt)))]
 async fn close_trustline(State(state): State<AppState>, Path(id): Path<TrustlineId>) -> Result<Receipt, ApiError> {
+    // This comes first, so that no crash leaves a closure that an earlier invitation can undo.
+    state.endpoint.invitations.supersede_invitations(vec![id]).await?;
     submit_change(state, id, |node, link| build_change(node, link, DocumentBody::Close)).await
 }
 

@@ -79,7 +79,7 @@ impl Endpoint {
                 "the same holds for this node, so one of the two must open a port or trade with a firm that relays"
                     .into()
             }
-            (None, _) => "try again later, or else one of the two must open a port".into(),
+            (None, _) => "try again later, or ask for a new invitation".into(),
         };
         Err(InvitationError::Unreachable(format!("{dial_failure}; {advice}")))
     }

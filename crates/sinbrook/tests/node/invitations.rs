@@ -153,6 +153,9 @@ fn closure_and_limit_change_hold_against_an_earlier_invitation() {
         wait_for_agreement(&mill, &bakery, trustline);
         assert_eq!(mill.get_trustline(trustline).unwrap().receivable_limit, Amount(50_000));
     }
+    let earlier = create_invitation(&mill, &[]);
+    mill.open_side(&bakery, None);
+    assert!(bakery.run_failing(&["accept", &earlier, "--yes"]).contains("closed or changed after"));
 }
 
 #[test]
