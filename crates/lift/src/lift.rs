@@ -51,8 +51,8 @@ impl Lift {
         }
     }
 
-    /// Returns whether the node learned of the lift from its disk, or while a trustline first synced in this run. The
-    /// disk may be old, so an earlier run may have done what the record does not show.
+    /// Returns whether the node learned of the lift from its disk, or while a trustline synced. The disk may be old, or a
+    /// copy of the node may have run meanwhile, so another run may have done what the record does not show.
     pub fn is_recovered(&self) -> bool {
         self.reserved_at.is_none()
     }

@@ -106,10 +106,7 @@ impl Lift {
     /// the neighbour's log and signals in this run.
     pub fn choose_signal(&self, now: Time, direction: Direction, has_caught_up: [bool; 2]) -> Option<Signal> {
         let verdict = match self.record.verdict {
-            None if self.record.schedule.is_initiator() => {
-                return self.choose_initiator_signal(direction, has_caught_up[Upstream as usize]);
-            }
-            None => return self.choose_relay_signal(now, direction, has_caught_up == [true; 2]),
+            None => return self.choose_undecided_signal(now, direction, has_caught_up),
             Some(Outcome::Committed(secret)) => Verdict::Commit(secret),
             // A creditor's abort always prevails. A debtor's does once the creditor's commit has had time to arrive.
             Some(Outcome::Aborted) if direction == Downstream || self.is_past_forward_cutoff() => Verdict::FinalAbort,
@@ -118,27 +115,23 @@ impl Lift {
         Some(Signal::Decided(verdict, None))
     }
 
-    fn choose_initiator_signal(&self, direction: Direction, has_upstream_caught_up: bool) -> Option<Signal> {
-        match (self.record.revealed_secret, direction) {
-            (Some(secret), _) => Some(Signal::Reveal(secret)),
-            _ if !self.is_recovered() => None,
-            (None, Upstream) => Some(Signal::Poll),
-            // The reservation has never returned, so no earlier run has revealed.
-            (None, Downstream) => {
-                (has_upstream_caught_up && self.record.get_edge(Upstream).is_none()).then_some(Signal::Cancel)
-            }
-        }
-    }
-
-    fn choose_relay_signal(&self, now: Time, direction: Direction, has_caught_up: bool) -> Option<Signal> {
-        let starts_poll = self.record.schedule.is_first() && !self.is_reveal_in_time(now);
+    fn choose_undecided_signal(&self, now: Time, direction: Direction, has_caught_up: [bool; 2]) -> Option<Signal> {
+        let is_initiator = self.record.schedule.is_initiator();
         match direction {
+            _ if is_initiator && let Some(secret) = self.record.revealed_secret => Some(Signal::Reveal(secret)),
             // This is no verdict, because an earlier run may have forwarded the reservation.
-            Upstream => {
-                (self.is_cancelled() && !self.knows_downstream()).then_some(Signal::Decided(Verdict::Abort, None))
+            Upstream if self.is_cancelled() && !self.knows_downstream() => Some(Signal::Decided(Verdict::Abort, None)),
+            Upstream => (is_initiator && self.is_recovered()).then_some(Signal::Poll),
+            Downstream if is_initiator => {
+                // No earlier run can have revealed if the reservation has never returned.
+                let has_not_returned = has_caught_up[Upstream as usize] && self.record.get_edge(Upstream).is_none();
+                (self.is_recovered() && has_not_returned).then_some(Signal::Cancel)
             }
             Downstream if self.is_cancelled() => Some(Signal::Cancel),
-            Downstream => (has_caught_up && (starts_poll || self.has_peer_polled(Upstream))).then_some(Signal::Poll),
+            Downstream => {
+                let starts_poll = self.record.schedule.is_first() && !self.is_reveal_in_time(now);
+                (has_caught_up == [true; 2] && (starts_poll || self.has_peer_polled(Upstream))).then_some(Signal::Poll)
+            }
         }
     }
 

@@ -14,8 +14,9 @@ pub const RECOVERY_PERIOD: Duration = Duration::from_hours(7 * 24);
 pub const STAGGER: Duration = Duration::from_mins(10);
 const REVEAL_BASE: Duration = Duration::from_secs(5);
 const REVEAL_PER_HOP: Duration = Duration::from_millis(100);
-/// The early window ends this long after the reveal timeout.
-const EARLY_WINDOW_MARGIN: Duration = Duration::from_secs(5);
+/// The early window ends this long after the reveal timeout. A neighbour needs up to four syncs to pass a cancel on and
+/// the abort back, and its disk may hang in the last one.
+const EARLY_WINDOW_MARGIN: Duration = DETECTION_TIME.saturating_mul(4);
 /// One failed node on a loop of up to this length releases the other edges within 10 s.
 const SHORT_LOOP_HOP_COUNT: u16 = 12;
 /// A longer loop gets one more second for each further hop, up to this many, so that load delays it without aborting it.
@@ -26,7 +27,6 @@ const _: () = assert!(
     REVEAL_BASE.as_millis() + SHORT_LOOP_HOP_COUNT as u128 * REVEAL_PER_HOP.as_millis() + DETECTION_TIME.as_millis()
         <= 9_000
 );
-const _: () = assert!(2 * DETECTION_TIME.as_millis() <= EARLY_WINDOW_MARGIN.as_millis());
 // A restart delays a node's age by the grace, and shifts it by up to two tolerances. Half of a stagger remains.
 const _: () = assert!(2 * (RECONNECT_GRACE.as_secs() + 2 * CLOCK_TOLERANCE.as_secs()) <= STAGGER.as_secs());
 

@@ -13,10 +13,8 @@ pub(super) struct Neighbour {
     pub trustline: TrustlineId,
     /// This node's side.
     pub side: Side,
-    /// The current connection has found the logs equal.
+    /// The current connection has found the logs equal. Until then, the log can show what another run acted on.
     pub is_synced: bool,
-    /// Any connection of this run has done so. Until then, the log can show what an earlier run acted on.
-    pub has_synced: bool,
     /// When the current connection had also delivered the neighbour's signals.
     pub caught_up_at: Option<Time>,
     /// Any connection of this run has done so.
@@ -27,15 +25,8 @@ pub(super) struct Neighbour {
 impl Participant {
     /// Adds the trustline with the next [`LinkId`], on which this node has `side`.
     pub fn add_link(&mut self, trustline: TrustlineId, side: Side) {
-        let neighbour = Neighbour {
-            trustline,
-            side,
-            is_synced: false,
-            caught_up_at: None,
-            has_synced: false,
-            has_caught_up: false,
-            pong_count: 0,
-        };
+        let neighbour =
+            Neighbour { trustline, side, is_synced: false, caught_up_at: None, has_caught_up: false, pong_count: 0 };
         self.neighbours.push(neighbour);
     }
 
@@ -62,8 +53,7 @@ impl Participant {
     /// Restarts the signals on a trustline that has just synced with these open `reservations`. An offer that is not
     /// in its log now never will be.
     pub fn handle_synced(&mut self, link: LinkId, reservations: &[Reservation]) {
-        let neighbour = &mut self.neighbours[link.get_index()];
-        (neighbour.is_synced, neighbour.has_synced) = (true, true);
+        self.neighbours[link.get_index()].is_synced = true;
         let offers = self.table.iter_active();
         let offers = offers.filter(|(_, lift)| lift.record.find_direction(link, EdgeStage::Offered).is_some());
         for lift_id in offers.map(|(lift_id, _)| lift_id).collect::<Vec<_>>() {

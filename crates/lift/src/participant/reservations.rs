@@ -62,8 +62,8 @@ impl Participant {
             Some(known) if is_missing_edge(known, &lift.record, direction, link, neighbour.trustline) => {
                 known.set_edge(direction, link, EdgeStage::Reserved);
             }
-            None if !neighbour.has_synced || direction == Direction::Upstream => {
-                lift.reserved_at = neighbour.has_synced.then_some(now);
+            None if !neighbour.is_synced || direction == Direction::Upstream => {
+                lift.reserved_at = neighbour.is_synced.then_some(now);
                 lift.set_edge(direction, link, EdgeStage::Reserved);
                 let is_new_relay = !lift.is_recovered() && !lift.record.schedule.is_initiator();
                 self.table.insert(lift_id, lift);

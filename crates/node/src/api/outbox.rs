@@ -16,7 +16,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::documents::explain_refusal;
-use super::trustlines::get_peer_name;
+use super::trustlines::{build_peer_reference, get_peer_name};
 use super::{ApiError, AppState, ErrorDetail, Json, Page, PageQuery, Path, Query, QueueReason, Search};
 use crate::calendar::to_timestamp;
 use crate::contacts::Contacts;
@@ -76,14 +76,9 @@ impl UnsavedDocument {
             (DocumentKind::Close, _) => (UnsavedKind::Close, None),
         };
         let approved = Some(&document.number).filter(|_| document.get_kind() == DocumentKind::Approval);
-        let account_code = contacts.account_codes.get(&trustline.id).cloned();
         Self {
             id: id.to_string(),
-            peer: PeerReference {
-                trustline_id: trustline.id,
-                peer_name: get_peer_name(trustline).into(),
-                account_code,
-            },
+            peer: build_peer_reference(trustline, contacts),
             kind,
             number: document.number.clone(),
             amount: document.get_amount(),

@@ -4,15 +4,18 @@ use std::time::Duration;
 
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
+use sinbrook_books::report::{Direction, PeerReference};
 use sinbrook_protocol::identity::LiftId;
-use sinbrook_protocol::lift::{Direction, ReservationStatus};
-use sinbrook_protocol::{Amount, LinkId, Node, TrustlineId};
+use sinbrook_protocol::lift::{self, ReservationStatus};
+use sinbrook_protocol::{Amount, Node, TrustlineId};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use super::trustlines::{build_peer_reference, get_peer_name};
 use super::{ApiError, AppState, Json, Page, PageQuery, Query};
 use crate::calendar::to_timestamp;
+use crate::contacts::Contacts;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -26,10 +29,9 @@ struct ReservationQuery {
 struct ReservationItem {
     #[schema(value_type = String)]
     lift_id: LiftId,
-    #[schema(value_type = String)]
-    trustline_id: TrustlineId,
-    peer_name: String,
-    direction: DebtDirection,
+    #[serde(flatten)]
+    peer: PeerReference,
+    direction: Direction,
     #[schema(value_type = String)]
     amount: Amount,
     #[schema(value_type = String, format = DateTime)]
@@ -47,16 +49,6 @@ struct ReservationItem {
     is_deadline_near: bool,
 }
 
-/// Whose debt a lift is to cancel on one trustline.
-#[derive(Serialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub(super) enum DebtDirection {
-    /// This firm's debt.
-    Payable,
-    /// The peer's debt.
-    Receivable,
-}
-
 pub(super) fn build_router() -> OpenApiRouter<AppState> {
     OpenApiRouter::new().routes(routes!(list_reservations))
 }
@@ -70,32 +62,28 @@ async fn list_reservations(
     Query(page): Query<PageQuery>,
 ) -> Result<Json<Page<ReservationItem>>, ApiError> {
     let (now, min_age) = (state.engine.read_time(), Duration::from_secs(query.min_age_seconds.unwrap_or(0)));
+    let contacts = state.contacts.get();
     let read_page = move |node: &Node| {
         let reservations = node.list_reservations(now).into_iter().filter(|status| status.age >= min_age);
-        page.select_page(reservations.filter_map(|status| describe_reservation(node, status)), |item| item)
+        page.select_page(reservations.filter_map(|status| describe_reservation(node, &contacts, status)), |item| item)
     };
     state.engine.read(read_page).await.map(Json)
 }
 
-fn describe_reservation(node: &Node, status: ReservationStatus) -> Option<ReservationItem> {
-    let get_peer_name = |link: LinkId| {
-        let trustline = node.get_trustline(link);
-        trustline.record.state.parties[trustline.side.get_opposite()].profile.name.clone()
-    };
-    let trustline = node.get_trustline(status.link);
+fn describe_reservation(node: &Node, contacts: &Contacts, status: ReservationStatus) -> Option<ReservationItem> {
+    let (trustline, awaited) = (node.get_trustline(status.link), node.get_trustline(status.awaited_link));
     Some(ReservationItem {
         lift_id: status.lift_id,
-        trustline_id: trustline.id,
-        peer_name: get_peer_name(status.link),
+        peer: build_peer_reference(&trustline, contacts),
         direction: match status.direction {
-            Direction::Upstream => DebtDirection::Payable,
-            Direction::Downstream => DebtDirection::Receivable,
+            lift::Direction::Upstream => Direction::Payable,
+            lift::Direction::Downstream => Direction::Receivable,
         },
         amount: status.amount,
         reserved_at: to_timestamp(trustline.record.state.find_reservation(status.lift_id)?.booked_at),
         age_seconds: status.age.as_secs(),
-        awaited_trustline_id: node.get_trustline(status.awaited_link).id,
-        awaited_peer_name: get_peer_name(status.awaited_link),
+        awaited_trustline_id: awaited.id,
+        awaited_peer_name: get_peer_name(&awaited).into(),
         deadline: status.time_to_deadline.and_then(|duration| jiff::Timestamp::now().checked_add(duration).ok()),
         is_deadline_near: status.is_deadline_near,
     })

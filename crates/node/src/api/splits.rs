@@ -2,7 +2,8 @@
 
 use axum::extract::State;
 use serde::Serialize;
-use sinbrook_books::report::FirmHistory;
+use sinbrook_books::report::entries::{LogEntry, SettleOutcome};
+use sinbrook_books::report::{Direction, FirmHistory};
 use sinbrook_protocol::identity::LiftId;
 use sinbrook_protocol::lift::{Split, SplitEdge};
 use sinbrook_protocol::trustline::{Outcome, Side};
@@ -11,12 +12,11 @@ use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::entries::LogEntry;
 use super::{ApiError, AppState, Json, Page, PageQuery, Query};
 use crate::calendar::to_timestamp;
 use crate::store::Reader;
 
-/// A lift that finished differently on this firm's two trustlines, because the node was away past its deadline.
+/// A lift that finished differently on this firm's two trustlines, because failures outlasted its deadlines.
 #[derive(Serialize, ToSchema)]
 struct SplitItem {
     #[schema(value_type = String)]
@@ -28,7 +28,8 @@ struct SplitItem {
     net_change: Amount,
     #[schema(value_type = String, format = DateTime)]
     detected_at: jiff::Timestamp,
-    /// The firm on whose trustline the lift did not commit, with which the difference is to be settled.
+    /// The firm on whose trustline the lift did not commit. The firm with the opposite change may be further
+    /// along the loop, and has the same `lift_id` in its logs.
     counterparty: Option<String>,
     edges: Vec<EdgeItem>,
 }
@@ -42,9 +43,8 @@ struct EdgeItem {
     #[schema(value_type = String)]
     peer_key: PublicKey,
     /// `receivable` if the lift was to cancel the peer's debt, else `payable`.
-    direction: &'static str,
-    /// `committed` or `aborted`.
-    outcome: &'static str,
+    direction: Direction,
+    outcome: SettleOutcome,
     /// The `reserve` and the `settle` entry.
     entries: Vec<LogEntry>,
     /// The peer's signature of a chain hash that covers both entries. A JSON counterparty statement has the chain.
@@ -83,7 +83,7 @@ async fn list_splits(
 fn describe_split(reader: &Reader, own_key: PublicKey, split: &Split) -> Result<SplitItem, ApiError> {
     let (mut net_change, mut edges) = (Amount::ZERO, Vec::new());
     for (edge, direction, change) in
-        [(split.upstream, "payable", split.amount), (split.downstream, "receivable", -split.amount)]
+        [(split.upstream, Direction::Payable, split.amount), (split.downstream, Direction::Receivable, -split.amount)]
     {
         let Some(edge) = edge else { continue };
         if edge.outcome != Outcome::Aborted {
@@ -91,7 +91,8 @@ fn describe_split(reader: &Reader, own_key: PublicKey, split: &Split) -> Result<
         }
         edges.extend(describe_edge(reader, own_key, edge, direction)?);
     }
-    let counterparty = edges.iter().find(|edge| edge.outcome == "aborted").map(|edge| edge.peer_name.clone());
+    let counterparty =
+        edges.iter().find(|edge| edge.outcome == SettleOutcome::Aborted).map(|edge| edge.peer_name.clone());
     let detected_at = to_timestamp(split.detected_at);
     Ok(SplitItem { lift_id: split.lift_id, amount: split.amount, net_change, detected_at, counterparty, edges })
 }
@@ -100,7 +101,7 @@ fn describe_edge(
     reader: &Reader,
     own_key: PublicKey,
     edge: SplitEdge,
-    direction: &'static str,
+    direction: Direction,
 ) -> Result<Option<EdgeItem>, ApiError> {
     let Some(record) = reader.read_trustline(edge.link)? else { return Ok(None) };
     let history = FirmHistory::read(reader, edge.link, [own_key, record.peer_key], record.state.head.entry_count)?;
@@ -112,7 +113,7 @@ fn describe_edge(
         peer_name: record.state.parties[Side::from_keys(record.peer_key, own_key)].profile.name.clone(),
         peer_key: record.peer_key,
         direction,
-        outcome: if edge.outcome == Outcome::Aborted { "aborted" } else { "committed" },
+        outcome: if edge.outcome == Outcome::Aborted { SettleOutcome::Aborted } else { SettleOutcome::Committed },
         entries: entries.into_iter().map(|stored| LogEntry::new(stored, &history)).collect(),
         peer_head: signed_head.map(|signed| PeerHead {
             entry_count: signed.head.entry_count,

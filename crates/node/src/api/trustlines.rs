@@ -2,6 +2,7 @@
 
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
+use sinbrook_books::report::PeerReference;
 use sinbrook_books::report::settings::{SetOffControl, SettingChanges};
 use sinbrook_protocol::node::TrustlineView;
 use sinbrook_protocol::trustline::{Document, Party, Side, Terms, TrustlineState};
@@ -175,6 +176,12 @@ impl Trustline {
             violation: view.violation.map(Into::into),
         }
     }
+}
+
+/// Returns how lists name the peer.
+pub(super) fn build_peer_reference(view: &TrustlineView<'_>, contacts: &Contacts) -> PeerReference {
+    let account_code = contacts.account_codes.get(&view.id).cloned();
+    PeerReference { trustline_id: view.id, peer_name: get_peer_name(view).into(), account_code }
 }
 
 /// Returns the name in the peer's profile.

@@ -173,7 +173,7 @@ impl Engine {
     }
 
     fn handle_inputs(&mut self, events: &Events, was_paused: bool) -> Result<(), EngineError> {
-        self.node.set_wall_clock_offset(self.clock.read_wall_clock_offset());
+        self.node.set_wall_clock_offset(self.clock.read_time(), self.clock.read_wall_clock_offset());
         events.iter().filter(|event| event.token() != WAKER_TOKEN).for_each(|event| self.links.handle_event(event));
         if self.storage.poll_commit()? {
             self.handle_commit_done();

@@ -59,13 +59,13 @@ impl Node {
     }
 
     /// Returns whether the peer, as sequencer and creditor, booked a new `reservation` too long ago to be paid by it.
-    /// On a synced trustline, that also ends clearing on the connection.
+    /// That also ends clearing on the connection.
     ///
     /// A sequencer that keeps its booking times in the past can book each invoice on a new day, which has a new daily
     /// approval limit. Lifts would then pay invented debt without bound.
     fn check_backdating(&mut self, now: Time, link: LinkId, reservation: &Reservation) -> bool {
         let state = &mut self.links[link.get_index()];
-        let is_backdated = state.replica.has_caught_up
+        let is_backdated = state.replica.is_synced()
             && (state.replica.side, reservation.debtor) == (Side::Follower, Side::Follower)
             && now.min(now.shift(self.wall_clock_offset)) - reservation.booked_at > MAX_BOOKING_LAG;
         if is_backdated && state.clearing.epoch.is_some() {

@@ -36,6 +36,8 @@ use writes::WriteState;
 
 /// A document that is not saved after this long is answered as queued.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
+/// The largest step of the wall clock that connections outlast.
+const MAX_CLOCK_STEP: Duration = Duration::from_hours(2);
 /// The most links that send documents in one advance. The first links of a large batch then reach the disk and the
 /// peers while the node validates the documents of the others. `journal/hub-throughput.md` has the measurements.
 const MAX_SENDING_LINKS: usize = 128;
@@ -123,9 +125,18 @@ impl Node {
     }
 
     /// Sets the wall clock minus the protocol clock, in microseconds.
-    pub fn set_wall_clock_offset(&mut self, microseconds: i64) {
-        self.wall_clock_offset = microseconds;
+    ///
+    /// A large step restarts the connections, because either end may have stopped clearing over the wrong clock.
+    pub fn set_wall_clock_offset(&mut self, now: Time, microseconds: i64) {
+        let step = std::mem::replace(&mut self.wall_clock_offset, microseconds).abs_diff(microseconds);
         self.lifts.set_wall_clock_offset(microseconds);
+        if Duration::from_micros(step) > MAX_CLOCK_STEP {
+            for link in self.iter_links() {
+                if self.links[link.get_index()].connection.is_some() {
+                    self.disconnect_link(now, link, DisconnectReason::ClockJump);
+                }
+            }
+        }
     }
 
     /// Returns the trustline with `peer_key`, which it creates with an empty log if there is none. A `dial_address`

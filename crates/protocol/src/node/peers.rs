@@ -130,7 +130,7 @@ impl Node {
         self.disconnect_link(now, link, DisconnectReason::Violation(cause));
     }
 
-    fn disconnect_link(&mut self, now: Time, link: LinkId, reason: DisconnectReason) {
+    pub(super) fn disconnect_link(&mut self, now: Time, link: LinkId, reason: DisconnectReason) {
         self.handle_disconnected(now, link);
         self.outputs.push_back(Output::Disconnect(link, reason));
     }

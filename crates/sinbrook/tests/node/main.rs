@@ -3,6 +3,7 @@
 mod api;
 mod backup;
 mod books;
+mod closing_time;
 mod control;
 mod documents;
 mod format;

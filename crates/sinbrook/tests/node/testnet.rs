@@ -32,13 +32,13 @@ fn allocate_ports() -> String {
 }
 
 /// A temporary working directory with a workload of four firms.
-struct Fixture {
-    root: TempDir,
-    base_port: String,
+pub struct Fixture {
+    pub root: TempDir,
+    pub base_port: String,
 }
 
 impl Fixture {
-    fn new(live_invoices: &str, faults: &str) -> Self {
+    pub fn new(live_invoices: &str, faults: &str) -> Self {
         let root = tempfile::tempdir().unwrap();
         for (name, text) in [
             ("firms.csv", "firm,name\na,A\nb,B\nc,C\nd,D\n"),
@@ -52,13 +52,13 @@ impl Fixture {
         Self { root, base_port: allocate_ports() }
     }
 
-    fn build_command(&self, arguments: &str) -> Command {
+    pub fn build_command(&self, arguments: &str) -> Command {
         let mut command = build_command(&arguments.split_whitespace().collect::<Vec<_>>());
         command.current_dir(self.root.path()).stdout(Stdio::piped()).stderr(Stdio::piped());
         command
     }
 
-    fn start_network(&self) {
+    pub fn start_network(&self) {
         let arguments = format!("testnet up . --directory net --clearing off --base-port {}", self.base_port);
         assert_success(&self.build_command(&arguments).output().unwrap());
     }
@@ -74,7 +74,7 @@ impl Fixture {
     }
 
     /// Returns the client and the process id of each row of `nodes.csv`.
-    fn list_nodes(&self, directory: &str) -> Vec<(Client, Pid)> {
+    pub fn list_nodes(&self, directory: &str) -> Vec<(Client, Pid)> {
         let text = fs::read_to_string(self.root.path().join(directory).join("nodes.csv")).unwrap();
         let rows = text.strip_prefix("firm,api_url,api_token,data_directory,pid\n").unwrap().lines();
         let rows = rows.map(|row| row.split(',').collect::<Vec<_>>());
@@ -93,7 +93,7 @@ impl Drop for Fixture {
 }
 
 #[track_caller]
-fn assert_success(output: &Output) {
+pub fn assert_success(output: &Output) {
     assert!(
         output.status.success(),
         "{}{}",

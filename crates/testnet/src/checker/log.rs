@@ -99,6 +99,8 @@ pub struct LogSummary {
     pub head: Head,
     /// What `peer` owes `firm`.
     pub balance: Amount,
+    /// The part of `balance` that a lift may cancel.
+    pub clearable_amount: Amount,
     /// The number of invoices that `firm` issued.
     pub invoice_count: u64,
     /// The reservations in which `firm` is the creditor, in log order.
@@ -157,7 +159,8 @@ pub fn summarize_log(end: LogEnd<'_>, entries: impl IntoIterator<Item = impl Bor
     }
     replay.check_records();
     let balance = replay.account.get_debt(end.side.get_opposite());
-    LogSummary { balance: Amount(balance as i64), ..replay.summary }
+    let clearable_amount = Amount(replay.account.get_free_debt(end.side.get_opposite()).max(0) as i64);
+    LogSummary { balance: Amount(balance as i64), clearable_amount, ..replay.summary }
 }
 
 struct OpenReservation {
@@ -182,6 +185,7 @@ impl<'a> Replay<'a> {
             peer: end.peer,
             head: Head::from_trustline(end.trustline),
             balance: Amount::ZERO,
+            clearable_amount: Amount::ZERO,
             invoice_count: 0,
             lift_edges: Vec::new(),
             violations: Vec::new(),

@@ -10,7 +10,8 @@ use crate::checker::{Answer, ClientRecord, LogEnd, LogSummary, Promise, Violatio
 impl Simulation {
     /// Returns the summaries of both ends of every trustline, as the disks have them.
     pub fn summarize_logs(&mut self) -> Vec<LogSummary> {
-        self.scheduler.map_hosts(summarize_host).into_iter().flatten().collect()
+        let summarize_firm = |host: &Host| (host.firm < self.firm_count).then(|| summarize_host(host));
+        self.scheduler.map_hosts(summarize_firm).into_iter().flatten().flatten().collect()
     }
 }
 

@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 use std::time::Duration;
 
 use sinbrook_protocol::Time;
-use sinbrook_protocol::node::InstanceId;
+use sinbrook_protocol::node::{DuplicateProof, InstanceId};
 use sinbrook_protocol::trustline::SignedHead;
 use sinbrook_protocol::wire::{Frame, Message};
 
@@ -54,6 +54,7 @@ pub(super) struct ConnectionId(pub Time, pub u32);
 pub(super) enum Payload {
     Dial(InstanceId, Option<Box<SignedHead>>),
     Accept(InstanceId),
+    Refuse(Box<DuplicateProof>),
     Frame(Frame),
     Close,
 }

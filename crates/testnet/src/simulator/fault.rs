@@ -1,12 +1,14 @@
 //! The failures that a simulation can inject.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
 use sinbrook_protocol::Time;
 
 use super::Simulation;
 use super::event::Input;
+use super::host::Neighbour;
 
 /// The time after which TCP keepalives end a connection on which no packet passes.
 const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -33,6 +35,9 @@ pub enum FaultKind {
     Freeze(u32),
     /// The process ends, and starts again when the fault ends.
     Crash(u32, CrashKind),
+    /// A second process with the firm's key and this backup runs on another machine, until it is refused or killed at the
+    /// end of the fault. If the original is refused instead, it starts again then. A simulation can have one such fault.
+    Duplicate(u32, usize),
     /// No packet passes between these firms and the others. Connections that outlast it deliver their frames late.
     Partition(BTreeSet<u32>),
     /// No packet passes between the two firms.
@@ -45,6 +50,8 @@ pub enum FaultKind {
     SlowDisk(u32, Duration),
     /// The wall clock steps by this many microseconds. The protocol clock follows at the next restart.
     ClockStep(u32, i64),
+    /// The wall clock steps by this many microseconds, and is corrected when the fault ends.
+    WrongClock(u32, i64),
 }
 
 /// How a process ends. A write that is in flight is lost or complete, at random.
@@ -77,6 +84,15 @@ impl FaultKind {
             _ => None,
         }
     }
+
+    /// Returns the firm whose disk may lack entries after this fault that its peers count on it having.
+    pub fn get_rolled_back_firm(&self) -> Option<u32> {
+        match *self {
+            Self::Crash(firm, kind) if kind.loses_disk() => Some(firm),
+            Self::Duplicate(firm, _) => Some(firm),
+            _ => None,
+        }
+    }
 }
 
 impl CrashKind {
@@ -100,6 +116,7 @@ impl Simulation {
             FaultKind::Crash(firm, CrashKind::Shutdown) => self.schedule(firm, start, Input::Shutdown(fault.duration)),
             FaultKind::Freeze(firm) => self.schedule(firm, start, Input::Freeze(fault.duration)),
             FaultKind::Crash(firm, kind) => self.schedule(firm, start, Input::Crash(kind, fault.duration)),
+            FaultKind::Duplicate(firm, backup) => self.add_duplicate(firm, backup, start..end),
             FaultKind::Partition(ref firms) => {
                 for &firm in firms {
                     for peer in self.get_peers(firm).into_iter().filter(|peer| !firms.contains(peer)) {
@@ -119,6 +136,10 @@ impl Simulation {
             FaultKind::SlowDisk(firm, sync_time) => {
                 self.schedule(firm, start, Input::SetSyncTime(sync_time));
                 self.schedule(firm, end, Input::SetSyncTime(self.options.sync_time));
+            }
+            FaultKind::WrongClock(firm, error) => {
+                self.schedule(firm, start, Input::StepWallClock(error));
+                self.schedule(firm, end, Input::StepWallClock(-error));
             }
             FaultKind::ClockStep(firm, step) => self.schedule(firm, start, Input::StepWallClock(step)),
         }
@@ -141,6 +162,16 @@ impl Simulation {
         &self.faults
     }
 
+    fn add_duplicate(&mut self, firm: u32, backup: usize, period: Range<Time>) {
+        let (key, neighbours, disk) = self.scheduler.update_host(firm, |host| {
+            host.duplicate_end = period.end;
+            (host.key, host.neighbours.iter().map(Neighbour::copy_disconnected).collect(), host.backups[backup].clone())
+        });
+        self.scheduler.update_host(self.firm_count, |host| host.install_duplicate(key, neighbours, disk));
+        self.schedule(self.firm_count, period.start, Input::Restart);
+        self.schedule(self.firm_count, period.end, Input::Crash(CrashKind::Kill, Duration::ZERO));
+    }
+
     fn block_packets(&mut self, sender: u32, receiver: u32, fault: &Fault) {
         let slot = self.get_slot(receiver, sender) as usize;
         self.scheduler.update_host(receiver, |host| host.neighbours[slot].outages.push(fault.start..fault.get_end()));
@@ -151,7 +182,10 @@ impl Simulation {
     /// Notes that `firm` cannot reach `peer` during `fault`.
     fn add_absence(&mut self, firm: u32, peer: u32, fault: &Fault) {
         let (slot, period) = (self.get_slot(firm, peer), fault.start..fault.get_end());
-        self.scheduler.update_host(firm, |host| host.neighbours[slot as usize].absences.push(period));
+        let has_duplicate = self.scheduler.get_host(self.firm_count).key == self.scheduler.get_host(firm).key;
+        for index in std::iter::once(firm).chain(has_duplicate.then_some(self.firm_count)) {
+            self.scheduler.update_host(index, |host| host.neighbours[slot as usize].absences.push(period.clone()));
+        }
         // The kernel answers the keepalives of a paused process.
         if fault.duration > KEEPALIVE_TIMEOUT && !matches!(fault.kind, FaultKind::Pause(_)) {
             self.schedule(firm, fault.start + KEEPALIVE_TIMEOUT, Input::Reset(slot));

@@ -117,7 +117,8 @@ pub fn build_invoice(number: impl ToString, amount: Amount) -> Document {
 impl Simulation {
     /// Starts the nodes of `firm_count` firms without trustlines.
     pub fn new(firm_count: u32, options: Options) -> Self {
-        let scheduler = Scheduler::new(firm_count, options);
+        // The last host is for a duplicate instance.
+        let scheduler = Scheduler::new(firm_count + 1, options);
         Self { options, firm_count, now: START_TIME, scheduler, slots: HashMap::new(), faults: Vec::new() }
     }
 

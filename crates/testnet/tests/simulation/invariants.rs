@@ -4,13 +4,13 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use sinbrook_protocol::Amount;
 use sinbrook_protocol::discovery::Role;
-use sinbrook_testnet::checker::{HistoryReport, LiftKey};
+use sinbrook_protocol::{Amount, Time};
+use sinbrook_testnet::checker::{HistoryReport, LiftKey, LogSummary};
 use sinbrook_testnet::optimum::{Debt, compute_max_circulation};
-use sinbrook_testnet::simulator::{Reply, Simulation};
+use sinbrook_testnet::simulator::{Fault, FaultKind, Reply, Simulation};
 
-use crate::support::SimulationExt;
+use crate::support::{HOUR, SimulationExt};
 
 /// The time that P5 allows, after which the network must also be silent.
 pub const REST_TIMEOUT: Duration = Duration::from_secs(600);
@@ -31,14 +31,14 @@ pub fn has_resolved_all(simulation: &Simulation) -> bool {
         })
 }
 
-/// Returns the most debt that lifts can cancel, which excludes held amounts. Every node must be running.
-pub fn compute_optimum(simulation: &Simulation) -> Amount {
-    let get_debt = |(firm, peer): (u32, u32)| {
-        let view = simulation.get_view(firm, peer);
-        let amount = view.record.state.get_liftable_amount(view.side);
-        Debt { debtor: firm as usize, creditor: peer as usize, amount }
+/// Returns the most debt that lifts can cancel, by the checker's replay of the logs.
+pub fn compute_optimum(simulation: &mut Simulation) -> Amount {
+    let get_debt = |end: &LogSummary| Debt {
+        debtor: end.peer as usize,
+        creditor: end.firm as usize,
+        amount: end.clearable_amount,
     };
-    let debts: Vec<Debt> = list_ends(simulation).into_iter().map(get_debt).collect();
+    let debts: Vec<Debt> = simulation.summarize_logs().iter().map(get_debt).collect();
     compute_max_circulation(simulation.get_firm_count() as usize, &debts)
 }
 
@@ -58,11 +58,18 @@ pub fn check_at_rest(simulation: &Simulation, history: &HistoryReport) -> anyhow
     check_split_reports(simulation, history)
 }
 
+/// Returns whether `fault` sets a clock back so far that its node rightly refuses new entries until it is corrected.
+pub fn can_refuse_bookings(fault: &Fault) -> bool {
+    matches!(fault.kind, FaultKind::WrongClock(_, error) if Time(0) - Time(error) > 23 * HOUR)
+}
+
 fn check_end(simulation: &Simulation, firm: u32, peer: u32) -> anyhow::Result<()> {
     let find_end = |firm, peer| simulation.get_node(firm).zip(simulation.get_link(firm, peer));
     let ((node, link), (peer_node, peer_link)) =
         find_end(firm, peer).zip(find_end(peer, firm)).context("recovery: a node or a trustline is missing")?;
-    if let Some(accusation) = simulation.get_accusation(firm, peer) {
+    if let Some(accusation) = simulation.get_accusation(firm, peer)
+        && !(accusation.contains("booking time") && simulation.get_faults().iter().any(can_refuse_bookings))
+    {
         bail!("accusation: firm {firm} accused the honest firm {peer}: {accusation}");
     }
     let view = node.get_trustline(link);

@@ -65,7 +65,7 @@ impl Host {
                 let now = self.now.shift(self.clock_offset);
                 node.submit_document(now, RequestId(index as u64), link, submission.document.clone());
             }
-            _ => self.schedule(self.down_until.max(self.now) + RETRY_INTERVAL, Input::Submit(index)),
+            _ => self.schedule_retry(index),
         }
     }
 
@@ -78,8 +78,14 @@ impl Host {
         if !is_queued {
             submission.answered_at.get_or_insert(self.now);
         } else if self.options.repeats_queued_documents {
-            self.schedule(self.now + RETRY_INTERVAL, Input::Submit(request.0 as usize));
+            self.schedule_retry(request.0 as usize);
         }
+    }
+
+    /// Repeats a request that needs the node to run and to reach the peer.
+    fn schedule_retry(&mut self, index: usize) {
+        let neighbour = &self.neighbours[self.submissions[index].slot as usize];
+        self.schedule(neighbour.get_retry_time(self.down_until.max(self.now), RETRY_INTERVAL), Input::Submit(index));
     }
 
     /// Repeats the requests that a crash left unanswered. The disk is already the one that the node restarts with.

@@ -54,6 +54,10 @@ pub(super) struct Host {
     busy_until: Time,
     paused_until: Option<Time>,
     down_until: Time,
+    /// This host runs a copy of another firm's node, once.
+    is_duplicate: bool,
+    /// When the copy of this firm's node stops, so that a node that was refused can start again.
+    pub duplicate_end: Time,
     /// When a node that is draining starts again.
     restart_time: Time,
     /// The wall clock less the true clock, in microseconds.
@@ -91,6 +95,8 @@ impl Host {
             busy_until: START_TIME,
             paused_until: None,
             down_until: START_TIME,
+            is_duplicate: false,
+            duplicate_end: START_TIME,
             restart_time: START_TIME,
             wall_clock_offset: random.random_range(-max_offset..=max_offset),
             clock_offset: 0,
@@ -102,6 +108,13 @@ impl Host {
         };
         host.start_node();
         host
+    }
+
+    /// Prepares this host to run, from its next restart, the node of the firm that has `key`, `neighbours` and `disk`.
+    pub fn install_duplicate(&mut self, key: PublicKey, neighbours: Vec<Neighbour>, disk: Disk) {
+        assert!(!std::mem::replace(&mut self.is_duplicate, true), "a simulation has at most one duplicate instance");
+        (self.key, self.neighbours, self.node, self.is_clearing_enabled) = (key, neighbours, None, true);
+        *self.disk.lock() = disk;
     }
 
     pub fn get_due_time(&self) -> Time {
@@ -189,7 +202,7 @@ impl Host {
 
     fn update_wall_clock(&mut self) {
         let offset = self.wall_clock_offset - self.clock_offset;
-        self.node.iter_mut().for_each(|node| node.set_wall_clock_offset(offset));
+        self.get_node().into_iter().for_each(|(node, now)| node.set_wall_clock_offset(now, offset));
     }
 
     fn advance_node(&mut self, disk_free_time: &mut Time) {
@@ -231,7 +244,7 @@ impl Host {
                 let neighbour = &mut self.neighbours[self.slots_by_link[link.get_index()] as usize];
                 if record.state.head.entry_count > neighbour.shown_head.entry_count {
                     let debt = record.state.get_debt(neighbour.side);
-                    if neighbour.side == Side::Follower {
+                    if neighbour.side == Side::Follower && !self.is_duplicate {
                         self.turn_totals.debt += debt.abs() - neighbour.shown_debt.abs();
                     }
                     (neighbour.shown_head, neighbour.shown_debt) = (record.state.head, debt);
@@ -255,8 +268,11 @@ impl Host {
         }
         self.write_in_flight = None;
         self.earlier_statistics.extend(self.node.take().map(|node| node.get_statistics().clone()));
-        self.down_until = self.down_until.max(restart_time);
-        self.schedule(restart_time.max(self.now), Input::Restart);
+        // A connection that was dialled before `down_until` belongs to an earlier run.
+        self.down_until = self.down_until.max(restart_time).max(self.now.shift(1));
+        if !self.is_duplicate {
+            self.schedule(self.down_until, Input::Restart);
+        }
         self.drop_connections(kind);
         match kind {
             CrashKind::Shutdown | CrashKind::Kill | CrashKind::PowerLoss => {}

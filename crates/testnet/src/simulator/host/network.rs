@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use sinbrook_protocol::node::{DisconnectReason, InstanceCheck, InstanceId};
+use sinbrook_protocol::node::{DisconnectReason, DuplicateProof, InstanceCheck, InstanceId};
 use sinbrook_protocol::trustline::{Head, Side, SignedHead};
 use sinbrook_protocol::wire::{Frame, Message};
 use sinbrook_protocol::{Amount, LinkId, PublicKey, Time, TrustlineId};
@@ -44,6 +44,7 @@ pub(in crate::simulator) struct Traffic {
 }
 
 /// One end of a trustline, with what must outlast its node's crashes.
+#[derive(Clone)]
 pub(in crate::simulator) struct Neighbour {
     pub firm: u32,
     pub trustline: TrustlineId,
@@ -52,7 +53,7 @@ pub(in crate::simulator) struct Neighbour {
     pub link: Option<LinkId>,
     /// The times in which no packet from this neighbour arrives.
     pub outages: Vec<Range<Time>>,
-    /// The times in which no dial of this neighbour can succeed. Skipping them keeps a long fault cheap.
+    /// The times in which this neighbour cannot be reached.
     pub absences: Vec<Range<Time>>,
     /// The longest head that this end has stored as durable at both ends.
     pub shown_head: Head,
@@ -74,6 +75,19 @@ pub(in crate::simulator) struct Neighbour {
     redial_time: Time,
     /// The arrival time of the last packet, which the next one may not pass.
     last_arrival: Time,
+}
+
+impl Neighbour {
+    /// Returns the time of the next attempt in a series with `interval`. It skips an absence, to keep long faults cheap.
+    pub fn get_retry_time(&self, now: Time, interval: Duration) -> Time {
+        let absence = self.absences.iter().find(|absence| absence.contains(&now));
+        now + interval * absence.map_or(0, |absence| (absence.end - now).div_duration_f64(interval) as u32).max(1)
+    }
+
+    /// Returns this end of the trustline for another host, without a connection.
+    pub fn copy_disconnected(&self) -> Self {
+        Self { is_connected: false, ..self.clone() }
+    }
 }
 
 impl Host {
@@ -139,11 +153,9 @@ impl Host {
         let (Some(node), Some(link)) = (&self.node, neighbour.link) else { return };
         if !neighbour.is_connected && neighbour.redial_time <= self.now {
             let credential = node.get_trustline(link).record.peer_head.map(Box::new);
-            let interval = REDIAL_INTERVAL + 2 * self.options.link_delay;
-            let absence = neighbour.absences.iter().find(|absence| absence.contains(&self.now));
-            let skipped_count = absence.map_or(0, |absence| (absence.end - self.now).div_duration_f64(interval) as u32);
+            let redial_time = neighbour.get_retry_time(self.now, REDIAL_INTERVAL + 2 * self.options.link_delay);
             self.send_packet(slot, ConnectionId(self.now, self.firm), Payload::Dial(node.get_instance(), credential));
-            self.schedule_redial(slot, self.now + interval * skipped_count.max(1));
+            self.schedule_redial(slot, redial_time);
         }
     }
 
@@ -205,10 +217,11 @@ impl Host {
                 self.accept_dial(slot, connection, instance, credential.as_deref())
             }
             Payload::Accept(instance)
-                if is_new && connection.0 >= self.down_until && self.admit_instance(slot, instance) =>
+                if is_new && connection.0 >= self.down_until && self.admit_instance(slot, connection, instance) =>
             {
                 self.start_connection(slot, connection, instance)
             }
+            Payload::Refuse(proof) => self.handle_refusal(&proof),
             Payload::Accept(_) => self.send_packet(slot, connection, Payload::Close),
             Payload::Frame(frame) if is_current => self.receive_frame(slot, frame),
             Payload::Frame(_) if self.node.is_some() => self.send_packet(slot, connection, Payload::Close),
@@ -229,7 +242,7 @@ impl Host {
         if neighbour.link.replace(link).is_none() {
             self.slots_by_link.push(slot);
         }
-        if self.admit_instance(slot, instance)
+        if self.admit_instance(slot, connection, instance)
             && let Some(node) = &self.node
         {
             self.send_packet(slot, connection, Payload::Accept(node.get_instance()));
@@ -237,12 +250,22 @@ impl Host {
         }
     }
 
-    /// Returns whether the node lets `instance` of the neighbour in `slot` connect. Otherwise that one dials again.
-    fn admit_instance(&mut self, slot: u32, instance: InstanceId) -> bool {
+    /// Returns whether the node lets `instance` of the neighbour in `slot` connect. A refused one gets the proof.
+    fn admit_instance(&mut self, slot: u32, connection: ConnectionId, instance: InstanceId) -> bool {
         let (Some(link), Some((node, _))) = (self.neighbours[slot as usize].link, self.get_node()) else {
             return false;
         };
-        node.check_instance(link, instance) == InstanceCheck::Admitted
+        let check = node.check_instance(link, instance);
+        if let InstanceCheck::Refused(proof) = check {
+            self.send_packet(slot, connection, Payload::Refuse(Box::new(proof)));
+        }
+        check == InstanceCheck::Admitted
+    }
+
+    fn handle_refusal(&mut self, proof: &DuplicateProof) {
+        if self.node.as_ref().is_some_and(|node| node.is_duplicate(proof)) {
+            self.crash(CrashKind::Kill, self.duplicate_end);
+        }
     }
 
     fn start_connection(&mut self, slot: u32, connection: ConnectionId, instance: InstanceId) {
@@ -300,6 +323,7 @@ impl Host {
     fn send_packet_at(&mut self, slot: u32, arrival: Time, connection: ConnectionId, payload: Payload) {
         let Neighbour { firm, peer_slot, .. } = self.neighbours[slot as usize];
         let event = self.create_event(arrival, Input::Packet { slot: peer_slot, connection, payload });
-        self.packets.push((firm, event));
+        // A duplicate instance is reached only on the connections that it has dialled.
+        self.packets.push((if connection.1 == self.firm { firm } else { connection.1 }, event));
     }
 }

@@ -8,6 +8,7 @@ use sinbrook_testnet::simulator::{CrashKind, Fault, FaultKind, START_TIME, Simul
 
 use super::recorder::is_tracing;
 use super::{Random, choose_value, count_open_lifts, draw_duration};
+use crate::support::{DAY, HOUR, MINUTE};
 
 /// How much fails in one run. Each level is the condition of a different promise.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -16,14 +17,20 @@ pub enum Severity {
     Single,
     /// Any number of faults, for at most a minute each.
     Short,
-    /// Any number of faults, many of which outlast a deadline or end near one.
+    /// Any number of faults, all of which end within a week.
     Long,
+    /// The same, while half of the firms are off at night and on the weekend.
+    OfficeHours,
+    /// Any number of faults, many of which outlast the deadlines or end near one. Half of the runs have office hours.
+    Overdue,
 }
 
 pub struct FaultInjector {
     pub severity: Severity,
     /// The index of each firm's latest backup.
     latest_backups: Vec<usize>,
+    /// No fault ends later.
+    horizon: Time,
 }
 
 /// Returns whether every neighbour of `firm` has a complete copy of their log, and is not going to lose it.
@@ -35,6 +42,7 @@ fn may_lose_disk(simulation: &Simulation, firm: u32) -> bool {
             // A pause can delay the crash, so only a run that the crash has ended proves that it is over.
             has_caught_up && count_crashes(simulation, peer) < simulation.get_statistics(peer).count()
         }
+        FaultKind::Duplicate(peer, _) => peer != firm && !simulation.get_peers(firm).contains(&peer),
         _ => true,
     })
 }
@@ -47,7 +55,7 @@ fn count_crashes(simulation: &Simulation, firm: u32) -> usize {
         .count()
 }
 
-fn add_fault(simulation: &mut Simulation, fault: Fault) {
+pub fn add_fault(simulation: &mut Simulation, fault: Fault) {
     if is_tracing() {
         println!("{:.6} {fault:?}", (fault.start - START_TIME).as_secs_f64());
     }
@@ -55,10 +63,11 @@ fn add_fault(simulation: &mut Simulation, fault: Fault) {
 }
 
 impl FaultInjector {
-    pub fn new(random: &mut Random, simulation: &mut Simulation) -> Self {
+    pub fn new(severity: Severity, simulation: &mut Simulation) -> Self {
         let latest_backups = (0..simulation.get_firm_count()).map(|firm| simulation.take_backup(firm)).collect();
-        let severity = choose_value(random, &[Severity::Single, Severity::Short, Severity::Long, Severity::Long]);
-        Self { severity, latest_backups }
+        let is_unbounded = matches!(severity, Severity::Single | Severity::Overdue);
+        let horizon = simulation.get_time() + if is_unbounded { 30 * DAY } else { 7 * DAY - MINUTE };
+        Self { severity, latest_backups, horizon }
     }
 
     pub fn take_backups(&mut self, random: &mut Random, simulation: &mut Simulation) {
@@ -71,7 +80,7 @@ impl FaultInjector {
     pub fn inject_faults(&mut self, random: &mut Random, simulation: &mut Simulation, spread: Duration) {
         let fault_count = match self.severity {
             Severity::Single => usize::from(simulation.get_faults().is_empty()),
-            Severity::Short | Severity::Long => random.random_range(1..=4),
+            _ => random.random_range(1..=4),
         };
         if self.severity != Severity::Single && random.random_bool(0.3) {
             let firm = random.random_range(0..simulation.get_firm_count());
@@ -82,12 +91,31 @@ impl FaultInjector {
         for _ in 0..fault_count {
             let (start, duration) = self.draw_period(random, simulation.get_time(), spread);
             let kind = self.draw_kind(random, simulation);
+            if let Some(firm) = kind.get_stopped_firm().filter(|_| random.random_bool(0.2)) {
+                self.inject_wrong_clock(random, simulation, firm, [start, start + duration]);
+            }
+            if let (FaultKind::Duplicate(firm, _), true) = (&kind, self.severity != Severity::Single && random.random())
+            {
+                // The owner restores a backup because the original seems to be dead.
+                let (start, duration) = self.draw_period(random, simulation.get_time(), spread);
+                add_fault(simulation, Fault { start, duration, kind: FaultKind::Sleep(*firm) });
+            }
             let is_instant = matches!(kind, FaultKind::ResetConnection(..) | FaultKind::ClockStep(..));
             add_fault(simulation, Fault { start, duration: if is_instant { Duration::ZERO } else { duration }, kind });
         }
         if self.severity != Severity::Single && simulation.get_options().seed % 4 == 1 {
             self.inject_common_crash(random, simulation, spread);
         }
+    }
+
+    /// Makes the wall clock of `firm` wrong by up to ten years while it stops at `start`, or while it resumes at `end`.
+    fn inject_wrong_clock(&self, random: &mut Random, simulation: &mut Simulation, firm: u32, [start, end]: [Time; 2]) {
+        let max_error = choose_value(random, &[HOUR, DAY, 10 * DAY, 3650 * DAY]);
+        let error = choose_value(random, &[-1, 1]) * draw_duration(random, max_error).as_micros() as i64;
+        let margin = draw_duration(random, 5 * MINUTE);
+        let periods = [[simulation.get_time().max(start - margin), end], [start, self.horizon.min(end + margin)]];
+        let [start, end] = choose_value(random, &periods);
+        add_fault(simulation, Fault { start, duration: end - start, kind: FaultKind::WrongClock(firm, error) });
     }
 
     /// Cuts the power of some consecutive firms, which are neighbours, at once. Each restarts at its own time.
@@ -105,26 +133,26 @@ impl FaultInjector {
             let (low, high) = choose_value(random, ranges);
             Duration::from_secs_f64(random.random_range(low..=high))
         };
-        // The reveal deadline is about 6 s after the start of a lift, and the other deadlines 125 to 155 s.
-        let (at_once, near_reveal, near_deadline) = ((0.0, spread.as_secs_f64()), (4.0, 10.0), (120.0, 160.0));
-        let (instant, brief) = ((0.0, 0.5), (0.0, 10.0));
-        let (delay, duration) = match self.severity {
-            Severity::Single => {
-                (draw_seconds(&[at_once]), draw_seconds(&[instant, brief, near_reveal, near_deadline, (0.0, 400.0)]))
+        // The reveal timeout is about 6 s, and the cutoffs and deadlines fall in the hours after the first week.
+        let (at_once, near_reveal) = ((0.0, spread.as_secs_f64()), (4.0, 10.0));
+        let (instant, brief, minutes, week) = ((0.0, 0.5), (0.0, 10.0), (60.0, 400.0), (7 * DAY).as_secs_f64());
+        let (days, near_deadline, weeks) = ((0.0, week), (week, week + (3 * HOUR).as_secs_f64()), (week, 3.0 * week));
+        let (delays, durations): (&[_], &[_]) = match self.severity {
+            Severity::Single => (&[at_once], &[instant, brief, near_reveal, minutes, days, near_deadline, weeks]),
+            Severity::Short => (&[at_once, at_once, at_once, brief], &[instant, brief, near_reveal, (0.0, 60.0)]),
+            Severity::Long | Severity::OfficeHours => {
+                (&[at_once, at_once, at_once, at_once, brief, minutes, days], &[instant, brief, minutes, days, days])
             }
-            Severity::Short => (
-                draw_seconds(&[at_once, at_once, at_once, brief]),
-                draw_seconds(&[instant, brief, near_reveal, (0.0, 60.0)]),
-            ),
-            Severity::Long => (
-                draw_seconds(&[at_once, at_once, at_once, at_once, brief, near_deadline]),
-                draw_seconds(&[instant, brief, near_deadline, near_deadline, (160.0, 300.0)]),
+            Severity::Overdue => (
+                &[at_once, at_once, at_once, at_once, brief, near_deadline],
+                &[brief, days, near_deadline, near_deadline, weeks, weeks],
             ),
         };
-        (now + delay, duration)
+        let start = self.horizon.min(now + draw_seconds(delays));
+        (start, draw_seconds(durations).min(self.horizon - start))
     }
 
-    fn draw_kind(&self, random: &mut Random, simulation: &Simulation) -> FaultKind {
+    fn draw_kind(&self, random: &mut Random, simulation: &mut Simulation) -> FaultKind {
         let firms: Vec<u32> = (0..simulation.get_firm_count()).collect();
         let mut targets = firms.clone();
         targets.retain(|&firm| count_open_lifts(simulation, firm) > 0);
@@ -132,10 +160,11 @@ impl FaultInjector {
         let firm = choose_value(random, if is_aimed { &targets } else { &firms });
         let peer = choose_value(random, &simulation.get_peers(firm));
         let latest_backup = self.latest_backups[firm as usize];
-        match random.random_range(0..15) {
+        let has_duplicate = simulation.get_faults().iter().any(|fault| matches!(fault.kind, FaultKind::Duplicate(..)));
+        match random.random_range(0..19) {
             0 => FaultKind::Crash(firm, CrashKind::Kill),
             1 => FaultKind::Crash(firm, CrashKind::PowerLoss),
-            2..=4 if !may_lose_disk(simulation, firm) => FaultKind::Crash(firm, CrashKind::PowerLoss),
+            2..=4 | 15 | 16 if !may_lose_disk(simulation, firm) => FaultKind::Crash(firm, CrashKind::PowerLoss),
             2 => FaultKind::Crash(firm, CrashKind::OldDisk(latest_backup)),
             3 => FaultKind::Crash(firm, CrashKind::OldDisk(random.random_range(0..=latest_backup))),
             4 => FaultKind::Crash(firm, CrashKind::EmptyDisk),
@@ -149,6 +178,11 @@ impl FaultInjector {
             10 => FaultKind::SlowDisk(firm, draw_duration(random, Duration::from_secs(4))),
             11 => FaultKind::ClockStep(firm, random.random_range(-600_000_000..=600_000_000)),
             12 => FaultKind::Freeze(firm),
+            13 => FaultKind::Sleep(firm),
+            14 => FaultKind::Crash(firm, CrashKind::Shutdown),
+            // A damaged write-ahead log loses the last transactions, although they were synced.
+            15 => FaultKind::Crash(firm, CrashKind::OldDisk(simulation.take_backup(firm))),
+            16 if !has_duplicate => FaultKind::Duplicate(firm, latest_backup),
             _ => FaultKind::Pause(firm),
         }
     }

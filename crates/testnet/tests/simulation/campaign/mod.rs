@@ -3,7 +3,9 @@
 //! `FIRST_SEED` and `SEED_COUNT` select the seeds. With `TRACE=1`, every fault and frame is printed.
 
 mod faults;
+mod office_hours;
 mod recorder;
+mod resolution;
 mod splits;
 mod trade;
 
@@ -22,7 +24,9 @@ use sinbrook_testnet::report::compute_percent;
 use sinbrook_testnet::simulator::{Fault, Options, Simulation};
 
 use crate::invariants::{REST_TIMEOUT, check_at_rest, compute_optimum, has_resolved_all};
+use crate::support::HOUR;
 use faults::{FaultInjector, Severity};
+use office_hours::OfficeHours;
 use recorder::Recorder;
 use trade::Trade;
 
@@ -31,6 +35,9 @@ type Random = rand::rngs::Xoshiro256PlusPlus;
 type Counts = BTreeMap<String, u64>;
 
 const DEFAULT_SEED_COUNT: u64 = 300;
+const MAX_FRAME_COUNT: u64 = 1_000_000;
+/// The severities under which no lift may be split.
+const WORKING_WEEK: &[Severity] = &[Severity::Single, Severity::Short, Severity::Long, Severity::OfficeHours];
 
 fn draw_duration(random: &mut Random, max_duration: Duration) -> Duration {
     max_duration.mul_f64(random.random())
@@ -71,16 +78,28 @@ fn run_until_increase(simulation: &mut Simulation, get_count: fn(&Statistics) ->
     simulation.run_until_condition(Duration::from_secs(20), |simulation| sum_counts(simulation) > earlier_count);
 }
 
+/// Runs until `end`, unless the network keeps sending for hours, which would take too long to simulate.
+fn run_until_time(simulation: &mut Simulation, end: Time) -> anyhow::Result<()> {
+    while simulation.get_time() < end {
+        simulation.run_until(end.min(simulation.get_time() + HOUR));
+        let runs = (0..simulation.get_firm_count()).flat_map(|firm| simulation.get_statistics(firm));
+        let frame_count: u64 = runs.map(|run| run.sent_frame_count).sum();
+        ensure!(frame_count <= MAX_FRAME_COUNT, "traffic: the network has sent {frame_count} frames");
+    }
+    Ok(())
+}
+
 struct Scenario {
     random: Random,
     simulation: Simulation,
     trade: Trade,
     injector: FaultInjector,
+    office_hours: Option<OfficeHours>,
     recorder: Recorder,
 }
 
 impl Scenario {
-    fn new(seed: u64, thread_count: usize) -> Self {
+    fn new(seed: u64, severities: &[Severity], thread_count: usize) -> Self {
         let mut random = Random::seed_from_u64(seed);
         let options = Options { thread_count, ..draw_options(&mut random) };
         let max_firm_count = choose_value(&mut random, &[6, 12, 12, 12, 24]);
@@ -89,16 +108,21 @@ impl Scenario {
         let trade = Trade::open(&mut random, &mut simulation);
         assert!(simulation.run_until_idle(REST_TIMEOUT), "silence: opening the trustlines does not end");
         simulation.switch_clearing(true);
-        let injector = FaultInjector::new(&mut random, &mut simulation);
-        Self { random, simulation, trade, injector, recorder }
+        let severity = choose_value(&mut random, severities);
+        let has_office_hours = severity == Severity::OfficeHours || (severity == Severity::Overdue && random.random());
+        let office_hours = has_office_hours.then(|| OfficeHours::new(&mut random, simulation.get_firm_count()));
+        let injector = FaultInjector::new(severity, &mut simulation);
+        Self { random, simulation, trade, injector, office_hours, recorder }
     }
 
     /// Creates cyclic debt in waves, and injects faults while each wave's lifts are on their way around.
-    fn run_fault_phase(&mut self) {
-        let Self { random, simulation, trade, injector, .. } = self;
+    fn run_fault_phase(&mut self) -> anyhow::Result<()> {
+        let Self { random, simulation, trade, injector, office_hours, .. } = self;
         let hop_time = 2 * (simulation.get_options().link_delay + simulation.get_options().sync_time);
         let lift_time = hop_time * simulation.get_firm_count();
+        let mut next_closing = simulation.get_time();
         for _ in 0..random.random_range(1..=4) {
+            run_until_time(simulation, next_closing)?;
             trade.post_cycles(random, simulation);
             trade.post_documents(random, simulation, Duration::from_secs(4));
             run_until_increase(simulation, |statistics| statistics.started_lift_count);
@@ -113,9 +137,16 @@ impl Scenario {
             injector.take_backups(random, simulation);
             let spread = hop_time * choose_value(random, &[0, 1, 3]);
             injector.inject_faults(random, simulation, spread);
+            if let Some(office_hours) = office_hours {
+                next_closing = office_hours.close_offices(random, simulation, simulation.get_time(), spread);
+            }
             simulation.run_for(draw_duration(random, Duration::from_secs(6)));
             injector.take_backups(random, simulation);
         }
+        if let (Some(office_hours), Severity::Overdue) = (office_hours, injector.severity) {
+            (0..10).fold(next_closing, |time, _| office_hours.close_offices(random, simulation, time, lift_time));
+        }
+        Ok(())
     }
 
     fn get_heal_time(&self) -> Time {
@@ -125,28 +156,30 @@ impl Scenario {
     /// Waits for the faults to end and the network to fall silent, and checks everything that happened.
     fn check_healing_phase(&mut self, counts: &mut Counts) -> anyhow::Result<(Vec<LogSummary>, HistoryReport)> {
         let healed_at = self.get_heal_time();
-        self.simulation.run_until(healed_at);
+        run_until_time(&mut self.simulation, healed_at)?;
         self.simulation.run_until_idle(REST_TIMEOUT);
         let mut summaries = self.simulation.summarize_logs();
         self.recorder.set_true_times(&mut summaries);
-        // Which firms may be split depends on the lift, so `check_splits` decides that.
-        let faults = FaultHistory { unreachable_firms: (0..self.simulation.get_firm_count()).collect(), healed_at };
+        // Which firms may be split after a week depends on the lift, so `check_splits` decides that.
+        let firms = (0..self.simulation.get_firm_count()).filter(|_| self.injector.severity == Severity::Overdue);
+        let faults = FaultHistory { unreachable_firms: firms.collect(), healed_at };
         let history = check_history(&summaries, &faults);
         check_at_rest(&self.simulation, &history)?;
         splits::check_splits(&self.simulation, &summaries, &history, counts)?;
+        resolution::check_resolution_times(&self.simulation, &summaries)?;
         if self.injector.severity == Severity::Single {
-            splits::check_release_times(&self.simulation, &summaries)?;
+            resolution::check_release_times(&self.simulation, &summaries)?;
         }
         Ok((summaries, history))
     }
 
     /// Checks that the healed network has left no cycle behind, and that it keeps P5 on new debt.
     fn check_progress(&mut self) -> anyhow::Result<()> {
-        let residual = compute_optimum(&self.simulation);
+        let residual = compute_optimum(&mut self.simulation);
         ensure!(residual.0 == 0, "residual: the silent network could still cancel {residual}");
         self.trade.post_cycles(&mut self.random, &mut self.simulation);
         self.simulation.run_until_condition(REST_TIMEOUT, has_resolved_all);
-        let (debt_before, optimum) = (self.simulation.get_total_debt(), compute_optimum(&self.simulation));
+        let (debt_before, optimum) = (self.simulation.get_total_debt(), compute_optimum(&mut self.simulation));
         self.simulation.run_until_idle(REST_TIMEOUT);
         let percent = compute_percent(debt_before - self.simulation.get_total_debt(), optimum);
         ensure!(
@@ -158,7 +191,7 @@ impl Scenario {
     }
 
     fn run(&mut self) -> anyhow::Result<(Vec<LogSummary>, Counts)> {
-        self.run_fault_phase();
+        self.run_fault_phase()?;
         let mut counts = Counts::new();
         self.check_healing_phase(&mut counts)?;
         self.check_progress()?;
@@ -166,6 +199,7 @@ impl Scenario {
         let totals = [
             ("committed lifts", history.committed_lift_counts.values().sum()),
             ("aborted lifts", history.aborted_lift_count),
+            ("lifts that waited over an hour", resolution::count_long_waits(&summaries)),
             ("invoices", history.invoice_count),
             ("faults", self.simulation.get_faults().len() as u64),
         ];
@@ -174,8 +208,8 @@ impl Scenario {
     }
 }
 
-fn run_seed(seed: u64) -> Counts {
-    let result = std::panic::catch_unwind(|| Scenario::new(seed, 1).run());
+fn run_seed(seed: u64, severities: &[Severity]) -> Counts {
+    let result = std::panic::catch_unwind(|| Scenario::new(seed, severities, 1).run());
     let problem = match result {
         Ok(Ok((_, counts))) => return counts,
         Ok(Err(error)) => error.to_string(),
@@ -195,20 +229,31 @@ pub fn get_seeds() -> Range<u64> {
     first_seed..first_seed + read_variable("SEED_COUNT", DEFAULT_SEED_COUNT)
 }
 
-#[test]
-fn random_faults_break_no_promise() {
-    let totals = get_seeds().into_par_iter().map(run_seed).reduce(Counts::new, |mut totals, counts| {
-        counts.into_iter().for_each(|(name, count)| *totals.entry(name).or_default() += count);
-        totals
-    });
+fn run_campaign(severities: &[Severity]) -> Counts {
+    let totals =
+        get_seeds().into_par_iter().map(|seed| run_seed(seed, severities)).reduce(Counts::new, |mut totals, counts| {
+            counts.into_iter().for_each(|(name, count)| *totals.entry(name).or_default() += count);
+            totals
+        });
     println!("{totals:#?}");
     assert!(!totals.keys().any(|name| name.starts_with("FAILED")));
-    assert!(totals["committed lifts"] > 0);
+    totals
+}
+
+#[test]
+fn random_faults_within_a_week_break_no_promise_and_split_no_lift() {
+    assert!(run_campaign(WORKING_WEEK)["committed lifts"] > 0);
+}
+
+#[test]
+fn random_faults_past_the_deadlines_split_only_firms_that_were_away() {
+    assert!(run_campaign(&[Severity::Overdue])["committed lifts"] > 0);
 }
 
 #[test]
 fn a_seed_replays_exactly_on_any_number_of_threads() {
     for seed in 0..10 {
-        assert_eq!(Scenario::new(seed, 1).run().unwrap(), Scenario::new(seed, 2).run().unwrap());
+        let run_scenario = |thread_count| Scenario::new(seed, WORKING_WEEK, thread_count).run().unwrap();
+        assert_eq!(run_scenario(1), run_scenario(2));
     }
 }

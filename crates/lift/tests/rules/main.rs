@@ -1,0 +1,7 @@
+//! One directed test for each rule, on one node whose neighbours the test plays.
+
+mod deadlines;
+mod failure_detector;
+mod fixture;
+mod recovery;
+mod verdicts;

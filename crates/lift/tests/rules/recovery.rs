@@ -1,0 +1,133 @@
+//! What a node does after a restart, with its disk or without it.
+
+use sinbrook_ledger::encoding::{decode, encode};
+use sinbrook_ledger::{Time, Verdict};
+use sinbrook_lift::LiftRecordV1;
+use sinbrook_lift::Signal::{Cancel, Poll, Reveal};
+
+use crate::fixture::*;
+
+fn recover_lift(position: u16) -> Fixture {
+    let mut node = Fixture::start_lift(position);
+    node.restart_node(MICROSECOND);
+    node.connect_links(&ALL_LINKS);
+    node
+}
+
+#[test]
+fn recovered_first_node_polls_and_accepts_no_reveal() {
+    let mut node = recover_lift(1);
+    node.receive_signal(UPSTREAM, Reveal(node.secret));
+    assert_eq!(node.get_signals(), [None, Some(Poll)]);
+}
+
+#[test]
+fn poll_waits_until_both_trustlines_have_caught_up() {
+    for (position, late_link, other_link) in [(1, UPSTREAM, DOWNSTREAM), (2, DOWNSTREAM, UPSTREAM)] {
+        let mut node = Fixture::start_lift(position);
+        node.restart_node(SECOND);
+        node.connect_links(&[other_link]);
+        node.sync_link(late_link);
+        node.receive_signal(UPSTREAM, Poll);
+        assert_eq!(node.get_signals(), [None, None]);
+        node.participant.handle_caught_up(node.now, late_link);
+        node.advance_participant();
+        assert_eq!(node.get_signals(), [None, Some(Poll)]);
+    }
+}
+
+#[test]
+fn recovered_last_node_accepts_a_reveal_only_with_a_poll() {
+    let mut node = recover_lift(LAST);
+    node.receive_signal(DOWNSTREAM, Reveal(node.secret));
+    assert_eq!(node.verdict, None);
+    node.receive_signal(UPSTREAM, Poll);
+    assert!(node.has_committed());
+}
+
+#[test]
+fn last_node_commits_with_its_stored_reveal_after_a_week() {
+    let mut node = recover_lift(LAST);
+    node.receive_signal(DOWNSTREAM, Reveal(node.secret));
+    node.restart_node(DAY);
+    node.connect_links(&[OTHER]);
+    node.run_for(6 * DAY - SECOND);
+    assert_eq!(node.verdict, None);
+    node.run_for(SECOND);
+    assert!(node.has_committed());
+}
+
+#[test]
+fn recovered_initiator_repeats_its_reveal_or_else_polls_upstream() {
+    for has_disk in [true, false] {
+        let mut node = Fixture::start_lift(0);
+        node.reserve_edge(UPSTREAM);
+        node.stored_record.take_if(|_| !has_disk);
+        node.restart_node(SECOND);
+        node.connect_links(&ALL_LINKS);
+        assert_eq!(node.get_signals(), if has_disk { [Some(Reveal(node.secret)); 2] } else { [Some(Poll), None] });
+    }
+}
+
+#[test]
+fn recovered_initiator_cancels_once_its_upstream_trustline_has_caught_up_without_the_reservation() {
+    for has_disk in [true, false] {
+        let mut node = Fixture::start_lift(0);
+        node.stored_record.take_if(|_| !has_disk);
+        node.restart_node(SECOND);
+        node.connect_links(&[DOWNSTREAM, OTHER]);
+        node.run_for(DAY);
+        assert_eq!(node.get_signals(), [None, None]);
+        node.connect_links(&[UPSTREAM]);
+        assert_eq!((node.verdict, node.get_signals()), (None, [None, Some(Cancel)]));
+    }
+}
+
+#[test]
+fn node_without_a_known_downstream_edge_answers_a_cancel_but_can_still_commit() {
+    for position in [0, 2] {
+        let mut node = Fixture::start_lift(position);
+        node.reserve_edge(UPSTREAM);
+        node.stored_record = None;
+        node.restart_node(SECOND);
+        node.connect_links(&[UPSTREAM]);
+        node.receive_signal(UPSTREAM, Cancel);
+        assert_eq!((node.verdict, node.get_signals()), (None, [Some(ABORT), None]));
+        node.connect_links(&[DOWNSTREAM]);
+        node.receive_signal(DOWNSTREAM, node.build_commit());
+        assert!(node.has_committed());
+    }
+}
+
+#[test]
+fn initiator_that_lost_its_reveal_has_no_forward_cutoff() {
+    for has_disk in [true, false] {
+        let mut node = Fixture::start_lift(0);
+        node.reserve_edge(UPSTREAM);
+        node.stored_record.take_if(|_| !has_disk);
+        node.restart_node(SECOND);
+        node.connect_links(&ALL_LINKS);
+        node.run_for(WEEK + 99 * MINUTE);
+        node.receive_signal(UPSTREAM, node.build_commit());
+        assert_eq!(node.has_committed(), !has_disk);
+    }
+}
+
+#[test]
+fn record_of_format_1_keeps_its_verdict() {
+    const RESERVED_STAGE: u32 = 2;
+    let node = Fixture::start_lift(1);
+    for (verdict, expected_signals) in [
+        (None, [None, Some(Poll)]),
+        (Some(Verdict::LateCommitV1(node.secret)), [Some(node.build_commit()); 2]),
+        (Some(Verdict::UnconfirmedAbortV1), [Some(ABORT), Some(FINAL_ABORT)]),
+    ] {
+        let mut node = Fixture::start_lift(1);
+        let edges = [UPSTREAM, DOWNSTREAM].map(|link| Some((link, RESERVED_STAGE)));
+        let bytes = encode(&(AMOUNT, (Time(0), 1u8, HOP_COUNT as u8, 0u8), verdict, true, edges));
+        node.stored_record = Some(decode::<LiftRecordV1>(&bytes).unwrap().into());
+        node.restart_node(SECOND);
+        node.connect_links(&ALL_LINKS);
+        assert_eq!(node.get_signals(), expected_signals);
+    }
+}

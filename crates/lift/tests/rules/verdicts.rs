@@ -1,0 +1,82 @@
+//! Reveals, polls and settlements of a node that has not restarted.
+
+use sinbrook_ledger::{Outcome, Secret};
+use sinbrook_lift::Signal::{Cancel, Poll, Reveal};
+
+use crate::fixture::*;
+
+#[test]
+fn commit_from_either_neighbour_settles_that_edge_and_is_passed_on() {
+    for (link, other_link) in [(UPSTREAM, DOWNSTREAM), (DOWNSTREAM, UPSTREAM)] {
+        let mut node = Fixture::start_lift(2);
+        node.receive_signal(link, node.build_commit());
+        assert_eq!(node.settlements, [(link, Outcome::Committed(node.secret))].into());
+        assert_eq!(node.signals, [(other_link, node.build_commit())].into());
+    }
+}
+
+#[test]
+fn abort_from_upstream_is_only_a_cancel() {
+    let mut node = Fixture::start_lift(2);
+    node.receive_signal(UPSTREAM, FINAL_ABORT);
+    assert_eq!((node.verdict, node.get_signals()), (None, [None, Some(Cancel)]));
+    node.receive_signal(DOWNSTREAM, ABORT);
+    assert_eq!(node.settlements, [(UPSTREAM, Outcome::Aborted), (DOWNSTREAM, Outcome::Aborted)].into());
+}
+
+#[test]
+fn relay_without_a_route_aborts() {
+    let mut node = Fixture::new(2);
+    node.reserve_edge(UPSTREAM);
+    assert_eq!((node.has_aborted(), node.get_signals()), (true, [Some(ABORT), None]));
+}
+
+#[test]
+fn initiator_reveals_only_in_time_and_only_for_its_upstream_trustline() {
+    for delay in [REVEAL_TIMEOUT - MICROSECOND, REVEAL_TIMEOUT] {
+        let mut node = Fixture::start_lift(0);
+        node.reserve_edge(OTHER);
+        assert_eq!(node.signals, [(OTHER, FINAL_ABORT)].into());
+        node.now = node.now + delay;
+        node.reserve_edge(UPSTREAM);
+        let expected_signals = if delay < REVEAL_TIMEOUT { [Reveal(node.secret); 2] } else { [ABORT, FINAL_ABORT] };
+        node.run_for(DAY);
+        assert_eq!(node.get_signals(), expected_signals.map(Some));
+    }
+}
+
+#[test]
+fn first_node_polls_instead_of_accepting_a_late_reveal() {
+    for delay in [REVEAL_TIMEOUT - MICROSECOND, REVEAL_TIMEOUT] {
+        let mut node = Fixture::start_lift(1);
+        node.run_for(delay);
+        node.receive_signal(UPSTREAM, Reveal(node.secret));
+        assert_eq!(node.signals[&DOWNSTREAM], if delay < REVEAL_TIMEOUT { node.build_commit() } else { Poll });
+    }
+}
+
+#[test]
+fn reveal_counts_only_from_the_initiator() {
+    for (position, link) in [(1, DOWNSTREAM), (2, UPSTREAM), (2, DOWNSTREAM), (LAST, UPSTREAM)] {
+        let mut node = Fixture::start_lift(position);
+        node.receive_signal(link, Reveal(node.secret));
+        assert_eq!(node.verdict, None);
+    }
+}
+
+#[test]
+fn last_node_aborts_on_a_poll_or_cancel_only_if_the_initiator_polls_too() {
+    for signal in [Poll, Cancel] {
+        let mut node = Fixture::start_lift(LAST);
+        node.receive_signal(UPSTREAM, signal);
+        assert_eq!(node.verdict, None);
+        node.receive_signal(DOWNSTREAM, Poll);
+        assert!(node.has_aborted());
+    }
+}
+
+#[test]
+fn signal_with_another_secret_is_a_violation() {
+    let mut node = Fixture::start_lift(1);
+    assert!(node.participant.handle_signal(UPSTREAM, node.secret.get_lift_id(), Reveal(Secret([9; 32]))).is_err());
+}
