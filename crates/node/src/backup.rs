@@ -51,7 +51,9 @@ pub fn create_temporary_backup(data_directory: &Path, output_directory: &Path) -
     contacts.invitations.retain(|_, issued| issued.accepted_by.is_some());
     contacts.acceptances.clear();
     let connection = Connection::open(file.path())?;
-    connection.execute_batch("PRAGMA journal_mode = OFF; CREATE TABLE files (name TEXT, content TEXT)")?;
+    connection.execute_batch(
+        "PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; CREATE TABLE files (name TEXT, content TEXT)",
+    )?;
     let add_file = |name: &str, content: String| connection.execute("INSERT INTO files VALUES (?, ?)", (name, content));
     add_file(CONTACTS_FILE_NAME, contacts.to_json())?;
     for name in [IDENTITY_FILE_NAME, CONFIG_FILE_NAME] {
@@ -107,7 +109,9 @@ fn extract_files(path: &Path) -> Result<BTreeMap<String, String>, StoreError> {
     store::check_ledger(&connection, path)?;
     let mut statement = connection.prepare("SELECT name, content FROM files")?;
     let files = statement.query_map([], |row| row.try_into())?.collect::<Result<_, _>>()?;
-    connection.execute_batch("PRAGMA journal_mode = OFF; PRAGMA secure_delete = ON; DROP TABLE files")?;
+    connection.execute_batch(
+        "PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; PRAGMA secure_delete = ON; DROP TABLE files",
+    )?;
     Ok(files)
 }
 
