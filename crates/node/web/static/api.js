@@ -1,8 +1,21 @@
 // The node's HTTP API. The token travels only in a header, which another site cannot make the browser send.
 
-/** @typedef {Record<string, string | number | boolean | undefined>} Query */
+import { translateMessage } from "./labels.js";
 
+/** @typedef {Record<string, string | number | boolean | null | undefined>} Query */
+/**
+ * @template T
+ * @typedef {{items: T[], next_cursor?: string | null, stale_trustline_count?: number}} Page
+ */
+
+export const MAX_PAGE_SIZE = 1000;
 const TOKEN_KEY = "token";
+/** Bounds each read, so that a node that hangs cannot stop the refresh. Writes and downloads have no timeout. */
+const READ_TIMEOUT_MS = 20_000;
+const NO_ANSWER = "The node does not answer. Check that it is running.";
+const UNKNOWN_OUTCOME = `${NO_ANSWER} It may have received this; sending it again is harmless.`;
+
+let isReadOnly = true;
 
 /** Returns the token of this browser tab, or null before sign-in. */
 export function getToken() {
@@ -15,16 +28,34 @@ export function setToken(token) {
   else sessionStorage.setItem(TOKEN_KEY, token);
 }
 
-/** An error response of the node. */
-export class ApiError extends Error {
-  /**
-   * @param {string} code
-   * @param {string} message
-   */
-  constructor(code, message) {
-    super(message);
+/** Asks the node what the token allows. It throws if the node does not answer or refuses the token. */
+export async function loadAccess() {
+  /** @type {import("#api").TokenAccess} */
+  const access = await getJson("/v1/access");
+  isReadOnly = access.read_only;
+}
+
+/** Returns whether the token may change anything, as of the last `loadAccess`. */
+export function canWrite() {
+  return !isReadOnly;
+}
+
+/** An error response of the node, in the page's own terms. */
+class ApiError extends Error {
+  /** @param {import("#api").ErrorDetail} detail */
+  constructor({ code, message }) {
+    super(translateMessage(message));
     this.code = code;
   }
+}
+
+/**
+ * @param {unknown} error
+ * @param {string} code
+ * @returns {error is ApiError}
+ */
+export function hasErrorCode(error, code) {
+  return error instanceof ApiError && error.code === code;
 }
 
 /**
@@ -32,17 +63,18 @@ export class ApiError extends Error {
  * @param {string} method
  * @param {string} path
  * @param {Query} query
- * @param {Blob} [body]
+ * @param {RequestInit} options
  */
-export async function sendRequest(method, path, query, body) {
+export async function sendRequest(method, path, query = {}, options = {}) {
   const pairs = Object.entries(query).flatMap(([name, value]) => (value ? [[name, String(value)]] : []));
-  const headers = { authorization: `Bearer ${getToken()}` };
-  const response = await fetch(`${path}?${new URLSearchParams(pairs)}`, { method, headers, body }).catch(() => {
-    throw new Error("The node does not answer. Check that it is running.");
+  // A mistyped token may have characters that a header cannot carry.
+  const headers = { authorization: `Bearer ${getToken()?.replace(/[^ -~]/g, "?")}` };
+  const response = await fetch(`${path}?${new URLSearchParams(pairs)}`, { method, headers, ...options }).catch(() => {
+    throw new Error(method === "GET" || query.dry_run ? NO_ANSWER : UNKNOWN_OUTCOME);
   });
   if (response.ok) return response;
   const content = await response.json().catch(() => null);
-  throw new ApiError(content?.error?.code ?? "", content?.error?.message ?? `HTTP ${response.status}`);
+  throw content?.error ? new ApiError(content.error) : new Error(`The request failed with HTTP ${response.status}.`);
 }
 
 /**
@@ -52,7 +84,7 @@ export async function sendRequest(method, path, query, body) {
  * @returns {Promise<T>}
  */
 export async function getJson(path, query = {}) {
-  return (await sendRequest("GET", path, query)).json();
+  return (await sendRequest("GET", path, query, { signal: AbortSignal.timeout(READ_TIMEOUT_MS) })).json();
 }
 
 /**
@@ -65,30 +97,17 @@ export async function getJson(path, query = {}) {
  */
 export async function sendJson(method, path, content, query = {}) {
   const body = new Blob([JSON.stringify(content)], { type: "application/json" });
-  return (await sendRequest(method, path, query, body)).json();
+  const response = await sendRequest(method, path, query, { body });
+  return JSON.parse((await response.text()) || "null");
 }
 
 /**
  * @template T
  * @param {string} path
  * @param {Query} query
- * @param {Blob} file
+ * @param {Blob} body
  * @returns {Promise<T>}
  */
-export async function uploadFile(path, query, file) {
-  return (await sendRequest("POST", path, query, file)).json();
-}
-
-/**
- * @param {"GET" | "POST"} method
- * @param {string} path
- * @param {Query} query
- * @param {string} fileName
- */
-export async function downloadFile(method, path, query, fileName) {
-  const link = document.createElement("a");
-  link.href = URL.createObjectURL(await (await sendRequest(method, path, query)).blob());
-  link.download = fileName;
-  link.click();
-  URL.revokeObjectURL(link.href);
+export async function uploadFile(path, query, body) {
+  return (await sendRequest("POST", path, query, { body })).json();
 }

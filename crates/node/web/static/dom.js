@@ -1,7 +1,18 @@
 // Builds DOM nodes. Strings always become text nodes, so users' text is never parsed as markup.
 
+import { formatKeyword } from "./format.js";
+
+/** @typedef {"primary" | "secondary" | "link"} ButtonStyle */
 /** @typedef {Node | string | null | undefined | false} Child */
 /** @typedef {Record<string, string | number | boolean | undefined | ((event: Event) => unknown)>} Attributes */
+
+/**
+ * @param {Element} element
+ * @param {Child[]} children
+ */
+export function replaceChildren(element, ...children) {
+  element.replaceChildren(...children.flatMap((child) => child || []));
+}
 
 /**
  * Sets attributes and appends children. A function is a listener for the event with the attribute's name.
@@ -15,7 +26,7 @@ function fillElement(element, attributes, children) {
     if (typeof value === "function") element.addEventListener(name, value);
     else if (value !== undefined && value !== false) element.setAttribute(name, value === true ? "" : String(value));
   }
-  element.append(...children.flatMap((child) => child || []));
+  replaceChildren(element, ...children);
   return element;
 }
 
@@ -49,7 +60,7 @@ export function createBox(className, ...children) {
 /**
  * @param {string} label
  * @param {() => unknown} handleClick
- * @param {"primary" | "secondary"} style
+ * @param {ButtonStyle} style
  */
 export function createButton(label, handleClick, style = "secondary") {
   return createElement("button", { type: "button", class: style, click: handleClick }, label);
@@ -83,4 +94,40 @@ export function createFigure(label, value, note) {
 /** @param {unknown} error */
 export function createErrorMessage(error) {
   return createElement("p", { class: "error", role: "alert" }, error instanceof Error ? error.message : String(error));
+}
+
+/** @param {Child[]} children */
+export function createNote(...children) {
+  return createElement("p", { class: "muted" }, ...children);
+}
+
+/**
+ * @param {string} keyword A state, whose style is in the style sheet.
+ * @param {string} label
+ */
+export function createBadge(keyword, label = formatKeyword(keyword)) {
+  return createElement("span", { class: `badge ${keyword}` }, label);
+}
+
+/**
+ * Returns a string that is equal for two buttons if they do the same to the same record, as `data-record` has it.
+ * @param {Element | null | undefined} button
+ */
+export function getButtonIdentity(button) {
+  if (!button) return undefined;
+  return [
+    button.textContent,
+    button.closest("[data-record]")?.getAttribute("data-record"),
+    button.closest("dialog")?.ariaLabel,
+  ].join();
+}
+
+/** @param {Record<string, Child>} facts Values by their label. An empty one is left out. */
+export function createFacts(facts) {
+  const entries = Object.entries(facts).filter(([, value]) => value);
+  return createElement(
+    "dl",
+    {},
+    ...entries.flatMap(([label, value]) => [createElement("dt", {}, label), createElement("dd", {}, value)]),
+  );
 }

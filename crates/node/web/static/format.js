@@ -1,7 +1,15 @@
 // Formats values for display. Amounts stay decimal strings or big integers, so no cent is lost to floating point.
 
-const MONEY_FORMAT = new Intl.NumberFormat(undefined, { minimumFractionDigits: 2 });
 const TIME_FORMAT = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "short" });
+
+let moneyFormat = new Intl.NumberFormat();
+
+/** @param {string} currency An ISO 4217 code. Whole amounts of one without decimals are shown without them. */
+export function setCurrency(currency) {
+  const { maximumFractionDigits } = new Intl.NumberFormat(undefined, { style: "currency", currency }).resolvedOptions();
+  const trailingZeroDisplay = maximumFractionDigits === 0 ? "stripIfInteger" : "auto";
+  moneyFormat = new Intl.NumberFormat(undefined, { minimumFractionDigits: 2, trailingZeroDisplay });
+}
 
 /** @param {string} amount A decimal with two places, as the API sends it. */
 export function parseCents(amount) {
@@ -10,7 +18,7 @@ export function parseCents(amount) {
 
 /** @param {bigint} cents */
 export function formatCents(cents) {
-  return MONEY_FORMAT.format(/** @type {`${number}`} */ (`${cents}e-2`));
+  return moneyFormat.format(/** @type {`${number}`} */ (`${cents}e-2`));
 }
 
 /** @param {string} amount A decimal with two places, as the API sends it. */
@@ -34,4 +42,26 @@ export function formatCount(count, noun) {
 /** @param {string} keyword Such as "credit_note". */
 export function formatKeyword(keyword) {
   return keyword.charAt(0).toUpperCase() + keyword.slice(1).replaceAll("_", " ");
+}
+
+/** @param {{peer_name?: string | null, account_code?: string | null}} firm */
+export function formatFirm({ peer_name, account_code }) {
+  return (peer_name || "Not connected yet") + (account_code && account_code !== peer_name ? ` (${account_code})` : "");
+}
+
+/** @param {string} time RFC 3339, in the past. Returns the time since then, such as "3 hours". */
+export function formatAge(time) {
+  const minutes = Math.floor((Date.now() - Date.parse(time)) / 60_000);
+  if (minutes < 1) return "under a minute";
+  if (minutes < 120) return formatCount(minutes, "minute");
+  const hours = Math.floor(minutes / 60);
+  return hours < 48 ? formatCount(hours, "hour") : formatCount(Math.floor(hours / 24), "day");
+}
+
+/** @param {{kind: string, number?: string | null}} document */
+export function formatDocument({ kind, number }) {
+  // The references that the page suggests for holds already start with their kind.
+  return /^(Dispute|Hold) /.test(number ?? "") && kind === "dispute"
+    ? `${number}`
+    : `${formatKeyword(kind)} ${number ?? ""}`;
 }

@@ -1,23 +1,26 @@
 // Dialogs and buttons that issue documents.
 
-import { ApiError, sendJson } from "../api.js";
-import { createActionButton, openFormDialog, showReceipt } from "../components/form.js";
-import { createButton } from "../dom.js";
-import { formatKeyword } from "../format.js";
+import { hasErrorCode, sendJson } from "../api.js";
+import { createActionButton, createFormButton, createWriteButton, openFormDialog } from "../components/form.js";
+import { reportReceipt } from "../components/toast.js";
+import { formatDocument, formatFirm } from "../format.js";
 
-/** @typedef {import("../components/form.js").Field} Field */
-/** What is known when a dialog opens. @typedef {Partial<import("../types.js").Invoice>} Subject */
+/** @import { ListedHold, ListedInvoice } from "#api" */
+/** @import { Field } from "../components/fields.js" */
+/** What is known when a dialog opens. @typedef {Partial<ListedInvoice>} Subject */
+/** @typedef {{initialValues?: Record<string, Field["value"]>, handleIssued?: () => unknown}} DialogOptions */
 /** @typedef {{kind: string, number: string} & Record<string, unknown>} DocumentRequest */
 
 /**
  * @typedef {object} DocumentForm
  * @property {string} title
  * @property {string} note
+ * @property {Record<string, string>} [fixedValues]
  * @property {(invoice: Subject) => Field[]} listFields
  */
 
 /** @type {(value?: string) => Field} */
-const createAmountField = (value) => ({ name: "amount", label: "Amount", type: "amount", value });
+const createAmountField = (value) => ({ name: "amount", type: "amount", value });
 /**
  * An invoice that is disputed or already announced gets no default, so that nobody pays it twice.
  * @type {(invoice: Subject) => Field}
@@ -34,11 +37,21 @@ const createInvoicesField = (value) => ({
   isOptional: true,
 });
 /** @type {Field} */
-const ISSUE_DATE_FIELD = { name: "issue_date", label: "Issue date", type: "date", isOptional: true };
+const ISSUE_DATE_FIELD = { name: "issue_date", type: "date", isOptional: true };
+/** @type {Field} */
+const VALUE_DATE_FIELD = { name: "value_date", type: "date", isOptional: true };
 
 /** @type {(invoice: Subject) => Field[]} */
 const listPaymentFields = (invoice) => [
   { name: "number", label: "Bank reference" },
+  createRemainderField(invoice),
+  createInvoicesField(invoice.number),
+];
+
+/** @type {(prefix: string, invoice: Subject) => Field[]} */
+const listHoldFields = (prefix, invoice) => [
+  // The reference of a released hold cannot be used again.
+  { name: "number", label: "Your reference", value: `${prefix} ${new Date().toISOString().slice(0, 19)}` },
   createRemainderField(invoice),
   createInvoicesField(invoice.number),
 ];
@@ -49,17 +62,17 @@ const FORMS = {
     title: "New invoice",
     note: "It is saved once both firms have recorded it. Sending the same invoice again is harmless.",
     listFields: () => [
-      { name: "number", label: "Number" },
+      { name: "number" },
       createAmountField(),
       ISSUE_DATE_FIELD,
-      { name: "due_date", label: "Due date", type: "date", isOptional: true },
+      { name: "due_date", type: "date", isOptional: true },
     ],
   },
   credit_note: {
     title: "Credit note",
     note: "It lowers what the other firm owes you. Without an invoice number it stays as credit.",
     listFields: ({ number }) => [
-      { name: "number", label: "Number" },
+      { name: "number" },
       createAmountField(),
       { name: "invoice", label: "Corrects invoice", value: number, isOptional: true },
       ISSUE_DATE_FIELD,
@@ -73,17 +86,19 @@ const FORMS = {
   payment: {
     title: "Record payment",
     note: "For money that you received without an announcement. Confirm an announced payment under Holds.",
-    listFields: listPaymentFields,
+    listFields: (invoice) => [VALUE_DATE_FIELD, ...listPaymentFields(invoice)],
   },
   dispute: {
     title: "Dispute",
     note: "The amount stays in the balance and leaves clearing until you release it.",
-    listFields: (invoice) => [
-      // The reference of a released dispute would count as a repeat, and hold nothing.
-      { name: "number", label: "Your reference", value: `Dispute ${new Date().toISOString().slice(0, 19)}` },
-      createRemainderField(invoice),
-      createInvoicesField(invoice.number),
-    ],
+    fixedValues: { direction: "payable" },
+    listFields: (invoice) => listHoldFields("Dispute", invoice),
+  },
+  receivable_hold: {
+    title: "Hold",
+    note: "The other firm still owes the amount, but it is not set off until you release it.",
+    fixedValues: { kind: "dispute", direction: "receivable" },
+    listFields: (invoice) => listHoldFields("Hold", invoice),
   },
 };
 
@@ -92,16 +107,17 @@ const FORMS = {
  * @param {DocumentRequest} request
  */
 async function issueDocument(request) {
+  const advice = {
+    queued: request.kind === "announcement" ? "Do not send the money until it is saved." : undefined,
+    repeat: "amount" in request ? "If this is another one, give it its own number or reference." : undefined,
+  };
   const send = async (/** @type {boolean} */ raise_limit) =>
-    showReceipt(
-      `${formatKeyword(request.kind)} ${request.number}`,
-      await sendJson("POST", "/v1/documents", request, { raise_limit }),
-    );
+    reportReceipt(formatDocument(request), await sendJson("POST", "/v1/documents", request, { raise_limit }), advice);
   try {
     await send(false);
   } catch (error) {
-    if (!(error instanceof ApiError && error.code === "over_own_limit")) throw error;
-    const content = { title: "Raise your limit", note: error.message, fields: [], submitLabel: "Raise and send" };
+    if (!hasErrorCode(error, "over_own_limit")) throw error;
+    const content = { title: "Raise your limit", note: error.message, submitLabel: "Raise and send" };
     openFormDialog(content, () => send(true));
   }
 }
@@ -109,17 +125,27 @@ async function issueDocument(request) {
 /**
  * @param {keyof typeof FORMS} kind
  * @param {Subject} subject
+ * @param {DialogOptions} options
  */
-function openDocumentDialog(kind, subject) {
-  const { title, note, listFields } = FORMS[kind];
-  const { trustline_id, peer_name } = subject;
+function openDocumentDialog(kind, subject, { initialValues = {}, handleIssued }) {
+  const { title, note, fixedValues, listFields } = /** @type {DocumentForm} */ (FORMS[kind]);
+  const { trustline_id } = subject;
   /** @type {Field[]} */
-  const trustlineFields = trustline_id ? [] : [{ name: "trustline_id", label: "Trustline", type: "trustline" }];
-  const fields = [...trustlineFields, ...listFields(subject)];
-  const content = { title: peer_name ? `${title}: ${peer_name}` : title, note, fields, submitLabel: "Send" };
-  openFormDialog(content, (values) => {
+  const trustlineFields = trustline_id ? [] : [{ name: "trustline_id", type: "trustline" }];
+  const fields = [
+    ...trustlineFields,
+    ...listFields(subject).map((field) => ({ ...field, value: initialValues[field.name] ?? field.value })),
+  ];
+  const content = {
+    title: trustline_id ? `${title}: ${formatFirm(subject)}` : title,
+    note,
+    fields,
+    submitLabel: "Send",
+  };
+  openFormDialog(content, async (values) => {
     const invoices = values.invoices?.split(/\s*\n\s*/);
-    return issueDocument({ kind, trustline_id, number: values.number, ...values, invoices });
+    await issueDocument({ kind, trustline_id, number: values.number, ...values, ...fixedValues, invoices });
+    handleIssued?.();
   });
 }
 
@@ -127,33 +153,32 @@ function openDocumentDialog(kind, subject) {
  * Returns a button that opens the form of a document. The form asks for the trustline unless `subject` has one.
  * @param {keyof typeof FORMS} kind
  * @param {Subject} subject
+ * @param {DialogOptions} options
  */
-export function createDocumentButton(kind, subject = {}) {
+export function createDocumentButton(kind, subject = {}, options = {}) {
   const style = kind === "invoice" ? "primary" : "secondary";
-  return createButton(FORMS[kind].title, () => openDocumentDialog(kind, subject), style);
+  return createWriteButton(FORMS[kind].title, () => openDocumentDialog(kind, subject, options), style);
 }
 
-/** @param {import("../types.js").Invoice} invoice */
+/** @param {ListedInvoice} invoice */
 export function createApproveButton({ trustline_id, number }) {
   return createActionButton("Approve", () => issueDocument({ kind: "approval", trustline_id, number }));
 }
 
-/** @param {import("../types.js").Hold} hold */
+/** @param {ListedHold} hold */
 export function createReleaseButton({ trustline_id, number }) {
   return createActionButton("Release", () => issueDocument({ kind: "release", trustline_id, number }));
 }
 
-/** @param {import("../types.js").Hold} hold An announced payment. */
+/** @param {ListedHold} hold An announced payment. */
 export function createConfirmButton({ trustline_id, number, amount, invoices }) {
   const request = { kind: "payment", trustline_id, number, invoices, announcement: number };
   const note = "Enter what has arrived in your bank account. It lowers the debt, and ends the hold.";
   const content = {
     title: `Confirm payment ${number}`,
     note,
-    fields: [createAmountField(amount)],
+    fields: [createAmountField(amount), VALUE_DATE_FIELD],
     submitLabel: "Confirm",
   };
-  return createButton("Confirm receipt", () =>
-    openFormDialog(content, (values) => issueDocument({ ...request, amount: values.amount })),
-  );
+  return createFormButton("Confirm receipt", content, (values) => issueDocument({ ...request, ...values }));
 }

@@ -1,78 +1,106 @@
 // Dialogs that open trustlines.
 
-import { sendJson } from "../api.js";
-import { openDialog, openFormDialog, showNotice } from "../components/form.js";
-import { createBox, createButton, createElement } from "../dom.js";
-import { ACCOUNT_CODE_FIELD, listTermsFields } from "./trustlines.js";
+import { getJson, sendJson } from "../api.js";
+import {
+  createActionButton,
+  createFormButton,
+  createTaskButton,
+  openFormDialog,
+  openInfoDialog,
+} from "../components/form.js";
+import { showToast } from "../components/toast.js";
+import { createElement, createNote } from "../dom.js";
+import {
+  ACCOUNT_CODE_FIELD,
+  createConsentFacts,
+  listLimitFields,
+  listSetOffFields,
+  parseSetOffValues,
+} from "./trustlines.js";
 
-/** @typedef {import("../components/form.js").Field} Field */
+/** @import { AcceptReceipt, Clearing, InvitationItem, InvitationPreview } from "#api" */
+/** @import { Field } from "../components/fields.js" */
 
-/** @param {string} invitation */
-export function showInvitation(invitation) {
-  const text = createElement("textarea", { readonly: true, rows: 7, "aria-label": "Invitation" }, invitation);
-  const dialog = openDialog(
-    "Send this invitation",
-    createElement(
-      "p",
-      { class: "muted" },
-      "Copy it into an email. It works once, for whoever has it, until it expires.",
-    ),
-    text,
-    createBox(
-      "buttons",
-      createButton("Done", () => dialog.close(), "primary"),
-    ),
-  );
-  text.select();
-}
-
-export function openInviteDialog() {
-  /** @type {Field[]} */
-  const fields = [
-    ...listTermsFields({}),
-    ACCOUNT_CODE_FIELD,
-    { name: "label", label: "Note to yourself", isOptional: true },
-    {
-      name: "peer_address",
-      label: "Their address",
-      hint: "host:port, needed only if your node accepts no inbound connections.",
-      isOptional: true,
-    },
-  ];
-  const note = "The other firm sees your name and these limits before it accepts.";
-  openFormDialog({ title: "Invite a firm", note, fields, submitLabel: "Create invitation" }, async (values) => {
-    /** @type {{invitation: string}} */
-    const { invitation } = await sendJson("POST", "/v1/invitations", values);
-    showInvitation(invitation);
+/** @param {string} text */
+export function createCopyButton(text) {
+  const button = createTaskButton("Copy", async () => {
+    await navigator.clipboard.writeText(text);
+    button.textContent = "Copied";
   });
+  // Only loopback and HTTPS pages may use the clipboard.
+  return isSecureContext && button;
 }
 
 /**
  * @param {string} invitation
- * @param {import("../types.js").InvitationPreview} preview
+ * @param {string | null | undefined} firmName
+ */
+function showInvitation(invitation, firmName) {
+  const text = createElement("textarea", { readonly: true, rows: 7, "aria-label": "Invitation" }, invitation);
+  const note = createNote("Send it by email. It works once, for whoever has it, until it expires.");
+  openInfoDialog(
+    firmName ? `Invitation for ${firmName}` : "Your invitation",
+    [note, text],
+    createCopyButton(invitation),
+  );
+  text.select();
+}
+
+async function openInviteDialog() {
+  /** @type {Clearing} */
+  const { set_off_clause } = await getJson("/v1/clearing");
+  /** @type {Field[]} */
+  const fields = [
+    { name: "label", label: "Their name", hint: "Optional. Only you see it.", isOptional: true },
+    ACCOUNT_CODE_FIELD,
+    ...listLimitFields({}),
+    { name: "peer_address", hint: "Needed only if other firms cannot reach your node.", isOptional: true },
+    ...listSetOffFields({}),
+  ];
+  const note = "The other firm sees your name and these terms before it accepts.";
+  const details = createNote(set_off_clause);
+  openFormDialog(
+    { title: "Invite a firm", note, details, fields, submitLabel: "Create invitation" },
+    async (values) => {
+      /** @type {InvitationItem} */
+      const { invitation, label, account_code } = await sendJson("POST", "/v1/invitations", parseSetOffValues(values));
+      showInvitation(String(invitation), label ?? account_code);
+    },
+  );
+}
+
+export function createInviteButton() {
+  return createActionButton("Invite a firm", openInviteDialog, "primary");
+}
+
+/**
+ * @param {string} invitation
+ * @param {InvitationPreview} preview
  */
 function openTermsDialog(invitation, preview) {
   const { peer_name, peer_key, currency, replaces_terms } = preview;
-  const replacement = replaces_terms ? " You have a trustline with this firm, and these limits replace its own." : "";
+  const replacement = replaces_terms ? " You have a trustline with this firm, and these terms replace its own." : "";
   const content = {
     title: `Invitation from ${peer_name}`,
     note: `It offers these limits in ${currency}, which you may lower. Its key is ${peer_key}.${replacement}`,
-    fields: [...listTermsFields(preview), ACCOUNT_CODE_FIELD],
+    details: createConsentFacts(preview.set_off, preview.set_off_clause),
+    fields: [...listLimitFields(preview), ACCOUNT_CODE_FIELD],
     submitLabel: "Accept",
   };
   openFormDialog(content, async (values) => {
-    /** @type {{state: "accepted" | "waiting"}} */
+    /** @type {AcceptReceipt} */
     const { state } = await sendJson("POST", "/v1/invitations/accept", { invitation, ...values });
-    if (state === "accepted") showNotice("saved", `The trustline with ${peer_name} is open.`);
-    else showNotice("queued", `The trustline opens when ${peer_name} connects.`);
+    if (state === "accepted") showToast("saved", `The trustline with ${peer_name} is open.`);
+    else showToast("queued", `The trustline opens when ${peer_name} connects.`);
   });
 }
 
-export function openAcceptDialog() {
+export function createAcceptButton() {
   /** @type {Field[]} */
-  const fields = [{ name: "invitation", label: "Invitation", type: "lines" }];
+  const fields = [{ name: "invitation", type: "lines" }];
   const note = "Paste the invitation that you received. You see the firm and its terms next.";
-  openFormDialog({ title: "Accept an invitation", note, fields, submitLabel: "Continue" }, async ({ invitation }) =>
+  const content = { title: "Accept an invitation", note, fields, submitLabel: "Continue" };
+  return createFormButton(content.title, content, async ({ invitation }) =>
     openTermsDialog(invitation, await sendJson("POST", "/v1/invitations/preview", { invitation })),
   );
 }

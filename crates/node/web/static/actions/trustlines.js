@@ -1,26 +1,29 @@
 // Dialogs that change a trustline.
 
-import { getJson, sendJson } from "../api.js";
-import { createActionButton, openFormDialog, showReceipt } from "../components/form.js";
-import { createButton } from "../dom.js";
+import { getJson, sendJson, sendRequest } from "../api.js";
+import { selectChanges } from "../components/fields.js";
+import { createActionButton, createFormButton, openFormDialog } from "../components/form.js";
+import { reportReceipt, showToast } from "../components/toast.js";
+import { createFacts } from "../dom.js";
+import { formatCount, formatFirm, formatKeyword } from "../format.js";
+import { getLabel } from "../labels.js";
 
-/** @typedef {import("../types.js").Trustline} Trustline */
-/** @typedef {import("../components/form.js").Field} Field */
+/** @import { Clearing, LimitChange, SetOffChange, SetOffControl, Trustline } from "#api" */
+/** @import { Field } from "../components/fields.js" */
 
 /**
- * @param {Partial<import("../types.js").TrustlineSide>} terms
+ * @param {LimitChange} terms
  * @returns {Field[]}
  */
-export function listTermsFields({ granted_limit, accepted_limit, daily_approval_limit }) {
+export function listLimitFields({ granted_limit, accepted_limit, daily_approval_limit }) {
   return [
-    { name: "granted_limit", label: "They may owe you", type: "amount", value: granted_limit },
-    { name: "accepted_limit", label: "You may owe them", type: "amount", value: accepted_limit },
+    { name: "granted_limit", type: "amount", value: granted_limit },
+    { name: "accepted_limit", type: "amount", value: accepted_limit },
     {
       name: "daily_approval_limit",
-      label: "Approve per day",
       type: "amount",
       hint: "Their invoices beyond it wait for you. Empty means the amount that you may owe.",
-      value: daily_approval_limit ?? undefined,
+      value: daily_approval_limit,
       isOptional: true,
     },
   ];
@@ -29,44 +32,175 @@ export function listTermsFields({ granted_limit, accepted_limit, daily_approval_
 /** @type {Field} */
 export const ACCOUNT_CODE_FIELD = {
   name: "account_code",
-  label: "Account code",
   hint: "Optional. Their code or name in your accounting program, by which imports find them.",
   isOptional: true,
 };
 
+/**
+ * @param {SetOffChange} terms
+ * @returns {Field[]}
+ */
+export function listSetOffFields({ enabled = true, after_due_date, delay_hours }) {
+  return [
+    { name: "enabled", label: getLabel("set_off_enabled"), type: "checkbox", value: enabled },
+    { name: "after_due_date", type: "checkbox", value: after_due_date },
+    {
+      name: "delay_hours",
+      type: "hours",
+      value: String(delay_hours ?? 0),
+      hint: "Time to correct a mistyped invoice.",
+    },
+  ];
+}
+
+/**
+ * Returns `values` with the fields of `listSetOffFields` in the API's types, apart from the others.
+ * @param {Record<string, string | null>} values
+ */
+export function parseSetOffValues({ enabled, after_due_date, delay_hours, ...otherValues }) {
+  const parseValue = (/** @type {string | null} */ text) => (text ? JSON.parse(text) : undefined);
+  const set_off = {
+    enabled: parseValue(enabled),
+    after_due_date: parseValue(after_due_date),
+    delay_hours: delay_hours ? Number(delay_hours) : undefined,
+  };
+  return { ...otherValues, set_off };
+}
+
+/** @param {SetOffControl} terms */
+export function describeSetOffTerms({ enabled, after_due_date, delay_hours }) {
+  if (!enabled) return "No set-offs";
+  const conditions = [after_due_date && "the due date", delay_hours > 0 && formatCount(delay_hours, "hour")].filter(
+    Boolean,
+  );
+  return conditions.length > 0 ? `Not before ${conditions.join(", nor before ")}` : "At once";
+}
+
+/**
+ * Returns a button whose form starts from the current terms with the queued changes, and sends only what was edited.
+ * @param {string} id
+ * @param {{name: string, note: string, route: string}} form
+ * @param {(trustline: Trustline) => Field[]} listFields
+ * @param {(changes: Record<string, string | null>) => object} buildRequest
+ */
+function createTermsButton(id, { name, note, route }, listFields, buildRequest = (changes) => changes) {
+  return createActionButton(`Change ${name}`, async () => {
+    /** @type {Trustline} */
+    const trustline = await getJson(`/v1/trustlines/${id}`);
+    const [title, fields] = [`${formatKeyword(name)}: ${formatFirm(trustline)}`, listFields(trustline)];
+    openFormDialog({ title, note, fields, submitLabel: "Save" }, async (values) => {
+      const changes = selectChanges(fields, values);
+      if (Object.keys(changes).length === 0) return showToast("unchanged", "You changed nothing.");
+      reportReceipt(
+        `The change of ${name}`,
+        await sendJson("PUT", `/v1/trustlines/${id}/${route}`, buildRequest(changes)),
+      );
+    });
+  });
+}
+
 /** @param {string} id */
 export function createLimitsButton(id) {
-  return createActionButton("Change limits", async () => {
-    /** @type {Trustline} */
-    const { peer_name, own } = await getJson(`/v1/trustlines/${id}`);
-    const note = "Each limit is the lower of the two firms' settings. One below the balance stops new debt.";
-    const content = { title: `Limits: ${peer_name}`, note, fields: listTermsFields(own), submitLabel: "Save" };
-    openFormDialog(content, async (values) => {
-      const limits = { daily_approval_limit: null, ...values };
-      showReceipt("The change of limits", await sendJson("PUT", `/v1/trustlines/${id}/limits`, limits));
-    });
+  const note = "Each limit is the lower of the two firms' settings. One below the balance stops new debt.";
+  return createTermsButton(id, { name: "limits", note, route: "limits" }, ({ own, pending_changes }) =>
+    listLimitFields({ ...own, ...pending_changes }),
+  );
+}
+
+/** @param {string} id */
+export function createSetOffTermsButton(id) {
+  const note = "A set-off is final. The stricter of the two firms' terms applies, to the debts of both.";
+  return createTermsButton(
+    id,
+    { name: "set-off terms", note, route: "set-off" },
+    ({ own, pending_changes }) =>
+      listSetOffFields({
+        ...own.set_off,
+        ...pending_changes,
+        enabled: pending_changes.set_off_enabled ?? own.set_off.enabled,
+      }),
+    (changes) => parseSetOffValues(changes).set_off,
+  );
+}
+
+/**
+ * Returns what a firm agrees to.
+ * @param {SetOffControl} terms
+ * @param {string} clause
+ */
+export function createConsentFacts(terms, clause) {
+  return createFacts({ "Set-offs": describeSetOffTerms(terms), Agreement: clause });
+}
+
+/** @param {Trustline} trustline One that was opened without an invitation, or by an older release. */
+export function createConsentButton(trustline) {
+  return createActionButton("Give consent", async () => {
+    /** @type {Clearing} */
+    const { set_off_clause } = await getJson("/v1/clearing");
+    const content = {
+      title: `Consent: ${formatFirm(trustline)}`,
+      note: "Your consent is recorded at both firms.",
+      details: createConsentFacts(trustline.set_off, set_off_clause),
+      submitLabel: "Agree",
+    };
+    openFormDialog(content, async () =>
+      reportReceipt("Your consent", await sendJson("POST", `/v1/trustlines/${trustline.id}/consent`, {})),
+    );
   });
 }
 
 /** @param {Trustline} trustline */
 export function createAccountCodeButton({ id, peer_name, account_code }) {
-  const fields = [{ ...ACCOUNT_CODE_FIELD, value: account_code ?? undefined }];
+  const fields = [{ ...ACCOUNT_CODE_FIELD, value: account_code }];
   const content = { title: `Account code: ${peer_name}`, note: "Only you see it.", fields, submitLabel: "Save" };
-  return createButton("Account code", () =>
-    openFormDialog(content, (values) =>
-      sendJson("PUT", `/v1/trustlines/${id}/account-code`, { account_code: null, ...values }),
-    ),
+  return createFormButton("Account code", content, (values) =>
+    sendJson("PUT", `/v1/trustlines/${id}/account-code`, { account_code: null, ...values }),
   );
 }
 
 /** @param {Trustline} trustline */
-export function createCloseButton({ id, peer_name }) {
-  const note =
-    "Neither firm can send invoices afterwards. Payments, credit notes and set-offs still settle the balance.";
-  const content = { title: `Close the trustline with ${peer_name}?`, note, fields: [], submitLabel: "Close trustline" };
-  return createButton("Close", () =>
-    openFormDialog(content, async () =>
-      showReceipt("Closing the trustline", await sendJson("POST", `/v1/trustlines/${id}/close`, {})),
-    ),
+export function createAddressButton(trustline) {
+  const content = {
+    title: `Address: ${formatFirm(trustline)}`,
+    note: "Ask the firm for one of the addresses on its Trustlines page.",
+    fields: [{ name: "address", label: "Their address", value: trustline.peer_address }],
+    submitLabel: "Save",
+  };
+  return createFormButton("Change address", content, (values) =>
+    sendJson("PUT", `/v1/trustlines/${trustline.id}/address`, values),
   );
+}
+
+/** @param {Trustline} trustline Returns Close if this firm's side is open, and else Reopen. */
+export function createCloseOrReopenButton(trustline) {
+  const [verb, note] = trustline.own.open
+    ? [
+        "Close",
+        "Neither firm can send invoices afterwards. Payments and credit notes still settle the balance, and so do set-offs unless you change the set-off terms.",
+      ]
+    : [
+        "Reopen",
+        "Your last limits and set-off terms apply again. If the other firm has closed too, it must reopen its side.",
+      ];
+  const content = {
+    title: `${verb} the trustline with ${formatFirm(trustline)}?`,
+    note,
+    submitLabel: `${verb} trustline`,
+  };
+  return createFormButton(verb, content, async () =>
+    reportReceipt("The change", await sendJson("POST", `/v1/trustlines/${trustline.id}/${verb.toLowerCase()}`, {})),
+  );
+}
+
+/** @param {Trustline} trustline */
+export function createWriteOffButton(trustline) {
+  const path = `/v1/trustlines/${trustline.id}/write-off`;
+  if (trustline.write_off) return createActionButton("Undo write-off", () => sendRequest("DELETE", path));
+  const content = {
+    title: `Write off ${formatFirm(trustline)}?`,
+    note: "For a firm that is gone for good. It stops new set-offs and warnings. The balance stays, only you see it, and you can undo it.",
+    fields: [{ name: "note", isOptional: true }],
+    submitLabel: "Write off",
+  };
+  return createFormButton("Write off", content, (values) => sendJson("PUT", path, values));
 }

@@ -3,7 +3,7 @@
 import { createBox, createElement, createSvgElement } from "../dom.js";
 import { formatAmount } from "../format.js";
 
-/** @typedef {import("../types.js").Cleared} Cleared */
+/** @typedef {import("#api").ClearedPage} Cleared */
 
 const HEIGHT = 100;
 const WIDTH = 1000;

@@ -2,7 +2,8 @@
 
 import { getJson } from "../api.js";
 import { createBox, createButton, createElement } from "../dom.js";
-import { formatKeyword } from "../format.js";
+import { formatAmount, formatFirm, formatKeyword } from "../format.js";
+import { createOptions } from "./fields.js";
 import { createLiveRegion, refreshRegions } from "./live-region.js";
 
 /**
@@ -10,16 +11,17 @@ import { createLiveRegion, refreshRegions } from "./live-region.js";
  * @typedef {object} Column
  * @property {string} title
  * @property {(item: T) => import("../dom.js").Child} render
- * @property {"number" | "date" | "prose" | "actions"} [style]
+ * @property {"number" | "nowrap" | "prose" | "actions"} [style]
  */
 
 /**
  * @template T
  * @typedef {object} ListOptions
- * @property {(query: import("../api.js").Query) => Promise<import("../types.js").Page<T>>} load
+ * @property {(query: import("../api.js").Query) => Promise<import("../api.js").Page<T>>} load
  * @property {Column<T>[]} columns
  * @property {string} [emptyText] Without it, the card of an empty list is hidden.
  * @property {Record<string, Record<string, string>>} [filters] For each query parameter, its values with their labels.
+ * @property {boolean} [hasToolbar] False leaves out the search and the filters.
  */
 
 const PAGE_SIZE = 20;
@@ -35,28 +37,53 @@ export function createApiLoader(path, fixedQuery = {}) {
 }
 
 /**
- * Returns a loader that searches and pages `items` in the browser.
- * @template T
+ * Returns a loader that searches, filters and pages `items` in the browser. A filter names a property.
+ * @template {Record<string, unknown>} T
  * @param {T[]} items
- * @param {(item: T) => string} getSearchText
+ * @param {(item: T) => unknown[]} listSearchTexts
  */
-export function createArrayLoader(items, getSearchText) {
-  return async (/** @type {import("../api.js").Query} */ { search, cursor, limit }) => {
-    const matches = items.filter((item) => getSearchText(item).toLowerCase().includes(String(search).toLowerCase()));
+export function createArrayLoader(items, listSearchTexts) {
+  return async (/** @type {import("../api.js").Query} */ { search, cursor, limit, ...filters }) => {
+    const isMatch = (/** @type {T} */ item) =>
+      Object.entries(filters).every(([name, value]) => !value || item[name] === value) &&
+      (!search || listSearchTexts(item).join(" ").toLowerCase().includes(String(search).toLowerCase()));
+    const matches = items.filter(isMatch);
     const start = Number(cursor ?? 0);
     const end = start + Number(limit);
     return { items: matches.slice(start, end), next_cursor: end < matches.length ? String(end) : null };
   };
 }
 
-/** @param {string} keyword A state, whose style is in the style sheet. */
-export function createBadge(keyword) {
-  return createElement("span", { class: `badge ${keyword}` }, formatKeyword(keyword));
+/** @param {{trustline_id: string, peer_name: string, account_code?: string | null}} firm */
+export function createTrustlineLink(firm) {
+  return createElement("a", { href: `#/trustlines/${firm.trustline_id}` }, formatFirm(firm));
 }
 
-/** @param {{trustline_id: string, peer_name: string}} item */
-export function createTrustlineLink({ trustline_id, peer_name }) {
-  return createElement("a", { href: `#/trustlines/${trustline_id}` }, peer_name || "(not connected yet)");
+/**
+ * Returns the column that names the firm, unless the list shows only the trustline `trustlineId`.
+ * @param {string} [trustlineId]
+ */
+export function listFirmColumns(trustlineId) {
+  return trustlineId ? [] : [{ title: "Firm", render: createTrustlineLink }];
+}
+
+/**
+ * @template {string} Name
+ * @param {string} title
+ * @param {Name} name The property that has the amount.
+ * @returns {Column<Partial<Record<Name, string | null>>>}
+ */
+export function createAmountColumn(title, name) {
+  return { title, style: "number", render: ({ [name]: amount }) => amount && formatAmount(amount) };
+}
+
+/**
+ * @template T
+ * @param {(item: T) => import("../dom.js").Child[]} listButtons
+ * @returns {Column<T>}
+ */
+export function createButtonColumn(listButtons) {
+  return { title: "", style: "actions", render: (item) => createBox("buttons", ...listButtons(item)) };
 }
 
 /**
@@ -69,7 +96,7 @@ function createTable(columns, items) {
   const createRow = (/** @type {T} */ item) =>
     createElement(
       "tr",
-      {},
+      { "data-record": JSON.stringify(item) },
       ...columns.map(({ title, style, render }) =>
         createElement("td", { class: style, "data-title": title }, render(item)),
       ),
@@ -82,7 +109,7 @@ function createTable(columns, items) {
  * @template T
  * @param {ListOptions<T>} options
  */
-export function createList({ load, columns, emptyText, filters = {} }) {
+export function createList({ load, columns, emptyText, filters = {}, hasToolbar = true }) {
   /** The cursor of each page after the first, up to the shown one. @type {string[]} */
   let cursors = [];
   /** @param {string[]} newCursors */
@@ -95,11 +122,7 @@ export function createList({ load, columns, emptyText, filters = {} }) {
     { class: "toolbar", input: () => showPage([]), submit: (event) => event.preventDefault() },
     createElement("input", { type: "search", name: "search", placeholder: "Search", "aria-label": "Search" }),
     ...Object.entries(filters).map(([name, labels]) =>
-      createElement(
-        "select",
-        { name, "aria-label": formatKeyword(name) },
-        ...Object.entries(labels).map(([value, label]) => new Option(label, value)),
-      ),
+      createElement("select", { name, "aria-label": formatKeyword(name) }, ...createOptions(labels)),
     ),
   );
   const region = createLiveRegion(
@@ -120,5 +143,5 @@ export function createList({ load, columns, emptyText, filters = {} }) {
       ),
     ],
   );
-  return createBox(emptyText ? "list" : "list optional", toolbar, region);
+  return createBox(emptyText ? "list" : "list optional", hasToolbar && toolbar, region);
 }

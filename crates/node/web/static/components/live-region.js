@@ -1,15 +1,29 @@
 // Parts of the page that load their data again after an action and on a timer.
 
-import { createBox, createErrorMessage } from "../dom.js";
+import { createBox, createErrorMessage, getButtonIdentity, replaceChildren } from "../dom.js";
+
+/** @import { Child } from "../dom.js" */
 
 /** @type {WeakMap<Element, () => Promise<void>>} */
 const refreshers = new WeakMap();
 
 /**
- * Returns an element that shows `render(await load())`. Unchanged data keeps its nodes, and so focus and selection.
+ * Replaces the content of `region`, and keeps the keyboard focus on the same button of the same record.
+ * @param {Element} region
+ * @param {Child[]} children
+ */
+function replaceContent(region, children) {
+  const focusedIdentity = getButtonIdentity(region.querySelector("button:focus"));
+  replaceChildren(region, ...children);
+  const buttons = [...region.querySelectorAll("button")];
+  buttons.find((button) => getButtonIdentity(button) === focusedIdentity)?.focus({ preventScroll: true });
+}
+
+/**
+ * Returns an element that shows `render(await load())`. Unchanged data keeps its nodes, and so the text selection.
  * @template T
  * @param {() => Promise<T>} load
- * @param {(data: T) => (Node | false)[]} render
+ * @param {(data: T) => Child[]} render
  */
 export function createLiveRegion(load, render) {
   const region = createBox("live-region", createBox("empty", "Loading…"));
@@ -19,12 +33,12 @@ export function createLiveRegion(load, render) {
   const refresh = async () => {
     const index = ++startedCount;
     const result = await load().then(
-      (data) => ({ json: JSON.stringify(data), createNodes: () => render(data).filter((node) => node !== false) }),
+      (data) => ({ json: JSON.stringify(data), createNodes: () => render(data) }),
       (error) => ({ json: String(error), createNodes: () => [createErrorMessage(error)] }),
     );
     if (index < shownIndex) return;
     shownIndex = index;
-    if (result.json !== shownJson) region.replaceChildren(...result.createNodes());
+    if (result.json !== shownJson) replaceContent(region, result.createNodes());
     shownJson = result.json;
   };
   refreshers.set(region, refresh);

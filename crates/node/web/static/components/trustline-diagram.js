@@ -4,7 +4,7 @@ import { createBox, createElement, createSvgElement } from "../dom.js";
 import { formatCents, parseCents } from "../format.js";
 import { createTrustlineLink } from "./list.js";
 
-/** @typedef {import("../types.js").Page<import("../types.js").Trustline>} TrustlinePage */
+/** @typedef {import("../api.js").Page<import("#api").Trustline>} TrustlinePage */
 /** @typedef {{label: Node | string, cents: bigint, isOthers: boolean}} Band */
 
 const MAX_NAMED_BAND_COUNT = 7;
@@ -22,8 +22,8 @@ const MAX_BAND_HEIGHT = 0.85;
  */
 function listBands({ items, next_cursor }, sign, total) {
   const bands = items
-    .map(({ id, peer_name, balance }) => ({
-      label: createTrustlineLink({ trustline_id: id, peer_name }),
+    .map(({ id, peer_name, account_code, balance }) => ({
+      label: createTrustlineLink({ trustline_id: id, peer_name, account_code }),
       cents: sign * parseCents(balance),
       isOthers: false,
     }))
@@ -67,7 +67,7 @@ function createLabels(bands) {
 }
 
 /**
- * @param {import("../types.js").Status} status
+ * @param {import("#api").Status} status
  * @param {TrustlinePage} debtors The highest balance first.
  * @param {TrustlinePage} creditors The lowest balance first.
  */

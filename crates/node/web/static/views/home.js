@@ -1,20 +1,20 @@
 // The home page: totals, set-offs over time, what needs attention, and the largest debts.
 
-import { createApproveButton, createConfirmButton, createDocumentButton } from "../actions/documents.js";
-import { createLimitsButton } from "../actions/trustlines.js";
-import { downloadFile, getJson } from "../api.js";
+import { describeClearing } from "../actions/clearing.js";
+import { createDocumentButton } from "../actions/documents.js";
+import { createAcceptButton, createInviteButton } from "../actions/invitations.js";
+import { getJson, MAX_PAGE_SIZE } from "../api.js";
 import { createClearedChart } from "../components/cleared-chart.js";
-import { createActionButton } from "../components/form.js";
-import { createBadge, createTrustlineLink } from "../components/list.js";
+import { createWriteButton } from "../components/form.js";
 import { createLiveRegion } from "../components/live-region.js";
 import { createTrustlineDiagram } from "../components/trustline-diagram.js";
-import { createBox, createButton, createCard, createElement, createFigure, createPageHeading } from "../dom.js";
+import { createBox, createCard, createFigure, createNote, createPageHeading } from "../dom.js";
 import { formatAmount, formatCount, parseCents } from "../format.js";
+import { createAttentionList } from "./attention.js";
 
-/** @import { AttentionItem, Cleared, Hold, Invoice, Page, PeerReference, Status, Trustline } from "../types.js" */
+/** @import { ClearedPage as Cleared, Clearing, Status, Trustline } from "#api" */
+/** @import { Page } from "../api.js" */
 
-const ATTENTION_STEP_COUNT = 4;
-const MAX_PAGE_SIZE = 1000;
 /** The largest debts of both directions are picked from this many of the largest balances. */
 const DIAGRAM_CANDIDATE_COUNT = 200;
 const CHART_INTERVALS = [
@@ -38,11 +38,17 @@ async function loadCleared() {
   }
 }
 
-/** @param {[Status, Cleared]} data */
-function renderFigures([status, { total }]) {
+function createFirstStepCard() {
+  const note =
+    "Open a trustline with a customer or a supplier: one of you makes an invitation, and the other accepts it.";
+  return createCard("First step", createNote(note), createBox("buttons", createInviteButton(), createAcceptButton()));
+}
+
+/** @param {[Status, Clearing, Cleared]} data */
+function renderFigures([status, clearing, { total }]) {
   const { connected_count, trustline_count, pending_count } = status;
   const online = `${connected_count.toLocaleString()} of ${formatCount(trustline_count, "trustline")} online`;
-  const facts = [online, `clearing is ${status.clearing ? "on" : "off"}`];
+  const facts = [online, describeClearing(clearing)];
   if (pending_count > 0) facts.push(`${formatCount(pending_count, "document")} queued`);
   const figures = createBox(
     "figures",
@@ -51,78 +57,7 @@ function renderFigures([status, { total }]) {
     createFigure("Debt cleared", formatAmount(total.receivable), "Receivables set off"),
     createFigure("Credit freed", formatAmount(total.payable), "Payables set off"),
   );
-  return [createBox("muted", facts.join(" · ")), figures];
-}
-
-/**
- * @param {PeerReference} peer
- * @param {string} kind
- * @param {string} message
- * @param {import("../dom.js").Child} button
- */
-function createAttentionRow(peer, kind, message, button) {
-  const heading = createBox("buttons", createBadge(kind), createTrustlineLink(peer));
-  return createBox("attention", heading, createBox("", button), createElement("p", { class: "muted" }, message));
-}
-
-/** @param {AttentionItem} item */
-function createAttentionButton({ kind, trustline_id }) {
-  if (kind === "over_limit") return createLimitsButton(trustline_id);
-  if (kind === "split_lift") {
-    const query = { limit: MAX_PAGE_SIZE };
-    return createActionButton("Save evidence", () => downloadFile("GET", "/v1/splits", query, "splits.json"));
-  }
-  return createButton("Review", () => location.assign(`#/trustlines/${trustline_id}`));
-}
-
-/**
- * Lists splits first, then what one click resolves, then the rest. A held amount that has its own rows is left out.
- * @param {[Page<Invoice>, Page<Hold>, Page<AttentionItem>]} pages
- */
-function listAttentionRows([{ items: invoices }, { items: payments }, { items }]) {
-  const createRow = (/** @type {AttentionItem} */ item) =>
-    createAttentionRow(item, item.kind, item.message, createAttentionButton(item));
-  const hasOwnRows = (/** @type {AttentionItem} */ { trustline_id, amount }) =>
-    [invoices, payments].some((rows) => {
-      const amounts = rows.filter((row) => row.trustline_id === trustline_id).map((row) => parseCents(row.amount));
-      return amount && amounts.reduce((sum, cents) => sum + cents, 0n) === parseCents(amount);
-    });
-  const otherItems = items.filter((item) => item.kind !== "held" || !hasOwnRows(item));
-  return [
-    ...otherItems.filter(({ kind }) => kind === "split_lift").map(createRow),
-    ...invoices.map((invoice) => {
-      const message = `Invoice ${invoice.number} for ${formatAmount(invoice.amount)} exceeds your daily approval.`;
-      return createAttentionRow(invoice, invoice.status, message, createApproveButton(invoice));
-    }),
-    ...payments.map((hold) => {
-      const message = `Bank payment ${hold.number} of ${formatAmount(hold.amount)} is on its way to you.`;
-      return createAttentionRow(hold, hold.reason, message, createConfirmButton(hold));
-    }),
-    ...otherItems.filter(({ kind }) => kind !== "split_lift").map(createRow),
-  ];
-}
-
-function createAttentionList() {
-  let limit = ATTENTION_STEP_COUNT;
-  const showMore = async () => {
-    limit = Math.min(MAX_PAGE_SIZE, limit * ATTENTION_STEP_COUNT);
-  };
-  /** @returns {Promise<[Page<Invoice>, Page<Hold>, Page<AttentionItem>]>} */
-  const loadPages = () =>
-    Promise.all([
-      getJson("/v1/invoices", { direction: "payable", status: "awaiting_approval", limit }),
-      getJson("/v1/holds", { direction: "receivable", reason: "payment", limit }),
-      getJson("/v1/attention", { limit }),
-    ]);
-  return createLiveRegion(
-    async () => ({ pages: await loadPages(), limit }),
-    ({ pages }) => {
-      const rows = listAttentionRows(pages);
-      if (rows.length === 0) return [createBox("empty", "Nothing needs your attention.")];
-      const hasMore = limit < MAX_PAGE_SIZE && (rows.length > limit || pages.some((page) => page.next_cursor));
-      return [...rows.slice(0, limit), hasMore && createBox("pager", createActionButton("Show more", showMore))];
-    },
-  );
+  return [createBox("muted", facts.join(" · ")), figures, trustline_count === 0 && createFirstStepCard()];
 }
 
 export function createHomeView() {
@@ -141,11 +76,16 @@ export function createHomeView() {
   return [
     createPageHeading(
       "Overview",
-      createButton("Import", () => location.assign("#/import")),
+      createWriteButton("Import", () => location.assign("#/import")),
       createDocumentButton("invoice"),
     ),
     createLiveRegion(
-      () => Promise.all([getJson("/v1/status"), getJson("/v1/cleared", { interval: "month", limit: 1 })]),
+      () =>
+        Promise.all([
+          getJson("/v1/status"),
+          getJson("/v1/clearing"),
+          getJson("/v1/cleared", { interval: "month", limit: 1 }),
+        ]),
       renderFigures,
     ),
     createBox("columns", createCard("Cleared over time", chart), createCard("Needs attention", createAttentionList())),

@@ -1,85 +1,130 @@
-// Statements, the journal export and the backup.
+// Notices, statements, exports and the backup.
 
-import { downloadFile } from "../api.js";
+import { canWrite } from "../api.js";
+import { downloadFile } from "../components/download.js";
 import { createForm } from "../components/form.js";
-import { createBox, createCard, createPageHeading } from "../dom.js";
+import { createBox, createCard, createNote, createPageHeading } from "../dom.js";
 
-/** @import { Field } from "../components/form.js" */
+/** @import { Field } from "../components/fields.js" */
+/** @typedef {{title: string, note: string, path: string, fields: Field[]}} Report */
 
+const ALL_FIRMS = "all";
+const UNSIGNED_JSON = "unsigned_json";
+
+/** A file of all firms shows one firm's invoices to another, so it is never the default. @type {Field} */
+const FIRM_OR_ALL_FIELD = {
+  name: "trustline_id",
+  type: "trustline",
+  choices: { [ALL_FIRMS]: "All firms, for your own books only" },
+};
 /** @type {Field[]} */
 const PERIOD_FIELDS = [
-  { name: "from", label: "From", type: "date", isOptional: true },
-  { name: "to", label: "To", type: "date", isOptional: true },
+  { name: "from", type: "date", isOptional: true },
+  { name: "to", type: "date", isOptional: true },
+];
+/** @type {Field} */
+const STALE_FIELD = { name: "allow_stale", type: "checkbox" };
+/** @type {Field[]} */
+const STATEMENT_FIELDS = [
+  ...PERIOD_FIELDS,
   {
-    name: "allow_stale",
-    label: "Trustlines that have not caught up",
-    choices: { "": "Stop with an error", true: "Include as last known" },
-    isOptional: true,
+    name: "format",
+    choices: {
+      html: "Printable HTML",
+      csv: "CSV",
+      json: "JSON with signatures",
+      [UNSIGNED_JSON]: "JSON without signatures",
+    },
   },
+  STALE_FIELD,
 ];
 
-/** @type {Field} */
-const FORMAT_FIELD = {
-  name: "format",
-  label: "Format",
-  choices: { html: "Printable HTML", csv: "CSV", json: "JSON, with signatures" },
+/** @type {Report} */
+const NOTICES = {
+  title: "Set-off notices",
+  note: "One numbered notice for each firm and day, with the invoices that it paid. The other firm gets the same.",
+  path: "/v1/statements/notices",
+  fields: [FIRM_OR_ALL_FIELD, ...STATEMENT_FIELDS],
+};
+
+/** @type {Report} */
+const ACCOUNTING_EXPORT = {
+  title: "Export to your accounts",
+  note: "The notices as payments against a clearing account, in a file that your accounting program imports. Export each day only once.",
+  path: "/v1/notices/export",
+  fields: [
+    {
+      name: "layout",
+      label: "Program",
+      choices: { xero: "Xero", quickbooks: "QuickBooks", sage: "Sage 50", odoo: "Odoo" },
+    },
+    { name: "clearing_account", hint: "Sage 50 needs its nominal code.", isOptional: true },
+    { name: "receivable_account", hint: "Optional, for QuickBooks.", isOptional: true },
+    { name: "payable_account", hint: "Optional, for QuickBooks.", isOptional: true },
+    // Without a period, each export would repeat the payments of the earlier ones.
+    ...PERIOD_FIELDS.map((field) => ({ ...field, isOptional: false })),
+    { name: "allow_provisional", type: "checkbox" },
+    STALE_FIELD,
+  ],
+};
+
+/** @type {Report} */
+const COUNTERPARTY_STATEMENT = {
+  title: "Counterparty statement",
+  note: "From the opening to the closing balance with one firm, which gets the same figures.",
+  path: "/v1/statements/counterparty",
+  fields: [{ name: "trustline_id", type: "trustline" }, ...STATEMENT_FIELDS],
+};
+
+/** @type {Report} */
+const SET_OFF_STATEMENT = {
+  title: "Set-off statement",
+  note: "Each single set-off of the period, with the invoices that it paid, for an audit.",
+  path: "/v1/statements/set-offs",
+  fields: [FIRM_OR_ALL_FIELD, ...STATEMENT_FIELDS],
+};
+
+/** @type {Report} */
+const JOURNAL = {
+  title: "Journal export",
+  note: "Every booking of the period by day, in the format of hledger.",
+  path: "/v1/journal",
+  fields: [...PERIOD_FIELDS, STALE_FIELD],
 };
 
 /**
- * @param {{title: string, note: string, path: string, fileStem: string}} report
- * @param {Field[]} fields
- * @param {import("../api.js").Query} fixedQuery
+ * @param {Report} report
+ * @param {string} [trustlineId] Replaces the choice of a firm.
  */
-function createReportCard({ title, note, path, fileStem }, fields, fixedQuery = {}) {
-  const form = createForm(fields, "Download", (values) => {
-    const name = [fileStem, values.from, values.to].filter(Boolean).join("_");
-    return downloadFile("GET", path, { ...values, ...fixedQuery }, `${name}.${values.format ?? "journal"}`);
-  });
-  return createCard(title, createBox("muted", note), form);
+function createReportCard({ title, note, path, fields }, trustlineId) {
+  const shownFields = fields.filter(({ type }) => !trustlineId || type !== "trustline");
+  const form = createForm(shownFields, "Download", ({ trustline_id = trustlineId, ...values }) =>
+    downloadFile("GET", path, {
+      ...values,
+      trustline_id: trustline_id !== ALL_FIRMS && trustline_id,
+      ...(values.format === UNSIGNED_JSON && { format: "json", evidence: "false" }),
+    }),
+  );
+  return createCard(title, createNote(note), form);
 }
 
-/** @param {string} [trustline_id] Without it, the form asks for the trustline. */
-export function createCounterpartyStatementCard(trustline_id) {
-  const report = {
-    title: "Counterparty statement",
-    note: "From the opening to the closing balance with one firm, which gets the same figures.",
-    path: "/v1/statements/counterparty",
-    fileStem: "statement",
-  };
-  const fields = [...PERIOD_FIELDS, FORMAT_FIELD];
-  return trustline_id
-    ? createReportCard(report, fields, { trustline_id })
-    : createReportCard(report, [{ name: "trustline_id", label: "Trustline", type: "trustline" }, ...fields]);
+/** @param {string} trustlineId */
+export function createTrustlineReports(trustlineId) {
+  return createBox(
+    "columns",
+    ...[COUNTERPARTY_STATEMENT, SET_OFF_STATEMENT].map((report) => createReportCard(report, trustlineId)),
+  );
+}
+
+function createBackupCard() {
+  const download = () =>
+    downloadFile("POST", "/v1/backup", {}, `sinbrook_${new Date().toISOString().slice(0, 10)}.backup`);
+  const note = createNote("One file with the ledger and your private key. Keep it as safe as a bank password.");
+  return createCard("Backup", note, createForm([], "Download backup", download));
 }
 
 export function createReportsView() {
-  const setOffs = {
-    title: "Set-off statement",
-    note: "Each set-off of the period, with the invoices that it paid on both sides.",
-    path: "/v1/statements/set-offs",
-    fileStem: "set-offs",
-  };
-  const journal = {
-    title: "Journal export",
-    note: "Every booking of the period by day, in the format of hledger.",
-    path: "/v1/journal",
-    fileStem: "sinbrook",
-  };
-  const backupCard = createCard(
-    "Backup",
-    createBox("muted", "One file with the ledger and your private key. Keep it as safe as a bank password."),
-    createForm([], "Download backup", () =>
-      downloadFile("POST", "/v1/backup", {}, `sinbrook_${new Date().toISOString().slice(0, 10)}.backup`),
-    ),
-  );
-  return [
-    createPageHeading("Reports"),
-    createBox(
-      "columns",
-      createReportCard(setOffs, [...PERIOD_FIELDS, FORMAT_FIELD]),
-      createCounterpartyStatementCard(),
-      createReportCard(journal, PERIOD_FIELDS),
-      backupCard,
-    ),
-  ];
+  const reports = [NOTICES, ACCOUNTING_EXPORT, COUNTERPARTY_STATEMENT, SET_OFF_STATEMENT, JOURNAL];
+  const cards = reports.map((report) => createReportCard(report));
+  return [createPageHeading("Reports"), createBox("columns", ...cards, canWrite() && createBackupCard())];
 }

@@ -1,17 +1,29 @@
-// One trustline: its balance, limits, documents and statement.
+// One trustline: its balance, terms, connection, documents and statements.
 
 import { createDocumentButton } from "../actions/documents.js";
-import { createAccountCodeButton, createCloseButton, createLimitsButton } from "../actions/trustlines.js";
+import {
+  createAccountCodeButton,
+  createAddressButton,
+  createCloseOrReopenButton,
+  createConsentButton,
+  createLimitsButton,
+  createSetOffTermsButton,
+  createWriteOffButton,
+  describeSetOffTerms,
+} from "../actions/trustlines.js";
 import { getJson } from "../api.js";
 import { createLiveRegion } from "../components/live-region.js";
-import { createBox, createFigure, createPageHeading } from "../dom.js";
-import { formatAmount, formatCents, parseCents } from "../format.js";
+import { createBox, createCard, createFacts, createFigure, createPageHeading } from "../dom.js";
+import { formatAmount, formatCents, formatFirm, formatTime, parseCents } from "../format.js";
+import { getLabel, translateMessage } from "../labels.js";
+import { createDocumentsCard } from "./documents.js";
 import { createHoldsCard } from "./holds.js";
-import { createInvoiceCards } from "./invoices.js";
-import { createCounterpartyStatementCard } from "./reports.js";
-import { createTrustlineBadge } from "./trustlines.js";
+import { createOutboxCards } from "./outbox.js";
+import { createTrustlineReports } from "./reports.js";
+import { createNoticesCard } from "./set-offs.js";
+import { listTrustlineBadges } from "./trustlines.js";
 
-/** @import { Trustline } from "../types.js" */
+/** @import { Trustline, TrustlineSide } from "#api" */
 
 /** @param {Trustline} trustline */
 function createFigures({ balance, cleared, receivable_limit, payable_limit, own, peer }) {
@@ -23,8 +35,16 @@ function createFigures({ balance, cleared, receivable_limit, payable_limit, own,
     cents < 0n
       ? createFigure("You owe", formatCents(-cents), `${formatAmount(own.held)} held`)
       : createFigure("Owes you", formatCents(cents), `${formatAmount(peer.held)} held`),
-    createFigure("Their limit", formatAmount(receivable_limit), describeTerms(own.granted_limit, peer.accepted_limit)),
-    createFigure("Your limit", formatAmount(payable_limit), describeTerms(own.accepted_limit, peer.granted_limit)),
+    createFigure(
+      getLabel("granted_limit"),
+      formatAmount(receivable_limit),
+      describeTerms(own.granted_limit, peer.accepted_limit),
+    ),
+    createFigure(
+      getLabel("accepted_limit"),
+      formatAmount(payable_limit),
+      describeTerms(own.accepted_limit, peer.granted_limit),
+    ),
     createFigure("Cleared", formatAmount(cleared), "Set off so far"),
   );
 }
@@ -32,19 +52,19 @@ function createFigures({ balance, cleared, receivable_limit, payable_limit, own,
 /** @param {Trustline} trustline */
 function renderSummary(trustline) {
   const { id, peer_name, account_code, synced, entry_count, open } = trustline;
-  const subject = { trustline_id: id, peer_name };
+  const subject = { trustline_id: id, peer_name, account_code };
   const agreement = synced
     ? `Agrees with the other side through entry ${entry_count.toLocaleString()}`
     : "The other side may have newer entries";
   const kinds = /** @type {const} */ (["credit_note", "announcement", "payment", "dispute"]);
   return [
     createPageHeading(
-      peer_name || "Not connected yet",
+      formatFirm(trustline),
       createLimitsButton(id),
       createAccountCodeButton(trustline),
-      trustline.own.open && createCloseButton(trustline),
+      createCloseOrReopenButton(trustline),
     ),
-    createBox("buttons muted", createTrustlineBadge(trustline), account_code && `${account_code} · `, agreement),
+    createBox("buttons muted", ...listTrustlineBadges(trustline), agreement),
     createFigures(trustline),
     createBox(
       "buttons",
@@ -54,12 +74,62 @@ function renderSummary(trustline) {
   ];
 }
 
+/** @param {Trustline} trustline */
+function createSetOffTermsCard(trustline) {
+  const { id, balance, reserved, set_off, own, peer } = trustline;
+  const describeSide = (/** @type {TrustlineSide} */ side) =>
+    `${describeSetOffTerms(side.set_off)}. ${side.consent ? `Consent recorded on ${formatTime(side.consent.accepted_at)}` : "No consent recorded"}`;
+  const debtor = parseCents(balance) < 0n ? own : peer;
+  const facts = createFacts({
+    "In force": describeSetOffTerms(set_off),
+    Yours: describeSide(own),
+    Theirs: describeSide(peer),
+    "Can be set off now": formatAmount(debtor.clearable),
+    "Not yet": debtor.immature !== "0.00" && formatAmount(debtor.immature),
+    "Under way": reserved !== "0.00" && formatAmount(reserved),
+  });
+  return createCard(
+    "Set-off terms",
+    facts,
+    createBox("buttons", createSetOffTermsButton(id), !own.consent && createConsentButton(trustline)),
+  );
+}
+
+/** @param {Trustline} trustline */
+function createFirmCard(trustline) {
+  const { connection, peer, violation, write_off } = trustline;
+  const state = { direct: "Direct", relayed: `Through the relay ${connection.relay_address}`, disconnected: "None" }[
+    connection.state
+  ];
+  const isAbsent = connection.state === "disconnected";
+  const facts = createFacts({
+    "Registration number": peer.registration_number,
+    "Postal address": peer.postal_address,
+    Connection: `${state} since ${formatTime(connection.since)}`,
+    Cause: connection.message && translateMessage(connection.message),
+    Problem: violation && translateMessage(violation),
+    "Written off": write_off && [formatTime(write_off.written_off_at), write_off.note].filter(Boolean).join(": "),
+  });
+  const buttons = [
+    isAbsent && createAddressButton(trustline),
+    (isAbsent || write_off) && createWriteOffButton(trustline),
+  ];
+  return createCard("Firm and connection", facts, createBox("buttons", ...buttons));
+}
+
 /** @param {string} id */
 export function createTrustlineView(id) {
+  /** @type {() => Promise<Trustline>} */
+  const load = () => getJson(`/v1/trustlines/${id}`);
   return [
-    createLiveRegion(() => getJson(`/v1/trustlines/${id}`), renderSummary),
+    createLiveRegion(load, renderSummary),
+    ...createOutboxCards(id),
     createHoldsCard(id),
-    ...createInvoiceCards(id),
-    createCounterpartyStatementCard(id),
+    createDocumentsCard(id),
+    createLiveRegion(load, (trustline) => [
+      createBox("columns", createSetOffTermsCard(trustline), createFirmCard(trustline)),
+    ]),
+    createNoticesCard(id),
+    createTrustlineReports(id),
   ];
 }

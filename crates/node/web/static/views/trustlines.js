@@ -1,26 +1,34 @@
 // The lists of trustlines and invitations.
 
-import { openAcceptDialog, openInviteDialog, showInvitation } from "../actions/invitations.js";
-import { sendRequest, uploadFile } from "../api.js";
-import { createActionButton } from "../components/form.js";
+import { createAcceptButton, createCopyButton, createInviteButton } from "../actions/invitations.js";
+import { canWrite, getJson, sendRequest } from "../api.js";
+import { createActionButton, createWriteButton } from "../components/form.js";
 import {
+  createAmountColumn,
   createApiLoader,
-  createArrayLoader,
-  createBadge,
+  createButtonColumn,
   createList,
   createTrustlineLink,
 } from "../components/list.js";
-import { refreshRegions } from "../components/live-region.js";
-import { createBox, createButton, createCard, createElement, createErrorMessage, createPageHeading } from "../dom.js";
-import { formatAmount, formatCents, formatTime, parseCents } from "../format.js";
+import { createLiveRegion } from "../components/live-region.js";
+import { createBadge, createBox, createCard, createElement, createNote, createPageHeading } from "../dom.js";
+import { formatAge, formatCents, formatCount, formatTime, parseCents } from "../format.js";
+import { getLabel } from "../labels.js";
 
+/** @import { OwnAddresses, InvitationItem, Trustline } from "#api" */
 /** @import { Column } from "../components/list.js" */
-/** @import { AccountResult, Invitation, Page, Trustline } from "../types.js" */
 
 /** @param {Trustline} trustline */
-export function createTrustlineBadge({ open, connected, peer_name }) {
-  if (!open) return createBadge(peer_name ? "closed" : "queued");
-  return createBadge(connected ? "online" : "offline");
+export function listTrustlineBadges({ open, connection, peer_name, write_off }) {
+  const connectionBadges = {
+    direct: () => createBadge("online"),
+    relayed: () => createBadge("online", "Online by relay"),
+    disconnected: () => createBadge("offline", `Offline for ${formatAge(connection.since)}`),
+  };
+  return [
+    !open && createBadge(peer_name ? "closed" : "queued"),
+    write_off ? createBadge("written_off") : connectionBadges[connection.state](),
+  ];
 }
 
 /** @param {bigint} cents */
@@ -32,58 +40,39 @@ const TRUSTLINE_COLUMNS = [
   { title: "Account code", render: ({ account_code }) => account_code },
   { title: "Owes you", style: "number", render: ({ balance }) => formatIfPositive(parseCents(balance)) },
   { title: "You owe", style: "number", render: ({ balance }) => formatIfPositive(-parseCents(balance)) },
-  { title: "Their limit", style: "number", render: ({ receivable_limit }) => formatAmount(receivable_limit) },
-  { title: "Your limit", style: "number", render: ({ payable_limit }) => formatAmount(payable_limit) },
-  { title: "Cleared", style: "number", render: ({ cleared }) => formatAmount(cleared) },
-  { title: "State", render: createTrustlineBadge },
+  createAmountColumn(getLabel("granted_limit"), "receivable_limit"),
+  createAmountColumn(getLabel("accepted_limit"), "payable_limit"),
+  createAmountColumn("Cleared", "cleared"),
+  { title: "State", render: (trustline) => createBox("badges", ...listTrustlineBadges(trustline)) },
 ];
 
-/** @type {Column<Invitation>[]} */
+/** @type {Column<InvitationItem>[]} */
 const INVITATION_COLUMNS = [
-  { title: "Note", render: ({ label }) => label },
+  { title: "Name", render: ({ label }) => label },
   { title: "Account code", render: ({ account_code }) => account_code },
-  { title: "Their limit", style: "number", render: ({ granted_limit }) => formatAmount(granted_limit) },
-  { title: "Your limit", style: "number", render: ({ accepted_limit }) => formatAmount(accepted_limit) },
+  createAmountColumn(getLabel("granted_limit"), "granted_limit"),
+  createAmountColumn(getLabel("accepted_limit"), "accepted_limit"),
   { title: "Expires", render: ({ expires_at }) => formatTime(expires_at) },
   { title: "State", render: ({ state }) => createBadge(state) },
-  {
-    title: "",
-    style: "actions",
-    render: ({ id, state }) =>
-      state === "open" && createActionButton("Revoke", () => sendRequest("DELETE", `/v1/invitations/${id}`, {})),
-  },
+  createButtonColumn(({ id, state, invitation }) => [
+    invitation && createCopyButton(invitation),
+    state === "open" && createActionButton("Revoke", () => sendRequest("DELETE", `/v1/invitations/${id}`)),
+  ]),
 ];
 
-/** @type {Column<AccountResult>[]} */
-const ACCOUNT_COLUMNS = [
-  { title: "Account code", render: ({ account_code }) => account_code },
-  { title: "Name", render: ({ name }) => name },
-  { title: "Result", render: ({ result }) => createBadge(result) },
-  { title: "Cause", style: "prose", render: ({ message }) => message },
-  {
-    title: "",
-    style: "actions",
-    render: ({ invitation }) => invitation && createButton("Show invitation", () => showInvitation(invitation)),
-  },
-];
-
-function createAccountsCard() {
-  const input = createElement("input", { type: "file", "aria-label": "Accounts file" });
-  const result = createBox("form");
-  const upload = async () => {
-    const file = input.files?.[0];
-    if (!file) throw new Error("Choose a file first.");
-    /** @type {Page<AccountResult>} */
-    const { items } = await uploadFile("/v1/accounts/import", {}, file);
-    const load = createArrayLoader(items, ({ account_code, name }) => `${account_code} ${name}`);
-    await refreshRegions();
-    return createList({ load, columns: ACCOUNT_COLUMNS, emptyText: "The file has no rows." });
-  };
+/** @param {OwnAddresses} reachability */
+function renderAddresses({ addresses, relay, relayed_count }) {
   const note =
-    "A CSV file with the columns account_code, granted_limit and accepted_limit. " +
-    "A known code gets the limits, and any other an invitation.";
-  const button = createButton("Apply", async () => result.replaceChildren(await upload().catch(createErrorMessage)));
-  return createCard("Many firms at once", createBox("muted", note), createBox("buttons", input, button), result);
+    addresses.length > 0
+      ? "Your invitations carry these addresses."
+      : "None. Other firms cannot reach your node until one of your trading partners relays for it. Until then, accept their invitations, or give their address when you invite.";
+  return [
+    createNote(
+      note,
+      relay && ` Your node relays ${formatCount(relayed_count, "connection")} for its trading partners.`,
+    ),
+    ...addresses.map((address) => createBox("buttons", createElement("code", {}, address), createCopyButton(address))),
+  ];
 }
 
 export function createTrustlinesView() {
@@ -96,11 +85,21 @@ export function createTrustlinesView() {
   return [
     createPageHeading(
       "Trustlines",
-      createButton("Accept an invitation", openAcceptDialog),
-      createButton("Invite a firm", openInviteDialog, "primary"),
+      createWriteButton("Many firms from a file", () => location.assign("#/import/firms")),
+      createAcceptButton(),
+      createInviteButton(),
     ),
     createCard("Firms", trustlines),
-    createCard("Invitations", createList({ load: createApiLoader("/v1/invitations"), columns: INVITATION_COLUMNS })),
-    createAccountsCard(),
+    createCard(
+      "Invitations",
+      createList({
+        load: createApiLoader("/v1/invitations", { include_text: canWrite() }),
+        columns: INVITATION_COLUMNS,
+      }),
+    ),
+    createCard(
+      "Your addresses",
+      createLiveRegion(() => getJson("/v1/addresses"), renderAddresses),
+    ),
   ];
 }

@@ -1,0 +1,60 @@
+// The page's label for each field of the API. Forms and error messages both take them from here.
+
+import { formatKeyword } from "./format.js";
+
+/** @type {Record<string, string>} */
+const LABELS = {
+  accepted_limit: "You may owe them",
+  account_code: "Account code",
+  after_due_date: "Not before an invoice's due date",
+  allow_provisional: "Include today's notices, which can still grow",
+  allow_stale: "Include firms whose figures may be out of date",
+  clearing_account: "Clearing account",
+  complete: "The export lists all open invoices",
+  daily_approval_limit: "Approve per day",
+  delay_hours: "Hours to wait after an invoice",
+  due_date: "Due date",
+  granted_limit: "They may owe you",
+  issue_date: "Issue date",
+  payable_account: "Payables account",
+  peer_address: "Their address",
+  receivable_account: "Receivables account",
+  release: "Release earlier holds",
+  set_off_enabled: "Allow set-offs",
+  settle: "Book differences",
+  trustline_id: "Firm",
+  value_date: "Value date",
+  yearly_numbers: "Invoice numbers restart each year",
+};
+
+/** Advice that the page words differently. @type {[RegExp, string][]} */
+const REWORDINGS = [
+  [/set evidence=false/, "choose the format “JSON without signatures”"],
+  [/(such as|as in) --/, "for example set --"],
+  [/import (it )?again with --/, "choose --"],
+  [/a credit_note/, "a credit note"],
+];
+
+/** The options of the command line that take a value. */
+const VALUE_OPTIONS = ["columns", "date_order", "decimal_separator", "encoding", "seller"];
+
+/** Matches a user's quoted text, an option of the command line, or the name of a field. */
+const TOKEN_PATTERN = /"(?:[^"\\]|\\.)*"|(?<=^| )--([a-z-]+)|\b([a-z]+(?:_[a-z]+)+)\b/g;
+
+/** @param {string} name A field or query parameter of the API. */
+export function getLabel(name) {
+  return LABELS[name] ?? formatKeyword(name);
+}
+
+/**
+ * Returns a message of the node as a sentence that names fields by their labels.
+ * @param {string} message
+ */
+export function translateMessage(message) {
+  const rewordedMessage = REWORDINGS.reduce((text, pair) => text.replace(...pair), message);
+  const text = rewordedMessage.replace(TOKEN_PATTERN, (token, option, field) => {
+    const name = option?.replaceAll("-", "_") ?? field;
+    return option || field in LABELS ? `“${getLabel(name)}”${VALUE_OPTIONS.includes(name) ? " to" : ""}` : token;
+  });
+  return text.charAt(0).toUpperCase() + text.slice(1) + (/[.?]$/.test(text) ? "" : ".");
+}

@@ -1,0 +1,99 @@
+// What needs attention, each item with the buttons that resolve it.
+
+import { createLimitsButton } from "../actions/trustlines.js";
+import { getJson, MAX_PAGE_SIZE } from "../api.js";
+import { downloadFile } from "../components/download.js";
+import { createTaskButton } from "../components/form.js";
+import { createTrustlineLink } from "../components/list.js";
+import { createLiveRegion, refreshRegions } from "../components/live-region.js";
+import { createBadge, createBox, createButton, createElement, createNote } from "../dom.js";
+import { formatAmount, parseCents } from "../format.js";
+import { translateMessage } from "../labels.js";
+import { listInvoiceButtons, loadInvoices } from "./documents.js";
+import { listHoldButtons, loadHolds } from "./holds.js";
+
+/** @import { AttentionItem } from "#api" */
+
+const STEP_COUNT = 4;
+/** The kinds that precede the rows that one click resolves. @type {AttentionItem["kind"][]} */
+const URGENT_KINDS = ["duplicate_node", "log_conflict", "lost_entries", "deadline_near", "split_lift"];
+
+/**
+ * @param {Parameters<typeof createTrustlineLink>[0]} record
+ * @param {string} kind
+ * @param {string} message
+ * @param {import("../dom.js").Child[]} buttons
+ */
+function createRow(record, kind, message, buttons) {
+  const heading = createBox("buttons", createBadge(kind), createTrustlineLink(record));
+  const attributes = { class: "attention", "data-record": JSON.stringify(record) };
+  return createElement("div", attributes, heading, createBox("buttons", ...buttons), createNote(message));
+}
+
+/** @param {AttentionItem} item */
+function createItemButton({ kind, trustline_id }) {
+  if (kind === "over_limit") return createLimitsButton(trustline_id);
+  if (kind === "split_lift") {
+    const query = { limit: MAX_PAGE_SIZE };
+    return createTaskButton("Save evidence", () => downloadFile("GET", "/v1/splits", query, "splits.json"));
+  }
+  return createButton("Review", () =>
+    location.assign(
+      ["old_reservation", "deadline_near"].includes(kind) ? "#/set-offs" : `#/trustlines/${trustline_id}`,
+    ),
+  );
+}
+
+/** @param {number} limit */
+function loadPages(limit) {
+  return Promise.all([
+    loadInvoices({ direction: "payable", status: "awaiting_approval", limit }),
+    loadHolds({ direction: "receivable", reason: "payment", limit }),
+    /** @type {Promise<import("#api").Page_AttentionItem>} */ (getJson("/v1/attention", { limit })),
+  ]);
+}
+
+/**
+ * Lists what is urgent, then what one click resolves, then the rest. A held amount that has its own rows is left out.
+ * @param {Awaited<ReturnType<typeof loadPages>>} pages
+ */
+function listRows([{ items: invoices }, { items: payments }, { items }]) {
+  const createItemRow = (/** @type {AttentionItem} */ item) =>
+    createRow(item, item.kind, translateMessage(item.message), [createItemButton(item)]);
+  const hasOwnRows = (/** @type {AttentionItem} */ { trustline_id, amount }) =>
+    [invoices, payments].some((rows) => {
+      const amounts = rows.filter((row) => row.trustline_id === trustline_id).map((row) => parseCents(row.amount));
+      return amount && amounts.reduce((sum, cents) => sum + cents, 0n) === parseCents(amount);
+    });
+  const otherItems = items.filter((item) => item.kind !== "held" || !hasOwnRows(item));
+  return [
+    ...otherItems.filter(({ kind }) => URGENT_KINDS.includes(kind)).map(createItemRow),
+    ...invoices.map((invoice) => {
+      const message = `Invoice ${invoice.number} for ${formatAmount(invoice.amount)} exceeds your daily approval.`;
+      return createRow(invoice, invoice.status, message, listInvoiceButtons(invoice));
+    }),
+    ...payments.map((hold) => {
+      const message = `Bank payment ${hold.number} of ${formatAmount(hold.amount)} is on its way to you.`;
+      return createRow(hold, hold.reason, message, listHoldButtons(hold));
+    }),
+    ...otherItems.filter(({ kind }) => !URGENT_KINDS.includes(kind)).map(createItemRow),
+  ];
+}
+
+export function createAttentionList() {
+  let limit = STEP_COUNT;
+  const showMore = async () => {
+    limit = Math.min(MAX_PAGE_SIZE, limit * STEP_COUNT);
+    await refreshRegions([region]);
+  };
+  const region = createLiveRegion(
+    async () => ({ limit, pages: await loadPages(limit) }),
+    ({ pages }) => {
+      const rows = listRows(pages);
+      if (rows.length === 0) return [createBox("empty", "Nothing needs your attention.")];
+      const hasMore = limit < MAX_PAGE_SIZE && (rows.length > limit || pages.some((page) => page.next_cursor));
+      return [...rows.slice(0, limit), hasMore && createBox("pager", createTaskButton("Show more", showMore))];
+    },
+  );
+  return region;
+}

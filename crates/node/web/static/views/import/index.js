@@ -1,0 +1,17 @@
+// The kinds of file that the page imports.
+
+import { createTabs } from "../../components/tabs.js";
+import { createPageHeading } from "../../dom.js";
+import { createAccountImport } from "./accounts.js";
+import { createBankImport } from "./bank.js";
+import { createInvoiceImport } from "./invoices.js";
+
+/** @param {string} [tab] "firms" starts with that tab. */
+export function createImportView(tab) {
+  const panels = {
+    Invoices: createInvoiceImport,
+    "Bank statement": createBankImport,
+    "Firms and limits": createAccountImport,
+  };
+  return [createPageHeading("Import"), createTabs(panels, tab === "firms" ? "Firms and limits" : undefined)];
+}

@@ -1,0 +1,64 @@
+// The rows of a preview or a result, with a count and a total for each state.
+
+import { createArrayLoader, createButtonColumn, createList } from "../../components/list.js";
+import { createBadge, createBox } from "../../dom.js";
+import { formatCents, formatCount, formatFirm, formatKeyword } from "../../format.js";
+import { translateMessage } from "../../labels.js";
+
+/** Shows the file's own name or code for a firm beside the name of its trustline. */
+export const FIRM_COLUMN = {
+  title: "Firm",
+  /** @param {{counterparty?: string, peer_name?: string | null}} row */
+  render: ({ counterparty, peer_name }) =>
+    peer_name ? formatFirm({ peer_name, account_code: counterparty }) : counterparty,
+};
+
+/** @param {import("#api").SkippedItem} item */
+export function convertSkippedItem(item) {
+  return { ...item, state: "skipped", message: item.reason };
+}
+
+/**
+ * @template {{state: string, message?: string | null, error?: {message: string} | null}} Row
+ * @param {object} options
+ * @param {Row[]} options.rows
+ * @param {string[]} options.stateOrder The order in which the states are listed.
+ * @param {import("../../components/list.js").Column<Row>[]} options.columns
+ * @param {(row: Row) => unknown[]} options.listSearchTexts
+ * @param {(row: Row) => bigint} [options.getCents] A row's part of the total.
+ * @param {(row: Row) => import("../../dom.js").Child} [options.createRowButton]
+ * @param {import("../../dom.js").Child[]} options.actions
+ */
+export function renderResults({ rows, stateOrder, columns, listSearchTexts, getCents, createRowButton, actions }) {
+  const sortedRows = rows.toSorted(
+    (first, second) => stateOrder.indexOf(first.state) - stateOrder.indexOf(second.state),
+  );
+  const groups = [...Map.groupBy(sortedRows, ({ state }) => state)];
+  const totals = groups.map(([state, members]) => {
+    const cents = getCents && members.reduce((sum, row) => sum + getCents(row), 0n);
+    return createBox(
+      "",
+      createBadge(state),
+      ` ${formatCount(members.length, "row")}`,
+      Boolean(cents) && `, ${formatCents(cents ?? 0n)}`,
+    );
+  });
+  const list = createList({
+    load: createArrayLoader(sortedRows, listSearchTexts),
+    columns: [
+      ...columns,
+      { title: "State", render: ({ state }) => createBadge(state) },
+      {
+        title: "Cause",
+        style: "prose",
+        render: ({ error, message }) => (error || message) && translateMessage(error?.message ?? `${message}`),
+      },
+      createButtonColumn((row) => [createRowButton?.(row)]),
+    ],
+    filters: {
+      state: { "": "Any state", ...Object.fromEntries(groups.map(([state]) => [state, formatKeyword(state)])) },
+    },
+    emptyText: "The file has no rows.",
+  });
+  return [createBox("page-heading", createBox("totals", ...totals), createBox("buttons", ...actions)), list];
+}

@@ -1,0 +1,127 @@
+// Queued and refused documents, as lists and as marks on the records that they concern.
+
+import { getJson, MAX_PAGE_SIZE, sendRequest } from "../api.js";
+import { createActionButton, createFormButton } from "../components/form.js";
+import {
+  createAmountColumn,
+  createApiLoader,
+  createButtonColumn,
+  createList,
+  listFirmColumns,
+} from "../components/list.js";
+import { QUEUE_REASONS, showToast } from "../components/toast.js";
+import { createBadge, createCard } from "../dom.js";
+import { formatAmount, formatDocument, formatKeyword } from "../format.js";
+import { getLabel, translateMessage } from "../labels.js";
+
+/** @import { QueuedDocument, RefusedDocument } from "#api" */
+/** @import { Page, Query } from "../api.js" */
+/** @import { Column } from "../components/list.js" */
+/**
+ * @template T
+ * @typedef {T & {queued: QueuedDocument[]}} WithQueued
+ */
+
+/** The names of the documents whose numbers mean nothing to a user. @type {Record<string, string>} */
+const CHANGE_NAMES = { open: "Opening the trustline", limit: "Change of terms", close: "Closing the trustline" };
+
+/** @param {unknown} value */
+function formatSetting(value) {
+  if (value === null) return "empty";
+  if (typeof value === "string") return /^\d+\.\d\d$/.test(value) ? formatAmount(value) : value;
+  return typeof value === "number" ? value : value ? "yes" : "no";
+}
+
+/** @param {QueuedDocument | RefusedDocument} document */
+function describeDocument(document) {
+  const changes = Object.entries(document.changes).map(([name, value]) => `${getLabel(name)}: ${formatSetting(value)}`);
+  return [CHANGE_NAMES[document.kind] ?? formatDocument(document), ...changes].join(". ");
+}
+
+/** @param {QueuedDocument} document */
+function createWithdrawButton(document) {
+  const withdraw = async () => {
+    await sendRequest("DELETE", `/v1/trustlines/${document.trustline_id}/outbox/${document.id}`, {
+      force: !document.can_withdraw,
+    });
+    showToast("withdrawn", describeDocument(document));
+  };
+  if (document.can_withdraw) return createActionButton("Withdraw", withdraw);
+  const content = {
+    title: `Withdraw ${describeDocument(document)}?`,
+    note: "The other firm may already have it. In that case it is still saved when that firm is online again.",
+    submitLabel: "Withdraw anyway",
+  };
+  return document.reason === "peer_offline" && createFormButton("Withdraw", content, withdraw);
+}
+
+/**
+ * Returns a loader of an API list that adds to each item the queued documents that would change it.
+ * @template {{trustline_id: string}} T
+ * @param {string} path
+ * @param {(item: T, document: QueuedDocument) => boolean} isAffected
+ * @returns {(query: Query) => Promise<Page<WithQueued<T>>>}
+ */
+export function createLoaderWithQueued(path, isAffected) {
+  return async (query) => {
+    // The outbox is read first, so that a document that is saved in between is in at least one of the answers.
+    /** @type {Page<QueuedDocument>} */
+    const outbox = await getJson("/v1/outbox", {
+      trustline_id: query.trustline_id,
+      invoices: "false",
+      limit: MAX_PAGE_SIZE,
+    });
+    /** @type {Page<T>} */
+    const page = await getJson(path, query);
+    const listQueued = (/** @type {T} */ item) =>
+      outbox.items.filter((document) => document.trustline_id === item.trustline_id && isAffected(item, document));
+    return { ...page, items: page.items.map((item) => ({ ...item, queued: listQueued(item) })) };
+  };
+}
+
+/**
+ * Returns a mark for each of `queued`. They take the position of a record's buttons, so that nothing is sent twice.
+ * @param {QueuedDocument[]} queued
+ */
+export function listQueuedMarks(queued) {
+  return queued.flatMap((document) => [
+    createBadge("queued", `${formatKeyword(document.kind)} queued`),
+    createWithdrawButton(document),
+  ]);
+}
+
+/**
+ * Returns the cards of queued and of refused documents, which are hidden while they are empty.
+ * @param {string} [trustline_id] Shows only this trustline's.
+ */
+export function createOutboxCards(trustline_id) {
+  /** @type {Column<QueuedDocument | RefusedDocument>[]} */
+  const commonColumns = [
+    ...listFirmColumns(trustline_id),
+    { title: "Document", render: describeDocument },
+    createAmountColumn("Amount", "amount"),
+    { title: "State", render: (document) => createBadge("error" in document ? "refused" : "queued") },
+  ];
+  /** @type {Column<QueuedDocument>[]} */
+  const queuedColumns = [
+    ...commonColumns,
+    { title: "Cause", style: "prose", render: ({ reason }) => QUEUE_REASONS[reason] },
+    createButtonColumn((document) => [createWithdrawButton(document)]),
+  ];
+  /** @type {Column<RefusedDocument>[]} */
+  const refusedColumns = [
+    ...commonColumns,
+    { title: "Cause", style: "prose", render: ({ error }) => translateMessage(error.message) },
+    createButtonColumn(({ id }) => [createActionButton("Dismiss", () => sendRequest("DELETE", `/v1/refusals/${id}`))]),
+  ];
+  return [
+    createCard(
+      "Refused documents",
+      createList({ load: createApiLoader("/v1/refusals", { trustline_id }), columns: refusedColumns }),
+    ),
+    createCard(
+      "Queued documents",
+      createList({ load: createApiLoader("/v1/outbox", { trustline_id }), columns: queuedColumns }),
+    ),
+  ];
+}

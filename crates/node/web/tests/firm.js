@@ -1,0 +1,157 @@
+// A firm in a test: a node process, and a browser tab that is driven by the page's labels.
+
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { readFile, writeFile } from "node:fs/promises";
+import { join } from "node:path";
+import { after, afterEach } from "node:test";
+import { chromium } from "playwright-core";
+import { TestNode, WAIT_TIMEOUT_MS } from "./node.js";
+
+/** @import { Locator, Page } from "playwright-core" */
+
+const browser = await chromium.launch({
+  executablePath: process.env.CHROMIUM ?? execFileSync("sh", ["-c", "command -v chromium"]).toString().trim(),
+  args: ["--disable-gpu", "--disable-quic", "--disable-background-networking", "--disable-component-update"],
+});
+/** @type {Firm[]} */
+const firms = [];
+
+afterEach(async () => {
+  const testFirms = firms.splice(0);
+  await Promise.all(testFirms.map(({ node, page }) => page.close().finally(() => node.remove())));
+  assert.deepEqual(
+    testFirms.flatMap(({ problems }) => problems),
+    [],
+  );
+});
+after(() => browser.close());
+
+/**
+ * Starts a firm that is signed in, and that is removed after the test.
+ * @param {ConstructorParameters<typeof TestNode>} nodeArguments
+ */
+export async function startFirm(...nodeArguments) {
+  const page = await browser.newPage({ locale: "en-GB", permissions: ["clipboard-read", "clipboard-write"] });
+  const firm = new Firm(new TestNode(...nodeArguments), page);
+  firms.push(firm);
+  await firm.node.start();
+  await page.goto(firm.node.link);
+  return firm;
+}
+
+/**
+ * Starts a mill that supplies a bakery.
+ * @param {object} [acceptanceFields] The bakery's terms.
+ */
+export async function startPair(acceptanceFields) {
+  const [mill, bakery] = await Promise.all([startFirm("Mill"), startFirm("Bakery")]);
+  return { mill, bakery, id: await mill.node.openTrustline(bakery.node, { account_code: "B-1" }, acceptanceFields) };
+}
+
+export class Firm {
+  /** Each script error, policy violation and request to another origin. @type {string[]} */
+  problems = [];
+
+  /**
+   * @param {TestNode} node
+   * @param {Page} page
+   */
+  constructor(node, page) {
+    this.node = node;
+    this.page = page;
+    page.setDefaultTimeout(WAIT_TIMEOUT_MS);
+    page.on("pageerror", (error) => this.problems.push(error.message));
+    page.on(
+      "console",
+      (message) => /Content.Security.Policy/.test(message.text()) && this.problems.push(message.text()),
+    );
+    page.on("request", (request) => {
+      if (new URL(request.url()).origin !== new URL(node.link).origin) this.problems.push(request.url());
+    });
+  }
+
+  /** @type {(selector: string, hasText: string | RegExp) => Promise<void>} */
+  waitForText(selector, hasText) {
+    return this.page.locator(selector, { hasText }).first().waitFor();
+  }
+
+  async waitUntilLoaded() {
+    await this.page.locator("h1").waitFor();
+    await this.page.getByText("Loading…").first().waitFor({ state: "detached" });
+  }
+
+  /** @param {string} name */
+  getCard(name) {
+    return this.page.getByRole("region", { name, exact: true });
+  }
+
+  /** @type {(cardName: string, hasText: string | RegExp) => Locator} */
+  getRow(cardName, hasText) {
+    return this.getCard(cardName).locator("tbody tr, .attention").filter({ hasText });
+  }
+
+  /** @type {(name: string, scope?: Page | Locator) => Promise<void>} */
+  clickButton(name, scope = this.page) {
+    return scope.getByRole("button", { name, exact: true }).first().click();
+  }
+
+  /** @param {string} name */
+  selectTab(name) {
+    return this.page.getByRole("tab", { name }).click();
+  }
+
+  /** @param {string} name */
+  async openSection(name) {
+    await this.page.getByRole("navigation").getByRole("link", { name }).click();
+    await this.waitForText("nav [aria-current]", name);
+  }
+
+  /** @param {Firm} peer */
+  async showTrustline(peer) {
+    await this.openSection("Trustlines");
+    await this.getCard("Firms").getByRole("link", { name: peer.node.name }).click();
+    await this.waitForText("h1", peer.node.name);
+  }
+
+  /**
+   * Fills the fields of a dialog by their labels, and clicks a button in it.
+   * @param {Record<string, string | boolean>} values
+   * @param {string} buttonName
+   */
+  async submitDialog(values, buttonName) {
+    const dialog = this.page.getByRole("dialog");
+    for (const [label, value] of Object.entries(values)) {
+      const control = dialog.getByLabel(label, { exact: true });
+      await (typeof value === "boolean" ? control.setChecked(value) : control.fill(value));
+    }
+    await this.clickButton(buttonName, dialog);
+  }
+
+  /** @type {(title: string, values: Record<string, string>, scope?: Locator) => Promise<void>} */
+  async sendDocument(title, values, scope) {
+    await this.clickButton(title, scope);
+    await this.submitDialog(values, "Send");
+  }
+
+  /** Returns the file's path. @type {(name: string, lines: string[]) => Promise<string>} */
+  async writeFile(name, lines) {
+    const path = join(this.node.directory, name);
+    await writeFile(path, lines.join("\n"));
+    return path;
+  }
+
+  /** @param {Record<string, string[]>} files The lines of each file by its name. */
+  async chooseFiles(files) {
+    const paths = await Promise.all(Object.entries(files).map(([name, lines]) => this.writeFile(name, lines)));
+    const button = this.page.getByRole("button", { name: "Choose" });
+    const [chooser] = await Promise.all([this.page.waitForEvent("filechooser"), button.click()]);
+    await chooser.setFiles(paths);
+  }
+
+  /** @type {(buttonName: string, scope?: Locator) => Promise<{name: string, text: string}>} */
+  async downloadFile(buttonName, scope) {
+    const [download] = await Promise.all([this.page.waitForEvent("download"), this.clickButton(buttonName, scope)]);
+    return { name: download.suggestedFilename(), text: await readFile(await download.path(), "utf8") };
+  }
+}

@@ -1,0 +1,142 @@
+// Importing invoices, bank statements and accounts.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { startFirm, startPair } from "./firm.js";
+import { waitUntil } from "./node.js";
+
+const HEADER = "counterparty,number,amount,status";
+
+test("gives advice that the page's fields can follow, and imports with totals, search and pages", async () => {
+  const { mill } = await startPair();
+  const rows = Array.from({ length: 25 }, (_, index) => `B-1;R-${index};2,00;01/02/2027;open`);
+  await mill.openSection("Import");
+  await mill.chooseFiles({
+    "a.csv": ["Who;number;amount;due_date;status", ...rows, "Farm;F-1;1,00;;open", "Dairy;D-1;7,50;;draft"],
+  });
+  await mill.waitForText(".error", /o column for counterparty.*set “Columns” to "counterparty=NAME"/);
+  await mill.page.getByLabel("Columns", { exact: true }).fill('"counterparty=Who"');
+  await mill.page.keyboard.press("Tab");
+  await mill.waitForText(".error", /ow 2.*is ambiguous.*set “Date order” to day-first/);
+  await mill.page.getByLabel("Date order").selectOption("day_first");
+  await mill.waitForText("tr", /Farm.*Refused.*o trustline/);
+  await mill.waitForText(".totals", /New 25 rows, 50\.00/);
+  await mill.page.getByLabel("State").selectOption("Skipped");
+  await mill.waitForText("tr", /DairyD-17\.50Skipped/);
+  await mill.clickButton("Post 25 documents");
+  await mill.waitForText(".totals", /Saved 25 rows, 50\.00/);
+
+  await mill.openSection("Documents");
+  await mill.getCard("Saved documents").getByLabel("Search").fill("R-");
+  await mill.clickButton("Next");
+  await waitUntil("page 2 has 5 rows", async () => (await mill.getRow("Saved documents", "2027-02-01").count()) === 5);
+});
+
+test("posts nothing from a file that has changed, and previews it anew when it is chosen again", async () => {
+  const { mill, id } = await startPair();
+  await mill.openSection("Import");
+  await mill.chooseFiles({ "a.csv": [HEADER, "B-1,M-1,10.00,open"] });
+  await mill.waitForText(".totals", "New 1 row, 10.00");
+  const changedLines = [HEADER, "B-1,M-1,200.00,open"];
+  await mill.writeFile("a.csv", changedLines);
+  await mill.clickButton("Post 1 document");
+  await mill.waitForText(".error", /a\.csv has changed.*Choose it again/);
+  assert.equal((await mill.node.getTrustline(id)).balance, "0.00");
+
+  await mill.chooseFiles({ "a.csv": changedLines });
+  await mill.waitForText(".totals", "New 1 row, 200.00");
+  await mill.clickButton("Post 1 document");
+  await mill.waitForText(".totals", "Saved 1 row, 200.00");
+  await mill.chooseFiles({ "a.csv": changedLines });
+  await mill.waitForText(".totals", "Already saved 1 row");
+});
+
+test("previews files that share a limit together, and names a malformed one", async () => {
+  const { mill } = await startPair();
+  await mill.openSection("Import");
+  await mill.chooseFiles({ "a.csv": [HEADER, "B-1,M-1,3000.00,open"], "b.csv": [HEADER, "B-1,M-2,3000.00,open"] });
+  await mill.waitForText("tr", /b\.csv, Row 2.*Refused.*exceeds the limit/);
+  await mill.chooseFiles({ "a.csv": [HEADER, "B-1,M-1,1.00,open"], "b.csv": [HEADER, "B-1,M-2,many,open"] });
+  await mill.waitForText(".error", /^b\.csv: /);
+});
+
+test("holds an invoice that the next export shows as paid, and books that in one confirmed step", async () => {
+  const { mill, id } = await startPair();
+  await mill.node.issueDocument(id, "invoice", "M-1", { amount: "100" });
+  await mill.openSection("Import");
+  await mill.chooseFiles({ "a.csv": [HEADER, "B-1,M-1,100.00,paid", "B-1,M-2,30.00,open"] });
+  await mill.clickButton("Post 2 documents");
+  await mill.getRow("Result", /M-1.*Held/).waitFor();
+  assert.equal((await mill.node.getTrustline(id)).peer.clearable, "30.00");
+
+  await mill.clickButton("Book differences");
+  await mill.clickButton("Post 1 document");
+  await mill.getRow("Result", /M-1.*Saved/).waitFor();
+  assert.equal((await mill.node.getTrustline(id)).balance, "30.00");
+});
+
+test("holds what a complete export lacks, and releases it when a later one lists it", async () => {
+  const { mill, id } = await startPair();
+  await mill.node.issueDocument(id, "invoice", "M-1", { amount: "100" });
+  await mill.openSection("Import");
+  await mill.page.getByLabel("The export lists all open invoices").check();
+  await mill.chooseFiles({ "a.csv": [HEADER, "B-1,M-2,30.00,open"] });
+  await mill.clickButton("Post 2 documents");
+  await mill.getRow("Result", /M-1.*Held/).waitFor();
+
+  await mill.chooseFiles({ "b.csv": [HEADER, "B-1,M-1,100.00,open", "B-1,M-2,30.00,open"] });
+  await mill.getRow("Preview", /M-1.*choose “Release earlier holds”/).waitFor();
+  await mill.clickButton("Release earlier holds");
+  await mill.clickButton("Post 1 document");
+  await mill.getCard("Result").waitFor();
+  assert.equal((await mill.node.getTrustline(id)).peer.clearable, "130.00");
+});
+
+test("records the matching credits of a bank statement with their value date", async () => {
+  const { mill, id } = await startPair();
+  await mill.node.issueDocument(id, "invoice", "M-1001", { amount: "100" });
+  await mill.node.issueDocument(id, "invoice", "M-1002", { amount: "20" });
+  await mill.openSection("Import");
+  await mill.selectTab("Bank statement");
+  await mill.chooseFiles({
+    "bank.csv": [
+      "value_date,counterparty,amount,reference",
+      "2026-03-02,Bakery,100.00,Invoice M-1001",
+      "2026-03-02,Bakery,8.00,Thanks",
+    ],
+  });
+  await mill.clickButton("Record 1 payment");
+  await mill.waitForText(".totals", "Saved 1 row, 100.00");
+  await mill.sendDocument("Record payment", {}, mill.getRow("Result", /Thanks.*Unmatched/));
+  await mill.waitForText(".totals", "Already saved 2 rows, 108.00");
+
+  await mill.openSection("Documents");
+  await mill.getRow("Saved documents", /M-1001.*Paid/).waitFor();
+  await mill.selectTab("Payments");
+  await mill.getRow("Saved documents", /2026-03-02.*100\.00/).waitFor();
+  await mill.getRow("Saved documents", /2026-03-02.*8\.00/).waitFor();
+});
+
+test("previews 50 invitations, and hands them over in one file", async () => {
+  const mill = await startFirm("Mill");
+  const rows = Array.from({ length: 50 }, (_, index) => `F-${index},=Café ${index},100,0`);
+  await mill.openSection("Import");
+  await mill.selectTab("Firms and limits");
+  const files = { "a.csv": ["account_code,name,granted_limit,accepted_limit", ...rows] };
+  await mill.chooseFiles(files);
+  await mill.waitForText(".totals", "Would invite 50 rows");
+  assert.deepEqual((await mill.node.sendRequest("GET", "/v1/invitations")).items, []);
+  await mill.clickButton("Apply 50 rows");
+
+  const lines = (await mill.downloadFile("Download 50 invitations")).text.trimEnd().split("\r\n");
+  assert.equal(lines.length, 51);
+  await mill.clickButton("Copy");
+  await mill.waitForText("button", "Copied");
+  const invitation = await mill.page.evaluate(() => navigator.clipboard.readText());
+  assert.deepEqual(lines.slice(0, 2), ['\ufeff"account_code","name","invitation"', `"F-0","'=Café 0","${invitation}"`]);
+
+  await mill.chooseFiles(files);
+  await mill.waitForText(".totals", "Unchanged 50 rows");
+  await mill.clickButton("Show open invitations");
+  assert.equal((await mill.downloadFile("Download 50 invitations")).text.trimEnd(), lines.join("\r\n"));
+});

@@ -1,0 +1,92 @@
+// Signing in, access, refreshing and layout.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { startFirm, startPair } from "./firm.js";
+
+const SECTIONS = ["Home", "Trustlines", "Documents", "Holds", "Set-offs", "Import", "Reports"];
+
+test("signs in by link or form, and leaves the token out of the URL", async () => {
+  const bakery = await startFirm("Bakery");
+  await bakery.waitForText("h1", "Overview");
+  assert.equal(new URL(bakery.page.url()).hash, "#/");
+  await bakery.page.getByRole("link", { name: "Sign out" }).click();
+  await bakery.page.getByLabel("Token").fill("wrong €");
+  await bakery.clickButton("Sign in");
+  await bakery.waitForText(".error", "does not accept this token");
+  await bakery.page.getByLabel("Token").fill(bakery.node.token);
+  await bakery.clickButton("Sign in");
+  await bakery.waitForText("h1", "Overview");
+});
+
+test("shows no button that writes to a read-only link", async () => {
+  const { mill, bakery, id } = await startPair({ daily_approval_limit: "100" });
+  await mill.node.issueDocument(id, "invoice", "M-1", { amount: "100" });
+  await mill.node.issueDocument(id, "invoice", "M-2", { amount: "200" });
+  await bakery.node.issueDocument(id, "dispute", "D-1", { amount: "10", invoices: ["M-1"] });
+  await bakery.node.sendRequest("POST", "/v1/invitations", {});
+  await bakery.page.goto(bakery.node.runCommand("page", "--read-only"));
+  await bakery.waitForText("header", "Read-only");
+  assert.equal(await bakery.page.getByRole("link", { name: "Import" }).count(), 0);
+
+  const labels = new Set();
+  const collectLabels = async () => {
+    await bakery.waitUntilLoaded();
+    for (const label of await bakery.page.getByRole("button").allTextContents()) labels.add(label);
+    assert.deepEqual(await bakery.page.locator(".error").allTextContents(), []);
+  };
+  for (const name of SECTIONS.filter((name) => name !== "Import")) await bakery.openSection(name).then(collectLabels);
+  await bakery.showTrustline(mill).then(collectLabels);
+  assert.deepEqual([...labels].sort(), ["Copy", "Download", "Export", "M-1", "M-2", "Review"]);
+});
+
+test("recovers when the node returns, and refreshes under a resting pointer", async () => {
+  const { mill, bakery, id } = await startPair({ daily_approval_limit: "0" });
+  await mill.node.issueDocument(id, "invoice", "M-1", { amount: "100" });
+  await bakery.openSection("Holds");
+  await bakery.node.stop();
+  await bakery.page.getByRole("link", { name: "Home" }).click();
+  await bakery.waitForText(".error", "The node does not answer");
+
+  await bakery.node.start();
+  const approveButton = bakery.getRow("Needs attention", "M-1").getByRole("button", { name: "Approve" });
+  await approveButton.hover();
+  await approveButton.focus();
+  assert.equal(await bakery.page.locator(".error").count(), 0);
+  await mill.node.issueDocument(id, "invoice", "M-2", { amount: "200" });
+  await bakery.getRow("Needs attention", "M-2").waitFor();
+  assert.ok(await approveButton.evaluate((button) => button === document.activeElement));
+});
+
+test("fits a phone in every section", async () => {
+  const { mill, bakery, id } = await startPair({ daily_approval_limit: "0" });
+  await mill.node.issueDocument(id, "invoice", "M-1", { amount: "100" });
+  await bakery.page.setViewportSize({ width: 360, height: 740 });
+  const checkWidth = async () => {
+    await bakery.waitUntilLoaded();
+    assert.equal(await bakery.page.locator(".error").count(), 0, bakery.page.url());
+    assert.equal(await bakery.page.evaluate(() => document.documentElement.scrollWidth), 360, bakery.page.url());
+  };
+  for (const name of SECTIONS) await bakery.openSection(name).then(checkWidth);
+  await bakery.showTrustline(mill).then(checkWidth);
+});
+
+test("gives a page of another origin no access to the API", async () => {
+  const [mill, bakery] = await Promise.all([startFirm("Mill"), startFirm("Bakery")]);
+  // The health route of another test node stands in for another site, because it has no content security policy.
+  await bakery.page.goto(new URL("/health", mill.node.link).href);
+  const results = await bakery.page.evaluate(async (link) => {
+    const url = new URL("/v1/status", link);
+    const requests = [{ credentials: "include" }, { headers: { authorization: `Bearer ${link.split("token=")[1]}` } }];
+    const responses = requests.map((request) => fetch(url, /** @type {RequestInit} */ (request)));
+    return (await Promise.allSettled(responses)).map(({ status }) => status);
+  }, bakery.node.link);
+  assert.deepEqual(results, ["rejected", "rejected"]);
+  assert.deepEqual(await bakery.page.context().cookies(), []);
+  bakery.problems.length = 0;
+});
+
+test("shows a currency without decimals in whole amounts", async () => {
+  const bakery = await startFirm("Bakery", { "--currency": "JPY" });
+  await bakery.waitForText(".figure", /^Owed to you0Open/);
+});

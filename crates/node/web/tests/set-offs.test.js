@@ -1,0 +1,96 @@
+// Clearing, notices, statements and exports.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { startFirm } from "./firm.js";
+
+/** Starts a bakery with clearing off, in a cycle of 300.50 with a mill and a café. */
+async function startCycle() {
+  const [mill, bakery, cafe] = await Promise.all(["Mill", "Bakery", "Café"].map((name) => startFirm(name)));
+  await bakery.node.sendRequest("PUT", "/v1/clearing", { enabled: false });
+  for (const [supplier, customer, amount] of /** @type {const} */ ([
+    [mill, bakery, "900"],
+    [bakery, cafe, "300.50"],
+    [cafe, mill, "700"],
+  ])) {
+    const id = await supplier.node.openTrustline(customer.node, { account_code: "C-1" }, { account_code: "S-1" });
+    await supplier.node.issueDocument(id, "invoice", `${supplier.node.name}-1`, { amount });
+  }
+  return bakery;
+}
+
+test("switches clearing on, and shows the set-off on the home page and as a notice", async () => {
+  const bakery = await startCycle();
+  await bakery.openSection("Set-offs");
+  await bakery.waitForText(".muted", "Clearing is off");
+  await bakery.clickButton("Clearing hours and switch");
+  await bakery.submitDialog({ "Take part in clearing": true }, "Save");
+  const notice = await bakery.downloadFile("Download", bakery.getRow("Set-off notices", /Mill.*300\.50/));
+  assert.match(notice.text, /Mill-1/);
+  assert.doesNotMatch(notice.text, /Café/);
+
+  await bakery.openSection("Home");
+  await bakery.waitForText(".figure", /Debt cleared\s*300\.50/);
+  await bakery.page.getByRole("img", { name: "Own credit freed: 300.50" }).waitFor();
+  await bakery.waitForText(".diagram", /Mill \(S-1\)599\.50/);
+});
+
+test("sets clearing hours", async () => {
+  const bakery = await startFirm("Bakery");
+  await bakery.openSection("Set-offs");
+  await bakery.clickButton("Clearing hours and switch");
+  await bakery.submitDialog({ From: "08:00" }, "Save");
+  await bakery.waitForText("dialog .error", "Fill in both");
+  await bakery.submitDialog({ Until: "17:00" }, "Save");
+  await bakery.waitForText(".muted", "Clearing runs from 08:00 to 17:00");
+});
+
+test("downloads reports, and one firm's statements without the others' invoices", async () => {
+  const bakery = await startCycle();
+  await bakery.node.sendRequest("PUT", "/v1/clearing", { enabled: true });
+  await bakery.waitForText(".figures", /Debt cleared300\.50.*Credit freed300\.50/);
+  await bakery.openSection("Reports");
+  assert.equal(await bakery.page.locator("h2").first().textContent(), "Set-off notices");
+
+  for (const title of ["Set-off notices", "Set-off statement", "Counterparty statement"]) {
+    const card = bakery.getCard(title);
+    await card.getByLabel("Firm", { exact: true }).selectOption({ label: "Café (C-1)" });
+    await card.getByLabel("Format").selectOption("csv");
+    const { name, text } = await bakery.downloadFile("Download", card);
+    assert.match(name, /Café.*\.csv$/);
+    for (const expected of [/^\ufeff/, /EUR/, /Bakery-1/, /300\.50/]) assert.match(text, expected);
+    assert.doesNotMatch(text, /Mill/);
+  }
+
+  const exportCard = bakery.getCard("Export to your accounts");
+  await exportCard.getByLabel("From").fill("2020-01-01");
+  await exportCard.getByLabel("To", { exact: true }).fill("2999-12-31");
+  await bakery.clickButton("Download", exportCard);
+  await bakery.waitForText(".error", "set “Include today's notices, which can still grow”");
+  await exportCard.getByLabel("Include today's notices, which can still grow").check();
+  await exportCard.getByLabel("Program").selectOption("Sage 50");
+  await bakery.clickButton("Download", exportCard);
+  await bakery.waitForText(".error", "“Clearing account”");
+  await exportCard.getByLabel("Clearing account").fill("1250");
+  assert.match((await bakery.downloadFile("Download", exportCard)).text, /C-1,1250,.*300\.50/);
+  assert.match((await bakery.downloadFile("Download", bakery.getCard("Journal export"))).text, /300\.50/);
+  assert.match((await bakery.downloadFile("Download backup")).text, /^SQLite format 3/);
+});
+
+test("warns of a set-off whose deadline is near, and names the awaited firm", async () => {
+  const bakery = await startFirm("Bakery");
+  // A real reservation would take days to get here.
+  /** @type {Partial<import("#api").ReservationItem>} */
+  const reservation = {
+    peer_name: "Mill",
+    direction: "payable",
+    amount: "1200.00",
+    reserved_at: new Date(Date.now() - 4 * 86_400_000).toISOString(),
+    awaited_peer_name: "Café",
+    deadline: "2031-02-15T12:00:00Z",
+    is_deadline_near: true,
+  };
+  await bakery.page.route(/\/v1\/reservations/, (route) => route.fulfill({ json: { items: [reservation] } }));
+  await bakery.openSection("Set-offs");
+  await bakery.getRow("Waiting set-offs", /MillPayable1,200\.004 daysDeadline near.*Feb 2031.*Ask Café/).waitFor();
+});
