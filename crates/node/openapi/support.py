@@ -7,14 +7,18 @@ import subprocess
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
+from dataclasses import dataclass
+from io import BytesIO
 from pathlib import Path
 from typing import Any, TypeVar
 
 import httpx
 from openapi_schema_validator import OAS31Validator
-from sinbrook_client import AuthenticatedClient
+from sinbrook_client import AuthenticatedClient, models
 from sinbrook_client.api.node import check_health
+from sinbrook_client.api.trustlines import get_trustline
 from sinbrook_client.models import ErrorBody
+from sinbrook_client.types import File
 
 # Only bounds a failing test.
 WAIT_TIMEOUT_SECONDS = 60
@@ -30,6 +34,8 @@ def deny_unknown_fields(value: dict[str, Any]) -> dict[str, Any]:
 
 
 DOCUMENT = json.loads((TEST_DIRECTORY / "generated" / "openapi.json").read_bytes(), object_hook=deny_unknown_fields)
+# The routes that have not answered with a success yet.
+UNCALLED_OPERATIONS = {operation["operationId"] for path in DOCUMENT["paths"].values() for operation in path.values()}
 
 
 def validate_body(description: dict[str, Any], message: httpx.Request | httpx.Response) -> None:
@@ -51,6 +57,12 @@ def validate_exchange(response: httpx.Response) -> None:
     responses = operation["responses"]
     validate_body(operation.get("requestBody", {}), request)
     validate_body(responses.get(status) or responses.get(f"{status[0]}XX") or responses["default"], response)
+    if response.is_success:
+        UNCALLED_OPERATIONS.discard(operation["operationId"])
+
+
+def build_file(text: str) -> File:
+    return File(BytesIO(text.encode()))
 
 
 def expect_success(result: T | ErrorBody | None) -> T:
@@ -84,3 +96,21 @@ def run_node(name: str, host: str, data_directory: Path) -> Iterator[Authenticat
                 yield client
         finally:
             process.terminate()
+
+
+@dataclass
+class Trustline:
+    id: str
+    supplier: AuthenticatedClient
+    customer: AuthenticatedClient
+
+    def wait_for_balance(self, expected: str) -> None:
+        """Waits until the customer owes `expected`, and both ends have the same log."""
+
+        def has_balance() -> bool:
+            own, peer = (get_trustline.sync(self.id, client=client) for client in (self.supplier, self.customer))
+            if not (isinstance(own, models.Trustline) and isinstance(peer, models.Trustline)):
+                return False
+            return own.open_ and own.balance == expected and own.head_hash == peer.head_hash
+
+        wait_until(f"the balance is {expected}", has_balance)

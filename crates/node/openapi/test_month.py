@@ -1,40 +1,40 @@
 """A month's work of three firms, only through the generated client."""
 
 from collections.abc import Iterator
-from dataclasses import dataclass
 from datetime import date
-from io import BytesIO
 from pathlib import Path
 
 import pytest
 from sinbrook_client import AuthenticatedClient, models
-from sinbrook_client.api.books import get_counterparty_statement, get_journal, list_changes, list_holds, list_invoices
-from sinbrook_client.api.clearing import list_splits
-from sinbrook_client.api.documents import post_document, post_documents, post_import, post_invoice
+from sinbrook_client.api.books import (
+    export_notices,
+    get_counterparty_statement,
+    get_journal,
+    get_notice_statement,
+    get_set_off_statement,
+    list_changes,
+    list_cleared,
+    list_credits,
+    list_history,
+    list_holds,
+    list_invoices,
+    list_notices,
+)
+from sinbrook_client.api.clearing import list_reservations, list_splits
+from sinbrook_client.api.documents import (
+    post_bank_statement,
+    post_document,
+    post_documents,
+    post_import,
+    post_imports,
+    post_invoice,
+)
 from sinbrook_client.api.invitations import accept_invitation, create_invitation, preview_invitation
-from sinbrook_client.api.node import download_backup, get_status, put_clearing
-from sinbrook_client.api.trustlines import get_trustline, list_entries, put_limits
-from sinbrook_client.types import File
+from sinbrook_client.api.node import get_clearing, get_status, put_clearing
+from sinbrook_client.api.trustlines import list_entries, put_limits
 
-from support import expect_success, run_node, wait_until
-
-
-@dataclass
-class Trustline:
-    id: str
-    supplier: AuthenticatedClient
-    customer: AuthenticatedClient
-
-    def wait_for_balance(self, expected: str) -> None:
-        """Waits until the customer owes `expected`, and both ends have the same log."""
-
-        def has_balance() -> bool:
-            own, peer = (get_trustline.sync(self.id, client=client) for client in (self.supplier, self.customer))
-            if not (isinstance(own, models.Trustline) and isinstance(peer, models.Trustline)):
-                return False
-            return own.open_ and own.balance == expected and own.head_hash == peer.head_hash
-
-        wait_until(f"the balance is {expected}", has_balance)
+import administration
+from support import UNCALLED_OPERATIONS, Trustline, build_file, expect_success, run_node
 
 
 def open_trustline(supplier: AuthenticatedClient, customer: AuthenticatedClient) -> Trustline:
@@ -60,6 +60,12 @@ def cycle(tmp_path: Path) -> Iterator[list[Trustline]]:
         yield [open_trustline(mill, bakery), open_trustline(bakery, cafe), open_trustline(cafe, mill)]
 
 
+@pytest.fixture
+def newcomer(tmp_path: Path) -> Iterator[AuthenticatedClient]:
+    with run_node("Dairy", "127.0.1.4", tmp_path / "dairy") as client:
+        yield client
+
+
 def issue_invoices(flour: Trustline, bread: Trustline, lunches: Trustline) -> None:
     """Issues invoices singly, from a file and in a batch."""
     limits = models.LimitChange(daily_approval_limit="500")
@@ -70,8 +76,12 @@ def issue_invoices(flour: Trustline, bread: Trustline, lunches: Trustline) -> No
     conflict = post_invoice.sync(client=flour.supplier, body=invoice)
     assert isinstance(conflict, models.ErrorBody) and conflict.error.code == "conflict"
 
-    file = File(BytesIO(b"counterparty,number,amount\nC-1,B-1,200.00\nC-1,B-2,100.50\n"))
-    report = expect_success(post_import.sync(client=bread.supplier, body=file))
+    export = "counterparty,number,amount\nC-1,B-1,200.00\nC-1,B-2,100.50\n"
+    previews = post_imports.sync(
+        client=bread.supplier, body=build_file(export), file_sizes=str(len(export)), dry_run=True
+    )
+    assert [item.state for item in expect_success(previews).items[0].items] == [models.ImportState.NEW] * 2
+    report = expect_success(post_import.sync(client=bread.supplier, body=build_file(export)))
     assert [item.state for item in report.items] == [models.ImportState.SAVED] * 2
 
     kind = models.DocumentRequestInvoiceKind.INVOICE
@@ -95,7 +105,6 @@ def settle_in_part(flour: Trustline) -> None:
         (flour.customer, "900.00", {"kind": "release", "number": "D-1"}),
         (flour.supplier, "800.00", {"kind": "credit_note", "number": "N-1", "amount": "100", "invoice": "M-1"}),
         (flour.customer, "800.00", {"kind": "announcement", "number": "T-1", "amount": "200", "invoices": invoices}),
-        (flour.supplier, "600.00", {"kind": "payment", "number": "T-1", "announcement": "T-1"}),
     ]
     held_amounts = []
     for client, expected_balance, fields in steps:
@@ -103,7 +112,12 @@ def settle_in_part(flour: Trustline) -> None:
         assert expect_success(post_document.sync(client=client, body=body)).state == models.SaveState.SAVED
         flour.wait_for_balance(expected_balance)
         held_amounts.append([hold.amount for hold in expect_success(list_holds.sync(client=client)).items])
-    assert held_amounts == [[], ["100.00"], [], [], ["200.00"], []]
+    assert held_amounts == [[], ["100.00"], [], [], ["200.00"]]
+
+    statement = build_file("value_date,counterparty,amount,reference\n2026-01-20,Bakery,200.00,T-1\n")
+    [transaction] = expect_success(post_bank_statement.sync(client=flour.supplier, body=statement)).items
+    assert (transaction.state, transaction.announcement) == (models.ImportState.SAVED, "T-1")
+    flour.wait_for_balance("600.00")
 
 
 def check_books(flour: Trustline) -> None:
@@ -113,6 +127,13 @@ def check_books(flour: Trustline) -> None:
     assert {item.number: item.remainder for item in invoices} == {"M-1": "299.50", "B-1": "0.00", "B-2": "0.00"}
     assert expect_success(get_status.sync(client=client)).payable == "299.50"
     assert expect_success(list_splits.sync(client=client)).items == []
+    assert expect_success(list_reservations.sync(client=client)).items == []
+    assert expect_success(list_cleared.sync(client=client)).total.payable == "300.50"
+
+    payment, credit_note = expect_success(list_credits.sync(client=client)).items
+    assert (payment.date, credit_note.number) == (date(2026, 1, 20), "N-1")
+    [sequence] = [item.sequence for item in invoices if item.number == "M-1"]
+    assert expect_success(list_history.sync(flour.id, sequence, client=client)).items[-1].remainder == "299.50"
 
     entries = expect_success(list_entries.sync(flour.id, client=client)).items
     assert [entry.amount for entry in entries if isinstance(entry, models.LogEntryPayment)] == ["200.00"]
@@ -120,19 +141,34 @@ def check_books(flour: Trustline) -> None:
     changes = expect_success(list_changes.sync(client=client)).items
     assert [change.entry for change in changes if change.trustline_id == flour.id] == entries
 
+
+def check_statements(flour: Trustline) -> None:
+    client = flour.customer
+    notice = expect_success(list_notices.sync(client=client, trustline_id=flour.id)).items[0]
+    assert notice.number in str(expect_success(get_notice_statement.sync(client=client)).to_dict())
+    layout = models.ExportNoticesLayout.XERO
+    assert notice.number in expect_success(export_notices.sync(client=client, layout=layout, allow_provisional=True))
+    assert expect_success(get_set_off_statement.sync(client=client)).totals["payables"] == "300.50"
     statement = expect_success(get_counterparty_statement.sync(client=client, trustline_id=flour.id))
     assert (statement.totals["set_offs"], statement.totals["closing"]) == ("300.50", "299.50")
     assert "300.50" in expect_success(get_journal.sync(client=client))
-    assert expect_success(download_backup.sync(client=client)).payload.read().startswith(b"SQLite format 3")
 
 
-def test_runs_a_month(cycle: list[Trustline]) -> None:
+def test_runs_a_month_through_every_route(cycle: list[Trustline], newcomer: AuthenticatedClient) -> None:
     flour, bread, lunches = cycle
-    expect_success(put_clearing.sync(client=flour.customer, body=models.Clearing(enabled=False)))
+    expect_success(put_clearing.sync(client=flour.customer, body=models.ClearingChange(enabled=False)))
+    assert not expect_success(get_clearing.sync(client=flour.customer)).active
     issue_invoices(flour, bread, lunches)
     settle_in_part(flour)
 
-    expect_success(put_clearing.sync(client=flour.customer, body=models.Clearing(enabled=True)))
+    expect_success(put_clearing.sync(client=flour.customer, body=models.ClearingChange(enabled=True)))
     for trustline, expected_balance in zip(cycle, ["299.50", "0.00", "399.50"], strict=True):
         trustline.wait_for_balance(expected_balance)
     check_books(flour)
+    check_statements(flour)
+
+    administration.change_terms(flour)
+    administration.invite_from_file(flour.supplier)
+    administration.withdraw_and_dismiss(flour.supplier, newcomer)
+    administration.monitor_node(flour.supplier)
+    assert UNCALLED_OPERATIONS == set()
