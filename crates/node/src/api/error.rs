@@ -14,7 +14,10 @@ use crate::store::StoreError;
 /// The cause of a failed request or batch item.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ErrorDetail {
-    /// A stable identifier, such as `over_limit`.
+    /// A stable identifier. Later releases may add to these: `already_sent`, `bad_request`, `catching_up`, `conflict`,
+    /// `cursor_expired`, `hold_ended`, `internal`, `invalid`, `invitation_refused`, `method_not_allowed`, `not_final`,
+    /// `not_found`, `not_open`, `outbox_full`, `over_limit`, `over_own_limit`, `overloaded`, `read_only`,
+    /// `request_timeout`, `too_large`, `too_many_connections`, `unauthorized`, `unknown_trustline`, `unreachable`.
     pub code: String,
     /// The cause, for people.
     pub message: String,
