@@ -24,7 +24,7 @@ pub struct Reserve {
     pub hop_count: u16,
     /// How much longer the lift's reveal timeout is.
     pub extension_seconds: u8,
-    /// At position 0, the trustline of the last edge, in a form that only the initiator can read.
+    /// The creditor's upstream trustline, in a form that only the creditor can read. Format 1 has none.
     pub upstream_tag: Option<[u8; 16]>,
     /// The loop.
     pub token: RouteToken,

@@ -50,7 +50,7 @@ pub struct LiftRecord {
     pub(crate) verdict: Option<Outcome>,
     /// The secret that the initiator has revealed, at the initiator and at its upstream neighbour.
     pub(crate) revealed_secret: Option<Secret>,
-    /// At the initiator, the trustline on which the reservation is to return.
+    /// The trustline of the upstream edge, even before that exists. Format 1 did not record it.
     pub(crate) upstream_trustline: Option<TrustlineId>,
 }
 

@@ -117,16 +117,15 @@ impl Lift {
 
     fn choose_undecided_signal(&self, now: Time, direction: Direction, has_caught_up: [bool; 2]) -> Option<Signal> {
         let is_initiator = self.record.schedule.is_initiator();
+        let lacks_upstream = has_caught_up[Upstream as usize] && self.record.get_edge(Upstream).is_none();
         match direction {
             _ if is_initiator && let Some(secret) = self.record.revealed_secret => Some(Signal::Reveal(secret)),
             // This is no verdict, because an earlier run may have forwarded the reservation.
             Upstream if self.is_cancelled() && !self.knows_downstream() => Some(Signal::Decided(Verdict::Abort, None)),
             Upstream => (is_initiator && self.is_recovered()).then_some(Signal::Poll),
-            Downstream if is_initiator => {
-                // No earlier run can have revealed if the reservation has never returned.
-                let has_not_returned = has_caught_up[Upstream as usize] && self.record.get_edge(Upstream).is_none();
-                (self.is_recovered() && has_not_returned).then_some(Signal::Cancel)
-            }
+            // An initiator cannot have revealed without that edge, and a relay forgets it only after a refused offer.
+            Downstream if lacks_upstream && self.is_recovered() => Some(Signal::Cancel),
+            Downstream if is_initiator => None,
             Downstream if self.is_cancelled() => Some(Signal::Cancel),
             Downstream => {
                 let starts_poll = self.record.schedule.is_first() && !self.is_reveal_in_time(now);

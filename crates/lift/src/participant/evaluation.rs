@@ -126,7 +126,7 @@ impl Participant {
     /// Returns the neighbours of `lift` that are known, indexed by [`Direction`].
     fn find_neighbours(&self, lift: &Lift) -> [Option<&Neighbour>; 2] {
         let [upstream, downstream] = lift.record.edges.map(|edge| Some(&self.neighbours[edge?.link.get_index()]));
-        // Only a recovered initiator asks about an upstream trustline that has no reservation.
+        // Only a recovered lift asks about an upstream trustline that has no reservation.
         let expected_trustline = lift.record.upstream_trustline.filter(|_| lift.is_recovered());
         let find_neighbour = |trustline| self.neighbours.iter().find(|neighbour| neighbour.trustline == trustline);
         [upstream.or_else(|| expected_trustline.and_then(find_neighbour)), downstream]

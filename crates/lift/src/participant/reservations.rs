@@ -59,7 +59,7 @@ impl Participant {
         let (lift_id, (direction, mut lift)) = (reservation.reserve.lift_id, self.derive_lift(now, link, reservation));
         let neighbour = &self.neighbours[link.get_index()];
         match self.table.modify(lift_id) {
-            Some(known) if is_missing_edge(known, &lift.record, direction, link, neighbour.trustline) => {
+            Some(known) if is_missing_edge(known, &lift.record, direction, link) => {
                 known.set_edge(direction, link, EdgeStage::Reserved);
             }
             None if !neighbour.is_synced || direction == Direction::Upstream => {
@@ -139,13 +139,16 @@ impl Participant {
     /// Returns the direction of `reservation`, and the recovered lift without edges that it describes.
     fn derive_lift(&self, now: Time, link: LinkId, reservation: &Reservation) -> (Direction, Lift) {
         let reserve = &reservation.reserve;
-        if reservation.debtor == self.neighbours[link.get_index()].side {
-            return (Direction::Upstream, self.create_lift(now, reserve.amount, Schedule::for_debtor(reserve)));
-        }
-        let mut lift = self.create_lift(now, reserve.amount, Schedule::for_creditor(reserve));
-        lift.record.upstream_trustline =
-            reserve.upstream_tag.map(|tag| TrustlineId(self.apply_mask(reserve.lift_id, tag)));
-        (Direction::Downstream, lift)
+        let neighbour = &self.neighbours[link.get_index()];
+        let (direction, schedule, upstream_trustline) = if reservation.debtor == neighbour.side {
+            (Direction::Upstream, Schedule::for_debtor(reserve), Some(neighbour.trustline))
+        } else {
+            let trustline = reserve.upstream_tag.map(|tag| TrustlineId(self.apply_mask(reserve.lift_id, tag)));
+            (Direction::Downstream, Schedule::for_creditor(reserve), trustline)
+        };
+        let mut lift = self.create_lift(now, reserve.amount, schedule);
+        lift.record.upstream_trustline = upstream_trustline;
+        (direction, lift)
     }
 
     /// Turns a trustline id into an upstream tag, or back. Each lift has its own mask, so tags cannot be linked.
@@ -156,17 +159,13 @@ impl Participant {
 }
 
 /// Returns whether a reservation on `link` that describes `record` is the edge that `lift` lacks in `direction`.
-fn is_missing_edge(
-    lift: &Lift,
-    record: &LiftRecord,
-    direction: Direction,
-    link: LinkId,
-    trustline: TrustlineId,
-) -> bool {
-    let is_expected = match (lift.record.get_edge(direction), lift.record.upstream_trustline) {
-        (Some(edge), _) => edge.link == link && matches!(edge.stage, EdgeStage::Offered | EdgeStage::Refused),
-        (None, Some(upstream_trustline)) => trustline == upstream_trustline,
-        (None, None) => lift.is_recovered(),
+fn is_missing_edge(lift: &Lift, record: &LiftRecord, direction: Direction, link: LinkId) -> bool {
+    let is_expected = match lift.record.get_edge(direction) {
+        Some(edge) => edge.link == link && matches!(edge.stage, EdgeStage::Offered | EdgeStage::Refused),
+        None => lift.is_recovered() || lift.secret.is_some(),
     };
-    is_expected && (record.amount, record.schedule) == (lift.record.amount, lift.record.schedule)
+    let upstream_trustlines = lift.record.upstream_trustline.zip(record.upstream_trustline);
+    is_expected
+        && upstream_trustlines.is_none_or(|(known, new)| known == new)
+        && (record.amount, record.schedule) == (lift.record.amount, lift.record.schedule)
 }

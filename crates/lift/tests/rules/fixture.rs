@@ -36,7 +36,8 @@ pub struct Fixture {
     pub stored_record: Option<LiftRecord>,
     /// The `reserve` entry of the downstream edge.
     reserve: Reserve,
-    reservations: BTreeMap<LinkId, Reservation>,
+    /// The open reservations in the neighbours' logs.
+    pub reservations: BTreeMap<LinkId, Reservation>,
 }
 
 fn create_participant(records: Vec<(LiftId, LiftRecord)>) -> Participant {

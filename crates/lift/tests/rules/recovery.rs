@@ -84,6 +84,19 @@ fn recovered_initiator_cancels_once_its_upstream_trustline_has_caught_up_without
 }
 
 #[test]
+fn relay_without_its_disk_accepts_only_its_own_upstream_trustline() {
+    let mut node = Fixture::start_lift(2);
+    node.stored_record = None;
+    node.reservations.remove(&UPSTREAM);
+    node.restart_node(SECOND);
+    node.connect_links(&[DOWNSTREAM, OTHER]);
+    node.reserve_edge(OTHER);
+    assert_eq!(node.signals, [(OTHER, FINAL_ABORT)].into());
+    node.connect_links(&[UPSTREAM]);
+    assert_eq!(node.get_signals(), [None, Some(Cancel)]);
+}
+
+#[test]
 fn node_without_a_known_downstream_edge_answers_a_cancel_but_can_still_commit() {
     for position in [0, 2] {
         let mut node = Fixture::start_lift(position);
