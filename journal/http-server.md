@@ -32,3 +32,13 @@ batch in the API should have let them overlap, and did not. Invoices a second, t
 The likely cause is that a turn of the engine handles all of its input before it starts the next commit, so the parts merge
 again. Perfect overlap would still end near 8,000. What helps is sharing: ten invoices for each trustline in a batch, or 16
 batches in flight, pass the target.
+
+## Stalled clients
+With 1 GiB of address space, 28 stalled imports, 600 stalled bodies or 100 unread exports ended the node. A timeout alone does not help,
+because the memory fills within a second. Reserving each declared length would let three idle requests block all imports. So bodies are
+charged to a shared budget as they arrive, and the first 8 KiB are free, which keeps single invoices working.
+
+Trying other loads of that kind found one more: 900 concurrent lists, each on its own thread. With four threads the peak address space is 524 MB.
+
+6,000 silent connections passed through 512 admission slots at 2 s each, so a valid client could wait over 20 s. A shorter eviction age would
+also hit honest clients on a busy host. A connection now takes a slot only after its first byte.

@@ -112,3 +112,39 @@ verification and frames. The duplicate check was 7% of the hub's CPU time over 2
 
 ## Durability
 [Assumptions](assumptions.md) checks the replaced sync and the kept WAL against the source of SQLite.
+
+No test saw a sync: all 13 store tests passed with `synchronous = OFF` and every sync deleted, because a copy of the files
+reads the page cache. A FUSE filesystem or `dm-log-writes` needs privileges, and a trait around the syncs would miss
+SQLite's own. The test binary now defines `fsync` and `fdatasync`, records what each call makes durable, and restarts
+from only that. Each sync was then removed in turn:
+
+| Sync removed | Test that fails |
+|---|---|
+| The lift log's append; the WAL after a commit; SQLite's own (`synchronous = OFF`) | `commits_survive_across_checkpoints` |
+| The WAL at the start; the directory at the start | `commit_of_a_killed_process_survives_once_the_next_one_has_loaded_it` |
+| A reader's or a backup's sync of the WAL or of the lift log (four syncs) | `commit_that_a_reader_or_a_backup_has_shown_survives` |
+| A private file or a backup, and the directory of each (four syncs) | `private_files_backups_and_restored_ledgers_survive` |
+
+The backup's file sync first survived its removal, because SQLite had just synced the same file; that duplicate is gone. The
+model loses every unsynced write, and does not try the subsets that a real disk may keep.
+
+## The lift log, measured again
+The log had a defect. Only transactions that applied it replaced the salt, so many states of the database shared one. A database
+that lost transactions (a flipped bit in the WAL, or an older copy) then applied a log that continued a later state.
+
+Removing the log would remove the defect and about 300 lines. `testnet run` with 400 firms of the hubs shape on 2 cores, 6,000
+invoices, alternately, on a machine with a load average of 30 to 170:
+
+| | With the log | SQLite alone |
+|---|---|---|
+| CPU time of all nodes | 27.7; 27.8; 28.8; 27.5 s | 33.5; 31.6; 31.5; 31.0 s |
+| Time to 99% (noisy) | 20.5; 26.2; 21.7; 22.2 s | 22.9; 26.7; 25.2; 24.1 s |
+| Commits | 34,400; 27,500; 36,500; 34,700 | 30,600; 29,400; 26,100; 29,000 |
+
+The log saves 12% of the CPU time, with the first loop detection and its 57 frames per trustline. Fewer frames raise the share of
+commits, so it stays, and every transaction now replaces the salt. That is one more page in each commit of documents:
+`commit_benchmark DIRECTORY 8 15 2 600` in a development build took 209, 230, 208 and 197 µs per entry, against 212, 199, 194 and
+185 µs without it. Checking that the log's entries continue the hash chain would cost nothing, but would not cover lift records.
+
+A stopped node had a related case: its checkpointed WAL stayed valid, so damage in the middle would put the earlier frames over
+newer pages. One more commit after the last checkpoint now restarts the WAL.
