@@ -15,8 +15,8 @@ between upgraded and other firms, and any new field would have changed the hashe
 Converting the old state field by field cannot work, because it has no open invoices. The migration replays each log, and checks
 that the replay reaches the stored head. So it needs only the layout of the old record, and it also finds a log with a gap.
 
-The tests open directories that the released program wrote (`write-directories`). Killing nodes in the middle of a lift by timing
-needs many attempts; with each `fdatasync` delayed by `strace`, the first one gave both a lift without a verdict and one with a
+The tests open directories that the released program wrote (`write-directories`). Delaying each `fdatasync` with `strace`
+made it easy to kill nodes during both a lift without a verdict and one with a
 stored commit. Within minutes, those tests caught a change that invalidated the old cursors of the change feed.
 
 They missed one case, which 90 firms showed that were killed during clearing and restarted with the new program. In 2 of 3 runs, lifts
