@@ -174,9 +174,7 @@ impl Replica {
         let link = self.connection.link;
         if pending.is_stored {
             effects.delete_queued_document(link, position);
-            if let Err(rejection) = &result
-                && *rejection != Rejection::NoEffect
-            {
+            if let Err(rejection) = &result {
                 let (document, rejection) = (pending.document, rejection.clone());
                 effects.write_refusal(Refusal { link, document, rejection, refused_at: clocks.wall_time });
             }
