@@ -80,8 +80,12 @@ fn booking_times_are_right_once_the_follower_has_corrected_its_clock() {
         simulation.run_for(3 * DAY + MINUTE);
         simulation.post_document(sequencer, follower, build_invoice("before", Amount(1)));
         simulation.run_for(MINUTE);
+        // An idle process does not wake when its clock is set, so it announces nothing.
+        let hide_step = |_, _: Direction, _, frame: &mut Frame| frame.wall_clock_offset_seconds = 0;
+        simulation.set_interceptor(follower, Some(Box::new(hide_step)));
         simulation.start_fault(FaultKind::ClockStep(follower, step_microseconds), Duration::ZERO);
         simulation.run_for(MINUTE);
+        simulation.set_interceptor(follower, None);
         let issuer = if issuer_side == Side::Sequencer { sequencer } else { follower };
         assert_eq!(simulation.post_document(issuer, 1 - issuer, build_invoice("after", Amount(1))), SAVED);
         assert!(simulation.get_time() - simulation.get_view(follower, sequencer).record.state.booked_at < SECOND);
