@@ -37,6 +37,8 @@ const REQUESTS: &[&str] = &[
     "/v1/invoices?search=inv",
     "/v1/invoices?search=inv&status=held",
     "/v1/holds",
+    "/v1/reservations",
+    "/v1/outbox",
     "/v1/cleared",
     "/v1/attention",
     "/v1/changes?limit=1000",
@@ -59,6 +61,19 @@ const REQUESTS: &[&str] = &[
     "/v1/notices/export?layout=quickbooks&allow_provisional=true",
     "/v1/notices/export?layout=sage&allow_provisional=true&clearing_account=1250",
     "/v1/notices/export?layout=odoo&allow_provisional=true",
+];
+
+const INVOICE_HEADER: &str = "counterparty,number,amount,issue_date";
+const BANK_HEADER: &str = "counterparty,reference,amount,value_date";
+
+/// The label, the path, the file's header and the expected state of its rows, in the order of a working week.
+const IMPORTS: [(&str, &str, &str, &str); 6] = [
+    ("preview", "/v1/imports?dry_run=true", INVOICE_HEADER, "new"),
+    ("new invoices", "/v1/imports", INVOICE_HEADER, "saved"),
+    ("repeat", "/v1/imports", INVOICE_HEADER, "already_saved"),
+    ("preview as complete", "/v1/imports?dry_run=true&complete=true", INVOICE_HEADER, "already_saved"),
+    ("bank statement", "/v1/bank-statements", BANK_HEADER, "saved"),
+    ("bank statement again", "/v1/bank-statements", BANK_HEADER, "already_saved"),
 ];
 
 const COMMANDS: &[&str] = &[
@@ -182,8 +197,12 @@ fn measure_books(hub: &Client, filter: &str) -> Result<()> {
         measure_phase(path, duration, &|| Ok(io::copy(&mut hub.get_stream(&url, &[])?, &mut io::sink())?))?;
     }
     for customer_count in [15, CUSTOMER_COUNT - 1] {
-        let label = format!("import of {IMPORT_ROW_COUNT} rows over {customer_count} trustlines");
-        measure_phase(&label, PHASE_DURATION, &|| import_rows(hub, &customers[1..=customer_count]))?;
+        let (customers, prefix) = (&customers[1..=customer_count], generate_number()?);
+        for (label, path, header, expected_state) in IMPORTS {
+            let label = format!("import: {label}, {customer_count} trustlines");
+            let file = build_file(header, prefix, customers);
+            measure_phase(&label, Duration::ZERO, &|| import_file(hub, path, &file, expected_state))?;
+        }
     }
     Ok(())
 }
@@ -241,14 +260,21 @@ fn repeat_request(duration: Duration, send_request: &dyn Fn() -> Result<u64>) ->
     }
 }
 
-/// Imports a file whose rows go to each of `customers` in turn, and returns its byte count.
-fn import_rows(hub: &Client, customers: &[Trustline]) -> Result<u64> {
-    let prefix = generate_number()?;
-    let format_row = |(index, customer): (usize, &Trustline)| format!("{},{prefix}-{index},1.00\n", customer.peer_name);
+/// Returns a file whose rows go to each of `customers` in turn.
+fn build_file(header: &str, prefix: u128, customers: &[Trustline]) -> String {
+    let date = jiff::Timestamp::now().strftime("%F").to_string();
+    let format_row = |(index, customer): (usize, &Trustline)| {
+        format!("{},{prefix}-{index},{},{date}\n", customer.peer_name, Amount(100 + index as i64))
+    };
     let rows: String = customers.iter().cycle().take(IMPORT_ROW_COUNT).enumerate().map(format_row).collect();
-    let report = hub.post_bytes("/v1/imports", &[], format!("counterparty,number,amount\n{rows}").as_bytes())?;
-    ensure!(count_saved(&report) == IMPORT_ROW_COUNT, "only {} rows are saved", count_saved(&report));
-    Ok(rows.len() as u64)
+    format!("{header}\n{rows}")
+}
+
+/// Posts `file`, checks that each of its rows gets `expected_state`, and returns its byte count.
+fn import_file(hub: &Client, path: &str, file: &str, expected_state: &str) -> Result<u64> {
+    let row_count = count_items(&hub.post_bytes(path, &[], file.as_bytes())?, expected_state);
+    ensure!(row_count == IMPORT_ROW_COUNT, "only {row_count} rows are {expected_state}");
+    Ok(file.len() as u64)
 }
 
 /// Posts batches in which each trustline in turn gets a run of invoices.
@@ -267,7 +293,7 @@ fn measure_batches(hub: &Client) -> Result<()> {
                 while start.elapsed() < PHASE_DURATION {
                     let indexes = next_index.fetch_add(MAX_BATCH_ITEMS, Ordering::Relaxed)..;
                     let items: Vec<_> = indexes.take(MAX_BATCH_ITEMS).map(build_invoice).collect();
-                    saved_count += count_saved(&hub.post("/v1/invoices/batch", &json!({"items": items}))?);
+                    saved_count += count_items(&hub.post("/v1/invoices/batch", &json!({"items": items}))?, "saved");
                 }
                 Ok(saved_count)
             };
@@ -282,8 +308,8 @@ fn measure_batches(hub: &Client) -> Result<()> {
     Ok(())
 }
 
-fn count_saved(response: &Value) -> usize {
-    response["items"].as_array().into_iter().flatten().filter(|item| item["state"] == "saved").count()
+fn count_items(response: &Value, state: &str) -> usize {
+    response["items"].as_array().into_iter().flatten().filter(|item| item["state"] == state).count()
 }
 
 /// Returns a number that no earlier call has returned.
