@@ -21,6 +21,8 @@ pub(crate) struct Lift {
     pub secret: Option<Secret>,
     /// The upstream connection has ended, or the downstream neighbour has shut down.
     pub is_early_window_closed: bool,
+    /// A poll has come from downstream, which ends the reveal timeout.
+    pub is_stalled: bool,
     pub failure_detector: FailureDetector,
     /// The latest signals since each trustline last synced, indexed by [`Direction`].
     pub received_signals: [Option<Signal>; 2],
@@ -42,6 +44,7 @@ impl Lift {
             token: None,
             secret: None,
             is_early_window_closed: false,
+            is_stalled: false,
             failure_detector: FailureDetector::default(),
             received_signals: [None; 2],
             sent_signals: [None; 2],
@@ -60,6 +63,15 @@ impl Lift {
     pub fn set_edge(&mut self, direction: Direction, link: LinkId, stage: EdgeStage) {
         self.record.edges[direction as usize] = Some(Edge { link, stage });
         self.is_dirty = true;
+    }
+
+    pub fn handle_signal(&mut self, direction: Direction, signal: Signal) {
+        if signal == Signal::Shutdown {
+            self.is_early_window_closed = true;
+        } else {
+            self.is_stalled |= (direction, signal) == (Direction::Downstream, Signal::Poll);
+            self.received_signals[direction as usize] = Some(signal);
+        }
     }
 
     /// Returns whether no trustline has, or can still show, an open reservation of this lift.

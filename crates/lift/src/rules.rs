@@ -17,7 +17,7 @@ pub enum Signal {
     /// The initiator got its reservation back in time.
     Reveal(Secret),
     /// Downstream: no node from 1 to the sender has the secret, and node 1 accepts no reveal any more. Upstream: the
-    /// initiator has restarted and has no record of a reveal.
+    /// reservation has reached a node with a recovered lift that has no record of forwarding or revealing it.
     Poll,
     /// An upstream node has aborted, or the initiator will never reveal.
     Cancel,
@@ -122,9 +122,10 @@ impl Lift {
             _ if is_initiator && let Some(secret) = self.record.revealed_secret => Some(Signal::Reveal(secret)),
             // This is no verdict, because an earlier run may have forwarded the reservation.
             Upstream if self.is_cancelled() && !self.knows_downstream() => Some(Signal::Decided(Verdict::Abort, None)),
-            Upstream => (is_initiator && self.is_recovered()).then_some(Signal::Poll),
+            Upstream if is_initiator || !self.knows_downstream() => self.is_recovered().then_some(Signal::Poll),
+            Upstream => self.is_stalled.then_some(Signal::Poll),
             // An initiator cannot have revealed without that edge, and a relay forgets it only after a refused offer.
-            Downstream if lacks_upstream && self.is_recovered() => Some(Signal::Cancel),
+            Downstream if lacks_upstream => Some(Signal::Cancel),
             Downstream if is_initiator => None,
             Downstream if self.is_cancelled() => Some(Signal::Cancel),
             Downstream => {
@@ -165,7 +166,7 @@ impl Lift {
     }
 
     fn is_reveal_in_time(&self, now: Time) -> bool {
-        self.get_reveal_end().is_some_and(|end| now < end)
+        !self.is_stalled && self.get_reveal_end().is_some_and(|end| now < end)
     }
 
     /// An initiator without a stored reveal has no cutoff, because a commit shows that it has lost its disk.

@@ -84,10 +84,10 @@ impl Schedule {
         self.get_reveal_timeout() + EARLY_WINDOW_MARGIN
     }
 
-    /// Returns how long one write may wait for those of other lifts. A hop has at most two writes in sequence, so
-    /// waiting takes at most half of the reveal timeout.
+    /// Returns how long one write may wait for those of other lifts. A hop has at most two writes in sequence, and
+    /// each waits half of this on average, so waiting takes about half of the reveal timeout.
     pub fn get_max_write_delay(&self) -> Duration {
-        self.get_reveal_timeout() / (4 * u32::from(self.hop_count))
+        self.get_reveal_timeout() / (2 * u32::from(self.hop_count))
     }
 
     /// Returns the age before which a commit from upstream counts. It increases downstream.

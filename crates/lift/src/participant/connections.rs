@@ -75,7 +75,7 @@ impl Participant {
             (neighbour.caught_up_at, neighbour.has_caught_up) = (Some(now), true);
             self.table.modify_active(|lift| {
                 lift.record.edges.iter().flatten().any(|edge| edge.link == link)
-                    || lift.record.upstream_trustline == Some(neighbour.trustline)
+                    || lift.record.upstream_trustline.is_none_or(|trustline| trustline == neighbour.trustline)
             });
         }
     }
@@ -85,13 +85,10 @@ impl Participant {
         if signal.get_secret().is_some_and(|secret| secret.get_lift_id() != lift_id) {
             return Err("a lift signal carries the wrong secret".into());
         }
-        match (self.modify_edge(link, lift_id, EdgeStage::Reserved), signal) {
-            (Some((lift, _)), Signal::Shutdown) => lift.is_early_window_closed = true,
-            (Some((lift, direction)), _) => lift.received_signals[direction as usize] = Some(signal),
-            (None, _) => {
-                let settle = self.build_settle(link, lift_id, UNMATCHED_SIGNAL, Some(signal));
-                self.outputs.extend(settle.map(|settle| LiftOutput::Settle(link, settle)));
-            }
+        if let Some((lift, direction)) = self.modify_edge(link, lift_id, EdgeStage::Reserved) {
+            lift.handle_signal(direction, signal);
+        } else if let Some(settle) = self.build_settle(link, lift_id, UNMATCHED_SIGNAL, Some(signal)) {
+            self.outputs.push_back(LiftOutput::Settle(link, settle));
         }
         Ok(())
     }

@@ -57,7 +57,7 @@ impl Participant {
         if !lift.is_pinging(now) {
             return;
         }
-        let pong_counts = self.find_neighbours(lift).map(|found| found.map_or(0, |neighbour| neighbour.pong_count));
+        let pong_counts = self.get_neighbours(lift).map(|found| found.map_or(0, |neighbour| neighbour.pong_count));
         if lift.failure_detector.advance_round(now, pong_counts) {
             self.outputs.extend(lift.record.edges.iter().flatten().map(|edge| LiftOutput::Ping(edge.link)));
         }
@@ -85,7 +85,7 @@ impl Participant {
 
     /// Sends each signal that has changed, or the `settle` entry that makes it unnecessary.
     fn send_signals(&mut self, now: Time, lift_id: LiftId, lift: &mut Lift) {
-        let has_caught_up = self.find_neighbours(lift).map(|found| found.is_some_and(|peer| peer.has_caught_up));
+        let has_caught_up = Direction::ALL.map(|direction| self.has_caught_up(lift, direction));
         for direction in Direction::ALL {
             let Some(link) = self.get_synced_link(lift, direction) else { continue };
             let Some(signal) = lift.choose_signal(now, direction, has_caught_up) else { continue };
@@ -119,16 +119,25 @@ impl Participant {
         lift.record.get_reserved_link(direction).filter(|link| self.neighbours[link.get_index()].is_synced)
     }
 
-    fn get_caught_up_times(&self, lift: &Lift) -> [Option<Time>; 2] {
-        lift.record.edges.map(|edge| self.neighbours[edge?.link.get_index()].caught_up_at)
+    /// Returns whether the trustline in `direction` is known, and has caught up in this run.
+    fn has_caught_up(&self, lift: &Lift, direction: Direction) -> bool {
+        if let Some(neighbour) = self.get_neighbours(lift)[direction as usize] {
+            return neighbour.has_caught_up;
+        }
+        // Any trustline can be the upstream one of a lift of format 1.
+        let is_candidate =
+            |neighbour: &&Neighbour| lift.record.upstream_trustline.is_none_or(|id| id == neighbour.trustline);
+        direction == Direction::Upstream
+            && lift.is_recovered()
+            && self.neighbours.iter().filter(is_candidate).all(|neighbour| neighbour.has_caught_up)
     }
 
-    /// Returns the neighbours of `lift` that are known, indexed by [`Direction`].
-    fn find_neighbours(&self, lift: &Lift) -> [Option<&Neighbour>; 2] {
-        let [upstream, downstream] = lift.record.edges.map(|edge| Some(&self.neighbours[edge?.link.get_index()]));
-        // Only a recovered lift asks about an upstream trustline that has no reservation.
-        let expected_trustline = lift.record.upstream_trustline.filter(|_| lift.is_recovered());
-        let find_neighbour = |trustline| self.neighbours.iter().find(|neighbour| neighbour.trustline == trustline);
-        [upstream.or_else(|| expected_trustline.and_then(find_neighbour)), downstream]
+    fn get_caught_up_times(&self, lift: &Lift) -> [Option<Time>; 2] {
+        self.get_neighbours(lift).map(|neighbour| neighbour?.caught_up_at)
+    }
+
+    /// Returns the neighbours on the known edges of `lift`, indexed by [`Direction`].
+    fn get_neighbours(&self, lift: &Lift) -> [Option<&Neighbour>; 2] {
+        lift.record.edges.map(|edge| Some(&self.neighbours[edge?.link.get_index()]))
     }
 }

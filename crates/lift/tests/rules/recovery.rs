@@ -104,6 +104,7 @@ fn node_without_a_known_downstream_edge_answers_a_cancel_but_can_still_commit() 
         node.stored_record = None;
         node.restart_node(SECOND);
         node.connect_links(&[UPSTREAM]);
+        assert_eq!(node.get_signals(), [Some(Poll), None]);
         node.receive_signal(UPSTREAM, Cancel);
         assert_eq!((node.verdict, node.get_signals()), (None, [Some(ABORT), None]));
         node.connect_links(&[DOWNSTREAM]);

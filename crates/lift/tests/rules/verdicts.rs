@@ -56,6 +56,21 @@ fn first_node_polls_instead_of_accepting_a_late_reveal() {
 }
 
 #[test]
+fn poll_from_downstream_travels_upstream_and_ends_the_reveal_timeout() {
+    let [initiator, mut first, second] = [0, 1, 2].map(|position| {
+        let mut node = Fixture::start_lift(position);
+        node.receive_signal(DOWNSTREAM, Poll);
+        node
+    });
+    assert!(initiator.has_aborted());
+    assert_eq!(second.get_signals(), [Some(Poll), None]);
+    first.disconnect_links(&[DOWNSTREAM]);
+    first.connect_links(&[DOWNSTREAM]);
+    first.receive_signal(UPSTREAM, Reveal(first.secret));
+    assert_eq!(first.get_signals(), [Some(Poll); 2]);
+}
+
+#[test]
 fn reveal_counts_only_from_the_initiator() {
     for (position, link) in [(1, DOWNSTREAM), (2, UPSTREAM), (2, DOWNSTREAM), (LAST, UPSTREAM)] {
         let mut node = Fixture::start_lift(position);

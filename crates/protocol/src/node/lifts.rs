@@ -41,7 +41,7 @@ impl Node {
         self.statistics.started_lift_count += 1;
         // A reservation takes one round trip a hop on average, which is twice what a message takes. It gets twice that.
         let round_trip = self.links[route.link.get_index()].get_round_trip(now);
-        let hop_time = 2 * round_trip.min(Duration::from_mins(1)) + self.write_state.pacer.get_overload_hop_time(now);
+        let hop_time = 2 * round_trip.min(Duration::from_secs(1)) + self.write_state.pacer.get_overload_hop_time(now);
         let min_reveal_timeout = (u32::from(hop_count) * hop_time).max(4 * claim_duration);
         self.lifts.start_lift(now, LiftRequest { route, upstream, amount, hop_count, min_reveal_timeout });
         self.drain_lifts(now);

@@ -86,7 +86,7 @@ impl Node {
 
     /// Returns whether the writes of lifts are paced. A lone lift has no other to share a sync with.
     fn is_paced(&self) -> bool {
-        self.discovery.get_claim_count() > 1
+        self.lifts.get_open_count() > 1
     }
 
     /// Returns when the next transaction is due.

@@ -84,3 +84,16 @@ fn reservation_that_returns_after_the_initiator_has_forgotten_its_lift_is_releas
         assert_eq!(ring.simulation.assert_promises(&[]).total_debt, Amount::ZERO);
     });
 }
+
+#[test]
+fn lift_that_a_restart_has_stalled_ends_by_messages_and_not_by_its_reveal_timeout() {
+    (0..80).into_par_iter().for_each(|step| {
+        for (reserved_edge, position) in [(0, 1), (13, 15), (27, 29), (28, 0)] {
+            let mut ring = Ring::start(30, Options::default());
+            let reveal_timeout = ring.run_until_reserved(reserved_edge).get_reveal_timeout();
+            ring.simulation.run_for(Duration::from_millis(step));
+            ring.simulation.start_fault(FaultKind::Crash(ring.get_firm(position), CrashKind::Kill), SECOND);
+            assert!(ring.simulation.assert_promises(&[]).longest_reservation < reveal_timeout / 3, "{step} {position}");
+        }
+    });
+}
