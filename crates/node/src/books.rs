@@ -19,6 +19,9 @@ use crate::store::{Reader, StoreError};
 /// How long commits accumulate before the background task applies them.
 const CATCH_UP_DELAY: Duration = Duration::from_secs(1);
 
+/// The further delay while those commits have no document. Catching up costs several times the CPU time of a lift.
+const LIFT_CATCH_UP_DELAY: Duration = Duration::from_secs(30);
+
 /// With more lifts than this within [`CATCH_UP_DELAY`] the node is in a clearing burst, and the background task waits.
 const BURST_LIFT_COUNT: u64 = 10;
 
@@ -81,12 +84,15 @@ impl Books {
 
     /// Keeps the books close to the ledger, so that a read has little to apply. It sleeps while nothing is committed.
     async fn follow_commits(self: Arc<Self>) {
-        let mut commits = self.engine.watch_commits();
+        let (mut commits, mut document_commits) = (self.engine.watch_commits(), self.engine.watch_document_commits());
         // The books may be behind from an earlier run.
         commits.mark_changed();
+        document_commits.mark_changed();
         while commits.changed().await.is_ok() {
+            tokio::time::timeout(LIFT_CATCH_UP_DELAY, document_commits.changed()).await.ok();
             self.wait_until_burst_ends().await;
             commits.mark_unchanged();
+            document_commits.mark_unchanged();
             let books = self.clone();
             let catch_up = move || books.projection.catch_up(&Reader::open(&books.data_directory)?).map(drop);
             if let Ok(Err(error)) = tokio::task::spawn_blocking(catch_up).await {

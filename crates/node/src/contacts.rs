@@ -85,7 +85,9 @@ impl Contacts {
     pub fn check_account_code(&self, account_code: &str, owner: Option<TrustlineId>) -> Result<(), String> {
         validate_label("account_code", account_code)?;
         match self.find_account(account_code).filter(|id| Some(*id) != owner) {
-            Some(id) => Err(format!("account_code {account_code:?} already belongs to trustline {id}")),
+            Some(_) => Err(format!(
+                "account_code {account_code:?} already belongs to another firm; search the trustlines for that code"
+            )),
             None => Ok(()),
         }
     }

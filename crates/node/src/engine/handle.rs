@@ -9,7 +9,7 @@ use sinbrook_protocol::trustline::Document;
 use sinbrook_protocol::{LinkId, Node, PublicKey, Time};
 use tokio::sync::{oneshot, watch};
 
-use super::{Clock, Command, Engine};
+use super::{Clock, Command, CommitSignals, Engine};
 use crate::peer::{Call, Connection, DialTarget};
 
 /// The core's answer to one document.
@@ -23,7 +23,7 @@ pub struct EngineHandle {
     pub(super) commands: Sender<Command>,
     pub(super) waker: Arc<Waker>,
     pub(super) clock: Clock,
-    pub(super) commit_signal: watch::Sender<()>,
+    pub(super) commit_signals: CommitSignals,
 }
 
 impl EngineHandle {
@@ -93,7 +93,12 @@ impl EngineHandle {
 
     /// Returns a receiver that changes after each commit.
     pub fn watch_commits(&self) -> watch::Receiver<()> {
-        self.commit_signal.subscribe()
+        self.commit_signals.all.subscribe()
+    }
+
+    /// Returns a receiver that changes after each commit that enters a document into a log.
+    pub fn watch_document_commits(&self) -> watch::Receiver<()> {
+        self.commit_signals.documents.subscribe()
     }
 
     /// Returns the protocol clock.

@@ -6,6 +6,7 @@
 //! storage thread and worker threads.
 
 mod clock;
+mod commits;
 mod handle;
 mod links;
 mod peers;
@@ -21,6 +22,7 @@ use std::sync::mpsc::{self, Receiver};
 use std::time::Duration;
 
 use clock::Clock;
+use commits::CommitSignals;
 pub use handle::{EngineHandle, SubmitResult};
 use links::Links;
 use mio::{Events, Poll, Token, Waker};
@@ -31,7 +33,6 @@ use sinbrook_protocol::node::{DisconnectReason, NodeOptions, Output};
 use sinbrook_protocol::{Identity, LinkId, Node};
 use storage::Storage;
 use tokio::sync::mpsc::UnboundedSender;
-use tokio::sync::watch;
 
 use crate::peer::{DialRequest, Packet, PeerTable};
 use crate::random::generate_random_bytes;
@@ -80,7 +81,7 @@ pub(crate) struct Engine {
     requests: Requests,
     commands: Receiver<Command>,
     dial_requests: UnboundedSender<DialRequest>,
-    commit_signal: watch::Sender<()>,
+    commit_signals: CommitSignals,
     encode_buffer: Vec<u8>,
     packet_buffer: Vec<(LinkId, Packet)>,
     /// The node has had input since its last `advance`.
@@ -104,7 +105,7 @@ impl Engine {
         let poll = Poll::new()?;
         let waker = Arc::new(Waker::new(poll.registry(), WAKER_TOKEN)?);
         let (command_sender, commands) = mpsc::channel();
-        let commit_signal = watch::Sender::new(());
+        let commit_signals = CommitSignals::default();
         let signer = ParallelSigner::new(identity);
         let node = Node::new(clock.read_time(), options, Box::new(signer.clone()), archive, snapshot);
         let mut engine = Self {
@@ -119,7 +120,7 @@ impl Engine {
             requests: Requests::default(),
             commands,
             dial_requests,
-            commit_signal: commit_signal.clone(),
+            commit_signals: commit_signals.clone(),
             encode_buffer: Vec::new(),
             packet_buffer: Vec::new(),
             has_late_input: true,
@@ -128,7 +129,7 @@ impl Engine {
         };
         engine.restore_trustlines();
         engine.register_links();
-        Ok((engine, EngineHandle { commands: command_sender, waker, clock, commit_signal }))
+        Ok((engine, EngineHandle { commands: command_sender, waker, clock, commit_signals }))
     }
 
     /// Runs turns until [`EngineHandle::shut_down`] or a failed commit.
@@ -151,7 +152,7 @@ impl Engine {
             }
             self.node.advance(self.clock.read_time());
             // The storage thread commits while the frames leave. A commit on this thread would delay them.
-            let inline_batch = match self.node.poll_write() {
+            let inline_batch = match self.node.poll_write().inspect(|batch| self.commit_signals.start_commit(batch)) {
                 Some(batch) => self.storage.offload_commit(batch, self.node.get_link_count())?,
                 None => None,
             };
@@ -195,7 +196,7 @@ impl Engine {
     fn handle_commit_done(&mut self) {
         self.node.handle_write_done(self.clock.read_time());
         self.has_late_input = true;
-        self.commit_signal.send(()).ok();
+        self.commit_signals.finish_commit();
     }
 
     fn read_links(&mut self, link_count: usize) {
