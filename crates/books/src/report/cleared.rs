@@ -39,17 +39,17 @@ pub enum Interval {
     Month,
 }
 
-#[derive(Default, Serialize, ToSchema)]
-struct ClearedAmounts {
+#[derive(Clone, Copy, Default, Serialize, ToSchema)]
+pub(super) struct ClearedAmounts {
     /// The peers' debt to this firm that lifts cancelled.
     #[schema(value_type = String)]
-    receivable: Amount,
+    pub receivable: Amount,
     /// This firm's debt that lifts cancelled, which is the credit that they freed.
     #[schema(value_type = String)]
-    payable: Amount,
+    pub payable: Amount,
     /// What bilateral set-offs paid in each direction.
     #[schema(value_type = String)]
-    bilateral: Amount,
+    pub bilateral: Amount,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -85,6 +85,11 @@ impl Interval {
 }
 
 impl ClearedAmounts {
+    /// Returns what lifts cancelled of the debt in `direction`.
+    pub fn get_lifted_amount(self, direction: Direction) -> Amount {
+        if direction == Direction::Receivable { self.receivable } else { self.payable }
+    }
+
     fn add_row(&mut self, row: &rusqlite::Row<'_>) -> Result<(), ReportError> {
         for (total, index) in [&mut self.receivable, &mut self.payable, &mut self.bilateral].into_iter().zip(1..) {
             *total = add_amounts(*total, Amount(row.get(index)?))?;

@@ -9,9 +9,6 @@ use utoipa::ToSchema;
 
 use super::{LedgerReader, ReportError, Search, Snapshot, Trustline};
 
-/// The kinds of document that can change a profile.
-const PROFILE_KINDS: [DocumentKind; 1] = [DocumentKind::Open];
-
 /// One end of a trustline at one moment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub(super) struct Firm {
@@ -79,10 +76,7 @@ impl FirmHistory {
         [own_key, peer_key]: [PublicKey; 2],
         entry_count: u64,
     ) -> Result<Self, ReportError> {
-        let mut entries = Vec::new();
-        for kind in PROFILE_KINDS {
-            entries.extend(ledger.find_documents(link, kind, entry_count)?);
-        }
+        let mut entries = ledger.find_documents(link, DocumentKind::Open, entry_count)?;
         entries.sort_by_key(|stored| stored.sequence);
         let mut history = Self::new(own_key, peer_key);
         entries.iter().for_each(|stored| history.add_entry(stored));
@@ -94,7 +88,8 @@ impl FirmHistory {
         let (Operation::Document(document), author) = (&stored.entry.operation, stored.entry.get_author()) else {
             return;
         };
-        if !PROFILE_KINDS.contains(&document.get_kind()) {
+        // Every document that changes a profile has this kind.
+        if document.get_kind() != DocumentKind::Open {
             return;
         }
         let mut firms = self.get_at_entry(stored.sequence).clone();

@@ -11,7 +11,7 @@ use crate::calendar::to_civil_date;
 use crate::report::database::{Direction, EntryId, Item, SET_OFF_ALLOCATIONS};
 use crate::report::firms::{Firm, FirmHistory};
 use crate::report::period::get_day_end;
-use crate::report::statement::MovementKind;
+use crate::report::statement::{AppliedAmounts, MovementKind};
 use crate::report::{ReportError, Snapshot, add_amounts};
 
 /// The set-offs between two firms on one day.
@@ -55,22 +55,15 @@ pub(in crate::report) struct SettledClaims {
     pub unapplied: Amount,
 }
 
-/// An invoice that was paid, or an unapplied credit that was refunded.
+/// An invoice that was paid, or an unapplied credit that was refunded, summed over the day's set-offs.
 #[derive(Serialize, ToSchema)]
 pub(in crate::report) struct NoticeLine {
     pub kind: MovementKind,
     pub number: String,
     #[schema(value_type = Option<String>, format = Date)]
     pub issue_date: Option<civil::Date>,
-    /// The document's full amount.
-    #[schema(value_type = String)]
-    pub amount: Amount,
-    /// The sum over the day's set-offs.
-    #[schema(value_type = String)]
-    pub applied: Amount,
-    /// What was open after the last of them.
-    #[schema(value_type = String)]
-    pub remainder: Amount,
+    #[serde(flatten)]
+    pub amounts: AppliedAmounts,
 }
 
 impl Notice {
@@ -87,7 +80,7 @@ impl Notice {
             date: to_civil_date(row.date),
             trustline_id: trustline.id,
             sequence: row.entries[1].get_sequence(),
-            bilateral: row.bilateral_amount,
+            bilateral: row.amounts.bilateral,
             parties,
         })
     }
@@ -118,9 +111,7 @@ pub(super) fn read_settled_claims(snapshot: &Snapshot, notice: &NoticeRow) -> Re
             kind: item.kind.into(),
             number: item.number,
             issue_date: item.issue_date.map(to_civil_date),
-            amount: item.amount,
-            applied,
-            remainder: Amount(row.get(2)?),
+            amounts: AppliedAmounts { amount: item.amount, applied, remainder: Amount(row.get(2)?) },
         });
     }
     Ok(claims)

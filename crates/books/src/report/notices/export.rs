@@ -111,7 +111,11 @@ fn visit_payments(
             let document_number = remove_year(&line.number);
             // A refund belongs to the account that had the credit.
             let is_refund = line.kind != MovementKind::Invoice;
-            (if is_refund { claim_direction.get_opposite() } else { claim_direction }, document_number, line.applied)
+            (
+                if is_refund { claim_direction.get_opposite() } else { claim_direction },
+                document_number,
+                line.amounts.applied,
+            )
         });
         let on_account = (claims.unapplied != Amount::ZERO).then_some((claim_direction, "", claims.unapplied));
         for (direction, document_number, amount) in lines.chain(on_account) {

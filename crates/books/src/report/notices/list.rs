@@ -3,11 +3,12 @@
 use jiff::civil;
 use rusqlite::params;
 use serde::{Deserialize, Serialize};
-use sinbrook_protocol::{Amount, Time, TrustlineId};
+use sinbrook_protocol::{Time, TrustlineId};
 use utoipa::{IntoParams, ToSchema};
 
 use super::{NoticeRow, get_first_provisional_date};
 use crate::calendar::to_civil_date;
+use crate::report::cleared::ClearedAmounts;
 use crate::report::cursor::build_page;
 use crate::report::database::query_rows;
 use crate::report::{Cursor, Page, PeerReference, Period, ReportError, Search, Snapshot, Trustline};
@@ -38,15 +39,8 @@ pub struct ListedNotice {
     /// The booking date, in UTC.
     #[schema(value_type = String, format = Date)]
     date: civil::Date,
-    /// The peer's debt to this firm that lifts cancelled.
-    #[schema(value_type = String)]
-    receivable: Amount,
-    /// This firm's debt to the peer that lifts cancelled.
-    #[schema(value_type = String)]
-    payable: Amount,
-    /// What bilateral set-offs paid in each direction.
-    #[schema(value_type = String)]
-    bilateral: Amount,
+    #[serde(flatten)]
+    amounts: ClearedAmounts,
     /// Its day has ended.
     is_final: bool,
 }
@@ -79,9 +73,7 @@ pub fn list_notices(
             peer: snapshot.trustlines[row.link.get_index()].get_peer_reference(),
             number: row.format_number(snapshot),
             date: to_civil_date(row.date),
-            receivable: row.lifted_amounts[0],
-            payable: row.lifted_amounts[1],
-            bilateral: row.bilateral_amount,
+            amounts: row.amounts,
             is_final: row.date < get_first_provisional_date(now),
         };
         (Cursor(row.date.0.into(), row.link.0.into()), notice)

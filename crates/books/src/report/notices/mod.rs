@@ -14,6 +14,7 @@ pub use list::{ListedNotice, NoticeFilter, list_notices};
 use rusqlite::{Connection, Row, params};
 use sinbrook_protocol::{Amount, Date, LinkId, Time, TrustlineId};
 
+use super::cleared::ClearedAmounts;
 use super::database::{Direction, EntryId, execute_statement, query_row, query_rows};
 use super::{Period, ReportError, Snapshot};
 
@@ -28,10 +29,7 @@ pub(super) struct NoticeRow {
     ordinal: i64,
     /// The first and the last entry that it covers.
     entries: [EntryId; 2],
-    /// What lifts cancelled, indexed by [`Direction`].
-    pub lifted_amounts: [Amount; 2],
-    /// What bilateral set-offs paid in each direction.
-    pub bilateral_amount: Amount,
+    pub amounts: ClearedAmounts,
 }
 
 /// Returns the first date whose notices can still change at `now`.
@@ -93,8 +91,11 @@ impl NoticeRow {
             date: Date(row.get(1)?),
             ordinal: row.get(2)?,
             entries: [EntryId(row.get(3)?), EntryId(row.get(4)?)],
-            lifted_amounts: [Amount(row.get(5)?), Amount(row.get(6)?)],
-            bilateral_amount: Amount(row.get(7)?),
+            amounts: ClearedAmounts {
+                receivable: Amount(row.get(5)?),
+                payable: Amount(row.get(6)?),
+                bilateral: Amount(row.get(7)?),
+            },
         })
     }
 
@@ -110,6 +111,6 @@ impl NoticeRow {
 
     /// Returns all that was set off of the debt in `direction`.
     fn get_amount(&self, direction: Direction) -> Result<Amount, ReportError> {
-        super::add_amounts(self.lifted_amounts[direction as usize], self.bilateral_amount)
+        super::add_amounts(self.amounts.get_lifted_amount(direction), self.amounts.bilateral)
     }
 }

@@ -5,7 +5,7 @@ use std::io::Write;
 
 use sinbrook_protocol::{Amount, TrustlineId};
 
-use super::movement::{Movement, MovementKind};
+use super::movement::{AppliedAmounts, Movement, MovementKind};
 use super::{Agreement, Record, Statement};
 use crate::report::ReportError;
 use crate::report::notices::Notice;
@@ -88,9 +88,14 @@ impl Group {
 }
 
 impl<'a> Cells<'a> {
-    /// `amounts` are the document's amount, what was applied to it, and its remainder.
-    fn from_allocation(kind: MovementKind, creditor: &'a str, document_number: &'a str, amounts: [Amount; 3]) -> Self {
-        let (kind, [document_amount, applied, remainder]) = (kind.get_name(), amounts.map(Some));
+    fn from_allocation(
+        kind: MovementKind,
+        creditor: &'a str,
+        document_number: &'a str,
+        amounts: AppliedAmounts,
+    ) -> Self {
+        let (kind, [document_amount, applied, remainder]) =
+            (kind.get_name(), [amounts.amount, amounts.applied, amounts.remainder].map(Some));
         let row = "allocation";
         Self { row, kind, creditor, document_number, document_amount, applied, remainder, ..Self::default() }
     }
@@ -112,8 +117,7 @@ impl RowWriter<'_> {
             ..Cells::default()
         })?;
         for line in &movement.allocations {
-            let amounts = [line.amount, line.applied, line.remainder];
-            self.write_row(Cells::from_allocation(line.kind, &line.issuer, &line.number, amounts))?;
+            self.write_row(Cells::from_allocation(line.kind, &line.issuer, &line.number, line.amounts))?;
         }
         self.write_unapplied(movement.unapplied)
     }
@@ -132,8 +136,7 @@ impl RowWriter<'_> {
                 ..Cells::default()
             })?;
             for line in &creditor.claims.documents {
-                let amounts = [line.amount, line.applied, line.remainder];
-                self.write_row(Cells::from_allocation(line.kind, &creditor.firm.name, &line.number, amounts))?;
+                self.write_row(Cells::from_allocation(line.kind, &creditor.firm.name, &line.number, line.amounts))?;
             }
             self.write_unapplied(creditor.claims.unapplied)?;
         }

@@ -23,12 +23,13 @@ use utoipa::ToSchema;
 
 pub use csv_writer::protect_cell;
 pub use evidence::Evidence;
-pub(super) use movement::{Movement, MovementKind, MovementReader};
+pub(super) use movement::{AppliedAmounts, Movement, MovementKind, MovementReader};
 pub use verify::{Verification, VerifyError, verify_statement};
 
+use super::cleared::ClearedAmounts;
 use super::database::{Direction, EntryId, Item, ItemKind, find_row};
 use super::firms::{Firm, FirmHistory};
-use super::notices::{Notice, NoticeRow, has_notices, read_notice_links, visit_notice_rows};
+use super::notices::{Notice, has_notices, read_notice_links, visit_notice_rows};
 use super::period::Period;
 use super::projection::{Snapshot, Trustline};
 use super::{ReportError, add_amounts};
@@ -269,7 +270,7 @@ impl<'a> Statement<'a> {
         let mut totals = Totals { opening, closing: opening, ..Totals::default() };
         if kind == StatementKind::Notices {
             visit_notice_rows(self.snapshot, self.link, period.get_dates(), |row| {
-                totals.add_notice(&row, self.party_direction)?;
+                totals.add_notice(row.amounts, self.party_direction)?;
                 visit(Record::Notice(&Notice::read(self.snapshot, &row, &self.histories[&row.link])?))
             })?;
         } else {
@@ -308,11 +309,11 @@ impl<'a> Statement<'a> {
 }
 
 impl Totals {
-    fn add_notice(&mut self, notice: &NoticeRow, party_direction: Direction) -> Result<(), ReportError> {
-        let get_amount = |direction: Direction| notice.lifted_amounts[direction as usize];
+    fn add_notice(&mut self, amounts: ClearedAmounts, party_direction: Direction) -> Result<(), ReportError> {
+        let get_amount = |direction| amounts.get_lifted_amount(direction);
         self.lifted_receivable = add_amounts(self.lifted_receivable, get_amount(party_direction))?;
         self.lifted_payable = add_amounts(self.lifted_payable, get_amount(party_direction.get_opposite()))?;
-        self.bilateral = add_amounts(self.bilateral, notice.bilateral_amount)?;
+        self.bilateral = add_amounts(self.bilateral, amounts.bilateral)?;
         Ok(())
     }
 

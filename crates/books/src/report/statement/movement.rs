@@ -81,6 +81,13 @@ pub(in crate::report) struct Allocation {
     pub number: String,
     pub issuer: String,
     pub issuer_role: IssuerRole,
+    #[serde(flatten)]
+    pub amounts: AppliedAmounts,
+}
+
+/// What was paid of one document.
+#[derive(Clone, Copy, Debug, Serialize, ToSchema)]
+pub(in crate::report) struct AppliedAmounts {
     /// The document's full amount.
     #[schema(value_type = String)]
     pub amount: Amount,
@@ -238,15 +245,8 @@ impl MovementReader<'_> {
         let issuer = self.get_firms(entry)[issuer_side].name.clone();
         let issuer_role = if item.direction == movement.direction { IssuerRole::Creditor } else { IssuerRole::Debtor };
         let Item { kind, number, amount, .. } = item;
-        movement.allocations.push(Allocation {
-            kind: kind.into(),
-            number,
-            issuer,
-            issuer_role,
-            amount,
-            applied,
-            remainder,
-        });
+        let amounts = AppliedAmounts { amount, applied, remainder };
+        movement.allocations.push(Allocation { kind: kind.into(), number, issuer, issuer_role, amounts });
         Ok(())
     }
 
