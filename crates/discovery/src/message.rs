@@ -1,152 +1,146 @@
-//! What the [`Discovery`](super::Discovery) of two neighbours send each other. No message names a firm or a path.
-
-use std::time::Duration;
+//! The messages of loop detection. None names a firm.
 
 use serde::{Deserialize, Serialize};
 use sinbrook_ledger::Amount;
 
-use super::plan::PlanMessage;
-use super::{ClaimId, Role};
+use crate::{Magnitude, RouteId};
 
-/// The most probes that a search may cause in each direction.
-pub const MAX_BUDGET: u16 = 4096;
-/// The branch budget of every fourth attempt of a failing origin. It reaches halfway around the longest loop.
-pub const DEEP_BRANCH_BUDGET: u8 = 128;
-/// The fewest edges on a loop. Two firms share one trustline, which nets their debts by itself.
-const MIN_HOP_COUNT: u8 = 3;
-
-/// A message between the [`Discovery`](super::Discovery) of two neighbours.
+/// A message between the two ends of a trustline. *Downstream* is from creditor to debtor.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum DiscoveryMessage {
-    /// Pruning and planning.
+    /// A change of the plan or of the sender's level.
     Plan(PlanMessage),
-    /// Extends a search by one edge.
+    /// Invoices are still being issued, so new debt waits for the next batch.
+    Heartbeat(Heartbeat),
+    /// Downstream: a walk takes one more hop.
     Probe(Probe),
-    /// Returns a probe that no edge lets continue.
-    DeadEnd(DeadEnd),
-    /// The sender has dropped a probe.
-    Congestion {
-        /// The sender's queueing delay.
-        delay: Duration,
-        /// The sender has so many links that probes alone can overload it.
-        is_large_hub: bool,
-    },
-    /// Reports a loop to the origin, from debtor to creditor.
-    Match(Loop),
-    /// Sets an amount aside on the next edge of a loop, from creditor to debtor.
-    Claim(Loop),
-    /// The sender has given up a claim.
-    Release(ClaimId),
+    /// Upstream: the sender cannot continue a walk.
+    Backtrack(Backtrack),
+    /// Upstream: the sender can pass on over twice the capacity that it last reported.
+    Capacity(Magnitude),
+    /// Upstream: the nearest tags that a walk can reach through the sender.
+    Hints(Vec<Hint>),
+    /// Downstream: holds an amount on the next edge of the loop that a walk has closed.
+    Claim(Claim),
+    /// Either way: ends a walk or a claim.
+    Release(RouteId),
 }
 
 impl DiscoveryMessage {
     /// Returns the name under which statistics count this message.
     pub fn get_kind(&self) -> &'static str {
         match self {
-            Self::Plan(message) => message.get_kind(),
+            Self::Plan(message) if message.push > Amount::ZERO => "push",
+            Self::Plan(PlanMessage { request: Some(_), .. }) => "request",
+            Self::Plan(_) => "level",
+            Self::Heartbeat(_) => "heartbeat",
             Self::Probe(_) => "probe",
-            Self::DeadEnd(_) => "dead_end",
-            Self::Congestion { .. } => "congestion",
-            Self::Match(_) => "match",
+            Self::Backtrack(_) => "backtrack",
+            Self::Capacity(_) => "capacity",
+            Self::Hints(_) => "hints",
             Self::Claim(_) => "claim",
             Self::Release(_) => "release",
         }
     }
 
-    /// Returns whether a neighbour that does not acknowledge this message must leave the plan.
-    pub fn needs_acknowledgement(&self) -> bool {
+    pub(crate) fn get_max_list_length(&self) -> usize {
         match self {
-            Self::Plan(message) => message.needs_acknowledgement(),
-            Self::Claim(_) => true,
-            // Otherwise origins would abandon a loop through a paused node while its links stay in the plan.
-            Self::Probe(probe) => probe.terms.branch_budget == DEEP_BRANCH_BUDGET,
-            Self::DeadEnd(_) | Self::Congestion { .. } | Self::Match(_) | Self::Release(_) => false,
+            Self::Probe(probe) => probe.bottlenecks.len().max(probe.tags.len()),
+            Self::Hints(hints) => hints.len(),
+            _ => 0,
         }
     }
 
-    /// Returns whether the message may be dropped while its link is congested.
-    pub fn is_droppable(&self) -> bool {
-        matches!(self, Self::Probe(_))
+    /// Returns whether the message hands work to the peer, so that a silent peer must be noticed.
+    pub fn needs_acknowledgement(&self) -> bool {
+        match self {
+            Self::Plan(message) => message.push > Amount::ZERO,
+            Self::Probe(_) | Self::Backtrack(_) | Self::Claim(_) | Self::Release(_) => true,
+            Self::Heartbeat(_) | Self::Capacity(_) | Self::Hints(_) => false,
+        }
     }
 }
 
-/// What the origin fixes for all probes of a search.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct SearchTerms {
-    /// A random number.
-    pub search_id: u64,
-    /// Probes use only edges on which at least this is available.
-    pub floor: Amount,
-    /// The most probes in each direction.
-    pub budget: u16,
-    /// A probe branches only if each branch gets this budget.
-    pub branch_budget: u8,
+/// What one round of the planner tells a neighbour.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct PlanMessage {
+    /// The excess that moves to the receiver. It lowers the sender's planned receivable, then raises its payable.
+    pub push: Amount,
+    /// The sender's level.
+    pub level: i64,
+    /// The level to which the sender asks the receiver to rise.
+    pub request: Option<i64>,
+    /// The excess that caused the push or the request.
+    pub activity: Activity,
+    /// Has one random bit cleared for each node that the sender has heard of, which tells a small network.
+    pub size_sketch: u64,
 }
 
-/// One step of a search.
+/// The size and the age of excess in motion.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Activity {
+    /// Its amount.
+    pub magnitude: Magnitude,
+    /// The number of times that it was pushed.
+    pub age: u16,
+}
+
+/// Renews the lease under which new debt is deferred.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Heartbeat {
+    /// The number of renewals so far, which determines the lease's duration.
+    pub number: u8,
+    /// The hops from the invoice that caused it.
+    pub hop_count: u8,
+}
+
+/// The head of a walk.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Probe {
-    /// The search.
-    pub terms: SearchTerms,
-    /// The sender's role on the edge. Probes from creditors travel downstream.
-    pub role: Role,
-    /// The least available amount on the path from the origin.
-    pub width: Amount,
-    /// How many further probes this one may cause.
-    pub budget: u16,
-    /// Which of the origin's probes began the path.
-    pub branch: u8,
-    /// The length of the path.
-    pub hop_count: u8,
-    /// The mean load of the nodes on the path: the milliseconds that they ask to add to a tick.
-    pub path_load: u16,
+    /// The walk.
+    pub walk_id: RouteId,
+    /// The least capacity of an edge that the walk takes.
+    pub min_capacity: Magnitude,
+    /// The number of edges on the walk's path.
+    pub depth: u16,
+    /// The depth and the capacity of each edge of the path after which all edges have a higher capacity.
+    pub bottlenecks: Vec<(u16, Magnitude)>,
+    /// The tags of the last nodes of the path, newest first.
+    pub tags: Vec<Tag>,
 }
 
-impl Probe {
-    /// Returns the path load after one more node, whose own load is `load` milliseconds.
-    pub(super) fn extend_path_load(&self, load: u16) -> u16 {
-        let node_count = u32::from(self.hop_count) + 1;
-        ((u32::from(self.path_load) * (node_count - 1) + u32::from(load)) / node_count) as u16
-    }
+/// A short random number that a node draws for each plan. Many nodes share one, so it does not identify a firm.
+pub type Tag = u16;
 
-    /// Returns whether all values are in range.
-    pub fn is_valid(&self) -> bool {
-        let SearchTerms { floor, budget, .. } = self.terms;
-        floor.is_positive_in_range() && floor <= self.width && self.budget < budget && budget <= MAX_BUDGET
-    }
+/// Steers walks back to their own path, which keeps loops short.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Hint {
+    /// The hops from the sender to a node with `tag`.
+    pub distance: u8,
+    /// The tag.
+    pub tag: Tag,
 }
 
-/// The answer to a probe that cannot continue.
+/// Returns a walk to the previous node of its path.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct DeadEnd {
-    /// The search.
-    pub search_id: u64,
-    /// The probe's [`Probe::role`].
-    pub role: Role,
-    /// The budget that is left for another edge.
-    pub budget: u16,
+pub struct Backtrack {
+    /// The walk.
+    pub walk_id: RouteId,
+    /// See [`Probe::min_capacity`].
+    pub min_capacity: Magnitude,
+    /// The most that the sender could pass on if no other walk used its edges.
+    pub capacity: Magnitude,
 }
 
-/// A loop that a search has found.
+/// Goes once around a loop before its lift.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Loop {
-    /// The search whose trees the loop follows.
-    pub search_id: u64,
-    /// A random number.
-    pub claim_id: ClaimId,
-    /// The least available amount on the edges seen so far.
+pub struct Claim {
+    /// The walk whose path it follows.
+    pub walk_id: RouteId,
+    /// The route that it leaves for the lift.
+    pub claim_id: RouteId,
+    /// The amount that all nodes so far hold.
     pub amount: Amount,
-    /// The budget that would have sufficed to find the loop. The nodes on it adopt that for their own searches.
-    pub needed_budget: u16,
-    /// The origin's upstream probe whose path ends the loop.
-    pub branch: u8,
-    /// The number of edges.
-    pub hop_count: u8,
-}
-
-impl Loop {
-    /// Returns whether all values are in range.
-    pub fn is_valid(&self) -> bool {
-        self.amount.is_positive_in_range() && self.hop_count >= MIN_HOP_COUNT
-    }
+    /// The number of edges on the loop.
+    pub hop_count: u16,
 }

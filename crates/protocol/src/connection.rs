@@ -16,8 +16,6 @@ const PING_DELAY: Duration = Duration::from_secs(4);
 const PING_TIMEOUT: Duration = Duration::from_secs(3);
 /// A receiver acknowledges at once after this many frames.
 const ACKNOWLEDGEMENT_FRAME_COUNT: u64 = 128;
-/// Droppable messages are dropped while this many frames are unacknowledged.
-const CONGESTION_FRAME_COUNT: u64 = 8 * ACKNOWLEDGEMENT_FRAME_COUNT;
 /// Two clocks drift apart by at most one part in this many.
 const DRIFT_DIVISOR: i64 = 10_000;
 /// A round trip of fewer microseconds is more than drift can explain.
@@ -143,10 +141,7 @@ impl Connection {
             return;
         }
         self.is_pong_pending &= !matches!(message, Message::Pong);
-        let is_congested = self.sent_count - self.acknowledged_count >= CONGESTION_FRAME_COUNT;
-        if !(is_congested && matches!(&message, Message::Discovery(message) if message.is_droppable())) {
-            self.outgoing.push(message);
-        }
+        self.outgoing.push(message);
     }
 
     /// Sends a ping, unless one is unanswered.

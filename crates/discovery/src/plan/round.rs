@@ -1,197 +1,119 @@
-//! One round of the planner: labels, pushes, levels, and at most one message for each link.
+//! One round of the planner: pushes, a new level, and at most one message for each link.
 
-use std::time::Duration;
+use sinbrook_ledger::{Amount, LinkId};
 
-use rand::RngExt;
-use sinbrook_ledger::{Amount, LinkId, Time};
-
-use super::activity::Activity;
-use super::batch::Topic;
-use super::prune::Pruner;
-use super::{LabelUpdate, PlanMessage, Planner, Stage};
-use crate::Role;
-
-/// The longest wait for links that are not yet up, and for a neighbour's labels.
-pub const NEIGHBOUR_TIMEOUT: Duration = Duration::from_secs(3);
-/// The number of hops for which labels must be stable before they prune.
-const STABLE_LABEL_HOP_COUNT: u32 = 3;
-/// A target is passed on when it exceeds the last request by this many steps.
-const MIN_REQUEST_STEP_COUNT: i64 = 4;
-/// The age from which excess sets targets in any graph.
-const MIN_SHALLOW_TARGET_AGE: u16 = 128;
-/// A hub sends the rest in later rounds, by when several of its rises have merged.
-const MAX_MESSAGES_PER_ROUND: u32 = 256;
+use super::Planner;
+use crate::config::*;
+use crate::{Activity, Magnitude, PlanMessage};
 
 impl Planner {
-    /// Returns when the next round is due.
-    pub(super) fn get_round_time(&self) -> Option<Time> {
-        let next_round_at = self.pacer.get_next_round_time();
-        match self.stage {
-            Stage::Idle => None,
-            Stage::Starting { deadline } if self.edge_count < self.link_count => Some(deadline),
-            _ if self.has_input || !self.outbox.is_empty() => Some(next_round_at),
-            Stage::Pruning { changed_at } => Some(self.get_stable_time(changed_at).max(next_round_at)),
-            _ => self.suspended_until.map(|suspended_until| suspended_until.max(next_round_at)),
-        }
+    /// Returns whether a round would change or send anything.
+    pub fn has_work(&self) -> bool {
+        let must_push = self
+            .residuals
+            .first()
+            .is_some_and(|(residual, _)| self.has_movable_excess() || residual.level + self.get_step() < self.level);
+        must_push || self.has_input || !self.outbox.is_empty()
     }
 
-    /// Returns when labels that last changed at `changed_at` count as final. Pruning by labels that still change
-    /// adds and drops edges, which doubles the messages.
-    fn get_stable_time(&self, changed_at: Time) -> Time {
-        let timeout = if self.awaited_label_count > 0 { NEIGHBOUR_TIMEOUT } else { Duration::ZERO };
-        changed_at + self.pacer.get_travel_time(STABLE_LABEL_HOP_COUNT) + timeout
+    /// Excess that has found no deficit for too long stays where it is, so that planning ends on any graph.
+    pub(super) fn has_movable_excess(&self) -> bool {
+        self.excess > 0 && self.age < MAX_AGE
     }
 
-    pub(super) fn run_round(&mut self, now: Time) {
-        self.update_stage(now);
-        let reported = std::mem::take(&mut self.neighbour_activity);
-        // Suspended excess protects no lift while a small network plans, and would leave a wrong plan to be lifted.
-        let is_planning =
-            self.level.is_fine() && (self.pacer.get_convergence_time().is_some() || self.pacer.is_overdue());
-        let suspension_limit = if is_planning { 0 } else { self.lifted.get_amount(now) };
-        let may_suspend =
-            suspension_limit > 0 && self.excess <= suspension_limit && !reported.exceeds(suspension_limit);
-        let pushed = self.discharge_excess(may_suspend);
-        // In a large graph of short loops, plain announcements are cheaper for the bulk of the starting debts.
-        let needs_target =
-            self.is_deep() || pushed.is_live || self.level.is_fine() || pushed.age >= MIN_SHALLOW_TARGET_AGE;
-        if needs_target && self.is_significant(now, pushed) && self.level.get_value() > self.announced_level {
-            self.level.extend_target(pushed.age.max(reported.age));
+    /// Pushes and rises. Returns the activity that the round's messages carry.
+    pub fn run_round(&mut self) -> Activity {
+        let old_level = self.level;
+        let pushed = self.push_excess();
+        if pushed.age >= TARGET_AGE
+            && self.level > old_level
+            && self.level >= self.target
+            && self.is_significant(pushed)
+        {
+            let step_count = (MIN_TARGET_STEP_COUNT + i64::from(pushed.age / TARGET_AGE)).min(MAX_TARGET_STEP_COUNT);
+            (self.target, self.target_activity) = (self.level + step_count * self.get_step(), pushed);
         }
-        if !may_suspend {
-            self.raise_toward_target(pushed.exceeds(0));
+        let has_requested = self.rise_toward_target();
+        if self.level > old_level {
+            (0..self.edges.len() as u32).for_each(|index| self.queue_message(LinkId(index)));
         }
         self.has_input = false;
-        let is_suspended = may_suspend && (self.excess > 0 || self.level.get_target() > self.level.get_value());
-        self.suspended_until = is_suspended.then(|| now + self.lifted.get_half_life());
-
-        let activity = reported.max(pushed);
-        self.update_convergence(now, activity);
-        if self.level.is_fine() && pushed.exceeds(0) {
-            self.renew_lease(now, Topic::Planning);
-        }
-        self.send_messages(now, activity.decay());
+        if has_requested && pushed.magnitude == Magnitude::ZERO { self.target_activity } else { pushed }
     }
 
-    fn update_stage(&mut self, now: Time) {
-        if matches!(self.stage, Stage::Starting { .. }) {
-            let count_edges = |role| self.edges.iter().flatten().filter(|edge| edge.get_role() == Some(role)).count();
-            let weight = count_edges(Role::Debtor).min(count_edges(Role::Creditor));
-            self.pruner = Some(Pruner::new(self.random.random(), weight));
-            self.have_labels_changed = true;
-        }
-        if self.have_labels_changed {
-            self.stage = Stage::Pruning { changed_at: now };
-            self.spread_labels();
-        }
-        let Stage::Pruning { changed_at } = self.stage else { return };
-        self.pacer.record_activity(now, 0);
-        if now >= self.get_stable_time(changed_at) {
-            self.stage = Stage::Planning;
-            self.list_links().for_each(|link| self.update_edge(link, |_| {}));
-            if let Some(pruner) = self.pruner.as_ref().filter(|pruner| pruner.is_deep()) {
-                self.pacer.await_warning(now, pruner.get_loop_length());
-            }
-        }
-    }
-
-    /// Merges all neighbours' labels, whose later stages count only once the earlier ones are equal.
-    fn spread_labels(&mut self) {
-        while std::mem::take(&mut self.have_labels_changed) {
-            for link in self.list_links() {
-                self.update_edge(link, |edge| edge.has_sent_labels = false);
-            }
-        }
-    }
-
-    /// Pushes every residual that the level forces. Unless `may_suspend`, then pushes the excess at the lowest level.
-    fn discharge_excess(&mut self, may_suspend: bool) -> Activity {
-        if let Some((highest, _)) = self.residuals.last().filter(|_| self.excess > 0 && !may_suspend) {
-            self.level.skip_climb(highest.level);
+    /// Pushes every residual that the level forces, then the excess at the lowest levels.
+    fn push_excess(&mut self) -> Activity {
+        // Levels only rise, so those of a group that was idle or restarted can be too far below the others to climb.
+        if let Some((highest, _)) = self.residuals.last().filter(|_| self.age >= MIN_ADOPTION_AGE)
+            && highest.level > self.level + MAX_LEVEL_GAP + EDGE_GAIN
+        {
+            self.level = highest.level;
         }
         let mut total = Amount::ZERO;
         while let Some(&(residual, link)) = self.residuals.first() {
-            let push_level = residual.level + self.level.get_step();
-            let amount = match push_level < self.level.get_value() {
-                true => residual.amount,
-                false if self.excess > 0 && !may_suspend => Amount(self.excess.min(residual.amount.0.into()) as i64),
+            let push_level = residual.level + self.get_step();
+            let amount = match push_level < self.level {
+                true => residual.get_amount(),
+                false if self.has_movable_excess() => Amount(self.excess.min(residual.get_amount().0.into()) as i64),
                 false => break,
             };
-            self.level.raise_to(push_level);
+            self.level = self.level.max(push_level);
             total = (total + amount).min(Amount::MAX);
             self.update_edge(link, |edge| {
                 edge.outflow += amount;
                 edge.unsent_push = Amount(edge.unsent_push.0.saturating_add(amount.0));
             });
         }
-        std::mem::take(&mut self.received_activity).with_amount(total)
+        let age = if self.excess > 0 { 0 } else { std::mem::take(&mut self.age) };
+        Activity { magnitude: Magnitude::from_amount(total), age }
     }
 
-    /// Rises toward the target, and asks the neighbours that are too low for it to rise too. A region without a deficit
-    /// then rises in parallel, where otherwise the excess would have to visit each of its nodes for every step.
-    fn raise_toward_target(&mut self, has_pushed: bool) {
-        let (target, step) = (self.level.get_target(), self.level.get_step());
-        if self.excess != 0 || target <= self.level.get_value() {
-            return;
+    /// Rises toward the target, and asks the neighbours that block it to rise too. A region without a deficit then
+    /// rises in parallel, where otherwise the excess would have to visit each of its nodes for every step.
+    fn rise_toward_target(&mut self) -> bool {
+        if self.excess != 0 || self.target <= self.level {
+            return false;
         }
-        self.level.raise_to(self.residuals.first().map_or(target, |(residual, _)| target.min(residual.level + step)));
-        let min_rise = MIN_REQUEST_STEP_COUNT * step;
-        if !has_pushed && target < self.requested_target + min_rise {
-            return;
+        let step = self.get_step();
+        let max_level = self.residuals.first().map_or(i64::MAX, |(residual, _)| residual.level + step);
+        self.level = self.level.max(self.target.min(max_level));
+        let rise = self.target - self.level;
+        let blocking =
+            self.residuals.iter().take_while(|(residual, _)| rise > 0 && residual.level + step <= self.level);
+        let has_met_request = |link| self.get_edge(link).is_some_and(|edge| edge.request <= edge.peer_level);
+        let links: Vec<_> = blocking.map(|&(_, link)| link).filter(|&link| has_met_request(link)).collect();
+        for &link in &links {
+            self.update_edge(link, |edge| (edge.request, edge.has_unsent_request) = (edge.peer_level + rise, true));
         }
-        self.requested_target = target;
-        for &(residual, link) in self.residuals.iter().take_while(|(residual, _)| residual.level + step < target) {
-            let Some(edge) = &mut self.edges[link.get_index()] else { continue };
-            let request = edge.peer_level + target - residual.level - step;
-            if request >= edge.request + min_rise {
-                (edge.request, edge.has_pending_update) = (request, true);
-                self.outbox.add_announcement(link);
-            }
-        }
-    }
-
-    fn send_messages(&mut self, now: Time, activity: Activity) {
-        let level = self.level.get_value();
-        if level > std::mem::replace(&mut self.announced_level, level) {
-            self.list_links().for_each(|link| self.queue_message(link));
-        }
-        let labels = self.pruner.as_ref().map(|pruner| LabelUpdate {
-            labels: pruner.get_labels(),
-            distances: pruner.get_distances(),
-            size_sketch: self.level.get_size_sketch(),
-        });
-        let heartbeats = self.leases.each_ref().map(|lease| lease.get_heartbeat(now, self.level.is_fine()));
-        let mut message_count = 0;
-        while message_count < MAX_MESSAGES_PER_ROUND
-            && let Some(link) = self.outbox.pop_link()
-        {
-            let Some(edge) = &mut self.edges[link.get_index()] else { continue };
-            let needs_heartbeat = std::mem::take(&mut edge.needs_heartbeat);
-            let heartbeats = std::array::from_fn(|topic| heartbeats[topic].filter(|_| needs_heartbeat[topic]));
-            let needs_update = edge.needs_update(&self.level);
-            if needs_update || heartbeats != [None; 2] {
-                // Heartbeats would carry the activity far from the excess that it stands for.
-                let activity = if needs_update { activity } else { Activity::default() };
-                let push = std::mem::take(&mut edge.unsent_push);
-                let request = std::mem::take(&mut edge.has_pending_update).then_some(edge.request);
-                let labels = labels.filter(|_| !edge.has_sent_labels);
-                (edge.sent_level, edge.has_sent_labels) = (level, true);
-                self.messages.push_back((link, PlanMessage { push, level, request, activity, labels, heartbeats }));
-                message_count += 1;
-            }
-        }
-        if !self.outbox.is_empty() {
-            self.neighbour_activity = activity;
-        }
-        self.pacer.finish_round(now, message_count, self.edge_count as u32);
+        !links.is_empty()
     }
 
     pub(super) fn queue_message(&mut self, link: LinkId) {
-        let Some(edge) = &self.edges[link.get_index()] else { return };
-        if edge.unsent_push > Amount::ZERO {
-            self.outbox.add_push(link);
-        } else if edge.needs_message(&self.level) {
-            self.outbox.add_announcement(link);
+        let step = self.get_step();
+        let Some(edge) = &mut self.edges[link.get_index()] else { return };
+        if edge.needs_message(self.level, step) && !std::mem::replace(&mut edge.is_in_outbox, true) {
+            match edge.unsent_push > Amount::ZERO {
+                true => self.outbox.push_front(link),
+                false => self.outbox.push_back(link),
+            }
+        }
+    }
+
+    /// Returns the next message of the round that returned `activity`.
+    pub fn poll_message(&mut self, activity: Activity) -> Option<(LinkId, PlanMessage)> {
+        loop {
+            let link = self.outbox.pop_front()?;
+            let Some(edge) = &mut self.edges[link.get_index()] else { continue };
+            let push = std::mem::take(&mut edge.unsent_push);
+            edge.has_pushed_last |= push > Amount::ZERO;
+            let request = std::mem::take(&mut edge.has_unsent_request).then_some(edge.request);
+            let magnitude = if request.is_some() { activity.magnitude } else { Magnitude::from_amount(push) };
+            (edge.sent_level, edge.is_in_outbox) = (self.level, false);
+            let activity = Activity { magnitude, ..activity };
+            return Some((
+                link,
+                PlanMessage { push, level: self.level, request, activity, size_sketch: self.size_sketch },
+            ));
         }
     }
 }

@@ -4,7 +4,9 @@
 //! ends derive it from the two switch counts, and drop what the peer sent before it knew of a switch.
 
 use super::{Link, Node};
-use crate::discovery::{ClaimId, Debts, DiscoveryMessage, DiscoveryOutput, ReservationEvent, ReservationStage, Role};
+use crate::discovery::{
+    DebtChange, Debts, DiscoveryMessage, DiscoveryOutput, ReservationEvent, ReservationStage, Role, RouteId,
+};
 use crate::lift::Route;
 use crate::trustline::{Reservation, Reserve, RouteToken};
 use crate::wire::Message;
@@ -116,7 +118,7 @@ impl Node {
 
     pub(super) fn leave_epoch(&mut self, now: Time, link: LinkId) {
         if self.links[link.get_index()].clearing.epoch.take().is_some() {
-            self.discovery.handle_link_down(link);
+            self.discovery.handle_link_down(now, link);
             // Messages of the old epoch must not leave in the next one.
             self.drain_discovery(now);
         }
@@ -142,15 +144,15 @@ impl Node {
         state.clearing.debts = debts;
         let Some(epoch) = state.clearing.epoch else { return };
         let Some((Reservation { sequence, debtor, reserve, .. }, stage)) = change else {
-            return self.discovery.handle_debts(now, link, debts, None);
+            return self.discovery.handle_debts(now, link, debts, DebtChange::Document);
         };
         let RouteToken([claim_id, plan_epoch]) = reserve.token;
         if sequence <= state.clearing.synced_count || plan_epoch != u64::from(epoch) {
-            return self.discovery.handle_earlier_lift(now, link, debts);
+            return self.discovery.handle_debts(now, link, debts, DebtChange::Recovery);
         }
         let role = if debtor == state.replica.side { Role::Debtor } else { Role::Creditor };
-        let event = ReservationEvent { claim_id: ClaimId(claim_id), role, amount: reserve.amount, stage };
-        self.discovery.handle_debts(now, link, debts, Some(event));
+        let event = ReservationEvent { claim_id: RouteId(claim_id), role, amount: reserve.amount, stage };
+        self.discovery.handle_debts(now, link, debts, DebtChange::Lift(event));
     }
 
     pub(super) fn drain_discovery(&mut self, now: Time) {
@@ -174,13 +176,13 @@ impl Node {
 
     /// Returns the edge on which to forward `reserve`, which arrived on `upstream`.
     pub(super) fn take_route(&mut self, upstream: LinkId, reserve: &Reserve) -> Option<Route> {
-        let claim_id = ClaimId(reserve.token.0[0]);
-        self.build_route(claim_id, self.discovery.take_route(claim_id, upstream, reserve.amount)?)
+        let claim_id = RouteId(reserve.token.0[0]);
+        self.build_route(claim_id, self.discovery.find_downstream(claim_id, upstream, reserve.amount)?)
     }
 
     /// Returns the route of a claim over `link`, whose token holds the claim id and the link's epoch. A link that has
     /// left the plan refuses the claim.
-    fn build_route(&mut self, claim_id: ClaimId, link: LinkId) -> Option<Route> {
+    fn build_route(&mut self, claim_id: RouteId, link: LinkId) -> Option<Route> {
         let epoch = self.links[link.get_index()].clearing.epoch;
         if epoch.is_none() {
             self.discovery.handle_lift_refused(claim_id);
@@ -189,6 +191,6 @@ impl Node {
     }
 
     pub(super) fn handle_lift_refused(&mut self, RouteToken([claim_id, _]): RouteToken) {
-        self.discovery.handle_lift_refused(ClaimId(claim_id));
+        self.discovery.handle_lift_refused(RouteId(claim_id));
     }
 }

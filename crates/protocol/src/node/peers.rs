@@ -43,7 +43,6 @@ impl Node {
         self.lifts.handle_disconnected(link);
         let clocks = state.get_clocks(now, self.wall_clock_offset);
         state.replica.handle_disconnected(clocks, &mut self.effects);
-        self.discovery.handle_outage(now, link);
         self.leave_epoch(now, link);
         self.links[link.get_index()].clearing = ClearingLink::default();
         self.process_effects(now);
@@ -52,7 +51,7 @@ impl Node {
     /// Takes the next frame of the current connection of `link`.
     pub fn handle_frame(&mut self, now: Time, link: LinkId, frame: Frame) {
         let Some(connection) = &mut self.links[link.get_index()].connection else { return };
-        self.discovery.handle_queueing_delay(now, connection.handle_header(now, &frame));
+        self.discovery.handle_queueing_delay(link, connection.handle_header(now, &frame));
         if connection.has_clock_jumped(now) {
             return self.disconnect_link(now, link, DisconnectReason::ClockJump);
         }

@@ -19,21 +19,21 @@ const MAX_INVOICE_LATENCY: Duration = Duration::from_millis(50);
 fn assert_saved_at_once(simulation: &mut Simulation, creditor: u32, debtor: u32) {
     let start = simulation.get_time();
     assert_eq!(simulation.post_document(creditor, debtor, build_invoice(start.0, Amount(1))), SAVED);
-    assert!(simulation.get_time() - start <= MAX_INVOICE_LATENCY);
+    assert!(simulation.get_time() - start <= MAX_INVOICE_LATENCY, "{:?}", simulation.get_time() - start);
 }
 
 #[test]
-fn origins_that_claim_the_same_loop_at_once_cancel_it_once() {
-    let count_claims = |seed| {
+fn walks_on_the_same_loop_at_once_cancel_it_once() {
+    let count_walks = |seed| {
         let mut simulation = Simulation::new(8, Options { seed, ..Options::default() });
         add_loop(&mut simulation, &Vec::from_iter(0..8));
-        let claim_ids = Arc::new(Mutex::new(BTreeSet::new()));
+        let walk_ids = Arc::new(Mutex::new(BTreeSet::new()));
         for firm in 0..8 {
-            let claim_ids = Arc::clone(&claim_ids);
+            let walk_ids = Arc::clone(&walk_ids);
             let record = move |_, _: Direction, _, frame: &mut Frame| {
                 for message in &frame.messages {
-                    if let Message::Discovery(DiscoveryMessage::Claim(found)) = message {
-                        claim_ids.lock().unwrap().insert(found.claim_id);
+                    if let Message::Discovery(DiscoveryMessage::Probe(probe)) = message {
+                        walk_ids.lock().unwrap().insert(probe.walk_id);
                     }
                 }
             };
@@ -42,9 +42,9 @@ fn origins_that_claim_the_same_loop_at_once_cancel_it_once() {
         simulation.switch_clearing(true);
         let history = simulation.assert_promises(&[]);
         assert_eq!((history.total_debt, history.committed_lift_counts.values().sum::<u64>()), (Amount::ZERO, 1));
-        claim_ids.lock().unwrap().len()
+        walk_ids.lock().unwrap().len()
     };
-    assert!((0..50).map(count_claims).filter(|&count| count > 1).count() > 0, "no two claims have competed");
+    assert!((0..50).map(count_walks).filter(|&count| count > 1).count() > 0, "no two walks have competed");
 }
 
 #[test]

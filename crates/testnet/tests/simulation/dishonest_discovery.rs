@@ -1,24 +1,38 @@
 //! A neighbour forges loop detection messages. That may cost time while it lasts, but no money and no lasting traffic.
 
-use serde_json::Value;
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
 use sinbrook_protocol::Amount;
-use sinbrook_protocol::discovery::{ClaimId, DiscoveryMessage, Loop, Probe, Role, SearchTerms};
+use sinbrook_protocol::discovery::{Activity, Claim, DiscoveryMessage, Heartbeat, Hint, Magnitude, Probe, RouteId};
 use sinbrook_protocol::wire::{Frame, Message};
-use sinbrook_testnet::simulator::{Direction, Options, Simulation, build_invoice};
+use sinbrook_testnet::generate::{Shape, generate_workload};
+use sinbrook_testnet::report::compute_percent;
+use sinbrook_testnet::simulator::{Direction, Options, Simulation, build_invoice, load_workload};
 
 use crate::invariants::REST_TIMEOUT;
 use crate::support::{DEBT, SAVED, SECOND, SimulationExt, add_loop};
+use crate::workloads::build_options;
 
 const ATTACKER: u32 = 0;
 /// The attacker's only loop shares firm 2 with this one.
 const HONEST_LOOP: [u32; 4] = [2, 3, 4, 5];
 
 /// Returns two loops with clearing on, in which `rewrite` replaces each discovery message of the attacker.
-fn start_lying(mut rewrite: impl FnMut(DiscoveryMessage) -> Vec<DiscoveryMessage> + Send + 'static) -> Simulation {
+fn start_lying(rewrite: impl FnMut(DiscoveryMessage) -> Vec<DiscoveryMessage> + Send + 'static) -> Simulation {
     let mut simulation = Simulation::new(6, Options::default());
     add_loop(&mut simulation, &[ATTACKER, 1, 2]);
     add_loop(&mut simulation, &HONEST_LOOP);
     simulation.run_until_idle(REST_TIMEOUT);
+    rewrite_messages(&mut simulation, ATTACKER, rewrite);
+    simulation.switch_clearing(true);
+    simulation
+}
+
+fn rewrite_messages(
+    simulation: &mut Simulation,
+    firm: u32,
+    mut rewrite: impl FnMut(DiscoveryMessage) -> Vec<DiscoveryMessage> + Send + 'static,
+) {
     let intercept = move |_, direction, _, frame: &mut Frame| {
         let rewrite_message = |message| match message {
             Message::Discovery(message) if direction == Direction::Outgoing => {
@@ -28,23 +42,7 @@ fn start_lying(mut rewrite: impl FnMut(DiscoveryMessage) -> Vec<DiscoveryMessage
         };
         frame.messages = std::mem::take(&mut frame.messages).into_iter().flat_map(rewrite_message).collect();
     };
-    simulation.set_interceptor(ATTACKER, Some(Box::new(intercept)));
-    simulation.switch_clearing(true);
-    simulation
-}
-
-/// Returns `message` with `new_value` in every field called `name`, if it has such a field.
-fn replace_field(message: &DiscoveryMessage, name: &str, new_value: Value) -> Option<DiscoveryMessage> {
-    fn replace_value(value: &mut Value, name: &str, new_value: &Value) -> bool {
-        let Value::Object(fields) = value else { return false };
-        if let Some(field) = fields.get_mut(name) {
-            *field = new_value.clone();
-            return true;
-        }
-        fields.values_mut().any(|field| replace_value(field, name, new_value))
-    }
-    let mut value = serde_json::to_value(message).unwrap();
-    replace_value(&mut value, name, &new_value).then(|| serde_json::from_value(value).unwrap())
+    simulation.set_interceptor(firm, Some(Box::new(intercept)));
 }
 
 fn count_honest_messages(simulation: &Simulation) -> u64 {
@@ -55,10 +53,11 @@ fn count_honest_messages(simulation: &Simulation) -> u64 {
 #[test]
 fn false_levels_cause_no_lasting_traffic() {
     for level in [i64::MIN, -1_000_000, 1_000_000, 1 << 40, i64::MAX] {
-        let mut simulation = start_lying(move |message| {
-            let forged = replace_field(&message, "level", level.into());
-            assert!(forged.is_some() || message.get_kind() != "push", "a push has no field called level");
-            vec![forged.unwrap_or(message)]
+        let mut simulation = start_lying(move |mut message| {
+            if let DiscoveryMessage::Plan(plan) = &mut message {
+                plan.level = level;
+            }
+            vec![message]
         });
         simulation.run_for(60 * SECOND);
         assert_eq!(simulation.get_debt(3, 2), Amount::ZERO, "level {level} stops the honest loop");
@@ -86,21 +85,19 @@ fn false_send_times_do_not_stop_other_loops() {
     assert_eq!(simulation.get_debt(3, 2), Amount::ZERO);
 }
 
+fn build_probe(id: u64) -> DiscoveryMessage {
+    let (walk_id, min_capacity) = (RouteId(id), Magnitude::MIN_POSITIVE);
+    DiscoveryMessage::Probe(Probe { walk_id, min_capacity, depth: 1, bottlenecks: Vec::new(), tags: Vec::new() })
+}
+
 #[test]
 fn probe_flood_stays_within_a_quota() {
-    const PROBES_PER_MESSAGE: u64 = 1000;
-    let (mut template, mut search_id) = (None, 0u64);
+    const PROBES_PER_MESSAGE: usize = 1000;
+    let mut ids = 0..;
     let mut simulation = start_lying(move |message| {
-        if message.is_droppable() {
-            template = Some(message.clone());
-        }
-        let build_probe = |_| {
-            search_id += 1;
-            Some(replace_field(template.as_ref()?, "search_id", search_id.into()).expect("a probe has an id"))
-        };
-        // The attacker takes no part in claims, so that its loop and its searches stay.
+        // The attacker takes no part in claims, so that its loop and its walks stay.
         let is_sent = message.get_kind() != "claim";
-        (0..PROBES_PER_MESSAGE).filter_map(build_probe).chain(is_sent.then_some(message)).collect()
+        ids.by_ref().take(PROBES_PER_MESSAGE).map(build_probe).chain(is_sent.then_some(message)).collect()
     });
     simulation.run_for(30 * SECOND);
     assert_eq!(simulation.get_debt(3, 2), Amount::ZERO);
@@ -109,7 +106,7 @@ fn probe_flood_stays_within_a_quota() {
         [1, 2].iter().flat_map(|&firm| simulation.get_statistics(firm)).map(|run| run.received_message_count).sum();
     let sent_count = count_honest_messages(&simulation);
     assert!(
-        received_count > 10 * PROBES_PER_MESSAGE && sent_count < received_count / 4,
+        received_count > 10 * PROBES_PER_MESSAGE as u64 && sent_count < received_count / 4,
         "{sent_count} for {received_count}"
     );
     simulation.set_interceptor(ATTACKER, None);
@@ -118,31 +115,69 @@ fn probe_flood_stays_within_a_quota() {
 
 #[test]
 fn claim_flood_stays_within_a_quota() {
-    // The attacker's node only plans. Its probe goes to firm 2 and on to firm 1, where its claims then start.
+    // The attacker's node only plans. Its claims follow its probes through firm 1.
     let mut simulation =
         start_lying(|message| Vec::from_iter(matches!(message, DiscoveryMessage::Plan(_)).then_some(message)));
-    simulation.run_for(60 * SECOND);
-    let terms = SearchTerms { search_id: 1, floor: Amount(1), budget: 8, branch_budget: 1 };
-    let probe = Probe { terms, role: Role::Debtor, width: DEBT, budget: 4, branch: 0, hop_count: 1, path_load: 0 };
-    simulation.inject_messages(
-        simulation.get_time(),
-        ATTACKER,
-        2,
-        vec![Message::Discovery(DiscoveryMessage::Probe(probe))],
-    );
-    simulation.run_for(SECOND / 20);
-
-    let count_claims = |simulation: &Simulation| -> u64 {
-        simulation.get_statistics(1).filter_map(|run| run.sent_messages.get("claim")).sum()
+    simulation.run_for(20 * SECOND);
+    let build_claim = |id: u64| {
+        DiscoveryMessage::Claim(Claim { walk_id: RouteId(id), claim_id: RouteId(!id), amount: Amount(1), hop_count: 3 })
     };
-    let build_claim = |id| {
-        let found =
-            Loop { search_id: 1, claim_id: ClaimId(id), amount: Amount(1), needed_budget: 1, branch: 0, hop_count: 3 };
-        Message::Discovery(DiscoveryMessage::Claim(found))
-    };
-    let earlier_count = count_claims(&simulation);
-    simulation.inject_messages(simulation.get_time(), ATTACKER, 1, (0..1000).map(build_claim).collect());
-    simulation.run_for(SECOND / 100);
-    assert_eq!(count_claims(&simulation) - earlier_count, 48);
+    for first_id in (0..1000).step_by(100) {
+        for build_message in [build_probe, build_claim] {
+            let messages = (first_id..first_id + 100).map(build_message).map(Message::Discovery).collect();
+            simulation.inject_messages(simulation.get_time(), ATTACKER, 1, messages);
+            simulation.run_for(SECOND);
+        }
+    }
+    let claim_count: u64 = simulation.get_statistics(1).filter_map(|run| run.sent_messages.get("claim")).sum();
+    assert!((1..=48).contains(&claim_count), "{claim_count}");
     assert_eq!(simulation.post_document(1, 2, build_invoice("during the flood", Amount(1))), SAVED);
+}
+
+fn forge_message(message: &mut DiscoveryMessage, random: &mut Xoshiro256PlusPlus) {
+    match message {
+        DiscoveryMessage::Plan(plan) => {
+            (plan.level, plan.request) = (random.random::<i64>() >> random.random_range(0..64), Some(i64::MAX));
+            plan.activity = Activity { magnitude: Magnitude::MAX, age: random.random_range(0..10_000) };
+        }
+        DiscoveryMessage::Probe(probe) => probe.min_capacity = Magnitude(random.random_range(0..1000)),
+        DiscoveryMessage::Backtrack(backtrack) => backtrack.capacity = Magnitude::MAX,
+        DiscoveryMessage::Hints(hints) => hints.fill_with(|| Hint { distance: 0, tag: random.random() }),
+        _ => {}
+    }
+}
+
+#[test]
+fn one_percent_of_liars_do_not_stop_the_other_firms() {
+    let firm_count = std::env::var("LIAR_TEST_FIRMS").map_or(300, |text| text.parse().expect("an integer"));
+    let workload = generate_workload(&build_options(Shape::Uniform, firm_count)).unwrap();
+    let mut balances = workload.compute_balances(workload.get_backlog());
+    let liars = Vec::from_iter((0..firm_count as u32).step_by(100));
+    for (balance, trustline) in balances.iter_mut().zip(&workload.trustlines) {
+        if trustline.firms.iter().any(|&firm| liars.contains(&(firm as u32))) {
+            *balance = Amount::ZERO;
+        }
+    }
+    let mut simulation = load_workload(&workload, Options::default()).unwrap();
+    for &liar in &liars {
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(liar.into());
+        rewrite_messages(&mut simulation, liar, move |mut message| {
+            forge_message(&mut message, &mut random);
+            // No loop through a liar is lifted, so all that is cancelled is among the other firms.
+            Vec::from_iter((message.get_kind() != "claim").then_some(message))
+        });
+    }
+    let (debt_before, optimum) = (simulation.get_total_debt(), workload.compute_optimum(&balances));
+    let end = simulation.get_time() + REST_TIMEOUT;
+    simulation.switch_clearing(true);
+    while let percent @ ..90.0 = compute_percent(debt_before - simulation.get_total_debt(), optimum) {
+        assert!(simulation.get_time() < end, "{percent}%");
+        for &liar in &liars {
+            let heartbeat = DiscoveryMessage::Heartbeat(Heartbeat { number: u8::MAX, hop_count: 0 });
+            let peer = simulation.get_peers(liar)[0];
+            simulation.inject_messages(simulation.get_time(), liar, peer, vec![Message::Discovery(heartbeat)]);
+        }
+        simulation.run_for(5 * SECOND);
+    }
+    println!("90% with {:?} to spare", end - simulation.get_time());
 }

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use sinbrook_protocol::discovery::Role;
 use sinbrook_protocol::{Amount, Time};
 use sinbrook_testnet::checker::{HistoryReport, LiftKey, LogSummary};
 use sinbrook_testnet::optimum::{Debt, compute_max_circulation};
@@ -76,9 +75,8 @@ fn check_end(simulation: &Simulation, firm: u32, peer: u32) -> anyhow::Result<()
     ensure!(view.is_synced, "recovery: firm {firm} is not synced with firm {peer}");
     ensure!(view.pending_count == 0, "recovery: firm {firm} has unsaved documents for firm {peer}");
     ensure!(node.get_statistics().open_lift_count == 0, "recovery: firm {firm} has an open lift");
-    let plan = node.get_discovery().get_plan(link, Role::Debtor);
-    let peer_plan = peer_node.get_discovery().get_plan(peer_link, Role::Creditor);
-    ensure!(plan == peer_plan, "plan: the debtor {firm} has {plan}, and its creditor {peer} has {peer_plan}");
+    let (outflow, inflow) = (node.get_discovery().get_outflow(link), -peer_node.get_discovery().get_outflow(peer_link));
+    ensure!(outflow == inflow, "plan: firm {firm} has an outflow of {outflow}, and firm {peer} an inflow of {inflow}");
     Ok(())
 }
 

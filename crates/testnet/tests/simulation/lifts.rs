@@ -35,7 +35,7 @@ fn assert_fault_is_contained(ring: &mut Ring, position: u16, kind: FaultKind, du
     for edge in (position + 1..position + ring.hop_count - 1).map(|edge| edge % ring.hop_count) {
         assert_eq!(ring.find_reservation(edge), None, "edge {edge}, {:?}", ring.simulation.get_faults());
     }
-    assert_eq!(ring.simulation.assert_promises(&[]).total_debt, Amount::ZERO);
+    assert_eq!(ring.simulation.assert_promises(&[]).total_debt, Amount::ZERO, "{:?}", ring.simulation.get_faults());
 }
 
 #[test]
@@ -50,10 +50,13 @@ fn restart_just_before_the_neighbour_stops_waiting_does_not_delay_the_release() 
     (140..180).into_par_iter().map(|step| 50 * step).for_each(|milliseconds| {
         let mut ring = Ring::start(12, Options { link_delay: Duration::from_millis(30), ..Options::default() });
         ring.run_until_reserved(9);
+        let first_reservation = ring.find_reservation(0).unwrap();
         let duration = ring.start + Duration::from_millis(milliseconds) - ring.simulation.get_time();
         ring.simulation.start_fault(FaultKind::Crash(ring.get_firm(10), CrashKind::EmptyDisk), duration);
         ring.simulation.run_until(ring.start + 10 * SECOND);
-        assert_eq!(ring.find_reservation(0), None, "restart after {milliseconds} ms");
+        // The next lift of this loop can already have started.
+        let open_reservations = &ring.simulation.get_view(ring.get_firm(0), ring.get_firm(1)).record.state.reservations;
+        assert!(!open_reservations.contains(&first_reservation), "restart after {milliseconds} ms");
     });
 }
 

@@ -12,6 +12,7 @@ mod fuzz;
 mod holds;
 mod invariants;
 mod lifts;
+mod loop_detection;
 mod nights;
 mod open_items;
 mod outages;

@@ -8,7 +8,7 @@ use sinbrook_testnet::simulator::{Options, run_workload};
 use crate::invariants::REST_TIMEOUT;
 use crate::support::SECOND;
 
-fn simulate_workload(workload_options: &GenerateOptions, thread_count: usize) -> Report {
+pub fn simulate_workload(workload_options: &GenerateOptions, thread_count: usize) -> Report {
     let (workload, options) =
         (generate_workload(workload_options).unwrap(), Options { thread_count, ..Options::default() });
     let report = run_workload(&workload, options, REST_TIMEOUT, |_| ()).unwrap();
@@ -16,7 +16,7 @@ fn simulate_workload(workload_options: &GenerateOptions, thread_count: usize) ->
     Report { phase_seconds: Vec::new(), ..report }
 }
 
-fn build_options(shape: Shape, firm_count: usize) -> GenerateOptions {
+pub fn build_options(shape: Shape, firm_count: usize) -> GenerateOptions {
     GenerateOptions { backlog_per_firm: 10.0, live_seconds: 10, ..GenerateOptions::new(shape, firm_count, 1) }
 }
 

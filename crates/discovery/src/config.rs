@@ -1,0 +1,106 @@
+//! Every tuning constant of loop detection. `journal/loop-detection.md` has what each of them gains.
+//!
+//! Constants that end in `_HOPS` are durations, in units of the measured time of one hop.
+
+use std::time::Duration;
+
+// The planner.
+
+/// The value of planning one unit on one edge, in levels.
+pub const EDGE_GAIN: i64 = 20;
+/// The step of a large network. A quarter of [`EDGE_GAIN`] loses about 0.1% of the optimum, and a half loses 1%.
+pub const MAX_STEP: i64 = 5;
+/// A neighbour is told of a rise of one step, plus its distance from pushing divided by this.
+pub const SLACK_DIVISOR: i64 = 4;
+/// Excess is significant at a node whose plan is less than this many times as large.
+pub const SIGNIFICANCE_RATIO: i128 = 64;
+/// Significant excess of this age sets a target, which is one step higher for each further multiple of the age.
+pub const TARGET_AGE: u16 = 16;
+/// The range of the distance from a node's level to its target.
+pub const MIN_TARGET_STEP_COUNT: i64 = 4;
+pub const MAX_TARGET_STEP_COUNT: i64 = 64;
+/// Excess of [`MIN_ADOPTION_AGE`] makes a node adopt a neighbour's level that is this far above its own.
+pub const MAX_LEVEL_GAP: i64 = 8192;
+pub const MIN_ADOPTION_AGE: u16 = 2048;
+/// Excess that was pushed this often stays where it is.
+pub const MAX_AGE: u16 = 8192;
+/// A series of lifts ends after this time without one.
+pub const LIFT_SERIES_HOPS: u32 = 256;
+
+// The wait before lifts.
+
+/// A plan has converged after no significant activity for this time, and for this share of its planning time.
+pub const CONVERGENCE_HOPS: u32 = 16;
+pub const CONVERGENCE_SHARE: f64 = 0.15;
+/// A node whose plan is less than this many times its deficit waits this much longer.
+pub const DEFICIT_RATIO: i128 = 64;
+pub const DEFICIT_WAIT_HOPS: u32 = 2048;
+/// A node that lacks many of its neighbours waits this long for the next one to connect.
+pub const ABSENCE_WAIT: Duration = Duration::from_secs(120);
+/// The longest time for which any wait delays lifts.
+pub const MAX_WAIT: Duration = Duration::from_secs(400);
+
+// Batches.
+
+/// The interval of batches while invoices never pause. It leaves 150 s of the promised 600 s to plan and lift.
+pub const BATCH_PERIOD: Duration = Duration::from_secs(450);
+/// The duration of the lease in seconds, by the number of its heartbeat.
+pub const LEASE_SECONDS: [f32; 21] =
+    [0.4, 0.6, 0.8, 1.0, 1.3, 1.6, 2.0, 2.5, 3.0, 3.5, 4.0, 5.0, 6.0, 8.0, 10.0, 14.0, 20.0, 30.0, 50.0, 80.0, 120.0];
+/// From this heartbeat on, trade is steady and batches follow the clock.
+pub const STEADY_HEARTBEAT_NUMBER: u8 = 16;
+/// The number of the next heartbeat falls by one for each such time since the lease expired.
+pub const HEARTBEAT_DECAY_INTERVAL: Duration = Duration::from_secs(15);
+/// Heartbeat n travels n + 2 times this many hops.
+pub const HEARTBEAT_RANGE: u8 = 4;
+/// The debt of a new link waits at most this long for the other links to come up.
+pub const LINK_UP_DELAY: Duration = Duration::from_millis(500);
+
+// The search.
+
+/// A node with a plan starts a walk within this time, which doubles with each walk that leads to no lift.
+pub const WALK_INTERVAL_HOPS: u32 = 512;
+pub const MAX_BACKOFF_EXPONENT: u32 = 4;
+pub const MAX_WALK_INTERVAL: Duration = Duration::from_secs(60);
+/// A passing walk postpones that by one to two times this, and by twice its depth more.
+pub const WALK_POSTPONEMENT_HOPS: u32 = 256;
+/// A walk excludes others from its part of an edge for this time, and for three times its depth more.
+pub const WALK_LOAD_HOPS: u32 = 64;
+/// The most links from which a walk comes back to one node before it backtracks further.
+pub const MAX_FAILED_LINK_COUNT: usize = 16;
+/// These are differences of magnitudes from a walk's least capacity, where 16 is a factor of 2: the most that it takes
+/// of an edge, its fall at a dead end, the tolerance for a hinted edge, and the lead of a walk to which it yields.
+pub const LOAD_MARGIN: i16 = 2;
+pub const DEAD_END_DECREASE: i16 = 2;
+pub const HINT_MARGIN: i16 = 8;
+pub const PRIORITY_MARGIN: i16 = 32;
+/// The probability that the least capacity falls by one magnitude when other walks block a walk.
+pub const BLOCKED_DECREASE_PROBABILITY: f64 = 0.3;
+/// A walk has priority over smaller ones from this depth on.
+pub const MIN_PRIORITY_DEPTH: u16 = 4;
+/// The most items in each list of a message: hints, tags and bottlenecks.
+pub const MAX_LIST_LENGTH: usize = 32;
+/// The most links whose hints a node examines for one walk.
+pub const MAX_HINTED_LINK_COUNT: usize = 8;
+/// The most walks, claims and lifts that a node sends over one link at a time.
+pub const MAX_ROUTES_PER_LINK: u16 = 48;
+/// A route expires after this time, and after this many hop times for each edge of its loop.
+pub const MIN_ROUTE_LIFETIME: Duration = Duration::from_secs(30);
+pub const ROUTE_LIFETIME_HOPS: u32 = 8;
+
+// Congestion control.
+
+/// The time of a hop on a link without delay.
+pub const MIN_LINK_DELAY: Duration = Duration::from_millis(2);
+/// Work waits [`PACING_GAIN`] times the queueing delay above this, but at most [`MAX_PACING_DELAY`].
+pub const TARGET_QUEUEING_DELAY: Duration = Duration::from_millis(2);
+pub const PACING_GAIN: u32 = 16;
+pub const MAX_PACING_DELAY: Duration = Duration::from_millis(1000);
+/// The disk's queueing delay counts this many times less than that of frames.
+pub const WRITE_DELAY_DIVISOR: u32 = 10;
+/// A hub sends the rest in later rounds, by when several of its rises have merged.
+pub const MAX_MESSAGES_PER_ROUND: u32 = 256;
+/// The pause for each message of a round: twice its CPU time, which leaves a hub half of its core.
+pub const PAUSE_PER_MESSAGE: Duration = Duration::from_micros(60);
+/// The same for each hop of a walk, with the lift that follows it.
+pub const PAUSE_PER_WALK: Duration = Duration::from_micros(500);

@@ -1,0 +1,57 @@
+//! The one congestion controller. Clearing is background work, so it waits in the node while queues are long.
+//!
+//! Walks and excess move only as fast as the nodes pass them on, so a local delay slows everything that passes a
+//! busy host, and no node has to trust a report of load.
+
+use std::time::Duration;
+
+use sinbrook_ledger::LinkId;
+
+use crate::config::*;
+
+/// Turns measured delays into the pace of loop detection.
+#[derive(Debug, Default)]
+pub struct CongestionController {
+    round_trip: Option<Duration>,
+    /// The last sample with its link, and the last sample of another link.
+    samples: (Option<LinkId>, Duration, Duration),
+    write_delay: Duration,
+    mean_delay: Duration,
+}
+
+impl CongestionController {
+    pub fn handle_round_trip(&mut self, round_trip: Duration) {
+        let round_trip = round_trip.min(2 * MAX_PACING_DELAY);
+        self.round_trip = Some(self.round_trip.map_or(round_trip, |mean| (3 * mean + round_trip) / 4));
+    }
+
+    pub fn handle_queueing_delay(&mut self, link: LinkId, delay: Duration) {
+        let (last_link, last_delay, other_delay) = self.samples;
+        self.samples = (Some(link), delay, if last_link == Some(link) { other_delay } else { last_delay });
+        // A node that no longer writes gets no samples of its disk.
+        self.write_delay -= self.write_delay / 16;
+        self.mean_delay = (7 * self.mean_delay + self.get_pacing_delay()) / 8;
+    }
+
+    pub fn handle_write_delay(&mut self, delay: Duration) {
+        self.write_delay = delay.min(MAX_PACING_DELAY);
+    }
+
+    /// Returns the mean time for which new work waits before the node does it.
+    pub fn get_pacing_delay(&self) -> Duration {
+        // A delay counts only if two links show it, and a long link has jitter that no pacing would remove.
+        let frame_delay = self.samples.1.min(self.samples.2).saturating_sub(self.get_link_delay() / 2);
+        let delay = frame_delay.max(self.write_delay / WRITE_DELAY_DIVISOR).saturating_sub(TARGET_QUEUEING_DELAY);
+        delay.saturating_mul(PACING_GAIN).min(MAX_PACING_DELAY)
+    }
+
+    /// Returns the time of one hop without load.
+    pub fn get_link_delay(&self) -> Duration {
+        MIN_LINK_DELAY + self.round_trip.unwrap_or_default() / 2
+    }
+
+    /// Returns the time of one hop under the recent load, which is the unit of all timers.
+    pub fn get_hop_time(&self) -> Duration {
+        self.get_link_delay() + self.mean_delay / 2
+    }
+}

@@ -1,0 +1,65 @@
+//! The state that the parts of loop detection share.
+
+use std::collections::VecDeque;
+
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
+use sinbrook_ledger::{LinkId, Time};
+
+use crate::config::DEFICIT_WAIT_HOPS;
+use crate::congestion::CongestionController;
+use crate::gate::LiftGate;
+use crate::plan::Planner;
+use crate::{Activity, DiscoveryMessage, DiscoveryOutput};
+
+/// The plan, the pace and the outputs of one node.
+#[derive(Debug)]
+pub struct Context {
+    /// The time of the latest input.
+    pub now: Time,
+    pub planner: Planner,
+    pub gate: LiftGate,
+    pub congestion: CongestionController,
+    pub random: Xoshiro256PlusPlus,
+    pub outputs: VecDeque<DiscoveryOutput>,
+}
+
+impl Context {
+    pub fn new(seed: u64) -> Self {
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
+        Self {
+            now: Time::default(),
+            planner: Planner::new(random.random()),
+            gate: LiftGate::default(),
+            congestion: CongestionController::default(),
+            random,
+            outputs: VecDeque::new(),
+        }
+    }
+
+    pub fn send_message(&mut self, link: LinkId, message: DiscoveryMessage) {
+        self.outputs.push_back(DiscoveryOutput::Send(link, message));
+    }
+
+    /// Postpones lifts if `activity` is significant here.
+    pub fn record_activity(&mut self, activity: Activity) {
+        if self.planner.is_significant(activity) {
+            self.gate.handle_activity(self.now, self.congestion.get_hop_time(), self.planner.get_step());
+        }
+    }
+
+    /// Returns the time until which walks wait at this node. One that has no choice of loop leaves that to the others.
+    pub fn get_convergence_time(&self) -> Time {
+        if self.planner.has_choice() { self.gate.get_convergence_time() } else { Time::default() }
+    }
+
+    /// Returns the time from which this node takes part in new loops.
+    pub fn get_lift_time(&self) -> Time {
+        let absence_end = self.planner.lacks_many_links().then(|| self.gate.get_absence_end());
+        let has_deficit = self.planner.has_choice() && self.planner.has_deficit();
+        let deficit_wait = self.congestion.get_hop_time() * if has_deficit { DEFICIT_WAIT_HOPS } else { 0 };
+        (self.get_convergence_time() + deficit_wait)
+            .max(absence_end.unwrap_or_default())
+            .max(self.gate.get_retry_time())
+    }
+}

@@ -1,0 +1,79 @@
+//! What loop detection and the lifts tell each other.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use sinbrook_ledger::{Amount, LinkId, ReservationStage};
+
+use crate::DiscoveryMessage;
+
+/// The random id of a walk or of a claim. The reservations of a lift carry that of its claim.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RouteId(pub u64);
+
+/// This node's role on an edge.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// This node owes the peer. In a lift it is the upstream edge.
+    Debtor,
+    /// The peer owes this node. In a lift it is the downstream edge.
+    Creditor,
+}
+
+/// Why the debts of a link have changed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DebtChange {
+    /// A document was saved, or debt has matured.
+    Document,
+    /// A lift of the link's current epoch has reserved or settled an amount.
+    Lift(ReservationEvent),
+    /// The link has come up, or a lift of an earlier epoch has ended.
+    Recovery,
+}
+
+/// A `reserve` or `settle` entry whose reservation was made in the link's current epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ReservationEvent {
+    /// The claim that the lift follows.
+    pub claim_id: RouteId,
+    /// This node's role on the edge.
+    pub role: Role,
+    /// The reserved amount.
+    pub amount: Amount,
+    /// What happened to the reservation.
+    pub stage: ReservationStage,
+}
+
+impl ReservationEvent {
+    /// Returns the change of this node's outflow: a reservation takes its amount from the plan, and an abort returns it.
+    pub(crate) fn get_outflow_change(&self) -> Amount {
+        let outflow = if self.role == Role::Debtor { self.amount } else { -self.amount };
+        match self.stage {
+            ReservationStage::Reserved => -outflow,
+            ReservationStage::Committed => Amount::ZERO,
+            ReservationStage::Aborted => outflow,
+        }
+    }
+}
+
+/// What [`Discovery`](crate::Discovery) asks its node to do.
+#[derive(Clone, Debug, PartialEq)]
+pub enum DiscoveryOutput {
+    /// Send a message. It never waits for the disk.
+    Send(LinkId, DiscoveryMessage),
+    /// Initiate a lift around a claimed loop.
+    StartLift {
+        /// The claim.
+        claim_id: RouteId,
+        /// The last edge, on which this node is the debtor.
+        upstream: LinkId,
+        /// The first edge, on which this node is the creditor.
+        downstream: LinkId,
+        /// The amount.
+        amount: Amount,
+        /// The number of edges on the loop, at least 3.
+        hop_count: u16,
+        /// How long the claim took around the loop.
+        claim_duration: Duration,
+    },
+}

@@ -1,0 +1,78 @@
+//! When the plan may be lifted. A lift is final, so one on a plan that is about to change can destroy a longer loop.
+
+use std::time::Duration;
+
+use sinbrook_ledger::{ReservationStage, Time};
+
+use crate::config::*;
+
+/// A wait that events extend, but only up to a limit, so that no neighbour can stop a node's lifts.
+#[derive(Debug, Default)]
+struct BoundedWait {
+    series_start: Time,
+    series_end: Time,
+    end: Time,
+}
+
+impl BoundedWait {
+    /// Returns for how long the current series of events has lasted.
+    fn get_elapsed(&self, now: Time) -> Duration {
+        if now < self.series_end { now - self.series_start } else { Duration::ZERO }
+    }
+
+    /// Takes an event after which the wait lasts `duration`, but at most until the series is `limit` old. The series
+    /// ends after twice the duration, so the wait is over for at least that long before another series can start.
+    fn extend(&mut self, now: Time, duration: Duration, limit: Duration) {
+        self.series_start = now - self.get_elapsed(now);
+        self.series_end = self.series_end.max(now + 2 * duration);
+        self.end = self.end.max((now + duration).min(self.series_start + limit));
+    }
+}
+
+/// Delays a node's lifts while its plan changes, while its neighbours are still connecting, and after aborts.
+#[derive(Debug, Default)]
+pub struct LiftGate {
+    convergence: BoundedWait,
+    absence: BoundedWait,
+    /// The first of the aborts since the last commit, and the end of the wait that follows from them.
+    first_abort_at: Option<Time>,
+    retry_at: Time,
+}
+
+impl LiftGate {
+    /// Takes significant activity of the planner. A finer `step` stands for a smaller network, which waits longer.
+    pub fn handle_activity(&mut self, now: Time, hop_time: Duration, step: i64) {
+        let min_duration = hop_time * CONVERGENCE_HOPS * (1 + MAX_STEP - step) as u32;
+        let duration = min_duration.max(self.convergence.get_elapsed(now).mul_f64(CONVERGENCE_SHARE));
+        self.convergence.extend(now, duration, (hop_time * 2 * u32::from(MAX_AGE)).min(MAX_WAIT));
+    }
+
+    /// Takes a link that has come up or gone down.
+    pub fn handle_link_change(&mut self, now: Time) {
+        self.absence.extend(now, ABSENCE_WAIT, MAX_WAIT);
+    }
+
+    /// Takes an entry of a lift. After an abort the node waits for as long as its lifts have been failing.
+    pub fn handle_reservation(&mut self, now: Time, stage: ReservationStage) {
+        match stage {
+            ReservationStage::Reserved => {}
+            ReservationStage::Committed => (self.first_abort_at, self.retry_at) = (None, now),
+            ReservationStage::Aborted => {
+                self.first_abort_at.take_if(|_| now - self.retry_at > MAX_WAIT);
+                self.retry_at = now + (now - *self.first_abort_at.get_or_insert(now)).min(MAX_WAIT);
+            }
+        }
+    }
+
+    pub fn get_retry_time(&self) -> Time {
+        self.retry_at
+    }
+
+    pub fn get_convergence_time(&self) -> Time {
+        self.convergence.end
+    }
+
+    pub fn get_absence_end(&self) -> Time {
+        self.absence.end
+    }
+}

@@ -1,0 +1,148 @@
+//! Claims, which hold a loop's amount in the plan until the lift's reservations replace them.
+
+use rand::RngExt;
+use sinbrook_ledger::{Amount, LinkId, ReservationStage, Time};
+
+use super::{Route, RouteKind, Search, get_expiry};
+use crate::plan::Planner;
+use crate::{Claim, Context, DiscoveryMessage, DiscoveryOutput, Magnitude, Probe, ReservationEvent, Role, RouteId};
+
+/// A claimed loop at one of its nodes.
+#[derive(Debug, Default)]
+pub(super) struct Hold {
+    /// The part of the downstream plan that is held. It is zero once that edge is reserved.
+    amount: Amount,
+    /// The change of the node's excess that hides a lift which has changed only one of the two edges.
+    excess_offset: Amount,
+    open_reservation_count: u8,
+    /// At the initiator, until the claim has come back.
+    started_at: Option<Time>,
+}
+
+impl Hold {
+    /// Returns whether a reservation has replaced the claim on the downstream edge.
+    pub fn is_forwarded(&self) -> bool {
+        self.amount == Amount::ZERO
+    }
+
+    /// Applies the hold to the plan, or reverts it if `sign` is −1.
+    pub fn account(&self, planner: &mut Planner, downstream: LinkId, sign: i16) {
+        planner.adjust_claimed(downstream, Amount(i64::from(sign) * self.amount.0));
+        planner.adjust_excess(Amount(i64::from(sign) * self.excess_offset.0));
+    }
+}
+
+impl Search {
+    /// Claims the loop of `hop_count` edges and `capacity` that `probe` has closed by arriving on `upstream`.
+    pub(super) fn start_claim(
+        &mut self,
+        context: &mut Context,
+        upstream: LinkId,
+        probe: &Probe,
+        capacity: Magnitude,
+        hop_count: u16,
+    ) {
+        let walk_id = probe.walk_id;
+        let Some(downstream) = self.routes.get(&walk_id).and_then(|route| route.downstream) else { return };
+        let claim =
+            Claim { walk_id, claim_id: RouteId(context.random.random()), amount: capacity.get_max_amount(), hop_count };
+        if !self.forward_claim(context, claim, [upstream, downstream], Some(context.now)) {
+            context.send_message(downstream, DiscoveryMessage::Release(walk_id));
+        }
+        self.resume_walk(context, walk_id, probe.min_capacity, None);
+    }
+
+    pub fn handle_claim(&mut self, context: &mut Context, link: LinkId, claim: Claim) {
+        let Claim { walk_id, claim_id, .. } = claim;
+        if self.routes.contains_key(&claim_id) {
+            return self.start_lift(context, link, claim);
+        }
+        if let Some(&Route { upstream, downstream: Some(downstream), kind: RouteKind::Visit(_), .. }) =
+            self.routes.get(&walk_id)
+            && upstream == Some(link)
+        {
+            self.remove_route(context, walk_id);
+            if self.forward_claim(context, claim, [link, downstream], None) {
+                return;
+            }
+            context.send_message(downstream, DiscoveryMessage::Release(walk_id));
+        }
+        context.send_message(link, DiscoveryMessage::Release(claim_id));
+    }
+
+    /// Holds what is left of the claim's amount on the downstream link. Returns `false` if that is under half of it.
+    fn forward_claim(
+        &mut self,
+        context: &mut Context,
+        claim: Claim,
+        [upstream, downstream]: [LinkId; 2],
+        started_at: Option<Time>,
+    ) -> bool {
+        let mut amount = claim.amount.min(context.planner.get_unclaimed_receivable(downstream));
+        // Only the bottleneck that the walk found passes on an exact amount, which the lift would reveal anyway.
+        let magnitude = Magnitude::from_amount(amount);
+        if magnitude < Magnitude::from_amount(claim.amount) {
+            amount = amount.min(magnitude.shift(-1).get_max_amount() + Amount(1));
+        }
+        if amount.0 <= claim.amount.0.max(0) / 2 {
+            return false;
+        }
+        let kind = RouteKind::Hold(Hold { amount, started_at, ..Hold::default() });
+        let expires_at = get_expiry(context, Some(claim.hop_count));
+        self.insert_route(
+            context,
+            claim.claim_id,
+            Route { upstream: Some(upstream), downstream: Some(downstream), expires_at, kind },
+        );
+        context.send_message(downstream, DiscoveryMessage::Claim(Claim { amount, ..claim }));
+        true
+    }
+
+    fn start_lift(&mut self, context: &mut Context, link: LinkId, Claim { claim_id, amount, hop_count, .. }: Claim) {
+        if let Some(Route {
+            upstream: Some(upstream), downstream: Some(downstream), kind: RouteKind::Hold(hold), ..
+        }) = self.routes.get_mut(&claim_id)
+            && *upstream == link
+            && (Amount(1)..=hold.amount).contains(&amount)
+            && let Some(claimed_at) = hold.started_at.take()
+        {
+            let (upstream, downstream, claim_duration) = (*upstream, *downstream, context.now - claimed_at);
+            context.outputs.push_back(DiscoveryOutput::StartLift {
+                claim_id,
+                upstream,
+                downstream,
+                amount,
+                hop_count,
+                claim_duration,
+            });
+        }
+    }
+
+    /// Returns the downstream link of the claim that covers a reservation of `amount` on `upstream`.
+    pub fn find_downstream(&self, claim_id: RouteId, upstream: LinkId, amount: Amount) -> Option<LinkId> {
+        let route = self.routes.get(&claim_id).filter(|route| route.upstream == Some(upstream))?;
+        route.downstream.filter(|_| matches!(&route.kind, RouteKind::Hold(hold) if amount <= hold.amount))
+    }
+
+    /// Takes an entry of a claim's lift.
+    pub fn handle_reservation(&mut self, context: &mut Context, event: ReservationEvent) {
+        self.starts.reset_backoff();
+        let Some(mut route) = self.remove_route(context, event.claim_id) else { return };
+        if let RouteKind::Hold(hold) = &mut route.kind {
+            let count_change = if event.stage == ReservationStage::Reserved { 1 } else { -1 };
+            hold.open_reservation_count = hold.open_reservation_count.saturating_add_signed(count_change);
+            hold.excess_offset += event.get_outflow_change();
+            if event.role == Role::Creditor {
+                hold.amount = Amount::ZERO;
+            }
+            if hold.open_reservation_count == 0 {
+                // A lift that ends before it was forwarded leaves the rest of its claim behind.
+                let unreserved_link = route.downstream.filter(|_| !hold.is_forwarded());
+                return unreserved_link
+                    .into_iter()
+                    .for_each(|link| context.send_message(link, DiscoveryMessage::Release(event.claim_id)));
+            }
+        }
+        self.insert_route(context, event.claim_id, route);
+    }
+}

@@ -1,0 +1,50 @@
+//! When a node starts a walk. Too many walks block each other, so a node waits while those of other nodes pass it.
+
+use rand::RngExt;
+use sinbrook_ledger::Time;
+
+use crate::Context;
+use crate::config::*;
+
+/// The timer of a node's next walk.
+#[derive(Debug, Default)]
+pub struct StartTimer {
+    start_at: Option<Time>,
+    /// The walks that this node has started since a lift passed it or its plan grew.
+    attempt_count: u32,
+}
+
+impl StartTimer {
+    pub fn reset_backoff(&mut self) {
+        if std::mem::take(&mut self.attempt_count) > 1 {
+            self.cancel();
+        }
+    }
+
+    pub fn cancel(&mut self) {
+        self.start_at = None;
+    }
+
+    /// Takes a walk that passes at `depth`. A deep one needs long to close its loop.
+    pub fn postpone(&mut self, context: &mut Context, depth: u16) {
+        let delay = context.congestion.get_hop_time() * (WALK_POSTPONEMENT_HOPS + 2 * u32::from(depth));
+        self.start_at = Some(context.now + delay.min(MAX_WALK_INTERVAL).mul_f64(context.random.random_range(1.0..2.0)));
+    }
+
+    /// Returns whether a walk starts now, and schedules the next one. A small network has fewer nodes to start one.
+    pub fn poll_start(&mut self, context: &mut Context) -> bool {
+        let is_due = self.poll_timeout().is_some_and(|time| time <= context.now);
+        if is_due || self.start_at.is_none() {
+            self.attempt_count += u32::from(is_due);
+            let hop_count = WALK_INTERVAL_HOPS << self.attempt_count.min(MAX_BACKOFF_EXPONENT);
+            let hop_count = hop_count * context.planner.get_step() as u32 / MAX_STEP as u32;
+            let interval = (context.congestion.get_hop_time() * hop_count).min(MAX_WALK_INTERVAL);
+            self.start_at = Some(context.now + interval.mul_f64(context.random.random()));
+        }
+        is_due
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.start_at
+    }
+}

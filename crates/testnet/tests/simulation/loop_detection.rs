@@ -1,0 +1,139 @@
+//! P5 on the graphs and schedules that are hardest for loop detection, and what its messages reveal.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex};
+
+use sinbrook_protocol::Amount;
+use sinbrook_protocol::discovery::{DiscoveryMessage, Magnitude};
+use sinbrook_protocol::wire::{Frame, Message};
+use sinbrook_testnet::generate::{GenerateOptions, Shape, generate_workload};
+use sinbrook_testnet::simulator::{Direction, Options, Simulation, build_invoice, load_workload};
+
+use crate::invariants::REST_TIMEOUT;
+use crate::support::{SECOND, SimulationExt, add_loop};
+use crate::workloads::{build_options, simulate_workload};
+
+#[track_caller]
+fn assert_min_score(options: &GenerateOptions, min_percent: f64) {
+    let percent = simulate_workload(options, 1).score.percent;
+    assert!(percent >= min_percent, "{percent}% for {options:?}");
+}
+
+#[test]
+fn lone_triangle_clears_within_five_seconds() {
+    for seed in 0..20 {
+        let mut simulation = Simulation::new(3, Options { seed, ..Options::default() });
+        simulation.switch_clearing(true);
+        add_loop(&mut simulation, &[0, 1, 2]);
+        simulation.run_for(5 * SECOND);
+        assert_eq!(simulation.get_total_debt(), Amount::ZERO);
+        assert_eq!(simulation.assert_promises(&[]).committed_lift_counts.values().sum::<u64>(), 1);
+    }
+}
+
+#[test]
+fn loop_of_one_cent_clears_beside_large_debts() {
+    const LARGE: i64 = 100_000_000_000;
+    let mut simulation = Simulation::new(5, Options::default());
+    for (creditor, debtor, amount) in
+        [(0, 1, LARGE + 1), (1, 2, LARGE), (2, 0, LARGE), (1, 3, 1), (3, 0, 1), (3, 4, LARGE)]
+    {
+        simulation.open_trustline([creditor, debtor], [Amount::MAX; 2]);
+        simulation.submit(simulation.get_time(), creditor, debtor, build_invoice(1, Amount(amount)));
+    }
+    simulation.switch_clearing(true);
+    assert_eq!(simulation.assert_promises(&[]).total_debt, Amount(LARGE));
+}
+
+#[test]
+fn longest_ring_clears() {
+    assert_min_score(&build_options(Shape::BareRings, 2047), 100.0);
+}
+
+#[test]
+fn ring_above_the_hop_limit_stays_and_falls_silent() {
+    let mut simulation = Simulation::new(2048, Options::default());
+    add_loop(&mut simulation, &Vec::from_iter(0..2048));
+    simulation.run_until_idle(REST_TIMEOUT);
+    simulation.switch_clearing(true);
+    assert!(simulation.assert_promises(&[]).committed_lift_counts.is_empty());
+}
+
+#[test]
+fn local_trade_clears() {
+    let options = GenerateOptions { neighbour_count: 6, vortex_count: 1, ..build_options(Shape::Spatial, 800) };
+    assert_min_score(&options, 98.0);
+}
+
+#[test]
+fn small_graphs_of_every_shape_clear() {
+    let seed_count = std::env::var("SMALL_GRAPH_SEEDS").map_or(100, |text| text.parse().expect("an integer"));
+    let shapes = [
+        Shape::Uniform,
+        Shape::Hubs,
+        Shape::Tiers,
+        Shape::Regions,
+        Shape::Bridges,
+        Shape::LongLoops,
+        Shape::Deep,
+        Shape::DeepBackward,
+        Shape::Spatial,
+    ];
+    for seed in 0..seed_count {
+        let options = build_options(shapes[seed % shapes.len()], 8 + seed % 43);
+        let trustlines_per_firm = [1.5, 2.0, 3.0, 5.0, 7.5][seed % 5];
+        assert_min_score(
+            &GenerateOptions { seed: seed as u64, trustlines_per_firm, neighbour_count: 6, ..options },
+            90.0,
+        );
+    }
+}
+
+#[test]
+fn firms_that_start_one_by_one_clear() {
+    assert_min_score(&GenerateOptions { start_seconds: 300, ..build_options(Shape::Uniform, 100) }, 95.0);
+}
+
+#[test]
+fn new_cycles_clear_while_invoices_never_stop() {
+    let report = simulate_workload(
+        &GenerateOptions {
+            live_rate: Some(1.0),
+            live_seconds: 1800,
+            new_cycle_count: 10,
+            ..build_options(Shape::Tiers, 200)
+        },
+        1,
+    );
+    let new_cycles = &report.new_cycles;
+    assert!(new_cycles.uncleared_count == 0 && new_cycles.wait_seconds.max < 600.0, "{report}");
+}
+
+#[test]
+fn claims_carry_rounded_amounts_except_for_the_bottleneck() {
+    let workload = generate_workload(&build_options(Shape::Uniform, 100)).unwrap();
+    let mut simulation = load_workload(&workload, Options::default()).unwrap();
+    let claims = Arc::new(Mutex::new(BTreeSet::new()));
+    for firm in 0..simulation.get_firm_count() {
+        let claims = Arc::clone(&claims);
+        let record = move |_, _: Direction, _, frame: &mut Frame| {
+            for message in &frame.messages {
+                if let Message::Discovery(DiscoveryMessage::Claim(claim)) = message {
+                    claims.lock().unwrap().insert((claim.claim_id, claim.amount));
+                }
+            }
+        };
+        simulation.set_interceptor(firm, Some(Box::new(record)));
+    }
+    simulation.switch_clearing(true);
+    simulation.assert_promises(&[]);
+    let claims = Vec::from_iter(claims.lock().unwrap().clone());
+    assert!(claims.len() > 100);
+    for amounts in claims.chunk_by(|first, second| first.0 == second.0) {
+        let bottleneck = Magnitude::from_amount(amounts[amounts.len() - 1].1);
+        for &(_, amount) in amounts {
+            let magnitude = Magnitude::from_amount(amount);
+            assert!(magnitude == bottleneck || Magnitude::from_amount(amount - Amount(1)) < magnitude, "{amounts:?}");
+        }
+    }
+}
