@@ -8,14 +8,31 @@ costs more than a refusal. The target for speed was 10,000 rows saved within 5 s
 | Question | Options | Choice |
 |---|---|---|
 | A bad row | Post the other rows, or none | None. A bad row often means that the whole file is misread. An unknown firm or a limit affects only its own document |
-| Total or open amount | Total repeats exactly on a later export; open amount changes | Open amount: the total of a partly paid invoice would invent debt that clearing then collects. The price is a conflict when the file is exported again after a payment |
+| Total or open amount | Total repeats exactly on a later export; open amount changes | Open amount: the total of a partly paid invoice would invent debt that clearing then collects. A later export is [compared with the node](import-comparison.md) |
 | `01/02/2027`, `1,240` | A locale default, always an option, or proof from other rows | Proof, else an option. A row that contradicts the proof fails. Two-digit years prove nothing, because `27/01/02` may start with the year |
 | Separator | Count characters, or score headers | Parse the first 50 rows with each separator and take the row with the most known columns. That also skips title rows |
-| Encoding | Detect, or one decoder call and an option | One call. A Latin-1 e-invoice therefore needs the option although it declares its encoding |
+| Encoding | Detect, or one decoder call and an option | One call, with the encoding that an XML file declares |
 | Name or account code first | | Code. A peer can rename itself to another customer's name. Codes keep their punctuation, so `1-23` is not `12-3` |
 | An Odoo row without `Type` | Invoice unless the number starts with `RINV` or `BILL` (the first version), or only known prefixes | Known prefixes, else an error. `Amount Due` is positive for every type, and public Odoo modules renumber credit notes as `CN…` or `NC…`, which the first version posted as debt |
-| A corrected e-invoice | Post it (the first version), credit the original and post it, or skip it | Skip, with the reason. The file does not say whether its amount replaces the original or adds to it |
+| A corrected e-invoice | Post it (the first version), credit the original and post it, or skip it | Skip it, and hold the original. The file does not say whether its amount replaces the original or adds to it |
 | XML parser | `quick-xml` events, or a `roxmltree` tree | The tree makes both syntaxes one table of paths. It refuses DTDs, and a 32 MB file of empty elements stops at the node limit after 180 MB |
+| Column names | A list for each program (the first version), or one vocabulary | One vocabulary. A file that fitted no list was read by the closest one, which ignored its balance and status columns. Layouts remain only for rules such as Sage's split rows |
+| An unknown column | Ignore it, stop on any, or stop on a suspicious name or value | The last. Xero alone exports 44 columns, so stopping on any would refuse every real file. A language that the vocabulary lacks still slips through |
+| `Due`, `Paid`, `State` | One meaning each, or by their values | By their values: each is a date, an amount, a flag or part of an address in some program |
+
+## PDF files
+
+Every node process maps the binary. These are the sizes that a stripped release program gains by decoding a PDF's streams:
+
+| Option | Size | |
+|---|---|---|
+| `lopdf` 0.48 without default features | 928 kB | |
+| `hayro-syntax` 0.10 without images | 339 kB | No limit on inflated size was found in its filters |
+| A scan for streams, with `miniz_oxide` | 21 kB for the inflater | Chosen |
+
+The scan cannot tell a replaced attachment from the current one, so it refuses a file with two different e-invoices. Of the 151
+PDFs of the ZUGFeRD corpus, 147 gave the same result as the attachment that `pypdf` extracts. Three have none that either finds,
+and one has two and is refused. Six of the 147 lack a required element, three of them ZUGFeRD 1 files without a payable amount.
 
 ## Checks
 
@@ -39,6 +56,13 @@ plain and QuickBooks layouts ignored a `Status` column, and posted paid invoices
 
 A row of 32 MiB of commas took 630 MB, because the parser keeps the offset of every cell. A limit of 256 KiB on what it may
 read for one row makes that 57 MB and 0.06 s. A limit on the length of a line would miss line breaks inside quotes.
+
+About 1,000 respelled copies for the invoice, bank and accounts importers found two misreads: a row of dashes became a group
+heading, and a total row that also summed the numbers became an invoice. Reading the amount parser for more of that kind found that
+`1.240,-` was negative. A Markdown fence below an accounts file still gets an invitation with no limit.
+
+The camt.053 paths were read against the schemas of versions 02 and 08, and the fixture validates against the latter. They differ
+in `Sts/Cd`, `Pty/Nm` and the `Amt` of a transaction. Ten public examples of versions 02 to 08 are read, and a deliberately wrong one is refused.
 
 ## Speed
 

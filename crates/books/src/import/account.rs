@@ -1,6 +1,6 @@
 //! One customer's account as it will be once the outbox and the planned documents are saved.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use jiff::ToSpan;
 use jiff::civil::Date;
@@ -135,13 +135,19 @@ impl<'a> Account<'a> {
         Ok(invoices)
     }
 
-    /// Returns the payments that may record money of `first_date` or later, each with its value date or else its
+    /// Returns the payments that may record one of `amounts` from `first_date` on, each with its value date or else its
     /// booking date.
-    pub fn list_payments(&self, first_date: Date, today: Date) -> Result<Vec<(Document, Date)>, ReportError> {
+    pub fn list_payments(
+        &self,
+        amounts: &HashSet<Amount>,
+        first_date: Date,
+        today: Date,
+    ) -> Result<Vec<(Document, Date)>, ReportError> {
         let first_date = first_date.min(today).saturating_sub(MAX_RECORDING_DELAY_DAYS.days());
         let mut payments: Vec<_> =
             self.list_unsaved(DocumentKind::Payment).map(|payment| (payment.clone(), today)).collect();
-        for saved in self.receivables.list_payments(self.link, first_date)? {
+        let saved_payments = self.receivables.list_payments(self.link, first_date)?;
+        for saved in saved_payments.iter().filter(|saved| amounts.contains(&saved.amount)) {
             payments
                 .extend(self.receivables.find_document(self.link, saved.kind, &saved.number)?.zip(saved.booking_date));
         }

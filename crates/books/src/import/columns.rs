@@ -6,11 +6,13 @@ use std::collections::BTreeMap;
 use serde::de::value::StrDeserializer;
 use serde::{Deserialize, de};
 
-use super::ImportError;
 use super::dates::is_date;
 use super::vocabulary::{WordList, fold_word};
+use super::{ImportError, MAX_LINE_COUNT};
 use crate::table::{Column, DecimalError, Row, Table, TableError, is_currency, normalize_keyword, parse_decimal};
 
+/// Each of them is looked at for every row.
+const MAX_KNOWN_COLUMN_COUNT: usize = 100;
 /// Abbreviations that have the form of a currency code, as in `Total VAT`.
 const NON_CURRENCY_CODES: [&str; 14] =
     ["VAT", "TAX", "GST", "TTC", "TVA", "IVA", "BTW", "UST", "NET", "DUE", "LCY", "FCY", "UTC", "YTD"];
@@ -60,8 +62,13 @@ pub(super) enum Field {
     Ignore,
 }
 
-#[derive(PartialEq)]
+/// What a cell or a column has. The first three say little, so a later cell overrides them.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum ValueType {
+    Empty,
+    Zero,
+    /// A column of ones and zeros is a flag.
+    One,
     Date,
     Amount,
     /// Two or three capitals, such as `CA` or `NSW`.
@@ -81,7 +88,7 @@ impl Field {
     fn accepts_type(self, value_type: ValueType) -> bool {
         match self {
             _ if self.is_date() => value_type == ValueType::Date,
-            _ if self.is_amount() => value_type == ValueType::Amount,
+            _ if self.is_amount() => matches!(value_type, ValueType::Amount | ValueType::Zero),
             // `State` is also a part of an address.
             Self::Status => value_type != ValueType::Region,
             _ => true,
@@ -107,8 +114,9 @@ impl<'a> ColumnMapping<'a> {
             let create_error = |cause: String| ImportError::Option(format!("columns: {cause}"));
             let (field, name) =
                 pair.split_once('=').ok_or_else(|| create_error(format!("{pair:?} is not FIELD=COLUMN")))?;
-            let field = Field::deserialize(StrDeserializer::<de::value::Error>::new(field.trim()));
-            Ok((field.map_err(|error| create_error(error.to_string()))?, name.trim()))
+            let parsed_field = Field::deserialize(StrDeserializer::<de::value::Error>::new(field.trim()));
+            let cause = format!("{field:?} is no field, such as counterparty, number, amount, status or ignore");
+            Ok((parsed_field.map_err(|_| create_error(cause))?, name.trim()))
         };
         let pairs = text.unwrap_or_default().split(',').filter(|pair| !pair.trim().is_empty());
         Ok(Self { known_names, given_names: pairs.map(parse_pair).collect::<Result<_, ImportError>>()? })
@@ -132,6 +140,10 @@ impl<'a> ColumnMapping<'a> {
             let given_count = self.given_names.iter().filter(|(_, name)| row.has_column(name)).count();
             (known_count + given_count, row.get_cells().count())
         };
+        let count_bytes = |byte| memchr::memchr_iter(byte, text.as_bytes()).count();
+        if count_bytes(b'\n').max(count_bytes(b'\r')) > MAX_LINE_COUNT {
+            return Err(ImportError::TooLarge);
+        }
         Table::find(text, score_header).ok_or(ImportError::NoHeader)
     }
 
@@ -143,6 +155,13 @@ impl<'a> ColumnMapping<'a> {
 
     /// Returns the columns of `table` that have a meaning.
     pub fn assign_columns<'t>(&self, table: &'t Table) -> Result<Vec<(Field, Column<'t>)>, TableError> {
+        let header = table.get_header();
+        let known_columns: Vec<_> = header.list_columns().filter(|column| self.count_fields(column.name) > 0).collect();
+        if known_columns.len() + self.given_names.len() > MAX_KNOWN_COLUMN_COUNT {
+            return Err(header.create_error(format_args!("it has more than {MAX_KNOWN_COLUMN_COUNT} known columns")));
+        }
+        let ambiguous_columns = known_columns.iter().filter(|column| self.count_fields(column.name) > 1);
+        let value_types = find_value_types(table, ambiguous_columns.copied());
         let mut assigned = Vec::new();
         for (field, name) in self.given_names.iter().filter(|(_, name)| !name.is_empty()) {
             assigned.push((*field, table.get_column(name)?));
@@ -153,11 +172,11 @@ impl<'a> ColumnMapping<'a> {
             }
             // A column that is given as the amount keeps its narrower meaning, such as the open amount.
             let is_shared = |other| other == Field::Amount && field.is_amount() && self.is_given(other);
-            let mut candidates: Vec<_> = (table.get_header().list_columns())
+            let mut candidates: Vec<_> = (known_columns.iter().copied())
                 .filter(|column| assigned.iter().all(|(other, used)| used != column || is_shared(*other)))
                 .filter_map(|column| Some((names.find_index(&fold_word(split_header(column.name).0))?, column)))
                 .filter(|(_, column)| {
-                    self.count_fields(column.name) == 1 || field.accepts_type(find_value_type(table, *column))
+                    value_types.iter().all(|(other, value_type)| other != column || field.accepts_type(*value_type))
                 })
                 .collect();
             if !field.is_repeatable() {
@@ -189,21 +208,29 @@ pub(super) fn split_header(name: &str) -> (&str, Option<&str>) {
     (name, None)
 }
 
-/// Returns the type of the first conclusive value. A column of ones and zeros is a flag, and so text.
-fn find_value_type(table: &Table, column: Column) -> ValueType {
-    let mut default_type = None;
-    for row in table.read_rows().map_while(Result::ok) {
-        match row.get_text(column) {
-            "" | "-" => {}
-            "0" => default_type = default_type.or(Some(ValueType::Amount)),
-            "1" => default_type = Some(ValueType::Text),
-            text if is_date(text) => return ValueType::Date,
-            text if !matches!(parse_decimal(text, None), Err(DecimalError::Invalid(_))) => return ValueType::Amount,
-            text if text.len() <= 3 && text.len() > 1 && text.bytes().all(|byte| byte.is_ascii_uppercase()) => {
-                return ValueType::Region;
-            }
-            _ => return ValueType::Text,
+/// Returns the type of the first conclusive value of each of `columns`, in one pass over `table`.
+fn find_value_types<'t>(table: &Table, columns: impl Iterator<Item = Column<'t>>) -> Vec<(Column<'t>, ValueType)> {
+    let mut types: Vec<_> = columns.map(|column| (column, ValueType::Empty)).collect();
+    let is_open = |value_type: &ValueType| *value_type <= ValueType::One;
+    let mut rows = table.read_rows().map_while(Result::ok);
+    while types.iter().any(|(_, value_type)| is_open(value_type))
+        && let Some(row) = rows.next()
+    {
+        for (column, value_type) in types.iter_mut().filter(|(_, value_type)| is_open(value_type)) {
+            *value_type = classify_value(row.get_text(*column)).max(*value_type);
         }
     }
-    default_type.unwrap_or(ValueType::Text)
+    types
+}
+
+fn classify_value(text: &str) -> ValueType {
+    match text {
+        "" | "-" => ValueType::Empty,
+        "0" => ValueType::Zero,
+        "1" => ValueType::One,
+        _ if is_date(text) => ValueType::Date,
+        _ if !matches!(parse_decimal(text, None), Err(DecimalError::Invalid(_))) => ValueType::Amount,
+        _ if (2..=3).contains(&text.len()) && text.bytes().all(|byte| byte.is_ascii_uppercase()) => ValueType::Region,
+        _ => ValueType::Text,
+    }
 }

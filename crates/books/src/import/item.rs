@@ -218,5 +218,5 @@ impl ParsedFile {
 }
 
 pub(super) fn describe_unapplied_amount(counterparty: &str, amount: Amount) -> String {
-    format!("{counterparty:?} has {amount} of unapplied payments, and owes that much less than its invoices show")
+    format!("{counterparty:?} has {amount} of unapplied payments or credits, and owes that much less")
 }

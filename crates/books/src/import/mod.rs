@@ -40,6 +40,8 @@ use crate::table::{DecimalSeparator, TableError, decode_text};
 pub const MAX_FILE_BYTES: usize = 32 << 20;
 /// The largest number of posted and skipped documents in one file.
 pub const MAX_DOCUMENT_COUNT: usize = 100_000;
+/// The largest number of lines in a CSV file: about twice the rows of a spreadsheet.
+const MAX_LINE_COUNT: usize = 2_000_000;
 
 /// Resolves what a file leaves open.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
@@ -62,7 +64,9 @@ pub struct FormatOptions {
 #[derive(Debug, thiserror::Error)]
 pub enum ImportError {
     /// The file exceeds a limit.
-    #[error("the file has more than {MAX_FILE_BYTES} bytes or {MAX_DOCUMENT_COUNT} documents; split it")]
+    #[error(
+        "the file has more than {MAX_FILE_BYTES} bytes, {MAX_LINE_COUNT} lines or {MAX_DOCUMENT_COUNT} documents; split it"
+    )]
     TooLarge,
     /// No row near the start can be a header.
     #[error("the file is empty, or its first rows are too long for a header")]

@@ -35,9 +35,9 @@ pub(crate) fn remove_year(number: &str) -> &str {
 /// Returns the digits of an integer that a spreadsheet has formatted, as in `417.0` or `10,417`.
 fn remove_numeric_format(number: &str) -> Option<String> {
     let integer = [".0", ".00", ",0", ",00"].iter().find_map(|suffix| number.strip_suffix(suffix)).unwrap_or(number);
-    let digits = integer.replace(',', "");
     let has_valid_groups = integer.split(',').skip(1).all(|group| group.len() == 3);
-    (has_valid_groups && digits.bytes().all(|byte| byte.is_ascii_digit())).then_some(digits)
+    (has_valid_groups && integer.bytes().all(|byte| byte.is_ascii_digit() || byte == b','))
+        .then(|| integer.replace(',', ""))
 }
 
 #[cfg(test)]

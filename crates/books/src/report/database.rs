@@ -23,6 +23,7 @@ pub(super) const TABLES: &str = "
     CREATE TABLE items (id INTEGER PRIMARY KEY, booked_at, kind, direction, number TEXT, amount, issue_date, due_date,
         remainder, held_amount, is_unapproved, credited_amount, status, number_key TEXT);
     CREATE INDEX receivables_by_number_key ON items (number_key) WHERE number_key IS NOT NULL;
+    CREATE INDEX payments_by_time ON items (id >> 40, booked_at) WHERE kind = 2;
     CREATE INDEX documents_by_status ON items (status, direction, booked_at) WHERE kind < 3;
     CREATE TABLE number_blocks (id INTEGER PRIMARY KEY, booked_at, last_booked_at, numbers TEXT);
     CREATE TABLE allocations (entry_id, source_id, item_id, booked_at, amount, remainder,

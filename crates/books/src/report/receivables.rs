@@ -6,8 +6,9 @@ use sinbrook_protocol::trustline::{Document, DocumentKey, DocumentKind, Operatio
 use sinbrook_protocol::{Amount, LinkId, Time, TrustlineId};
 
 use super::database::{EntryId, ItemKind, query_rows};
+use super::period::MICROSECONDS_PER_DAY;
 use super::{LedgerReader, ReportError, Snapshot};
-use crate::calendar::to_civil_date;
+use crate::calendar::{to_civil_date, to_protocol_date};
 
 const SELECT_RECEIVABLES: &str =
     "SELECT id, booked_at, kind, number, amount, issue_date, remainder, credited_amount FROM items WHERE direction = 0";
@@ -25,6 +26,8 @@ pub struct Receivables<'a> {
 #[derive(Clone, Debug)]
 pub(crate) struct Receivable {
     pub link: LinkId,
+    /// The sequence number of its entry, once it is saved.
+    pub sequence: Option<u64>,
     pub kind: DocumentKind,
     pub number: String,
     pub amount: Amount,
@@ -46,6 +49,7 @@ impl Receivable {
             amount,
             issue_date,
             booking_date: None,
+            sequence: None,
             remainder: amount,
             credited_amount: Amount::ZERO,
         }
@@ -91,31 +95,34 @@ impl<'a> Receivables<'a> {
         limit: u32,
     ) -> Result<Vec<Receivable>, ReportError> {
         let (first_id, last_id) = EntryId::get_range(link);
-        let filter = "kind < 3 AND number_key = ? AND id BETWEEN ? AND ? ORDER BY id DESC";
-        let mut row_count = 0;
-        self.query_receivables(filter, params![number_key, first_id, last_id], |_| {
-            row_count += 1;
-            row_count <= limit
-        })
+        // SQLite prepares a statement again for each value of a bare parameter in LIMIT.
+        let filter = "number_key = ? AND id BETWEEN ? AND ? ORDER BY id DESC LIMIT +?";
+        self.query_receivables(filter, params![number_key, first_id, last_id, limit])
+    }
+
+    /// Returns the number of invoices that have a remainder, on all trustlines.
+    pub(crate) fn count_open_invoices(self) -> Result<usize, ReportError> {
+        let sql = "SELECT count(*) FROM items WHERE direction = 0 AND kind = 0 AND remainder > 0";
+        Ok(self.snapshot.connection.query_row(sql, (), |row| row.get::<_, u32>(0))? as usize)
     }
 
     /// Returns the invoices of `link` that have a remainder, oldest first.
     pub(crate) fn list_open_invoices(self, link: LinkId) -> Result<Vec<Receivable>, ReportError> {
         let filter = "kind = 0 AND remainder > 0 AND id BETWEEN ? AND ? ORDER BY id";
-        self.query_receivables(filter, EntryId::get_range(Some(link)), |_| true)
+        self.query_receivables(filter, EntryId::get_range(Some(link)))
     }
 
-    /// Returns the payments of `link` that were saved on `first_date` or later, newest first.
+    /// Returns the payments of `link` that were saved on `first_date` or later, oldest first.
     pub(crate) fn list_payments(self, link: LinkId, first_date: Date) -> Result<Vec<Receivable>, ReportError> {
-        let filter = "kind < 3 AND id BETWEEN ? AND ? ORDER BY id DESC";
-        let is_recent = |receivable: &Receivable| receivable.booking_date >= Some(first_date);
-        let mut receivables = self.query_receivables(filter, EntryId::get_range(Some(link)), is_recent)?;
-        receivables.retain(|receivable| receivable.kind == DocumentKind::Payment);
-        Ok(receivables)
+        let first_time = i64::from(to_protocol_date(first_date).0) * MICROSECONDS_PER_DAY;
+        self.query_receivables(
+            "kind = 2 AND id >> 40 = ? AND booked_at >= ? ORDER BY booked_at",
+            params![link.0, first_time],
+        )
     }
 
-    /// Returns everything that has paid an invoice of `link`, oldest first.
-    pub(crate) fn list_reductions(self, link: LinkId) -> Result<Vec<Reduction>, ReportError> {
+    /// Returns everything that has paid an invoice of `link` from entry `first_sequence` on, oldest first.
+    pub(crate) fn list_reductions(self, link: LinkId, first_sequence: u64) -> Result<Vec<Reduction>, ReportError> {
         let sql = "SELECT invoice.number, allocations.amount, allocations.booked_at, source.kind, source.number
                    FROM allocations CROSS JOIN items AS invoice ON invoice.id = item_id
                    LEFT JOIN items AS source ON source.id = source_id AND source.kind IN (1, 2)
@@ -128,13 +135,15 @@ impl<'a> Receivables<'a> {
                 source: row.get::<_, Option<ItemKind>>(3)?.map(to_document_kind).zip(row.get(4)?),
             })
         };
-        Ok(query_rows(&self.snapshot.connection, sql, EntryId::get_range(Some(link)), decode_row)?)
+        let range = (EntryId::new(link, first_sequence).0, EntryId::get_range(Some(link)).1);
+        Ok(query_rows(&self.snapshot.connection, sql, range, decode_row)?)
     }
 
     /// Returns what this firm's holds and the peer's announcements cover on `link`.
     pub(crate) fn list_held_shares(self, link: LinkId) -> Result<Vec<HeldShare>, ReportError> {
+        // The plus sign drops the affinity of `holds.id`, with which SQLite could not use the key of `held_items`.
         let sql = "SELECT holds.number, items.number, held_items.amount, is_payment
-                   FROM holds CROSS JOIN held_items ON hold_id = holds.id CROSS JOIN items ON items.id = item_id
+                   FROM holds CROSS JOIN held_items ON hold_id = +holds.id CROSS JOIN items ON items.id = item_id
                    WHERE holds.id BETWEEN ? AND ? AND holds.direction = 0 AND (is_payment OR is_own)";
         let decode_row = |row: &Row<'_>| {
             Ok(HeldShare {
@@ -165,16 +174,11 @@ impl<'a> Receivables<'a> {
         })
     }
 
-    /// Returns the rows of a query until one fails `is_included`.
-    fn query_receivables(
-        self,
-        filter: &str,
-        parameters: impl Params,
-        mut is_included: impl FnMut(&Receivable) -> bool,
-    ) -> Result<Vec<Receivable>, ReportError> {
+    fn query_receivables(self, filter: &str, parameters: impl Params) -> Result<Vec<Receivable>, ReportError> {
         let decode_row = |row: &Row<'_>| {
             Ok(Receivable {
                 link: EntryId(row.get(0)?).get_link(),
+                sequence: Some(EntryId(row.get(0)?).get_sequence()),
                 booking_date: Some(to_civil_date(Time(row.get(1)?).get_date())),
                 kind: to_document_kind(row.get(2)?),
                 number: row.get(3)?,
@@ -184,9 +188,12 @@ impl<'a> Receivables<'a> {
                 credited_amount: Amount(row.get(7)?),
             })
         };
-        let mut statement = self.snapshot.connection.prepare_cached(&format!("{SELECT_RECEIVABLES} AND {filter}"))?;
-        let rows = statement.query_map(parameters, decode_row)?;
-        Ok(rows.take_while(|row| row.as_ref().map_or(true, &mut is_included)).collect::<Result<_, _>>()?)
+        Ok(query_rows(
+            &self.snapshot.connection,
+            &format!("{SELECT_RECEIVABLES} AND {filter}"),
+            parameters,
+            decode_row,
+        )?)
     }
 }
 

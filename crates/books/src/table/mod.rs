@@ -68,6 +68,13 @@ pub fn decode_text<'a>(bytes: &'a [u8], encoding: &'static Encoding) -> Result<C
 
 /// Returns the form in which column names and keywords are compared: lowercase letters and digits, in NFKC.
 pub fn normalize_keyword(text: &str) -> String {
+    if text.is_ascii() {
+        return text
+            .chars()
+            .filter(char::is_ascii_alphanumeric)
+            .map(|character| character.to_ascii_lowercase())
+            .collect();
+    }
     text.nfkc().filter(|character| character.is_alphanumeric()).flat_map(char::to_lowercase).collect()
 }
 

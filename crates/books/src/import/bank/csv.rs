@@ -26,7 +26,7 @@ pub(super) fn parse_csv(
         ("reference", cells.has_field(Field::Reference)),
     ])?;
     if !cells.has_field(Field::Sign) && !mapping.is_given(Field::Sign) {
-        let sign_column = cells.list_unassigned_columns().find(|column| has_only_signs(&cells, *column));
+        let sign_column = find_sign_column(&cells);
         cells.columns.extend(sign_column.map(|column| (Field::Sign, column)));
     }
     let mut statement = BankStatement::new(BankLayout::Csv);
@@ -37,12 +37,17 @@ pub(super) fn parse_csv(
     Ok(statement)
 }
 
-/// Returns whether `column` says `debit` or `credit` of every transaction, whatever its name.
-fn has_only_signs(cells: &CellReader, column: Column) -> bool {
+/// Returns the column that says `debit` or `credit` of every transaction, whatever its name.
+fn find_sign_column<'a>(cells: &CellReader<'a>) -> Option<Column<'a>> {
     let words = &VOCABULARY.words;
+    let mut columns: Vec<_> = cells.list_unassigned_columns().collect();
     let rows = cells.table.read_rows().map_while(Result::ok);
-    let mut transactions = rows.filter(|row| cells.find_text(row, Field::ValueDate).is_some_and(is_date));
-    transactions.all(|row| words.debit.contains(row.get_text(column)) || words.credit.contains(row.get_text(column)))
+    for row in rows.filter(|row| cells.find_text(row, Field::ValueDate).is_some_and(is_date)) {
+        columns.retain(|column| {
+            words.debit.contains(row.get_text(*column)) || words.credit.contains(row.get_text(*column))
+        });
+    }
+    columns.first().copied()
 }
 
 fn add_row(statement: &mut BankStatement, cells: &CellReader, row: &Row) -> Result<(), TableError> {

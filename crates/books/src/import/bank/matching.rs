@@ -53,7 +53,8 @@ pub fn match_statement(firm: &Firm, statement: BankStatement) -> Result<Plan<Ban
     for (link, mut indexes) in indexes_by_link {
         // Many banks list the latest transaction first.
         indexes.sort_by_key(|index| items[*index].transaction.value_date);
-        let mut matcher = Matcher::load(firm, link, items[indexes[0]].transaction.value_date)?;
+        let amounts = indexes.iter().map(|index| items[*index].transaction.amount).collect();
+        let mut matcher = Matcher::load(firm, link, &amounts, items[indexes[0]].transaction.value_date)?;
         for index in indexes {
             let row = &mut items[index];
             row.outcome = matcher.account.build_outcome();
@@ -111,7 +112,7 @@ fn find_payer(firm: &Firm, transaction: &BankTransaction) -> Result<Payer, Repor
 }
 
 impl<'a> Matcher<'a> {
-    fn load(firm: &Firm<'a>, link: LinkId, first_date: Date) -> Result<Self, ReportError> {
+    fn load(firm: &Firm<'a>, link: LinkId, amounts: &HashSet<Amount>, first_date: Date) -> Result<Self, ReportError> {
         let account = firm.load_account(link)?;
         let mut announcements = BTreeMap::<_, Announcement>::new();
         for share in account.list_announced_shares() {
@@ -120,7 +121,7 @@ impl<'a> Matcher<'a> {
             announcement.amount += share.amount;
             announcement.invoices.push(share.invoice.clone());
         }
-        let payments = RecordedPayments::new(account.list_payments(first_date, firm.view.today)?);
+        let payments = RecordedPayments::new(account.list_payments(amounts, first_date, firm.view.today)?);
         Ok(Self { announcements: announcements.into_values().collect(), payments, account })
     }
 

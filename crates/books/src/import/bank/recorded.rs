@@ -29,7 +29,7 @@ enum Likeness {
 impl RecordedPayments {
     pub fn new(payments: Vec<(Document, Date)>) -> Self {
         let mut by_amount = HashMap::<_, Vec<_>>::new();
-        for (payment, date) in payments.into_iter().rev() {
+        for (payment, date) in payments {
             by_amount.entry(payment.get_amount().unwrap_or_default()).or_default().push((payment, date));
         }
         Self(by_amount)

@@ -38,18 +38,21 @@ impl Comparison<'_> {
         rows: &mut IdentifiedRows,
         payments: &[ImportItem],
     ) -> Result<Vec<ImportedItem>, ReportError> {
-        let payments = self.remove_recorded_payments(payments)?;
+        let mut payments = self.remove_recorded_payments(payments)?;
         let needs_unlisted = self.options.complete || !payments.is_empty();
         let mut unlisted_items =
             if needs_unlisted { self.list_unlisted_invoices(&rows.known_invoices)? } else { Vec::new() };
-        let mut history = ReductionHistory::default();
-        let mut invoices = Vec::new();
+        let mut pairs = Vec::new();
         for row in unlisted_items.iter_mut().chain(rows.known_invoices.iter_mut().map(|row| &mut **row)) {
-            if let Some(saved) = self.account.find_exact(DocumentKind::Invoice, row.get_saved_number())?.cloned() {
-                invoices.push(self.compare_invoice(row, saved, &mut history)?);
-            }
+            let saved = self.account.find_exact(DocumentKind::Invoice, row.get_saved_number())?.cloned();
+            pairs.extend(saved.map(|saved| (row, saved)));
         }
-        self.offset_reallocated_credits(&mut invoices, rows.applied_credit, &mut history)?;
+        let mut history = ReductionHistory::new(pairs.iter().map(|(_, saved)| saved));
+        let invoices = pairs.into_iter().map(|(row, saved)| self.compare_invoice(row, saved, &mut history));
+        let mut invoices = invoices.collect::<Result<Vec<_>, _>>()?;
+        let applied_amounts = rows.known_credit_notes.iter().map(|(saved, open_amount)| saved.amount - *open_amount);
+        self.offset_reallocated_credits(&mut invoices, applied_amounts.fold(Amount::ZERO, add_capped), &mut history)?;
+        payments.push(self.sum_displaced_credit(&mut invoices, &rows.known_credit_notes, &mut history)?);
         self.apply_payments(&payments, &mut invoices, &mut rows.new_invoices, &mut history)?;
         invoices.into_iter().try_for_each(|invoice| self.resolve_difference(invoice))?;
         unlisted_items.retain(|row| row.difference.is_some());
@@ -90,10 +93,7 @@ impl Comparison<'_> {
         if saved.remainder < open_amount && open_amount < saved.amount && saved.remainder > Amount::ZERO {
             let reductions = history.list_reductions(&self.account, &saved.number)?;
             difference = get_unexplained_amount(saved.amount - open_amount, reductions).min(saved.remainder);
-            if difference != self.get_held_amount(&saved.number) {
-                doubt =
-                    Some("the file has a reduction that equals no set-off, payment or credit note on the node".into());
-            }
+            doubt = Some("the file has a reduction that equals no set-off, payment or credit note on the node".into());
         }
         if row.item.is_cancelled && saved.remainder + saved.credited_amount < saved.amount {
             let (credited_amount, _) = history.sum_credits(&self.account, &saved.number)?;
@@ -143,11 +143,8 @@ impl Comparison<'_> {
     }
 
     fn resolve_difference(&mut self, invoice: KnownInvoice) -> Result<(), ReportError> {
-        let KnownInvoice { row, saved, difference, doubt, .. } = invoice;
-        // Another file's row may have settled the invoice since it was compared.
-        let remainder =
-            self.account.find_exact(saved.kind, &saved.number)?.map_or(saved.remainder, |saved| saved.remainder);
-        let amount = (difference - (saved.remainder - remainder)).max(Amount::ZERO);
+        let KnownInvoice { row, saved, difference: amount, doubt, .. } = invoice;
+        let remainder = saved.remainder;
         let held_amount = self.release_excess_holds(row, &saved.number, amount)?;
         if amount == Amount::ZERO {
             return Ok(());

@@ -6,20 +6,34 @@ use sinbrook_protocol::Amount;
 
 use crate::import::account::Account;
 use crate::report::ReportError;
-use crate::report::receivables::Reduction;
+use crate::report::receivables::{Receivable, Reduction};
 
 /// What has paid the invoices of one trustline. It is read on first use.
-#[derive(Default)]
-pub(super) struct ReductionHistory(Option<HashMap<String, Vec<Reduction>>>);
+pub(super) struct ReductionHistory {
+    /// The entry of the oldest invoice that is asked about.
+    first_sequence: u64,
+    /// By the number of the invoice.
+    reductions: Option<HashMap<String, Vec<Reduction>>>,
+}
 
 impl ReductionHistory {
+    /// Returns the history of `invoices`.
+    pub fn new<'a>(invoices: impl Iterator<Item = &'a Receivable>) -> Self {
+        Self {
+            first_sequence: invoices.filter_map(|invoice| invoice.sequence).min().unwrap_or(u64::MAX),
+            reductions: None,
+        }
+    }
+
     /// Returns the reductions of `invoice`, oldest first.
     pub fn list_reductions(&mut self, account: &Account, invoice: &str) -> Result<&[Reduction], ReportError> {
-        let loaded = if self.0.is_none() { account.receivables.list_reductions(account.link)? } else { Vec::new() };
-        let reductions = self.0.get_or_insert_default();
-        loaded
-            .into_iter()
-            .for_each(|reduction| reductions.entry(reduction.invoice.clone()).or_default().push(reduction));
+        let is_loaded = self.reductions.is_some();
+        let reductions = self.reductions.get_or_insert_default();
+        if !is_loaded {
+            for reduction in account.receivables.list_reductions(account.link, self.first_sequence)? {
+                reductions.entry(reduction.invoice.clone()).or_default().push(reduction);
+            }
+        }
         Ok(reductions.get(invoice).map_or(&[], Vec::as_slice))
     }
 

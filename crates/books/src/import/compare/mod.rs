@@ -19,7 +19,8 @@ use super::item::ItemStatus;
 use super::matching::is_same_firm;
 use super::numbers::get_number_key;
 use super::{
-    Firm, ImportItem, ImportState, Layout, ParsedFile, Plan, RowError, RowOutcome, SettlementKind, SkippedItem,
+    Firm, ImportItem, ImportState, Layout, MAX_DOCUMENT_COUNT, ParsedFile, Plan, RowError, RowOutcome, SettlementKind,
+    SkippedItem,
 };
 use crate::report::ReportError;
 use crate::table::get_decimal_count;
@@ -99,8 +100,36 @@ pub fn compare_files(
     files: Vec<ParsedFile>,
     options: &CompareOptions,
 ) -> Result<Plan<Vec<ImportReport>>, ReportError> {
+    let listed_count: usize = files.iter().map(|file| file.items.len()).sum();
+    if options.complete && firm.receivables.count_open_invoices()? > listed_count + MAX_DOCUMENT_COUNT {
+        let message = format!("the files lack more than {MAX_DOCUMENT_COUNT} open invoices, too many to hold at once");
+        return Err(ReportError::Invalid(message));
+    }
     let mut payments = Vec::new();
     let mut reports: Vec<_> = files.into_iter().map(|file| ImportReport::new(file, &mut payments)).collect();
+    let (groups, listed_numbers) = group_rows(firm, &mut reports, payments, options);
+    let (mut submissions, mut warnings, mut unlisted_items) = (Vec::new(), Vec::new(), Vec::new());
+    for (link, rows) in groups {
+        let (account, listed_numbers) = (firm.load_account(link)?, &listed_numbers);
+        let (submissions, warnings) = (&mut submissions, &mut warnings);
+        unlisted_items
+            .extend(Comparison { firm, options, listed_numbers, account, submissions, warnings }.compare_rows(rows)?);
+    }
+    reports.iter_mut().for_each(ImportReport::skip_closed_items);
+    if let Some(report) = reports.last_mut() {
+        report.items.extend(unlisted_items);
+        report.warnings = warnings;
+    }
+    Ok(Plan { report: reports, submissions })
+}
+
+/// Assigns each row to its trustline, or refuses it.
+fn group_rows<'r>(
+    firm: &Firm,
+    reports: &'r mut [ImportReport],
+    payments: Vec<ImportItem>,
+    options: &CompareOptions,
+) -> (BTreeMap<LinkId, TrustlineRows<'r>>, ListedNumbers) {
     let mut groups: BTreeMap<_, _> =
         firm.list_links().filter(|_| options.complete).map(|link| (link, TrustlineRows::default())).collect();
     let mut listed_numbers = ListedNumbers::new();
@@ -118,19 +147,7 @@ pub fn compare_files(
             groups.entry(link).or_default().payments.push(payment);
         }
     }
-    let (mut submissions, mut warnings, mut unlisted_items) = (Vec::new(), Vec::new(), Vec::new());
-    for (link, rows) in groups {
-        let (account, listed_numbers) = (firm.load_account(link)?, &listed_numbers);
-        let (submissions, warnings) = (&mut submissions, &mut warnings);
-        unlisted_items
-            .extend(Comparison { firm, options, listed_numbers, account, submissions, warnings }.compare_rows(rows)?);
-    }
-    reports.iter_mut().for_each(ImportReport::skip_closed_items);
-    if let Some(report) = reports.last_mut() {
-        report.items.extend(unlisted_items);
-        report.warnings = warnings;
-    }
-    Ok(Plan { report: reports, submissions })
+    (groups, listed_numbers)
 }
 
 /// Fails if `item` is not this firm's. It marks one as unclear that this firm has issued but may not be owed.

@@ -13,6 +13,7 @@ use crate::import::item::describe_unapplied_amount;
 use crate::import::{ImportItem, RowError};
 use crate::report::ReportError;
 use crate::report::notices::format_number_prefix;
+use crate::report::receivables::Receivable;
 
 impl Comparison<'_> {
     /// Returns the amounts of those `payments` that are neither a booked set-off notice nor equal to a payment on the
@@ -22,7 +23,8 @@ impl Comparison<'_> {
         let dates = payments.iter().map(|payment| payment.issue_date.unwrap_or(today));
         let Some(first_date) = dates.clone().min() else { return Ok(Vec::new()) };
         let mut recorded_dates = HashMap::<_, Vec<_>>::new();
-        for (payment, date) in self.account.list_payments(first_date, today)? {
+        let amounts = payments.iter().map(|payment| payment.amount).collect();
+        for (payment, date) in self.account.list_payments(&amounts, first_date, today)? {
             recorded_dates.entry(payment.get_amount()).or_default().push(date);
         }
         let notice_prefix = format_number_prefix(self.account.id);
@@ -35,6 +37,35 @@ impl Comparison<'_> {
             index.map(|index| candidates.swap_remove(index)).is_none()
         };
         Ok(payments.iter().zip(dates).filter(is_unrecorded).map(|(payment, _)| payment.amount).collect())
+    }
+
+    /// Returns what the node has used up of `credit_notes` although the files show it as open: the node applied it to
+    /// an invoice that the customer then paid in full. That much of the payment is missing on the node.
+    pub(super) fn sum_displaced_credit(
+        &self,
+        invoices: &mut [KnownInvoice],
+        credit_notes: &[(Receivable, Amount)],
+        history: &mut ReductionHistory,
+    ) -> Result<Amount, ReportError> {
+        let (mut numbers, mut applied_amount) = (HashSet::new(), Amount::ZERO);
+        for (saved, open_amount) in credit_notes.iter().filter(|(_, open_amount)| *open_amount > Amount::ZERO) {
+            let document = self.account.receivables.find_document(self.account.link, saved.kind, &saved.number)?;
+            if document.is_some_and(|document| document.get_named_invoices().is_empty()) {
+                numbers.insert(Some((saved.kind, saved.number.clone())));
+                applied_amount = add_capped(applied_amount, saved.amount - *open_amount);
+            }
+        }
+        let mut used_amount = Amount::ZERO;
+        for invoice in invoices.iter_mut().filter(|_| !numbers.is_empty()) {
+            let reductions = history.list_reductions(&self.account, &invoice.saved.number)?.iter();
+            let amount: Amount = reductions
+                .filter(|reduction| numbers.contains(&reduction.source))
+                .map(|reduction| reduction.amount)
+                .sum();
+            used_amount = add_capped(used_amount, amount - invoice.surplus);
+            invoice.surplus -= amount.min(invoice.surplus);
+        }
+        Ok((used_amount - applied_amount).max(Amount::ZERO))
     }
 
     /// Spreads `payments` over the customer's invoices: a known one is held, and a new one is not posted, because it

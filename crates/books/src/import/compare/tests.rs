@@ -4,6 +4,7 @@ use sinbrook_protocol::trustline::{Document, DocumentBody, DocumentKind, HoldRea
 
 use super::Amount;
 use crate::import::fixture::*;
+use crate::import::parse_file;
 
 const UBL_INVOICE: &str = include_str!("../invoices/fixtures/ubl-invoice.xml");
 
@@ -81,6 +82,17 @@ fn tells_a_booked_set_off_from_a_payment() {
         mill.append_lift(50);
         assert_eq!(mill.import_file(&build_export(&[&format!("1,500,{open_units}")]), ""), [expected]);
     }
+}
+
+#[test]
+fn books_no_difference_while_the_export_lacks_a_set_off() {
+    let mut mill = Mill::with_invoices("Bakery,1,500");
+    mill.append_lift(200);
+    for _ in 0..2 {
+        assert_eq!(mill.import_file(&build_export(&["1,500,400"]), "settle=true"), ["1 held 100.00"]);
+    }
+    assert_eq!(mill.import_file(&build_export(&["1,500,200"]), "settle=true"), ["1 new 100.00"]);
+    assert_eq!(mill.get_debts(), (200, 200));
 }
 
 #[test]
@@ -184,6 +196,19 @@ fn counts_a_credit_once_that_the_export_applies_to_another_invoice() {
 }
 
 #[test]
+fn keeps_an_open_credit_note_in_force_after_its_invoice_is_paid_in_full() {
+    let mut mill = Mill::with_invoices("Bakery,A-1,100\nBakery,A-2,100\nBakery,C-1,-30");
+    let build_week = |first_row| build_export(&[first_row, "A-2,100,100", "C-1,-30,-30,,Sales credit note"]);
+    mill.import_file(&build_week("A-1,100,100"), "");
+    assert_eq!(mill.get_debts(), (170, 170));
+    mill.import_file(&build_week("A-1,100,0"), "");
+    assert_eq!(mill.get_debts(), (170, 70));
+    mill.import_statement("2027-01-05,Bakery,100,A-1");
+    mill.import_file(&build_week("A-1,100,0"), "release=true");
+    assert_eq!(mill.get_debts(), (70, 70));
+}
+
+#[test]
 fn shares_a_limit_between_files_and_the_outbox() {
     let mut mill = Mill::new();
     mill.issue_document("limit", DocumentBody::Limit(Terms { granted_limit: Amount(10_000), ..Terms::default() }));
@@ -201,7 +226,7 @@ fn posts_nothing_that_one_of_several_files_shows_as_paid() {
     let (open, paid) = (build_export(&["1,40,40"]), build_export(&["1,40,0"]));
     for files in [[open.as_str(), &paid], [&paid, &open]] {
         let mut mill = Mill::new();
-        assert!(mill.import_files(&files, "").contains(&"1 conflict".into()));
+        assert_eq!(mill.import_files(&files, "")[0], "1 unclear");
         assert_eq!(mill.get_debts(), (0, 0));
     }
     let mut mill = Mill::with_invoices("Bakery,1,40\nBakery,2,100");
@@ -276,5 +301,36 @@ proptest! {
             prop_assert_eq!(clearable_debt, open_units.iter().sum::<i64>());
             prop_assert!(!is_settled || debt == clearable_debt);
         }
+    }
+}
+
+const HEADERS: &str = "Total;Amount;Net;Tax;Balance;Due;Paid;Credits;Status;Type;Date;Invoice;Open;S/H;Payee;Left;";
+const CELLS: &str = "0;1;-1;5;5,5;1000000000000;-1000000000000;(€2);Paid;Void;Partial;Invoice;Credit;Payment;Journal;H;\
+                     2026-01-01;2027-01-01;2999-12-31;é;-;";
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(64))]
+
+    /// [`Mill::import_file`] also fails if the ledger refuses a document of the plan.
+    #[test]
+    fn plans_only_valid_documents_for_arbitrary_cells(
+        headers in prop::sample::subsequence(HEADERS.split(';').collect::<Vec<_>>(), 1..4),
+        rows in prop::collection::vec((1..4, prop::collection::vec(prop::sample::select(CELLS.split(';').collect::<Vec<_>>()), 3)), 60),
+        query in prop::sample::select(vec!["", "settle=true", "complete=true&release=true"]),
+    ) {
+        let mut text = format!("Customer;Number;Gross;{}", headers.join(";"));
+        for (number, cells) in rows {
+            let longer_text = format!("{text}\nBakery;{number};5;{}", cells[..headers.len()].join(";"));
+            if parse_file(longer_text.as_bytes(), &Default::default(), None).is_ok() {
+                text = longer_text;
+            }
+        }
+        let mut mill = Mill::with_invoices("Bakery,1,5\nBakery,2,5");
+        mill.append_lift(2);
+        // A document that was over a limit may fit the second time.
+        let was_over_limit = mill.import_file(&text, query).iter().any(|result| result.contains("rejected"));
+        let debts = mill.get_debts();
+        mill.import_file(&text, query);
+        prop_assert!(was_over_limit || mill.get_debts() == debts, "a repeat changed the debt: {}", text);
     }
 }

@@ -35,8 +35,8 @@ pub(super) struct IdentifiedRows<'r> {
     pub known_invoices: Vec<&'r mut ImportedItem>,
     pub new_invoices: Vec<&'r mut ImportedItem>,
     new_credit_notes: Vec<&'r mut ImportedItem>,
-    /// What the files show as applied of the credit notes that the node has.
-    pub applied_credit: Amount,
+    /// The credit notes that the node has, each with the amount that the files apply to no invoice.
+    pub known_credit_notes: Vec<(Receivable, Amount)>,
 }
 
 impl Comparison<'_> {
@@ -68,42 +68,51 @@ impl Comparison<'_> {
     }
 
     fn identify_rows<'r>(&mut self, rows: Vec<&'r mut ImportedItem>) -> Result<IdentifiedRows<'r>, ReportError> {
-        let get_key = |item: &ImportItem| (item.kind, get_number_key(&item.number));
-        let listed_dates: HashSet<_> = rows.iter().map(|row| (get_key(&row.item), row.item.issue_date)).collect();
-        let mut new_documents = HashMap::<_, Vec<Receivable>>::new();
         let mut identified = IdentifiedRows::default();
-        for row in rows {
-            row.outcome = self.account.build_outcome();
-            let (key, kind) = (get_key(&row.item), row.item.get_document_kind());
-            let is_distinct = |date| self.options.yearly_numbers || listed_dates.contains(&(key.clone(), Some(date)));
-            let earlier_rows = new_documents.entry(key.clone()).or_default();
-            let look_alikes = [self.account.find_look_alikes(kind, &row.item.number)?, earlier_rows.clone()].concat();
-            let identity = identify_item(&row.item, look_alikes, is_distinct);
-            if let Ok(Identity::Known(Receivable { number, .. }) | Identity::New(number)) = &identity {
-                row.saved_number = Some(number.clone()).filter(|number| *number != row.item.number);
-            }
+        for (row, identity) in self.list_distinct_rows(rows)? {
             if let ItemStatus::Unclear(reason) = &row.item.status {
                 row.outcome.set_error(RowError::new("unclear", reason));
             }
             match identity {
-                Err(error) => row.outcome.set_error(error),
-                Ok(Identity::Known(known)) if earlier_rows.iter().any(|earlier| earlier.number == known.number) => {
-                    identified.add_repeat(row, &known);
-                }
-                Ok(Identity::Known(known)) => self.add_known_row(&mut identified, row, &known),
-                Ok(Identity::New(number)) => {
-                    earlier_rows.push(Receivable::new(
-                        self.account.link,
-                        kind,
-                        number,
-                        row.item.amount,
-                        row.item.issue_date,
-                    ));
-                    self.add_new_row(&mut identified, row)?;
-                }
+                Identity::Known(known) => self.add_known_row(&mut identified, row, &known),
+                Identity::New(_) => self.add_new_row(&mut identified, row)?,
             }
         }
         Ok(identified)
+    }
+
+    /// Returns the first row of each document. Several files, or several spellings, may list the same one.
+    fn list_distinct_rows<'r>(
+        &self,
+        rows: Vec<&'r mut ImportedItem>,
+    ) -> Result<Vec<(&'r mut ImportedItem, Identity)>, ReportError> {
+        let get_key = |item: &ImportItem| (item.kind, get_number_key(&item.number));
+        let listed_dates: HashSet<_> = rows.iter().map(|row| (get_key(&row.item), row.item.issue_date)).collect();
+        let mut new_documents = HashMap::<_, Vec<Receivable>>::new();
+        let (mut distinct_rows, mut indexes) = (Vec::<(&mut ImportedItem, _)>::new(), HashMap::new());
+        for row in rows {
+            row.outcome = self.account.build_outcome();
+            let (key, kind) = (get_key(&row.item), row.item.get_document_kind());
+            let is_distinct = |date| self.options.yearly_numbers || listed_dates.contains(&(key.clone(), Some(date)));
+            let mut look_alikes = self.account.find_look_alikes(kind, &row.item.number)?;
+            look_alikes.extend(new_documents.get(&key).into_iter().flatten().cloned());
+            let identity = identify_item(&row.item, look_alikes, is_distinct);
+            let Ok(identity) = identity.map_err(|error| row.outcome.set_error(error)) else { continue };
+            let (Identity::Known(Receivable { number, .. }) | Identity::New(number)) = &identity;
+            row.saved_number = Some(number.clone()).filter(|number| *number != row.item.number);
+            let index = *indexes.entry((kind, number.clone())).or_insert(distinct_rows.len());
+            if let Some((first, _)) = distinct_rows.get_mut(index) {
+                mark_repeat(first, row);
+                continue;
+            }
+            if let Identity::New(number) = &identity {
+                let document =
+                    Receivable::new(self.account.link, kind, number.clone(), row.item.amount, row.item.issue_date);
+                new_documents.entry(key).or_default().push(document);
+            }
+            distinct_rows.push((row, identity));
+        }
+        Ok(distinct_rows)
     }
 
     fn add_known_row<'r>(&mut self, rows: &mut IdentifiedRows<'r>, row: &'r mut ImportedItem, known: &Receivable) {
@@ -120,13 +129,12 @@ impl Comparison<'_> {
         match row.item.kind {
             _ if is_changed_in_outbox => {}
             ItemKind::Invoice => rows.known_invoices.push(row),
+            ItemKind::CreditNote if row.is_refused() => {}
             ItemKind::CreditNote if row.item.is_cancelled => self.warnings.push(format!(
                 "credit note {:?} of {} is cancelled in the file but saved on the trustline; an invoice reverses it",
                 known.number, known.amount
             )),
-            ItemKind::CreditNote => {
-                rows.applied_credit = add_capped(rows.applied_credit, known.amount - row.item.amount)
-            }
+            ItemKind::CreditNote => rows.known_credit_notes.push((known.clone(), row.item.amount)),
         }
     }
 
@@ -206,21 +214,17 @@ impl Comparison<'_> {
     }
 }
 
-impl IdentifiedRows<'_> {
-    /// Handles a row whose new document `first` is also in an earlier file. If the two differ, neither is posted.
-    fn add_repeat(&mut self, row: &mut ImportedItem, first: &Receivable) {
-        if row.item.amount == first.amount && !row.is_refused() {
-            row.item.status = ItemStatus::Closed("an earlier file has it too".into());
-            return;
-        }
-        let error = RowError::new("conflict", "another file has it with another open amount");
-        let mut earlier_rows = self.new_invoices.iter_mut().chain(&mut self.new_credit_notes);
-        let is_first = |earlier: &&mut &mut ImportedItem| {
-            earlier.item.kind == row.item.kind && earlier.get_saved_number() == first.number
-        };
-        earlier_rows.find(is_first).into_iter().for_each(|earlier| earlier.outcome.set_error(error.clone()));
-        row.outcome.set_error(error);
+/// Skips `repeat`, which is the same document as `first`. If the two differ, neither proves what is owed.
+fn mark_repeat(first: &mut ImportedItem, repeat: &mut ImportedItem) {
+    let summarize_item = |item: &ImportItem| (item.amount, std::mem::discriminant(&item.status));
+    let has_other_date = first.item.issue_date.zip(repeat.item.issue_date).is_some_and(|(date, other)| date != other);
+    if summarize_item(&first.item) == summarize_item(&repeat.item) && !has_other_date {
+        repeat.item.status = ItemStatus::Closed("an earlier row has it too".into());
+        return;
     }
+    let reason = "another row has it with another open amount or date";
+    (first.item.status, first.item.settlement) = (ItemStatus::Unclear(reason.into()), None);
+    repeat.outcome.set_error(RowError::new("conflict", reason));
 }
 
 /// Adds the positive part of `amount` to `total`, up to [`Amount::MAX`]. No limit bounds the sums of a file.

@@ -10,7 +10,7 @@ use crate::import::cells::CellReader;
 use crate::import::columns::{ColumnMapping, Field};
 use crate::import::item::ItemStatus;
 use crate::import::numbers::get_number_key;
-use crate::import::vocabulary::fold_word;
+use crate::import::vocabulary::{VOCABULARY, fold_word};
 use crate::import::{
     DateOrder, FormatOptions, ImportError, ImportItem, ItemKind, Layout, ParsedFile, check_document_count,
 };
@@ -31,6 +31,8 @@ struct DocumentRows {
 struct RowMerger {
     file: ParsedFile,
     documents: Vec<DocumentRows>,
+    /// The sum of the open amounts of all rows so far.
+    amount_sum: i128,
     /// By kind, counterparty, number key and year.
     indexes: HashMap<(ItemKind, String, String, Option<i16>), usize>,
 }
@@ -88,6 +90,12 @@ fn detect_layout(header: &Row) -> Layout {
 
 impl RowMerger {
     fn add_row(&mut self, item: ImportItem, row: &Row) -> Result<(), TableError> {
+        // A spreadsheet's total row may also sum up the numbers.
+        if i128::from(item.amount.0) == self.amount_sum && VOCABULARY.words.total.contains(&item.counterparty) {
+            self.file.skipped.push(item.to_skipped("it is a total"));
+            return Ok(());
+        }
+        self.amount_sum += i128::from(item.amount.0);
         let counterparty = fold_case(item.counterparty_aliases.first().unwrap_or(&item.counterparty));
         let key = (item.kind, counterparty, get_number_key(&item.number), item.issue_date.map(|date| date.year()));
         let index = *self.indexes.entry(key).or_insert(self.documents.len());

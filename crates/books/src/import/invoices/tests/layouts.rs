@@ -133,6 +133,8 @@ fn refuses_oversized_input() {
         let text = format!("counterparty,number,amount\n{}\nNord,1,5\n", filler.repeat(300_000));
         assert_error(&text, "more than 262144 bytes");
     }
+    assert_error(&"a\n".repeat(2_000_001), "2000000 lines");
+    assert_error(&"status,".repeat(101), "more than 100 known columns");
     let rows: String = (0..=MAX_DOCUMENT_COUNT).map(|number| format!("Nord,{number},1\n")).collect();
     assert_error(&format!("counterparty,number,amount\n{rows}"), "100000 documents");
 }
@@ -172,4 +174,10 @@ fn understands_the_headers_of_other_programs_and_languages() {
         assert_content(&text, Layout::Plain, &["Invoice 7 to Nord: 140.00 2027-01-14 2027-02-13"]);
     }
     assert_content("Kunde;Nummer;Betrag in CHF\nNord;7;5.-", Layout::Plain, &["Invoice 7 to Nord: 5.00 CHF"]);
+}
+
+#[test]
+fn tells_a_total_with_a_number_from_a_firm_of_that_name() {
+    let expected = ["Invoice 1 to Nord: 60.00", "Invoice 2 to Total: 85.00", "row 4: it is a total"];
+    assert_content("counterparty,number,amount\nNord,1,60\nTotal,2,85\nTotal,3,145", Layout::Plain, &expected);
 }
