@@ -38,8 +38,8 @@ const REWORDINGS = [
 /** The options of the command line that take a value. */
 const VALUE_OPTIONS = ["columns", "date_order", "decimal_separator", "encoding", "seller"];
 
-/** Matches a user's quoted text, an option of the command line, or the name of a field. */
-const TOKEN_PATTERN = /"(?:[^"\\]|\\.)*"|(?<=^| )--([a-z-]+)|\b([a-z]+(?:_[a-z]+)+)\b/g;
+/** Matches quoted text, which stays as it is, an option of the command line, or the name of a field. */
+const TOKEN_PATTERN = /"(?:[^"\\]|\\.)*"|`[^`]*`|(?<=^| )--([a-z-]+)|\b([a-z]+(?:_[a-z]+)+)\b/g;
 
 /** @param {string} name A field or query parameter of the API. */
 export function getLabel(name) {

@@ -44,10 +44,12 @@ async function aimAtFirstRecord({ label, section, card, path, addRecord }) {
   const { node, page } = pair.bakery;
   await pair.mill.node.issueDocument(pair.id, "invoice", "M-1", { amount: "100" });
   for (const number of ["1", "2", "3"]) await addRecord(pair, number);
+  const countRecords = async () => (await node.sendRequest("GET", path)).items.length;
+  await waitUntil("the node has the records", async () => (await countRecords()) === 3);
   await page.clock.install();
+  await page.clock.pauseAt(Date.now() + 3_600_000);
   await page.reload();
   await pair.bakery.openSection(section);
-  await page.clock.pauseAt(Date.now() + 3_600_000);
   const buttons = pair.bakery.getCard(card).getByRole("button", { name: label, exact: true });
   await buttons.nth(2).waitFor();
   await pair.bakery.waitUntilLoaded();
@@ -56,7 +58,7 @@ async function aimAtFirstRecord({ label, section, card, path, addRecord }) {
   let writeCount = 0;
   page.on("request", (request) => request.method() !== "GET" && writeCount++);
   const clickInPlace = () => page.mouse.down().then(() => page.mouse.up());
-  const countResults = async () => ({ recordCount: (await node.sendRequest("GET", path)).items.length, writeCount });
+  const countResults = async () => ({ recordCount: await countRecords(), writeCount });
   return { pair, page, buttons, clickInPlace, countResults };
 }
 

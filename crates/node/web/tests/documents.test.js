@@ -52,6 +52,8 @@ test("lets only the supplier release its hold on a receivable", async () => {
   await bakery.getRow(HOLDS, /Supplier's holdThemM-1.*400\.00$/).waitFor();
   await mill.clickButton("Release");
   await mill.waitForText("dl", "Can be set off now400.00");
+  await mill.sendDocument("Dispute", { "Your reference": "D-1", Amount: "900", "Invoice numbers": "M-1" });
+  await mill.waitForText(".toast", "Dispute D-1 is recorded at both firms. It holds 400.00.");
 });
 
 test("raises the own limit for a credit note that reverses the balance", async () => {

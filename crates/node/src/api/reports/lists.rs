@@ -163,7 +163,7 @@ async fn list_cleared(
 /// It has every entry that both ends have saved, once, and in log order within each trustline.
 #[utoipa::path(get, path = "/v1/changes", tag = "books", params(PageQuery), responses(
     (status = 200, body = CheckedPage<ChangePage>),
-    (status = 410, description = "A rebuild changed the entries before the cursor", body = ErrorBody)))]
+    (status = 410, description = "`cursor_expired`: a rebuild changed the entries before the cursor", body = ErrorBody)))]
 async fn list_changes(
     State(state): State<AppState>,
     Query(page): Query<PageQuery>,

@@ -91,7 +91,6 @@ const FORMS = {
   dispute: {
     title: "Dispute",
     note: "The amount stays in the balance and leaves clearing until you release it.",
-    fixedValues: { direction: "payable" },
     listFields: (invoice) => listHoldFields("Dispute", invoice),
   },
   receivable_hold: {
@@ -143,8 +142,10 @@ function openDocumentDialog(kind, subject, { initialValues = {}, handleIssued })
     submitLabel: "Send",
   };
   openFormDialog(content, async (values) => {
+    // Without a direction, the node holds whichever side has the named invoices.
+    const direction = kind === "dispute" ? subject.direction : undefined;
     const invoices = values.invoices?.split(/\s*\n\s*/);
-    await issueDocument({ kind, trustline_id, number: values.number, ...values, ...fixedValues, invoices });
+    await issueDocument({ kind, trustline_id, number: values.number, ...values, direction, ...fixedValues, invoices });
     handleIssued?.();
   });
 }

@@ -28,7 +28,7 @@ const INPUT_ATTRIBUTES = {
     title: "An amount of up to one trillion without thousands separators, such as 1240.50",
   },
   checkbox: { type: "checkbox", required: false },
-  date: { type: "date", min: "1970-01-01", max: "9999-12-31" },
+  date: { type: "date", min: "1900-01-01", max: "2999-12-31" },
   hours: { type: "number", min: 0, max: 65_535 },
   password: { type: "password" },
   text: { type: "text" },

@@ -56,7 +56,7 @@ function renderSummary(trustline) {
   const agreement = synced
     ? `Agrees with the other side through entry ${entry_count.toLocaleString()}`
     : "The other side may have newer entries";
-  const kinds = /** @type {const} */ (["credit_note", "announcement", "payment", "dispute"]);
+  const kinds = /** @type {const} */ (["credit_note", "announcement", "payment", "dispute", "receivable_hold"]);
   return [
     createPageHeading(
       formatFirm(trustline),
