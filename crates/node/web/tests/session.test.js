@@ -90,3 +90,14 @@ test("shows a currency without decimals in whole amounts", async () => {
   const bakery = await startFirm("Bakery", { "--currency": "JPY" });
   await bakery.waitForText(".figure", /^Owed to you0Open/);
 });
+
+test("lists a duplicate node and lost entries before routine work", async () => {
+  const { mill, bakery, id } = await startPair({ daily_approval_limit: "0" });
+  // The node's own tests cause these faults.
+  /** @type {import("#api").AttentionKind[]} */
+  const kinds = ["duplicate_node", "lost_entries", "peer_offline"];
+  const items = kinds.map((kind) => ({ kind, trustline_id: id, peer_name: "Mill", message: "Advice." }));
+  await bakery.page.route(/\/v1\/attention/, (route) => route.fulfill({ json: { items } }));
+  await mill.node.issueDocument(id, "invoice", "M-1", { amount: "100" });
+  await bakery.waitForText(".card", /Duplicate node.*Advice.*Lost entries.*Awaiting approval.*Peer offline/);
+});
