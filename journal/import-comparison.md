@@ -50,3 +50,5 @@ In the run of 5.67 s, 8,208 rows were answered as queued. The repeat of 6.03 s f
 A statement of 10,000 payments for held invoices took 6.8 to 7.9 s. The first guess was the scan of recent documents for payments, but
 with an index for those it took 7.3 to 9.4 s. Without holds it took 2.3 s, which pointed to a join of the holds: SQLite does not use
 the key of a column without a type for a comparison with an integer column, and scanned the table once for each hold.
+With that fixed, and an ASCII path for names, a third network gave 2.5 to 3.2 s for that statement, 1.9 to 2.3 s for a post, 2.2 to
+2.6 s for holding and 0.22 to 0.30 s for a preview. Its load average was about 40, and its lifts may still have been running.
