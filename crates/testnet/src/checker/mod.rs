@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 
 pub use history::{FaultHistory, HistoryReport, SplitFirm, check_history, get_resolution_timeout};
 pub use log::{Answer, ClientRecord, LiftEdge, LiftKey, LogEnd, LogSummary, Settlement, summarize_log};
-pub use shard::{Shard, ShardReport, split_summaries};
+pub use shard::{LostFirms, Shard, ShardReport, split_summaries};
 
 /// No failures split a lift if all of them end within this time. The checker states it independently of the protocol.
 pub(crate) const MAX_HARMLESS_OUTAGE: Duration = Duration::from_hours(7 * 24);

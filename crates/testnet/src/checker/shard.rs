@@ -18,6 +18,18 @@ pub struct Shard {
     pub lift_parts: Vec<LogSummary>,
 }
 
+/// The firms of the hosts that a run continued without.
+#[derive(Clone, Debug, Default)]
+pub struct LostFirms {
+    /// Their indexes.
+    pub firms: BTreeSet<u32>,
+    /// The firms that have a trustline with one of them.
+    pub peers: BTreeSet<u32>,
+}
+
+/// The creditor and the debtor of an edge, and its details.
+type Edge = ([u32; 2], LiftEdge);
+
 /// The result of checking one or more shards.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ShardReport {
@@ -43,6 +55,19 @@ pub fn split_summaries(summaries: Vec<LogSummary>, shard_count: usize) -> Vec<Sh
     shards
 }
 
+impl LostFirms {
+    fn may_interrupt_lift(&self, edges: &[Edge]) -> bool {
+        let is_open = edges.iter().any(|(_, edge)| edge.settlement.is_none());
+        edges.iter().any(|([creditor, debtor], edge)| {
+            let is_lost = self.firms.contains(creditor) || self.firms.contains(debtor);
+            // The logs do not show where a path continues, and each of its ends may wait for its next neighbour.
+            let is_exposed_end = (edge.position == 0 && self.peers.contains(creditor))
+                || (usize::from(edge.position) + 1 == edges.len() && self.peers.contains(debtor));
+            if edges.len() < edge.hop_count.into() { is_lost || is_exposed_end } else { is_lost && is_open }
+        })
+    }
+}
+
 impl Shard {
     /// Adds another host's contribution to this shard.
     pub fn merge(&mut self, other: Self) {
@@ -54,38 +79,37 @@ impl Shard {
     ///
     /// The network never healed for a lift through a lost firm, so its reservations may stay open, and the logs may
     /// lack its last entries. It still must not split a firm that has settled both of its edges.
-    pub fn check_history(mut self, faults: &FaultHistory, lost_firms: &BTreeSet<u32>) -> ShardReport {
+    pub fn check_history(mut self, faults: &FaultHistory, lost_firms: &LostFirms) -> ShardReport {
         let mut report = ShardReport::default();
         for (lift, edges) in self.take_incomplete_lifts(lost_firms) {
-            report.check_incomplete_lift(lift, &edges, lost_firms);
+            report.check_incomplete_lift(lift, &edges, &lost_firms.firms);
         }
         report.history.check_ends(&self.ends);
         report.history.check_lifts(&self.lift_parts, faults);
         report
     }
 
-    /// Removes the lifts through `lost_firms` of which an edge is open or missing.
-    fn take_incomplete_lifts(&mut self, lost_firms: &BTreeSet<u32>) -> BTreeMap<LiftKey, Vec<([u32; 2], LiftEdge)>> {
+    /// Removes the lifts that may pass through `lost_firms`, and of which an edge is open or missing.
+    fn take_incomplete_lifts(&mut self, lost_firms: &LostFirms) -> BTreeMap<LiftKey, Vec<Edge>> {
         let list_edges = || {
             self.lift_parts.iter().flat_map(|part| part.lift_edges.iter().map(|&edge| ([part.firm, part.peer], edge)))
         };
-        let lost_edges = list_edges().filter(|(firms, _)| firms.iter().any(|firm| lost_firms.contains(firm)));
-        let mut lifts: BTreeMap<_, _> = lost_edges.map(|(_, edge)| (edge.lift, Vec::new())).collect();
+        let adjacent_edges = list_edges().filter(|(firms, _)| firms.iter().any(|firm| lost_firms.peers.contains(firm)));
+        let mut lifts: BTreeMap<_, _> = adjacent_edges.map(|(_, edge)| (edge.lift, Vec::new())).collect();
         for (firms, edge) in list_edges() {
             lifts.entry(edge.lift).and_modify(|edges| edges.push((firms, edge)));
         }
-        lifts.retain(|_, edges| {
-            edges.iter().any(|(_, edge)| edge.settlement.is_none() || edges.len() < edge.hop_count.into())
-        });
+        lifts.retain(|_, edges| lost_firms.may_interrupt_lift(edges));
         self.lift_parts.iter_mut().for_each(|part| part.lift_edges.retain(|edge| !lifts.contains_key(&edge.lift)));
         lifts
     }
 }
 
 impl ShardReport {
-    /// Takes the creditor and the debtor with each of the known `edges` of `lift`.
-    fn check_incomplete_lift(&mut self, lift: LiftKey, edges: &[([u32; 2], LiftEdge)], lost_firms: &BTreeSet<u32>) {
+    fn check_incomplete_lift(&mut self, lift: LiftKey, edges: &[Edge], lost_firms: &BTreeSet<u32>) {
         self.interrupted_lift_count += usize::from(edges.iter().any(|(_, edge)| edge.settlement.is_none()));
+        let durations = edges.iter().filter_map(|(_, edge)| Some(edge.settlement?.settled_at - edge.reserved_at));
+        self.history.longest_reservation = durations.fold(self.history.longest_reservation, Ord::max);
         let settled_edges = edges.iter().filter(|(_, edge)| edge.settlement.is_some());
         let amounts =
             settled_edges.map(|&(firms, edge)| (firms, if edge.is_committed() { edge.amount } else { Amount::ZERO }));
@@ -155,7 +179,8 @@ mod tests {
                 .zip(split_summaries(host_summaries.to_vec(), 3))
                 .for_each(|(shard, part)| shard.merge(part));
         }
-        let lost_firms = lost_firms.iter().copied().collect();
+        let peers = summaries.iter().filter(|summary| lost_firms.contains(&summary.firm)).map(|summary| summary.peer);
+        let lost_firms = LostFirms { firms: lost_firms.iter().copied().collect(), peers: peers.collect() };
         shards.into_iter().for_each(|shard| report.merge(shard.check_history(&FaultHistory::default(), &lost_firms)));
         report
     }
@@ -192,5 +217,20 @@ mod tests {
         assert_eq!((report.interrupted_lift_count, list_promises(report)), (1, Vec::new()));
         find_committed_edge(&mut summaries, 3).settlement.as_mut().unwrap().is_committed = false;
         assert_eq!(list_promises(check_in_shards(&summaries, &[0])), [Promise::P3; 2]);
+    }
+
+    #[test]
+    fn an_unclosed_path_may_stay_open_only_if_it_ends_beside_a_lost_firm() {
+        let mut summaries = simulate_clearing(Shape::BareRings, 8);
+        let LiftEdge { lift, .. } = *find_committed_edge(&mut summaries, 0);
+        let mut firms_by_position = [0; 8];
+        for LogSummary { firm, lift_edges, .. } in &mut summaries {
+            lift_edges.retain(|edge| edge.lift == lift);
+            (firms_by_position[usize::from(lift_edges[0].position)], lift_edges[0].settlement) = (*firm, None);
+            lift_edges.retain(|edge| edge.position < 3);
+        }
+        let violation_counts = [4, 5, 6, 7]
+            .map(|position| check_in_shards(&summaries, &[firms_by_position[position]]).history.violations.len());
+        assert_eq!(violation_counts, [0, 3, 3, 0]);
     }
 }

@@ -15,7 +15,7 @@ use super::faults::get_period;
 use super::journal::Record;
 use super::snapshot::StartingPoint;
 use super::{Run, logs};
-use crate::checker::{FaultHistory, LogSummary, MAX_HARMLESS_OUTAGE, Shard, split_summaries};
+use crate::checker::{FaultHistory, LogSummary, LostFirms, MAX_HARMLESS_OUTAGE, Shard, split_summaries};
 use crate::network::process::read_peak_memory;
 use crate::network::run_blocking;
 use crate::report::{InvoiceOutcome, InvoiceResult, Report};
@@ -41,7 +41,7 @@ pub struct FirmFaults {
     pub history: FaultHistory,
     /// The firms that had a fault or are lost.
     pub faulted_firms: BTreeSet<usize>,
-    pub lost_firms: BTreeSet<u32>,
+    pub lost: LostFirms,
 }
 
 impl CheckPlan {
@@ -139,7 +139,7 @@ impl Run<'_> {
         results: &[InvoiceResult],
     ) -> anyhow::Result<LogDigest> {
         let faults = self.list_faults(plan);
-        let summaries = logs::summarize_logs(self.network, &self.journal, &faults.lost_firms).await?;
+        let summaries = logs::summarize_logs(self.network, &self.journal, &faults.lost.firms).await?;
         let shown_splits = logs::list_shown_splits(self.network).await?;
         let mut digest = LogDigest::new(&self.share.workload, plan, &faults, results, &summaries);
         digest.add_polls(self.monitor.sum_receivables(), self.get_last_sample().lifted_amount, shown_splits);
@@ -176,10 +176,13 @@ impl Run<'_> {
         }
         let lost_hosts = (0..hosts.get_count()).filter(|host| !plan.hosts.contains(host));
         let lost_firms = lost_hosts.flat_map(|host| hosts.get_firms(host)).copied();
+        let firms: BTreeSet<_> = lost_firms.clone().map(|firm| firm as u32).collect();
+        let pairs = workload.trustlines.iter().map(|trustline| trustline.firms.map(|firm| firm as u32));
+        let peers = pairs.filter(|pair| pair.iter().any(|firm| firms.contains(firm))).flatten();
         FirmFaults {
             history: summarize_outages(&outages),
             faulted_firms: outages.iter().map(|&(firm, _)| firm).chain(lost_firms.clone()).collect(),
-            lost_firms: lost_firms.map(|firm| firm as u32).collect(),
+            lost: LostFirms { peers: peers.collect(), firms },
         }
     }
 

@@ -73,14 +73,14 @@ impl LogDigest {
         let unanswered_results = results.iter().filter(|result| result.outcome == InvoiceOutcome::Unanswered);
         let debtors = unanswered_results.map(|result| workload.get_debtor(&workload.invoices[result.index]) as u32);
         // A lost node shows nothing, so its ends count with the values of their logs.
-        let lost_ends = summaries.iter().filter(|summary| faults.lost_firms.contains(&summary.firm));
+        let lost_ends = summaries.iter().filter(|summary| faults.lost.firms.contains(&summary.firm));
         let lost_trustlines = summaries
             .iter()
-            .filter(|summary| [summary.firm, summary.peer].iter().any(|firm| faults.lost_firms.contains(firm)));
+            .filter(|summary| [summary.firm, summary.peer].iter().any(|firm| faults.lost.firms.contains(firm)));
         let lost_edges = lost_trustlines.flat_map(|summary| &summary.lift_edges);
         Self {
             invoices: InvoiceTally::new(workload, results, &faults.faulted_firms),
-            unanswered_count: debtors.filter(|debtor| !faults.lost_firms.contains(debtor)).count(),
+            unanswered_count: debtors.filter(|debtor| !faults.lost.firms.contains(debtor)).count(),
             changes: BalanceChanges::new(workload, results),
             cycle_invoices: list_cycle_invoices(workload, results, summaries, plan.start),
             invoiced_balances: plan
@@ -108,7 +108,7 @@ impl LogDigest {
         Self {
             lifted_amounts: sum_lifts_by_step(&lifts, plan.get_cutoff(), plan.get_clock_start()),
             longest_unfaulted_reservation: measure_unfaulted_reservations(&shard.lift_parts, &faults.faulted_firms),
-            shards: shard.check_history(&faults.history, &faults.lost_firms),
+            shards: shard.check_history(&faults.history, &faults.lost),
             ..self
         }
     }

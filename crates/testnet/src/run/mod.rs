@@ -233,6 +233,7 @@ impl Run<'_> {
                 switches.collect::<FuturesUnordered<_>>().try_collect::<()>(),
                 invoices::post_live_invoices(self.network, self.start, &self.journal),
                 faults::execute_faults(self.network, self.start, earliest_fault, self.options.are_faults_in_lifts),
+                self.show_reconnection(),
             )?;
             done_at.set(Some(get_now()));
             Ok(())
@@ -248,6 +249,14 @@ impl Run<'_> {
         self.exchange.wait_at_barrier("measured").await?;
         let (usages, traffic) = (self.monitor.measure_usage(), self.monitor.sum_traffic());
         Ok((results, HostDigest { last_change, silence, usages, traffic, ..HostDigest::default() }))
+    }
+
+    /// After `--resume`, prints when this host's trustlines have caught up.
+    async fn show_reconnection(&self) -> anyhow::Result<()> {
+        if self.options.is_resumed && self.network.wait_for_each_node(Node::wait_until_synced).await.is_ok() {
+            self.progress.print_line("every trustline of this host is synced again");
+        }
+        Ok(())
     }
 
     /// Returns the result of each local live invoice.
