@@ -38,7 +38,7 @@ pub struct Arguments {
     /// The time that a node computes for each transaction
     #[arg(long = "commit-ms", value_name = "MS", default_value = "0.05", value_parser = parse_milliseconds)]
     commit_time: Duration,
-    /// The number of consecutive firms whose nodes share the cores and the disk of one host
+    /// The mean number of firms whose nodes share the cores and the disk of one host
     #[arg(long, value_name = "N", default_value = "1")]
     firms_per_host: NonZero<u32>,
     /// The number of cores of each host

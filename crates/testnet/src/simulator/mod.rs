@@ -52,7 +52,7 @@ pub struct Options {
     pub cpu_times: CpuTimes,
     /// The most that a firm's clock differs from the true clock at the start.
     pub max_clock_offset: Duration,
-    /// The number of consecutive firms that share a machine, at least 1.
+    /// The mean number of firms that share a machine, at least 1.
     pub firms_per_machine: u32,
     /// The number of cores of each machine, at least 1.
     pub cores_per_machine: usize,
@@ -91,13 +91,6 @@ impl Default for Options {
     }
 }
 
-impl Options {
-    /// Returns the index of the machine of `firm`.
-    pub fn get_machine(&self, firm: u32) -> u32 {
-        firm / self.firms_per_machine
-    }
-}
-
 /// A simulated network. Clearing is off at first.
 pub struct Simulation {
     options: Options,
@@ -115,10 +108,18 @@ pub fn build_invoice(number: impl ToString, amount: Amount) -> Document {
 }
 
 impl Simulation {
-    /// Starts the nodes of `firm_count` firms without trustlines.
+    /// Starts the nodes of `firm_count` firms without trustlines. Consecutive firms share a machine.
     pub fn new(firm_count: u32, options: Options) -> Self {
+        let firm_machines: Vec<_> = (0..firm_count).map(|firm| (firm / options.firms_per_machine) as usize).collect();
+        Self::from_placement(&firm_machines, options)
+    }
+
+    /// Starts the node of each firm on the machine that `firm_machines` names.
+    fn from_placement(firm_machines: &[usize], options: Options) -> Self {
+        let firm_count = firm_machines.len() as u32;
         // The last host is for a duplicate instance.
-        let scheduler = Scheduler::new(firm_count + 1, options);
+        let scheduler =
+            Scheduler::new(&[firm_machines, &[(firm_count / options.firms_per_machine) as usize]].concat(), options);
         Self { options, firm_count, now: START_TIME, scheduler, slots: HashMap::new(), faults: Vec::new() }
     }
 

@@ -25,7 +25,8 @@ const MAX_ROUND_LENGTH: usize = 1000;
 /// Opens the trustlines of `workload` and posts its backlog, with clearing off. Nodes then wait for no core or disk.
 pub fn load_workload(workload: &Workload, options: Options) -> anyhow::Result<Simulation> {
     let setup_options = Options { cpu_times: CpuTimes::default(), sync_interval: Duration::ZERO, ..options };
-    let mut simulation = Simulation::new(workload.firms.len() as u32, setup_options);
+    let machine_count = workload.firms.len().div_ceil(options.firms_per_machine as usize);
+    let mut simulation = Simulation::from_placement(&workload.assign_hosts(machine_count), setup_options);
     for trustline in &workload.trustlines {
         let [first_limit, second_limit] = trustline.limits;
         simulation.open_trustline(trustline.firms.map(|firm| firm as u32), [second_limit, first_limit]);

@@ -49,11 +49,10 @@ pub(super) struct Scheduler {
     pending_packet_count: usize,
 }
 
-/// Consecutive firms share a machine, and machines are dealt to the shards in turn.
-#[derive(Clone, Copy)]
+/// Machines are dealt to the shards in turn.
 struct Layout {
-    shard_count: u32,
-    firms_per_machine: u32,
+    /// For each firm: its shard, its machine's index in the shard, and its index in the machine.
+    locations: Vec<[u32; 3]>,
 }
 
 struct Shard {
@@ -69,30 +68,37 @@ struct Shard {
 }
 
 impl Layout {
-    /// Returns the shard of `firm`, its machine's index in the shard, and its index in the machine.
-    fn locate_firm(self, firm: u32) -> [usize; 3] {
-        let machine = firm / self.firms_per_machine;
-        [machine % self.shard_count, machine / self.shard_count, firm % self.firms_per_machine].map(|i| i as usize)
+    fn locate_firm(&self, firm: u32) -> [usize; 3] {
+        self.locations[firm as usize].map(|index| index as usize)
     }
 }
 
 impl Scheduler {
-    pub fn new(firm_count: u32, options: Options) -> Self {
-        let Options { link_delay, thread_count, firms_per_machine, cores_per_machine, .. } = options;
+    /// `firm_machines` has the machine index of each firm. No machine may be empty.
+    pub fn new(firm_machines: &[usize], options: Options) -> Self {
+        let Options { link_delay, thread_count, cores_per_machine, .. } = options;
         assert!(link_delay >= Duration::from_micros(1), "link_delay must be at least 1 µs");
         let builder = rayon::ThreadPoolBuilder::new().num_threads(thread_count);
         let pool = (thread_count > 1).then(|| builder.build().expect("the simulator's threads start"));
         let shard_count = if pool.is_some() { SHARDS_PER_THREAD * thread_count as u32 } else { 1 };
-        let create_machine = |machine: u32| {
-            let firms = (machine * firms_per_machine..firm_count).take(firms_per_machine as usize);
-            Machine::new(firms.map(|firm| Host::new(firm, options)).collect(), cores_per_machine)
+        let (mut machine_firms, mut locations) = (Vec::<Vec<u32>>::new(), Vec::new());
+        for (firm, &machine) in (0..).zip(firm_machines) {
+            machine_firms.resize_with(machine_firms.len().max(machine + 1), Vec::new);
+            locations.push([
+                machine as u32 % shard_count,
+                machine as u32 / shard_count,
+                machine_firms[machine].len() as u32,
+            ]);
+            machine_firms[machine].push(firm);
+        }
+        let create_machine = |firms: &Vec<u32>| {
+            Machine::new(firms.iter().map(|&firm| Host::new(firm, options)).collect(), cores_per_machine)
         };
         let create_shard = |shard: u32| {
-            let machines = (shard..firm_count.div_ceil(firms_per_machine)).step_by(shard_count as usize);
+            let machines = machine_firms.iter().skip(shard as usize).step_by(shard_count as usize);
             Shard::new(machines.map(create_machine).collect(), shard_count)
         };
-        let (shards, layout) =
-            ((0..shard_count).map(create_shard).collect(), Layout { shard_count, firms_per_machine });
+        let (shards, layout) = ((0..shard_count).map(create_shard).collect(), Layout { locations });
         Self { shards, layout, lookahead: link_delay, pool, pending_packet_count: 0 }
     }
 
@@ -143,7 +149,7 @@ impl Scheduler {
         while let start = self.get_next_time()
             && start < end
         {
-            let (window_end, layout) = (end.min(start + self.lookahead), self.layout);
+            let (window_end, layout) = (end.min(start + self.lookahead), &self.layout);
             if has_threads && self.pending_packet_count >= MIN_PARALLEL_PACKET_COUNT {
                 self.shards.par_iter_mut().with_max_len(1).for_each(|shard| shard.run_window(window_end, layout));
             } else {
@@ -188,7 +194,7 @@ impl Shard {
         result
     }
 
-    fn run_window(&mut self, end: Time, layout: Layout) {
+    fn run_window(&mut self, end: Time, layout: &Layout) {
         let mut inboxes = std::mem::take(&mut self.inboxes);
         for (firm, event) in inboxes.iter_mut().flat_map(|inbox| inbox.drain(..)) {
             let [_, machine, index] = layout.locate_firm(firm);
