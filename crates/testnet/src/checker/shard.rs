@@ -226,7 +226,9 @@ mod tests {
         let mut firms_by_position = [0; 8];
         for LogSummary { firm, lift_edges, .. } in &mut summaries {
             lift_edges.retain(|edge| edge.lift == lift);
-            (firms_by_position[usize::from(lift_edges[0].position)], lift_edges[0].settlement) = (*firm, None);
+            for edge in lift_edges.iter_mut() {
+                (firms_by_position[usize::from(edge.position)], edge.settlement) = (*firm, None);
+            }
             lift_edges.retain(|edge| edge.position < 3);
         }
         let violation_counts = [4, 5, 6, 7]

@@ -153,6 +153,8 @@ impl Network {
                     .with_context(|| format!("cannot create the books of firm {}", config.name))?;
             }
             process.start()?;
+            // A restarted node is busy with its peers at once, which would delay the start of all later ones.
+            process.send_signal(Signal::STOP);
             let (trustlines, api) = (std::mem::take(&mut trustlines_by_firm[firm]), ApiClient::new(&config));
             network.nodes.push(Node {
                 firm,
@@ -167,6 +169,7 @@ impl Network {
             });
             tokio::task::yield_now().await;
         }
+        network.nodes.iter().for_each(|node| node.process.borrow_mut().send_signal(Signal::CONT));
         let path = directory.join("nodes.csv");
         network.write_node_list(&path).with_context(|| format!("cannot write {}", path.display()))?;
         network.wait_for_each_node(async |node| node.wait_until_started().await.map(drop)).await?;
