@@ -31,6 +31,10 @@ shape. Its times were taken later, at a higher load, so they only show the order
 Splitting into strongly connected components first should make `deep` nearly free, but not `deep-backward`. It was left
 out, because a backlog run computes its optimum on another thread during the set-up.
 
+I expected the solver to fail on spatial graphs, whose distances, and so its phases, number in the hundreds. It did not:
+40,000 firms take 4.0 s of CPU time with one or two vortices a side and 5.6 s with 8 neighbours, and 200,000 firms of `hubs` take 15.6 s.
+So it is unchanged. The central solver of the report calls it from scratch for each 10 minutes of invoices.
+
 ## The score over time
 
 | Option | Result |
@@ -85,8 +89,7 @@ cannot get again. That is why host 0 can be resumed too.
 On loopback this was tested with 50 hosts, and with three hosts of which one was paused for 8 s and another killed and
 resumed. A real partition and a real power loss were not part of these tests.
 
-For 200,000 firms and 10 million invoices, generating takes 27 s and 1.1 GB, and the files have 367 MB. Host 0 used 43 s
-of CPU and 1.4 GB to read them, start its nodes and work on the optimum.
+[many-hosts.md](many-hosts.md) continues this for 1,000 hosts.
 
 Each host syncs an answer to its journal just after it arrives. An answer in that short window is lost at a power loss,
 and the invoice is then sent again, so its loss by the node would go unnoticed.
@@ -103,3 +106,10 @@ A snapshot with half of a lift gave an optimum of 20 and then counted the other 
 Counting open reservations as settled was considered, but it fails in the same way for a half-reserved lift. Instead a
 second snapshot now confirms the estimate: its optimum is an upper bound of what is left, however the reads interleave.
 That costs one more solver run. The test then passed 960 of 960 runs.
+
+## The launcher's settings
+
+Test nodes differ from a user's in three ways, each of which saves CPU time only when hundreds share a core: no books
+database, no address space randomization ([runtime.md](runtime.md)), and priorities for hubs and the harness
+([scale.md](scale.md)). They stay the default, so that figures can be compared with earlier ones. `--books`, `--random-addresses`
+and `--equal-priorities` each remove one, to measure what it gains by itself.

@@ -1,0 +1,46 @@
+# A harness for 1,000 hosts
+
+## Problem
+
+Every host read all invoices: 1.4 GB and 43 s of CPU time on host 0 for 200,000 firms and 10 million invoices. Host 0 also
+received every lift edge of the network. One lost machine had already cost a run of 40,000 processes its whole check.
+Each figure below is one run on rented VMs with a 20 ms round trip, with the tree search of commit 827700f.
+
+## Reading the workload
+
+| Option | Result |
+|---|---|
+| Generate it on each host | 27 s and 1.1 GB on every host. |
+| Split it into one file for each host beforehand | Not built. It would be fastest, but adds a format and fixes the number of hosts. |
+| Read the files in chunks, and keep the host's own invoices | Chosen. With 200,000 firms and 1.6 million invoices: 6 to 10 s and 180 MB on a one-core VM, and 304 MB on host 0 with the solver. |
+
+## Checking the logs
+
+A trustline's check needs its two ends, and a lift's check all of its edges, so both can be sharded by a key. Each host
+publishes its parts and up to 64 hosts fetch them. Pushing was rejected on paper: a checker that loses power would lose what
+it had received, and nobody would send it again. The check took 3.7 s against 6.5 s at 40,000 processes, and 5.0 s at 60,000 on
+300 hosts, where no harness exceeded 146 MB before the report. 1,000 hosts with 1,000 firms on one machine took 6.8 s.
+
+## Lost hosts
+
+Both ends store a trustline's whole log, so the surviving end is summarized twice, once as the lost one. My first rule
+excused only the lifts with an edge at a lost firm. On six machines, with one destroyed and one restarted, it reported 43
+violations of P4. A reservation that the lost firm never confirmed is in no log, so the path can end one hop before it. An unclosed
+path that ends beside a lost firm is now excused too. I did not verify that this explains all 43; the long reveal timeouts below may account for some.
+
+## Rehearsals
+
+| Run | Connect (s) | Result |
+|---|---|---|
+| 40,000 processes, 100 two-core machines, no fault | 53 | 90% in 79.3 s, against 79.0 s for 827700f. One reservation lasted 35 s, which breaks P4. |
+| 20,000, 100 one-core machines; ten lose power at 36% | 59 | 58% after 240 s. P1 to P3 held; 210 reservations broke P4, the longest with 263 s. |
+| 60,000, 300 one-core machines | 250 | 71% after 210 s without a fault. Ten machines then lost power and one was destroyed while lifts were still open. P1 to P3 held. |
+
+- The 263 s equal the longest reveal timeout, which a loaded network grants. Such a lift now ends by a message.
+- The last run passed P4 with a reservation of 293 s, only because the checker counts from the end of the run's last fault.
+  A late fault hides every earlier delay.
+- After the power loss, a host took 46 to 107 s until all of its nodes answered, and 102 to 109 s until they were synced. The first nodes
+  were busy with their peers while the harness still started the others. It now suspends each node until all exist. That
+  took 27 to 41 s in the last run, but on a nearly idle network, so the gain of the change by itself is not known.
+- One core is too little for a hub with 10,000 trustlines behind a tunnel. Every logged dial failure of the last run before the faults
+  was to that hub, 7,800 during the set-up. A listener evicts a handshake after 2 s when its queue is full, which probably wastes much of that work.
