@@ -75,11 +75,15 @@ fn wait_until_at_rest(firms: &[Firm]) -> Vec<Amount> {
     firms.iter().map(|firm| firm.get_status().map(|status| status.receivable - status.payable).unwrap()).collect()
 }
 
-/// Waits until a quarter of a sample of firms has committed a lift, and then signals half of all firms.
+/// Starts clearing, and signals half of the firms once a sample has had several lifts and has more of them open.
 fn stop_half_during_clearing(firms: &[Firm]) {
     std::thread::scope(|scope| firms.iter().for_each(|firm| drop(scope.spawn(|| firm.set_clearing(true)))));
-    let is_lifting = |firm: &&Firm| firm.get_status().unwrap().statistics.committed_lift_count > 0;
-    wait_until("lifts are running", || firms.iter().take(20).filter(is_lifting).count() >= 5);
+    wait_until("lifts are running", || {
+        let sample: Vec<Status> = firms.iter().take(12).filter_map(Firm::get_status).collect();
+        let committed_count: u64 = sample.iter().map(|status| status.statistics.committed_lift_count).sum();
+        let open_count: u64 = sample.iter().map(|status| status.statistics.open_lift_count).sum();
+        committed_count >= 12 && (open_count >= 3 || sample.iter().all(|status| status.idle))
+    });
     for firm in firms {
         firm.signal.into_iter().for_each(|signal| kill_process(firm.pid, signal).unwrap());
     }

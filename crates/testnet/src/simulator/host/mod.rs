@@ -269,7 +269,7 @@ impl Host {
         self.write_in_flight = None;
         self.earlier_statistics.extend(self.node.take().map(|node| node.get_statistics().clone()));
         // A connection that was dialled before `down_until` belongs to an earlier run.
-        self.down_until = self.down_until.max(restart_time).max(self.now.shift(1));
+        self.down_until = self.down_until.max(restart_time).max(self.restart_time).max(self.now.shift(1));
         if !self.is_duplicate {
             self.schedule(self.down_until, Input::Restart);
         }
