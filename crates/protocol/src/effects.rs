@@ -32,6 +32,11 @@ pub(crate) enum Effect {
 }
 
 impl Effect {
+    fn get_proposal(&self) -> Option<(ConnectionId, &Operation)> {
+        let Self::Ledger(LedgerEffect::Send(id, LedgerMessage::Propose { operation, .. })) = self else { return None };
+        Some((*id, operation))
+    }
+
     /// Returns whether this effect only follows a write that has set its own delay.
     fn may_wait(&self) -> bool {
         matches!(
@@ -53,6 +58,8 @@ pub(crate) struct EffectQueue {
     filling_batch: u64,
     /// The last batch that an effect has to wait for.
     required_batch: u64,
+    /// The last batch that has more than the paced writes of lifts.
+    urgent_batch: u64,
     /// The longest pause between the previous batch and the filling one.
     max_delay: Duration,
     durable_batch: u64,
@@ -72,6 +79,7 @@ impl EffectQueue {
             writes: Vec::new(),
             filling_batch: 1,
             required_batch: 0,
+            urgent_batch: 0,
             max_delay: Duration::MAX,
             durable_batch: 0,
             recent_documents: BTreeMap::new(),
@@ -82,6 +90,9 @@ impl EffectQueue {
     }
 
     pub fn emit_when_durable(&mut self, effect: Effect) {
+        if self.may_overtake_lifts(&effect) {
+            return self.ready.push_back(effect);
+        }
         if self.is_sync_required() && !effect.may_wait() {
             self.require_sync();
         }
@@ -90,6 +101,14 @@ impl EffectQueue {
         } else {
             self.waiting.push_back((self.required_batch, effect));
         }
+    }
+
+    /// Returns whether `effect` proposes a document while only lifts wait for the disk. It does not depend on their
+    /// writes, but the proposals on one connection must keep the order of their nonces.
+    fn may_overtake_lifts(&self, effect: &Effect) -> bool {
+        let Some((id, Operation::Document(_))) = effect.get_proposal() else { return false };
+        let mut proposals = self.waiting.iter().filter_map(|(_, effect)| effect.get_proposal());
+        self.urgent_batch <= self.durable_batch && proposals.all(|(other, _)| other != id)
     }
 
     pub fn poll_effect(&mut self) -> Option<Effect> {
@@ -109,6 +128,7 @@ impl EffectQueue {
 
     /// Makes the filling batch due at once, and makes later effects wait for it.
     pub fn require_sync(&mut self) {
+        self.urgent_batch = self.filling_batch;
         self.require_sync_within(Duration::ZERO);
     }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::discovery::DiscoveryMessage;
+use sinbrook_protocol::trustline::Side;
 use sinbrook_protocol::wire::{Frame, Message};
 use sinbrook_testnet::simulator::{Direction, FaultKind, Options, Simulation, build_invoice};
 
@@ -94,4 +95,29 @@ fn an_abort_after_a_reconnection_starts_no_heartbeat() {
     }
     assert!(ring.simulation.assert_promises(&[]).aborted_lift_count > 0);
     assert_eq!((count_heartbeats(&ring.simulation), ring.simulation.get_total_debt()), (earlier_count, Amount::ZERO));
+}
+
+#[test]
+fn proposal_of_an_invoice_does_not_wait_for_the_write_of_a_lift() {
+    let is_tested = |&seed: &u64| {
+        let mut ring = Ring::start(12, Options { seed, ..Options::default() });
+        let (firm, peer) = (ring.get_firm(11), 12);
+        ring.add_common_peer();
+        ring.run_until_reserved(8);
+        ring.simulation.start_fault(FaultKind::SlowDisk(firm, 2 * SECOND), 10 * SECOND);
+        let simulation = &mut ring.simulation;
+        simulation.run_for(SECOND / 4);
+        if simulation.get_view(firm, peer).side == Side::Sequencer {
+            return false;
+        }
+        let count_entries = |simulation: &Simulation| {
+            simulation.get_disk(peer).read_entries(simulation.get_link(peer, firm).unwrap(), 1).count()
+        };
+        let earlier_count = count_entries(simulation);
+        simulation.submit(simulation.get_time(), firm, peer, build_invoice("new", Amount(1)));
+        simulation.run_for(MAX_INVOICE_LATENCY);
+        assert_eq!(count_entries(simulation), earlier_count + 1, "seed {seed}");
+        true
+    };
+    assert!((0..8).filter(is_tested).count() > 0, "the firm is never the follower");
 }
