@@ -104,7 +104,7 @@ impl Replica {
 
     /// Checks that whatever `entry` attributes to this node carries its code.
     fn check_authenticity(&self, entry: &Entry, clocks: Clocks, effects: &dyn Effects) -> Result<(), Violation> {
-        if entry.booked_at > clocks.wall_time + MAX_BOOKING_LEAD {
+        if entry.booked_at > self.record.state.booked_at.max(clocks.wall_time + MAX_BOOKING_LEAD) {
             return Err("a booking time is more than a day ahead of this node's clock".into());
         }
         let is_authentic = match (entry.origin, &entry.operation) {

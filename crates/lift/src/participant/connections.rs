@@ -93,10 +93,10 @@ impl Participant {
         Ok(())
     }
 
-    /// Takes the answer to a [`LiftOutput::Ping`].
+    /// Takes the answer to a [`LiftOutput::Ping`]. A neighbour that connects but cannot sync has failed all the same.
     pub fn handle_pong(&mut self, link: LinkId) {
-        let pong_count = &mut self.neighbours[link.get_index()].pong_count;
-        *pong_count = pong_count.wrapping_add(1);
+        let neighbour = &mut self.neighbours[link.get_index()];
+        neighbour.pong_count = neighbour.pong_count.wrapping_add(neighbour.is_synced.into());
     }
 
     /// Takes the current reading of any peer's wall clock.

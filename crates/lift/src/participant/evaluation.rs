@@ -127,9 +127,12 @@ impl Participant {
         // Any trustline can be the upstream one of a lift of format 1.
         let is_candidate =
             |neighbour: &&Neighbour| lift.record.upstream_trustline.is_none_or(|id| id == neighbour.trustline);
+        let mut candidates = self.neighbours.iter().filter(is_candidate).peekable();
+        // A node with an empty disk learns of a trustline only when its peer connects.
         direction == Direction::Upstream
             && lift.is_recovered()
-            && self.neighbours.iter().filter(is_candidate).all(|neighbour| neighbour.has_caught_up)
+            && candidates.peek().is_some()
+            && candidates.all(|neighbour| neighbour.has_caught_up)
     }
 
     fn get_caught_up_times(&self, lift: &Lift) -> [Option<Time>; 2] {

@@ -34,15 +34,18 @@ pub struct Fixture {
     pub settlements: BTreeMap<LinkId, Outcome>,
     pub ping_count: usize,
     pub stored_record: Option<LiftRecord>,
+    /// The record is durable, because the node has asked for a sync or has restarted with it.
+    has_synced: bool,
     /// The `reserve` entry of the downstream edge.
     reserve: Reserve,
     /// The open reservations in the neighbours' logs.
     pub reservations: BTreeMap<LinkId, Reservation>,
 }
 
-fn create_participant(records: Vec<(LiftId, LiftRecord)>) -> Participant {
+/// Returns a node whose trustline ids consist of `id_bytes`, one for each link.
+pub fn create_participant(records: Vec<(LiftId, LiftRecord)>, id_bytes: [u8; 3]) -> Participant {
     let mut participant = Participant::new([1; 32], &Identity::from_seed([2; 32]), records);
-    ALL_LINKS.iter().for_each(|link| participant.add_link(TrustlineId([link.0 as u8; 16]), Side::Sequencer));
+    id_bytes.into_iter().for_each(|byte| participant.add_link(TrustlineId([byte; 16]), Side::Sequencer));
     participant
 }
 
@@ -51,7 +54,7 @@ impl Fixture {
     pub fn new(position: u16) -> Self {
         let secret = Secret([3; 32]);
         let mut fixture = Self {
-            participant: create_participant(Vec::new()),
+            participant: create_participant(Vec::new(), [0, 1, 2]),
             now: Time(0) + 20_000 * DAY,
             secret,
             verdict: None,
@@ -59,6 +62,7 @@ impl Fixture {
             settlements: BTreeMap::new(),
             ping_count: 0,
             stored_record: None,
+            has_synced: false,
             reserve: Reserve::new(secret.get_lift_id(), AMOUNT, position, HOP_COUNT),
             reservations: BTreeMap::new(),
         };
@@ -149,8 +153,9 @@ impl Fixture {
     /// Starts a new run with `stored_record` after `downtime`. It has no connection yet.
     pub fn restart_node(&mut self, downtime: Duration) {
         let records = self.stored_record.iter().map(|record| (self.reserve.lift_id, record.clone()));
-        (self.participant, self.now) = (create_participant(records.collect()), self.now + downtime);
+        (self.participant, self.now) = (create_participant(records.collect(), [0, 1, 2]), self.now + downtime);
         self.signals.clear();
+        self.has_synced = self.stored_record.is_some();
         self.advance_participant();
     }
 
@@ -176,8 +181,10 @@ impl Fixture {
         let outputs: Vec<LiftOutput> = std::iter::from_fn(|| self.participant.poll_output()).collect();
         for output in &outputs {
             match *output {
+                LiftOutput::Sync(_) => self.has_synced = true,
                 LiftOutput::Offer(_, reserve) => self.reserve = reserve,
                 LiftOutput::Signal(link, _, signal) => {
+                    assert!(self.has_synced || signal.get_secret().is_none(), "{signal:?} precedes its sync");
                     self.secret = signal.get_secret().unwrap_or(self.secret);
                     self.signals.insert(link, signal);
                 }

@@ -84,6 +84,14 @@ fn recovered_initiator_cancels_once_its_upstream_trustline_has_caught_up_without
 }
 
 #[test]
+fn initiator_that_has_lost_its_upstream_trustline_with_its_disk_does_not_cancel() {
+    let mut node = Fixture::start_lift(0);
+    node.participant = create_participant(Vec::new(), [3, 1, 2]);
+    node.connect_links(&ALL_LINKS);
+    assert_eq!(node.get_signals(), [None, None]);
+}
+
+#[test]
 fn relay_without_its_disk_accepts_only_its_own_upstream_trustline() {
     let mut node = Fixture::start_lift(2);
     node.stored_record = None;

@@ -57,9 +57,13 @@ pub fn check_at_rest(simulation: &Simulation, history: &HistoryReport) -> anyhow
     check_split_reports(simulation, history)
 }
 
-/// Returns whether `fault` sets a clock back so far that its node rightly refuses new entries until it is corrected.
-pub fn can_refuse_bookings(fault: &Fault) -> bool {
-    matches!(fault.kind, FaultKind::WrongClock(_, error) if Time(0) - Time(error) > 23 * HOUR)
+/// Returns whether `faults` set the clock of `firm` back so far that it rightly refuses entries until it is corrected.
+pub fn can_refuse_bookings(faults: &[Fault], firm: u32) -> bool {
+    let get_error = |fault: &Fault| match fault.kind {
+        FaultKind::WrongClock(other, error) if other == firm => error.min(0),
+        _ => 0,
+    };
+    Time(0) - Time(faults.iter().map(get_error).sum()) > 23 * HOUR
 }
 
 fn check_end(simulation: &Simulation, firm: u32, peer: u32) -> anyhow::Result<()> {
@@ -67,7 +71,7 @@ fn check_end(simulation: &Simulation, firm: u32, peer: u32) -> anyhow::Result<()
     let ((node, link), (peer_node, peer_link)) =
         find_end(firm, peer).zip(find_end(peer, firm)).context("recovery: a node or a trustline is missing")?;
     if let Some(accusation) = simulation.get_accusation(firm, peer)
-        && !(accusation.contains("booking time") && simulation.get_faults().iter().any(can_refuse_bookings))
+        && !(accusation.contains("booking time") && can_refuse_bookings(simulation.get_faults(), firm))
     {
         bail!("accusation: firm {firm} accused the honest firm {peer}: {accusation}");
     }

@@ -97,3 +97,16 @@ fn lift_that_a_restart_has_stalled_ends_by_messages_and_not_by_its_reveal_timeou
         }
     });
 }
+
+#[test]
+fn half_of_a_loop_of_300_firms_goes_off_during_its_lift() {
+    (0..10).into_par_iter().for_each(|seconds| {
+        let mut ring = Ring::start(300, Options::default());
+        ring.simulation.run_for(seconds * SECOND);
+        let faults = [SHUT_DOWN, FaultKind::Sleep, |firm| FaultKind::Crash(firm, CrashKind::PowerLoss)];
+        for (firm, build_fault) in (0..300).step_by(2).zip(faults.into_iter().cycle()) {
+            ring.simulation.start_fault(build_fault(firm), 14 * HOUR + firm * 7 % 120 * MINUTE);
+        }
+        assert_eq!(ring.simulation.assert_promises(&[]).total_debt, Amount::ZERO);
+    });
+}

@@ -178,6 +178,10 @@ impl Host {
 
     pub(super) fn send_frame(&mut self, slot: u32, mut frame: Frame) {
         let Neighbour { firm, connection, is_connected, injected_count, .. } = self.neighbours[slot as usize];
+        // The peer can close first, in the same turn in which the node finds a violation.
+        if !is_connected && matches!(frame.messages[..], [Message::Close { .. }]) {
+            return;
+        }
         assert!(is_connected, "firm {} sends a frame to firm {firm} without a connection", self.firm);
         frame.received_count = frame.received_count.saturating_sub(injected_count);
         if let Some(interceptor) = &mut self.interceptor {

@@ -33,7 +33,7 @@ fn get_failed_firm(fault: &Fault) -> Option<u32> {
     match fault.kind {
         FaultKind::SlowDisk(firm, _) | FaultKind::Duplicate(firm, _) => Some(firm),
         FaultKind::Partition(ref firms) if firms.len() == 1 => firms.first().copied(),
-        FaultKind::WrongClock(firm, _) if can_refuse_bookings(fault) => Some(firm),
+        FaultKind::WrongClock(firm, _) if can_refuse_bookings(std::slice::from_ref(fault), firm) => Some(firm),
         _ => fault.kind.get_stopped_firm(),
     }
 }
