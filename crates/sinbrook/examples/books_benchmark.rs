@@ -67,11 +67,10 @@ const INVOICE_HEADER: &str = "counterparty,number,amount,issue_date";
 const BANK_HEADER: &str = "counterparty,reference,amount,value_date";
 
 /// The label, the path, the file's header and the expected state of its rows, in the order of a working week.
-const IMPORTS: [(&str, &str, &str, &str); 6] = [
+const IMPORTS: [(&str, &str, &str, &str); 5] = [
     ("preview", "/v1/imports?dry_run=true", INVOICE_HEADER, "new"),
     ("new invoices", "/v1/imports", INVOICE_HEADER, "saved"),
     ("repeat", "/v1/imports", INVOICE_HEADER, "already_saved"),
-    ("preview as complete", "/v1/imports?dry_run=true&complete=true", INVOICE_HEADER, "already_saved"),
     ("bank statement", "/v1/bank-statements", BANK_HEADER, "saved"),
     ("bank statement again", "/v1/bank-statements", BANK_HEADER, "already_saved"),
 ];
