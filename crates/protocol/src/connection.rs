@@ -14,8 +14,6 @@ const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(2500);
 const PING_DELAY: Duration = Duration::from_secs(4);
 /// A peer that has acknowledged nothing for this long after that ping is disconnected.
 const PING_TIMEOUT: Duration = Duration::from_secs(3);
-/// A receiver acknowledges at once after this many frames.
-const ACKNOWLEDGEMENT_FRAME_COUNT: u64 = 128;
 /// Two clocks drift apart by at most one part in this many.
 const DRIFT_DIVISOR: i64 = 10_000;
 /// A round trip of fewer microseconds is more than drift can explain.
@@ -67,8 +65,6 @@ pub(crate) struct Connection {
     acknowledged_count: u64,
     liveness: Liveness,
     received_count: u64,
-    /// `received_count` in the last sent frame.
-    reported_count: u64,
     acknowledge_at: Option<Time>,
     inbound_transit: Option<MinTransit>,
     outbound_transit: Option<MinTransit>,
@@ -90,7 +86,6 @@ impl Connection {
             acknowledged_count: 0,
             liveness: Liveness::Waiting(now),
             received_count: 0,
-            reported_count: 0,
             acknowledge_at: None,
             inbound_transit: None,
             outbound_transit: None,
@@ -158,9 +153,7 @@ impl Connection {
         if self.awaited_count == 0 {
             self.liveness = Liveness::Idle;
         }
-        if self.received_count - self.reported_count >= ACKNOWLEDGEMENT_FRAME_COUNT {
-            self.acknowledge_at = Some(now);
-        } else if frame.needs_acknowledgement {
+        if frame.needs_acknowledgement {
             self.acknowledge_at.get_or_insert(now + ACKNOWLEDGEMENT_DELAY);
         }
         if (self.acknowledged_count + 1..=self.sent_count).contains(&frame.received_count) {
@@ -246,7 +239,7 @@ impl Connection {
                 self.liveness = Liveness::Waiting(now);
             }
         }
-        (self.reported_count, self.acknowledge_at) = (self.received_count, None);
+        self.acknowledge_at = None;
         let min_transit = self.inbound_transit.map(|minimum| minimum.get_bound(now));
         Some(Frame {
             sent_at: now,
