@@ -31,3 +31,24 @@ only copy, and sending them again is idempotent.
 
 A backup is `VACUUM INTO` on a read-only connection. SQLite's backup API restarts whenever another connection writes,
 unless it copies everything in one step. On a busy machine, a hub's ledger with 240,000 invoices (37 MB) took 0.22 s.
+
+## A used invitation
+A second acceptance used to answer "accepted" and change nothing, also on a closed trustline. Refusing it at the inviter
+would break the retry of an acceptance that was interrupted after the inviter's write. So the invited firm refuses: it lists
+the invitations that it has finished until they expire. Without that list, the log still answers that the `open` document
+exists.
+
+## An invitation that is older than a closure
+An invitation names no firm, so a closure cannot simply revoke it: it may be on its way to someone else. A lowered limit
+has the same problem as a closure.
+
+| Option | Result |
+|---|---|
+| An invitation never changes an existing trustline | Rejected. A new invitation is how firms reopen one, and recover a lost log |
+| Compare its time with the booking time of the `close` entry | Rejected. The sequencer sets that time, and it may be the firm that is kept out |
+| List the excluded trustlines in each unused invitation | Rejected. One CSV file can change 1,500 limits beside 1,500 open invitations |
+| For each changed trustline, keep the creation time of the newest invitation that was unused then | Chosen. Later invitations get a greater time, whatever the clock does |
+
+A closure writes that record before its document. Other changes write both at once and answer after both, because only the
+engine knows whether a request changes anything, and a nightly file of unchanged limits must not void invitations. Format 1
+has no such records, so its invitations open new trustlines but never reopen a closed one.
