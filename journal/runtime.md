@@ -81,6 +81,40 @@ product. It may pay where packets are tunnelled. Removing the rest needs another
 | Pause three commit times between commits that have no document | 22 and 33% fewer commits with a 10 ms sync, but 6.6 and 6.3 s to 90% against 6.3 and 5.8. Untested on a disk that 4,000 nodes saturate, where it may win |
 | Code in 2 MiB pages | 96, 78 and 76 µs a frame against 80, 81 and 103. TLB misses on code were the wrong guess |
 
+## A second look, with a precise method
+Separate runs on a shared machine differ by 25%, which hides every small gain. So each of 400 nodes on two cores drew its
+variants at random, in one `hubs` backlog on disk. A regression of each engine's CPU time on its frames, messages, commits and
+variants has a standard error of 0.5%, and a variant that changes nothing measured −0.7 to +0.5%. It also gives the costs: about
+30 µs to send a frame, 47 µs to receive a message, and 225 µs for a commit with its signatures.
+
+A profile has 19% in writes to sockets, 12% in `epoll_wait` with its context switch, 12% in Ed25519, 11% in the commit's
+system calls, 5% in the allocator and 3% in reads. With one write, read and wakeup a frame as the floor, little was left.
+
+| Change by itself | Engine CPU time in each run (%) | Kept |
+|---|---|---|
+| Compare a signature's R with the small-order points as bytes | −1.2; −1.6; −1.7 | Yes |
+| Keep peers' keys decompressed | −0.4; −1.2; −2.0 | Yes |
+| Read and flush few links without allocating (a prototype of it) | −1.8; −0.7; −1.3 | Yes |
+| Fat LTO with one code generation unit | −4.1; −3.3; −4.3; −4.8 | No: one build took 682 s against 284 s |
+| `SCHED_BATCH` | −1.2; −2.5; −2.4 | No: an invoice would no longer preempt other programs |
+| `send` and `recv` as direct system calls | −0.4; −0.7; −0.8 | No |
+| A timerfd that is set only when the deadline moves earlier | −0.8; −0.3; −0.5 | No |
+| No poll after a commit on the engine thread | 0.0; +0.2; −0.2 | No |
+| Sign with `ring`, which I expected to be faster | +1.6; +2.0; +2.0 | No |
+| Clear `TCP_QUICKACK` in a later turn, without a timer | +0.6; +1.5; +0.5 | No |
+
+With loop detection by walks, the last one cut the TCP segments per frame from 2.07 and 2.13 to 1.83, including the
+harness's polls. Total CPU time on loopback did not fall. It is worth a trial where packets pass through a tunnel.
+
+The large gain was elsewhere. Test networks had no books, but a firm's node does, and it caught up a second after each lift:
+a thread, two databases and several syncs. Commits without a document now wait 30 s more. CPU seconds of 400 nodes until 97%:
+
+| No books | Books, before | Books, after |
+|---|---|---|
+| 26 | 53; 71; 60 | 31; 32; 27 |
+
+These runs can end before the one deferred catch-up of each node, so they overstate the gain a little.
+
 ## A hub's signatures
 Through the batch API a hub saved 34,000 to 40,000 invoices a second over 15 trustlines, 8,000 to 18,000 over 280, and only
 2,900 to 3,600 over 3,000. With one invoice for each trustline in a batch nothing is shared: each costs one signature

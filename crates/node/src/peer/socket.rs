@@ -14,7 +14,9 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// Bounds how long an idle node keeps a connection to a peer that lost power and cannot dial back.
 const KEEPALIVE_IDLE: Duration = Duration::from_secs(30);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
-const KEEPALIVE_PROBE_COUNT: u32 = 6;
+/// Ends a connection without an answer for this long. Keepalives alone do not: they stop while data is unacknowledged,
+/// which the kernel then retransmits for a quarter of an hour.
+const USER_TIMEOUT_MS: u32 = 60_000;
 
 fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
@@ -52,6 +54,6 @@ pub fn configure_stream(stream: &TcpStream) -> io::Result<()> {
     stream.set_nodelay(true)?;
     sockopt::set_tcp_keepidle(stream, KEEPALIVE_IDLE)?;
     sockopt::set_tcp_keepintvl(stream, KEEPALIVE_INTERVAL)?;
-    sockopt::set_tcp_keepcnt(stream, KEEPALIVE_PROBE_COUNT)?;
+    sockopt::set_tcp_user_timeout(stream, USER_TIMEOUT_MS)?;
     Ok(sockopt::set_socket_keepalive(stream, true)?)
 }
