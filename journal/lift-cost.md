@@ -1,0 +1,53 @@
+# Frames, syncs and latency of one hop
+
+## Problem
+
+A hop costs 2.5 frames to reserve and 3.5 to settle, about 4 syncs and 4 signatures, and 1.25 round trips in sequence. With walks,
+lifts are half of all frames, and loops have up to 2,047 hops.
+
+Every figure is one simulated run of 1,000 firms, with an early version of the walks. "Busy cores" is `--firms-per-host 250 --frame-ms 0.22
+--wakeup-ms 0.13 --commit-ms 0.48`, and "shared disk" is `--firms-per-host 250 --cores-per-host 8 --syncs-per-second 575`. The counts include
+loop detection and the backlog.
+
+## Fewer frames
+
+Nothing waits for a follower's answer to a commit, for the `settle` entry or for its acknowledgement. They can wait for the next
+frame on their link.
+
+| `uniform` | Frames a hop, own machine | Seconds to 90% | Frames a hop, busy cores | Seconds to 90% |
+|---|---|---|---|---|
+| Send at once (**kept**) | 12.7 | 9.9 | 13.0 | 51.8 |
+| The acknowledgement waits 1 s | 12.1 | 10.5 | 12.3 | 51.6 |
+| Also that of a reservation, at a debtor | 11.7 | 9.9 | 12.1 | 52.2 |
+| All three wait 0.25 s | 11.5 | 10.4 | 12.3 | 52.4 |
+| All three wait 1 s | 11.0 | 10.9 | 11.6 | 52.1 |
+
+Up to 14% of the frames go, but no time: the last settlements come seconds later, and each wait needs a timer. Delaying only the sync of a
+committed `settle` entry by 0.25 s took 4.85 syncs a hop to 3.83, again without saving time. Neither was tried on real machines.
+
+**Settling without the follower's consent** would save a frame on half of the edges. It is unsafe: a creditor that appends the entry
+and then fails for a week forces it on a debtor that has aborted at its deadline.
+
+## Less latency
+
+A debtor that is the sequencer waits a round trip for the creditor's acknowledgement. If it forwarded at once, a hop would take 0.75
+round trips instead of 1.25. But one lost disk would then split the lift, unless a second wave confirms every edge before the
+reveal. That wave costs a seventh frame, and saves 1.3 s on 130 hops of 20 ms, once at the end of clearing. It was not built.
+
+## The write pacer
+
+| Seconds to 90% / 99% on a shared disk | `uniform` | `hubs` |
+|---|---|---|
+| No pauses | 30.2 / 57.5 | 32.3 / 68.0 |
+| Pauses of up to T / 4n | 22.4 / 41.0 | 20.2 / 40.8 |
+| The same, also for a lone lift | 21.4 / 38.3 | 19.2 / 38.4 |
+| The same as the second, without the extension for an overloaded disk | 22.4 / 41.0 | 20.8 / 41.7 |
+| Pauses of up to T / 2n (**chosen**) | 20.2 / 34.2 | 14.9 / 30.8 |
+
+One bound for each write replaces three special cases: a target time for each position, 1.5 s more for each hop of a long loop,
+and a count of claims. A lone lift still does not pause, because on an idle disk with jitter that took seconds. The extension for
+overload stays: at 125 syncs a second, `uniform` reached 90% in 196 s with it, and the run without it was stopped unfinished. Reservations
+then last over a minute, so at that load loop detection has to admit fewer lifts.
+
+A follower's proposal of an invoice used to wait for whatever lifts had yet to sync. It now overtakes them, which saves one of three
+syncs in sequence.
