@@ -36,7 +36,7 @@ The model never forgets a lift and has no sync times. The simulator and real pro
 | A copy of a node can act while the original sleeps | Whatever any sync shows is recovered, not only the first sync of a run |
 | A neighbour with a wrong clock answered pings between failed syncs | Only pongs on a synced trustline count |
 
-With the second to fourth of these, the model ran 3 million seeds of up to 12 hops, and 20,000 of 130. One seed changed the position of a
+With the second to fourth of these, the model ran 3 million seeds of up to 12 hops, 20,000 of 130 and 100 of 2,047. One seed changed the position of a
 reachable node, in its favour: the initiator was away for over a week, and node n − 1 had lost its abort with its disk.
 Removing any one of the model's 30 rules from the product fails a test in `crates/lift/tests/rules`.
 

@@ -14,6 +14,15 @@ fn recover_lift(position: u16) -> Fixture {
     node
 }
 
+fn restart_after_reveal(has_disk: bool) -> Fixture {
+    let mut node = Fixture::start_lift(0);
+    node.reserve_edge(UPSTREAM);
+    node.stored_record.take_if(|_| !has_disk);
+    node.restart_node(SECOND);
+    node.connect_links(&ALL_LINKS);
+    node
+}
+
 #[test]
 fn recovered_first_node_polls_and_accepts_no_reveal() {
     let mut node = recover_lift(1);
@@ -60,11 +69,7 @@ fn last_node_commits_with_its_stored_reveal_after_a_week() {
 #[test]
 fn recovered_initiator_repeats_its_reveal_or_else_polls_upstream() {
     for has_disk in [true, false] {
-        let mut node = Fixture::start_lift(0);
-        node.reserve_edge(UPSTREAM);
-        node.stored_record.take_if(|_| !has_disk);
-        node.restart_node(SECOND);
-        node.connect_links(&ALL_LINKS);
+        let node = restart_after_reveal(has_disk);
         assert_eq!(node.get_signals(), if has_disk { [Some(Reveal(node.secret)); 2] } else { [Some(Poll), None] });
     }
 }
@@ -124,11 +129,7 @@ fn node_without_a_known_downstream_edge_answers_a_cancel_but_can_still_commit() 
 #[test]
 fn initiator_that_lost_its_reveal_has_no_forward_cutoff() {
     for has_disk in [true, false] {
-        let mut node = Fixture::start_lift(0);
-        node.reserve_edge(UPSTREAM);
-        node.stored_record.take_if(|_| !has_disk);
-        node.restart_node(SECOND);
-        node.connect_links(&ALL_LINKS);
+        let mut node = restart_after_reveal(has_disk);
         node.run_for(WEEK + 99 * MINUTE);
         node.receive_signal(UPSTREAM, node.build_commit());
         assert_eq!(node.has_committed(), !has_disk);
