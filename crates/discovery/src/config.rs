@@ -12,6 +12,8 @@ pub const EDGE_GAIN: i64 = 20;
 pub const MAX_STEP: i64 = 5;
 /// A neighbour is told of a rise of one step, plus its distance from pushing divided by this.
 pub const SLACK_DIVISOR: i64 = 4;
+/// A neighbour may return this many pushes without rising.
+pub const MAX_RETURN_COUNT: u8 = 16;
 /// Excess is significant at a node whose plan is less than this many times as large.
 pub const SIGNIFICANCE_RATIO: i128 = 64;
 /// Significant excess of this age sets a target, which is one step higher for each further multiple of the age.
@@ -59,7 +61,7 @@ pub const LINK_UP_DELAY: Duration = Duration::from_millis(500);
 // The search.
 
 /// A node with a plan starts a walk within this time, which doubles with each walk that leads to no lift.
-pub const WALK_INTERVAL_HOPS: u32 = 512;
+pub const WALK_INTERVAL_HOPS: u32 = 384;
 pub const MAX_BACKOFF_EXPONENT: u32 = 4;
 pub const MAX_WALK_INTERVAL: Duration = Duration::from_secs(60);
 /// A passing walk postpones that by one to two times this, and by twice its depth more.
@@ -73,7 +75,7 @@ pub const MAX_FAILED_LINK_COUNT: usize = 16;
 pub const LOAD_MARGIN: i16 = 2;
 pub const DEAD_END_DECREASE: i16 = 2;
 pub const HINT_MARGIN: i16 = 8;
-pub const PRIORITY_MARGIN: i16 = 32;
+pub const PRIORITY_MARGIN: i16 = 24;
 /// The probability that the least capacity falls by one magnitude when other walks block a walk.
 pub const BLOCKED_DECREASE_PROBABILITY: f64 = 0.3;
 /// A walk has priority over smaller ones from this depth on.

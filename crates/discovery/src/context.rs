@@ -55,11 +55,8 @@ impl Context {
 
     /// Returns the time from which this node takes part in new loops.
     pub fn get_lift_time(&self) -> Time {
-        let absence_end = self.planner.lacks_many_links().then(|| self.gate.get_absence_end());
         let has_deficit = self.planner.has_choice() && self.planner.has_deficit();
         let deficit_wait = self.congestion.get_hop_time() * if has_deficit { DEFICIT_WAIT_HOPS } else { 0 };
-        (self.get_convergence_time() + deficit_wait)
-            .max(absence_end.unwrap_or_default())
-            .max(self.gate.get_retry_time())
+        (self.get_convergence_time() + deficit_wait).max(self.gate.get_recovery_time())
     }
 }

@@ -47,9 +47,12 @@ impl LiftGate {
         self.convergence.extend(now, duration, (hop_time * 2 * u32::from(MAX_AGE)).min(MAX_WAIT));
     }
 
-    /// Takes a link that has come up or gone down.
-    pub fn handle_link_change(&mut self, now: Time) {
-        self.absence.extend(now, ABSENCE_WAIT, MAX_WAIT);
+    /// Takes a link that has come up or failed, after which the node `lacks_many_links` or not.
+    pub fn handle_link_change(&mut self, now: Time, lacks_many_links: bool) {
+        match lacks_many_links {
+            true => self.absence.extend(now, ABSENCE_WAIT, MAX_WAIT),
+            false => self.absence.end = now,
+        }
     }
 
     /// Takes an entry of a lift. After an abort the node waits for as long as its lifts have been failing.
@@ -64,15 +67,12 @@ impl LiftGate {
         }
     }
 
-    pub fn get_retry_time(&self) -> Time {
-        self.retry_at
-    }
-
     pub fn get_convergence_time(&self) -> Time {
         self.convergence.end
     }
 
-    pub fn get_absence_end(&self) -> Time {
-        self.absence.end
+    /// Returns the end of the waits that follow absent links and aborts.
+    pub fn get_recovery_time(&self) -> Time {
+        self.absence.end.max(self.retry_at)
     }
 }

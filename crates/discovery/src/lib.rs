@@ -55,28 +55,30 @@ impl Discovery {
         }
     }
 
-    /// Takes the number of the node's links, including those that are down.
-    pub fn set_link_count(&mut self, link_count: usize) {
-        self.context.planner.set_link_count(link_count);
+    /// Takes the number of the node's links, including those that are down, and of those that its owner has excluded.
+    pub fn set_link_count(&mut self, link_count: usize, excluded_count: usize) {
+        self.context.planner.set_link_count(link_count, excluded_count);
     }
 
     /// Starts an epoch: `link` is synced, and clearing is on at both ends.
     pub fn handle_link_up(&mut self, now: Time, link: LinkId, debts: Debts, round_trip: Duration) {
         self.context.congestion.handle_round_trip(round_trip);
         self.context.planner.add_link(link);
-        self.context.gate.handle_link_change(now);
+        self.context.gate.handle_link_change(now, self.context.planner.lacks_many_links());
         self.handle_debts(now, link, debts, DebtChange::Recovery);
         if self.context.planner.get_absent_count() == 0 {
             self.batches.handle_all_links_up(now);
         }
     }
 
-    /// Ends the epoch of `link`.
-    pub fn handle_link_down(&mut self, now: Time, link: LinkId) {
+    /// Ends the epoch of `link`, because of a lost connection if `is_outage`, and otherwise because an end has chosen to.
+    pub fn handle_link_down(&mut self, now: Time, link: LinkId, is_outage: bool) {
         self.search.remove_link(&mut self.context, link);
         self.batches.remove_link(link);
         self.context.planner.remove_link(link);
-        self.context.gate.handle_link_change(now);
+        if is_outage {
+            self.context.gate.handle_link_change(now, self.context.planner.lacks_many_links());
+        }
     }
 
     /// Takes the debts of `link` after a log entry.

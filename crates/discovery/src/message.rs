@@ -141,6 +141,8 @@ pub struct Claim {
     pub claim_id: RouteId,
     /// The amount that all nodes so far hold.
     pub amount: Amount,
+    /// The claim fails below half of this.
+    pub min_capacity: Magnitude,
     /// The number of edges on the loop.
     pub hop_count: u16,
 }

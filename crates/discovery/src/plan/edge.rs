@@ -2,7 +2,7 @@
 
 use sinbrook_ledger::{Amount, Debts};
 
-use crate::config::{EDGE_GAIN, SLACK_DIVISOR};
+use crate::config::{EDGE_GAIN, MAX_RETURN_COUNT, SLACK_DIVISOR};
 
 /// The level of a [`Residual`] that lies outside the edge's bounds, and must be pushed at any level.
 const FORCED_LEVEL: i64 = i64::MIN;
@@ -35,6 +35,8 @@ pub struct Edge {
     pub claimed: Amount,
     pub unsent_push: Amount,
     pub has_pushed_last: bool,
+    /// The pushes that the peer has returned since it last rose.
+    return_count: u8,
     pub peer_level: i64,
     pub sent_level: i64,
     /// The last level that this end has asked the peer to rise to, and that the peer has asked of this end.
@@ -47,6 +49,19 @@ pub struct Edge {
 impl Edge {
     pub fn get_planned_receivable(&self) -> Amount {
         (-self.outflow).clamp(Amount::ZERO, self.debts.receivable)
+    }
+
+    /// Takes the level in a message. A node returns a push only after it has risen, unless messages cross. One that hides
+    /// its rises would trap all excess, so it counts as rising anyway.
+    pub fn handle_peer_level(&mut self, level: i64, has_pushed: bool, step: i64) {
+        let is_returned = has_pushed && std::mem::take(&mut self.has_pushed_last);
+        if level > self.peer_level {
+            (self.peer_level, self.return_count) = (level, 0);
+        } else if is_returned && self.return_count < MAX_RETURN_COUNT {
+            self.return_count += 1;
+        } else if is_returned {
+            self.peer_level += step;
+        }
     }
 
     /// Returns what this end would push next: a plan above the receivable, the unclaimed planned receivable, or the

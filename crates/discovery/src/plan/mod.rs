@@ -28,6 +28,8 @@ pub struct Planner {
     planned: i128,
     /// The number of links that are up, and of those with debt.
     up_count: usize,
+    /// The links that are not expected to come up.
+    excluded_count: usize,
     debt_count: usize,
     /// The receivables that the current series of lifts has taken from the plan, and the end of that series.
     lifted: (i128, Time),
@@ -51,7 +53,8 @@ impl Planner {
         self.edges.len()
     }
 
-    pub fn set_link_count(&mut self, link_count: usize) {
+    pub fn set_link_count(&mut self, link_count: usize, excluded_count: usize) {
+        self.excluded_count = excluded_count;
         self.edges.resize(link_count.max(self.edges.len()), None);
     }
 
@@ -61,7 +64,7 @@ impl Planner {
     }
 
     pub fn get_absent_count(&self) -> usize {
-        self.edges.len() - self.up_count
+        (self.edges.len() - self.up_count).saturating_sub(self.excluded_count)
     }
 
     /// Returns whether a larger share of the links is down than the step may lose of the optimum.
@@ -189,9 +192,7 @@ impl Planner {
         self.update_edge(link, |edge| {
             let max_push = Amount::MAX + Amount::MAX;
             edge.outflow = (edge.outflow - push.clamp(Amount::ZERO, max_push)).max(-max_push);
-            // A node returns a push only after it has risen. One that hides its rises would otherwise trap all excess.
-            let is_returned = push > Amount::ZERO && std::mem::take(&mut edge.has_pushed_last);
-            edge.peer_level = (edge.peer_level + if is_returned { step } else { 0 }).max(level.min(max_level));
+            edge.handle_peer_level(level.min(max_level), push > Amount::ZERO, step);
             edge.peer_request = edge.peer_request.max(request);
         });
         if self.excess <= 0 {

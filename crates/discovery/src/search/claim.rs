@@ -44,8 +44,13 @@ impl Search {
     ) {
         let walk_id = probe.walk_id;
         let Some(downstream) = self.routes.get(&walk_id).and_then(|route| route.downstream) else { return };
-        let claim =
-            Claim { walk_id, claim_id: RouteId(context.random.random()), amount: capacity.get_max_amount(), hop_count };
+        let claim = Claim {
+            walk_id,
+            claim_id: RouteId(context.random.random()),
+            amount: capacity.get_max_amount(),
+            min_capacity: probe.min_capacity,
+            hop_count,
+        };
         if !self.forward_claim(context, claim, [upstream, downstream], Some(context.now)) {
             context.send_message(downstream, DiscoveryMessage::Release(walk_id));
         }
@@ -70,7 +75,7 @@ impl Search {
         context.send_message(link, DiscoveryMessage::Release(claim_id));
     }
 
-    /// Holds what is left of the claim's amount on the downstream link. Returns `false` if that is under half of it.
+    /// Holds what is left of the claim's amount on the downstream link. Returns `false` if that is too little.
     fn forward_claim(
         &mut self,
         context: &mut Context,
@@ -78,13 +83,14 @@ impl Search {
         [upstream, downstream]: [LinkId; 2],
         started_at: Option<Time>,
     ) -> bool {
-        let mut amount = claim.amount.min(context.planner.get_unclaimed_receivable(downstream));
+        let unclaimed = context.planner.get_unclaimed_receivable(downstream);
+        let mut amount = claim.amount.min(unclaimed);
         // Only the bottleneck that the walk found passes on an exact amount, which the lift would reveal anyway.
         let magnitude = Magnitude::from_amount(amount);
         if magnitude < Magnitude::from_amount(claim.amount) {
             amount = amount.min(magnitude.shift(-1).get_max_amount() + Amount(1));
         }
-        if amount.0 <= claim.amount.0.max(0) / 2 {
+        if Magnitude::from_amount(amount) < claim.min_capacity.shift(-Magnitude::DOUBLING) {
             return false;
         }
         let kind = RouteKind::Hold(Hold { amount, started_at, ..Hold::default() });

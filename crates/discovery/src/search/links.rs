@@ -72,6 +72,11 @@ impl Links {
         self.by_capacity.last().map_or(Magnitude::ZERO, |&(capacity, _)| capacity)
     }
 
+    /// Returns the number of links with a capacity.
+    pub fn get_usable_count(&self) -> usize {
+        self.by_capacity.len()
+    }
+
     /// Returns a link on which this node has reported half of its capacity or less.
     pub fn find_outdated_report(&self) -> Option<LinkId> {
         let &(reported, link) = self.by_reported_capacity.first()?;

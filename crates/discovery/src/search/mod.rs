@@ -122,7 +122,7 @@ impl Search {
                     context.send_message(link, DiscoveryMessage::Capacity(capacity));
                 }
             }
-            if self.starts.poll_start(context) {
+            if self.starts.poll_start(context, self.links.get_usable_count()) {
                 self.start_walk(context);
             }
         }

@@ -31,12 +31,14 @@ impl StartTimer {
         self.start_at = Some(context.now + delay.min(MAX_WALK_INTERVAL).mul_f64(context.random.random_range(1.0..2.0)));
     }
 
-    /// Returns whether a walk starts now, and schedules the next one. A small network has fewer nodes to start one.
-    pub fn poll_start(&mut self, context: &mut Context) -> bool {
+    /// Returns whether a walk starts now, and schedules the next one. The interval is shorter in a small network, and
+    /// longer for a high `link_count` of planned receivables, because walks live long in a dense plan.
+    pub fn poll_start(&mut self, context: &mut Context, link_count: usize) -> bool {
         let is_due = self.poll_timeout().is_some_and(|time| time <= context.now);
         if is_due || self.start_at.is_none() {
             self.attempt_count += u32::from(is_due);
             let hop_count = WALK_INTERVAL_HOPS << self.attempt_count.min(MAX_BACKOFF_EXPONENT);
+            let hop_count = hop_count * link_count.min(MAX_HINTED_LINK_COUNT) as u32;
             let hop_count = hop_count * context.planner.get_step() as u32 / MAX_STEP as u32;
             let interval = (context.congestion.get_hop_time() * hop_count).min(MAX_WALK_INTERVAL);
             self.start_at = Some(context.now + interval.mul_f64(context.random.random()));

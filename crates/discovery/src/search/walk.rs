@@ -137,7 +137,7 @@ impl Search {
         visit.load = available.min(probe.min_capacity.shift(LOAD_MARGIN).get_max_amount()).max(Amount(1));
         let load_time = context.congestion.get_hop_time() * (WALK_LOAD_HOPS + 3 * u32::from(probe.depth));
         (route.downstream, route.expires_at) = (Some(link), context.now + load_time.min(MAX_WALK_INTERVAL));
-        probe.add_edge(self.hints.get_tag(context), Magnitude::from_amount(visit.load));
+        probe.add_edge(self.hints.get_tag(context), Magnitude::from_amount(available));
         let upstream = route.upstream;
         self.insert_route(context, probe.walk_id, route);
         context.send_message(link, DiscoveryMessage::Probe(probe));

@@ -95,13 +95,13 @@ impl Node {
             .map(|count| count.wrapping_add(switch_count));
         let is_new_epoch = epoch != clearing.epoch;
         if is_new_epoch {
+            self.discovery.set_link_count(self.links.len(), self.excluded_trustlines.len());
             self.leave_epoch(now, link);
         }
         if self.links[link.get_index()].clearing.sent_counts.is_none_or(|(count, _)| count != switch_count) {
             self.announce_counts(link);
         }
         if is_new_epoch && epoch.is_some() {
-            self.discovery.set_link_count(self.links.len());
             let state = &mut self.links[link.get_index()];
             state.clearing.epoch = epoch;
             self.discovery.handle_link_up(now, link, state.clearing.debts, state.get_round_trip(now));
@@ -118,7 +118,7 @@ impl Node {
 
     pub(super) fn leave_epoch(&mut self, now: Time, link: LinkId) {
         if self.links[link.get_index()].clearing.epoch.take().is_some() {
-            self.discovery.handle_link_down(now, link);
+            self.discovery.handle_link_down(now, link, self.links[link.get_index()].connection.is_none());
             // Messages of the old epoch must not leave in the next one.
             self.drain_discovery(now);
         }

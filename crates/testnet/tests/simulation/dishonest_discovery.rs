@@ -120,7 +120,13 @@ fn claim_flood_stays_within_a_quota() {
         start_lying(|message| Vec::from_iter(matches!(message, DiscoveryMessage::Plan(_)).then_some(message)));
     simulation.run_for(20 * SECOND);
     let build_claim = |id: u64| {
-        DiscoveryMessage::Claim(Claim { walk_id: RouteId(id), claim_id: RouteId(!id), amount: Amount(1), hop_count: 3 })
+        DiscoveryMessage::Claim(Claim {
+            walk_id: RouteId(id),
+            claim_id: RouteId(!id),
+            amount: Amount(1),
+            min_capacity: Magnitude::MIN_POSITIVE,
+            hop_count: 3,
+        })
     };
     for first_id in (0..1000).step_by(100) {
         for build_message in [build_probe, build_claim] {
