@@ -56,11 +56,17 @@ With real NAT (each firm behind its own masquerading router, advertising a usele
 | Trees | Killed | 2.5 s | 94.3% | 96.7% |
 | Trees | Killed, and its packets dropped | Half 11 s, 95% 29 s, all but one 66 s | 95.7% | 97.4% |
 | Walks | Killed | 3.6 s | 98.8% | 99.6% |
+| Walks | Killed, and its packets dropped | Half 11 s, all 75 s | 93.1% | 96.7% |
 
 No net position changed, and both ends of each log were equal. The slow cases are idle trustlines, which only a keepalive
 tests. Closing all sessions when the trustline with the relay times out would be faster, but one spurious timeout of a hub would
 then cause thousands of handshakes. One end of one trustline still counted as connected after 100 s. The likely cause is a
 last frame that needed no answer: the kernel sends no keepalives while it retransmits. `TCP_USER_TIMEOUT` now bounds that too.
+
+A relay that hangs is worse, because its kernel answers keepalives. If the end that notices cannot dial the other, the
+trustline stayed down. The test for it first passed only because the dialing end happened to have a frame in flight. Heartbeats
+on every relayed trustline would end idleness for most nodes, so only an end that cannot be dialed again sends them. The idle
+figures above predate them.
 
 With `testnet run --relay-count 20`, walks, and the largest firm killed at 3 s. The ceiling is the optimum of the trustlines
 that can connect, from a linear program. Every promise held in every run.

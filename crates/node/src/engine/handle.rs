@@ -131,6 +131,11 @@ impl EngineHandle {
         self.send_command(|engine| engine.node.iter_links().for_each(|link| engine.send_announcement(link)));
     }
 
+    /// Sends the next heartbeats. After `false` the caller must stop: the engine asks again when needed.
+    pub(crate) async fn send_heartbeats(&self) -> bool {
+        self.call_engine(Engine::send_heartbeats).await
+    }
+
     /// As a relay, sends `call` and returns true if `target_key` is a connected partner.
     pub(crate) async fn send_call(&self, target_key: PublicKey, call: Call) -> bool {
         self.call_engine(move |engine| engine.send_call(target_key, call)).await

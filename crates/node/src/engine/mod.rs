@@ -8,6 +8,7 @@
 mod clock;
 mod commits;
 mod handle;
+mod heartbeats;
 mod links;
 mod peers;
 mod requests;
@@ -86,6 +87,7 @@ pub(crate) struct Engine {
     packet_buffer: Vec<(LinkId, Packet)>,
     /// The node has had input since its last `advance`.
     has_late_input: bool,
+    is_sending_heartbeats: bool,
     is_stopping: bool,
     is_duplicate: bool,
 }
@@ -124,6 +126,7 @@ impl Engine {
             encode_buffer: Vec::new(),
             packet_buffer: Vec::new(),
             has_late_input: true,
+            is_sending_heartbeats: false,
             is_stopping: false,
             is_duplicate: false,
         };

@@ -148,6 +148,7 @@ impl Engine {
         let is_relay = own.is_relay && !is_side_closed(&self.node.get_trustline(link));
         let announcement = Announcement { is_relay, ..own };
         self.send_packet(link, &Packet::Control(Control::Announcement(announcement)));
+        self.request_heartbeats(link);
     }
 
     /// As a relay, sends `call` and returns true if `target_key` is a connected partner.
@@ -168,6 +169,13 @@ impl Engine {
                 announcement.validate().map_err(|_| io::Error::other("the peer announced malformed addresses"))?;
                 self.peers.set_announcement(peer_key, announcement);
                 self.request_dial(link, true);
+                self.request_heartbeats(link);
+            }
+            Control::Heartbeat => self.send_packet(link, &Packet::Control(Control::HeartbeatReply)),
+            Control::HeartbeatReply => {
+                if let Some(connection) = self.links.get_connection(link) {
+                    connection.is_heartbeat_unanswered = false;
+                }
             }
             Control::Call(call) => {
                 let is_known = self.find_peer_link(call.caller_key).is_some();

@@ -30,6 +30,10 @@ pub enum Control {
     Announcement(Announcement),
     /// The sender is a relay, at which a caller waits for the receiver.
     Call(Call),
+    /// Tests whether the relay still forwards.
+    Heartbeat,
+    /// Answers a heartbeat.
+    HeartbeatReply,
 }
 
 /// A TLS connection whose socket is polled edge-triggered.
@@ -38,6 +42,8 @@ pub struct Connection {
     tls: rustls::Connection,
     /// The `host:port` of the relay that forwards it.
     pub relay_address: Option<String>,
+    /// The last [`Control::Heartbeat`] has no reply yet.
+    pub is_heartbeat_unanswered: bool,
     /// Received bytes that do not form a whole packet yet.
     plaintext: Vec<u8>,
     /// `None` until this node, as sequencer, selects the connection.
@@ -53,7 +59,15 @@ impl Connection {
         relay_address: Option<String>,
     ) -> Self {
         tls.set_buffer_limit(Some(MAX_UNSENT_BYTES));
-        Self { socket, tls, relay_address, plaintext: Vec::new(), selection, is_closing: false }
+        Self {
+            socket,
+            tls,
+            relay_address,
+            is_heartbeat_unanswered: false,
+            plaintext: Vec::new(),
+            selection,
+            is_closing: false,
+        }
     }
 
     /// Returns the socket, for registration.

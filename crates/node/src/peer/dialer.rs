@@ -26,10 +26,11 @@ const OUTAGE_DIVISOR: u32 = 300;
 const RELAYED_OUTAGE_DIVISOR: u32 = 20;
 /// The least time between two announcements to all peers, which a peer that relays could otherwise trigger at will.
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(2);
+const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(15);
 /// The count of failed attempts at which the log reports a peer, once for each outage.
 const REPORTED_FAILURE_COUNT: u32 = 10;
 
-/// The engine's request for an outbound connection.
+/// The engine's request for a task that makes or tests connections.
 pub enum DialRequest {
     /// Dial a trustline for as long as the engine has a [`DialTarget`] for it.
     Link {
@@ -40,6 +41,8 @@ pub enum DialRequest {
         /// A connection has just ended, so the peer may dial too.
         is_redial: bool,
     },
+    /// Make the engine send heartbeats for as long as it needs them.
+    Heartbeats,
     /// Answer the call of a relay.
     Callback {
         /// The peer that relays.
@@ -87,6 +90,11 @@ pub async fn run_dialer(mut requests: UnboundedReceiver<DialRequest>, endpoint: 
                     sleep(add_jitter(MIN_RETRY_DELAY / if side == Side::Sequencer { 10 } else { 1 })).await;
                 }
                 dial_until_connected(link, &endpoint, &attempt_permits).await;
+            }),
+            DialRequest::Heartbeats => tokio::spawn(async move {
+                while endpoint.engine.send_heartbeats().await {
+                    sleep(HEARTBEAT_INTERVAL).await;
+                }
             }),
             DialRequest::Callback { relay_key, addresses, call, permit } => tokio::spawn(async move {
                 if let Err(error) = endpoint.answer_call(relay_key, &addresses, call).await {
