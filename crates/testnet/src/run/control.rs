@@ -23,7 +23,7 @@ const MIN_OUTAGE: Duration = Duration::from_secs(5);
 /// A network without timers is silent after this long without a message, which rules out one in transit.
 const IDLE_SILENCE: Duration = Duration::from_secs(1);
 /// Any other network is silent after this long, which exceeds the pauses of loop detection.
-const TIMER_SILENCE: Duration = Duration::from_secs(40);
+const TIMER_SILENCE: Duration = Duration::from_secs(150);
 
 /// What a host tells the coordinator.
 #[derive(Serialize, Deserialize)]
@@ -252,7 +252,7 @@ mod tests {
     #[test]
     fn silence_needs_polls_after_the_last_invoice_and_waits_longer_for_timers() {
         for (done_seconds, poll_seconds, is_idle, expected) in
-            [(0, 2, true, true), (9, 8, true, false), (0, 20, false, false), (0, 40, false, true)]
+            [(0, 2, true, true), (9, 8, true, false), (0, 120, false, false), (0, 150, false, true)]
         {
             let heartbeat = Heartbeat {
                 sample: HostSample::default(),
