@@ -57,14 +57,14 @@ impl BatchScheduler {
         }
     }
 
-    /// Takes a heartbeat, and passes it on if it extends the lease by at least half of its duration.
+    /// Takes a heartbeat, and passes it on if it has a higher number, or extends the lease by half of its duration.
     pub fn handle_heartbeat(&mut self, context: &mut Context, source: Option<LinkId>, heartbeat: Heartbeat) {
         if self.heartbeat_links.len() < 2 {
             self.heartbeat_links.extend(context.planner.iter_links().sample(&mut context.random, 2));
         }
         self.heartbeat_links.extend(source);
         let number = heartbeat.number.max(self.get_current_number(context.now)).min(MAX_HEARTBEAT_NUMBER);
-        if self.lease_end - context.now >= get_lease_duration(number) / 2 {
+        if number <= self.heartbeat_number && self.lease_end - context.now >= get_lease_duration(number) / 2 {
             // A neighbour that no node had chosen, or that has just started, does not know of the lease.
             if let Some(link) = source.filter(|_| heartbeat.hop_count == 1 && heartbeat.number < number) {
                 context.send_message(link, DiscoveryMessage::Heartbeat(Heartbeat { number, hop_count: u8::MAX }));

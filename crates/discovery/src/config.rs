@@ -34,11 +34,15 @@ pub const LIFT_SERIES_HOPS: u32 = 256;
 /// A plan has converged after no significant activity for this time, and for this share of its planning time.
 pub const CONVERGENCE_HOPS: u32 = 16;
 pub const CONVERGENCE_SHARE: f64 = 0.15;
+/// Each unit by which the step is finer adds that time again, and at least this, which covers the spread of a batch.
+pub const SMALL_NETWORK_WAIT: Duration = Duration::from_millis(150);
 /// A node whose plan is less than this many times its deficit waits this much longer.
 pub const DEFICIT_RATIO: i128 = 64;
 pub const DEFICIT_WAIT_HOPS: u32 = 2048;
 /// A node that lacks many of its neighbours waits this long for the next one to connect.
 pub const ABSENCE_WAIT: Duration = Duration::from_secs(120);
+/// The same for the links that come up at its own start, which do not show that other firms are starting.
+pub const START_WAIT: Duration = Duration::from_secs(15);
 /// The longest time for which any wait delays lifts.
 pub const MAX_WAIT: Duration = Duration::from_secs(400);
 

@@ -34,6 +34,7 @@ impl BoundedWait {
 pub struct LiftGate {
     convergence: BoundedWait,
     absence: BoundedWait,
+    first_link_at: Option<Time>,
     /// The first of the aborts since the last commit, and the end of the wait that follows from them.
     first_abort_at: Option<Time>,
     retry_at: Time,
@@ -42,15 +43,18 @@ pub struct LiftGate {
 impl LiftGate {
     /// Takes significant activity of the planner. A finer `step` stands for a smaller network, which waits longer.
     pub fn handle_activity(&mut self, now: Time, hop_time: Duration, step: i64) {
-        let min_duration = hop_time * CONVERGENCE_HOPS * (1 + MAX_STEP - step) as u32;
+        let min_duration = hop_time * CONVERGENCE_HOPS
+            + (hop_time * CONVERGENCE_HOPS).max(SMALL_NETWORK_WAIT) * (MAX_STEP - step) as u32;
         let duration = min_duration.max(self.convergence.get_elapsed(now).mul_f64(CONVERGENCE_SHARE));
-        self.convergence.extend(now, duration, (hop_time * 2 * u32::from(MAX_AGE)).min(MAX_WAIT));
+        self.convergence.extend(now, duration, (hop_time * 2 * u32::from(MAX_AGE)).clamp(ABSENCE_WAIT, MAX_WAIT));
     }
 
     /// Takes a link that has come up or failed, after which the node `lacks_many_links` or not.
-    pub fn handle_link_change(&mut self, now: Time, lacks_many_links: bool) {
+    pub fn handle_link_change(&mut self, now: Time, is_up: bool, lacks_many_links: bool) {
+        let uptime = now - *self.first_link_at.get_or_insert(now);
+        let duration = if uptime < START_WAIT / 2 && is_up { START_WAIT } else { ABSENCE_WAIT };
         match lacks_many_links {
-            true => self.absence.extend(now, ABSENCE_WAIT, MAX_WAIT),
+            true => self.absence.extend(now, duration, MAX_WAIT),
             false => self.absence.end = now,
         }
     }

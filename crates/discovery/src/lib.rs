@@ -64,7 +64,7 @@ impl Discovery {
     pub fn handle_link_up(&mut self, now: Time, link: LinkId, debts: Debts, round_trip: Duration) {
         self.context.congestion.handle_round_trip(round_trip);
         self.context.planner.add_link(link);
-        self.context.gate.handle_link_change(now, self.context.planner.lacks_many_links());
+        self.context.gate.handle_link_change(now, true, self.context.planner.lacks_many_links());
         self.handle_debts(now, link, debts, DebtChange::Recovery);
         if self.context.planner.get_absent_count() == 0 {
             self.batches.handle_all_links_up(now);
@@ -77,7 +77,7 @@ impl Discovery {
         self.batches.remove_link(link);
         self.context.planner.remove_link(link);
         if is_outage {
-            self.context.gate.handle_link_change(now, self.context.planner.lacks_many_links());
+            self.context.gate.handle_link_change(now, false, self.context.planner.lacks_many_links());
         }
     }
 

@@ -102,10 +102,15 @@ impl Planner {
         1 + (MAX_STEP - 1) * known_bit_count.pow(4) / i64::from(u64::BITS).pow(4)
     }
 
+    /// Returns whether the node has heard of fewer than about 300 others.
+    pub fn is_small_network(&self) -> bool {
+        self.get_step() < MAX_STEP
+    }
+
     /// Returns whether `activity` could change this node's plan by much. In a small network any activity can. Once lifts
     /// run, only excess above their sum interrupts them.
     pub fn is_significant(&self, activity: Activity) -> bool {
-        let threshold = if self.get_step() < MAX_STEP { 0 } else { self.planned / SIGNIFICANCE_RATIO + self.lifted.0 };
+        let threshold = if self.is_small_network() { 0 } else { self.planned / SIGNIFICANCE_RATIO + self.lifted.0 };
         i128::from(activity.magnitude.get_max_amount().0) > threshold
     }
 

@@ -18,7 +18,7 @@ impl Planner {
 
     /// Excess that has found no deficit for too long stays where it is, so that planning ends on any graph.
     pub(super) fn has_movable_excess(&self) -> bool {
-        self.excess > 0 && self.age < MAX_AGE
+        self.excess > 0 && (self.age < MAX_AGE || self.is_small_network())
     }
 
     /// Pushes and rises. Returns the activity that the round's messages carry.
@@ -45,7 +45,7 @@ impl Planner {
     fn push_excess(&mut self) -> Activity {
         // Levels only rise, so those of a group that was idle or restarted can be too far below the others to climb.
         if let Some((highest, _)) = self.residuals.last().filter(|_| self.age >= MIN_ADOPTION_AGE)
-            && highest.level > self.level + MAX_LEVEL_GAP + EDGE_GAIN
+            && highest.level > self.level + MAX_LEVEL_GAP * self.get_step() / MAX_STEP + EDGE_GAIN
         {
             self.level = highest.level;
         }

@@ -11,23 +11,20 @@ use crate::{Claim, Context, DiscoveryMessage, DiscoveryOutput, Magnitude, Probe,
 #[derive(Debug, Default)]
 pub(super) struct Hold {
     /// The part of the downstream plan that is held. It is zero once that edge is reserved.
-    amount: Amount,
+    pub amount: Amount,
     /// The change of the node's excess that hides a lift which has changed only one of the two edges.
     excess_offset: Amount,
-    open_reservation_count: u8,
+    pub open_reservation_count: u8,
     /// At the initiator, until the claim has come back.
     started_at: Option<Time>,
 }
 
 impl Hold {
-    /// Returns whether a reservation has replaced the claim on the downstream edge.
-    pub fn is_forwarded(&self) -> bool {
-        self.amount == Amount::ZERO
-    }
-
     /// Applies the hold to the plan, or reverts it if `sign` is −1.
-    pub fn account(&self, planner: &mut Planner, downstream: LinkId, sign: i16) {
-        planner.adjust_claimed(downstream, Amount(i64::from(sign) * self.amount.0));
+    pub fn account(&self, planner: &mut Planner, downstream: Option<LinkId>, sign: i16) {
+        if let Some(link) = downstream {
+            planner.adjust_claimed(link, Amount(i64::from(sign) * self.amount.0));
+        }
         planner.adjust_excess(Amount(i64::from(sign) * self.excess_offset.0));
     }
 }
@@ -133,7 +130,15 @@ impl Search {
     /// Takes an entry of a claim's lift.
     pub fn handle_reservation(&mut self, context: &mut Context, event: ReservationEvent) {
         self.starts.reset_backoff();
-        let Some(mut route) = self.remove_route(context, event.claim_id) else { return };
+        // A reservation without a claim will be aborted soon, and must not disturb the plan until then either.
+        let (expires_at, kind) = (get_expiry(context, None), RouteKind::Hold(Hold::default()));
+        let new_route = (event.stage == ReservationStage::Reserved).then_some(Route {
+            upstream: None,
+            downstream: None,
+            expires_at,
+            kind,
+        });
+        let Some(mut route) = self.remove_route(context, event.claim_id).or(new_route) else { return };
         if let RouteKind::Hold(hold) = &mut route.kind {
             let count_change = if event.stage == ReservationStage::Reserved { 1 } else { -1 };
             hold.open_reservation_count = hold.open_reservation_count.saturating_add_signed(count_change);
@@ -143,7 +148,7 @@ impl Search {
             }
             if hold.open_reservation_count == 0 {
                 // A lift that ends before it was forwarded leaves the rest of its claim behind.
-                let unreserved_link = route.downstream.filter(|_| !hold.is_forwarded());
+                let unreserved_link = route.downstream.filter(|_| hold.amount > Amount::ZERO);
                 return unreserved_link
                     .into_iter()
                     .for_each(|link| context.send_message(link, DiscoveryMessage::Release(event.claim_id)));

@@ -31,6 +31,12 @@ struct Route {
     kind: RouteKind,
 }
 
+impl Route {
+    fn has_link(&self, link: LinkId) -> bool {
+        [self.upstream, self.downstream].contains(&Some(link))
+    }
+}
+
 #[derive(Debug)]
 enum RouteKind {
     Visit(Visit),
@@ -80,26 +86,36 @@ impl Search {
     }
 
     pub fn handle_release(&mut self, context: &mut Context, link: LinkId, id: RouteId) {
-        if self.routes.get(&id).is_some_and(|route| [route.upstream, route.downstream].contains(&Some(link))) {
+        if self.routes.get(&id).is_some_and(|route| route.has_link(link)) {
             self.release_route(context, id, Some(link));
         }
     }
 
     pub fn remove_link(&mut self, context: &mut Context, link: LinkId) {
         if self.links.get_state(link).route_count > 0 {
-            let ids: Vec<_> = self.routes.keys().copied().collect();
-            ids.into_iter().for_each(|id| self.handle_release(context, link, id));
+            let routes = self.routes.iter().filter(|(_, route)| route.has_link(link));
+            for id in routes.map(|(&id, _)| id).collect::<Vec<_>>() {
+                self.release_route(context, id, Some(link));
+                self.remove_route(context, id);
+            }
         }
         self.links.update_state(&context.planner, link, |state| *state = LinkState::default());
     }
 
     /// Removes a route, and tells the neighbours on it except the one on `informed_link`.
     pub fn release_route(&mut self, context: &mut Context, id: RouteId, informed_link: Option<LinkId>) {
-        let Some(route) = self.remove_route(context, id) else { return };
-        if matches!(&route.kind, RouteKind::Hold(hold) if hold.is_forwarded()) {
-            return;
+        let Some(mut route) = self.remove_route(context, id) else { return };
+        let mut links = [route.upstream, route.downstream];
+        // The reservations of a lift end by its own rules, and their excess stays hidden until then.
+        if let RouteKind::Hold(hold) = &mut route.kind
+            && hold.open_reservation_count > 0
+        {
+            links = [None, route.downstream.filter(|_| std::mem::take(&mut hold.amount) > Amount::ZERO)];
+            if context.now < route.expires_at {
+                self.insert_route(context, id, route);
+            }
         }
-        for link in [route.upstream, route.downstream].into_iter().filter(|&link| link != informed_link).flatten() {
+        for link in links.into_iter().filter(|&link| link != informed_link).flatten() {
             context.send_message(link, DiscoveryMessage::Release(id));
         }
     }
@@ -168,8 +184,8 @@ impl Search {
 
     /// Adds what `route` uses of the links and of the plan, or takes it away if `sign` is −1.
     fn account_route(&mut self, context: &mut Context, route: &Route, sign: i16) {
-        if let (RouteKind::Hold(hold), Some(downstream)) = (&route.kind, route.downstream) {
-            hold.account(&mut context.planner, downstream, sign);
+        if let RouteKind::Hold(hold) = &route.kind {
+            hold.account(&mut context.planner, route.downstream, sign);
             self.hold_count = self.hold_count.saturating_add_signed(sign.into());
         }
         for link in route.upstream.into_iter().chain(route.downstream) {
