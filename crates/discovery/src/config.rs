@@ -102,6 +102,9 @@ pub const MIN_LINK_DELAY: Duration = Duration::from_millis(2);
 pub const TARGET_QUEUEING_DELAY: Duration = Duration::from_millis(2);
 pub const PACING_GAIN: u32 = 16;
 pub const MAX_PACING_DELAY: Duration = Duration::from_millis(1000);
+/// A node without input assumes that the recent pacing delay lasts this many more hops, and is then at most this.
+pub const DRAIN_HOPS: u32 = 2;
+pub const MAX_IDLE_DELAY: Duration = Duration::from_millis(10);
 /// The disk's queueing delay counts this many times less than that of frames.
 pub const WRITE_DELAY_DIVISOR: u32 = 10;
 /// A hub sends the rest in later rounds, by when several of its rises have merged.

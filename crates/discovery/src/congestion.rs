@@ -50,7 +50,13 @@ impl CongestionController {
         MIN_LINK_DELAY + self.round_trip.unwrap_or_default() / 2
     }
 
-    /// Returns the time of one hop under the recent load, which is the unit of all timers.
+    /// Returns the time of `hop_count` hops in which the node receives nothing. It then gets no samples, and assumes that
+    /// the queues drain within a few hops.
+    pub fn get_idle_time(&self, hop_count: u32) -> Duration {
+        self.get_link_delay() * hop_count + self.mean_delay * DRAIN_HOPS + self.mean_delay.min(MAX_IDLE_DELAY) * hop_count
+    }
+
+    /// Returns the time of one hop under the recent load.
     pub fn get_hop_time(&self) -> Duration {
         self.get_link_delay() + self.mean_delay / 2
     }

@@ -44,7 +44,7 @@ impl Context {
     /// Postpones lifts if `activity` is significant here.
     pub fn record_activity(&mut self, activity: Activity) {
         if self.planner.is_significant(activity) {
-            self.gate.handle_activity(self.now, self.congestion.get_hop_time(), self.planner.get_step());
+            self.gate.handle_activity(self.now, &self.congestion, self.planner.get_step());
         }
     }
 

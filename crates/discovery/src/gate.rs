@@ -5,6 +5,7 @@ use std::time::Duration;
 use sinbrook_ledger::{ReservationStage, Time};
 
 use crate::config::*;
+use crate::congestion::CongestionController;
 
 /// A wait that events extend, but only up to a limit, so that no neighbour can stop a node's lifts.
 #[derive(Debug, Default)]
@@ -42,11 +43,11 @@ pub struct LiftGate {
 
 impl LiftGate {
     /// Takes significant activity of the planner. A finer `step` stands for a smaller network, which waits longer.
-    pub fn handle_activity(&mut self, now: Time, hop_time: Duration, step: i64) {
-        let min_duration = hop_time * CONVERGENCE_HOPS
-            + (hop_time * CONVERGENCE_HOPS).max(SMALL_NETWORK_WAIT) * (MAX_STEP - step) as u32;
+    pub fn handle_activity(&mut self, now: Time, congestion: &CongestionController, step: i64) {
+        let idle_time = congestion.get_idle_time(CONVERGENCE_HOPS);
+        let min_duration = idle_time + idle_time.max(SMALL_NETWORK_WAIT) * (MAX_STEP - step) as u32;
         let duration = min_duration.max(self.convergence.get_elapsed(now).mul_f64(CONVERGENCE_SHARE));
-        self.convergence.extend(now, duration, (hop_time * 2 * u32::from(MAX_AGE)).clamp(ABSENCE_WAIT, MAX_WAIT));
+        self.convergence.extend(now, duration, (congestion.get_hop_time() * 2 * u32::from(MAX_AGE)).clamp(ABSENCE_WAIT, MAX_WAIT));
     }
 
     /// Takes a link that has come up or failed, after which the node `lacks_many_links` or not.

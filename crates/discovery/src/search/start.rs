@@ -40,7 +40,7 @@ impl StartTimer {
             let hop_count = WALK_INTERVAL_HOPS << self.attempt_count.min(MAX_BACKOFF_EXPONENT);
             let hop_count = hop_count * link_count.min(MAX_HINTED_LINK_COUNT) as u32;
             let hop_count = hop_count * context.planner.get_step() as u32 / MAX_STEP as u32;
-            let interval = (context.congestion.get_hop_time() * hop_count).min(MAX_WALK_INTERVAL);
+            let interval = context.congestion.get_idle_time(hop_count).min(MAX_WALK_INTERVAL);
             self.start_at = Some(context.now + interval.mul_f64(context.random.random()));
         }
         is_due
