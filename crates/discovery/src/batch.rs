@@ -2,8 +2,8 @@
 //!
 //! A batch costs about the same whatever its size, and a lift that was planned without the latest invoices can destroy a
 //! better loop. So new debt waits under a *lease*, which invoices anywhere renew by heartbeats. A batch starts when the
-//! lease expires, and at every multiple of [`BATCH_PERIOD`] on the node's own clock. A false heartbeat can therefore do
-//! no more than a real invoice.
+//! lease expires, and at every multiple of [`BATCH_PERIOD`] on the node's own clock. False heartbeats therefore delay
+//! new debt no longer than steady trade does.
 
 use std::collections::BTreeSet;
 use std::time::Duration;

@@ -33,7 +33,7 @@ pub const LIFT_SERIES_HOPS: u32 = 256;
 
 /// A plan has converged after no significant activity for this time, and for this share of its planning time.
 pub const CONVERGENCE_HOPS: u32 = 16;
-pub const CONVERGENCE_SHARE: f64 = 0.15;
+pub const CONVERGENCE_SHARE: f64 = 0.1;
 /// Each unit by which the step is finer adds that time again, and at least this, which covers the spread of a batch.
 pub const SMALL_NETWORK_WAIT: Duration = Duration::from_millis(150);
 /// A node whose plan is less than this many times its deficit waits this much longer.
@@ -69,7 +69,7 @@ pub const WALK_INTERVAL_HOPS: u32 = 384;
 pub const MAX_BACKOFF_EXPONENT: u32 = 4;
 pub const MAX_WALK_INTERVAL: Duration = Duration::from_secs(60);
 /// A passing walk postpones that by one to two times this, and by twice its depth more.
-pub const WALK_POSTPONEMENT_HOPS: u32 = 256;
+pub const WALK_POSTPONEMENT_HOPS: u32 = 384;
 /// A walk excludes others from its part of an edge for this time, and for three times its depth more.
 pub const WALK_LOAD_HOPS: u32 = 64;
 /// The most links from which a walk comes back to one node before it backtracks further.
@@ -100,11 +100,11 @@ pub const ROUTE_LIFETIME_HOPS: u32 = 8;
 pub const MIN_LINK_DELAY: Duration = Duration::from_millis(2);
 /// Work waits [`PACING_GAIN`] times the queueing delay above this, but at most [`MAX_PACING_DELAY`].
 pub const TARGET_QUEUEING_DELAY: Duration = Duration::from_millis(2);
-pub const PACING_GAIN: u32 = 16;
-pub const MAX_PACING_DELAY: Duration = Duration::from_millis(1000);
+pub const PACING_GAIN: u32 = 48;
+pub const MAX_PACING_DELAY: Duration = Duration::from_millis(2000);
 /// A node without input assumes that the recent pacing delay lasts this many more hops, and is then at most this.
 pub const DRAIN_HOPS: u32 = 2;
-pub const MAX_IDLE_DELAY: Duration = Duration::from_millis(10);
+pub const MAX_IDLE_DELAY: Duration = Duration::from_millis(25);
 /// The disk's queueing delay counts this many times less than that of frames.
 pub const WRITE_DELAY_DIVISOR: u32 = 10;
 /// A hub sends the rest in later rounds, by when several of its rises have merged.

@@ -3,6 +3,7 @@
 //! Walks and excess move only as fast as the nodes pass them on, so a local delay slows everything that passes a
 //! busy host, and no node has to trust a report of load.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use sinbrook_ledger::LinkId;
@@ -12,22 +13,29 @@ use crate::config::*;
 /// Turns measured delays into the pace of loop detection.
 #[derive(Debug, Default)]
 pub struct CongestionController {
-    round_trip: Option<Duration>,
-    /// The last sample with its link, and the last sample of another link.
-    samples: (Option<LinkId>, Duration, Duration),
+    /// By link, from its last epoch.
+    round_trips: BTreeMap<LinkId, Duration>,
+    round_trip_sum: Duration,
+    /// The link and the queueing delay of the last frame, and the last delay on another link.
+    last_link: Option<LinkId>,
+    last_delay: Duration,
+    other_delay: Duration,
     write_delay: Duration,
     mean_delay: Duration,
 }
 
 impl CongestionController {
-    pub fn handle_round_trip(&mut self, round_trip: Duration) {
-        let round_trip = round_trip.min(2 * MAX_PACING_DELAY);
-        self.round_trip = Some(self.round_trip.map_or(round_trip, |mean| (3 * mean + round_trip) / 4));
+    pub fn handle_round_trip(&mut self, link: LinkId, round_trip: Duration) {
+        let round_trip = round_trip.min(MAX_PACING_DELAY);
+        self.round_trip_sum += round_trip;
+        self.round_trip_sum -= self.round_trips.insert(link, round_trip).unwrap_or_default();
     }
 
     pub fn handle_queueing_delay(&mut self, link: LinkId, delay: Duration) {
-        let (last_link, last_delay, other_delay) = self.samples;
-        self.samples = (Some(link), delay, if last_link == Some(link) { other_delay } else { last_delay });
+        if self.last_link.replace(link) != Some(link) {
+            self.other_delay = self.last_delay;
+        }
+        self.last_delay = delay;
         // A node that no longer writes gets no samples of its disk.
         self.write_delay -= self.write_delay / 16;
         self.mean_delay = (7 * self.mean_delay + self.get_pacing_delay()) / 8;
@@ -40,20 +48,22 @@ impl CongestionController {
     /// Returns the mean time for which new work waits before the node does it.
     pub fn get_pacing_delay(&self) -> Duration {
         // A delay counts only if two links show it, and a long link has jitter that no pacing would remove.
-        let frame_delay = self.samples.1.min(self.samples.2).saturating_sub(self.get_link_delay() / 2);
+        let frame_delay = self.last_delay.min(self.other_delay).saturating_sub(self.get_link_delay() / 2);
         let delay = frame_delay.max(self.write_delay / WRITE_DELAY_DIVISOR).saturating_sub(TARGET_QUEUEING_DELAY);
         delay.saturating_mul(PACING_GAIN).min(MAX_PACING_DELAY)
     }
 
     /// Returns the time of one hop without load.
     pub fn get_link_delay(&self) -> Duration {
-        MIN_LINK_DELAY + self.round_trip.unwrap_or_default() / 2
+        MIN_LINK_DELAY + self.round_trip_sum / (2 * self.round_trips.len().max(1) as u32)
     }
 
     /// Returns the time of `hop_count` hops in which the node receives nothing. It then gets no samples, and assumes that
     /// the queues drain within a few hops.
     pub fn get_idle_time(&self, hop_count: u32) -> Duration {
-        self.get_link_delay() * hop_count + self.mean_delay * DRAIN_HOPS + self.mean_delay.min(MAX_IDLE_DELAY) * hop_count
+        self.get_link_delay() * hop_count
+            + self.mean_delay * DRAIN_HOPS
+            + self.mean_delay.min(MAX_IDLE_DELAY) * hop_count
     }
 
     /// Returns the time of one hop under the recent load.

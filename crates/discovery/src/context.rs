@@ -6,7 +6,7 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use sinbrook_ledger::{LinkId, Time};
 
-use crate::config::DEFICIT_WAIT_HOPS;
+use crate::config::*;
 use crate::congestion::CongestionController;
 use crate::gate::LiftGate;
 use crate::plan::Planner;
@@ -55,8 +55,10 @@ impl Context {
 
     /// Returns the time from which this node takes part in new loops.
     pub fn get_lift_time(&self) -> Time {
-        let has_deficit = self.planner.has_choice() && self.planner.has_deficit();
-        let deficit_wait = self.congestion.get_hop_time() * if has_deficit { DEFICIT_WAIT_HOPS } else { 0 };
-        (self.get_convergence_time() + deficit_wait).max(self.gate.get_recovery_time())
+        let has_deficit = (self.planner.has_choice() || self.planner.is_small_network()) && self.planner.has_deficit();
+        let deficit_wait = self.congestion.get_idle_time(DEFICIT_WAIT_HOPS).min(ABSENCE_WAIT);
+        let convergence_time =
+            if has_deficit { self.gate.get_convergence_time() + deficit_wait } else { self.get_convergence_time() };
+        convergence_time.max(self.gate.get_recovery_time())
     }
 }

@@ -47,7 +47,11 @@ impl LiftGate {
         let idle_time = congestion.get_idle_time(CONVERGENCE_HOPS);
         let min_duration = idle_time + idle_time.max(SMALL_NETWORK_WAIT) * (MAX_STEP - step) as u32;
         let duration = min_duration.max(self.convergence.get_elapsed(now).mul_f64(CONVERGENCE_SHARE));
-        self.convergence.extend(now, duration, (congestion.get_hop_time() * 2 * u32::from(MAX_AGE)).clamp(ABSENCE_WAIT, MAX_WAIT));
+        self.convergence.extend(
+            now,
+            duration,
+            (congestion.get_hop_time() * 2 * u32::from(MAX_AGE)).clamp(ABSENCE_WAIT, MAX_WAIT),
+        );
     }
 
     /// Takes a link that has come up or failed, after which the node `lacks_many_links` or not.

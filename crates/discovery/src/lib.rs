@@ -62,7 +62,7 @@ impl Discovery {
 
     /// Starts an epoch: `link` is synced, and clearing is on at both ends.
     pub fn handle_link_up(&mut self, now: Time, link: LinkId, debts: Debts, round_trip: Duration) {
-        self.context.congestion.handle_round_trip(round_trip);
+        self.context.congestion.handle_round_trip(link, round_trip);
         self.context.planner.add_link(link);
         self.context.gate.handle_link_change(now, true, self.context.planner.lacks_many_links());
         self.handle_debts(now, link, debts, DebtChange::Recovery);
@@ -85,16 +85,18 @@ impl Discovery {
     pub fn handle_debts(&mut self, now: Time, link: LinkId, debts: Debts, change: DebtChange) {
         self.set_time(now);
         let Self { context, batches, search, .. } = self;
-        match change {
-            DebtChange::Lift(event) => {
-                let series_end = now + context.congestion.get_hop_time() * LIFT_SERIES_HOPS;
-                context.planner.handle_lift(link, debts, event.get_outflow_change(), series_end);
-                context.gate.handle_reservation(now, event.stage);
-                search.handle_reservation(context, event);
-            }
-            _ if !context.planner.handle_debts(link, debts) => {}
-            DebtChange::Document => batches.handle_invoice(context),
-            DebtChange::Recovery => batches.handle_existing_debt(context),
+        if let DebtChange::Lift(event) = change {
+            let series_end = now + context.congestion.get_idle_time(LIFT_SERIES_HOPS);
+            context.planner.handle_lift(link, debts, event.get_outflow_change(), series_end);
+            context.gate.handle_reservation(now, event.stage);
+            search.handle_reservation(context, event);
+            return;
+        }
+        let is_deferred = context.planner.handle_debts(link, debts);
+        if is_deferred && change == DebtChange::Document {
+            batches.handle_invoice(context);
+        } else if is_deferred {
+            batches.handle_existing_debt(context);
         }
     }
 
@@ -126,11 +128,6 @@ impl Discovery {
     /// Takes the time for which the node's transactions wait for the disk.
     pub fn handle_write_delay(&mut self, delay: Duration) {
         self.context.congestion.handle_write_delay(delay);
-    }
-
-    /// Returns the number of loops through this node that are claimed or being lifted.
-    pub fn get_claim_count(&self) -> usize {
-        self.search.get_hold_count()
     }
 
     /// Returns the downstream link for a relay's upstream reservation, or `None` if this node has no such claim.

@@ -32,7 +32,8 @@ pub struct Planner {
     excluded_count: usize,
     debt_count: usize,
     /// The receivables that the current series of lifts has taken from the plan, and the end of that series.
-    lifted: (i128, Time),
+    lifted: i128,
+    lift_series_end: Time,
     size_sketch: u64,
     /// The age of the excess, and the excess for which the node pursues its target.
     age: u16,
@@ -110,15 +111,15 @@ impl Planner {
     /// Returns whether `activity` could change this node's plan by much. In a small network any activity can. Once lifts
     /// run, only excess above their sum interrupts them.
     pub fn is_significant(&self, activity: Activity) -> bool {
-        let threshold = if self.is_small_network() { 0 } else { self.planned / SIGNIFICANCE_RATIO + self.lifted.0 };
+        let threshold = if self.is_small_network() { 0 } else { self.planned / SIGNIFICANCE_RATIO + self.lifted };
         i128::from(activity.magnitude.get_max_amount().0) > threshold
     }
 
     /// Ends a series of lifts, and drops the target of a plan that has converged. Claims would otherwise hide the
     /// residuals that keep the node below it.
     pub fn expire_state(&mut self, now: Time, convergence_time: Time) {
-        if self.lifted.1 <= now {
-            self.lifted.0 = 0;
+        if self.lift_series_end <= now {
+            self.lifted = 0;
         }
         if convergence_time <= now {
             self.target = self.level;
@@ -151,7 +152,7 @@ impl Planner {
 
     /// Takes the debts of `link` after an entry of a lift, which changes the outflow by `change`.
     pub fn handle_lift(&mut self, link: LinkId, debts: Debts, change: Amount, series_end: Time) {
-        self.lifted = (self.lifted.0 + i128::from(change.0.max(0)), series_end);
+        (self.lifted, self.lift_series_end) = (self.lifted + i128::from(change.0.max(0)), series_end);
         self.update_edge(link, |edge| {
             (edge.debts, edge.deferred) = (debts, edge.deferred.min(debts.payable));
             edge.outflow += change;
@@ -160,7 +161,7 @@ impl Planner {
 
     /// Returns whether the node waits for significant excess, which shows that the plan is still changing elsewhere.
     pub fn has_deficit(&self) -> bool {
-        -self.excess > self.planned / DEFICIT_RATIO + self.lifted.0
+        -self.excess > self.planned / DEFICIT_RATIO + self.lifted
     }
 
     pub fn admit_deferred_debt(&mut self) {
@@ -225,7 +226,9 @@ impl Planner {
         }
         let (old_residual, residual) = (old.get_residual(), edge.get_residual());
         if old_residual != residual {
-            old_residual.map(|residual| self.residuals.remove(&(residual, link)));
+            if let Some(residual) = old_residual {
+                self.residuals.remove(&(residual, link));
+            }
             self.residuals.extend(residual.map(|residual| (residual, link)));
         }
         self.queue_message(link);

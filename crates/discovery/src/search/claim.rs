@@ -9,19 +9,20 @@ use crate::{Claim, Context, DiscoveryMessage, DiscoveryOutput, Magnitude, Probe,
 
 /// A claimed loop at one of its nodes.
 #[derive(Debug, Default)]
-pub(super) struct Hold {
+pub(super) struct ClaimState {
     /// The part of the downstream plan that is held. It is zero once that edge is reserved.
     pub amount: Amount,
     /// The change of the node's excess that hides a lift which has changed only one of the two edges.
     excess_offset: Amount,
     pub open_reservation_count: u8,
+    hop_count: u16,
     /// At the initiator, until the claim has come back.
     started_at: Option<Time>,
 }
 
-impl Hold {
-    /// Applies the hold to the plan, or reverts it if `sign` is −1.
-    pub fn account(&self, planner: &mut Planner, downstream: Option<LinkId>, sign: i16) {
+impl ClaimState {
+    /// Applies the claim to the plan, or reverts it if `sign` is −1.
+    pub fn apply_to_plan(&self, planner: &mut Planner, downstream: Option<LinkId>, sign: i16) {
         if let Some(link) = downstream {
             planner.adjust_claimed(link, Amount(i64::from(sign) * self.amount.0));
         }
@@ -81,7 +82,7 @@ impl Search {
         started_at: Option<Time>,
     ) -> bool {
         let unclaimed = context.planner.get_unclaimed_receivable(downstream);
-        let mut amount = claim.amount.min(unclaimed);
+        let mut amount = claim.amount.min(unclaimed).min(context.planner.get_outflow(upstream));
         // Only the bottleneck that the walk found passes on an exact amount, which the lift would reveal anyway.
         let magnitude = Magnitude::from_amount(amount);
         if magnitude < Magnitude::from_amount(claim.amount) {
@@ -90,7 +91,8 @@ impl Search {
         if Magnitude::from_amount(amount) < claim.min_capacity.shift(-Magnitude::DOUBLING) {
             return false;
         }
-        let kind = RouteKind::Hold(Hold { amount, started_at, ..Hold::default() });
+        let kind =
+            RouteKind::Claim(ClaimState { amount, hop_count: claim.hop_count, started_at, ..ClaimState::default() });
         let expires_at = get_expiry(context, Some(claim.hop_count));
         self.insert_route(
             context,
@@ -101,13 +103,13 @@ impl Search {
         true
     }
 
-    fn start_lift(&mut self, context: &mut Context, link: LinkId, Claim { claim_id, amount, hop_count, .. }: Claim) {
+    fn start_lift(&mut self, context: &mut Context, link: LinkId, Claim { claim_id, amount, .. }: Claim) {
         if let Some(Route {
-            upstream: Some(upstream), downstream: Some(downstream), kind: RouteKind::Hold(hold), ..
+            upstream: Some(upstream), downstream: Some(downstream), kind: RouteKind::Claim(state), ..
         }) = self.routes.get_mut(&claim_id)
             && *upstream == link
-            && (Amount(1)..=hold.amount).contains(&amount)
-            && let Some(claimed_at) = hold.started_at.take()
+            && (Amount(1)..=state.amount).contains(&amount)
+            && let Some(claimed_at) = state.started_at.take()
         {
             let (upstream, downstream, claim_duration) = (*upstream, *downstream, context.now - claimed_at);
             context.outputs.push_back(DiscoveryOutput::StartLift {
@@ -115,7 +117,7 @@ impl Search {
                 upstream,
                 downstream,
                 amount,
-                hop_count,
+                hop_count: state.hop_count,
                 claim_duration,
             });
         }
@@ -124,14 +126,14 @@ impl Search {
     /// Returns the downstream link of the claim that covers a reservation of `amount` on `upstream`.
     pub fn find_downstream(&self, claim_id: RouteId, upstream: LinkId, amount: Amount) -> Option<LinkId> {
         let route = self.routes.get(&claim_id).filter(|route| route.upstream == Some(upstream))?;
-        route.downstream.filter(|_| matches!(&route.kind, RouteKind::Hold(hold) if amount <= hold.amount))
+        route.downstream.filter(|_| matches!(&route.kind, RouteKind::Claim(state) if amount <= state.amount))
     }
 
     /// Takes an entry of a claim's lift.
     pub fn handle_reservation(&mut self, context: &mut Context, event: ReservationEvent) {
         self.starts.reset_backoff();
         // A reservation without a claim will be aborted soon, and must not disturb the plan until then either.
-        let (expires_at, kind) = (get_expiry(context, None), RouteKind::Hold(Hold::default()));
+        let (expires_at, kind) = (get_expiry(context, None), RouteKind::Claim(ClaimState::default()));
         let new_route = (event.stage == ReservationStage::Reserved).then_some(Route {
             upstream: None,
             downstream: None,
@@ -139,19 +141,19 @@ impl Search {
             kind,
         });
         let Some(mut route) = self.remove_route(context, event.claim_id).or(new_route) else { return };
-        if let RouteKind::Hold(hold) = &mut route.kind {
+        if let RouteKind::Claim(state) = &mut route.kind {
             let count_change = if event.stage == ReservationStage::Reserved { 1 } else { -1 };
-            hold.open_reservation_count = hold.open_reservation_count.saturating_add_signed(count_change);
-            hold.excess_offset += event.get_outflow_change();
+            state.open_reservation_count = state.open_reservation_count.saturating_add_signed(count_change);
+            state.excess_offset += event.get_outflow_change();
             if event.role == Role::Creditor {
-                hold.amount = Amount::ZERO;
+                state.amount = Amount::ZERO;
             }
-            if hold.open_reservation_count == 0 {
+            if state.open_reservation_count == 0 {
                 // A lift that ends before it was forwarded leaves the rest of its claim behind.
-                let unreserved_link = route.downstream.filter(|_| hold.amount > Amount::ZERO);
-                return unreserved_link
-                    .into_iter()
-                    .for_each(|link| context.send_message(link, DiscoveryMessage::Release(event.claim_id)));
+                if let Some(link) = route.downstream.filter(|_| state.amount > Amount::ZERO) {
+                    context.send_message(link, DiscoveryMessage::Release(event.claim_id));
+                }
+                return;
             }
         }
         self.insert_route(context, event.claim_id, route);

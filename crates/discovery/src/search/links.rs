@@ -61,7 +61,9 @@ impl Links {
         let indexes = [&mut self.by_capacity, &mut self.by_free_capacity, &mut self.by_reported_capacity];
         for ((index, old_key), key) in indexes.into_iter().zip(old_keys).zip(get_keys(state)) {
             if old_key != key {
-                old_key.map(|key| index.remove(&(key, link)));
+                if let Some(key) = old_key {
+                    index.remove(&(key, link));
+                }
                 index.extend(key.map(|key| (key, link)));
             }
         }

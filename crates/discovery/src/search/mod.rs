@@ -16,7 +16,7 @@ use sinbrook_ledger::{Amount, LinkId, MAX_HOP_COUNT, Time};
 
 use crate::config::*;
 use crate::{Context, DiscoveryMessage, Hint, Magnitude, RouteId};
-use claim::Hold;
+use claim::ClaimState;
 use hints::Hints;
 use links::{LinkState, Links};
 use start::StartTimer;
@@ -40,7 +40,7 @@ impl Route {
 #[derive(Debug)]
 enum RouteKind {
     Visit(Visit),
-    Hold(Hold),
+    Claim(ClaimState),
 }
 
 /// One node's part of all walks and claims.
@@ -53,15 +53,10 @@ pub struct Search {
     /// The walks whose head is at this node, and the earliest time for the next of them.
     waiting_walks: VecDeque<RouteId>,
     pause_end: Time,
-    hold_count: usize,
     starts: StartTimer,
 }
 
 impl Search {
-    pub fn get_hold_count(&self) -> usize {
-        self.hold_count
-    }
-
     /// Returns when the next waiting walk may continue.
     pub fn get_walk_time(&self, context: &Context) -> Option<Time> {
         (!self.waiting_walks.is_empty()).then(|| context.get_convergence_time().max(self.pause_end))
@@ -105,12 +100,15 @@ impl Search {
     /// Removes a route, and tells the neighbours on it except the one on `informed_link`.
     pub fn release_route(&mut self, context: &mut Context, id: RouteId, informed_link: Option<LinkId>) {
         let Some(mut route) = self.remove_route(context, id) else { return };
+        if route.downstream.is_none() {
+            self.waiting_walks.retain(|&walk_id| walk_id != id);
+        }
         let mut links = [route.upstream, route.downstream];
         // The reservations of a lift end by its own rules, and their excess stays hidden until then.
-        if let RouteKind::Hold(hold) = &mut route.kind
-            && hold.open_reservation_count > 0
+        if let RouteKind::Claim(state) = &mut route.kind
+            && state.open_reservation_count > 0
         {
-            links = [None, route.downstream.filter(|_| std::mem::take(&mut hold.amount) > Amount::ZERO)];
+            links = [None, route.downstream.filter(|_| std::mem::take(&mut state.amount) > Amount::ZERO)];
             if context.now < route.expires_at {
                 self.insert_route(context, id, route);
             }
@@ -184,9 +182,8 @@ impl Search {
 
     /// Adds what `route` uses of the links and of the plan, or takes it away if `sign` is −1.
     fn account_route(&mut self, context: &mut Context, route: &Route, sign: i16) {
-        if let RouteKind::Hold(hold) = &route.kind {
-            hold.account(&mut context.planner, route.downstream, sign);
-            self.hold_count = self.hold_count.saturating_add_signed(sign.into());
+        if let RouteKind::Claim(state) = &route.kind {
+            state.apply_to_plan(&mut context.planner, route.downstream, sign);
         }
         for link in route.upstream.into_iter().chain(route.downstream) {
             self.links.update_state(&context.planner, link, |state| {

@@ -28,6 +28,10 @@ impl Search {
         }
         probe.min_capacity = probe.min_capacity.shift(0);
         match self.routes.get(&probe.walk_id) {
+            // The debtor's reservations can be ahead of the creditor's, but only a planned edge carries a walk.
+            _ if context.planner.get_outflow(link) <= Amount::ZERO => {
+                send_backtrack(context, link, &probe, Magnitude::ZERO)
+            }
             None if !self.has_larger_walk(probe.min_capacity) => self.add_visit(context, Some(link), probe),
             Some(Route { downstream: Some(_), kind: RouteKind::Visit(visit), .. }) => {
                 let bottleneck = probe.bottlenecks.iter().find(|(depth, _)| *depth >= visit.probe.depth);
