@@ -117,3 +117,23 @@ before their logs. Only a trustline that both sides opened, and that is closed a
 A node that has only its key does not know which trustlines it lacks, and answered 422, on which an ERP drops the invoice.
 A 503 for the first minutes of every start would also hide a wrong id on a new node, and a flag in memory would end with a
 restart. So a missing list of peers starts a recovery of one day, which a marker file records.
+
+## Booking an entry
+
+Once the books replayed the ledger's own rule, they also kept its queues, and a rebuild or a verification became slower.
+The profile was flat, mostly SQLite: each invoice and each payment of it ran several statements. Three changes went in
+together, so their single gains are not known: items wait in a buffer and are written once, the queues spill at 512 rows in
+place of 32, and verification drops two indexes. Seconds in three alternating runs with the hub alone, on 600,000 invoices,
+at a load average of 28 to 147:
+
+| Build | Rebuild | Verification |
+|---|---|---|
+| 827700f (with LTO) | 8.1, 8.7, 8.9 | 9.6, 12.5, 12.7 |
+| Before (without LTO) | 14.5, 10.2, 8.7 | 13.2, 13.9, 9.3 |
+| After (without LTO) | 11.4, 7.0, 7.3 | 9.6, 7.3, 9.7 |
+
+In the same runs a page took 26 to 33 ms against 20 to 24 ms. Each page decodes all 3,000 trustline records, which have
+grown. Caching them was not built: it needs a second copy of every state, and pages are well within their target.
+
+A new version of the books first invalidated every feed cursor, because a rebuild orders the feed by trustline. An upgrade
+now keeps the feed and its heads, and rebuilds only the other tables.
