@@ -49,3 +49,9 @@ Removing any one of the model's 30 rules from the product fails a test in `crate
   corrected clock restarts the connections instead.
 - **"All candidate trustlines have caught up"** was true for none, so an initiator with an empty disk cancelled a lift that it had
   revealed. One of about 35,000 seeds split on it.
+
+## Still open
+
+A node that is cut off for over a week together with one peer, while another node on the loop is away as long, moves its split to its
+reachable upstream neighbour. The grades of verdict used to prevent that. An untested rule: its abort is not final if its downstream
+neighbour returns with a final abort, which shows that the neighbour was running while the link was down.
