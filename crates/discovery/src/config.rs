@@ -26,6 +26,8 @@ pub const MAX_LEVEL_GAP: i64 = 8192;
 pub const MIN_ADOPTION_AGE: u16 = 2048;
 /// Excess that was pushed this often stays where it is.
 pub const MAX_AGE: u16 = 8192;
+/// The same along a chain of nodes with two debts, whose planning takes time quadratic in its length.
+pub const MAX_CHAIN_AGE: u16 = 256;
 /// A series of lifts ends after this time without one.
 pub const LIFT_SERIES_HOPS: u32 = 256;
 

@@ -38,6 +38,8 @@ pub struct Planner {
     /// The age of the excess, and the excess for which the node pursues its target.
     age: u16,
     target_activity: Activity,
+    /// See [`PlanMessage::chain_age`].
+    chain_age: u16,
     has_input: bool,
     deferred_links: Vec<LinkId>,
     outbox: VecDeque<LinkId>,
@@ -165,7 +167,7 @@ impl Planner {
     }
 
     pub fn admit_deferred_debt(&mut self) {
-        self.age = 0;
+        (self.age, self.chain_age) = (0, 0);
         for link in std::mem::take(&mut self.deferred_links) {
             self.update_edge(link, |edge| edge.deferred = Amount::ZERO);
         }
@@ -182,12 +184,14 @@ impl Planner {
 
     /// Takes a neighbour's message, whose values may be arbitrary.
     pub fn handle_message(&mut self, now: Time, link: LinkId, message: PlanMessage) {
-        let PlanMessage { push, level, request, activity, size_sketch } = message;
+        let PlanMessage { push, level, request, activity, chain_age, size_sketch } = message;
         // Honest levels stay far below this. It grows so slowly that false ones can cause only a rare new plan.
         let max_level = (now.0 / BATCH_PERIOD.as_micros() as i64 * MAX_LEVEL_GAP).max(self.level + MAX_LEVEL_GAP);
         self.size_sketch &= size_sketch;
         if push > Amount::ZERO {
             self.age = activity.age.saturating_add(1).max(if self.has_movable_excess() { self.age } else { 0 });
+            let is_long_chain = !self.has_choice() && self.size_sketch.count_zeros() > u64::BITS / 2;
+            self.chain_age = if is_long_chain { chain_age.saturating_add(1) } else { 0 };
         }
         let step = self.get_step();
         let max_request = self.level + MAX_TARGET_STEP_COUNT * MAX_STEP;
@@ -202,7 +206,7 @@ impl Planner {
             edge.peer_request = edge.peer_request.max(request);
         });
         if self.excess <= 0 {
-            self.age = 0;
+            (self.age, self.chain_age) = (0, 0);
         }
         self.has_input |= self.target > self.level;
     }

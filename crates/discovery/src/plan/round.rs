@@ -18,7 +18,7 @@ impl Planner {
 
     /// Excess that has found no deficit for too long stays where it is, so that planning ends on any graph.
     pub(super) fn has_movable_excess(&self) -> bool {
-        self.excess > 0 && (self.age < MAX_AGE || self.is_small_network())
+        self.excess > 0 && self.chain_age < MAX_CHAIN_AGE && (self.age < MAX_AGE || self.is_small_network())
     }
 
     /// Pushes and rises. Returns the activity that the round's messages carry.
@@ -112,7 +112,14 @@ impl Planner {
             let activity = Activity { magnitude, ..activity };
             return Some((
                 link,
-                PlanMessage { push, level: self.level, request, activity, size_sketch: self.size_sketch },
+                PlanMessage {
+                    push,
+                    level: self.level,
+                    request,
+                    activity,
+                    chain_age: self.chain_age.min(activity.age),
+                    size_sketch: self.size_sketch,
+                },
             ));
         }
     }

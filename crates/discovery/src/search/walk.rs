@@ -28,11 +28,9 @@ impl Search {
         }
         probe.min_capacity = probe.min_capacity.shift(0);
         match self.routes.get(&probe.walk_id) {
-            // The debtor's reservations can be ahead of the creditor's, but only a planned edge carries a walk.
-            _ if context.planner.get_outflow(link) <= Amount::ZERO => {
-                send_backtrack(context, link, &probe, Magnitude::ZERO)
+            None if !(context.planner.has_choice() && self.has_larger_walk(probe.min_capacity)) => {
+                self.add_visit(context, Some(link), probe)
             }
-            None if !self.has_larger_walk(probe.min_capacity) => self.add_visit(context, Some(link), probe),
             Some(Route { downstream: Some(_), kind: RouteKind::Visit(visit), .. }) => {
                 let bottleneck = probe.bottlenecks.iter().find(|(depth, _)| *depth >= visit.probe.depth);
                 match (probe.depth.saturating_sub(visit.probe.depth), bottleneck) {
@@ -81,7 +79,9 @@ impl Search {
     }
 
     pub(super) fn start_walk(&mut self, context: &mut Context) {
-        let (walk_id, min_capacity) = (RouteId(context.random.random()), self.links.get_capacity());
+        // Older walks have higher ids, so new ones cannot keep a walk from finishing a long ring.
+        let walk_id = RouteId(!(context.now.0 as u64 / 1_000_000) << 32 | u64::from(context.random.random::<u32>()));
+        let min_capacity = self.links.get_capacity();
         let probe = Probe { walk_id, min_capacity, depth: 0, bottlenecks: Vec::new(), tags: Vec::new() };
         self.add_visit(context, None, probe);
     }
@@ -121,7 +121,8 @@ impl Search {
 
     fn advance_walk(&mut self, context: &mut Context, mut route: Route) {
         let RouteKind::Visit(visit) = &mut route.kind else { return };
-        let may_lift = context.get_lift_time() <= context.now;
+        let is_planned = route.upstream.is_none_or(|link| context.planner.get_outflow(link) > Amount::ZERO);
+        let may_lift = is_planned && context.get_lift_time() <= context.now;
         let Some(link) = self.choose_link(visit).filter(|_| may_lift) else {
             let capacity = if may_lift { self.links.get_capacity() } else { Magnitude::ZERO };
             if let Some(upstream) = route.upstream {

@@ -8,6 +8,7 @@ use sinbrook_protocol::wire::{Frame, Message};
 use sinbrook_testnet::generate::{Shape, generate_workload};
 use sinbrook_testnet::report::compute_percent;
 use sinbrook_testnet::simulator::{Direction, Options, Simulation, build_invoice, load_workload};
+use sinbrook_testnet::workload::compute_total_debt;
 
 use crate::invariants::REST_TIMEOUT;
 use crate::support::{DEBT, SAVED, SECOND, SimulationExt, add_loop};
@@ -157,26 +158,28 @@ fn forge_message(message: &mut DiscoveryMessage, random: &mut Xoshiro256PlusPlus
 fn one_percent_of_liars_do_not_stop_the_other_firms() {
     let firm_count = std::env::var("LIAR_TEST_FIRMS").map_or(300, |text| text.parse().expect("an integer"));
     let workload = generate_workload(&build_options(Shape::Uniform, firm_count)).unwrap();
-    let mut balances = workload.compute_balances(workload.get_backlog());
     let liars = Vec::from_iter((0..firm_count as u32).step_by(100));
-    for (balance, trustline) in balances.iter_mut().zip(&workload.trustlines) {
-        if trustline.firms.iter().any(|&firm| liars.contains(&(firm as u32))) {
-            *balance = Amount::ZERO;
-        }
-    }
+    let list_honest_balances = |simulation: &Simulation| -> Vec<_> {
+        let ends = workload.trustlines.iter().map(|trustline| trustline.firms.map(|firm| firm as u32));
+        let is_honest = |firms: [u32; 2]| firms.iter().all(|firm| !liars.contains(firm));
+        ends.map(|firms| if is_honest(firms) { simulation.get_debt(firms[0], firms[1]) } else { Amount::ZERO })
+            .collect()
+    };
     let mut simulation = load_workload(&workload, Options::default()).unwrap();
     for &liar in &liars {
         let mut random = Xoshiro256PlusPlus::seed_from_u64(liar.into());
         rewrite_messages(&mut simulation, liar, move |mut message| {
             forge_message(&mut message, &mut random);
-            // No loop through a liar is lifted, so all that is cancelled is among the other firms.
-            Vec::from_iter((message.get_kind() != "claim").then_some(message))
+            vec![message]
         });
     }
-    let (debt_before, optimum) = (simulation.get_total_debt(), workload.compute_optimum(&balances));
+    let balances = list_honest_balances(&simulation);
+    let (debt_before, optimum) = (compute_total_debt(&balances), workload.compute_optimum(&balances));
     let end = simulation.get_time() + REST_TIMEOUT;
     simulation.switch_clearing(true);
-    while let percent @ ..90.0 = compute_percent(debt_before - simulation.get_total_debt(), optimum) {
+    while let percent @ ..90.0 =
+        compute_percent(debt_before - compute_total_debt(&list_honest_balances(&simulation)), optimum)
+    {
         assert!(simulation.get_time() < end, "{percent}%");
         for &liar in &liars {
             let heartbeat = DiscoveryMessage::Heartbeat(Heartbeat { number: u8::MAX, hop_count: 0 });
