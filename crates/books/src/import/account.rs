@@ -7,6 +7,7 @@ use jiff::civil::Date;
 use sinbrook_protocol::trustline::{Document, DocumentBody, DocumentKind, HoldReason, Rejection, Side, TrustlineState};
 use sinbrook_protocol::{Amount, LinkId, TrustlineId};
 
+use super::compare::IMPORT_NUMBER_PREFIX;
 use super::numbers::get_number_key;
 use super::{ImportState, RowOutcome, Submission};
 use crate::calendar::to_civil_date;
@@ -119,6 +120,11 @@ impl<'a> Account<'a> {
         self.held_shares.get(invoice).into_iter().flatten().filter(|share| !share.is_announced)
     }
 
+    /// Returns what this firm's own holds and the peer's announcements cover of `invoice`.
+    pub fn sum_held_shares(&self, invoice: &str) -> Amount {
+        self.held_shares.get(invoice).into_iter().flatten().map(|share| share.amount).sum()
+    }
+
     /// Returns the parts of invoices that the peer has announced payments for.
     pub fn list_announced_shares(&self) -> impl Iterator<Item = &HeldShare> {
         self.held_shares.values().flatten().filter(|share| share.is_announced)
@@ -136,7 +142,7 @@ impl<'a> Account<'a> {
     }
 
     /// Returns the payments that may record one of `amounts` from `first_date` on, each with its value date or else its
-    /// booking date.
+    /// booking date. One that an import has booked may be the sum of several.
     pub fn list_payments(
         &self,
         amounts: &HashSet<Amount>,
@@ -147,7 +153,9 @@ impl<'a> Account<'a> {
         let mut payments: Vec<_> =
             self.list_unsaved(DocumentKind::Payment).map(|payment| (payment.clone(), today)).collect();
         let saved_payments = self.receivables.list_payments(self.link, first_date)?;
-        for saved in saved_payments.iter().filter(|saved| amounts.contains(&saved.amount)) {
+        let is_relevant =
+            |saved: &&Receivable| amounts.contains(&saved.amount) || saved.number.starts_with(IMPORT_NUMBER_PREFIX);
+        for saved in saved_payments.iter().filter(is_relevant) {
             payments
                 .extend(self.receivables.find_document(self.link, saved.kind, &saved.number)?.zip(saved.booking_date));
         }

@@ -127,10 +127,12 @@ impl<'a> ColumnMapping<'a> {
         self.given_names.iter().any(|(given_field, _)| *given_field == field)
     }
 
-    /// Returns whether `name` is a known column name of a field that the user declared to have no column.
+    /// Returns whether the user ignores the column `name`, or declared that a field with that name has no column.
     pub fn is_declined(&self, name: &str) -> bool {
-        let mut fields = self.given_names.iter().filter(|(_, given_name)| given_name.is_empty());
-        fields.any(|(field, _)| self.known_names.get(field).is_some_and(|names| names.contains(name)))
+        self.given_names.iter().any(|(field, given_name)| match *given_name {
+            "" => self.known_names.get(field).is_some_and(|names| names.contains(name)),
+            _ => *field == Field::Ignore && normalize_keyword(given_name) == normalize_keyword(name),
+        })
     }
 
     /// Takes as the header the row with the most known column names, and then the widest.

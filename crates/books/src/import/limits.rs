@@ -31,7 +31,7 @@ pub struct AccountLimits {
     pub daily_approval_limit: Option<Amount>,
 }
 
-/// Reads every row except totals. A malformed row fails the whole file.
+/// Reads every row except totals and a footer. A malformed row fails the whole file.
 pub fn parse_limits(bytes: &[u8]) -> Result<Vec<AccountLimits>, TableError> {
     let table = Table::open(bytes, &TEXT_COLUMNS[..1])?;
     check_header(table.get_header())?;
@@ -74,7 +74,23 @@ pub fn parse_limits(bytes: &[u8]) -> Result<Vec<AccountLimits>, TableError> {
             daily_approval_limit,
         });
     }
+    accounts.truncate(find_footer_index(&accounts));
     Ok(accounts)
+}
+
+/// Returns the index of the first row of a footer such as `Page 1 of 1`: the last rows, if they have no name and no
+/// limit other than a sum, and their codes have several words although no code above them has.
+fn find_footer_index(accounts: &[AccountLimits]) -> usize {
+    let has_several_words = |account: &AccountLimits| account.account_code.contains(' ');
+    let index = accounts.iter().position(has_several_words).filter(|index| *index > 0).unwrap_or(accounts.len());
+    let (rows, footer) = accounts.split_at(index);
+    let get_limits = |row: &AccountLimits| [row.granted_limit, row.accepted_limit, row.daily_approval_limit];
+    let sums = [0, 1, 2].map(|column| rows.iter().filter_map(|row| get_limits(row)[column]).sum::<Amount>());
+    let has_only_sums = |row| {
+        get_limits(row).into_iter().zip(sums).all(|(limit, sum)| limit.is_none_or(|limit| limit == sum && index > 1))
+    };
+    let is_footer = footer.iter().all(|row| row.name.is_none() && has_several_words(row) && has_only_sums(row));
+    if is_footer { index } else { accounts.len() }
 }
 
 /// Fails on a column that looks like a misspelled known one, whose values would otherwise be ignored.
@@ -140,6 +156,20 @@ mod tests {
             limits,
             [("C-2".into(), Some(Amount(250_000))), ("TOTAL".into(), Some(Amount(4050))), ("C-4".into(), None)]
         );
+    }
+
+    #[test]
+    fn leaves_out_a_footer_but_no_account() {
+        for (last_rows, expected_count) in [
+            ("Printed 08/01/2027 by admin\n*** End of report ***", 2),
+            ("2 accounts,,30", 2),
+            ("HILL DELI,,25", 3),
+            ("HILL DELI,Hill Deli,30", 3),
+            ("HILL DELI,,\nC-4,,", 4),
+        ] {
+            let text = format!("account_code,name,granted_limit\nC-1,Cafe,10\nC-2,,20\n{last_rows}");
+            assert_eq!(parse_limits(text.as_bytes()).unwrap().len(), expected_count, "{last_rows}");
+        }
     }
 
     #[test]

@@ -8,6 +8,9 @@ use unicode_normalization::UnicodeNormalization;
 
 use super::columns::Field;
 
+/// The most words of a phrase that [`WordList::has_phrase_of`] finds.
+const MAX_PHRASE_WORD_COUNT: usize = 2;
+
 /// Parsed by the first import, so that other nodes spend no memory on it.
 pub(super) static VOCABULARY: LazyLock<Vocabulary> =
     LazyLock::new(|| toml::from_str(include_str!("vocabulary.toml")).expect("the tests parse vocabulary.toml"));
@@ -39,6 +42,13 @@ pub(super) struct Words {
     pub reduction_stems: WordList,
     pub charge_stems: WordList,
     pub rate_stems: WordList,
+    pub confirmations: WordList,
+    pub remark_stems: WordList,
+    pub collection_phrases: WordList,
+    pub settlement_phrases: WordList,
+    pub qualifiers: WordList,
+    pub purchase_titles: WordList,
+    pub currency_titles: WordList,
 }
 
 /// The kind of transaction in a row.
@@ -87,6 +97,15 @@ impl WordList {
     pub fn has_substring_of(&self, text: &str) -> bool {
         let text = fold_word(text);
         self.0.keys().any(|word| text.contains(word))
+    }
+
+    /// Returns whether an entry of the list equals consecutive whole words of `text`.
+    pub fn has_phrase_of(&self, text: &str) -> bool {
+        let words = text.split(|character: char| character.is_whitespace() || character.is_ascii_punctuation());
+        let words: Vec<_> = words.filter(|word| !word.is_empty()).map(fold_word).collect();
+        (1..=MAX_PHRASE_WORD_COUNT)
+            .flat_map(|count| words.windows(count))
+            .any(|phrase| self.0.contains_key(&phrase.concat()))
     }
 
     /// Returns the index of `folded_word`, which is a result of [`fold_word`].

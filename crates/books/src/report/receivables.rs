@@ -112,6 +112,12 @@ impl<'a> Receivables<'a> {
         self.query_receivables(filter, EntryId::get_range(Some(link)))
     }
 
+    /// Returns the last saved invoice of `link`.
+    pub(crate) fn find_latest_invoice(self, link: LinkId) -> Result<Option<Receivable>, ReportError> {
+        let filter = "kind = 0 AND id BETWEEN ? AND ? ORDER BY id DESC LIMIT 1";
+        Ok(self.query_receivables(filter, EntryId::get_range(Some(link)))?.pop())
+    }
+
     /// Returns the payments of `link` that were saved on `first_date` or later, oldest first.
     pub(crate) fn list_payments(self, link: LinkId, first_date: Date) -> Result<Vec<Receivable>, ReportError> {
         let first_time = i64::from(to_protocol_date(first_date).0) * MICROSECONDS_PER_DAY;

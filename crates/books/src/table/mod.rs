@@ -185,6 +185,11 @@ impl<'a> Table<'a> {
         &self.header
     }
 
+    /// Returns the rows above the header.
+    pub fn read_title_rows(&self) -> impl Iterator<Item = Row> {
+        split_rows(&self.text, self.separator).map_while(Result::ok).take_while(|row| row.number < self.header.number)
+    }
+
     /// Returns an optional column.
     pub fn find_column(&self, name: &str) -> Result<Option<Column<'_>>, TableError> {
         let mut columns = self.header.find_columns(name);

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashSet};
 
 use jiff::civil::Date;
-use sinbrook_protocol::trustline::{Document, DocumentBody, DocumentKind, MAX_NAMED_INVOICES};
+use sinbrook_protocol::trustline::{Document, DocumentBody, DocumentKind, HoldReason, MAX_NAMED_INVOICES};
 use sinbrook_protocol::{Amount, LinkId};
 
 use super::recorded::{NUMBER_PREFIX, RecordedPayments};
@@ -138,8 +138,14 @@ impl<'a> Matcher<'a> {
             row.set_payment(payment);
             return Ok(());
         }
-        match recorded_payment.and_then(|_| self.find_target(amount, &references)) {
-            Err(message) => row.outcome.set_state(ImportState::Unmatched, message),
+        if let Err(message) =
+            recorded_payment.and_then(|_| self.payments.check_settlements(&row.transaction, &references))
+        {
+            row.outcome.set_state(ImportState::Unmatched, message);
+            return Ok(());
+        }
+        match self.find_target(amount, &references) {
+            Err(cause) => self.hold_invoices(row, &references, cause, submissions)?,
             Ok((announcement, invoices)) => {
                 let body = DocumentBody::DatedPayment {
                     amount,
@@ -152,6 +158,30 @@ impl<'a> Matcher<'a> {
                 row.outcome.submission_index = Some(self.account.plan_document(payment, submissions)?);
             }
         }
+        Ok(())
+    }
+
+    /// Marks `row` as unmatched, and holds up to its amount of the invoices that it names, because it may have paid them.
+    fn hold_invoices(
+        &mut self,
+        row: &mut MatchedTransaction,
+        references: &References,
+        mut cause: String,
+        submissions: &mut Vec<Submission>,
+    ) -> Result<(), ReportError> {
+        let BankTransaction { amount, value_date, .. } = row.transaction;
+        let invoices = references.invoices.iter().take(MAX_NAMED_INVOICES);
+        let open_amount: Amount = invoices.clone().map(|invoice| invoice.remainder).sum();
+        let held_amount = invoices.clone().map(|invoice| self.account.sum_held_shares(&invoice.number)).sum();
+        let hold_amount = amount.min(open_amount) - held_amount;
+        let number = format!("{NUMBER_PREFIX}{value_date} {amount} #{}", self.account.count_entries());
+        if hold_amount > Amount::ZERO {
+            cause += &format!("; {hold_amount} is held as {number:?} until a payment names those invoices");
+            let invoices = invoices.map(|invoice| invoice.number.clone()).collect();
+            let body = DocumentBody::Hold { amount: hold_amount, reason: HoldReason::Receivable, invoices };
+            row.outcome.submission_index = Some(self.account.plan_document(Document { number, body }, submissions)?);
+        }
+        row.outcome.set_state(ImportState::Unmatched, cause);
         Ok(())
     }
 

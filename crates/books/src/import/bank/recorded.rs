@@ -9,14 +9,21 @@ use sinbrook_protocol::trustline::Document;
 use super::BankTransaction;
 use super::references::References;
 use crate::import::account::is_near_date;
+use crate::import::compare::IMPORT_NUMBER_PREFIX;
 
 /// The start of the numbers of the payments that come from a statement.
 pub(super) const NUMBER_PREFIX: &str = "bank ";
 /// A payment that is older than its transaction by more than this may be the previous one of a standing order.
 const MAX_EARLY_DAYS: i32 = 5;
 
-/// The payments of one trustline with their dates, by amount. Each can record only one transaction.
-pub(super) struct RecordedPayments(HashMap<Amount, Vec<(Document, Date)>>);
+/// The payments of one trustline with their dates.
+#[derive(Default)]
+pub(super) struct RecordedPayments {
+    /// Each can record only one transaction.
+    by_amount: HashMap<Amount, Vec<(Document, Date)>>,
+    /// Those that an import has booked, by invoice. Each is the sum of the transactions between two exports.
+    settlements: HashMap<String, Vec<(Amount, Date)>>,
+}
 
 /// Whether a payment records a transaction of the same amount.
 #[derive(PartialEq)]
@@ -28,11 +35,28 @@ enum Likeness {
 
 impl RecordedPayments {
     pub fn new(payments: Vec<(Document, Date)>) -> Self {
-        let mut by_amount = HashMap::<_, Vec<_>>::new();
+        let mut recorded = Self::default();
         for (payment, date) in payments {
-            by_amount.entry(payment.get_amount().unwrap_or_default()).or_default().push((payment, date));
+            let amount = payment.get_amount().unwrap_or_default();
+            if let [invoice] = payment.get_named_invoices()
+                && payment.number.starts_with(IMPORT_NUMBER_PREFIX)
+            {
+                recorded.settlements.entry(invoice.clone()).or_default().push((amount, date));
+            }
+            recorded.by_amount.entry(amount).or_default().push((payment, date));
         }
-        Self(by_amount)
+        recorded
+    }
+
+    /// Fails if what imports have booked for the named invoices since the value date may include `transaction`.
+    pub fn check_settlements(&self, transaction: &BankTransaction, references: &References) -> Result<(), String> {
+        let settlements = references.invoices.iter().filter_map(|invoice| self.settlements.get(&invoice.number));
+        let later_settlements = settlements.flatten().filter(|(_, date)| *date >= transaction.value_date);
+        let amount: Amount = later_settlements.map(|(amount, _)| *amount).sum();
+        if amount < transaction.amount {
+            return Ok(());
+        }
+        Err(format!("an import has booked {amount} as paid for its invoices, which may include it"))
     }
 
     /// Removes and returns the payment that records `transaction`. It fails if one may or may not record it.
@@ -41,7 +65,7 @@ impl RecordedPayments {
         transaction: &BankTransaction,
         references: &References,
     ) -> Result<Option<Document>, String> {
-        let Some(payments) = self.0.get_mut(&transaction.amount) else { return Ok(None) };
+        let Some(payments) = self.by_amount.get_mut(&transaction.amount) else { return Ok(None) };
         let find_index = |likeness| {
             payments.iter().position(|(payment, date)| {
                 compare_payment(payment, *date, transaction.value_date, references) == likeness

@@ -101,7 +101,30 @@ fn never_guesses_a_match() {
         mill.import_statement("2027-01-05,Bakery,USD 50,A-2\n2027-01-05,Bakery,-30,A-3\n2027-01-05,Shop,7,X"),
         ["wrong_currency"]
     );
-    assert_eq!(mill.get_debts(), (200, 180));
+    assert_eq!(mill.get_debts(), (200, 80));
+}
+
+#[test]
+fn holds_the_invoices_of_an_unmatched_payment_until_it_is_confirmed() {
+    let mut mill = Mill::with_invoices("Bakery,A-1,100\nBakery,A-2,50\nBakery,A-3,30");
+    let rows = "2027-01-01,Bakery,110,A-1\n2027-01-01,Bakery,60,A-2 A-3";
+    for _ in 0..2 {
+        assert_eq!(mill.import_statement(rows), ["unmatched"; 2]);
+        assert_eq!(mill.get_debts(), (180, 20));
+    }
+    mill.issue_document("P-1", build_payment(60, &["A-2", "A-3"], None));
+    mill.issue_document("P-2", build_payment(110, &["A-1"], None));
+    mill.import_statement(rows);
+    assert_eq!(mill.get_debts(), (10, 10));
+}
+
+#[test]
+fn does_not_repeat_instalments_that_an_import_settled_as_one_payment() {
+    let mut mill = Mill::with_invoices("Bakery,A-1,500");
+    mill.import_file("counterparty,number,total,balance\nBakery,A-1,500,350", "settle=true");
+    let rows = "2026-12-29,Bakery,100,A-1\n2026-12-30,Bakery,50,A-1\n2027-01-09,Bakery,20,A-1";
+    assert_eq!(mill.import_statement(rows), ["unmatched", "unmatched", "new A-1"]);
+    assert_eq!(mill.get_debts(), (330, 330));
 }
 
 #[test]

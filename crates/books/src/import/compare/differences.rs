@@ -15,7 +15,7 @@ use crate::report::ReportError;
 use crate::report::receivables::Receivable;
 
 /// The start of the numbers of the holds and settlements that an import issues.
-const NUMBER_PREFIX: &str = "import ";
+pub(in crate::import) const NUMBER_PREFIX: &str = "import ";
 /// They quote at most this much of the invoice's number, so that they stay valid.
 const MAX_QUOTED_NUMBER_BYTES: usize = 150;
 
@@ -50,8 +50,7 @@ impl Comparison<'_> {
         let mut history = ReductionHistory::new(pairs.iter().map(|(_, saved)| saved));
         let invoices = pairs.into_iter().map(|(row, saved)| self.compare_invoice(row, saved, &mut history));
         let mut invoices = invoices.collect::<Result<Vec<_>, _>>()?;
-        let applied_amounts = rows.known_credit_notes.iter().map(|(saved, open_amount)| saved.amount - *open_amount);
-        self.offset_reallocated_credits(&mut invoices, applied_amounts.fold(Amount::ZERO, add_capped), &mut history)?;
+        self.offset_reallocated_credits(&mut invoices, &mut rows.new_invoices, &rows.known_credit_notes, &mut history)?;
         payments.push(self.sum_displaced_credit(&mut invoices, &rows.known_credit_notes, &mut history)?);
         self.apply_payments(&payments, &mut invoices, &mut rows.new_invoices, &mut history)?;
         invoices.into_iter().try_for_each(|invoice| self.resolve_difference(invoice))?;
@@ -111,21 +110,29 @@ impl Comparison<'_> {
     }
 
     /// The node applies a credit that names no invoice to the oldest one, and an accounting program to any. Where the
-    /// files show that much of the credit notes as applied, the differences cancel out. Other such differences are
-    /// held, but booking them could count the credit twice.
+    /// files show that much of the credit notes as applied, the differences cancel out, and a new invoice is posted
+    /// without that reduction. Other such differences are held, but booking them could count the credit twice.
     fn offset_reallocated_credits(
         &self,
         invoices: &mut [KnownInvoice],
-        applied_credit: Amount,
+        new_invoices: &mut [&mut ImportedItem],
+        credit_notes: &[(Receivable, Amount)],
         history: &mut ReductionHistory,
     ) -> Result<(), ReportError> {
         let may_be_credited = |invoice: &KnownInvoice| {
             invoice.difference > Amount::ZERO && invoice.row.item.settlement.is_some() && !invoice.row.item.is_cancelled
         };
-        if !invoices.iter().any(may_be_credited) {
+        let sum_excess = |get_amount: fn(&Receivable) -> Amount| {
+            credit_notes
+                .iter()
+                .map(|(saved, open_amount)| get_amount(saved) - *open_amount)
+                .fold(Amount::ZERO, add_capped)
+        };
+        let applied_credit = sum_excess(|saved| saved.amount);
+        if applied_credit == Amount::ZERO && !invoices.iter().any(may_be_credited) {
             return Ok(());
         }
-        let mut reallocated_amount = Amount::ZERO;
+        let mut reallocated_amount = sum_excess(|saved| saved.remainder);
         for invoice in invoices.iter().filter(|invoice| invoice.surplus > Amount::ZERO) {
             let (_, unnamed_amount) = history.sum_credits(&self.account, &invoice.saved.number)?;
             reallocated_amount = add_capped(reallocated_amount, unnamed_amount.min(invoice.surplus));
@@ -139,6 +146,7 @@ impl Comparison<'_> {
                 invoice.doubt = Some("the node may have applied its payment or credit note to another invoice".into());
             }
         }
+        new_invoices.iter_mut().for_each(|row| explained_amount -= undo_credit(row, explained_amount));
         Ok(())
     }
 
@@ -207,6 +215,16 @@ impl Comparison<'_> {
     fn get_held_amount(&self, invoice: &str) -> Amount {
         self.account.list_own_holds(invoice).map(|share| share.amount).sum()
     }
+}
+
+/// Raises the amount of the new invoice in `row` towards its total by up to `credit`, and returns the increase.
+fn undo_credit(row: &mut ImportedItem, credit: Amount) -> Amount {
+    let amount = (row.item.total.unwrap_or_default() - row.item.amount).clamp(Amount::ZERO, credit);
+    if amount > Amount::ZERO {
+        row.item.amount += amount;
+        row.outcome.message = Some(format!("this includes {amount} that a saved credit note deducts"));
+    }
+    amount
 }
 
 fn build_hold(invoice: &str, amount: Amount, entry_count: u64) -> Document {

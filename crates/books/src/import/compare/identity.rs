@@ -2,12 +2,16 @@
 
 use jiff::civil::Date;
 
-use crate::import::numbers::{append_year, remove_year};
-use crate::import::{ImportItem, RowError};
+use super::ListedNumbers;
+use crate::import::numbers::{append_year, get_number_key, remove_year};
+use crate::import::{Firm, ImportItem, RowError};
+use crate::report::ReportError;
 use crate::report::receivables::Receivable;
 
 /// Two dates that are closer may be one document's, corrected across the new year.
 const MIN_REUSE_DAYS: i32 = 90;
+/// A number that this many documents have is counted for each customer, and says nothing about a duplicate.
+const SHARED_NUMBER_COUNT: u32 = 8;
 
 /// What a row is to the node.
 pub(super) enum Identity {
@@ -63,4 +67,27 @@ pub(super) fn find_conflict(item: &ImportItem, saved: &Receivable) -> Option<Row
         _ => return None,
     };
     Some(RowError::new("conflict", format!("the node already has {:?} with {content}", saved.number)))
+}
+
+/// Finds `item` on a trustline to which no row assigns it.
+pub(super) fn find_unlisted_document(
+    firm: &Firm,
+    item: &ImportItem,
+    listed_numbers: &ListedNumbers,
+) -> Result<Option<Receivable>, ReportError> {
+    let key = get_number_key(&item.number);
+    let documents = firm.receivables.find_by_number(&key, None, SHARED_NUMBER_COUNT)?;
+    let is_shared = documents.len() == SHARED_NUMBER_COUNT as usize;
+    let is_same_document = |saved: &Receivable| {
+        has_equal_content(item, saved)
+            && saved.credited_amount < saved.amount
+            && !listed_numbers.contains(&(Some(saved.link), key.clone()))
+    };
+    Ok(documents.into_iter().find(is_same_document).filter(|_| !is_shared))
+}
+
+/// Returns whether `item` has the kind, the date and the amount of `saved`.
+pub(super) fn has_equal_content(item: &ImportItem, saved: &Receivable) -> bool {
+    (saved.kind, saved.issue_date) == (item.get_document_kind(), item.issue_date)
+        && [item.total, Some(item.amount)].contains(&Some(saved.amount))
 }

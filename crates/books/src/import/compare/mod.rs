@@ -10,6 +10,8 @@ mod trustline;
 
 use std::collections::{BTreeMap, HashSet};
 
+pub(super) use differences::NUMBER_PREFIX as IMPORT_NUMBER_PREFIX;
+use identity::find_unlisted_document;
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::{Amount, LinkId};
 use trustline::Comparison;
@@ -107,7 +109,7 @@ pub fn compare_files(
     }
     let mut payments = Vec::new();
     let mut reports: Vec<_> = files.into_iter().map(|file| ImportReport::new(file, &mut payments)).collect();
-    let (groups, listed_numbers) = group_rows(firm, &mut reports, payments, options);
+    let (groups, listed_numbers) = group_rows(firm, &mut reports, payments, options)?;
     let (mut submissions, mut warnings, mut unlisted_items) = (Vec::new(), Vec::new(), Vec::new());
     for (link, rows) in groups {
         let (account, listed_numbers) = (firm.load_account(link)?, &listed_numbers);
@@ -129,16 +131,27 @@ fn group_rows<'r>(
     reports: &'r mut [ImportReport],
     payments: Vec<ImportItem>,
     options: &CompareOptions,
-) -> (BTreeMap<LinkId, TrustlineRows<'r>>, ListedNumbers) {
+) -> Result<(BTreeMap<LinkId, TrustlineRows<'r>>, ListedNumbers), ReportError> {
     let mut groups: BTreeMap<_, _> =
         firm.list_links().filter(|_| options.complete).map(|link| (link, TrustlineRows::default())).collect();
-    let mut listed_numbers = ListedNumbers::new();
+    let (mut listed_numbers, mut unassigned_rows) = (ListedNumbers::new(), Vec::new());
     for row in reports.iter_mut().flat_map(|report| &mut report.items) {
         let link = firm.counterparties.find_link(&row.item.counterparty, &row.item.counterparty_aliases);
         listed_numbers.insert((link.as_ref().ok().copied(), get_number_key(&row.item.number)));
         match check_item(firm, &mut row.item, options).and(link) {
             Ok(link) => groups.entry(link).or_default().items.push(row),
-            Err(error) => row.outcome.set_error(error),
+            Err(error) => unassigned_rows.push((row, error)),
+        }
+    }
+    for (row, error) in unassigned_rows {
+        // The customer of a closed invoice may have been renamed since it was imported.
+        let may_be_saved = matches!(row.item.status, ItemStatus::Closed(_)) && error.code.ends_with("counterparty");
+        match may_be_saved.then(|| find_unlisted_document(firm, &row.item, &listed_numbers)).transpose()?.flatten() {
+            Some(saved) => {
+                row.item.settlement = None;
+                groups.entry(saved.link).or_default().items.push(row);
+            }
+            None => row.outcome.set_error(error),
         }
     }
     for payment in payments {
@@ -147,7 +160,7 @@ fn group_rows<'r>(
             groups.entry(link).or_default().payments.push(payment);
         }
     }
-    (groups, listed_numbers)
+    Ok((groups, listed_numbers))
 }
 
 /// Fails if `item` is not this firm's. It marks one as unclear that this firm has issued but may not be owed.

@@ -123,6 +123,40 @@ fn recognizes_look_alike_numbers_and_added_dates() {
 }
 
 #[test]
+fn recognizes_a_number_without_its_prefix_only_by_equal_content() {
+    for (saved_number, number) in [("INV-417", "417"), ("417", "Invoice 417"), ("RE-2027-5", "2027/5")] {
+        let mut mill = Mill::with_invoices(&format!("Bakery,{saved_number},120"));
+        let mut import_row = |amounts| mill.import_file(&build_export(&[&format!("{number},{amounts}")]), "");
+        assert_eq!(import_row("120,120"), [format!("{saved_number} already_saved")]);
+        assert_eq!(import_row("120,0"), [format!("{saved_number} held 120.00")]);
+        assert_eq!(import_row("90,90"), [format!("{number} new")]);
+    }
+    let mut mill = Mill::with_invoices("Bakery,A-1,120");
+    assert_eq!(mill.import_file(&build_export(&["A-1,120,120", "1,120,120"]), ""), ["A-1 already_saved", "1 new"]);
+    assert_eq!(Mill::with_invoices("Bakery,A-1,120").import_file(&build_export(&["B-1,120,120"]), ""), ["B-1 new"]);
+}
+
+#[test]
+fn holds_a_paid_invoice_whose_customer_was_renamed() {
+    let mut mill = Mill::with_invoices("Bakery,1,500\nBakery,2,70");
+    let export = build_export(&["1,500,0,Paid", "2,90,0,Paid"]).replace("Bakery", "Bakery (old)");
+    assert_eq!(mill.import_file(&export, "settle=true"), ["1 held 500.00"]);
+    assert_eq!(mill.get_debts(), (570, 70));
+}
+
+#[test]
+fn counts_a_credit_once_that_the_export_applies_to_a_new_invoice() {
+    let export = build_export(&["1,100,100", "2,200,150", "C-1,-50,0,Paid,Sales credit note"]);
+    for first_rows in ["Bakery,C-1,-50", "Bakery,1,100\nBakery,C-1,-50"] {
+        let mut mill = Mill::with_invoices(first_rows);
+        for _ in 0..2 {
+            mill.import_file(&export, "settle=true");
+            assert_eq!(mill.get_debts(), (250, 250), "{first_rows}");
+        }
+    }
+}
+
+#[test]
 fn separates_numbers_that_restart_each_year() {
     let build_file = |rows: &str| format!("counterparty,number,amount,date\n{rows}");
     let mut mill = Mill::new();

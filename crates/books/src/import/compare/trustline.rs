@@ -5,19 +5,16 @@ use std::collections::{HashMap, HashSet};
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::trustline::{Document, DocumentBody, DocumentKind};
 
-use super::identity::{Identity, find_conflict, identify_item};
+use super::identity::{Identity, find_conflict, find_unlisted_document, has_equal_content, identify_item};
 use super::{CompareOptions, ImportedItem, ListedNumbers, TrustlineRows};
 use crate::calendar::to_protocol_date;
 use crate::import::account::Account;
 use crate::import::item::ItemStatus;
 use crate::import::matching::is_same_firm;
-use crate::import::numbers::get_number_key;
+use crate::import::numbers::{convert_to_series, get_number_key};
 use crate::import::{Firm, ImportItem, ImportState, ItemKind, RowError, Submission};
 use crate::report::ReportError;
 use crate::report::receivables::Receivable;
-
-/// A number that this many documents have is counted for each customer, and says nothing about a duplicate.
-const SHARED_NUMBER_COUNT: u32 = 8;
 
 /// The comparison of one trustline.
 pub(super) struct Comparison<'a> {
@@ -90,12 +87,17 @@ impl Comparison<'_> {
         let listed_dates: HashSet<_> = rows.iter().map(|row| (get_key(&row.item), row.item.issue_date)).collect();
         let mut new_documents = HashMap::<_, Vec<Receivable>>::new();
         let (mut distinct_rows, mut indexes) = (Vec::<(&mut ImportedItem, _)>::new(), HashMap::new());
+        let latest_invoice = self.account.receivables.find_latest_invoice(self.account.link)?;
+        let series_key = latest_invoice.map(|invoice| get_number_key(&invoice.number));
         for row in rows {
             row.outcome = self.account.build_outcome();
             let (key, kind) = (get_key(&row.item), row.item.get_document_kind());
             let is_distinct = |date| self.options.yearly_numbers || listed_dates.contains(&(key.clone(), Some(date)));
             let mut look_alikes = self.account.find_look_alikes(kind, &row.item.number)?;
             look_alikes.extend(new_documents.get(&key).into_iter().flatten().cloned());
+            if let Some(series_key) = series_key.as_ref().filter(|_| look_alikes.is_empty()) {
+                look_alikes = self.find_with_other_prefix(&row.item, series_key)?;
+            }
             let identity = identify_item(&row.item, look_alikes, is_distinct);
             let Ok(identity) = identity.map_err(|error| row.outcome.set_error(error)) else { continue };
             let (Identity::Known(Receivable { number, .. }) | Identity::New(number)) = &identity;
@@ -113,6 +115,15 @@ impl Comparison<'_> {
             distinct_rows.push((row, identity));
         }
         Ok(distinct_rows)
+    }
+
+    /// Returns the documents that equal `item` except for a prefix of the number, which some reports leave out.
+    fn find_with_other_prefix(&self, item: &ImportItem, series_key: &str) -> Result<Vec<Receivable>, ReportError> {
+        let Some(key) = convert_to_series(&get_number_key(&item.number), series_key) else { return Ok(Vec::new()) };
+        let mut documents = self.account.find_look_alikes(item.get_document_kind(), &key)?;
+        let has_own_row = self.listed_numbers.contains(&(Some(self.account.link), key));
+        documents.retain(|saved| !has_own_row && has_equal_content(item, saved));
+        Ok(documents)
     }
 
     fn add_known_row<'r>(&mut self, rows: &mut IdentifiedRows<'r>, row: &'r mut ImportedItem, known: &Receivable) {
@@ -166,16 +177,7 @@ impl Comparison<'_> {
         {
             return Ok(None);
         }
-        let key = get_number_key(&item.number);
-        let documents = self.account.receivables.find_by_number(&key, None, SHARED_NUMBER_COUNT)?;
-        let is_shared = documents.len() == SHARED_NUMBER_COUNT as usize;
-        let is_same_document = |saved: &Receivable| {
-            (saved.kind, saved.issue_date) == (item.get_document_kind(), item.issue_date)
-                && [item.total, Some(item.amount)].contains(&Some(saved.amount))
-                && saved.credited_amount < saved.amount
-                && !self.listed_numbers.contains(&(Some(saved.link), key.clone()))
-        };
-        Ok(documents.into_iter().find(is_same_document).filter(|_| !is_shared))
+        find_unlisted_document(self.firm, item, self.listed_numbers)
     }
 
     fn build_document(&self, row: &ImportedItem) -> Result<Document, ReportError> {

@@ -87,9 +87,9 @@ impl AmountReader {
         if self.open_field == Some(Field::Balance) {
             self.check_balance(cells, row, total.unwrap_or_default(), open.unwrap_or_default(), is_payment)?;
         }
-        // Some programs keep the original amount under a name such as `Total Due`.
+        // Some programs keep the original amount under a name such as `Total Due`, or show zero as a dash.
         let [open_name, total_name] = [self.open_field, self.total_field].map(|field| Some(cells.get_name(field?)));
-        if open == total && open_name != total_name {
+        if (open == total && open_name != total_name) || (open.is_none() && unpaid == Some(Amount::ZERO)) {
             open = unpaid;
         }
         let is_unpaid = paid == Amount::ZERO && (credited > Amount::ZERO || cells.has_field(Field::PaidAmount));

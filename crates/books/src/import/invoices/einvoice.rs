@@ -3,7 +3,7 @@
 use roxmltree::Node;
 use sinbrook_protocol::Amount;
 
-use super::status::find_payment_method_doubt;
+use super::status::{find_payment_method_doubt, is_relevant_remark};
 use super::syntax::{SYNTAXES, Syntax};
 use crate::import::columns::{ColumnMapping, Field};
 use crate::import::item::ItemStatus;
@@ -98,7 +98,14 @@ fn add_document(file: &mut ParsedFile, root: Node, syntax: &Syntax, mapping: &Co
             let settlement = get_element(root, syntax.settlement)?;
             let mandate = find_text(settlement, &[syntax.mandate]).map(|_| "direct debit".into());
             let mut methods = mandate.into_iter().chain(list_texts(settlement, &[syntax.payment_means]));
-            methods.find_map(|method| find_payment_method_doubt(&method))
+            let notes = list_texts(get_element(root, syntax.header)?, &[syntax.note]);
+            let note_doubt = notes.iter().find(|note| is_relevant_remark(note, true)).map(|note| {
+                format!(
+                    "by its note {note:?} it may be assigned or collected by direct debit; \
+                         if it is not, set --columns payment_method="
+                )
+            });
+            methods.find_map(|method| find_payment_method_doubt(&method)).or(note_doubt)
         }
         _ => None,
     };

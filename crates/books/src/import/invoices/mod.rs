@@ -3,6 +3,7 @@
 mod amounts;
 mod csv;
 mod einvoice;
+mod headings;
 pub(super) mod pdf;
 mod rows;
 mod status;

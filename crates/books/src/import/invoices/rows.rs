@@ -3,6 +3,7 @@
 use sinbrook_protocol::Amount;
 
 use super::amounts::{AmountReader, RowAmounts};
+use super::headings::HeadingReader;
 use super::status::StatusReader;
 use crate::import::cells::{CellReader, is_blank};
 use crate::import::columns::{ColumnMapping, Field};
@@ -33,13 +34,14 @@ pub(super) struct RowReader<'a> {
     cells: CellReader<'a>,
     amounts: AmountReader,
     statuses: StatusReader<'a>,
+    headings: HeadingReader,
     layout: Layout,
     /// The user has named the column of the type, or declared that there is none.
     is_kind_given: bool,
     /// The customers are headings, and have no column.
     is_grouped: bool,
-    /// The headings whose totals have not come yet, the outermost first.
-    headings: Vec<String>,
+    /// The customer groups whose totals have not come yet, the outermost first.
+    groups: Vec<String>,
 }
 
 impl<'a> RowReader<'a> {
@@ -54,8 +56,9 @@ impl<'a> RowReader<'a> {
             ("amount", cells.has_field(amounts.get_main_field())),
         ])?;
         let statuses = StatusReader::new(&cells, &amounts, mapping);
+        let headings = HeadingReader::new(&cells);
         let is_kind_given = mapping.is_given(Field::Kind);
-        Ok(Self { cells, amounts, statuses, layout, is_kind_given, is_grouped, headings: Vec::new() })
+        Ok(Self { cells, amounts, statuses, layout, is_kind_given, is_grouped, headings, groups: Vec::new() })
     }
 
     pub fn read_row(&mut self, row: &Row) -> Result<RowContent, TableError> {
@@ -110,21 +113,22 @@ impl<'a> RowReader<'a> {
             return None;
         }
         if number.or(kind).or(amount).is_none() {
+            self.headings.read_heading(row);
             let heading = row.get_cells().find(|cell| self.is_grouped && !is_blank(cell));
             let ends_group = |text: &str| {
                 let names_group = |name: &String| text.len() > name.len() && text.ends_with(name);
-                VOCABULARY.is_total_label(text) && self.headings.last().is_some_and(names_group)
+                VOCABULARY.is_total_label(text) && self.groups.last().is_some_and(names_group)
             };
             match heading {
-                Some(text) if ends_group(text) => drop(self.headings.pop()),
-                _ => self.headings.extend(heading.map(Into::into)),
+                Some(text) if ends_group(text) => drop(self.groups.pop()),
+                _ => self.groups.extend(heading.map(Into::into)),
             }
             return Some(RowContent::Filler);
         }
         if !row.get_cells().any(|cell| VOCABULARY.is_total_label(cell)) && counterparty.or(number).or(kind).is_some() {
             return None;
         }
-        self.headings.pop();
+        self.groups.pop();
         Some(RowContent::Skipped("it is a total, or has neither counterparty nor number".into()))
     }
 
@@ -134,8 +138,8 @@ impl<'a> RowReader<'a> {
 
     /// An inner heading is a job or a sub-customer, which QuickBooks calls `Customer:Job`.
     fn get_counterparty(&self, row: &Row) -> String {
-        let headings = &self.headings[..self.headings.len().min(MAX_HEADING_DEPTH)];
-        self.find_counterparty_cell(row).map_or_else(|| headings.join(":"), Into::into)
+        let groups = &self.groups[..self.groups.len().min(MAX_HEADING_DEPTH)];
+        self.find_counterparty_cell(row).map_or_else(|| groups.join(":"), Into::into)
     }
 
     /// Returns the type of `row`, or why it is unclear.
@@ -182,7 +186,10 @@ impl<'a> RowReader<'a> {
             number: find_text(Field::Number).filter(|number| number != "/").unwrap_or_default(),
             amount: amounts.open.unwrap_or_default(),
             total: amounts.total,
-            currency: self.cells.read_currency(row, self.amounts.get_main_field()),
+            currency: self
+                .cells
+                .read_currency(row, self.amounts.get_main_field())
+                .or_else(|| self.headings.currency.clone()),
             counterparty_aliases: Vec::from_iter(find_text(Field::AccountCode).filter(|code| *code != counterparty)),
             counterparty,
             seller: Vec::from_iter(find_text(Field::Seller)),
@@ -237,7 +244,7 @@ impl<'a> RowReader<'a> {
             _ if status == RowStatus::PartlyPaid && !is_reduced => {
                 Some(format!("{status_cause}, but no column has the open or the paid amount"))
             }
-            _ => self.statuses.find_doubt(&self.cells, row, item),
+            _ => self.statuses.find_doubt(&self.cells, row, item).or_else(|| self.headings.find_doubt(item)),
         }
     }
 

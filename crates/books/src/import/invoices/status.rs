@@ -10,7 +10,7 @@ use crate::import::{ImportItem, ItemKind};
 use crate::table::{Column, DecimalError, Row, parse_decimal};
 
 /// A shorter value of an unknown column is more likely a code, such as a state's, than a type or a status.
-const MIN_KEYWORD_LETTERS: usize = 4;
+pub(super) const MIN_KEYWORD_LETTERS: usize = 4;
 
 /// What the name of an unknown column suggests.
 #[derive(Clone, Copy, PartialEq)]
@@ -21,12 +21,16 @@ enum Suspicion {
     Status,
     /// An amount to subtract or to add, in a file without an open amount.
     Adjustment,
+    /// A flag that a valid invoice has, such as posted or approved.
+    Confirmation,
 }
 
 /// Reads the statuses of one file's rows.
 pub(super) struct StatusReader<'a> {
     /// The columns that no field reads.
     unknown_columns: Vec<(Column<'a>, Option<Suspicion>)>,
+    /// The columns of free text, and that of the number, to which a word such as `VOID` may be added.
+    remark_columns: Vec<Column<'a>>,
     /// The file states how much of each invoice is open or paid.
     has_settled_amounts: bool,
 }
@@ -38,7 +42,9 @@ impl<'a> StatusReader<'a> {
             let may_be_amount = !amounts.has_open_amount() && !words.rate_stems.has_substring_of(name);
             let is_unknown = mapping.count_fields(name) == 0;
             let is_charge = is_unknown && amounts.adds_tax && words.charge_stems.has_substring_of(name);
-            if may_be_amount && words.balance_stems.has_substring_of(name) {
+            if words.confirmations.contains(name) {
+                Some(Suspicion::Confirmation)
+            } else if may_be_amount && words.balance_stems.has_substring_of(name) {
                 Some(Suspicion::Balance)
             } else if is_unknown && words.status_stems.has_substring_of(name) {
                 Some(Suspicion::Status)
@@ -48,7 +54,11 @@ impl<'a> StatusReader<'a> {
             }
         };
         let columns = cells.list_unassigned_columns().filter(|column| !mapping.is_declined(column.name));
+        let has_remarks =
+            |column: &Column| words.remark_stems.has_substring_of(column.name) && !mapping.is_declined(column.name);
+        let remark_columns = cells.table.get_header().list_columns().filter(has_remarks);
         Self {
+            remark_columns: remark_columns.chain(cells.list_columns(Field::Number)).collect(),
             unknown_columns: columns.map(|column| (column, find_suspicion(column.name))).collect(),
             has_settled_amounts: amounts.has_open_amount() || cells.has_field(Field::PaidAmount),
         }
@@ -84,10 +94,15 @@ impl<'a> StatusReader<'a> {
             text if text.contains(char::is_numeric) => {
                 suspicion.is_some_and(|suspicion| self.is_relevant_number(text, suspicion, item.amount))
             }
+            text if suspicion == Some(Suspicion::Confirmation) && VOCABULARY.words.no.contains(text) => true,
+            text if suspicion == Some(Suspicion::Adjustment) && VOCABULARY.words.yes.contains(text) => !is_credit,
             text => self.is_relevant_word(cells, text, suspicion == Some(Suspicion::Status), is_credit),
         };
-        let unknown = self.unknown_columns.iter().find(is_relevant);
-        let doubt = unknown.map(|&(column, _)| describe_unknown_value(column, row.get_text(column)));
+        let has_relevant_remark =
+            |column: &Column| !is_credit && is_relevant_remark(row.get_text(*column), self.has_settled_amounts);
+        let unknown_column = self.unknown_columns.iter().find(is_relevant).map(|(column, _)| *column);
+        let column = unknown_column.or_else(|| self.remark_columns.iter().copied().find(has_relevant_remark));
+        let doubt = column.map(|column| describe_unknown_value(column, row.get_text(column)));
         doubt.or_else(|| find_payment_method_doubt(cells.find_text(row, Field::PaymentMethod).filter(|_| !is_credit)?))
     }
 
@@ -116,12 +131,22 @@ impl<'a> StatusReader<'a> {
                 suspicion == Suspicion::Status && VOCABULARY.get_status(text) != RowStatus::Open
             }
             (Suspicion::Balance, amount) => amount.map(Amount::abs) != Ok(open_amount.abs()),
+            (Suspicion::Confirmation, amount) => amount == Ok(Amount::ZERO),
             (_, Ok(Amount::ZERO)) => false,
             (Suspicion::Adjustment, _) => true,
             // A single digit is a flag or a code, and not a part of the paid amount.
             (Suspicion::Status, _) => !self.has_settled_amounts || text.len() == 1,
         }
     }
+}
+
+/// Returns whether free text says that an invoice is collected in another way, or has ended where no amount shows that.
+pub(super) fn is_relevant_remark(text: &str, has_settled_amounts: bool) -> bool {
+    let words = &VOCABULARY.words;
+    text.split(['.', ';', '\n']).any(|sentence| {
+        let is_settled = !has_settled_amounts && words.settlement_phrases.has_phrase_of(sentence);
+        (is_settled || words.collection_phrases.has_phrase_of(sentence)) && !words.qualifiers.has_phrase_of(sentence)
+    })
 }
 
 /// Returns why an invoice with this means of payment could be paid a second time after a set-off.

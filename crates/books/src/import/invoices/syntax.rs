@@ -6,11 +6,12 @@ use crate::import::Layout;
 pub(super) struct Syntax {
     pub layout: Layout,
     pub roots: &'static [(&'static str, &'static str)],
-    /// The element to which the next three are relative.
+    /// The element to which the next four are relative.
     pub header: &'static str,
     pub number: &'static str,
     pub type_code: &'static [&'static str],
     pub issue_date: &'static str,
+    pub note: &'static str,
     pub test_indicator: &'static [&'static str],
     /// The element to which `buyer` and `seller` are relative.
     pub agreement: &'static str,
@@ -49,6 +50,7 @@ const UBL: Syntax = Syntax {
     number: "ID",
     type_code: &["InvoiceTypeCode", "CreditNoteTypeCode"],
     issue_date: "IssueDate",
+    note: "Note",
     test_indicator: &[],
     agreement: "",
     buyer: "AccountingCustomerParty/Party",
@@ -83,6 +85,7 @@ const CII: Syntax = Syntax {
     number: "ID",
     type_code: &["TypeCode"],
     issue_date: "IssueDateTime/DateTimeString",
+    note: "IncludedNote/Content",
     test_indicator: &["ExchangedDocumentContext/TestIndicator/Indicator"],
     agreement: "SupplyChainTradeTransaction/ApplicableHeaderTradeAgreement",
     buyer: "BuyerTradeParty",

@@ -143,10 +143,10 @@ fn apply_result(outcome: &mut RowOutcome, result: &Result<Option<DocumentState>,
             outcome.message = None;
             outcome.set_error(RowError { code: detail.code.clone(), message: detail.message.clone() });
         }
-        (Ok(Some(DocumentState::Queued)), ImportState::Held) => {
+        (Ok(Some(DocumentState::Queued)), ImportState::Held | ImportState::Unmatched) => {
             outcome.message.get_or_insert_default().push_str("; the hold is queued until the peer answers");
         }
-        (Ok(None), _) | (_, ImportState::Held) => {}
+        (Ok(None), _) | (_, ImportState::Held | ImportState::Unmatched) => {}
         (Ok(Some(DocumentState::Saved)), _) => outcome.state = ImportState::Saved,
         (Ok(Some(DocumentState::AlreadySaved)), _) => outcome.state = ImportState::AlreadySaved,
         (Ok(Some(DocumentState::Queued)), _) => outcome.state = ImportState::Queued,

@@ -58,6 +58,8 @@ fn names_the_cause_of_a_bad_e_invoice() {
 
 #[test]
 fn refuses_an_e_invoice_that_is_collected_in_another_way() {
+    let note = "<cbc:Note>Die Forderung ist an River Finance abgetreten.</cbc:Note><cbc:IssueDate>";
+    assert_refusal(&UBL_INVOICE.replacen("<cbc:IssueDate>", note, 1), "it may be assigned");
     let add_means = |code: &str| {
         let means = format!("<cac:PaymentMeans><cbc:PaymentMeansCode>{code}</cbc:PaymentMeansCode></cac:PaymentMeans>");
         UBL_INVOICE.replace("<cac:LegalM", &format!("{means}<cac:LegalM"))

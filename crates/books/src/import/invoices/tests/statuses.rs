@@ -19,6 +19,8 @@ fn derives_the_open_amount() {
         ("Amount;Status;Payment Status", "500;Posted;Overdue 12 days (Viewed)"),
         ("Amount;Paid;Date Paid;Payment Method", "500;0;;Bank transfer"),
         ("Amount;State;Payment Terms;Credit Limit;Notes;Email Status", "500;SC;Net 30;9000;call first;Bounced"),
+        ("Amount;Posted;Notes", "500;Yes;Not paid yet. To be paid by Friday, carriage paid"),
+        ("Amount;Amt Pd;Notes", "800;300;300 paid in cash"),
     ] {
         assert_eq!(
             summarize_file(&build_file(columns, values), &FormatOptions::default()).1,
@@ -44,6 +46,7 @@ fn skips_what_is_not_owed() {
         ("Due", "0"),
         ("Storniert", "x"),
         ("Type", "Devis"),
+        ("Paid;Balance", "€ 500,00;€ -"),
     ];
     for (columns, values) in statuses.map(|status| ("Status", status)).into_iter().chain(others) {
         let text = build_file(&format!("Amount;{columns}"), &format!("500;{values}"));
@@ -67,6 +70,12 @@ fn stops_a_row_that_it_does_not_understand() {
         ("In dispute", "yes", "\"yes\" in column \"In dispute\""),
         ("Zahlungsart", "Lastschrift", "is no bank transfer"),
         ("S/H", "H", "may be a credit note or a payment"),
+        ("Approved", "No", "\"No\" in column \"Approved\""),
+        ("Is Credit", "Y", "\"Y\" in column \"Is Credit\""),
+        ("Notes", "PAID 5 Jan by cheque", "in column \"Notes\""),
+        ("Balance;Memo", "500;Assigned to River Finance", "in column \"Memo\""),
+        ("Terms", "Direct Debit", "in column \"Terms\""),
+        ("Оплачено", "40,00", "in column \"Оплачено\""),
         ("Balance", "", "its open amount is empty"),
         ("Balance", "600", "exceeds its total"),
         ("Amount Paid", "600", "overpaid by 100.00"),
@@ -74,6 +83,7 @@ fn stops_a_row_that_it_does_not_understand() {
         assert_refusal(&build_file(&format!("Amount;{columns}"), &format!("500;{values}")), expected);
     }
     assert_refusal("Customer,Number,Amount\nNord,CN-7,5", "may be an invoice, a credit note or a bill");
+    assert_refusal("Customer,Number,Amount\nNord,7 VOID,5", "in column \"Number\"");
 }
 
 #[test]
@@ -95,4 +105,20 @@ fn stops_a_file_whose_amounts_are_not_the_debts() {
         let text = format!("Type,Num,Name,Amount,Balance\nInvoice,1,Nord,100,100\n{second_row}");
         assert_error(&text, "row 3: column \"Balance\": it looks like a running balance");
     }
+}
+
+#[test]
+fn applies_titles_and_section_headings_to_the_rows_below() {
+    let build_titled_file = |title| format!("{title}\n{}", build_file("Amount", "5"));
+    for title in ["Aged Payables Detail", "Credit Notes", "Paid invoices", "Angebote"] {
+        assert_refusal(&build_titled_file(title), &format!("below the heading {title:?}"));
+    }
+    for title in ["Aged Receivables", "Unpaid invoices", "Invoices and credit notes", "SAS"] {
+        assert_content(&build_titled_file(title), Layout::Plain, &["Invoice 7 to Nord: 5.00"]);
+    }
+    assert_content(&build_titled_file("All amounts in USD"), Layout::Plain, &["Invoice 7 to Nord: 5.00 USD"]);
+    let (_, lines) =
+        summarize_file("Customer,Number,Amount\nPaid\nNord,1,5\nOverdue\nNord,2,6", &FormatOptions::default());
+    assert_eq!(lines[0], "Invoice 2 to Nord: 6.00");
+    assert!(lines[1].starts_with("row 3: below the heading \"Paid\""), "{lines:?}");
 }

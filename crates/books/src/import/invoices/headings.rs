@@ -1,0 +1,76 @@
+//! Finds what the titles and section headings of a CSV file say about the rows below them.
+
+use sinbrook_protocol::Amount;
+
+use super::status::MIN_KEYWORD_LETTERS;
+use crate::import::cells::{CellReader, is_blank};
+use crate::import::columns::Field;
+use crate::import::vocabulary::{RowStatus, RowType, VOCABULARY};
+use crate::import::{ImportItem, ItemKind};
+use crate::table::{Row, is_currency};
+
+/// The headings that apply to the current row.
+#[derive(Default)]
+pub(super) struct HeadingReader {
+    /// The currency that a title gives to all amounts.
+    pub currency: Option<String>,
+    /// A title such as `Aged Payables`.
+    purchase_title: Option<String>,
+    /// A heading such as `Paid` or `Credit notes`, until one such as `Open` or `Invoices` follows.
+    section_heading: Option<String>,
+    has_kind_column: bool,
+}
+
+impl HeadingReader {
+    /// Reads the rows above the header.
+    pub fn new(cells: &CellReader) -> Self {
+        let mut reader = Self { has_kind_column: cells.has_field(Field::Kind), ..Self::default() };
+        for row in cells.table.read_title_rows() {
+            reader.read_heading(&row);
+            let title = join_cells(&row);
+            if VOCABULARY.words.currency_titles.has_phrase_of(&title) {
+                reader.currency = title.rsplit(' ').next().filter(|word| is_currency(word)).map(Into::into);
+            }
+            if VOCABULARY.words.purchase_titles.has_phrase_of(&title) {
+                reader.purchase_title = Some(title);
+            }
+        }
+        reader
+    }
+
+    /// Starts a section if `row`, which is no transaction, is a status, a type or both, as in `Paid invoices`.
+    pub fn read_heading(&mut self, row: &Row) {
+        let heading = join_cells(row);
+        let (status, row_type) = match (heading.rsplit_once(' '), find_plural_type(&heading)) {
+            (_, Some(row_type)) => (RowStatus::Open, row_type),
+            (Some((status, name)), _) if find_plural_type(name) == Some(RowType::Invoice) => {
+                (VOCABULARY.get_status(status), RowType::Invoice)
+            }
+            _ => (VOCABULARY.get_status(&heading), RowType::Invoice),
+        };
+        if status != RowStatus::Unknown {
+            let is_other_type = row_type != RowType::Invoice && !self.has_kind_column;
+            self.section_heading = (status >= RowStatus::Paid || is_other_type).then_some(heading);
+        }
+    }
+
+    /// Returns why a heading contradicts `item`, which its row shows as open.
+    pub fn find_doubt(&self, item: &ImportItem) -> Option<String> {
+        let is_invoice = item.kind == ItemKind::Invoice && item.amount > Amount::ZERO;
+        let heading = self.purchase_title.as_ref().or(self.section_heading.as_ref().filter(|_| is_invoice))?;
+        Some(format!("below the heading {heading:?} it may be no open sales invoice; if it is one, remove the heading"))
+    }
+}
+
+fn join_cells(row: &Row) -> String {
+    row.get_cells().filter(|cell| !is_blank(cell)).collect::<Vec<_>>().join(" ")
+}
+
+/// Returns the type that `text` names in the plural. A short code could be the start of a firm's name, as in `SAS`.
+fn find_plural_type(text: &str) -> Option<RowType> {
+    let text = text.to_lowercase();
+    let singulars = ["s", "e", "en"].into_iter().filter_map(|suffix| text.strip_suffix(suffix));
+    singulars
+        .filter(|singular| singular.len() >= MIN_KEYWORD_LETTERS)
+        .find_map(|singular| VOCABULARY.find_type(singular))
+}
