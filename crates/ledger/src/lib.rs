@@ -1,6 +1,7 @@
 //! A trustline: one hash-chained log that both ends store, and the state that follows from it.
 
 pub mod amount;
+pub mod currency;
 mod document;
 mod effects;
 pub mod encoding;

@@ -18,6 +18,7 @@ pub use node::Node;
 pub use sinbrook_discovery as discovery;
 pub use sinbrook_ledger as trustline;
 pub use sinbrook_ledger::{
-    Amount, Date, Digest, Identity, LinkId, PublicKey, Signature, Signer, Time, TrustlineId, amount, identity, time,
+    Amount, Date, Digest, Identity, LinkId, PublicKey, Signature, Signer, Time, TrustlineId, amount, currency,
+    identity, time,
 };
 pub use sinbrook_lift as lift;

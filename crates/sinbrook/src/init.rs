@@ -6,9 +6,9 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use sinbrook_books::report::create_books;
-use sinbrook_books::table::get_decimal_count;
 use sinbrook_node::config::{self, Config};
 use sinbrook_node::random::generate_random_bytes;
+use sinbrook_protocol::currency::get_decimal_count;
 
 /// Ports below the range from which Linux assigns ports to outbound sockets.
 const DEFAULT_PORTS: Range<u16> = 20_000..32_000;
@@ -49,7 +49,7 @@ pub struct Arguments {
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     // A node that is recovered from its key keeps the currency of its trustlines.
-    let decimal_count = get_decimal_count(&arguments.currency);
+    let decimal_count = get_decimal_count(&arguments.currency.to_ascii_uppercase());
     anyhow::ensure!(
         decimal_count <= 2 || arguments.data_directory.join(config::IDENTITY_FILE_NAME).exists(),
         "currency {} has {decimal_count} decimal places, but amounts have at most two",

@@ -4,13 +4,12 @@ use std::fmt::Display;
 
 use jiff::civil::Date;
 use sinbrook_protocol::Amount;
+use sinbrook_protocol::currency::get_decimal_count;
 
 use super::columns::{ColumnMapping, Field, split_header};
 use super::dates::{DateOrder, parse_date};
 use super::{FormatOptions, ImportError};
-use crate::table::{
-    Column, DecimalError, DecimalSeparator, Row, Table, TableError, find_currency, get_decimal_count, parse_decimal,
-};
+use crate::table::{Column, DecimalError, DecimalSeparator, Row, Table, TableError, find_currency, parse_decimal};
 
 /// How to read the cells of one file.
 pub(super) struct CellReader<'a> {

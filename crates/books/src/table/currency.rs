@@ -12,15 +12,6 @@ const SYMBOLS: [(&str, &str); 52] = [
     ("₩", "KRW"), ("원", "KRW"), ("₫", "VND"), ("฿", "THB"), ("₱", "PHP"), ("Rp", "IDR"), ("RM", "MYR"), ("R", "ZAR"),
     ("₦", "NGN"), ("KSh", "KES"), ("₸", "KZT"), ("S/", "PEN"), ("₲", "PYG"), ("FCFA", "XAF XOF"),
 ];
-const CODES_WITHOUT_DECIMALS: &str = "BIF CLP DJF GNF ISK JPY KMF KRW PYG RWF UGX UYI VND VUV XAF XOF XPF";
-const CODES_WITH_THREE_DECIMALS: &str = "BHD IQD JOD KWD LYD OMR TND";
-const CODES_WITH_FOUR_DECIMALS: &str = "CLF UYW";
-
-/// Returns the number of decimal places that ISO 4217 gives to the currency with `code`.
-pub fn get_decimal_count(code: &str) -> u8 {
-    let exceptions = [(CODES_WITHOUT_DECIMALS, 0), (CODES_WITH_THREE_DECIMALS, 3), (CODES_WITH_FOUR_DECIMALS, 4)];
-    exceptions.into_iter().find(|(codes, _)| contains_code(codes, code)).map_or(2, |(_, count)| count)
-}
 
 /// Returns whether `code_or_symbol` can stand for the currency with `code`.
 pub fn denotes_currency(code_or_symbol: &str, code: &str) -> bool {

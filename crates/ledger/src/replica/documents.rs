@@ -6,8 +6,8 @@
 use super::follower::Proposal;
 use super::{Clocks, Phase, Replica, WINDOW_ENTRIES};
 use crate::{
-    Document, DocumentKind, DocumentState, Effect, Effects, Operation, Refusal, Rejection, RequestId, Side,
-    StoredEntry, SubmitError,
+    Document, DocumentBody, DocumentKind, DocumentState, Effect, Effects, Operation, Refusal, Rejection, RequestId,
+    Side, StoredEntry, SubmitError,
 };
 
 const MAX_PENDING_DOCUMENTS: usize = 100_000;
@@ -43,6 +43,12 @@ impl Replica {
 
     fn add_document(&mut self, document: Document) -> Result<u64, SubmitError> {
         document.validate()?;
+        // Other documents may have a fraction, because they must be able to settle one that the log already has.
+        if let DocumentBody::Invoice { amount, .. } = document.body
+            && amount.0 % self.get_minor_unit().0 != 0
+        {
+            return Err(Rejection::Invalid(format!("amount {amount} has decimals, which the currency lacks")).into());
+        }
         match self.outbox.find_position(&document) {
             Some(position) if self.outbox.get(position).is_some_and(|pending| pending.document == document) => {
                 Ok(position)

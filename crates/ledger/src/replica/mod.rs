@@ -18,8 +18,9 @@ mod sequencer;
 use std::collections::{BTreeMap, VecDeque};
 
 use super::{Applied, Document, Entry, Head, Operation, Outcome, Rejection, Reserve, Side, SignedHead, TrustlineState};
+use crate::currency::get_minor_unit;
 use crate::{
-    ConnectionId, Debts, Effect, Effects, LedgerMessage, LinkId, PublicKey, ReservationStage, Sides, Signature,
+    Amount, ConnectionId, Debts, Effect, Effects, LedgerMessage, LinkId, PublicKey, ReservationStage, Sides, Signature,
     StoredEntry, Time, TrustlineId, TrustlineRecord,
 };
 use follower::Proposal;
@@ -161,6 +162,11 @@ impl Replica {
             payable: state.get_liftable_amount(self.side),
             receivable: state.get_liftable_amount(self.side.get_opposite()),
         }
+    }
+
+    /// Returns the smallest amount of the trustline's currency.
+    pub fn get_minor_unit(&self) -> Amount {
+        get_minor_unit(&self.get_latest_state().parties[self.side].profile.currency)
     }
 
     /// Starts a connection. The previous one must have ended.

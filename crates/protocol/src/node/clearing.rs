@@ -2,6 +2,8 @@
 //!
 //! A link is in the plan while it is synced and both ends have clearing on. Each switch starts a new *epoch*. Both
 //! ends derive it from the two switch counts, and drop what the peer sent before it knew of a switch.
+//!
+//! Loop detection counts in minor units of the currency, so a lift is never a fraction of a yen.
 
 use super::{Link, Node};
 use crate::discovery::{
@@ -10,7 +12,7 @@ use crate::discovery::{
 use crate::lift::Route;
 use crate::trustline::{Reservation, Reserve, RouteToken};
 use crate::wire::Message;
-use crate::{LinkId, Time, TrustlineId};
+use crate::{Amount, LinkId, Time, TrustlineId};
 
 /// The clearing state of one connection.
 #[derive(Debug, Default)]
@@ -33,6 +35,10 @@ impl ClearingLink {
     fn get_counts(&self, switch_count: u32) -> (u32, Option<u32>) {
         (if self.is_suspended { 0 } else { switch_count }, self.received_counts.map(|(count, _)| count))
     }
+}
+
+fn to_minor_units(debts: Debts, minor_unit: Amount) -> Debts {
+    Debts { payable: Amount(debts.payable.0 / minor_unit.0), receivable: Amount(debts.receivable.0 / minor_unit.0) }
 }
 
 fn is_on(switch_count: u32) -> bool {
@@ -104,7 +110,8 @@ impl Node {
         if is_new_epoch && epoch.is_some() {
             let state = &mut self.links[link.get_index()];
             state.clearing.epoch = epoch;
-            self.discovery.handle_link_up(now, link, state.clearing.debts, state.get_round_trip(now));
+            let debts = to_minor_units(state.clearing.debts, state.replica.get_minor_unit());
+            self.discovery.handle_link_up(now, link, debts, state.get_round_trip(now));
         }
     }
 
@@ -143,6 +150,8 @@ impl Node {
         let state = &mut self.links[link.get_index()];
         state.clearing.debts = debts;
         let Some(epoch) = state.clearing.epoch else { return };
+        let minor_unit = state.replica.get_minor_unit();
+        let debts = to_minor_units(debts, minor_unit);
         let Some((Reservation { sequence, debtor, reserve, .. }, stage)) = change else {
             return self.discovery.handle_debts(now, link, debts, DebtChange::Document);
         };
@@ -151,7 +160,8 @@ impl Node {
             return self.discovery.handle_debts(now, link, debts, DebtChange::Recovery);
         }
         let role = if debtor == state.replica.side { Role::Debtor } else { Role::Creditor };
-        let event = ReservationEvent { claim_id: RouteId(claim_id), role, amount: reserve.amount, stage };
+        let amount = Amount(reserve.amount.0 / minor_unit.0);
+        let event = ReservationEvent { claim_id: RouteId(claim_id), role, amount, stage };
         self.discovery.handle_debts(now, link, debts, DebtChange::Lift(event));
     }
 
@@ -167,6 +177,7 @@ impl Node {
                 }
                 DiscoveryOutput::StartLift { claim_id, downstream, upstream, amount, hop_count, claim_duration } => {
                     if let Some(route) = self.build_route(claim_id, downstream) {
+                        let amount = Amount(amount.0 * self.links[downstream.get_index()].replica.get_minor_unit().0);
                         self.start_lift(now, route, upstream, amount, hop_count, claim_duration);
                     }
                 }
@@ -177,7 +188,9 @@ impl Node {
     /// Returns the edge on which to forward `reserve`, which arrived on `upstream`.
     pub(super) fn take_route(&mut self, upstream: LinkId, reserve: &Reserve) -> Option<Route> {
         let claim_id = RouteId(reserve.token.0[0]);
-        self.build_route(claim_id, self.discovery.find_downstream(claim_id, upstream, reserve.amount)?)
+        let minor_unit = self.links[upstream.get_index()].replica.get_minor_unit();
+        let amount = (reserve.amount.0 % minor_unit.0 == 0).then_some(Amount(reserve.amount.0 / minor_unit.0))?;
+        self.build_route(claim_id, self.discovery.find_downstream(claim_id, upstream, amount)?)
     }
 
     /// Returns the route of a claim over `link`, whose token holds the claim id and the link's epoch. A link that has

@@ -5,6 +5,7 @@ mod backup;
 mod books;
 mod closing_time;
 mod control;
+mod currencies;
 mod documents;
 mod format;
 mod import;

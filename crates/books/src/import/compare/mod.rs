@@ -13,6 +13,7 @@ use std::collections::{BTreeMap, HashSet};
 pub(super) use differences::NUMBER_PREFIX as IMPORT_NUMBER_PREFIX;
 use identity::find_unlisted_document;
 use serde::{Deserialize, Serialize};
+use sinbrook_protocol::currency::get_decimal_count;
 use sinbrook_protocol::{Amount, LinkId};
 use trustline::Comparison;
 use utoipa::{IntoParams, ToSchema};
@@ -25,7 +26,6 @@ use super::{
     SkippedItem,
 };
 use crate::report::ReportError;
-use crate::table::get_decimal_count;
 
 /// What the user declares or confirms about the files.
 #[derive(Clone, Debug, Default, Deserialize, IntoParams)]
