@@ -32,6 +32,20 @@ that the example tests had missed:
 
 Its claim that a repeat changes nothing was too strong in one case: a document that was over a limit may fit the second time.
 
+## An independent test
+
+A model that had read only the user docs wrote 169 files and 113 sequences with their expected debts, and ran each on a fresh pair
+of nodes. The files were mostly one suspicious column each, so their failure rate says little about real exports.
+
+| Finding | Options | Choice |
+|---|---|---|
+| `--settle` booked 150, and the bank statement then booked the same 100 and 50 | Find subsets with that sum, or stop whatever fits into it | Stop. A statement may have only some of the parts |
+| A transfer of 510 for an invoice of 500 was unmatched, and the invoice stayed clearable | Book it, or hold | Hold the named invoices. A transfer that names none holds nothing, because no payment would end that hold |
+| `417` after `INV-417` doubled the debt | Compare with all open invoices, index the last digits, or convert to the latest invoice's series | Convert, at one query for each trustline. The last digits are often the year |
+| A saved credit note that the export applied to a new invoice counted twice | Always post the total, or only as far as the files show that credit note as applied | The latter. The reduction could be a payment, so an overpayment still counts twice |
+| 200 set off but not booked, and 250 paid, reads as 200 booked and 50 paid | Always assume unbooked, record exports, or take evidence from the other rows | Evidence. The first holds too much for everyone who books on time, and set-offs can be booked without an export |
+| Titles, section headings and notes were ignored | Any status word, or short lists of phrases | Phrases. "Discount applied" and "to be paid by Friday" are ordinary notes |
+
 ## Speed
 
 10,000 rows on the distributor's node, without other invoices, three times each. The machine had a load average of 45 to 160. The

@@ -176,7 +176,7 @@ impl FileArguments {
             summary += "; nothing was posted";
         }
         if state_counts.contains_key("unmatched") {
-            summary += "\nConfirm an unmatched payment with `sinbrook confirm-payment --value-date`.";
+            summary += "\nConfirm an unmatched payment with `sinbrook confirm-payment --invoice --value-date`.";
         }
         let mut items = reports.iter().flat_map(|report| get_list(report, "items"));
         if items.any(|item| item["state"] == "held" && item["difference"]["kind"].is_string()) {

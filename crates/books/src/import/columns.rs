@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use serde::de::value::StrDeserializer;
 use serde::{Deserialize, de};
 
+use super::cells::is_blank;
 use super::dates::is_date;
 use super::vocabulary::{WordList, fold_word};
 use super::{ImportError, MAX_LINE_COUNT};
@@ -227,7 +228,7 @@ fn find_value_types<'t>(table: &Table, columns: impl Iterator<Item = Column<'t>>
 
 fn classify_value(text: &str) -> ValueType {
     match text {
-        "" | "-" => ValueType::Empty,
+        _ if is_blank(text) => ValueType::Empty,
         "0" => ValueType::Zero,
         "1" => ValueType::One,
         _ if is_date(text) => ValueType::Date,

@@ -1,6 +1,11 @@
 //! Document numbers that are spelled in several ways, or that restart each year.
 
+use super::dates::is_date;
+use super::vocabulary::VOCABULARY;
 use crate::table::fold_case;
+
+/// A spreadsheet replaces the further digits of a number by zeros.
+const SPREADSHEET_DIGIT_COUNT: usize = 15;
 
 /// Returns the form that look-alike numbers share: the runs of letters and of digits, without letter case, leading
 /// zeros and the suffix of [`append_year`]. So `INV-0417` equals `inv 417`, but `1-23` differs from `12-3`.
@@ -27,6 +32,14 @@ pub(super) fn convert_to_series(key: &str, series_key: &str) -> Option<String> {
     let is_abbreviated =
         prefix != series_prefix && (prefix.ends_with(series_prefix) || series_prefix.ends_with(prefix));
     is_abbreviated.then(|| format!("{series_prefix}{}", &key[prefix.len()..]))
+}
+
+/// Returns whether `number` may be what a spreadsheet has made of another: a date such as `Jan-27`, or a rounded integer.
+pub(super) fn may_be_converted(number: &str) -> bool {
+    if number.bytes().all(|byte| byte.is_ascii_digit()) {
+        return number.len() > SPREADSHEET_DIGIT_COUNT && number.trim_end_matches('0').len() <= SPREADSHEET_DIGIT_COUNT;
+    }
+    is_date(number) || VOCABULARY.find_month(number.trim_matches(char::is_numeric)).is_some()
 }
 
 /// Returns the number under which a document is saved if an earlier year has used its own.

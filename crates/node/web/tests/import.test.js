@@ -117,6 +117,21 @@ test("records the matching credits of a bank statement with their value date", a
   await mill.getRow("Saved documents", /2026-03-02.*8\.00/).waitFor();
 });
 
+test("holds the invoice of an unmatched credit until its payment is recorded", async () => {
+  const { mill, id } = await startPair();
+  await mill.node.issueDocument(id, "invoice", "M-1001", { amount: "100" });
+  await mill.node.issueDocument(id, "invoice", "M-1002", { amount: "20" });
+  await mill.openSection("Import");
+  await mill.selectTab("Bank statement");
+  await mill.chooseFiles({
+    "bank.csv": ["value_date,counterparty,amount,reference", "2026-03-02,Bakery,25.00,M-1002"],
+  });
+  await mill.clickButton("Hold the named invoices");
+  await mill.sendDocument("Record payment", {}, mill.getRow("Result", /M-1002.*Unmatched/));
+  await mill.waitForText(".totals", "Already saved 1 row, 25.00");
+  assert.equal((await mill.node.getTrustline(id)).peer.clearable, "95.00");
+});
+
 test("previews 50 invitations, and hands them over in one file", async () => {
   const mill = await startFirm("Mill");
   const rows = Array.from({ length: 50 }, (_, index) => `F-${index},=Café ${index},100,0`);

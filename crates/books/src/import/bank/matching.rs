@@ -175,9 +175,10 @@ impl<'a> Matcher<'a> {
         let held_amount = invoices.clone().map(|invoice| self.account.sum_held_shares(&invoice.number)).sum();
         let hold_amount = amount.min(open_amount) - held_amount;
         let number = format!("{NUMBER_PREFIX}{value_date} {amount} #{}", self.account.count_entries());
+        row.invoices = invoices.map(|invoice| invoice.number.clone()).collect();
         if hold_amount > Amount::ZERO {
             cause += &format!("; {hold_amount} is held as {number:?} until a payment names those invoices");
-            let invoices = invoices.map(|invoice| invoice.number.clone()).collect();
+            let invoices = row.invoices.clone();
             let body = DocumentBody::Hold { amount: hold_amount, reason: HoldReason::Receivable, invoices };
             row.outcome.submission_index = Some(self.account.plan_document(Document { number, body }, submissions)?);
         }

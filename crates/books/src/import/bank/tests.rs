@@ -94,7 +94,8 @@ fn never_guesses_a_match() {
         ("J. Baker,50,A-2", "but its payer is \"J. Baker\""),
         ("Bakery,50,A-2\n2027-01-06,Bakery,-50,A-2", "the payment was returned"),
     ] {
-        assert_eq!(mill.import_statement(&format!("2027-01-05,{row}")), ["unmatched"], "{row}");
+        let results = mill.import_statement(&format!("2027-01-05,{row}"));
+        assert!(matches!(&results[..], [result] if result.starts_with("unmatched")), "{row}: {results:?}");
         assert!(mill.messages.contains(expected), "{}", mill.messages);
     }
     assert_eq!(
@@ -109,7 +110,7 @@ fn holds_the_invoices_of_an_unmatched_payment_until_it_is_confirmed() {
     let mut mill = Mill::with_invoices("Bakery,A-1,100\nBakery,A-2,50\nBakery,A-3,30");
     let rows = "2027-01-01,Bakery,110,A-1\n2027-01-01,Bakery,60,A-2 A-3";
     for _ in 0..2 {
-        assert_eq!(mill.import_statement(rows), ["unmatched"; 2]);
+        assert_eq!(mill.import_statement(rows), ["unmatched A-1", "unmatched A-2 A-3"]);
         assert_eq!(mill.get_debts(), (180, 20));
     }
     mill.issue_document("P-1", build_payment(60, &["A-2", "A-3"], None));

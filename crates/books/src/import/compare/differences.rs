@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 
+use jiff::civil::Date;
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::trustline::{Document, DocumentBody, DocumentKind, HoldReason, ReleaseTarget};
 
@@ -12,7 +13,7 @@ use crate::import::item::ItemStatus;
 use crate::import::numbers::get_number_key;
 use crate::import::{ImportItem, ImportState, SettlementKind};
 use crate::report::ReportError;
-use crate::report::receivables::Receivable;
+use crate::report::receivables::{Receivable, Reduction};
 
 /// The start of the numbers of the holds and settlements that an import issues.
 pub(in crate::import) const NUMBER_PREFIX: &str = "import ";
@@ -48,7 +49,9 @@ impl Comparison<'_> {
             pairs.extend(saved.map(|saved| (row, saved)));
         }
         let mut history = ReductionHistory::new(pairs.iter().map(|(_, saved)| saved));
-        let invoices = pairs.into_iter().map(|(row, saved)| self.compare_invoice(row, saved, &mut history));
+        let unbooked_date = self.find_unbooked_date(&pairs, &mut history)?;
+        let invoices =
+            pairs.into_iter().map(|(row, saved)| self.compare_invoice(row, saved, unbooked_date, &mut history));
         let mut invoices = invoices.collect::<Result<Vec<_>, _>>()?;
         self.offset_reallocated_credits(&mut invoices, &mut rows.new_invoices, &rows.known_credit_notes, &mut history)?;
         payments.push(self.sum_displaced_credit(&mut invoices, &rows.known_credit_notes, &mut history)?);
@@ -77,10 +80,33 @@ impl Comparison<'_> {
         Ok(invoices.into_iter().map(build_row).collect())
     }
 
+    /// Returns the first day whose set-offs the accounting program lacks, as an invoice that it shows in full proves.
+    /// It matters only if another invoice is partly paid both in the files and on the node.
+    fn find_unbooked_date(
+        &self,
+        pairs: &[(&mut ImportedItem, Receivable)],
+        history: &mut ReductionHistory,
+    ) -> Result<Option<Date>, ReportError> {
+        if !pairs.iter().any(|(row, saved)| is_partly_paid(&row.item, saved)) {
+            return Ok(None);
+        }
+        let mut dates = Vec::new();
+        for (_, saved) in
+            pairs.iter().filter(|(row, saved)| row.item.total.is_some() && row.item.amount == saved.amount)
+        {
+            let reductions = history.list_reductions(&self.account, &saved.number)?;
+            dates.extend(
+                reductions.iter().find(|reduction| reduction.source.is_none()).map(|set_off| set_off.booking_date),
+            );
+        }
+        Ok(dates.into_iter().min())
+    }
+
     fn compare_invoice<'r>(
         &mut self,
         row: &'r mut ImportedItem,
         saved: Receivable,
+        unbooked_date: Option<Date>,
         history: &mut ReductionHistory,
     ) -> Result<KnownInvoice<'r>, ReportError> {
         let open_amount =
@@ -89,10 +115,16 @@ impl Comparison<'_> {
         let lower_total =
             row.item.total.filter(|total| (Amount(1)..saved.amount).contains(total) && !row.item.is_cancelled);
         let mut doubt = lower_total.map(|total| format!("the file lowers its amount to {total} without a cause"));
-        if saved.remainder < open_amount && open_amount < saved.amount && saved.remainder > Amount::ZERO {
-            let reductions = history.list_reductions(&self.account, &saved.number)?;
-            difference = get_unexplained_amount(saved.amount - open_amount, reductions).min(saved.remainder);
-            doubt = Some("the file has a reduction that equals no set-off, payment or credit note on the node".into());
+        if is_partly_paid(&row.item, &saved) {
+            let is_unbooked = |reduction: &Reduction| {
+                reduction.source.is_none() && unbooked_date.is_some_and(|date| reduction.booking_date >= date)
+            };
+            let (unbooked, others): (Vec<_>, Vec<_>) =
+                history.list_reductions(&self.account, &saved.number)?.iter().cloned().partition(is_unbooked);
+            if saved.remainder < open_amount || !unbooked.is_empty() {
+                difference = get_unexplained_amount(saved.amount - open_amount, &others).min(saved.remainder);
+                doubt = Some("the file has a reduction that equals no booked set-off, payment or credit note".into());
+            }
         }
         if row.item.is_cancelled && saved.remainder + saved.credited_amount < saved.amount {
             let (credited_amount, _) = history.sum_credits(&self.account, &saved.number)?;
@@ -157,6 +189,12 @@ impl Comparison<'_> {
         if amount == Amount::ZERO {
             return Ok(());
         }
+        if saved.sequence.is_none() {
+            self.warnings.push(format!(
+                "invoice {:?} is queued, and can be set off before its hold is saved; `sinbrook withdraw` deletes it",
+                saved.number
+            ));
+        }
         let staleness = self.firm.check_caught_up(self.account.link).err().filter(|_| self.options.settle);
         let doubt = doubt.or(staleness.map(|error| error.message));
         let kind = row.item.settlement.filter(|_| doubt.is_none() && !row.is_refused());
@@ -215,6 +253,12 @@ impl Comparison<'_> {
     fn get_held_amount(&self, invoice: &str) -> Amount {
         self.account.list_own_holds(invoice).map(|share| share.amount).sum()
     }
+}
+
+/// Returns whether both the row `item` and the node show a part of `saved` as open.
+fn is_partly_paid(item: &ImportItem, saved: &Receivable) -> bool {
+    let is_part = |amount| (Amount(1)..saved.amount).contains(&amount);
+    item.status == ItemStatus::Open && item.settlement.is_some() && is_part(item.amount) && is_part(saved.remainder)
 }
 
 /// Raises the amount of the new invoice in `row` towards its total by up to `credit`, and returns the increase.

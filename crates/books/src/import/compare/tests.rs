@@ -96,6 +96,31 @@ fn books_no_difference_while_the_export_lacks_a_set_off() {
 }
 
 #[test]
+fn takes_no_payment_for_a_set_off_that_another_row_shows_as_unbooked() {
+    for (open_units, expected_units) in [(500, 300), (300, 100), (250, 50)] {
+        let mut mill = Mill::with_invoices("Bakery,1,100\nBakery,2,500");
+        mill.append_lift(300);
+        mill.import_file(&build_export(&["1,100,100", &format!("2,500,{open_units}")]), "settle=true");
+        assert_eq!(mill.get_debts(), (300, expected_units));
+    }
+}
+
+#[test]
+fn refuses_a_number_that_a_spreadsheet_may_have_converted() {
+    for (saved_number, number) in
+        [("1-27", "Jan-27"), ("2027/1", "01/01/2027"), ("12345678901234567", "12345678901234500")]
+    {
+        let mut mill = Mill::with_invoices(&format!("Bakery,{saved_number},120"));
+        for (amounts, expected) in [("120,120", "ambiguous_number"), ("90,90", "new")] {
+            assert_eq!(
+                mill.import_file(&build_export(&[&format!("{number},{amounts}")]), ""),
+                [format!("{number} {expected}")]
+            );
+        }
+    }
+}
+
+#[test]
 fn warns_of_a_cancelled_invoice_that_was_set_off() {
     let mut mill = Mill::with_invoices("Bakery,1,500");
     mill.append_lift(200);

@@ -11,7 +11,7 @@ use crate::calendar::to_protocol_date;
 use crate::import::account::Account;
 use crate::import::item::ItemStatus;
 use crate::import::matching::is_same_firm;
-use crate::import::numbers::{convert_to_series, get_number_key};
+use crate::import::numbers::{convert_to_series, get_number_key, may_be_converted};
 use crate::import::{Firm, ImportItem, ImportState, ItemKind, RowError, Submission};
 use crate::report::ReportError;
 use crate::report::receivables::Receivable;
@@ -75,7 +75,31 @@ impl Comparison<'_> {
                 Identity::New(_) => self.add_new_row(&mut identified, row)?,
             }
         }
+        self.refuse_converted_numbers(&mut identified.new_invoices)?;
         Ok(identified)
+    }
+
+    /// Refuses each of `new_invoices` that may be an unlisted open invoice whose number a spreadsheet has converted.
+    fn refuse_converted_numbers(&mut self, new_invoices: &mut [&mut ImportedItem]) -> Result<(), ReportError> {
+        let rows: Vec<_> = new_invoices.iter_mut().filter(|row| may_be_converted(&row.item.number)).collect();
+        let mut invoices = if rows.is_empty() { Vec::new() } else { self.account.list_open_invoices()? };
+        invoices.retain(|saved| {
+            !may_be_converted(&saved.number)
+                && !self.listed_numbers.contains(&(Some(saved.link), get_number_key(&saved.number)))
+        });
+        let numbers: HashMap<_, _> =
+            invoices.into_iter().map(|saved| ((saved.amount, saved.issue_date), saved.number)).collect();
+        for row in rows {
+            let mut amounts = row.item.total.into_iter().chain([row.item.amount]);
+            if let Some(number) = amounts.find_map(|amount| numbers.get(&(amount, row.item.issue_date))) {
+                let message = format!(
+                    "a spreadsheet may have made it of {number:?}, which has the same amount and date; \
+                     export the numbers as text, or issue it by hand if it is another invoice"
+                );
+                row.outcome.set_error(RowError::new("ambiguous_number", message));
+            }
+        }
+        Ok(())
     }
 
     /// Returns the first row of each document. Several files, or several spellings, may list the same one.

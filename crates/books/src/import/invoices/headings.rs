@@ -4,10 +4,10 @@ use sinbrook_protocol::Amount;
 
 use super::status::MIN_KEYWORD_LETTERS;
 use crate::import::cells::{CellReader, is_blank};
-use crate::import::columns::Field;
+use crate::import::columns::{Field, split_header};
 use crate::import::vocabulary::{RowStatus, RowType, VOCABULARY};
 use crate::import::{ImportItem, ItemKind};
-use crate::table::{Row, is_currency};
+use crate::table::Row;
 
 /// The headings that apply to the current row.
 #[derive(Default)]
@@ -29,7 +29,7 @@ impl HeadingReader {
             reader.read_heading(&row);
             let title = join_cells(&row);
             if VOCABULARY.words.currency_titles.has_phrase_of(&title) {
-                reader.currency = title.rsplit(' ').next().filter(|word| is_currency(word)).map(Into::into);
+                reader.currency = split_header(&title).1.map(Into::into).or(reader.currency);
             }
             if VOCABULARY.words.purchase_titles.has_phrase_of(&title) {
                 reader.purchase_title = Some(title);

@@ -113,7 +113,10 @@ impl<'a> RowReader<'a> {
             return None;
         }
         if number.or(kind).or(amount).is_none() {
-            self.headings.read_heading(row);
+            // A row that starts further right continues a document, and a group is named after its customer.
+            if !self.is_grouped && row.get_cells().next().is_some_and(|cell| !is_blank(cell)) {
+                self.headings.read_heading(row);
+            }
             let heading = row.get_cells().find(|cell| self.is_grouped && !is_blank(cell));
             let ends_group = |text: &str| {
                 let names_group = |name: &String| text.len() > name.len() && text.ends_with(name);

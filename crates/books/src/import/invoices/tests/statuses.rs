@@ -28,6 +28,8 @@ fn derives_the_open_amount() {
             "{columns}"
         );
     }
+    let text = build_file("Total;Paid", "€ 5,00;€ -") + "Nord;8;€ 9,00;€ 3,00";
+    assert_content(&text, Layout::Plain, &["Invoice 7 to Nord: 5.00 €", "Invoice 8 to Nord: 6.00 €"]);
     assert_content(&build_file("Betrag;Belegart", "5;Gutschrift"), Layout::Plain, &["CreditNote 7 to Nord: 5.00"]);
 }
 
@@ -113,7 +115,9 @@ fn applies_titles_and_section_headings_to_the_rows_below() {
     for title in ["Aged Payables Detail", "Credit Notes", "Paid invoices", "Angebote"] {
         assert_refusal(&build_titled_file(title), &format!("below the heading {title:?}"));
     }
-    for title in ["Aged Receivables", "Unpaid invoices", "Invoices and credit notes", "SAS"] {
+    for title in
+        ["Aged Receivables", "Unpaid invoices", "Invoices and credit notes", "SAS", "AP Foods", "Amounts include VAT"]
+    {
         assert_content(&build_titled_file(title), Layout::Plain, &["Invoice 7 to Nord: 5.00"]);
     }
     assert_content(&build_titled_file("All amounts in USD"), Layout::Plain, &["Invoice 7 to Nord: 5.00 USD"]);

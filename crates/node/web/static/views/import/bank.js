@@ -34,9 +34,13 @@ const COLUMNS = [
  * @param {Row} row
  * @param {() => unknown} handleIssued
  */
-function createPaymentButton({ state, trustline_id, peer_name, reference, amount, value_date }, handleIssued) {
+function createPaymentButton(
+  { state, trustline_id, peer_name, reference, amount, value_date, invoices },
+  handleIssued,
+) {
   if (state !== "unmatched" || amount?.startsWith("-")) return false;
-  const initialValues = { number: `${value_date} ${reference}`.slice(0, MAX_REFERENCE_LENGTH), amount, value_date };
+  const number = `${value_date} ${reference}`.slice(0, MAX_REFERENCE_LENGTH);
+  const initialValues = { number, amount, value_date, invoices: invoices?.join("\n") };
   const subject = trustline_id && peer_name ? { trustline_id, peer_name } : {};
   return createDocumentButton("payment", subject, { initialValues, handleIssued });
 }
@@ -44,6 +48,8 @@ function createPaymentButton({ state, trustline_id, peer_name, reference, amount
 /** @type {import("../../components/upload.js").UploadOptions<BankReport>["render"]} */
 function renderReport({ items, skipped }, { post, showPreview }) {
   const newCount = items.filter(({ state }) => state === "new").length;
+  const needsHold = items.some(({ state, invoices }) => state === "unmatched" && invoices.length > 0);
+  const label = newCount > 0 ? `Record ${formatCount(newCount, "payment")}` : needsHold && "Hold the named invoices";
   return renderResults({
     rows: /** @type {Row[]} */ ([...items, ...skipped.map(convertSkippedItem)]),
     stateOrder: STATE_ORDER,
@@ -51,7 +57,7 @@ function renderReport({ items, skipped }, { post, showPreview }) {
     listSearchTexts: ({ counterparty, peer_name, reference }) => [counterparty, peer_name, reference],
     getCents: ({ amount }) => parseCents(amount ?? "0"),
     createRowButton: (row) => createPaymentButton(row, showPreview),
-    actions: [post && newCount > 0 && createForm([], `Record ${formatCount(newCount, "payment")}`, post)],
+    actions: [post && label && createForm([], label, post)],
   });
 }
 
