@@ -15,7 +15,7 @@ pub const SLACK_DIVISOR: i64 = 4;
 /// A neighbour may return this many pushes without rising.
 pub const MAX_RETURN_COUNT: u8 = 16;
 /// Excess is significant at a node whose plan is less than this many times as large.
-pub const SIGNIFICANCE_RATIO: i128 = 64;
+pub const SIGNIFICANCE_RATIO: i128 = 256;
 /// Significant excess of this age sets a target, which is one step higher for each further multiple of the age.
 pub const TARGET_AGE: u16 = 16;
 /// The range of the distance from a node's level to its target.
@@ -87,7 +87,7 @@ pub const BLOCKED_DECREASE_PROBABILITY: f64 = 0.3;
 /// A walk has priority over smaller ones from this depth on.
 pub const MIN_PRIORITY_DEPTH: u16 = 4;
 /// The most items in each list of a message: hints, tags and bottlenecks.
-pub const MAX_LIST_LENGTH: usize = 32;
+pub const MAX_LIST_LENGTH: usize = 64;
 /// The most links whose hints a node examines for one walk.
 pub const MAX_HINTED_LINK_COUNT: usize = 8;
 /// The most walks, claims and lifts that a node sends over one link at a time.
