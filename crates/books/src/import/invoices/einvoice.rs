@@ -31,16 +31,15 @@ enum DocumentType {
 }
 
 impl DocumentType {
-    /// Classifies the codes that rule BR-CL-01 of EN 16931 allows.
+    /// Classifies the codes that rule BR-CL-01 of EN 16931 allows. Those that may repeat other debt stay unknown, such
+    /// as the reminder 71, the discrepancy report 553, and a bank's advices 456 to 458.
     fn from_code(code: &str) -> Self {
         match code.parse::<u16>().unwrap_or_default() {
-            71 | 80 | 82 | 84 | 102 | 218 | 219 | 326 | 331 | 380 | 382 | 383 | 385..=389 | 394 | 456 | 457 | 500 => {
-                Self::Invoice
-            }
-            527 | 553 | 575 | 623 | 633 | 780 | 817 | 875..=877 => Self::Invoice,
-            81 | 83 | 261 | 262 | 296 | 308 | 381 | 420 | 458 | 503 | 532 => Self::CreditNote,
+            80 | 82 | 84 | 102 | 218 | 219 | 326 | 331 | 380 | 382 | 383 | 385..=389 | 394 => Self::Invoice,
+            500 | 527 | 575 | 623 | 633 | 780 | 817 | 875..=877 => Self::Invoice,
+            81 | 83 | 261 | 262 | 296 | 381 | 420 | 503 | 532 => Self::CreditNote,
             384 | 471 => Self::Correction,
-            390 | 393 | 396 | 472 | 473 | 501 | 502 => Self::Factored,
+            308 | 390 | 393 | 396 | 472 | 473 | 501 | 502 => Self::Factored,
             130 | 325 | 395 | 751 | 870 | 935 => Self::Informational,
             _ => Self::Unknown,
         }

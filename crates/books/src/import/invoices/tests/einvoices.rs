@@ -64,13 +64,22 @@ fn refuses_an_e_invoice_that_is_collected_in_another_way() {
         let means = format!("<cac:PaymentMeans><cbc:PaymentMeansCode>{code}</cbc:PaymentMeansCode></cac:PaymentMeans>");
         UBL_INVOICE.replace("<cac:LegalM", &format!("{means}<cac:LegalM"))
     };
-    assert_eq!(read_amount(add_means("58").as_bytes()), "140.50");
-    for code in ["10", "48", "49", "54", "59", "68"] {
+    for code in ["28", "30", "58"] {
+        assert_eq!(read_amount(add_means(code).as_bytes()), "140.50");
+    }
+    for code in ["7", "10", "12", "48", "49", "54", "59", "68"] {
         assert_refusal(&add_means(code), "is no bank transfer");
     }
     assert_refusal(&UBL_INVOICE.replace(">380<", ">393<"), "assigned to a factor");
-    assert_refusal(&CII_INVOICE.replace(">380<", ">220<"), "is not that of an invoice");
+    assert_refusal(&CII_INVOICE.replace(">380<", ">308<"), "assigned to a factor");
     assert_refusal(&UBL_INVOICE.replace(">140.50<", ">240.50<"), "less the prepaid 100.00");
+}
+
+#[test]
+fn refuses_a_document_type_that_creates_no_new_debt() {
+    for code in [">71<", ">220<", ">457<", ">553<"] {
+        assert_refusal(&CII_INVOICE.replace(">380<", code), "is not that of an invoice");
+    }
 }
 
 /// Returns the amount of the first document, or the error.
