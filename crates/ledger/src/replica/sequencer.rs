@@ -104,8 +104,11 @@ impl Replica {
         clocks: Clocks,
         effects: &mut dyn Effects,
     ) -> Result<(), Violation> {
-        if matches!(operation, Operation::Settle(_)) || self.tail.len() >= MAX_TAIL_ENTRIES {
-            return Err("the follower proposed a settlement, or exceeded its window".into());
+        if !matches!(operation, Operation::Document(_) | Operation::Reserve(_)) {
+            return Err("the follower proposed a settlement, or another entry that it may not propose".into());
+        }
+        if self.tail.len() >= MAX_TAIL_ENTRIES {
+            return Err("the follower exceeded its window of proposals".into());
         }
         let origin = Origin::Follower { nonce, authenticator };
         if let Err(rejection) = self.append_new_entry(origin, operation, clocks, effects) {

@@ -10,7 +10,7 @@ use sinbrook_protocol::trustline::{
     DocumentBody, DocumentKey, DocumentRecord, Entry, Head, Operation, Origin, Outcome, Position, Queue, Rejection,
     Reserve, Row, Settle, Side, SignedHead,
 };
-use sinbrook_protocol::wire::{Frame, LedgerMessage, Message};
+use sinbrook_protocol::wire::{Frame, LedgerMessage, Message, decode, encode};
 use sinbrook_protocol::{Amount, Identity, LinkId, Node, Signer, Time, TrustlineId};
 use sinbrook_testnet::simulator::{CrashKind, Direction, FaultKind, Options, Simulation, build_invoice};
 
@@ -210,6 +210,15 @@ fn follower_cannot_acknowledge_what_was_not_sent_or_propose_a_settlement() {
     let proposal =
         Message::Ledger(LedgerMessage::Propose { nonce: 9, authenticator, operation: Operation::Settle(settle) });
     Attack::new(Side::Follower).assert_refused(proposal, "proposed a settlement");
+}
+
+/// The sequencer would not check such a reservation against the holds that wait.
+#[test]
+fn follower_cannot_propose_a_reservation_of_format_1() {
+    let fields = (SECRET.get_lift_id(), Amount(1), [0_u8, 3, 0], [Time(0); 2], 0_u64, 0_u32);
+    let operation = Operation::ReserveV1(decode(&encode(&fields)).unwrap());
+    let proposal = LedgerMessage::Propose { nonce: 9, authenticator: Authenticator([0; 16]), operation };
+    Attack::new(Side::Follower).assert_refused(proposal.into(), "may not propose");
 }
 
 #[test]
