@@ -264,7 +264,8 @@ pub(crate) fn validate_text(field: &str, text: &str) -> Result<(), Rejection> {
     Ok(())
 }
 
-fn validate_invoice_numbers(numbers: &[String]) -> Result<(), Rejection> {
+/// Checks the count and the form of the invoice `numbers` that a document names.
+pub fn validate_invoice_numbers(numbers: &[String]) -> Result<(), Rejection> {
     if numbers.len() > MAX_NAMED_INVOICES {
         let message = format!("invoices has {} items; the maximum is {MAX_NAMED_INVOICES}", numbers.len());
         return Err(Rejection::Invalid(message));

@@ -20,7 +20,10 @@ mod submission;
 pub mod time;
 
 pub use amount::Amount;
-pub use document::{Document, DocumentBody, DocumentKey, DocumentKind, HoldReason, MAX_NAMED_INVOICES, ReleaseTarget};
+pub use document::{
+    Document, DocumentBody, DocumentKey, DocumentKind, HoldReason, MAX_NAMED_INVOICES, ReleaseTarget,
+    validate_invoice_numbers,
+};
 pub use effects::{ConnectionId, Debts, Effect, Effects, ReservationStage};
 pub use entry::{Entry, Head, Operation, Origin, RULES_VERSION, SignedHead};
 pub use history::{DocumentRecord, History, Replay, RowTable};

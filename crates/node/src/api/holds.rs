@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 use sinbrook_books::report::Direction;
-use sinbrook_protocol::trustline::{Document, DocumentBody, DocumentKey, DocumentKind, HoldReason, Side};
+use sinbrook_protocol::trustline::{
+    Document, DocumentBody, DocumentKey, DocumentKind, HoldReason, Side, validate_invoice_numbers,
+};
 use sinbrook_protocol::{Amount, LinkId, Node, TrustlineId};
 use utoipa::ToSchema;
 
@@ -38,6 +40,8 @@ impl HoldRequest {
         reason: HoldReason,
     ) -> Result<(LinkId, Document), ApiError> {
         let link = links.find_body_link(node, self.trustline_id)?;
+        // The defaults look up and add up every invoice, on the engine's thread.
+        validate_invoice_numbers(&self.invoices).map_err(ApiError::invalid)?;
         // A repeat gets the defaults that the original got, whatever has happened since.
         let (earlier_amount, earlier_reason) = self.find_earlier_hold(node, link).unzip();
         let is_receivable = match (reason, self.direction) {

@@ -75,3 +75,13 @@ fn refusal_goes_when_it_is_issued_again_or_dismissed() {
     mill.run_json(&["dismiss", mill.run_json(&["refusals"])["items"][0]["id"].as_str().unwrap()]);
     assert_eq!(list_numbers(mill, "refusals"), json!([]));
 }
+
+#[test]
+fn hold_with_too_many_invoices_is_refused_before_they_are_added_up() {
+    let Firms { mill, bakery, trustline } = &mut Firms::launch();
+    bakery.stop(Signal::TERM);
+    run_words(mill, "invoice Bakery X 1000000000000");
+    let request = json!({"kind": "dispute", "trustline_id": trustline, "number": "D", "invoices": vec!["X"; 100_000]});
+    let error = mill.client.post::<Value>("/v1/documents", &request).unwrap_err();
+    assert!(error.to_string().contains("the maximum is 100"), "{error}");
+}
