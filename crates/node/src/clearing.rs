@@ -1,17 +1,9 @@
 //! When the node takes part in clearing: its switch and its clearing hours.
 
-use std::time::Duration;
-
 use jiff::ZonedDateTime;
 use jiff::civil::Time;
 use serde::{Deserialize, Serialize, Serializer};
-use tokio::sync::watch;
 use utoipa::ToSchema;
-
-use crate::engine::EngineHandle;
-
-/// The local time may step, as after a suspension or with daylight saving, so it is read this often.
-const CLOCK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The part of each day in which the node takes part in clearing, in the time zone of its computer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -63,17 +55,6 @@ impl ClearingSchedule {
     /// Returns whether the node should take part in clearing now.
     pub fn is_active(self) -> bool {
         self.is_enabled && self.hours.is_none_or(|hours| hours.contains(ZonedDateTime::now().time()))
-    }
-}
-
-/// Switches clearing at the start and the end of the clearing hours. It sleeps while there are none.
-pub(crate) async fn follow_schedule(engine: EngineHandle, mut schedule: watch::Receiver<ClearingSchedule>) {
-    while schedule.wait_for(|schedule| schedule.hours.is_some()).await.is_ok() {
-        let is_active = schedule.borrow().is_active();
-        engine.set_clearing(is_active).await;
-        while matches!(schedule.has_changed(), Ok(false)) && schedule.borrow().is_active() == is_active {
-            tokio::time::sleep(CLOCK_CHECK_INTERVAL).await;
-        }
     }
 }
 

@@ -10,17 +10,20 @@ use serde::{Deserialize, Serialize};
 use sinbrook_protocol::trustline::{Profile, Setting};
 use sinbrook_protocol::{Identity, PublicKey, Signer};
 
+use crate::address::validate_dial_address;
 use crate::clearing::{ClearingHours, ClearingSchedule};
 use crate::files::{
     FileError, attach_path, create_private_directory, create_private_file, read_text_file, write_private_file,
 };
-use crate::peer_list::PEER_LIST_FILE_NAME;
 use crate::random::generate_random_bytes;
 
 /// The name of the settings file in a data directory.
 pub const CONFIG_FILE_NAME: &str = "config.toml";
 /// The name of the private key file in a data directory. It holds the Ed25519 seed as 64 hexadecimal digits.
 pub const IDENTITY_FILE_NAME: &str = "identity.key";
+
+/// The name of the list of peers in a data directory.
+pub const PEER_LIST_FILE_NAME: &str = "peers.txt";
 
 const MIN_TOKEN_BYTES: usize = 16;
 /// A disk writes this many bytes atomically.
@@ -201,19 +204,6 @@ impl Config {
             .iter()
             .try_for_each(Setting::validate)
             .map_err(|rejection| rejection.to_string())
-    }
-}
-
-/// Checks that `address` has the form `host:port`.
-pub fn validate_dial_address(address: &str) -> Result<(), String> {
-    let is_host = |host: &str| (1..=190).contains(&host.len()) && host.bytes().all(|byte| byte.is_ascii_graphic());
-    match address.rsplit_once(':') {
-        Some((host, port))
-            if is_host(host) && !host.contains(['/', '@']) && port.parse::<u16>().is_ok_and(|port| port > 0) =>
-        {
-            Ok(())
-        }
-        _ => Err(format!("address {address:?} is not of the form host:port")),
     }
 }
 

@@ -1,5 +1,6 @@
 //! A Sinbrook node: the process around the protocol core.
 
+pub mod address;
 pub mod api;
 pub mod backup;
 mod books;
@@ -12,12 +13,12 @@ mod entry_counts;
 pub mod files;
 pub mod invitation;
 mod listener;
-pub mod peer;
-mod peer_list;
+mod peer;
 pub mod process;
 pub mod profile;
 pub mod random;
 mod recovery;
 pub mod store;
+pub mod transport;
 
 pub use sinbrook_books::calendar;

@@ -18,10 +18,11 @@ use crate::config::{Config, ConfigError, load_identity};
 use crate::contacts::ContactBook;
 use crate::engine::{Engine, EngineError};
 use crate::invitation::Invitations;
-use crate::peer::{self, Endpoint, PeerTable, Relay};
+use crate::peer::{self, Endpoint, Relay};
 use crate::profile::announce_profile;
 use crate::recovery::find_recovery_end;
 use crate::store::{Store, StoreError};
+use crate::transport::PeerTable;
 
 /// How long a new process waits for a killed one to release the data directory and the ports.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);

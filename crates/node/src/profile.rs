@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use sinbrook_protocol::node::{SubmitError, TrustlineView};
+use sinbrook_protocol::node::SubmitError;
 use sinbrook_protocol::trustline::{Document, DocumentBody, DocumentKind, Profile};
 use sinbrook_protocol::{LinkId, Node};
 
@@ -32,12 +32,6 @@ pub fn build_change(node: &Node, link: LinkId, body: DocumentBody) -> Option<(Li
 pub fn list_pending_changes(node: &Node, link: LinkId) -> impl Iterator<Item = &Document> {
     let kinds = [DocumentKind::Open, DocumentKind::Limit, DocumentKind::Close];
     node.get_pending_documents(link).filter(move |document| kinds.contains(&document.get_kind()))
-}
-
-/// Returns whether this firm's side of `trustline` was open and is closed.
-pub fn is_side_closed(trustline: &TrustlineView<'_>) -> bool {
-    let party = &trustline.record.state.parties[trustline.side];
-    party.has_opened() && !party.is_open
 }
 
 /// Enters `profile` into the log of every open trustline that has another one.

@@ -8,8 +8,8 @@ use std::io;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
+use crate::config::PEER_LIST_FILE_NAME;
 use crate::files::build_private_options;
-use crate::peer_list::PEER_LIST_FILE_NAME;
 
 /// An empty file whose modification time is the start of the last recovery, which may span restarts.
 const MARKER_FILE_NAME: &str = "recovered";

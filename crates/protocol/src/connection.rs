@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use crate::Time;
-use crate::node::InstanceId;
+use crate::instance::InstanceId;
 use crate::trustline::Violation;
 use crate::wire::{Frame, MAX_FRAME_BYTES, Message, Versions};
 

@@ -9,7 +9,7 @@
 //! - [`wire`] and [`storage`]: what a node sends and what it writes.
 
 mod connection;
-mod effects;
+mod instance;
 pub mod node;
 pub mod storage;
 pub mod wire;

@@ -10,7 +10,7 @@ pub use sinbrook_ledger::encoding::{DecodeError, decode, encode};
 use sinbrook_ledger::{LiftId, Operation, Time};
 pub use sinbrook_lift::Signal;
 
-use crate::node::{DuplicateProof, InstanceId};
+use crate::instance::{DuplicateProof, InstanceId};
 
 /// The largest encoded [`Frame`] that a node sends or accepts.
 pub const MAX_FRAME_BYTES: usize = 4 << 20;

@@ -16,8 +16,8 @@ use super::imports::PreviewQuery;
 use super::invitations::issue_invitations;
 use super::terms::{LimitChange, submit_changes};
 use super::{ApiError, AppState, Batch, Json, Path, Query, Receipt, RequestEffect, SaveState};
-use crate::contacts::{Contacts, validate_label};
-use crate::invitation::{Draft, IssuedInvitation};
+use crate::contacts::{Contacts, IssuedInvitation, validate_label};
+use crate::invitation::Draft;
 
 /// The peer's code in this firm's accounting system, which the peer does not see.
 #[derive(Clone, Serialize, Deserialize, ToSchema)]

@@ -8,7 +8,8 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::{ApiError, AppState, Json, Path};
-use crate::peer::{Relay, validate_peer_address};
+use crate::address::validate_peer_address;
+use crate::peer::Relay;
 
 /// How other firms reach this one.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -1,9 +1,12 @@
 //! The clearing switch and the clearing hours.
 
+use std::time::Duration;
+
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
 use sinbrook_books::report::settings::deserialize_present;
 use sinbrook_protocol::trustline::SET_OFF_CLAUSE;
+use tokio::sync::watch;
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -11,6 +14,10 @@ use utoipa_axum::routes;
 use super::{ApiError, AppState, Json};
 use crate::clearing::{ClearingHours, ClearingSchedule};
 use crate::config::Config;
+use crate::engine::EngineHandle;
+
+/// The local time may step, as after a suspension or with daylight saving, so it is read this often.
+const CLOCK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Whether the node takes part in clearing.
 #[derive(Clone, Serialize, Deserialize, ToSchema)]
@@ -83,4 +90,15 @@ async fn put_clearing(
     let clearing = Clearing::from(*state.clearing.borrow());
     state.engine.set_clearing(clearing.active).await;
     Ok(Json(clearing))
+}
+
+/// Switches clearing at the start and the end of the clearing hours. It sleeps while there are none.
+pub(super) async fn follow_schedule(engine: EngineHandle, mut schedule: watch::Receiver<ClearingSchedule>) {
+    while schedule.wait_for(|schedule| schedule.hours.is_some()).await.is_ok() {
+        let is_active = schedule.borrow().is_active();
+        engine.set_clearing(is_active).await;
+        while matches!(schedule.has_changed(), Ok(false)) && schedule.borrow().is_active() == is_active {
+            tokio::time::sleep(CLOCK_CHECK_INTERVAL).await;
+        }
+    }
 }

@@ -15,7 +15,6 @@ use utoipa_axum::routes;
 use super::holds::HoldRequest;
 use super::invoices::InvoiceRequest;
 use super::terms::{LimitChange, submit_changes};
-use super::trustlines::get_peer_name;
 use super::{ApiError, AppState, Batch, BatchResult, Json, LinkFinder, Query, Receipt, UnparsedBatch};
 use crate::calendar::to_protocol_date;
 
@@ -156,7 +155,7 @@ pub(super) fn explain_refusal(trustline: &TrustlineView<'_>, error: SubmitError)
     let SubmitError::Rejected(Rejection::OverLimit { debtor, exposure, .. }) = error else { return error.into() };
     let mut error = ApiError::from(error);
     let parties = &trustline.record.state.parties;
-    let get_name = |side| if side == trustline.side { "this firm" } else { get_peer_name(trustline) };
+    let get_name = |side| if side == trustline.side { "this firm" } else { trustline.get_peer_name() };
     let creditor = debtor.get_opposite();
     let limits = [
         (debtor, "accepted_limit", parties[debtor].terms.accepted_limit),

@@ -15,8 +15,8 @@ use super::auth::{Access, find_access};
 use super::terms::SetOffChange;
 use super::{ApiError, AppState, Json, Page, PageQuery, Path, Query, Search};
 use crate::calendar::{read_wall_clock, to_timestamp};
-use crate::contacts::Contacts;
-use crate::invitation::{Acceptance, Draft, Invitation, InvitationError, IssuedInvitation};
+use crate::contacts::{Acceptance, Contacts, Invitation, IssuedInvitation};
+use crate::invitation::{Draft, InvitationError};
 
 /// The inviter's side of a future trustline.
 #[derive(Deserialize, ToSchema)]
@@ -289,7 +289,8 @@ async fn preview_invitation(
     State(state): State<AppState>,
     Json(request): Json<PreviewRequest>,
 ) -> Result<Json<InvitationPreview>, ApiError> {
-    let (invitation, invitations) = (request.invitation.parse::<Invitation>()?, &state.endpoint.invitations);
+    let (invitation, invitations) =
+        (request.invitation.parse::<Invitation>().map_err(ApiError::invalid)?, &state.endpoint.invitations);
     invitations.check_invitation(&invitation)?;
     let set_off = invitation.get_set_off_terms().into();
     let Invitation { inviter_key, profile, terms, expires_at, .. } = invitation;
@@ -318,7 +319,7 @@ async fn accept_invitation(
     State(state): State<AppState>,
     Json(request): Json<AcceptRequest>,
 ) -> Result<Json<AcceptReceipt>, ApiError> {
-    let invitation: Invitation = request.invitation.parse()?;
+    let invitation: Invitation = request.invitation.parse().map_err(ApiError::invalid)?;
     let trustline_id = TrustlineId::from_keys(state.endpoint.invitations.own_key, invitation.inviter_key);
     let peer_name = invitation.profile.name.clone();
     let terms = Terms {

@@ -52,12 +52,13 @@ use tokio::sync::watch;
 use utoipa_axum::router::OpenApiRouter;
 
 use crate::books::Books;
-use crate::clearing::{ClearingSchedule, follow_schedule};
+use crate::clearing::ClearingSchedule;
 use crate::config::Config;
 use crate::contacts::ContactBook;
 use crate::engine::EngineHandle;
-use crate::peer::{Endpoint, PeerTable};
+use crate::peer::Endpoint;
 use crate::store::Reader;
+use crate::transport::PeerTable;
 
 const MAX_BODY_BYTES: usize = 2 << 20;
 
@@ -101,7 +102,7 @@ impl AppState {
         recovery_end: Option<SystemTime>,
     ) -> Self {
         let (clearing, schedule) = watch::channel(config.get_clearing_schedule());
-        tokio::spawn(follow_schedule(engine.clone(), schedule));
+        tokio::spawn(clearing::follow_schedule(engine.clone(), schedule));
         Self {
             clearing,
             books: Books::new(

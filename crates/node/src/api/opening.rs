@@ -9,7 +9,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::{ApiError, AppState, Batch, BatchResult, Json, Receipt, RequestEffect, SaveState, UnparsedBatch};
-use crate::peer::validate_peer_address;
+use crate::address::validate_peer_address;
 use crate::profile::build_change;
 
 /// This firm's side of a trustline.

@@ -16,7 +16,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::documents::explain_refusal;
-use super::trustlines::{build_peer_reference, get_peer_name};
+use super::trustlines::build_peer_reference;
 use super::{ApiError, AppState, ErrorDetail, Json, Page, PageQuery, Path, Query, QueueReason, Search};
 use crate::calendar::to_timestamp;
 use crate::contacts::Contacts;
@@ -125,7 +125,7 @@ struct DocumentFilter {
 impl DocumentFilter {
     fn is_match(&self, trustline: &TrustlineView<'_>, document: &Document) -> bool {
         self.trustline_id.is_none_or(|id| id == trustline.id)
-            && self.search.is_match([&document.number, get_peer_name(trustline)])
+            && self.search.is_match([&document.number, trustline.get_peer_name()])
     }
 }
 

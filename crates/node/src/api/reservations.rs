@@ -12,7 +12,7 @@ use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::trustlines::{build_peer_reference, get_peer_name};
+use super::trustlines::build_peer_reference;
 use super::{ApiError, AppState, Json, Page, PageQuery, Query};
 use crate::calendar::to_timestamp;
 use crate::contacts::Contacts;
@@ -83,7 +83,7 @@ fn describe_reservation(node: &Node, contacts: &Contacts, status: ReservationSta
         reserved_at: to_timestamp(trustline.record.state.find_reservation(status.lift_id)?.booked_at),
         age_seconds: status.age.as_secs(),
         awaited_trustline_id: awaited.id,
-        awaited_peer_name: get_peer_name(&awaited).into(),
+        awaited_peer_name: awaited.get_peer_name().into(),
         deadline: status.time_to_deadline.and_then(|duration| jiff::Timestamp::now().checked_add(duration).ok()),
         is_deadline_near: status.is_deadline_near,
     })

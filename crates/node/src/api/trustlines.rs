@@ -14,8 +14,8 @@ use utoipa_axum::routes;
 use super::{ApiError, AppState, Json, Page, PageQuery, Path, Query, Search};
 use crate::calendar::to_timestamp;
 use crate::contacts::{Contacts, WriteOff};
-use crate::peer::{ConnectionStatus, PeerTable};
 use crate::profile::list_pending_changes;
+use crate::transport::{ConnectionStatus, PeerTable};
 
 /// A trustline after the entries that both ends have.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -152,7 +152,7 @@ impl Trustline {
         let (own, peer) = (view.side, view.side.get_opposite());
         Self {
             id: view.id,
-            peer_name: get_peer_name(&view).into(),
+            peer_name: view.get_peer_name().into(),
             account_code: contacts.account_codes.get(&view.id).cloned(),
             write_off: contacts.write_offs.get(&view.id).cloned(),
             peer_key: view.record.peer_key,
@@ -181,12 +181,7 @@ impl Trustline {
 /// Returns how lists name the peer.
 pub(super) fn build_peer_reference(view: &TrustlineView<'_>, contacts: &Contacts) -> PeerReference {
     let account_code = contacts.account_codes.get(&view.id).cloned();
-    PeerReference { trustline_id: view.id, peer_name: get_peer_name(view).into(), account_code }
-}
-
-/// Returns the name in the peer's profile.
-pub fn get_peer_name<'a>(view: &TrustlineView<'a>) -> &'a str {
-    &view.record.state.parties[view.side.get_opposite()].profile.name
+    PeerReference { trustline_id: view.id, peer_name: view.get_peer_name().into(), account_code }
 }
 
 #[derive(Clone, Copy, Default, Deserialize, ToSchema)]
@@ -241,7 +236,7 @@ fn read_page(
 ) -> Result<Page<Trustline>, ApiError> {
     let is_match = |view: &TrustlineView<'_>| {
         let account_code = contacts.account_codes.get(&view.id).map_or("", String::as_str);
-        query.search.is_match([get_peer_name(view), account_code])
+        query.search.is_match([view.get_peer_name(), account_code])
     };
     let mut views: Vec<_> = node.iter_links().map(|link| node.get_trustline(link)).filter(is_match).collect();
     views.sort_by_cached_key(|view| {

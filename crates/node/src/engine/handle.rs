@@ -10,7 +10,7 @@ use sinbrook_protocol::{LinkId, Node, PublicKey, Time};
 use tokio::sync::{oneshot, watch};
 
 use super::{Clock, Command, CommitSignals, Engine};
-use crate::peer::{Call, Connection, DialTarget};
+use crate::transport::{Call, Connection, DialTarget};
 
 /// The core's answer to one document.
 pub type SubmitResult = Result<DocumentState, SubmitError>;

@@ -8,7 +8,8 @@ use std::io::ErrorKind;
 use sinbrook_protocol::LinkId;
 
 use super::Engine;
-use crate::peer::{Control, DialRequest, Packet, parse_relayed_address};
+use crate::address::parse_relayed_address;
+use crate::transport::{Control, DialRequest, Packet};
 
 impl Engine {
     /// Starts the task that calls [`Engine::send_heartbeats`], if `link` needs it and it does not run.

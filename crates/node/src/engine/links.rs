@@ -8,7 +8,7 @@ use mio::{Interest, Registry, Token};
 use sinbrook_protocol::LinkId;
 
 use super::workers::{filter_map_in_parallel, is_parallel};
-use crate::peer::{Connection, Packet, Selection};
+use crate::transport::{Connection, Packet, Selection};
 
 /// The most that one turn reads from one link, so that a bulk transfer cannot starve the others.
 const READ_BUFFER_BYTES: usize = 256 << 10;

@@ -35,9 +35,9 @@ use sinbrook_protocol::{Identity, LinkId, Node};
 use storage::Storage;
 use tokio::sync::mpsc::UnboundedSender;
 
-use crate::peer::{DialRequest, Packet, PeerTable};
 use crate::random::generate_random_bytes;
 use crate::store::{Store, StoreError};
+use crate::transport::{DialRequest, Packet, PeerTable};
 
 const WAKER_TOKEN: Token = Token(usize::MAX);
 /// Enough for every socket of the largest hub. Only the used part is resident.

@@ -5,14 +5,13 @@ use std::io;
 use std::sync::Arc;
 
 use sinbrook_protocol::node::{InstanceCheck, InstanceId};
+use sinbrook_protocol::storage::TrustlineRecord;
 use sinbrook_protocol::{LinkId, PublicKey, Signer, TrustlineId};
 use tokio::sync::Semaphore;
 
 use super::Engine;
-use crate::peer::{
-    Announcement, Call, Connection, Control, DialRequest, DialTarget, DisconnectionCause, Packet, parse_relayed_address,
-};
-use crate::profile::is_side_closed;
+use crate::address::{Announcement, parse_relayed_address};
+use crate::transport::{Call, Connection, Control, DialRequest, DialTarget, DisconnectionCause, Packet};
 
 const MAX_CALLS_OF_PEERS: usize = 256;
 const MAX_CALLS_OF_STRANGERS: usize = 16;
@@ -110,7 +109,8 @@ impl Engine {
         if self.links.get_connection(link).is_some() {
             self.links.get_dial_state(link).tried_addresses.clone_from(&addresses);
         }
-        Some(DialTarget::new(&self.node.get_trustline(link), self.node.get_instance(), addresses))
+        let &TrustlineRecord { peer_key, peer_head: credential, .. } = self.node.get_trustline(link).record;
+        Some(DialTarget { addresses, peer_key, credential, instance: self.node.get_instance() })
     }
 
     /// Returns the addresses that `link` needs dialed, and records whether there are any. A relayed link tries the
@@ -145,7 +145,7 @@ impl Engine {
     /// Tells the peer of `link`, if it is connected, how it can reach this node.
     pub(super) fn send_announcement(&mut self, link: LinkId) {
         let own = self.peers.watch_own_announcement().borrow().clone();
-        let is_relay = own.is_relay && !is_side_closed(&self.node.get_trustline(link));
+        let is_relay = own.is_relay && !self.node.get_trustline(link).is_side_closed();
         let announcement = Announcement { is_relay, ..own };
         self.send_packet(link, &Packet::Control(Control::Announcement(announcement)));
         self.request_heartbeats(link);
@@ -155,7 +155,7 @@ impl Engine {
     pub(super) fn send_call(&mut self, target_key: PublicKey, call: Call) -> bool {
         let is_reachable = |&link: &LinkId| {
             let trustline = self.node.get_trustline(link);
-            trustline.is_connected && !is_side_closed(&trustline)
+            trustline.is_connected && !trustline.is_side_closed()
         };
         let link = self.find_peer_link(target_key).filter(is_reachable);
         link.inspect(|&link| self.send_packet(link, &Packet::Control(Control::Call(call)))).is_some()

@@ -13,7 +13,7 @@ use sinbrook_protocol::wire::{LedgerMessage, Message};
 use sinbrook_protocol::{Identity, LinkId, Node, PublicKey, Signature, Signer};
 
 use super::workers::{filter_map_in_parallel, is_parallel};
-use crate::peer::Packet;
+use crate::transport::Packet;
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Check {

@@ -1,24 +1,12 @@
 //! The invited firm's part of an invitation.
 
-use serde::{Deserialize, Serialize};
-use sinbrook_protocol::trustline::{Profile, Terms};
+use sinbrook_protocol::trustline::Profile;
 use sinbrook_protocol::{PublicKey, TrustlineId};
 
-use super::{Invitation, InvitationError, Invitations, assign_account_code, check_expiry};
+use super::{InvitationError, Invitations, assign_account_code, check_expiry};
 use crate::calendar::read_wall_clock;
 use crate::config::ConfigError;
-use crate::contacts::Contacts;
-
-/// A firm's answer to an invitation.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Acceptance {
-    /// The invitation.
-    pub invitation: Invitation,
-    /// The invited firm's terms.
-    pub terms: Terms,
-    /// The code that the trustline gets at the invited firm.
-    pub account_code: Option<String>,
-}
+use crate::contacts::{Acceptance, Contacts, Invitation};
 
 impl Invitations {
     /// As the invited firm, checks what can be checked without the inviter.

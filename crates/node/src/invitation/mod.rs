@@ -5,27 +5,23 @@
 //! acceptance may be repeated, and a finished one is refused.
 
 mod acceptance;
-mod text;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use acceptance::Acceptance;
-use serde::{Deserialize, Serialize};
-use sinbrook_books::table::fold_case;
 use sinbrook_protocol::node::{DocumentState, SubmitError};
 use sinbrook_protocol::trustline::{Profile, Rejection, SetOffTerms, Terms};
 use sinbrook_protocol::{Digest, Node, PublicKey, Time, TrustlineId};
-pub use text::{Extension, Invitation};
 
 use crate::calendar::{read_wall_clock, to_timestamp};
 use crate::config::ConfigError;
-use crate::contacts::{ContactBook, Contacts, validate_label};
+use crate::contacts::{
+    ContactBook, Contacts, Extension, Invitation, IssuedInvitation, get_invitation_id, validate_label,
+};
 use crate::engine::EngineHandle;
-use crate::peer::PeerTable;
-use crate::profile::is_side_closed;
 use crate::random::generate_random_bytes;
+use crate::transport::PeerTable;
 
 /// How long an invitation is valid unless its maker says otherwise.
 const DEFAULT_VALIDITY: Duration = Duration::from_hours(14 * 24);
@@ -69,42 +65,6 @@ pub struct Draft {
     pub peer_address: Option<String>,
     /// The default is 14 days from now.
     pub expires_at: Option<Time>,
-}
-
-/// An invitation as its maker keeps it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct IssuedInvitation {
-    /// What the invited firm sees.
-    pub invitation: Invitation,
-    /// When it was made.
-    pub created_at: Time,
-    /// See [`Draft::account_code`].
-    pub account_code: Option<String>,
-    /// See [`Draft::label`].
-    pub label: Option<String>,
-    /// The firm that used it.
-    pub accepted_by: Option<PublicKey>,
-}
-
-impl IssuedInvitation {
-    /// Returns whether it can be accepted at `now`.
-    pub fn is_open(&self, now: Time) -> bool {
-        self.accepted_by.is_none() && now < self.invitation.expires_at
-    }
-
-    /// Returns the account code in the form in which codes are compared.
-    pub fn get_code_key(&self) -> Option<String> {
-        self.account_code.as_deref().map(fold_case)
-    }
-
-    /// Returns whether it is open and makes the same offer as `other`, whose relays and default expiry do not count.
-    fn is_repeated_by(&self, other: &Self, has_default_expiry: bool) -> bool {
-        let expires_at = if has_default_expiry { self.invitation.expires_at } else { other.invitation.expires_at };
-        let mut repeat = Invitation { nonce: self.invitation.nonce, expires_at, ..other.invitation.clone() };
-        repeat.extension.iter_mut().for_each(|extension| extension.relays = self.invitation.get_relays().into());
-        repeat.extension.take_if(|extension| self.invitation.extension.is_none() && *extension == Extension::default());
-        self.is_open(other.created_at) && self.invitation == repeat
-    }
 }
 
 /// One node's part in invitations, as the inviter and as the invited firm.
@@ -201,7 +161,7 @@ impl Invitations {
     pub(crate) async fn redeem_invitation(&self, peer_key: PublicKey, proof: Digest) -> Result<(), InvitationError> {
         let trustline = TrustlineId::from_keys(self.own_key, peer_key);
         let is_closed =
-            move |node: &Node| node.find_link(trustline).is_some_and(|link| is_side_closed(&node.get_trustline(link)));
+            move |node: &Node| node.find_link(trustline).is_some_and(|link| node.get_trustline(link).is_side_closed());
         let is_closed = self.engine.look_up(is_closed).await;
         // A stranger is refused before it costs a copy of the contacts.
         let id = find_redeemable(&self.contacts.get(), peer_key, proof, is_closed)?.invitation.get_id();
@@ -276,7 +236,7 @@ fn find_redeemable(
     proof: Digest,
     is_closed: bool,
 ) -> Result<&IssuedInvitation, InvitationError> {
-    let issued = contacts.invitations.get(&text::get_invitation_id(proof));
+    let issued = contacts.invitations.get(&get_invitation_id(proof));
     let is_superseded = |IssuedInvitation { invitation, created_at, .. }: &IssuedInvitation| {
         let trustline = TrustlineId::from_keys(invitation.inviter_key, peer_key);
         // Format 1 did not record whether a closure came after the invitation.

@@ -11,10 +11,11 @@ use sinbrook_protocol::PublicKey;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
-use super::address::parse_relayed_address;
 use super::handshake::{HANDSHAKE_TIMEOUT, Stream, get_peer_key, read_message, split_stream, write_message};
 use super::relay::ForwardResult;
-use super::{Admission, DisconnectionCause, Endpoint, socket};
+use super::{Admission, Endpoint, socket};
+use crate::address::parse_relayed_address;
+use crate::transport::DisconnectionCause;
 
 /// The head start of each address over the next. A failure starts the next one at once (RFC 8305, section 5).
 const ATTEMPT_DELAY: Duration = Duration::from_secs(1);

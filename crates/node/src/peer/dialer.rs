@@ -3,16 +3,17 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use sinbrook_protocol::node::{InstanceId, TrustlineView};
+use sinbrook_protocol::LinkId;
 use sinbrook_protocol::trustline::Side;
-use sinbrook_protocol::{LinkId, PublicKey};
+use tokio::sync::Semaphore;
 use tokio::sync::mpsc::UnboundedReceiver;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::Endpoint;
 use super::connector::DialError;
-use super::{Admission, Call, Endpoint, parse_relayed_address};
+use crate::address::parse_relayed_address;
 use crate::random::generate_random_bytes;
+use crate::transport::DialRequest;
 
 /// Bounds the memory of a hub that dials all of its peers at once.
 const MAX_ACTIVE_ATTEMPTS: usize = 128;
@@ -29,53 +30,6 @@ const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(2);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(15);
 /// The count of failed attempts at which the log reports a peer, once for each outage.
 const REPORTED_FAILURE_COUNT: u32 = 10;
-
-/// The engine's request for a task that makes or tests connections.
-pub enum DialRequest {
-    /// Dial a trustline for as long as the engine has a [`DialTarget`] for it.
-    Link {
-        /// The trustline.
-        link: LinkId,
-        /// This node's side.
-        side: Side,
-        /// A connection has just ended, so the peer may dial too.
-        is_redial: bool,
-    },
-    /// Make the engine send heartbeats for as long as it needs them.
-    Heartbeats,
-    /// Answer the call of a relay.
-    Callback {
-        /// The peer that relays.
-        relay_key: PublicKey,
-        /// Its direct addresses.
-        addresses: Vec<String>,
-        /// Its call.
-        call: Call,
-        /// Held until the caller is admitted or refused.
-        permit: OwnedSemaphorePermit,
-    },
-}
-
-/// What one attempt needs.
-pub struct DialTarget {
-    pub(super) addresses: Vec<String>,
-    pub(super) peer_key: PublicKey,
-    pub(super) admission: Admission,
-}
-
-impl DialTarget {
-    /// Returns the target by which `instance` dials the peer of `trustline` at `addresses`, in their order.
-    pub fn new(trustline: &TrustlineView<'_>, instance: InstanceId, addresses: Vec<String>) -> Self {
-        let admission = Admission::Trustline { credential: trustline.record.peer_head, instance };
-        Self { addresses, peer_key: trustline.record.peer_key, admission }
-    }
-
-    fn get_retry_delay(&self, outage: Duration) -> Duration {
-        let has_relay = self.addresses.iter().any(|address| parse_relayed_address(address).is_some());
-        let divisor = if has_relay { RELAYED_OUTAGE_DIVISOR } else { OUTAGE_DIVISOR };
-        add_jitter((outage / divisor).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY))
-    }
-}
 
 /// Serves the engine's requests until it stops.
 pub async fn run_dialer(mut requests: UnboundedReceiver<DialRequest>, endpoint: Arc<Endpoint>) {
@@ -122,7 +76,7 @@ async fn dial_until_connected(link: LinkId, endpoint: &Endpoint, attempt_permits
         endpoint.wait_until_reachable().await;
         let permit = attempt_permits.acquire().await;
         let Some(target) = endpoint.engine.get_dial_target(link).await else { return };
-        let (peer_key, retry_delay) = (target.peer_key, target.get_retry_delay(started_at.elapsed()));
+        let (peer_key, retry_delay) = (target.peer_key, get_retry_delay(&target.addresses, started_at.elapsed()));
         let mut attempt = Box::pin(endpoint.dial_link(link, target));
         let early_result = timeout(ACTIVE_ATTEMPT_TIME, &mut attempt).await;
         drop(permit);
@@ -149,4 +103,10 @@ async fn dial_until_connected(link: LinkId, endpoint: &Endpoint, attempt_permits
 /// Returns 0.5 to 1.5 times `delay`.
 pub(super) fn add_jitter(delay: Duration) -> Duration {
     delay.mul_f64(0.5 + f64::from(u16::from_le_bytes(generate_random_bytes())) / f64::from(u16::MAX))
+}
+
+fn get_retry_delay(addresses: &[String], outage: Duration) -> Duration {
+    let has_relay = addresses.iter().any(|address| parse_relayed_address(address).is_some());
+    let divisor = if has_relay { RELAYED_OUTAGE_DIVISOR } else { OUTAGE_DIVISOR };
+    add_jitter((outage / divisor).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY))
 }

@@ -15,13 +15,15 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
-use super::connection::{LENGTH_BYTES, decode_length, encode_message};
 use super::connector::DialError;
-use super::{Connection, DialTarget, DisconnectionCause, PeerTable, Relay, parse_relayed_address, socket, tls};
+use super::{Relay, socket, tls};
+use crate::address::parse_relayed_address;
 use crate::engine::EngineHandle;
 use crate::invitation::Invitations;
 use crate::listener::accept_connections;
-use crate::random::generate_random_bytes;
+use crate::transport::{
+    Connection, DialTarget, DisconnectionCause, LENGTH_BYTES, PeerTable, decode_length, encode_message,
+};
 
 pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_INBOUND_HANDSHAKES: usize = 256;
@@ -65,33 +67,6 @@ pub enum Admission {
 
 /// The listener's answer to an [`Admission`]. An error is the cause of a refusal.
 pub(super) type AdmissionResult = Result<(), String>;
-
-/// The sequencer's choice of a connection.
-///
-/// Both ends dial, so two connections can arrive in a different order at each end. The sequencer alone decides, and
-/// numbers its decisions.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Selection {
-    run_id: [u8; 8],
-    number: u64,
-}
-
-impl Selection {
-    /// Returns the value that precedes the selections of a new process.
-    pub fn start_run() -> Self {
-        Self { run_id: generate_random_bytes(), number: 0 }
-    }
-
-    /// Returns the next selection of the same process.
-    pub fn get_next(self) -> Self {
-        Self { number: self.number + 1, ..self }
-    }
-
-    /// Returns whether this selection, which arrived after `current`, replaces it.
-    pub fn supersedes(self, current: Self) -> bool {
-        self.run_id != current.run_id || self.number > current.number
-    }
-}
 
 /// This node's end of all handshakes.
 pub struct Endpoint {
@@ -140,7 +115,8 @@ impl Endpoint {
         let (mut stream, address) = self.connect_any(&target.addresses, target.peer_key).await?;
         let relay_address = parse_relayed_address(address).map(|(_, relay_address)| relay_address.into());
         let handshake = async {
-            write_message(&mut stream, &target.admission).await?;
+            let DialTarget { credential, instance, .. } = target;
+            write_message(&mut stream, &Admission::Trustline { credential, instance }).await?;
             read_message::<AdmissionResult>(&mut stream).await?.map_err(|cause| DialError {
                 cause: DisconnectionCause::Refused,
                 detail: format!("the peer refused: {}", cause.escape_debug()),

@@ -18,7 +18,8 @@ use super::dialer::add_jitter;
 use super::handshake::{AdmissionResult, HANDSHAKE_TIMEOUT, Stream, read_message, write_message};
 use super::{Admission, Endpoint};
 use crate::calendar::read_wall_clock;
-use crate::invitation::{Acceptance, Invitation, InvitationError};
+use crate::contacts::{Acceptance, Invitation};
+use crate::invitation::InvitationError;
 
 const MIN_OFFER_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_OFFER_INTERVAL: Duration = Duration::from_secs(45);

@@ -1,4 +1,4 @@
-//! Connections to other nodes.
+//! Dialing, accepting and relaying the connections to other nodes.
 //!
 //! A connection is TLS 1.3 with both ends' Ed25519 keys as raw public keys. Every message on it is a big-endian
 //! 32-bit length and a postcard value. It starts with:
@@ -10,8 +10,6 @@
 //! Each later message is a `Packet`. An invitation is accepted on a connection of its own. A relay forwards the bytes
 //! of either kind of connection, and is not an end of its TLS.
 
-mod address;
-mod connection;
 mod connector;
 mod dialer;
 mod handshake;
@@ -20,19 +18,12 @@ mod invitations;
 mod quota;
 mod relay;
 mod socket;
-mod status;
-mod table;
 #[cfg(test)]
 mod tests;
 mod tls;
 
-pub use address::format_relayed_address;
-pub(crate) use address::{Announcement, parse_relayed_address, validate_peer_address, validate_relays};
-pub(crate) use connection::{Connection, Control, Packet};
-pub(crate) use dialer::{DialRequest, DialTarget, run_dialer};
+pub(crate) use dialer::run_dialer;
 use handshake::Admission;
-pub(crate) use handshake::{Endpoint, Selection};
-pub(crate) use relay::{Call, Relay};
+pub(crate) use handshake::Endpoint;
+pub(crate) use relay::Relay;
 pub(crate) use socket::bind_listener;
-pub use status::{ConnectionState, ConnectionStatus, DisconnectionCause};
-pub use table::PeerTable;

@@ -23,21 +23,14 @@ use tokio::time::{Instant, sleep, timeout};
 use super::connector::DialError;
 use super::handshake::{Stream, split_stream, write_message};
 use super::quota::Quotas;
-use super::{Admission, DisconnectionCause, Endpoint};
+use super::{Admission, Endpoint};
+use crate::transport::{Call, DisconnectionCause};
 
 /// How long a caller waits for the partner's callback.
 const CALLBACK_TIMEOUT: Duration = Duration::from_secs(5);
 /// At this many waiting calls the oldest one ends, so that calls which a partner ignores cannot keep others out.
 const MAX_WAITING_CALLS: usize = 1024;
 const COPY_BUFFER_BYTES: usize = 16 << 10;
-
-/// A relay's request that its partner dial it for a new session.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Call {
-    id: u64,
-    /// The caller according to the relay. It only decides the priority: the handshake proves the key.
-    pub caller_key: PublicKey,
-}
 
 /// Why a relay does not forward.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

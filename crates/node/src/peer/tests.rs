@@ -10,7 +10,8 @@ use sinbrook_protocol::trustline::Rejection;
 use sinbrook_protocol::wire::{Frame, LedgerMessage, MAX_FRAME_BYTES, Message};
 use sinbrook_protocol::{Identity, Signer};
 
-use super::{Connection, Packet, Selection, tls};
+use super::tls;
+use crate::transport::{Connection, Packet, Selection};
 
 /// Only bounds a failing test.
 const EVENT_TIMEOUT: Duration = Duration::from_secs(30);

@@ -6,38 +6,14 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-
 use super::{Node, Output};
+use crate::instance::{DuplicateProof, InstanceId};
 use crate::trustline::Violation;
 use crate::wire::{Message, encode};
-use crate::{Digest, LinkId, PublicKey, Signature, Time};
+use crate::{LinkId, PublicKey, Time};
 
 /// The least time between two [`Output::Duplicate`]s of one link.
 const REPORT_INTERVAL: Duration = Duration::from_secs(60);
-
-/// Identifies one run of a node. An earlier run has the lower id.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct InstanceId {
-    started_at: Time,
-    nonce: [u8; 16],
-}
-
-impl InstanceId {
-    pub(super) fn new(started_at: Time, seed: [u8; 32]) -> Self {
-        let digest = Digest::compute(&[b"instance", &seed]);
-        Self { started_at, nonce: std::array::from_fn(|index| digest.0[index]) }
-    }
-}
-
-/// Shows to a refused instance that another one was running after its own start.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct DuplicateProof {
-    /// The other instance.
-    pub signer: InstanceId,
-    /// Its signature of both ids.
-    pub signature: Signature,
-}
 
 /// Whether an instance of a peer may connect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use super::effects::Effect;
 use super::{Node, RequestId};
-use crate::effects::Effect;
 use crate::identity::LiftId;
 use crate::lift::{LiftOutput, LiftRequest, ReservationStatus, Route, Signal};
 use crate::storage::Write;

@@ -8,6 +8,7 @@
 
 mod clearing;
 mod documents;
+mod effects;
 mod instances;
 mod lifts;
 mod link;
@@ -22,11 +23,12 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 use std::time::Duration;
 
-pub use instances::{Duplicate, DuplicateProof, InstanceCheck, InstanceId};
+pub use crate::instance::{DuplicateProof, InstanceId};
+pub use instances::{Duplicate, InstanceCheck};
 pub use types::*;
 
+use self::effects::{Effect, EffectQueue};
 use crate::discovery::Discovery;
-use crate::effects::{Effect, EffectQueue};
 use crate::lift::Participant;
 use crate::storage::{Archive, Snapshot, TrustlineRecord};
 use crate::trustline::{ConnectionId, Document, Effect as LedgerEffect, Replica, SignedHead, TrustlineState};

@@ -3,9 +3,9 @@
 use std::cmp::Reverse;
 
 use super::clearing::ClearingLink;
+use super::effects::Effect;
 use super::{DisconnectReason, InstanceId, Node, Output};
 use crate::connection::{Connection, Protocol};
-use crate::effects::Effect;
 use crate::trustline::Violation;
 use crate::wire::{Frame, Message};
 use crate::{LinkId, Time};

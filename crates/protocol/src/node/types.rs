@@ -77,7 +77,18 @@ pub struct TrustlineView<'a> {
     pub caught_up_count: Option<u64>,
 }
 
-impl TrustlineView<'_> {
+impl<'a> TrustlineView<'a> {
+    /// Returns the name in the peer's profile.
+    pub fn get_peer_name(&self) -> &'a str {
+        &self.record.state.parties[self.side.get_opposite()].profile.name
+    }
+
+    /// Returns whether this node's side was open and is closed.
+    pub fn is_side_closed(&self) -> bool {
+        let party = &self.record.state.parties[self.side];
+        party.has_opened() && !party.is_open
+    }
+
     /// Returns the `host:port` to dial: the one in the peer's profile, or else the one that the user gave.
     pub fn get_dial_address(&self) -> Option<&str> {
         let profile = &self.record.state.parties[self.side.get_opposite()].profile;

@@ -6,9 +6,9 @@
 
 use std::time::Duration;
 
+use super::effects::Effect;
 use super::write_pacer::WritePacer;
 use super::{Node, Output, RequestId};
-use crate::effects::Effect;
 use crate::storage::{Write, WriteBatch};
 use crate::trustline::{Head, SignedHead};
 use crate::{LinkId, Time};

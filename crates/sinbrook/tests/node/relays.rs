@@ -1,8 +1,9 @@
 //! Firms without an open port, and firms that change their address.
 
 use rustix::process::Signal;
+use sinbrook_node::address::format_relayed_address;
 use sinbrook_node::api::addresses::OwnAddresses;
-use sinbrook_node::peer::{ConnectionState, ConnectionStatus, DisconnectionCause, format_relayed_address};
+use sinbrook_node::transport::{ConnectionState, ConnectionStatus, DisconnectionCause};
 use sinbrook_protocol::TrustlineId;
 
 use crate::invitations::{check_trustline, create_invitation, launch_without_listener};

@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
 use std::path::Path;
 
 use anyhow::{Context, ensure};
-use sinbrook_node::config::validate_dial_address;
+use sinbrook_node::address::validate_dial_address;
 use tokio::sync::watch;
 
 use super::NetworkOptions;

@@ -3,38 +3,16 @@
 use std::io::{self, ErrorKind, Read, Write};
 
 use mio::net::TcpStream;
-use serde::{Deserialize, Serialize};
-use sinbrook_protocol::wire::{self, Frame, MAX_FRAME_BYTES};
+use serde::Serialize;
+use sinbrook_protocol::wire::{self, MAX_FRAME_BYTES};
 
-use super::{Announcement, Call, Selection};
+use super::{Packet, Selection};
 
 /// The size of the length that precedes each message.
-pub(super) const LENGTH_BYTES: usize = 4;
+pub(crate) const LENGTH_BYTES: usize = 4;
 /// A peer that leaves more output than this unread is disconnected. One turn can queue a whole window of the log, which
 /// is eight batches of up to a frame each, and a lower limit would then end every connection in the same way.
 const MAX_UNSENT_BYTES: usize = 8 * MAX_FRAME_BYTES;
-
-/// A message on an admitted connection.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Packet {
-    /// For the protocol core.
-    Frame(Frame),
-    /// For the process around it.
-    Control(Control),
-}
-
-/// A message about connections, which the protocol core does not see.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Control {
-    /// How the sender can be reached.
-    Announcement(Announcement),
-    /// The sender is a relay, at which a caller waits for the receiver.
-    Call(Call),
-    /// Tests whether the relay still forwards.
-    Heartbeat,
-    /// Answers a heartbeat.
-    HeartbeatReply,
-}
 
 /// A TLS connection whose socket is polled edge-triggered.
 pub struct Connection {
@@ -52,7 +30,7 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub(super) fn new(
+    pub(crate) fn new(
         socket: TcpStream,
         mut tls: rustls::Connection,
         selection: Option<Selection>,
@@ -173,7 +151,7 @@ impl Connection {
 }
 
 /// Replaces the content of `buffer` with the length and the encoding of `message`.
-pub(super) fn encode_message(message: &impl Serialize, buffer: &mut Vec<u8>) {
+pub(crate) fn encode_message(message: &impl Serialize, buffer: &mut Vec<u8>) {
     buffer.clear();
     buffer.extend([0; LENGTH_BYTES]);
     postcard::to_extend(message, buffer).expect("messages serialize without error");
@@ -182,7 +160,7 @@ pub(super) fn encode_message(message: &impl Serialize, buffer: &mut Vec<u8>) {
 }
 
 /// Returns the length of the message that follows `prefix`.
-pub(super) fn decode_length(prefix: [u8; LENGTH_BYTES], max_bytes: usize) -> io::Result<usize> {
+pub(crate) fn decode_length(prefix: [u8; LENGTH_BYTES], max_bytes: usize) -> io::Result<usize> {
     match u32::from_be_bytes(prefix) as usize {
         length if length > max_bytes => {
             Err(io::Error::other(format!("a message has {length} bytes; the maximum is {max_bytes}")))

@@ -3,6 +3,9 @@
 //!
 //! No peer can give this data back, so it is apart from the ledger, which may be lost or replaced by an older copy.
 
+mod invitation;
+mod records;
+
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
@@ -13,9 +16,11 @@ use sinbrook_books::table::is_equal_ignoring_case;
 use sinbrook_protocol::{Node, PublicKey, Time, TrustlineId};
 use tokio::sync::watch;
 
+pub(crate) use self::invitation::get_invitation_id;
+pub use self::invitation::{Extension, Invitation};
+pub use self::records::{Acceptance, IssuedInvitation};
 use crate::config::ConfigError;
 use crate::files::{attach_path, write_private_file};
-use crate::invitation::{Acceptance, IssuedInvitation};
 
 /// The name of the file in a data directory. It is absent until there is something to keep.
 pub const CONTACTS_FILE_NAME: &str = "contacts.json";

@@ -11,9 +11,7 @@ use sinbrook_protocol::trustline::{
 };
 use sinbrook_protocol::{Amount, Digest, PublicKey, Time, wire};
 
-use super::InvitationError;
-use crate::config::validate_dial_address;
-use crate::peer::{Announcement, validate_peer_address, validate_relays};
+use crate::address::{Announcement, validate_dial_address, validate_peer_address, validate_relays};
 
 /// The digit is the version of the first part, [`BaseFields`].
 const PREFIX: &str = "sinbrook1:";
@@ -125,7 +123,7 @@ impl Invitation {
     }
 
     /// Returns the document with which either firm opens its side. Its number makes a repeat harmless.
-    pub(super) fn build_open_document(&self, profile: Profile, terms: Terms) -> Document {
+    pub(crate) fn build_open_document(&self, profile: Profile, terms: Terms) -> Document {
         let mut settings = Setting::list_opening(profile, terms);
         if let Some(Extension { set_off, .. }) = self.extension {
             settings.extend(set_off.to_settings());
@@ -138,7 +136,7 @@ impl Invitation {
     }
 
     /// Checks the ranges of all fields.
-    pub(super) fn validate(&self) -> Result<(), String> {
+    pub(crate) fn validate(&self) -> Result<(), String> {
         self.profile.address.as_deref().map_or(Ok(()), validate_dial_address)?;
         self.peer_address.iter().try_for_each(|address| validate_peer_address(address, None))?;
         validate_relays(self.get_relays())?;
@@ -147,7 +145,7 @@ impl Invitation {
 }
 
 /// Returns the identifier of the invitation that has `proof`.
-pub(super) fn get_invitation_id(proof: Digest) -> String {
+pub(crate) fn get_invitation_id(proof: Digest) -> String {
     hex::encode(&Digest::compute(&[&proof.0]).0[..8])
 }
 
@@ -165,20 +163,20 @@ impl fmt::Display for Invitation {
 }
 
 impl FromStr for Invitation {
-    type Err = InvitationError;
+    type Err = String;
 
     /// Ignores the line breaks and quotation marks that mail programs add.
-    fn from_str(text: &str) -> Result<Self, InvitationError> {
+    fn from_str(text: &str) -> Result<Self, String> {
         let text = text.replace(|character: char| character.is_whitespace() || "<>\"'".contains(character), "");
         let Some(encoded) = text.strip_prefix(PREFIX) else {
-            return Err(InvitationError::Invalid(format!("an invitation starts with {PREFIX:?}")));
+            return Err(format!("an invitation starts with {PREFIX:?}"));
         };
         let bytes = URL_SAFE_NO_PAD.decode(encoded).unwrap_or_default();
         let invitation: Self = (bytes.split_last_chunk())
             .filter(|(content, checksum)| compute_checksum(content) == **checksum)
             .and_then(|(content, _)| Self::decode(content))
-            .ok_or_else(|| InvitationError::Invalid("the invitation is truncated or altered; copy all of it".into()))?;
-        invitation.validate().map_err(InvitationError::Invalid)?;
+            .ok_or("the invitation is truncated or altered; copy all of it")?;
+        invitation.validate()?;
         Ok(invitation)
     }
 }

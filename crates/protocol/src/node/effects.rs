@@ -14,7 +14,7 @@ use sinbrook_ledger::{
 };
 use sinbrook_lift::{Schedule, Signal};
 
-use crate::node::Output;
+use super::Output;
 use crate::storage::{Archive, Refusal, StoredEntry, Write, WriteBatch};
 use crate::wire::Message;
 

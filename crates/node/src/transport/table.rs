@@ -8,11 +8,11 @@ use sinbrook_protocol::node::TrustlineView;
 use sinbrook_protocol::{PublicKey, Time, TrustlineId};
 use tokio::sync::watch;
 
-use super::address::{Announcement, MAX_RELAYS, parse_relayed_address};
+use super::peer_list::{PeerList, PeerRecord};
 use super::{ConnectionState, ConnectionStatus, DisconnectionCause};
+use crate::address::{Announcement, MAX_RELAYS, parse_relayed_address};
 use crate::calendar::{read_wall_clock, to_timestamp};
 use crate::config::Config;
-use crate::peer_list::{PeerList, PeerRecord};
 
 /// The state of a peer in this run.
 enum PeerState {
@@ -83,7 +83,7 @@ impl PeerTable {
     }
 
     /// Returns a receiver that changes when the user gives a known peer a new address.
-    pub(super) fn watch_given_addresses(&self) -> watch::Receiver<()> {
+    pub(crate) fn watch_given_addresses(&self) -> watch::Receiver<()> {
         self.address_signal.subscribe()
     }
 
@@ -154,7 +154,7 @@ impl PeerTable {
     }
 
     /// Records why a dial failed, unless `peer_key` is connected.
-    pub(super) fn set_dial_failure(&self, peer_key: PublicKey, cause: DisconnectionCause) {
+    pub(crate) fn set_dial_failure(&self, peer_key: PublicKey, cause: DisconnectionCause) {
         if let Some(PeerState::Disconnected(current_cause)) = self.lock_peers().states.get_mut(&peer_key) {
             *current_cause = cause;
         }

@@ -12,12 +12,9 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::{PublicKey, Time};
 
-use crate::config::validate_dial_address;
+use crate::address::{Announcement, validate_dial_address};
+use crate::config::PEER_LIST_FILE_NAME;
 use crate::files::{FileError, attach_path, build_private_options, write_private_file};
-use crate::peer::Announcement;
-
-/// The name of the list in a data directory.
-pub const PEER_LIST_FILE_NAME: &str = "peers.txt";
 
 /// The file is rewritten when it has more lines than this for each peer.
 const MAX_LINES_PER_PEER: usize = 16;

@@ -3,8 +3,6 @@
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::PublicKey;
 
-use crate::config::validate_dial_address;
-
 /// The most relays that a firm lists. Each one lengthens its invitations, and is dialed while the firm is offline.
 pub const MAX_RELAYS: usize = 4;
 
@@ -42,6 +40,19 @@ pub fn format_relayed_address(public_key: PublicKey, relay_address: &str) -> Str
 pub fn parse_relayed_address(address: &str) -> Option<(PublicKey, &str)> {
     let (public_key, relay_address) = address.split_once('@')?;
     Some((public_key.parse().ok()?, relay_address))
+}
+
+/// Checks that `address` has the form `host:port`.
+pub fn validate_dial_address(address: &str) -> Result<(), String> {
+    let is_host = |host: &str| (1..=190).contains(&host.len()) && host.bytes().all(|byte| byte.is_ascii_graphic());
+    match address.rsplit_once(':') {
+        Some((host, port))
+            if is_host(host) && !host.contains(['/', '@']) && port.parse::<u16>().is_ok_and(|port| port > 0) =>
+        {
+            Ok(())
+        }
+        _ => Err(format!("address {address:?} is not of the form host:port")),
+    }
 }
 
 /// Checks that `address` has one of the two forms, and names no key other than `peer_key` if that is known.

@@ -1,0 +1,66 @@
+//! The messages on an admitted connection.
+
+use serde::{Deserialize, Serialize};
+use sinbrook_protocol::PublicKey;
+use sinbrook_protocol::wire::Frame;
+
+use crate::address::Announcement;
+use crate::random::generate_random_bytes;
+
+/// A message on an admitted connection.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Packet {
+    /// For the protocol core.
+    Frame(Frame),
+    /// For the process around it.
+    Control(Control),
+}
+
+/// A message about connections, which the protocol core does not see.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Control {
+    /// How the sender can be reached.
+    Announcement(Announcement),
+    /// The sender is a relay, at which a caller waits for the receiver.
+    Call(Call),
+    /// Tests whether the relay still forwards.
+    Heartbeat,
+    /// Answers a heartbeat.
+    HeartbeatReply,
+}
+
+/// A relay's request that its partner dial it for a new session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Call {
+    /// The callback names it.
+    pub id: u64,
+    /// The caller according to the relay. It only decides the priority: the handshake proves the key.
+    pub caller_key: PublicKey,
+}
+
+/// The sequencer's choice of a connection.
+///
+/// Both ends dial, so two connections can arrive in a different order at each end. The sequencer alone decides, and
+/// numbers its decisions.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Selection {
+    run_id: [u8; 8],
+    number: u64,
+}
+
+impl Selection {
+    /// Returns the value that precedes the selections of a new process.
+    pub fn start_run() -> Self {
+        Self { run_id: generate_random_bytes(), number: 0 }
+    }
+
+    /// Returns the next selection of the same process.
+    pub fn get_next(self) -> Self {
+        Self { number: self.number + 1, ..self }
+    }
+
+    /// Returns whether this selection, which arrived after `current`, replaces it.
+    pub fn supersedes(self, current: Self) -> bool {
+        self.run_id != current.run_id || self.number > current.number
+    }
+}
