@@ -217,6 +217,7 @@ impl Engine {
         }
         packets.shrink_to(MAX_LINKS_PER_READ);
         self.packet_buffer = packets;
+        failures.dedup_by_key(|(link, _)| *link);
         failures.into_iter().for_each(|(link, error)| self.fail_link(link, &error));
     }
 

@@ -3,6 +3,7 @@
 use std::fmt::Display;
 use std::io;
 use std::sync::Arc;
+use std::time::Instant;
 
 use sinbrook_protocol::node::{InstanceCheck, InstanceId};
 use sinbrook_protocol::storage::TrustlineRecord;
@@ -166,6 +167,8 @@ impl Engine {
         let peer_key = self.node.get_trustline(link).record.peer_key;
         match control {
             Control::Announcement(announcement) => {
+                let connection = self.links.get_connection(link).ok_or(io::ErrorKind::NotConnected)?;
+                connection.count_announcement(Instant::now())?;
                 announcement.validate().map_err(|_| io::Error::other("the peer announced malformed addresses"))?;
                 self.peers.set_announcement(peer_key, announcement);
                 self.request_dial(link, true);

@@ -26,7 +26,7 @@ const OUTAGE_DIVISOR: u32 = 300;
 /// The same for a peer with relays. Each attempt costs every relay a handshake, and many peers go offline at once.
 const RELAYED_OUTAGE_DIVISOR: u32 = 20;
 /// The least time between two announcements to all peers, which a peer that relays could otherwise trigger at will.
-const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(2);
+pub(super) const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(2);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(15);
 /// The count of failed attempts at which the log reports a peer, once for each outage.
 const REPORTED_FAILURE_COUNT: u32 = 10;

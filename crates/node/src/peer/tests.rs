@@ -2,7 +2,7 @@
 
 use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use mio::{Events, Interest, Poll, Token};
 use rustls::{ClientConfig, ClientConnection, ServerConnection};
@@ -139,4 +139,15 @@ fn sequencer_replaces_its_connection_only_with_an_inbound_one() {
         assert!(inbound.supersedes(&current));
         assert!(!outbound.supersedes(&current));
     }
+}
+
+#[test]
+fn bounds_the_rate_of_announcements() {
+    let [mut connection, _] = connect_pair(None);
+    let mut now = Instant::now();
+    for _ in 0..100 {
+        connection.count_announcement(now).unwrap();
+        now += super::dialer::ANNOUNCEMENT_INTERVAL;
+    }
+    assert_eq!((0..100).take_while(|_| connection.count_announcement(now).is_ok()).count(), 16);
 }

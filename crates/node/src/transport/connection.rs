@@ -1,6 +1,7 @@
 //! An admitted connection, which the engine reads and writes without blocking.
 
 use std::io::{self, ErrorKind, Read, Write};
+use std::time::{Duration, Instant};
 
 use mio::net::TcpStream;
 use serde::Serialize;
@@ -13,6 +14,10 @@ pub(crate) const LENGTH_BYTES: usize = 4;
 /// A peer that leaves more output than this unread is disconnected. One turn can queue a whole window of the log, which
 /// is eight batches of up to a frame each, and a lower limit would then end every connection in the same way.
 const MAX_UNSENT_BYTES: usize = 8 * MAX_FRAME_BYTES;
+
+/// The mean time between a peer's announcements, and how many it may send ahead of that. Each can cost a file write.
+const MIN_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_ANNOUNCEMENT_BURST: u32 = 16;
 
 /// A TLS connection whose socket is polled edge-triggered.
 pub struct Connection {
@@ -27,6 +32,8 @@ pub struct Connection {
     /// `None` until this node, as sequencer, selects the connection.
     selection: Option<Selection>,
     is_closing: bool,
+    /// When the announcements so far would have arrived at the permitted rate.
+    announcements_end: Instant,
 }
 
 impl Connection {
@@ -45,6 +52,7 @@ impl Connection {
             plaintext: Vec::new(),
             selection,
             is_closing: false,
+            announcements_end: Instant::now(),
         }
     }
 
@@ -75,6 +83,15 @@ impl Connection {
     pub fn send_selection(&mut self, selection: Selection) -> io::Result<()> {
         self.selection = Some(selection);
         self.queue_message(&selection, &mut Vec::new())
+    }
+
+    /// Counts an announcement that arrives at `now`, and fails if the peer exceeds their rate.
+    pub fn count_announcement(&mut self, now: Instant) -> io::Result<()> {
+        self.announcements_end = self.announcements_end.max(now) + MIN_ANNOUNCEMENT_INTERVAL;
+        if self.announcements_end > now + MIN_ANNOUNCEMENT_INTERVAL * MAX_ANNOUNCEMENT_BURST {
+            return Err(io::Error::other("the peer announced its addresses too often"));
+        }
+        Ok(())
     }
 
     /// Encrypts `message` for the next [`Connection::flush`]. `buffer` is scratch space.
