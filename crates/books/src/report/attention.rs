@@ -6,7 +6,7 @@ use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::lift::{Split, SplitEdge};
 use sinbrook_protocol::storage::Refusal;
-use sinbrook_protocol::trustline::{DocumentBody, Outcome, Rejection, Side};
+use sinbrook_protocol::trustline::{DocumentKind, Outcome, Rejection, Side};
 use sinbrook_protocol::{Amount, Time, TrustlineId};
 use utoipa::{IntoParams, ToSchema};
 
@@ -318,15 +318,15 @@ fn format_duration(duration: SignedDuration) -> String {
 }
 
 fn describe_refusal(trustline: &Trustline, refusal: &Refusal) -> AttentionItem {
-    let (kind, amount) = match refusal.document.body {
-        DocumentBody::Invoice { amount, .. } => ("invoice", Some(amount)),
-        DocumentBody::CreditNote { amount, .. } => ("credit note", Some(amount)),
-        DocumentBody::Payment { amount, .. } => ("payment", Some(amount)),
-        DocumentBody::Hold { amount, .. } => ("hold", Some(amount)),
-        _ => ("document", None),
+    let kind = match refusal.document.get_kind() {
+        DocumentKind::Invoice => "invoice",
+        DocumentKind::CreditNote => "credit note",
+        DocumentKind::Payment => "payment",
+        DocumentKind::Hold => "hold",
+        _ => "document",
     };
     let (number, name, cause) = (&refusal.document.number, trustline.get_peer_label(), &refusal.rejection);
     let message = format!("The queued {kind} {number} for {name} was not saved: {cause}.");
-    let item = AttentionItem::new(AttentionKind::RefusedDocument, trustline, amount, message);
+    let item = AttentionItem::new(AttentionKind::RefusedDocument, trustline, refusal.document.get_amount(), message);
     AttentionItem { number: Some(number.clone()), ..item.with_since(refusal.refused_at) }
 }

@@ -276,6 +276,8 @@ fn lists_what_needs_attention() {
     let refusals =
         [("expired", 31), ("S-2", 0), ("S-3", 0), ("S-4", 0)].map(|(number, age)| build_refusal(number, age));
     (ledger.refusals, ledger.splits) = (refusals.into(), vec![split]);
+    ledger.refusals[3].document.body =
+        DocumentBody::DatedPayment { amount, invoices: Vec::new(), announcement: None, value_date: now.get_date() };
 
     let build_reservation = |is_deadline_near| ReservationStatus {
         lift_id: Secret([2; 32]).get_lift_id(),
@@ -310,6 +312,7 @@ fn lists_what_needs_attention() {
     assert_eq!(read_list("", &["kind", "peer_name"]), expected);
     let [warning] = &read_list("kind=deadline_near", &["message"])[..] else { panic!("expected one warning") };
     assert!(warning.contains("It waits for Farm.") && warning.ends_with("is 2027-01-03 00:01 UTC."), "{warning}");
+    assert_eq!(read_list("search=queued+payment", &["amount"]), ["1.00"]);
     assert_eq!(read_list("kind=over_limit", &["amount"]), ["50.00"]);
     assert_eq!(read_list("search=farm+was+not+cancelled", &["amount"]), ["1.00"]);
 }
