@@ -4,4 +4,5 @@ pub mod calendar;
 pub mod import;
 pub mod report;
 pub mod row_store;
+pub mod sql;
 pub mod table;

@@ -9,11 +9,12 @@ use sinbrook_protocol::trustline::{
 };
 use sinbrook_protocol::{Amount, LinkId};
 
-use super::database::{Direction, EntryId, HistoryEventKind, Item, ItemKind, execute_statement, query_row};
+use super::database::{Direction, EntryId, HistoryEventKind, Item, ItemKind};
 use super::history::InvoiceEvent;
 use super::item_buffer::ItemBuffer;
 use super::{ReportError, cleared};
 use crate::row_store;
+use crate::sql::{execute_statement, query_row};
 
 /// The number of buffered rows of open items at which they move to their table.
 const MAX_BUFFERED_ROWS: usize = 512;

@@ -8,12 +8,13 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::Page;
 use super::cursor::{Cursor, build_page};
-use super::database::{Direction, EntryId, execute_statement};
+use super::database::{Direction, EntryId};
 use super::notices::add_to_notice;
 use super::period::{MICROSECONDS_PER_DAY, Period};
 use super::projection::Snapshot;
 use super::{ReportError, add_amounts};
 use crate::calendar::{to_civil_date, to_timestamp};
+use crate::sql::execute_statement;
 
 const MICROSECONDS_PER_MINUTE: i64 = 60_000_000;
 

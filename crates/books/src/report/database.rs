@@ -1,10 +1,12 @@
 //! The tables of the books, and the types of their rows.
 
 use rusqlite::types::{Assign, FromSql, FromSqlError, FromSqlResult, ValueRef};
-use rusqlite::{Connection, OptionalExtension, Params, Row, ToSql};
+use rusqlite::{Connection, Row, ToSql};
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::{Amount, Date, LinkId, Time};
 use utoipa::ToSchema;
+
+use crate::sql::query_row;
 
 /// The low bits of an [`EntryId`], which hold the sequence number. The others hold the link.
 const SEQUENCE_BITS: u32 = 40;
@@ -242,39 +244,4 @@ impl Item {
             InvoiceStatus::Open
         }
     }
-}
-
-/// Runs a cached statement.
-pub(super) fn execute_statement(connection: &Connection, sql: &str, parameters: impl Params) -> rusqlite::Result<()> {
-    connection.prepare_cached(sql)?.execute(parameters).map(drop)
-}
-
-/// Returns the first row of a cached query, which must have one.
-pub(super) fn query_row<T>(
-    connection: &Connection,
-    sql: &str,
-    parameters: impl Params,
-    decode_row: impl FnOnce(&Row<'_>) -> rusqlite::Result<T>,
-) -> rusqlite::Result<T> {
-    connection.prepare_cached(sql)?.query_row(parameters, decode_row)
-}
-
-/// Returns the first row of a cached query, if it has one.
-pub(super) fn find_row<T>(
-    connection: &Connection,
-    sql: &str,
-    parameters: impl Params,
-    decode_row: impl FnOnce(&Row<'_>) -> rusqlite::Result<T>,
-) -> rusqlite::Result<Option<T>> {
-    query_row(connection, sql, parameters, decode_row).optional()
-}
-
-/// Returns all rows of a cached query.
-pub(super) fn query_rows<T>(
-    connection: &Connection,
-    sql: &str,
-    parameters: impl Params,
-    decode_row: impl FnMut(&Row<'_>) -> rusqlite::Result<T>,
-) -> rusqlite::Result<Vec<T>> {
-    connection.prepare_cached(sql)?.query_map(parameters, decode_row)?.collect()
 }

@@ -123,6 +123,12 @@ pub enum SettleOutcome {
     Aborted,
 }
 
+impl From<Outcome> for SettleOutcome {
+    fn from(outcome: Outcome) -> Self {
+        if outcome == Outcome::Aborted { Self::Aborted } else { Self::Committed }
+    }
+}
+
 impl LogEntry {
     /// Returns the API's form of `stored`, an entry of the trustline that has `history`.
     pub fn new(stored: StoredEntry, history: &FirmHistory) -> Self {
@@ -137,9 +143,7 @@ impl LogEntry {
                 EntryContent::Reserve { lift_id, amount, creditor: author }
             }
             Operation::Settle(settle) => {
-                let is_aborted = settle.outcome == Outcome::Aborted;
-                let outcome = if is_aborted { SettleOutcome::Aborted } else { SettleOutcome::Committed };
-                EntryContent::Settle { lift_id: settle.lift_id, outcome }
+                EntryContent::Settle { lift_id: settle.lift_id, outcome: settle.outcome.into() }
             }
         };
         Self {

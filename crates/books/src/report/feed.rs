@@ -12,11 +12,12 @@ use sinbrook_protocol::{Digest, LinkId};
 use utoipa::ToSchema;
 
 use super::cursor::Cursor;
-use super::database::{EntryId, execute_statement, find_row, query_rows};
+use super::database::EntryId;
 use super::entries::LogEntry;
 use super::projection::Snapshot;
 use super::statement::{Movement, MovementReader};
 use super::{FirmHistory, LedgerReader, PeerReference, ReportError};
+use crate::sql::{execute_statement, find_row, query_rows};
 
 /// One entry and its effects.
 #[derive(Serialize, ToSchema)]

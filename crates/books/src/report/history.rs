@@ -7,10 +7,11 @@ use sinbrook_protocol::{Amount, Time, TrustlineId};
 use utoipa::ToSchema;
 
 use super::cursor::build_page;
-use super::database::{EntryId, HistoryEventKind, Item, ItemKind, execute_statement, find_row, query_rows};
+use super::database::{EntryId, HistoryEventKind, Item, ItemKind};
 use super::notices::NoticeRow;
 use super::{Cursor, Page, ReportError, Snapshot};
 use crate::calendar::to_timestamp;
+use crate::sql::{execute_statement, find_row, query_rows};
 
 /// One step in the life of a document.
 #[derive(Serialize, ToSchema)]

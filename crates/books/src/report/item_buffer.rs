@@ -5,9 +5,10 @@ use std::collections::btree_map::{BTreeMap, Entry};
 
 use rusqlite::{Connection, Result, params};
 
-use super::database::{Direction, EntryId, Item, ItemKind, execute_statement};
+use super::database::{Direction, EntryId, Item, ItemKind};
 use super::selection::index_numbers;
 use crate::import::get_number_key;
+use crate::sql::execute_statement;
 
 const CAPACITY: usize = 4_096;
 

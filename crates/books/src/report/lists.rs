@@ -10,11 +10,12 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::ReportError;
 use super::cursor::{Cursor, build_page};
-use super::database::{Direction, EntryId, InvoiceStatus, Item, ItemKind, query_row, query_rows};
+use super::database::{Direction, EntryId, InvoiceStatus, Item, ItemKind};
 use super::projection::Snapshot;
 use super::selection::{Criteria, Selection};
 use super::{Page, PeerReference, Search};
 use crate::calendar::{to_civil_date, to_timestamp};
+use crate::sql::{query_row, query_rows};
 
 /// The filters that both lists have.
 #[derive(Default, Deserialize, IntoParams)]

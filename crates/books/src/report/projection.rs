@@ -13,9 +13,10 @@ use sinbrook_protocol::trustline::{DocumentKey, Head, Operation, Profile, Side, 
 use sinbrook_protocol::{Digest, LinkId, PublicKey, TrustlineId, wire};
 
 use super::allocation::BookedLog;
-use super::database::{Direction, EntryId, FORMAT_VERSION, TABLES, execute_statement, find_row, query_rows};
+use super::database::{Direction, EntryId, FORMAT_VERSION, TABLES};
 use super::{LedgerReader, ReportError, feed};
 use crate::row_store::{TABLE as ROW_TABLE, decode_column};
+use crate::sql::{execute_statement, find_row, query_rows};
 
 /// The number of entries that are read from the ledger at a time.
 const READ_BATCH_SIZE: u64 = 1_000;

@@ -5,10 +5,11 @@ use rusqlite::{Params, Row, params};
 use sinbrook_protocol::trustline::{Document, DocumentKey, DocumentKind, Operation, Side, TrustlineState};
 use sinbrook_protocol::{Amount, LinkId, Time, TrustlineId};
 
-use super::database::{EntryId, ItemKind, query_rows};
+use super::database::{EntryId, ItemKind};
 use super::period::MICROSECONDS_PER_DAY;
 use super::{LedgerReader, ReportError, Snapshot};
 use crate::calendar::{to_civil_date, to_protocol_date};
+use crate::sql::query_rows;
 
 const SELECT_RECEIVABLES: &str =
     "SELECT id, booked_at, kind, number, amount, issue_date, remainder, credited_amount FROM items WHERE direction = 0";

@@ -13,8 +13,9 @@ use sinbrook_protocol::LinkId;
 
 use super::Search;
 use super::cursor::Cursor;
-use super::database::{Direction, EntryId, Item, ItemKind, execute_statement, query_row};
+use super::database::{Direction, EntryId, Item, ItemKind};
 use super::projection::Snapshot;
+use crate::sql::{execute_statement, query_row};
 
 const BLOCK_SIZE: i64 = 64;
 

@@ -113,7 +113,7 @@ fn describe_edge(
         peer_name: record.state.parties[Side::from_keys(record.peer_key, own_key)].profile.name.clone(),
         peer_key: record.peer_key,
         direction,
-        outcome: if edge.outcome == Outcome::Aborted { SettleOutcome::Aborted } else { SettleOutcome::Committed },
+        outcome: edge.outcome.into(),
         entries: entries.into_iter().map(|stored| LogEntry::new(stored, &history)).collect(),
         peer_head: signed_head.map(|signed| PeerHead {
             entry_count: signed.head.entry_count,

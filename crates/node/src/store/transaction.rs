@@ -1,7 +1,8 @@
 //! Applies writes to the tables.
 
-use rusqlite::{Connection, Params, params};
+use rusqlite::{Connection, params};
 use sinbrook_books::row_store;
+use sinbrook_books::sql::execute_statement;
 use sinbrook_protocol::storage::{StoredEntry, Write};
 use sinbrook_protocol::trustline::Operation;
 use sinbrook_protocol::{LinkId, wire};
@@ -45,11 +46,6 @@ pub(super) fn recover_database(
 /// Applies `writes` in order, within the caller's transaction.
 pub(super) fn apply_writes(connection: &Connection, writes: impl IntoIterator<Item = Write>) -> Result<(), StoreError> {
     Ok(writes.into_iter().try_for_each(|write| apply_write(connection, &write))?)
-}
-
-/// Runs a cached statement.
-pub(crate) fn execute_statement(connection: &Connection, sql: &str, parameters: impl Params) -> rusqlite::Result<()> {
-    connection.prepare_cached(sql)?.execute(parameters).map(drop)
 }
 
 fn apply_write(connection: &Connection, write: &Write) -> rusqlite::Result<()> {

@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use sinbrook_books::calendar::read_wall_clock;
 use sinbrook_protocol::{Amount, Time};
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -11,7 +12,7 @@ use tokio::time::sleep;
 use super::journal::{HostSample, Record};
 use super::snapshot::{Snapshot, StartingPoint};
 use super::target::{LiveTarget, Step};
-use super::{Run, faults, get_now};
+use super::{Run, faults};
 use crate::network::exchange::Delivery;
 
 const HEARTBEAT_STEP: &str = "heartbeat";
@@ -144,7 +145,7 @@ impl Run<'_> {
         directive: &watch::Sender<Directive>,
     ) -> anyhow::Result<bool> {
         let interval = SAMPLE_INTERVAL.max(HEARTBEAT_INTERVAL_PER_HOST * self.exchange.hosts.get_count() as u32);
-        let mut last_contact = get_now();
+        let mut last_contact = read_wall_clock();
         loop {
             let answer_count = self.journal.get_contents().answers.len();
             let heartbeat = Heartbeat {
@@ -158,10 +159,10 @@ impl Run<'_> {
             };
             let delivery = self.exchange.try_send(HEARTBEAT_STEP, &heartbeat).await?;
             if !matches!(delivery, Delivery::Failed) {
-                if get_now() - last_contact > interval + MIN_OUTAGE {
-                    self.journal.append(Record::Outage([last_contact, get_now()]))?;
+                if read_wall_clock() - last_contact > interval + MIN_OUTAGE {
+                    self.journal.append(Record::Outage([last_contact, read_wall_clock()]))?;
                 }
-                last_contact = get_now();
+                last_contact = read_wall_clock();
             }
             match delivery {
                 Delivery::Replied(Directive::Stop { is_silent }) => return Ok(is_silent),
@@ -205,7 +206,7 @@ impl Run<'_> {
 
             let is_done = is_complete && total.done_at.is_some();
             let is_silent = is_done && total.is_silent();
-            if is_silent || (is_done && is_target_reached) || get_now() > deadline {
+            if is_silent || (is_done && is_target_reached) || read_wall_clock() > deadline {
                 self.exchange.publish_replies(HEARTBEAT_STEP, [Directive::Stop { is_silent }]);
                 return Ok(());
             }
@@ -237,7 +238,7 @@ impl Run<'_> {
         };
         let lost_count = self.share.hosts.lost_hosts.borrow().len();
         let state = if lost_count > 0 { format!("{state}, {lost_count} hosts lost") } else { state };
-        let seconds = (get_now() - self.start).as_secs_f64();
+        let seconds = (read_wall_clock() - self.start).as_secs_f64();
         self.progress.update(
             percent.unwrap_or(100.0 * answer_count as f64 / live_count as f64),
             format!("{seconds:.0} s: {state}, {lifted_amount} cancelled, {message_count} messages, {busy_node_count} nodes busy"),

@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use rustix::process::Signal;
+use sinbrook_books::calendar::read_wall_clock;
 use sinbrook_node::store::LEDGER_FILE_NAME;
 use sinbrook_protocol::Time;
 use tokio::time::{sleep, timeout};
 
-use super::{get_now, sleep_until};
+use super::sleep_until;
 use crate::network::{Network, Node};
 use crate::workload::{Fault, FaultAction};
 
@@ -53,12 +54,12 @@ async fn execute_events(
     events.sort_by_key(|&(time, ..)| time);
     let (mut active_actions, mut delay) = (Vec::new(), Duration::ZERO);
     for (time, action, is_start) in events {
-        if get_now() < time + delay {
+        if read_wall_clock() < time + delay {
             sleep_until(time + delay).await;
         }
         if are_in_lifts && active_actions.is_empty() {
             _ = timeout(RESERVATION_TIMEOUT, wait_for_reservation(node)).await;
-            delay = get_now() - time;
+            delay = read_wall_clock() - time;
         }
         if is_start {
             active_actions.push(action);

@@ -7,12 +7,13 @@ use anyhow::{bail, ensure};
 use axum::http::{Method, StatusCode};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, TryStreamExt};
+use sinbrook_books::calendar::read_wall_clock;
 use sinbrook_node::api::invoices::InvoiceRequest;
 use sinbrook_node::api::{BatchResult, MAX_BATCH_ITEMS, Receipt, SaveState};
 use sinbrook_protocol::Time;
 
 use super::journal::{Journal, Record};
-use super::{get_now, sleep_until};
+use super::sleep_until;
 use crate::network::exchange::Exchange;
 use crate::network::{Network, Node, Share};
 use crate::progress::Progress;
@@ -112,7 +113,7 @@ pub async fn post_live_invoices(network: &Network, start: Time, journal: &Journa
     let mut requests = FuturesUnordered::new();
     for (index, node) in list_live_invoices(network).filter(|(index, _)| !journal.has_answer(*index)) {
         let send_time = get_send_time(&network.workload.invoices[index], start);
-        while get_now() < send_time {
+        while read_wall_clock() < send_time {
             tokio::select! {
                 () = sleep_until(send_time) => {}
                 Some(result) = requests.next() => result?,
@@ -120,7 +121,7 @@ pub async fn post_live_invoices(network: &Network, start: Time, journal: &Journa
         }
         requests.push(async move {
             let outcome = node.retry_request(Duration::MAX, async || post_invoice(network, node, index).await).await?;
-            journal.append(Record::Answer(InvoiceResult { index, outcome, latency: get_now() - send_time }))
+            journal.append(Record::Answer(InvoiceResult { index, outcome, latency: read_wall_clock() - send_time }))
         });
     }
     requests.try_collect().await

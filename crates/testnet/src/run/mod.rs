@@ -17,7 +17,7 @@ mod target;
 use std::cell::Cell;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use futures_util::TryStreamExt;
@@ -34,6 +34,7 @@ use crate::report::{InvoiceOutcome, InvoiceResult, Report};
 use digest::HostDigest;
 use journal::{Journal, Record, Setup};
 use monitor::Monitor;
+use sinbrook_books::calendar::read_wall_clock;
 use snapshot::{Snapshot, StartingPoint};
 
 /// The time that P5 allows.
@@ -132,13 +133,8 @@ async fn run_phases(
     Ok(RunOutcome { report, is_success, network })
 }
 
-/// Returns the wall-clock time, which the hosts share.
-fn get_now() -> Time {
-    Time::default() + SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default()
-}
-
 async fn sleep_until(time: Time) {
-    tokio::time::sleep(time - get_now()).await;
+    tokio::time::sleep(time - read_wall_clock()).await;
 }
 
 /// Opens the journal to resume, or else replaces the nodes of an earlier run. Other nodes are never deleted.
@@ -192,7 +188,8 @@ async fn set_up(
 
 async fn agree_on_start(exchange: &Exchange, options: &RunOptions) -> anyhow::Result<Time> {
     if exchange.gather_messages("start", &()).await?.is_some() {
-        let earliest = get_now() + MAX_START_DELAY.min(START_DELAY_PER_HOST * exchange.hosts.get_count() as u32);
+        let earliest =
+            read_wall_clock() + MAX_START_DELAY.min(START_DELAY_PER_HOST * exchange.hosts.get_count() as u32);
         let requested = Time::default() + Duration::from_secs(options.start_seconds.unwrap_or(0).into());
         exchange.publish_replies("start", [earliest.max(requested)]);
     }
@@ -221,8 +218,8 @@ impl Run<'_> {
         self.progress.print_line(&format!("clearing starts at Unix time {:.3}", self.start.0 as f64 / 1e6));
         let mut earliest_fault = self.start;
         if self.options.is_resumed {
-            earliest_fault = get_now();
-            self.journal.append(Record::Outage([self.get_last_sample().time, get_now()]))?;
+            earliest_fault = read_wall_clock();
+            self.journal.append(Record::Outage([self.get_last_sample().time, read_wall_clock()]))?;
         }
         sleep_until(self.start).await;
         self.progress.start_phase("clear");
@@ -235,7 +232,7 @@ impl Run<'_> {
                 faults::execute_faults(self.network, self.start, earliest_fault, self.options.are_faults_in_lifts),
                 self.show_reconnection(),
             )?;
-            done_at.set(Some(get_now()));
+            done_at.set(Some(read_wall_clock()));
             Ok(())
         };
         let is_silent = tokio::select! {
@@ -263,7 +260,8 @@ impl Run<'_> {
     fn list_results(&self) -> Vec<InvoiceResult> {
         let contents = self.journal.get_contents();
         let results = invoices::list_live_invoices(self.network).map(|(index, _)| {
-            let latency = get_now() - invoices::get_send_time(&self.network.workload.invoices[index], self.start);
+            let latency =
+                read_wall_clock() - invoices::get_send_time(&self.network.workload.invoices[index], self.start);
             contents.answers.get(&index).copied().unwrap_or(InvoiceResult {
                 index,
                 outcome: InvoiceOutcome::Unanswered,

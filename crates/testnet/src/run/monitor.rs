@@ -7,12 +7,12 @@ use std::time::Duration;
 use futures_util::TryStreamExt;
 use futures_util::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
+use sinbrook_books::calendar::read_wall_clock;
 use sinbrook_node::api::status::Statistics;
 use sinbrook_protocol::trustline::MAX_HOP_COUNT;
 use sinbrook_protocol::{Amount, Time};
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
 
-use super::get_now;
 use super::journal::HostSample;
 use crate::checker::get_resolution_timeout;
 use crate::network::{Network, Node};
@@ -156,14 +156,14 @@ impl<'a> Monitor<'a> {
         let mut state = self.states[&node.firm].borrow_mut();
         state.is_at_rest = node.is_synced(&status) && status.reservation_count == 0;
         (state.is_idle, state.receivable) = (status.idle, status.receivable);
-        state.update(status.statistics, status.lifted_amount, start_count, get_now());
+        state.update(status.statistics, status.lifted_amount, start_count, read_wall_clock());
         Ok(())
     }
 
     /// Returns the totals of the latest polls. They never overstate the progress at the present time.
     pub fn get_sample(&self) -> HostSample {
         let mut sample =
-            HostSample { time: get_now(), message_count: self.earlier_message_count, ..Default::default() };
+            HostSample { time: read_wall_clock(), message_count: self.earlier_message_count, ..Default::default() };
         for state in self.states.values().map(RefCell::borrow) {
             sample.lifted_amount += state.lifted_amount;
             sample.message_count += state.counters.get_sent_message_count();
@@ -173,7 +173,7 @@ impl<'a> Monitor<'a> {
 
     /// Returns the time since which every node has been polled.
     pub fn get_poll_time(&self) -> Time {
-        self.states.values().map(|state| state.borrow().polled_at).min().unwrap_or_else(get_now)
+        self.states.values().map(|state| state.borrow().polled_at).min().unwrap_or_else(read_wall_clock)
     }
 
     /// Returns the number of nodes with a reservation, a queued document or a trustline that is not synced.

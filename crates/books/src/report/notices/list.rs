@@ -10,8 +10,8 @@ use super::{NoticeRow, get_first_provisional_date};
 use crate::calendar::to_civil_date;
 use crate::report::cleared::ClearedAmounts;
 use crate::report::cursor::build_page;
-use crate::report::database::query_rows;
 use crate::report::{Cursor, Page, PeerReference, Period, ReportError, Search, Snapshot, Trustline};
+use crate::sql::query_rows;
 
 /// Up to this many matching trustlines, sorting all of their notices is cheaper than scanning everyone's by date.
 const MAX_SORTED_LINK_COUNT: usize = 30;

@@ -15,8 +15,9 @@ use rusqlite::{Connection, Row, params};
 use sinbrook_protocol::{Amount, Date, LinkId, Time, TrustlineId};
 
 use super::cleared::ClearedAmounts;
-use super::database::{Direction, EntryId, execute_statement, query_row, query_rows};
+use super::database::{Direction, EntryId};
 use super::{Period, ReportError, Snapshot};
+use crate::sql::{execute_statement, query_row, query_rows};
 
 /// How long after midnight a day can still get entries, because the peer's clock may book them.
 const FINALITY_DELAY: Duration = Duration::from_mins(10);

@@ -27,13 +27,14 @@ pub(super) use movement::{AppliedAmounts, Movement, MovementKind, MovementReader
 pub use verify::{Verification, VerifyError, verify_statement};
 
 use super::cleared::ClearedAmounts;
-use super::database::{Direction, EntryId, Item, ItemKind, find_row};
+use super::database::{Direction, EntryId, Item, ItemKind};
 use super::firms::{Firm, FirmHistory};
 use super::notices::{Notice, has_notices, read_notice_links, visit_notice_rows};
 use super::period::Period;
 use super::projection::{Snapshot, Trustline};
 use super::{ReportError, add_amounts};
 use crate::calendar::{to_civil_date, to_timestamp};
+use crate::sql::find_row;
 
 /// The version of the JSON form. Version 1 gave every entry the firms' latest names, and no keys.
 const STATEMENT_VERSION: u32 = 2;

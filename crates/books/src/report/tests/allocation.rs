@@ -5,9 +5,10 @@ use sinbrook_protocol::Amount;
 use sinbrook_protocol::trustline::{Document, DocumentBody, HoldReason, Operation, ReleaseTarget};
 
 use super::fixture::*;
-use crate::report::database::{Direction, Item, query_rows};
+use crate::report::database::{Direction, Item};
 use crate::report::period::Period;
 use crate::report::statement::{Format, verify_statement};
+use crate::sql::query_rows;
 
 fn create_network() -> Network {
     let mut network = Network::new(&["Mill", "Bakery"]);

@@ -16,14 +16,13 @@ use super::PreviewQuery;
 use crate::api::documents::explain_refusal;
 use crate::api::{ApiError, AppState, Batch, Json};
 use crate::calendar::{read_wall_clock, to_civil_date};
+use crate::engine::SubmitResult;
 use crate::store::Reader;
 
 /// The documents that enter the engine in one turn, which other invoices wait for. See `journal/import.md`.
 const CHUNK_DOCUMENT_COUNT: usize = 32;
 /// Leaves the engine and the disk to other invoices between two chunks.
 const CHUNK_PAUSE: Duration = Duration::from_millis(4);
-
-type SubmitResult = Result<DocumentState, SubmitError>;
 
 /// A response whose rows may have submissions.
 pub(super) trait Report: serde::Serialize + Send + 'static {
