@@ -40,7 +40,7 @@ pub enum ReservationStage {
 
 /// Something that a replica asks of its node, or reports to it.
 #[derive(Debug)]
-pub enum Effect {
+pub enum LedgerEffect {
     /// Answer a submitted document.
     Reply(RequestId, Result<DocumentState, SubmitError>),
     /// Send a message.
@@ -64,9 +64,9 @@ pub trait Effects {
     /// Returns the node's private key operations.
     fn get_signer(&self) -> &dyn Signer;
     /// Emits `effect` at once.
-    fn emit(&mut self, effect: Effect);
+    fn emit(&mut self, effect: LedgerEffect);
     /// Emits `effect` once every write that effects wait for is durable.
-    fn emit_when_durable(&mut self, effect: Effect);
+    fn emit_when_durable(&mut self, effect: LedgerEffect);
     /// Makes the writes so far due at once, and makes later effects wait for them.
     fn require_sync(&mut self);
     /// Does the same for an entry of a synced trustline, but may delay the write of a lift's entry.

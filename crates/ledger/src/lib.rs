@@ -24,7 +24,7 @@ pub use document::{
     Document, DocumentBody, DocumentKey, DocumentKind, HoldReason, MAX_NAMED_INVOICES, ReleaseTarget,
     validate_invoice_numbers,
 };
-pub use effects::{ConnectionId, Debts, Effect, Effects, ReservationStage};
+pub use effects::{ConnectionId, Debts, Effects, LedgerEffect, ReservationStage};
 pub use entry::{Entry, Head, Operation, Origin, RULES_VERSION, SignedHead};
 pub use history::{DocumentRecord, History, Replay, RowTable};
 pub use identity::{

@@ -24,7 +24,7 @@ mod schedule;
 mod table;
 
 pub use format_1::LiftRecordV1;
-pub use participant::{LiftOutput, LiftRequest, Participant, ReservationStatus, Route};
+pub use participant::{LiftOutput, LiftRequest, NextHop, Participant, ReservationStatus};
 pub use record::{Direction, LiftRecord, Split, SplitEdge};
 pub use rules::Signal;
 pub use schedule::{RECOVERY_PERIOD, STAGGER, Schedule};

@@ -8,7 +8,7 @@ pub const MAX_RELAYS: usize = 4;
 
 /// How a node can be reached. It sends this on each new connection, and after each change.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Announcement {
+pub struct AddressAnnouncement {
     /// The `host:port` at which it accepts connections.
     pub address: Option<String>,
     /// The `host:port` of each relay that forwards to it.
@@ -17,7 +17,7 @@ pub struct Announcement {
     pub is_relay: bool,
 }
 
-impl Announcement {
+impl AddressAnnouncement {
     /// Checks the number and the form of the addresses.
     pub fn validate(&self) -> Result<(), String> {
         self.address.as_deref().map_or(Ok(()), validate_dial_address)?;

@@ -53,7 +53,7 @@ pub struct WriteBatch {
 
 /// What a node loads at start. The default value is an empty disk.
 #[derive(Clone, Debug, Default)]
-pub struct Snapshot {
+pub struct StoredState {
     /// Every trustline, indexed by [`LinkId`].
     pub trustlines: Vec<TrustlineRecord>,
     /// Every outbox document with its trustline and position.

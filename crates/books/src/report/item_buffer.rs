@@ -6,7 +6,7 @@ use std::collections::btree_map::{BTreeMap, Entry};
 use rusqlite::{Connection, Result, params};
 
 use super::database::{Direction, EntryId, Item, ItemKind};
-use super::selection::index_numbers;
+use super::page_scan::index_numbers;
 use crate::import::get_number_key;
 use crate::sql::execute_statement;
 

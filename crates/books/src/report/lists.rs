@@ -11,8 +11,8 @@ use utoipa::{IntoParams, ToSchema};
 use super::ReportError;
 use super::cursor::{Cursor, build_page};
 use super::database::{Direction, EntryId, InvoiceStatus, Item, ItemKind};
+use super::page_scan::{Criteria, PageScan};
 use super::projection::Snapshot;
-use super::selection::{Criteria, Selection};
 use super::{Page, PeerReference, Search};
 use crate::calendar::{to_civil_date, to_timestamp};
 use crate::sql::{query_row, query_rows};
@@ -161,16 +161,16 @@ impl ListedDocument {
 
 impl Filter {
     /// Prepares to find a page and the first row of the next.
-    fn start_selection<'a>(
+    fn start_scan<'a>(
         &self,
         snapshot: &'a Snapshot,
         states: RangeInclusive<i64>,
         cursor: Option<Cursor>,
         limit: usize,
-    ) -> Result<Selection<'a>, ReportError> {
+    ) -> Result<PageScan<'a>, ReportError> {
         let (link, search) = (snapshot.find_link(self.trustline_id)?, self.search.clone());
         let criteria = Criteria { link, direction: self.direction, states, search };
-        Ok(Selection::new(snapshot, criteria, cursor.unwrap_or(Cursor::MAX), limit + 1))
+        Ok(PageScan::new(snapshot, criteria, cursor.unwrap_or(Cursor::MAX), limit + 1))
     }
 }
 
@@ -193,8 +193,8 @@ pub fn list_invoices(
         Some(StatusFilter::Paid) => (Paid, Paid),
         Some(StatusFilter::Credited) => (Credited, Credited),
     };
-    let selection = filter.start_selection(snapshot, first_status as i64..=last_status as i64, cursor, limit)?;
-    load_page(selection.find_documents()?, limit, |id| {
+    let scan = filter.start_scan(snapshot, first_status as i64..=last_status as i64, cursor, limit)?;
+    load_page(scan.find_documents()?, limit, |id| {
         let item = Item::read(&snapshot.connection, id)?;
         Ok(ListedInvoice {
             issue_date: item.issue_date.map(to_civil_date),
@@ -221,8 +221,8 @@ pub fn list_credits(
         Some(CreditKind::Payment) => [ItemKind::Payment; 2],
     };
     let [first_status, last_status] = kinds.map(ItemKind::get_credit_status);
-    let selection = filter.start_selection(snapshot, first_status..=last_status, cursor, limit)?;
-    load_page(selection.find_documents()?, limit, |id| {
+    let scan = filter.start_scan(snapshot, first_status..=last_status, cursor, limit)?;
+    load_page(scan.find_documents()?, limit, |id| {
         let item = Item::read(&snapshot.connection, id)?;
         Ok(ListedCredit {
             kind: if item.kind == ItemKind::Payment { CreditKind::Payment } else { CreditKind::CreditNote },
@@ -242,9 +242,8 @@ pub fn list_holds(
     limit: usize,
 ) -> Result<Page<ListedHold>, ReportError> {
     let is_payment = hold_filter.reason.map(|reason| i64::from(reason == HoldReason::Payment));
-    let selection =
-        filter.start_selection(snapshot, is_payment.unwrap_or(0)..=is_payment.unwrap_or(1), cursor, limit)?;
-    load_page(selection.find_holds()?, limit, |id| {
+    let scan = filter.start_scan(snapshot, is_payment.unwrap_or(0)..=is_payment.unwrap_or(1), cursor, limit)?;
+    load_page(scan.find_holds()?, limit, |id| {
         let sql = "SELECT number FROM held_items JOIN items ON id = item_id WHERE hold_id = ? ORDER BY item_id";
         let invoices = query_rows(&snapshot.connection, sql, [id.0], |row| row.get(0))?;
         let sql = "SELECT booked_at, direction, number, amount, is_payment, is_own FROM holds WHERE id = ?";

@@ -19,11 +19,11 @@ mod ledger_reader;
 mod link_status;
 pub mod lists;
 pub mod notices;
+mod page_scan;
 mod period;
 mod projection;
 pub mod receivables;
 mod search;
-mod selection;
 pub mod settings;
 pub mod statement;
 #[cfg(test)]

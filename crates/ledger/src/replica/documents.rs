@@ -6,8 +6,8 @@
 use super::follower::Proposal;
 use super::{Clocks, Phase, Replica, WINDOW_ENTRIES};
 use crate::{
-    Document, DocumentBody, DocumentKind, DocumentState, Effect, Effects, Operation, Refusal, Rejection, RequestId,
-    Side, StoredEntry, SubmitError,
+    Document, DocumentBody, DocumentKind, DocumentState, Effects, LedgerEffect, Operation, Refusal, Rejection,
+    RequestId, Side, StoredEntry, SubmitError,
 };
 
 const MAX_PENDING_DOCUMENTS: usize = 100_000;
@@ -30,7 +30,7 @@ impl Replica {
         let position = match self.add_document(document) {
             Ok(position) => position,
             Err(error) => {
-                effects.emit(Effect::Reply(request, Err(error)));
+                effects.emit(LedgerEffect::Reply(request, Err(error)));
                 return None;
             }
         };
@@ -76,7 +76,7 @@ impl Replica {
         self.store_document(position, effects);
         let requests = self.outbox.get_mut(position).map(|pending| std::mem::take(&mut pending.requests));
         for request in requests.into_iter().flatten() {
-            effects.emit_when_durable(Effect::Reply(request, Ok(DocumentState::Queued)));
+            effects.emit_when_durable(LedgerEffect::Reply(request, Ok(DocumentState::Queued)));
         }
     }
 
@@ -189,7 +189,7 @@ impl Replica {
         let is_durable = result.is_ok() && self.record.state.head.entry_count <= self.durable_head.entry_count;
         for (index, request) in pending.requests.into_iter().enumerate() {
             let result = result.clone().map(|state| if index == 0 { state } else { DocumentState::AlreadySaved });
-            let effect = Effect::Reply(request, result.map_err(SubmitError::from));
+            let effect = LedgerEffect::Reply(request, result.map_err(SubmitError::from));
             if is_durable { effects.emit(effect) } else { effects.emit_when_durable(effect) }
         }
     }

@@ -6,8 +6,8 @@ use std::time::Duration;
 use super::history::StoredHistory;
 use super::{Clocks, MAX_BATCH_ENTRIES, Phase, Replica, Violation, WINDOW_ENTRIES};
 use crate::{
-    Authenticator, Effect, Effects, Entry, Head, LedgerMessage, LiftId, Operation, Origin, Rejection, Reservation,
-    Signature, SignedHead, StoredEntry, Verdict, encoding,
+    Authenticator, Effects, Entry, Head, LedgerEffect, LedgerMessage, LiftId, Operation, Origin, Rejection,
+    Reservation, Signature, SignedHead, StoredEntry, Verdict, encoding,
 };
 
 /// How far a booking time may be ahead of the follower's clock. It bounds how many daily approval limits a dishonest
@@ -25,7 +25,7 @@ pub(super) enum Proposal {
 }
 
 impl Replica {
-    /// Completes [`Effect::SendHello`].
+    /// Completes [`LedgerEffect::SendHello`].
     pub fn send_hello(&mut self, effects: &mut dyn Effects) {
         (self.phase, self.sent_count) = (Phase::CatchingUp, 0);
         self.send_message(LedgerMessage::Hello(self.sign_head(self.record.state.head, effects)), effects);
@@ -52,7 +52,7 @@ impl Replica {
             return Err(self.report_conflict(head.entry_count));
         }
         self.phase = Phase::Finishing;
-        effects.emit(Effect::Synced(self.connection));
+        effects.emit(LedgerEffect::Synced(self.connection));
         Ok(())
     }
 
@@ -147,7 +147,7 @@ impl Replica {
         self.last_nonce = nonce;
         self.proposals.insert(nonce, proposal);
         let authenticator = self.authenticate_proposal(nonce, &operation, effects);
-        effects.emit_when_durable(Effect::Send(
+        effects.emit_when_durable(LedgerEffect::Send(
             self.connection,
             LedgerMessage::Propose { nonce, authenticator, operation },
         ));
@@ -176,7 +176,9 @@ impl Replica {
         }
         match self.take_proposal(nonce) {
             Some(Proposal::Document(position)) => self.handle_document_rejection(position, rejection, clocks, effects),
-            Some(Proposal::Reserve(lift_id)) => effects.emit(Effect::ReserveRefused(self.connection.link, lift_id)),
+            Some(Proposal::Reserve(lift_id)) => {
+                effects.emit(LedgerEffect::ReserveRefused(self.connection.link, lift_id))
+            }
             None => return Err(Violation(format!("the sequencer rejected nonce {nonce}, which is not pending"))),
         }
         Ok(())

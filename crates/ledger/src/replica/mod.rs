@@ -6,7 +6,7 @@
 //! On a new connection the follower announces its head. The sequencer fetches what it lacks, sends what the follower
 //! lacks, and declares the trustline synced. Nothing is appended before that.
 
-mod admission;
+mod append;
 mod documents;
 mod follower;
 mod history;
@@ -20,8 +20,8 @@ use std::collections::{BTreeMap, VecDeque};
 use super::{Applied, Document, Entry, Head, Operation, Outcome, Rejection, Reserve, Side, SignedHead, TrustlineState};
 use crate::currency::get_minor_unit;
 use crate::{
-    Amount, ConnectionId, Debts, Effect, Effects, LedgerMessage, LinkId, PublicKey, ReservationStage, Sides, Signature,
-    StoredEntry, Time, TrustlineId, TrustlineRecord,
+    Amount, ConnectionId, Debts, Effects, LedgerEffect, LedgerMessage, LinkId, PublicKey, ReservationStage, Sides,
+    Signature, StoredEntry, Time, TrustlineId, TrustlineRecord,
 };
 use follower::Proposal;
 use outbox::Outbox;
@@ -67,7 +67,7 @@ enum Phase {
     Fetching(SignedHead),
     /// The sequencer sends what the follower lacks.
     CatchingUp,
-    /// The logs are equal, and [`Effect::Synced`] waits for the disk.
+    /// The logs are equal, and [`LedgerEffect::Synced`] waits for the disk.
     Finishing,
     Synced,
 }
@@ -173,7 +173,7 @@ impl Replica {
     pub fn handle_connected(&mut self, effects: &mut dyn Effects) {
         self.phase = Phase::Connected;
         if self.side == Side::Follower {
-            effects.emit_when_durable(Effect::SendHello(self.connection));
+            effects.emit_when_durable(LedgerEffect::SendHello(self.connection));
         }
     }
 
@@ -229,7 +229,7 @@ impl Replica {
         }
     }
 
-    /// Completes [`Effect::Synced`].
+    /// Completes [`LedgerEffect::Synced`].
     pub fn finish_sync(&mut self, clocks: Clocks, effects: &mut dyn Effects) {
         (self.phase, self.has_caught_up, self.has_conflict) = (Phase::Synced, true, false);
         let is_rolled_back = std::mem::take(&mut self.is_rolled_back);
@@ -256,19 +256,19 @@ impl Replica {
         }
     }
 
-    /// Proposes a reservation on a synced trustline. [`Effect::Reserved`] or [`Effect::ReserveRefused`] follows,
+    /// Proposes a reservation on a synced trustline. [`LedgerEffect::Reserved`] or [`LedgerEffect::ReserveRefused`] follows,
     /// unless the connection ends first.
     pub fn offer_reserve(&mut self, reserve: Reserve, clocks: Clocks, effects: &mut dyn Effects) {
         let operation = Operation::Reserve(reserve);
         if self.side == Side::Follower && !self.has_waiting_hold(Side::Sequencer) {
             self.send_proposal(operation, Proposal::Reserve(reserve.lift_id), effects);
         } else if self.side == Side::Follower || self.append_own_entry(operation, clocks, effects).is_err() {
-            effects.emit(Effect::ReserveRefused(self.connection.link, reserve.lift_id));
+            effects.emit(LedgerEffect::ReserveRefused(self.connection.link, reserve.lift_id));
         }
     }
 
     fn send_message(&self, message: LedgerMessage, effects: &mut dyn Effects) {
-        effects.emit(Effect::Send(self.connection, message));
+        effects.emit(LedgerEffect::Send(self.connection, message));
     }
 
     fn sign_head(&self, head: Head, effects: &dyn Effects) -> SignedHead {
@@ -317,13 +317,17 @@ impl Replica {
     }
 
     /// Returns the effect that tells loop detection of `entry`, which was just applied to the latest state.
-    fn build_debts_effect(&self, entry: &Entry, applied: Applied) -> Effect {
+    fn build_debts_effect(&self, entry: &Entry, applied: Applied) -> LedgerEffect {
         let stage = match &entry.operation {
             Operation::Settle(settle) if settle.outcome == Outcome::Aborted => ReservationStage::Aborted,
             Operation::Settle(_) => ReservationStage::Committed,
             _ => ReservationStage::Reserved,
         };
-        Effect::Debts(self.connection, self.get_debts(), applied.reservation.map(|reservation| (reservation, stage)))
+        LedgerEffect::Debts(
+            self.connection,
+            self.get_debts(),
+            applied.reservation.map(|reservation| (reservation, stage)),
+        )
     }
 
     /// Acts on an entry that was just applied to the confirmed state.
@@ -332,10 +336,10 @@ impl Replica {
         let link = self.connection.link;
         match (&stored.entry.operation, applied.reservation) {
             (Operation::Settle(settle), Some(reservation)) => {
-                effects.emit(Effect::Settled(link, reservation, stored.sequence, settle.outcome));
+                effects.emit(LedgerEffect::Settled(link, reservation, stored.sequence, settle.outcome));
                 self.outbox.unblock_documents();
             }
-            (_, Some(reservation)) => effects.emit(Effect::Reserved(link, reservation)),
+            (_, Some(reservation)) => effects.emit(LedgerEffect::Reserved(link, reservation)),
             (Operation::Document(document), _) => self.handle_confirmed_document(stored, document, clocks, effects),
             _ => {}
         }

@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 use super::history::StoredHistory;
 use super::{Clocks, MAX_BATCH_ENTRIES, Phase, Replica, Violation, WINDOW_ENTRIES};
 use crate::{
-    Applied, Authenticator, DocumentKey, DocumentRecord, Effect, Effects, Entry, LedgerMessage, LinkId, Operation,
-    Origin, Rejection, Settle, SignedHead, StoredEntry, TrustlineState,
+    Applied, Authenticator, DocumentKey, DocumentRecord, Effects, Entry, LedgerEffect, LedgerMessage, LinkId,
+    Operation, Origin, Rejection, Settle, SignedHead, StoredEntry, TrustlineState,
 };
 
 /// An honest follower keeps the tail below this: it adds one window to the sequencer's own.
@@ -178,7 +178,7 @@ impl Replica {
         self.send_entries(None, effects);
         if self.phase == Phase::CatchingUp && self.acknowledged_count == self.get_latest_state().head.entry_count {
             self.phase = Phase::Finishing;
-            effects.emit_when_durable(Effect::Synced(self.connection));
+            effects.emit_when_durable(LedgerEffect::Synced(self.connection));
         }
     }
 

@@ -8,7 +8,7 @@ mod status;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-pub use reservations::{LiftRequest, Route};
+pub use reservations::{LiftRequest, NextHop};
 use sinbrook_ledger::{Authenticator, LiftId, LinkId, Outcome, Reserve, RouteToken, Settle, Signer, Time};
 pub use status::ReservationStatus;
 

@@ -18,7 +18,7 @@ pub(super) const UNMATCHED_SIGNAL: Signal = Signal::Decided(Verdict::FinalAbort,
 
 /// The next edge of a loop, as loop detection names it.
 #[derive(Clone, Copy, Debug)]
-pub struct Route {
+pub struct NextHop {
     /// The synced trustline on which this node is the creditor.
     pub link: LinkId,
     /// The token for its `reserve` entry.
@@ -29,7 +29,7 @@ pub struct Route {
 #[derive(Clone, Copy, Debug)]
 pub struct LiftRequest {
     /// The first edge.
-    pub route: Route,
+    pub route: NextHop,
     /// The trustline of the last edge.
     pub upstream: LinkId,
     /// The amount to cancel on each edge.
@@ -75,7 +75,7 @@ impl Participant {
     }
 
     /// Offers the reservation of a new lift downstream.
-    pub fn forward_lift(&mut self, lift_id: LiftId, Route { link, token }: Route) {
+    pub fn forward_lift(&mut self, lift_id: LiftId, NextHop { link, token }: NextHop) {
         let Some(lift) = self.table.modify(lift_id) else { return };
         let LiftRecord { amount, schedule, upstream_trustline, .. } = lift.record;
         let Schedule { position, hop_count, extension_seconds } = schedule;

@@ -72,7 +72,7 @@ impl Fixture {
 
     /// Returns a relay with both edges reserved, or an initiator whose reservation has not returned.
     pub fn start_lift(position: u16) -> Self {
-        let (mut fixture, route) = (Self::new(position), Route { link: DOWNSTREAM, token: RouteToken::default() });
+        let (mut fixture, route) = (Self::new(position), NextHop { link: DOWNSTREAM, token: RouteToken::default() });
         if position == 0 {
             let (upstream, min_reveal_timeout) = (UPSTREAM, Duration::ZERO);
             let request = LiftRequest { route, upstream, amount: AMOUNT, hop_count: HOP_COUNT, min_reveal_timeout };

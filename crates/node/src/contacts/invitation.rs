@@ -11,7 +11,7 @@ use sinbrook_protocol::trustline::{
 };
 use sinbrook_protocol::{Amount, Digest, PublicKey, Time, wire};
 
-use crate::address::{Announcement, validate_dial_address, validate_peer_address, validate_relays};
+use crate::address::{AddressAnnouncement, validate_dial_address, validate_peer_address, validate_relays};
 
 /// The digit is the version of the first part, [`BaseFields`].
 const PREFIX: &str = "sinbrook1:";
@@ -109,7 +109,7 @@ impl Invitation {
     /// Returns every address of the inviter, the direct one first.
     pub fn list_addresses(&self) -> Vec<String> {
         let (address, relays) = (self.profile.address.clone(), self.get_relays().into());
-        Announcement { address, relays, is_relay: false }.list_addresses(self.inviter_key)
+        AddressAnnouncement { address, relays, is_relay: false }.list_addresses(self.inviter_key)
     }
 
     /// Returns the secret that shows possession. It covers every field, so the inviter refuses an altered invitation.

@@ -103,13 +103,13 @@ impl Engine {
     ) -> Result<(Self, EngineHandle), EngineError> {
         let clock = Clock::start();
         let options = NodeOptions { seed: generate_random_bytes(), is_clearing_enabled };
-        let (archive, snapshot) = (store.open_archive()?, store.load_snapshot()?);
+        let (archive, stored_state) = (store.open_archive()?, store.load_stored_state()?);
         let poll = Poll::new()?;
         let waker = Arc::new(Waker::new(poll.registry(), WAKER_TOKEN)?);
         let (command_sender, commands) = mpsc::channel();
         let commit_signals = CommitSignals::default();
         let signer = ParallelSigner::new(identity);
-        let node = Node::new(clock.read_time(), options, Box::new(signer.clone()), archive, snapshot);
+        let node = Node::new(clock.read_time(), options, Box::new(signer.clone()), archive, stored_state);
         let mut engine = Self {
             peers,
             call_permits: CallPermits::default(),

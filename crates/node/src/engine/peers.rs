@@ -11,7 +11,7 @@ use sinbrook_protocol::{LinkId, PublicKey, Signer, TrustlineId};
 use tokio::sync::Semaphore;
 
 use super::Engine;
-use crate::address::{Announcement, parse_relayed_address};
+use crate::address::{AddressAnnouncement, parse_relayed_address};
 use crate::transport::{Call, Connection, Control, DialRequest, DialTarget, DisconnectionCause, Packet};
 
 const MAX_CALLS_OF_PEERS: usize = 256;
@@ -147,7 +147,7 @@ impl Engine {
     pub(super) fn send_announcement(&mut self, link: LinkId) {
         let own = self.peers.watch_own_announcement().borrow().clone();
         let is_relay = own.is_relay && !self.node.get_trustline(link).is_side_closed();
-        let announcement = Announcement { is_relay, ..own };
+        let announcement = AddressAnnouncement { is_relay, ..own };
         self.send_packet(link, &Packet::Control(Control::Announcement(announcement)));
         self.request_heartbeats(link);
     }

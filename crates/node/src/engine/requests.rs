@@ -8,7 +8,7 @@ use tokio::sync::oneshot;
 use super::SubmitResult;
 
 /// Documents that were submitted together, under consecutive request ids.
-struct Submission {
+struct PendingBatch {
     results: Vec<Option<SubmitResult>>,
     missing_count: usize,
     sender: oneshot::Sender<Vec<SubmitResult>>,
@@ -20,7 +20,7 @@ pub struct Requests {
     next_id: u64,
     document_count: usize,
     /// By the id of the first document.
-    submissions: BTreeMap<u64, Submission>,
+    submissions: BTreeMap<u64, PendingBatch>,
     barriers: BTreeMap<u64, oneshot::Sender<()>>,
 }
 
@@ -37,7 +37,8 @@ impl Requests {
         if count == 0 {
             sender.send(Vec::new()).ok();
         } else {
-            self.submissions.insert(first_id, Submission { results: vec![None; count], missing_count: count, sender });
+            self.submissions
+                .insert(first_id, PendingBatch { results: vec![None; count], missing_count: count, sender });
         }
         (first_id..self.next_id).map(RequestId)
     }
@@ -62,7 +63,7 @@ impl Requests {
         submission.missing_count -= 1;
         self.document_count -= 1;
         if submission.missing_count == 0
-            && let Some(Submission { results, sender, .. }) = self.submissions.remove(&first_id)
+            && let Some(PendingBatch { results, sender, .. }) = self.submissions.remove(&first_id)
         {
             sender.send(results.into_iter().flatten().collect()).ok();
         }

@@ -13,7 +13,7 @@ use tokio::time::timeout;
 
 use super::handshake::{HANDSHAKE_TIMEOUT, Stream, get_peer_key, read_message, split_stream, write_message};
 use super::relay::ForwardResult;
-use super::{Admission, Endpoint, socket};
+use super::{AdmissionRequest, Endpoint, socket};
 use crate::address::parse_relayed_address;
 use crate::transport::DisconnectionCause;
 
@@ -98,7 +98,7 @@ impl Endpoint {
     async fn request_session(&self, relay_address: &str, target_key: PublicKey) -> Result<TcpStream, DialError> {
         let exchange = async {
             let mut stream = self.start_tls(socket::connect_tcp(relay_address).await?).await?;
-            write_message(&mut stream, &Admission::Forward { target_key }).await?;
+            write_message(&mut stream, &AdmissionRequest::Forward { target_key }).await?;
             let result: ForwardResult = timeout(HANDSHAKE_TIMEOUT, read_message(&mut stream)).await??;
             io::Result::Ok(result.map(|()| split_stream(stream).0))
         };

@@ -33,7 +33,7 @@ pub(super) type Stream = TlsStream<TcpStream>;
 
 /// Why the dialing node may connect.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Admission {
+pub enum AdmissionRequest {
     /// The two keys have a trustline.
     Trustline {
         /// The listener's own signature on that trustline, which convinces it if its disk has lost the trustline.
@@ -65,7 +65,7 @@ pub enum Admission {
     },
 }
 
-/// The listener's answer to an [`Admission`]. An error is the cause of a refusal.
+/// The listener's answer to an [`AdmissionRequest`]. An error is the cause of a refusal.
 pub(super) type AdmissionResult = Result<(), String>;
 
 /// This node's end of all handshakes.
@@ -116,7 +116,7 @@ impl Endpoint {
         let relay_address = parse_relayed_address(address).map(|(_, relay_address)| relay_address.into());
         let handshake = async {
             let DialTarget { credential, instance, .. } = target;
-            write_message(&mut stream, &Admission::Trustline { credential, instance }).await?;
+            write_message(&mut stream, &AdmissionRequest::Trustline { credential, instance }).await?;
             read_message::<AdmissionResult>(&mut stream).await?.map_err(|cause| DialError {
                 cause: DisconnectionCause::Refused,
                 detail: format!("the peer refused: {}", cause.escape_debug()),
@@ -144,20 +144,22 @@ impl Endpoint {
             let mut stream = Stream::from(self.acceptor.accept(stream).await?);
             let peer_key = get_peer_key(&stream)?;
             let (credential, instance) = match read_message(&mut stream).await? {
-                Admission::Trustline { credential, instance } => (credential, instance),
-                Admission::OwnAddress(instance) if peer_key == self.own_key => {
+                AdmissionRequest::Trustline { credential, instance } => (credential, instance),
+                AdmissionRequest::OwnAddress(instance) if peer_key == self.own_key => {
                     return self.answer_own_dial(&mut stream, instance).await;
                 }
-                Admission::OwnAddress(_) => return Ok(()),
-                Admission::Acceptance { proof } => return self.answer_acceptance(&mut stream, peer_key, proof).await,
-                Admission::Offer { id } => return self.answer_offer(&mut stream, peer_key, &id).await,
+                AdmissionRequest::OwnAddress(_) => return Ok(()),
+                AdmissionRequest::Acceptance { proof } => {
+                    return self.answer_acceptance(&mut stream, peer_key, proof).await;
+                }
+                AdmissionRequest::Offer { id } => return self.answer_offer(&mut stream, peer_key, &id).await,
                 // A relay's partner does not relay in turn, so that a chain of sessions cannot bypass its admission.
-                Admission::Forward { .. } if relay_address.is_some() => return Ok(()),
-                Admission::Forward { target_key } => {
+                AdmissionRequest::Forward { .. } if relay_address.is_some() => return Ok(()),
+                AdmissionRequest::Forward { target_key } => {
                     tokio::spawn(self.clone().forward_stream(Box::new(stream), peer_key, target_key));
                     return Ok(());
                 }
-                Admission::Callback { call_id } => {
+                AdmissionRequest::Callback { call_id } => {
                     let relay = self.relay.as_ref().ok_or_else(|| io::Error::other("this node does not relay"))?;
                     relay.accept_callback(stream, peer_key, call_id);
                     return Ok(());

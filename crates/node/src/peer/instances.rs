@@ -10,7 +10,7 @@ use sinbrook_protocol::{LinkId, Node};
 use tokio::time::{sleep, timeout};
 
 use super::handshake::{HANDSHAKE_TIMEOUT, Stream, read_message, write_message};
-use super::{Admission, Endpoint};
+use super::{AdmissionRequest, Endpoint};
 
 /// How often a handshake asks whether the connected instance has answered its challenge, or is gone.
 const CHALLENGE_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -52,7 +52,7 @@ impl Endpoint {
         for address in addresses {
             let attempt = async {
                 let (mut stream, _) = self.connect_any(&[address], self.invitations.own_key).await.ok()?;
-                write_message(&mut stream, &Admission::OwnAddress(instance)).await.ok()?;
+                write_message(&mut stream, &AdmissionRequest::OwnAddress(instance)).await.ok()?;
                 self.read_instance_result(&mut stream).await.ok()
             };
             timeout(HANDSHAKE_TIMEOUT, attempt).await.ok();

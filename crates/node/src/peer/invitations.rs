@@ -2,8 +2,8 @@
 //!
 //! | The invited firm dials | The inviter dials |
 //! |---|---|
-//! | | inviter: [`Admission::Offer`] |
-//! | invited firm: [`Admission::Acceptance`] with the proof | invited firm: the proof, or none |
+//! | | inviter: [`AdmissionRequest::Offer`] |
+//! | invited firm: [`AdmissionRequest::Acceptance`] with the proof | invited firm: the proof, or none |
 //! | inviter: the result | inviter: the result |
 
 use std::io;
@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::connector::DialError;
 use super::dialer::add_jitter;
 use super::handshake::{AdmissionResult, HANDSHAKE_TIMEOUT, Stream, read_message, write_message};
-use super::{Admission, Endpoint};
+use super::{AdmissionRequest, Endpoint};
 use crate::calendar::read_wall_clock;
 use crate::contacts::{Acceptance, Invitation};
 use crate::invitation::InvitationError;
@@ -93,7 +93,7 @@ impl Endpoint {
     ) -> Result<(AdmissionResult, &'a str), DialError> {
         let exchange = async {
             let (mut stream, address) = self.connect_any(addresses, invitation.inviter_key).await?;
-            write_message(&mut stream, &Admission::Acceptance { proof: invitation.get_proof() }).await?;
+            write_message(&mut stream, &AdmissionRequest::Acceptance { proof: invitation.get_proof() }).await?;
             Ok((read_message(&mut stream).await?, address))
         };
         timeout(HANDSHAKE_TIMEOUT, exchange).await.map_err(io::Error::from)?
@@ -101,7 +101,7 @@ impl Endpoint {
 
     async fn send_offer(&self, address: &str, id: &str) -> io::Result<()> {
         let (mut stream, peer_key) = self.connect_address(address, None).await.map_err(io::Error::other)?;
-        write_message(&mut stream, &Admission::Offer { id: id.into() }).await?;
+        write_message(&mut stream, &AdmissionRequest::Offer { id: id.into() }).await?;
         match read_message(&mut stream).await? {
             Some(proof) => self.answer_acceptance(&mut stream, peer_key, proof).await,
             None => Ok(()),

@@ -3,7 +3,7 @@
 //! A connection is TLS 1.3 with both ends' Ed25519 keys as raw public keys. Every message on it is a big-endian
 //! 32-bit length and a postcard value. It starts with:
 //!
-//! 1. an `Admission` from the end that dialed;
+//! 1. an `AdmissionRequest` from the end that dialed;
 //! 2. the other end's acceptance or refusal;
 //! 3. a `Selection` from the trustline's sequencer, which makes this connection the current one.
 //!
@@ -23,7 +23,7 @@ mod tests;
 mod tls;
 
 pub(crate) use dialer::run_dialer;
-use handshake::Admission;
+use handshake::AdmissionRequest;
 pub(crate) use handshake::Endpoint;
 pub(crate) use relay::Relay;
 pub(crate) use socket::bind_listener;

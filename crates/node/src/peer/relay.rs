@@ -1,8 +1,8 @@
 //! Forwarding to trading partners that accept no connections.
 //!
-//! 1. A caller dials the relay, and names the partner's key in [`Admission::Forward`].
+//! 1. A caller dials the relay, and names the partner's key in [`AdmissionRequest::Forward`].
 //! 2. The relay sends a [`Call`] on its trustline's connection to that partner. It never dials for a caller.
-//! 3. The partner dials the relay, and names the call in [`Admission::Callback`].
+//! 3. The partner dials the relay, and names the call in [`AdmissionRequest::Callback`].
 //! 4. All three discard their TLS state. The relay copies bytes between the two sockets, on which the caller and the
 //!    partner run the usual handshake with each other.
 
@@ -23,7 +23,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::connector::DialError;
 use super::handshake::{Stream, split_stream, write_message};
 use super::quota::Quotas;
-use super::{Admission, Endpoint};
+use super::{AdmissionRequest, Endpoint};
 use crate::transport::{Call, DisconnectionCause};
 
 /// How long a caller waits for the partner's callback.
@@ -43,7 +43,7 @@ pub(super) enum ForwardError {
     QuotaExceeded,
 }
 
-/// The relay's answer to [`Admission::Forward`].
+/// The relay's answer to [`AdmissionRequest::Forward`].
 pub(super) type ForwardResult = Result<(), ForwardError>;
 
 impl From<ForwardError> for DisconnectionCause {
@@ -177,7 +177,7 @@ impl Endpoint {
         call: Call,
     ) -> Result<(), DialError> {
         let (mut stream, relay_address) = self.connect_any(addresses, relay_key).await?;
-        write_message(&mut stream, &Admission::Callback { call_id: call.id }).await?;
+        write_message(&mut stream, &AdmissionRequest::Callback { call_id: call.id }).await?;
         Ok(self.accept_peer(split_stream(stream).0, Some(relay_address.into())).await?)
     }
 }

@@ -11,7 +11,7 @@ use sinbrook_books::row_store;
 use sinbrook_protocol::LinkId;
 use sinbrook_protocol::identity::LiftId;
 use sinbrook_protocol::lift::Split;
-use sinbrook_protocol::storage::{Archive, Refusal, Snapshot, StoredEntry, TrustlineRecord};
+use sinbrook_protocol::storage::{Archive, Refusal, StoredEntry, StoredState, TrustlineRecord};
 use sinbrook_protocol::trustline::{DocumentKey, DocumentKind, DocumentRecord, Position, Queue, Row as ItemRow, Side};
 
 use super::StoreError;
@@ -114,7 +114,7 @@ impl Reader {
     }
 
     /// Returns the trustlines, the outbox and the unfinished lifts of one moment.
-    pub fn read_snapshot(&self) -> Result<Snapshot, StoreError> {
+    pub fn read_stored_state(&self) -> Result<StoredState, StoreError> {
         let decode_queued = |row: &Row<'_>| {
             let position = row.get::<_, i64>(1)? as u64;
             Ok((LinkId(row.get(0)?), position, decode_record(row, 2)?))
@@ -123,7 +123,7 @@ impl Reader {
         self.read_durable(|overlay| {
             let mut lifts = BTreeMap::from_iter(self.query_rows("SELECT * FROM lifts", [], decode_lift)?);
             lifts.extend(overlay.lifts.clone());
-            Ok(Snapshot {
+            Ok(StoredState {
                 trustlines: self.query_trustlines(overlay)?,
                 outbox: self.query_rows("SELECT * FROM outbox ORDER BY link, position", [], decode_queued)?,
                 lifts: lifts.into_iter().filter_map(|(lift_id, record)| Some((lift_id, *record?))).collect(),

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use rusqlite::Connection;
 use rusqlite::config::DbConfig;
-use sinbrook_protocol::storage::{Archive, Snapshot, Write, WriteBatch};
+use sinbrook_protocol::storage::{Archive, StoredState, Write, WriteBatch};
 
 use super::log::{Log, read_log};
 use super::schema::{self, FORMAT_VERSION, LEDGER_FILE_NAME};
@@ -90,8 +90,8 @@ impl Store {
     }
 
     /// Reads what the core needs at start.
-    pub fn load_snapshot(&self) -> Result<Snapshot, StoreError> {
-        Reader::open(&self.data_directory)?.read_snapshot()
+    pub fn load_stored_state(&self) -> Result<StoredState, StoreError> {
+        Reader::open(&self.data_directory)?.read_stored_state()
     }
 
     /// Returns the core's read access to history.

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use sinbrook_protocol::PublicKey;
 use sinbrook_protocol::wire::Frame;
 
-use crate::address::Announcement;
+use crate::address::AddressAnnouncement;
 use crate::random::generate_random_bytes;
 
 /// A message on an admitted connection.
@@ -20,7 +20,7 @@ pub enum Packet {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Control {
     /// How the sender can be reached.
-    Announcement(Announcement),
+    Announcement(AddressAnnouncement),
     /// The sender is a relay, at which a caller waits for the receiver.
     Call(Call),
     /// Tests whether the relay still forwards.

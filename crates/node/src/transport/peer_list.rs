@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::{PublicKey, Time};
 
-use crate::address::{Announcement, validate_dial_address};
+use crate::address::{AddressAnnouncement, validate_dial_address};
 use crate::config::PEER_LIST_FILE_NAME;
 use crate::files::{FileError, attach_path, build_private_options, write_private_file};
 
@@ -25,7 +25,7 @@ pub struct PeerRecord {
     /// The address from the user or from an invitation.
     pub given_address: Option<String>,
     /// The peer's last announcement.
-    pub announcement: Announcement,
+    pub announcement: AddressAnnouncement,
     /// The start of the current outage.
     pub disconnected_at: Option<Time>,
 }

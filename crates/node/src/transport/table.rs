@@ -10,7 +10,7 @@ use tokio::sync::watch;
 
 use super::peer_list::{PeerList, PeerRecord};
 use super::{ConnectionState, ConnectionStatus, DisconnectionCause};
-use crate::address::{Announcement, MAX_RELAYS, parse_relayed_address};
+use crate::address::{AddressAnnouncement, MAX_RELAYS, parse_relayed_address};
 use crate::calendar::{read_wall_clock, to_timestamp};
 use crate::config::Config;
 
@@ -30,7 +30,7 @@ struct Peers {
 pub struct PeerTable {
     own_key: PublicKey,
     peers: Mutex<Peers>,
-    own_announcement: watch::Sender<Announcement>,
+    own_announcement: watch::Sender<AddressAnnouncement>,
     /// Changes when the user gives a known peer a new address.
     address_signal: watch::Sender<()>,
 }
@@ -38,8 +38,11 @@ pub struct PeerTable {
 impl PeerTable {
     /// Reads the list of peers in `data_directory`.
     pub(crate) fn open(data_directory: &Path, own_key: PublicKey, config: &Config) -> Self {
-        let announcement =
-            Announcement { address: config.advertised_address.clone(), relays: Vec::new(), is_relay: config.relay };
+        let announcement = AddressAnnouncement {
+            address: config.advertised_address.clone(),
+            relays: Vec::new(),
+            is_relay: config.relay,
+        };
         let table = Self {
             own_key,
             peers: Mutex::new(Peers { list: PeerList::load(data_directory), states: BTreeMap::new() }),
@@ -78,7 +81,7 @@ impl PeerTable {
     }
 
     /// Returns a receiver of this node's announcement.
-    pub(crate) fn watch_own_announcement(&self) -> watch::Receiver<Announcement> {
+    pub(crate) fn watch_own_announcement(&self) -> watch::Receiver<AddressAnnouncement> {
         self.own_announcement.subscribe()
     }
 
@@ -130,7 +133,7 @@ impl PeerTable {
     }
 
     /// Records how `peer_key` can be reached.
-    pub(crate) fn set_announcement(&self, peer_key: PublicKey, announcement: Announcement) {
+    pub(crate) fn set_announcement(&self, peer_key: PublicKey, announcement: AddressAnnouncement) {
         self.update_peer(peer_key, None, |record| record.announcement = announcement);
     }
 
@@ -211,7 +214,7 @@ mod tests {
         let table = open_table();
         let announce = |port: u8, is_relay| {
             let announcement =
-                Announcement { address: Some(format!("127.0.0.1:{port}")), relays: Vec::new(), is_relay };
+                AddressAnnouncement { address: Some(format!("127.0.0.1:{port}")), relays: Vec::new(), is_relay };
             table.set_connected(PublicKey([port; 32]), None);
             table.set_announcement(PublicKey([port; 32]), announcement);
         };

@@ -9,7 +9,7 @@ use super::{Link, Node};
 use crate::discovery::{
     DebtChange, Debts, DiscoveryMessage, DiscoveryOutput, ReservationEvent, ReservationStage, Role, RouteId,
 };
-use crate::lift::Route;
+use crate::lift::NextHop;
 use crate::trustline::{Reservation, Reserve, RouteToken};
 use crate::wire::Message;
 use crate::{Amount, LinkId, Time, TrustlineId};
@@ -186,7 +186,7 @@ impl Node {
     }
 
     /// Returns the edge on which to forward `reserve`, which arrived on `upstream`.
-    pub(super) fn take_route(&mut self, upstream: LinkId, reserve: &Reserve) -> Option<Route> {
+    pub(super) fn take_route(&mut self, upstream: LinkId, reserve: &Reserve) -> Option<NextHop> {
         let claim_id = RouteId(reserve.token.0[0]);
         let minor_unit = self.links[upstream.get_index()].replica.get_minor_unit();
         let amount = (reserve.amount.0 % minor_unit.0 == 0).then_some(Amount(reserve.amount.0 / minor_unit.0))?;
@@ -195,12 +195,12 @@ impl Node {
 
     /// Returns the route of a claim over `link`, whose token holds the claim id and the link's epoch. A link that has
     /// left the plan refuses the claim.
-    fn build_route(&mut self, claim_id: RouteId, link: LinkId) -> Option<Route> {
+    fn build_route(&mut self, claim_id: RouteId, link: LinkId) -> Option<NextHop> {
         let epoch = self.links[link.get_index()].clearing.epoch;
         if epoch.is_none() {
             self.discovery.handle_lift_refused(claim_id);
         }
-        Some(Route { link, token: RouteToken([claim_id.0, epoch?.into()]) })
+        Some(NextHop { link, token: RouteToken([claim_id.0, epoch?.into()]) })
     }
 
     pub(super) fn handle_lift_refused(&mut self, RouteToken([claim_id, _]): RouteToken) {

@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use sinbrook_ledger::{
-    ConnectionId, Document, DocumentKey, DocumentRecord, Effect as LedgerEffect, Effects, LedgerMessage, LinkId,
-    Operation, Outcome, Position, Queue, Row, RowChanges, Signer,
+    ConnectionId, Document, DocumentKey, DocumentRecord, Effects, LedgerEffect, LedgerMessage, LinkId, Operation,
+    Outcome, Position, Queue, Row, RowChanges, Signer,
 };
 use sinbrook_lift::{Schedule, Signal};
 

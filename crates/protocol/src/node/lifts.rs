@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::effects::Effect;
 use super::{Node, RequestId};
 use crate::identity::LiftId;
-use crate::lift::{LiftOutput, LiftRequest, ReservationStatus, Route, Signal};
+use crate::lift::{LiftOutput, LiftRequest, NextHop, ReservationStatus, Signal};
 use crate::storage::Write;
 use crate::trustline::{Outcome, Reservation, Side};
 use crate::wire::Message;
@@ -32,7 +32,7 @@ impl Node {
     pub(super) fn start_lift(
         &mut self,
         now: Time,
-        route: Route,
+        route: NextHop,
         upstream: LinkId,
         amount: Amount,
         hop_count: u16,

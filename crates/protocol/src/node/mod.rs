@@ -30,8 +30,8 @@ pub use types::*;
 use self::effects::{Effect, EffectQueue};
 use crate::discovery::Discovery;
 use crate::lift::Participant;
-use crate::storage::{Archive, Snapshot, TrustlineRecord};
-use crate::trustline::{ConnectionId, Document, Effect as LedgerEffect, Replica, SignedHead, TrustlineState};
+use crate::storage::{Archive, StoredState, TrustlineRecord};
+use crate::trustline::{ConnectionId, Document, LedgerEffect, Replica, SignedHead, TrustlineState};
 use crate::{Digest, LinkId, PublicKey, Signer, Time, TrustlineId};
 use link::Link;
 use writes::WriteState;
@@ -74,13 +74,13 @@ pub struct Node {
 }
 
 impl Node {
-    /// Restores a node from `snapshot`. Every trustline starts disconnected and stale.
+    /// Restores a node from `stored_state`. Every trustline starts disconnected and stale.
     pub fn new(
         now: Time,
         options: NodeOptions,
         signer: Box<dyn Signer>,
         archive: Box<dyn Archive>,
-        snapshot: Snapshot,
+        stored_state: StoredState,
     ) -> Self {
         let discovery_seed = Digest::compute(&[b"discovery", &options.seed]).0;
         let mut node = Self {
@@ -88,7 +88,7 @@ impl Node {
             refused_instance: None,
             wall_clock_offset: 0,
             switch_count: u32::from(options.is_clearing_enabled),
-            links: Vec::with_capacity(snapshot.trustlines.len()),
+            links: Vec::with_capacity(stored_state.trustlines.len()),
             excluded_trustlines: BTreeSet::new(),
             link_ids: BTreeMap::new(),
             active_links: Vec::new(),
@@ -97,20 +97,20 @@ impl Node {
             maturity_timers: BTreeSet::new(),
             reply_timers: VecDeque::new(),
             discovery: Discovery::new(u64::from_be_bytes(std::array::from_fn(|index| discovery_seed[index]))),
-            lifts: Participant::new(options.seed, signer.as_ref(), snapshot.lifts),
+            lifts: Participant::new(options.seed, signer.as_ref(), stored_state.lifts),
             shutdown_request: None,
             effects: EffectQueue::new(signer, archive),
             write_state: WriteState::default(),
             outputs: VecDeque::new(),
             statistics: Statistics::default(),
         };
-        for record in snapshot.trustlines {
+        for record in stored_state.trustlines {
             let link = node.insert_link(record);
             for reservation in &node.links[link.get_index()].replica.get_latest_state().reservations {
                 node.lifts.restore_reservation(now, link, reservation);
             }
         }
-        for (link, position, document) in snapshot.outbox {
+        for (link, position, document) in stored_state.outbox {
             node.links[link.get_index()].replica.restore_document(position, document);
         }
         node.advance(now);

@@ -48,7 +48,7 @@ fn load_node(archive: &TempDir, name: &str) -> TestNode {
 fn start_nodes(nodes: &mut [TestNode]) {
     for node in &*nodes {
         let mut store = Store::open(&node.data_directory).unwrap();
-        let writes = (0..).zip(store.load_snapshot().unwrap().trustlines).map(|(link, mut record)| {
+        let writes = (0..).zip(store.load_stored_state().unwrap().trustlines).map(|(link, mut record)| {
             let peer = nodes.iter().find(|peer| peer.public_key == record.peer_key);
             record.dial_address = peer.map(|peer| peer.config.listen_address.unwrap().to_string());
             Write::Trustline(LinkId(link), Box::new(record))
@@ -73,7 +73,7 @@ fn restores_a_backup_of_format_1_whole() {
     let mut mill = TestNode::create("Mill");
     fs::remove_dir_all(&mill.data_directory).unwrap();
     mill.run_json(&["restore", &get_fixture_path("format-1.backup")]);
-    assert!(!Store::open(&mill.data_directory).unwrap().load_snapshot().unwrap().lifts.is_empty());
+    assert!(!Store::open(&mill.data_directory).unwrap().load_stored_state().unwrap().lifts.is_empty());
     // The fixture's ports may be taken. Its peers have no address, so the node dials nobody.
     mill.config.save(&mill.data_directory).unwrap();
     mill.start();

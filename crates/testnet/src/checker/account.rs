@@ -5,7 +5,7 @@ use sinbrook_protocol::trustline::{
 };
 use sinbrook_protocol::{Date, Time};
 
-use super::claims::{Claim, Claims, cancel_claims};
+use super::items::{OpenItem, OpenItems, cancel_items};
 
 /// Amounts in minor units. They are 128 bits wide, so no log can overflow them.
 #[derive(Default)]
@@ -17,7 +17,7 @@ pub(super) struct Account {
     terms: Sides<Terms>,
     set_off_terms: Sides<SetOffTerms>,
     /// By creditor.
-    claims: Sides<Claims>,
+    items: Sides<OpenItems>,
     /// The sequence number and the booking time of the current entry.
     sequence: u64,
     booked_at: Time,
@@ -41,7 +41,7 @@ impl Account {
 
     /// Returns the debt of `debtor` that is neither held, reserved nor excluded by the set-off terms.
     pub fn get_free_debt(&self, debtor: Side) -> i128 {
-        let excluded_amount = self.reserved_amounts[debtor] + self.claims[debtor.get_opposite()].get_excluded_amount();
+        let excluded_amount = self.reserved_amounts[debtor] + self.items[debtor.get_opposite()].get_excluded_amount();
         if self.get_set_off_terms().is_enabled { self.get_debt(debtor) - excluded_amount } else { 0 }
     }
 
@@ -56,17 +56,17 @@ impl Account {
 
     pub fn start_entry(&mut self, booked_at: Time) {
         (self.sequence, self.booked_at) = (self.sequence + 1, booked_at);
-        self.claims.0.iter_mut().for_each(|claims| claims.set_time(booked_at));
+        self.items.0.iter_mut().for_each(|items| items.set_time(booked_at));
     }
 
     pub fn finish_entry(&mut self) {
         let is_enabled = self.get_set_off_terms().is_enabled;
-        cancel_claims(&mut self.claims, is_enabled);
+        cancel_items(&mut self.items, is_enabled);
     }
 
     pub fn update_maturities(&mut self) {
         let terms = self.get_set_off_terms();
-        self.claims.0.iter_mut().for_each(|claims| claims.set_terms(terms));
+        self.items.0.iter_mut().for_each(|items| items.set_terms(terms));
     }
 
     pub fn reserve(&mut self, debtor: Side, amount: i128) {
@@ -77,8 +77,8 @@ impl Account {
         self.reserved_amounts[debtor] -= amount;
         if is_committed {
             self.gross_debts[debtor] -= amount;
-            let rest = self.claims[debtor.get_opposite()].pay_unheld_claims(amount);
-            self.claims[debtor].add_credit(self.sequence, rest);
+            let rest = self.items[debtor.get_opposite()].pay_unheld_items(amount);
+            self.items[debtor].add_credit(self.sequence, rest);
         }
     }
 
@@ -89,24 +89,24 @@ impl Account {
             DocumentBody::Invoice { issue_date, due_date, .. } => {
                 self.gross_debts[peer] += amount;
                 let is_unapproved = !self.approve_invoice(peer, amount);
-                let claim = Claim { remainder: amount, booked_at: self.booked_at, is_unapproved, is_immature: false };
+                let item = OpenItem { remainder: amount, booked_at: self.booked_at, is_unapproved, is_immature: false };
                 let due_date = due_date.or(issue_date).or(Some(self.booked_at.get_date()));
-                self.claims[issuer].add_invoice(number, (due_date, self.sequence), claim);
+                self.items[issuer].add_invoice(number, (due_date, self.sequence), item);
             }
             DocumentBody::CreditNote { .. } => self.apply_credit(issuer, amount, HoldReason::Dispute, named, None),
             DocumentBody::Payment { .. } | DocumentBody::DatedPayment { .. } => {
-                let matched = self.claims[issuer].match_announcement(number, amount, named);
+                let matched = self.items[issuer].match_announcement(number, amount, named);
                 let announcement = document.get_announcement().or(matched.as_deref());
                 self.apply_credit(issuer, amount, HoldReason::Payment, named, announcement);
             }
             DocumentBody::Hold { reason, .. } => {
-                self.claims[reason.get_creditor(issuer)].add_hold(number, reason, amount, named)
+                self.items[reason.get_creditor(issuer)].add_hold(number, reason, amount, named)
             }
             DocumentBody::Release(ReleaseTarget::Hold) => {
-                self.claims[issuer].release_hold(number, HoldReason::Receivable);
-                self.claims[peer].release_hold(number, HoldReason::Dispute);
+                self.items[issuer].release_hold(number, HoldReason::Receivable);
+                self.items[peer].release_hold(number, HoldReason::Dispute);
             }
-            DocumentBody::Release(ReleaseTarget::Invoice) => self.claims[peer].approve_invoice(number),
+            DocumentBody::Release(ReleaseTarget::Invoice) => self.items[peer].approve_invoice(number),
             _ => self.apply_settings(issuer, document.get_settings()),
         }
     }
@@ -139,8 +139,8 @@ impl Account {
         announcement: Option<&str>,
     ) {
         self.gross_debts[creditor.get_opposite()] -= amount;
-        let rest = self.claims[creditor].apply_credit(amount, reason, named, announcement);
-        self.claims[creditor.get_opposite()].add_credit(self.sequence, rest);
+        let rest = self.items[creditor].apply_credit(amount, reason, named, announcement);
+        self.items[creditor.get_opposite()].add_credit(self.sequence, rest);
     }
 
     /// Counts an invoice against the daily approval limit of `debtor`. Returns whether it fits.

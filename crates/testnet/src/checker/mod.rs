@@ -5,8 +5,8 @@
 //! ends together. The arithmetic is independent of the node's, so that a mistake there does not hide itself.
 
 mod account;
-mod claims;
 mod history;
+mod items;
 mod log;
 #[cfg(test)]
 mod property_tests;

@@ -10,7 +10,7 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 
 use super::journal::{HostSample, Record};
-use super::snapshot::{Snapshot, StartingPoint};
+use super::snapshot::{BalanceSnapshot, StartingPoint};
 use super::target::{LiveTarget, Step};
 use super::{Run, faults};
 use crate::network::exchange::Delivery;
@@ -79,7 +79,7 @@ impl Heartbeat {
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 enum Directive {
     Continue,
-    /// Send the [`Snapshot`] with this index. The first one follows the last live invoice.
+    /// Send the [`BalanceSnapshot`] with this index. The first one follows the last live invoice.
     SendSnapshot(usize),
     Stop {
         is_silent: bool,
@@ -112,7 +112,7 @@ impl Run<'_> {
         loop {
             served = *directives.wait_for(|directive| *directive != served).await?;
             if let Directive::SendSnapshot(index) = served {
-                let snapshot = Snapshot::take_complete(self.network).await?;
+                let snapshot = BalanceSnapshot::take_complete(self.network).await?;
                 self.exchange.send_message(&get_snapshot_step(index), &snapshot).await?;
             }
         }

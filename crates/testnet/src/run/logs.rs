@@ -12,7 +12,7 @@ use sinbrook_protocol::trustline::{DocumentKind, Head, Side};
 use sinbrook_protocol::{Amount, LinkId, PublicKey, TrustlineId};
 
 use super::journal::{Contents, Journal};
-use super::snapshot::Snapshot;
+use super::snapshot::BalanceSnapshot;
 use crate::checker::{Answer, ClientRecord, LogEnd, LogSummary, summarize_log};
 use crate::network::{Network, Node, run_blocking};
 use crate::report::InvoiceOutcome;
@@ -38,7 +38,7 @@ pub async fn summarize_logs(
     journal: &Journal,
     lost_firms: &BTreeSet<u32>,
 ) -> anyhow::Result<Vec<LogSummary>> {
-    let (_, final_heads) = Snapshot::take(network).await?;
+    let (_, final_heads) = BalanceSnapshot::take(network).await?;
     network.for_each_node(async |node| flush_ledger(network, node).await).await?;
     let ledgers: Vec<_> = {
         let contents = journal.get_contents();

@@ -35,7 +35,7 @@ use digest::HostDigest;
 use journal::{Journal, Record, Setup};
 use monitor::Monitor;
 use sinbrook_books::calendar::read_wall_clock;
-use snapshot::{Snapshot, StartingPoint};
+use snapshot::{BalanceSnapshot, StartingPoint};
 
 /// The time that P5 allows.
 pub const DEFAULT_TIMEOUT_SECONDS: u32 = 600;
@@ -173,14 +173,14 @@ async fn set_up(
     share: &Share,
     exchange: &Exchange,
     progress: &Progress,
-) -> anyhow::Result<(Setup, Option<Vec<Snapshot>>)> {
+) -> anyhow::Result<(Setup, Option<Vec<BalanceSnapshot>>)> {
     progress.start_phase("connect");
     network.open_trustlines(exchange).await?;
     progress.start_phase("backlog");
     let unsaved_outcomes = invoices::post_backlog(network, share, exchange, progress).await?;
     progress.start_phase("optimum");
     network.wait_for_each_node(Node::wait_until_synced).await?;
-    let (snapshot, shown_heads) = Snapshot::take(network).await?;
+    let (snapshot, shown_heads) = BalanceSnapshot::take(network).await?;
     let setup =
         Setup { trustline_ids: network.trustline_ids.clone(), unsaved_outcomes, shown_heads, ..Setup::default() };
     Ok((setup, exchange.gather_messages("snapshot", &snapshot).await?))

@@ -20,7 +20,7 @@ pub type ShownHeads = HashMap<(usize, TrustlineId), Head>;
 
 /// One host's share of the balances.
 #[derive(Default, Serialize, Deserialize)]
-pub struct Snapshot {
+pub struct BalanceSnapshot {
     /// The index and balance of each trustline whose second firm is local.
     balances: Vec<(usize, Amount)>,
     /// See [`HostSample::lifted_amount`](super::journal::HostSample::lifted_amount).
@@ -29,8 +29,8 @@ pub struct Snapshot {
     unknown_end_count: usize,
 }
 
-impl Snapshot {
-    /// Repeats [`Snapshot::take`] until it has every balance. Missing ones could make the optimum zero.
+impl BalanceSnapshot {
+    /// Repeats [`BalanceSnapshot::take`] until it has every balance. Missing ones could make the optimum zero.
     pub async fn take_complete(network: &Network) -> anyhow::Result<Self> {
         loop {
             match Self::take(network).await?.0 {
@@ -80,7 +80,7 @@ impl StartingPoint {
     /// Does what [`StartingPoint::new`] does for the balances in every host's snapshot.
     pub async fn from_snapshots(
         workload: &Arc<Workload>,
-        snapshots: Vec<Snapshot>,
+        snapshots: Vec<BalanceSnapshot>,
         known: Option<Self>,
     ) -> anyhow::Result<Self> {
         let mut balances = vec![Amount::ZERO; workload.trustlines.len()];

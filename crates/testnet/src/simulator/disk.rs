@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use sinbrook_protocol::identity::LiftId;
 use sinbrook_protocol::lift::{LiftRecord, Split};
-use sinbrook_protocol::storage::{Archive, Refusal, Snapshot, StoredEntry, TrustlineRecord, Write};
+use sinbrook_protocol::storage::{Archive, Refusal, StoredEntry, StoredState, TrustlineRecord, Write};
 use sinbrook_protocol::trustline::{Document, DocumentKey, DocumentRecord, Operation, Position, Queue, Row, RowTable};
 use sinbrook_protocol::{LinkId, wire};
 
@@ -62,9 +62,9 @@ impl Disk {
         self.lifts.len()
     }
 
-    pub(super) fn load_snapshot(&self) -> Snapshot {
+    pub(super) fn load_stored_state(&self) -> StoredState {
         let load_record = |log: &Log| *log.record.clone().expect("a batch writes the record of each link that it uses");
-        Snapshot {
+        StoredState {
             trustlines: self.logs.iter().map(load_record).collect(),
             outbox: self
                 .outbox

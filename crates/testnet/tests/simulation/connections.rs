@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use sinbrook_protocol::node::{DuplicateProof, InstanceCheck, NodeOptions, Output};
-use sinbrook_protocol::storage::Snapshot;
+use sinbrook_protocol::storage::StoredState;
 use sinbrook_protocol::trustline::Side;
 use sinbrook_protocol::wire::{Frame, Message, Versions};
 use sinbrook_protocol::{Amount, Identity, LinkId, Node, Signer, Time};
@@ -96,7 +96,7 @@ fn booking_times_are_right_once_the_follower_has_corrected_its_clock() {
 fn start_instance(key_byte: u8, peer_key_byte: u8, run_index: u8) -> Node {
     let options = NodeOptions { seed: [run_index; 32], is_clearing_enabled: false };
     let signer = Box::new(Identity::from_seed([key_byte; 32]));
-    let mut node = Node::new(Time(run_index.into()), options, signer, Box::new(EmptyArchive), Snapshot::default());
+    let mut node = Node::new(Time(run_index.into()), options, signer, Box::new(EmptyArchive), StoredState::default());
     node.add_trustline(Identity::from_seed([peer_key_byte; 32]).get_public_key(), None);
     node
 }

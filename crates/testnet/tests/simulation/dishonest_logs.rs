@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use sinbrook_protocol::identity::{Authenticator, Secret};
 use sinbrook_protocol::node::NodeOptions;
-use sinbrook_protocol::storage::{Archive, Snapshot, StoredEntry};
+use sinbrook_protocol::storage::{Archive, StoredEntry, StoredState};
 use sinbrook_protocol::trustline::Verdict;
 use sinbrook_protocol::trustline::{
     DocumentBody, DocumentKey, DocumentRecord, Entry, Head, Operation, Origin, Outcome, Position, Queue, Rejection,
@@ -353,7 +353,7 @@ fn stranger_is_not_admitted_even_with_a_stolen_credential() {
         SignedHead { head, signature: signer.sign(&head.get_signed_message(trustline)) }
     };
     let options = NodeOptions { seed: [0; 32], is_clearing_enabled: false };
-    let mut node = Node::new(Time(0), options, Box::new(own.clone()), Box::new(EmptyArchive), Snapshot::default());
+    let mut node = Node::new(Time(0), options, Box::new(own.clone()), Box::new(EmptyArchive), StoredState::default());
     for credential in [None, Some(sign_credential(&stranger, &stranger)), Some(sign_credential(&own, &peer))] {
         assert_eq!(node.admit_peer(stranger.get_public_key(), credential.as_ref()), None);
     }

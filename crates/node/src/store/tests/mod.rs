@@ -56,7 +56,7 @@ fn create_entry(link: LinkId, sequence: u64, operation: Operation) -> Write {
 #[track_caller]
 fn check_restart(directory: &Path, entry_count: u64) {
     let store = Store::open(directory).unwrap();
-    assert_eq!(store.load_snapshot().unwrap().trustlines[0].state.head.entry_count, entry_count);
+    assert_eq!(store.load_stored_state().unwrap().trustlines[0].state.head.entry_count, entry_count);
     assert_eq!(
         get_sequences(store.open_archive().unwrap().read_entries(LINK, 1, 10_000)),
         Vec::from_iter(1..=entry_count)
@@ -133,7 +133,7 @@ fn outbox_and_refusals_survive_a_restart() {
     let writes = vec![create_record(LINK, 0), queue(9), queue(7), queue(8), dequeue, refuse(1), refuse(2), refuse(3)];
     Store::open(directory.path()).unwrap().commit(WriteBatch { writes }).unwrap();
 
-    let snapshot = Store::open(directory.path()).unwrap().load_snapshot().unwrap();
+    let snapshot = Store::open(directory.path()).unwrap().load_stored_state().unwrap();
     assert_eq!(snapshot.outbox, [(LINK, 8, create_invoice(8)), (LINK, 9, create_invoice(9))]);
     let reader = Reader::open(directory.path()).unwrap();
     let (newest_id, newest) = reader.read_refusals(None, 1).unwrap().remove(0);
@@ -289,7 +289,7 @@ fn deleting_the_database_alone_gives_an_empty_ledger() {
     commit_settle(&mut store, 3);
     copy_files(directory.path(), crash_image.path());
     fs::remove_file(crash_image.path().join(LEDGER_FILE_NAME)).unwrap();
-    assert_eq!(Store::open(crash_image.path()).unwrap().load_snapshot().unwrap().trustlines, []);
+    assert_eq!(Store::open(crash_image.path()).unwrap().load_stored_state().unwrap().trustlines, []);
 }
 
 #[test]

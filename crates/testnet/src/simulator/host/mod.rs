@@ -284,7 +284,7 @@ impl Host {
 
     fn start_node(&mut self) {
         self.clock_offset = self.wall_clock_offset;
-        let snapshot = self.disk.lock().load_snapshot();
+        let snapshot = self.disk.lock().load_stored_state();
         let mut peer_keys: Vec<PublicKey> = snapshot.trustlines.iter().map(|record| record.peer_key).collect();
         let options = NodeOptions { seed: self.random.random(), is_clearing_enabled: self.is_clearing_enabled };
         let (signer, archive) = (Box::new(MockSigner(self.key)), Box::new(self.disk.clone()));

@@ -8,11 +8,11 @@ use sinbrook_protocol::trustline::{HoldReason, SetOffTerms, Side, Sides};
 use sinbrook_protocol::{Date, Time};
 
 /// The due date, which a credit lacks, and the position in the log.
-type ClaimKey = (Option<Date>, u64);
+type ItemKey = (Option<Date>, u64);
 
 /// An open invoice or an unapplied credit.
 #[derive(Default)]
-pub(super) struct Claim {
+pub(super) struct OpenItem {
     pub remainder: i128,
     pub booked_at: Time,
     pub is_unapproved: bool,
@@ -23,15 +23,15 @@ pub(super) struct Claim {
 struct Share {
     number: String,
     reason: HoldReason,
-    key: ClaimKey,
+    key: ItemKey,
     amount: i128,
 }
 
-/// The claims of one side.
+/// The items of one side.
 #[derive(Default)]
-pub(super) struct Claims {
-    open: BTreeMap<ClaimKey, Claim>,
-    invoice_keys: HashMap<String, ClaimKey>,
+pub(super) struct OpenItems {
+    open: BTreeMap<ItemKey, OpenItem>,
+    invoice_keys: HashMap<String, ItemKey>,
     /// Oldest first.
     shares: Vec<Share>,
     terms: SetOffTerms,
@@ -44,18 +44,18 @@ impl Share {
     }
 }
 
-/// Returns when `terms` allow the set-off of a claim, in whole minutes.
-fn get_maturity(terms: SetOffTerms, key: ClaimKey, claim: &Claim) -> Option<Time> {
+/// Returns when `terms` allow the set-off of an item, in whole minutes.
+fn get_maturity(terms: SetOffTerms, key: ItemKey, item: &OpenItem) -> Option<Time> {
     let due_time = Time(i64::from(key.0?.0) * 86_400_000_000);
-    let delayed = claim.booked_at + Duration::from_hours(terms.delay_hours.into());
+    let delayed = item.booked_at + Duration::from_hours(terms.delay_hours.into());
     let delayed = delayed.shift((-delayed.0).rem_euclid(60_000_000));
     terms.after_due_date.then_some(due_time).max((terms.delay_hours > 0).then_some(delayed))
 }
 
-impl Claims {
+impl OpenItems {
     /// Returns what is held, awaits approval or is immature.
     pub fn get_excluded_amount(&self) -> i128 {
-        self.open.iter().map(|(&key, claim)| claim.remainder - self.get_mature_amount(key)).sum()
+        self.open.iter().map(|(&key, item)| item.remainder - self.get_mature_amount(key)).sum()
     }
 
     /// Starts an entry.
@@ -66,50 +66,50 @@ impl Claims {
     /// Decides again which invoices are immature.
     pub fn set_terms(&mut self, terms: SetOffTerms) {
         self.terms = terms;
-        for (&key, claim) in &mut self.open {
-            claim.is_immature = get_maturity(terms, key, claim) > Some(self.now);
+        for (&key, item) in &mut self.open {
+            item.is_immature = get_maturity(terms, key, item) > Some(self.now);
         }
     }
 
-    pub fn add_invoice(&mut self, number: &str, key: ClaimKey, claim: Claim) {
+    pub fn add_invoice(&mut self, number: &str, key: ItemKey, item: OpenItem) {
         self.invoice_keys.insert(number.into(), key);
-        self.open.insert(key, claim);
-        self.reduce_claim(key, 0);
+        self.open.insert(key, item);
+        self.reduce_item(key, 0);
     }
 
     pub fn add_credit(&mut self, sequence: u64, remainder: i128) {
         if remainder > 0 {
-            self.open.insert((None, sequence), Claim { remainder, ..Claim::default() });
+            self.open.insert((None, sequence), OpenItem { remainder, ..OpenItem::default() });
         }
     }
 
     pub fn approve_invoice(&mut self, number: &str) {
         for key in self.find_keys(&[number.into()]) {
-            self.open.entry(key).and_modify(|claim| claim.is_unapproved = false);
-            self.reduce_claim(key, 0);
+            self.open.entry(key).and_modify(|item| item.is_unapproved = false);
+            self.reduce_item(key, 0);
         }
     }
 
     pub fn add_hold(&mut self, number: &str, reason: HoldReason, mut amount: i128, named: &[String]) {
         let keys = if named.is_empty() { self.sort_keys() } else { self.find_keys(named) };
         for key in keys.into_iter().filter(|key| key.0.is_some()) {
-            let claim = &self.open[&key];
-            let unheld_amount = claim.remainder - self.sum_shares(key, |share| share.is_of_side(reason));
+            let item = &self.open[&key];
+            let unheld_amount = item.remainder - self.sum_shares(key, |share| share.is_of_side(reason));
             let share = Share { number: number.into(), reason, key, amount: unheld_amount.min(amount) };
-            if share.amount > 0 && !(claim.is_unapproved && reason == HoldReason::Payment) {
+            if share.amount > 0 && !(item.is_unapproved && reason == HoldReason::Payment) {
                 amount -= share.amount;
                 self.shares.push(share);
-                self.reduce_claim(key, 0);
+                self.reduce_item(key, 0);
             }
         }
     }
 
     /// Ends the hold with `number` of the side that issues holds for `reason`. Returns its shares in log order.
-    pub fn release_hold(&mut self, number: &str, reason: HoldReason) -> Vec<(ClaimKey, i128)> {
+    pub fn release_hold(&mut self, number: &str, reason: HoldReason) -> Vec<(ItemKey, i128)> {
         let released = self.shares.extract_if(.., |share| share.number == number && share.is_of_side(reason));
         let mut released: Vec<_> = released.map(|share| (share.key, share.amount)).collect();
         released.sort_by_key(|(key, _)| key.1);
-        released.iter().for_each(|&(key, _)| self.reduce_claim(key, 0));
+        released.iter().for_each(|&(key, _)| self.reduce_item(key, 0));
         released
     }
 
@@ -142,13 +142,13 @@ impl Claims {
             let amount = self.sum_shares(key, is_resolved).max(self.sum_shares(key, is_own)).min(rest);
             self.reduce_shares(key, amount, is_resolved);
             self.reduce_shares(key, amount, is_own);
-            self.pay_claim(key, amount, &mut rest);
+            self.pay_item(key, amount, &mut rest);
         }
         let announced = announcement.map(|number| self.release_hold(number, reason)).unwrap_or_default();
-        keys.iter().for_each(|&key| self.pay_claim(key, self.get_unheld_amount(key), &mut rest));
-        announced.into_iter().for_each(|(key, amount)| self.pay_claim(key, amount, &mut rest));
-        keys.iter().for_each(|&key| self.pay_claim(key, i128::MAX, &mut rest));
-        rest = self.pay_unheld_claims(rest);
+        keys.iter().for_each(|&key| self.pay_item(key, self.get_unheld_amount(key), &mut rest));
+        announced.into_iter().for_each(|(key, amount)| self.pay_item(key, amount, &mut rest));
+        keys.iter().for_each(|&key| self.pay_item(key, i128::MAX, &mut rest));
+        rest = self.pay_unheld_items(rest);
         if named.is_empty() && announcement.is_none() {
             while let Some(index) = self.shares.iter().position(|share| share.reason == HoldReason::Payment)
                 && reason == HoldReason::Payment
@@ -159,63 +159,63 @@ impl Claims {
                 let first = self.shares.iter().filter(|share| is_oldest(share)).min_by_key(|share| share.key.1);
                 let (key, amount) = first.map(|share| (share.key, share.amount.min(rest))).unwrap_or_default();
                 self.reduce_shares(key, amount, is_oldest);
-                self.pay_claim(key, amount, &mut rest);
+                self.pay_item(key, amount, &mut rest);
             }
             while let Some(&key) = self.open.keys().next().filter(|_| rest > 0) {
-                self.pay_claim(key, i128::MAX, &mut rest);
+                self.pay_item(key, i128::MAX, &mut rest);
             }
         }
         rest
     }
 
-    /// Pays the oldest due claims, and then the immature ones. Returns the part of `rest` that pays nothing.
-    pub fn pay_unheld_claims(&mut self, mut rest: i128) -> i128 {
+    /// Pays the oldest due items, and then the immature ones. Returns the part of `rest` that pays nothing.
+    pub fn pay_unheld_items(&mut self, mut rest: i128) -> i128 {
         while let Some(key) = self.find_mature_key().filter(|_| rest > 0) {
-            self.pay_claim(key, self.get_free_amount(key), &mut rest);
+            self.pay_item(key, self.get_free_amount(key), &mut rest);
         }
         if rest > 0 {
-            self.sort_keys().into_iter().for_each(|key| self.pay_claim(key, self.get_free_amount(key), &mut rest));
+            self.sort_keys().into_iter().for_each(|key| self.pay_item(key, self.get_free_amount(key), &mut rest));
         }
         rest
     }
 
-    fn find_keys(&self, numbers: &[String]) -> Vec<ClaimKey> {
+    fn find_keys(&self, numbers: &[String]) -> Vec<ItemKey> {
         let keys = numbers.iter().filter_map(|number| self.invoice_keys.get(number).copied());
         keys.filter(|key| self.open.contains_key(key)).collect()
     }
 
-    /// Returns the mature claims by due date, the immature ones by maturity, and the fully held ones by due date.
-    fn sort_keys(&self) -> Vec<ClaimKey> {
+    /// Returns the mature items by due date, the immature ones by maturity, and the fully held ones by due date.
+    fn sort_keys(&self) -> Vec<ItemKey> {
         let mut keys: Vec<_> = self.open.keys().copied().collect();
         keys.sort_by_key(|&key| match &self.open[&key] {
             _ if self.get_free_amount(key) == 0 => (2, None, 0),
-            claim if claim.is_immature => (1, get_maturity(self.terms, key, claim), key.1),
+            item if item.is_immature => (1, get_maturity(self.terms, key, item), key.1),
             _ => (0, None, 0),
         });
         keys
     }
 
-    fn find_mature_key(&self) -> Option<ClaimKey> {
+    fn find_mature_key(&self) -> Option<ItemKey> {
         self.open.keys().copied().find(|&key| self.get_mature_amount(key) > 0)
     }
 
-    fn sum_shares(&self, key: ClaimKey, is_counted: impl Fn(&Share) -> bool) -> i128 {
+    fn sum_shares(&self, key: ItemKey, is_counted: impl Fn(&Share) -> bool) -> i128 {
         self.shares.iter().filter(|share| share.key == key && is_counted(share)).map(|share| share.amount).sum()
     }
 
-    fn get_unheld_amount(&self, key: ClaimKey) -> i128 {
-        self.open.get(&key).map_or(0, |claim| (claim.remainder - self.sum_shares(key, |_| true)).max(0))
+    fn get_unheld_amount(&self, key: ItemKey) -> i128 {
+        self.open.get(&key).map_or(0, |item| (item.remainder - self.sum_shares(key, |_| true)).max(0))
     }
 
-    fn get_free_amount(&self, key: ClaimKey) -> i128 {
+    fn get_free_amount(&self, key: ItemKey) -> i128 {
         if self.open[&key].is_unapproved { 0 } else { self.get_unheld_amount(key) }
     }
 
-    fn get_mature_amount(&self, key: ClaimKey) -> i128 {
+    fn get_mature_amount(&self, key: ItemKey) -> i128 {
         if self.open[&key].is_immature { 0 } else { self.get_free_amount(key) }
     }
 
-    fn reduce_shares(&mut self, key: ClaimKey, mut amount: i128, is_selected: impl Fn(&Share) -> bool) {
+    fn reduce_shares(&mut self, key: ItemKey, mut amount: i128, is_selected: impl Fn(&Share) -> bool) {
         for share in self.shares.iter_mut().filter(|share| share.key == key && is_selected(share)) {
             let reduction = amount.clamp(0, share.amount);
             (amount, share.amount) = (amount - reduction, share.amount - reduction);
@@ -223,43 +223,43 @@ impl Claims {
         self.shares.retain(|share| share.amount > 0);
     }
 
-    fn pay_claim(&mut self, key: ClaimKey, limit: i128, rest: &mut i128) {
-        let amount = self.open.get(&key).map_or(0, |claim| claim.remainder).min(limit).min(*rest);
+    fn pay_item(&mut self, key: ItemKey, limit: i128, rest: &mut i128) {
+        let amount = self.open.get(&key).map_or(0, |item| item.remainder).min(limit).min(*rest);
         if amount > 0 {
             *rest -= amount;
-            self.reduce_claim(key, amount);
+            self.reduce_item(key, amount);
         }
     }
 
-    /// Lowers a remainder, and cuts each side's holds down to it. Any change of a claim also lets it mature.
-    fn reduce_claim(&mut self, key: ClaimKey, amount: i128) {
-        let Some(mut claim) = self.open.remove(&key) else { return };
-        claim.remainder -= amount;
-        claim.is_immature = get_maturity(self.terms, key, &claim) > Some(self.now);
+    /// Lowers a remainder, and cuts each side's holds down to it. Any change of an item also lets it mature.
+    fn reduce_item(&mut self, key: ItemKey, amount: i128) {
+        let Some(mut item) = self.open.remove(&key) else { return };
+        item.remainder -= amount;
+        item.is_immature = get_maturity(self.terms, key, &item) > Some(self.now);
         for reason in [HoldReason::Receivable, HoldReason::Dispute, HoldReason::Payment] {
-            let excess = self.sum_shares(key, |share| share.is_of_side(reason)) - claim.remainder;
+            let excess = self.sum_shares(key, |share| share.is_of_side(reason)) - item.remainder;
             self.reduce_shares(key, excess, |share| share.reason == reason);
         }
-        self.open.extend((claim.remainder > 0).then_some((key, claim)));
+        self.open.extend((item.remainder > 0).then_some((key, item)));
     }
 }
 
 /// Applies the unapplied credits. With `is_enabled` it then sets the two sides' invoices off against each other.
-pub(super) fn cancel_claims(claims: &mut Sides<Claims>, is_enabled: bool) {
+pub(super) fn cancel_items(items: &mut Sides<OpenItems>, is_enabled: bool) {
     for side in Side::ALL {
-        let credits: Vec<_> = claims[side].open.range(..(Some(Date(i32::MIN)), 0)).map(|(&key, _)| key).collect();
+        let credits: Vec<_> = items[side].open.range(..(Some(Date(i32::MIN)), 0)).map(|(&key, _)| key).collect();
         for key in credits {
-            let remainder = claims[side].open[&key].remainder;
-            let rest = claims[side.get_opposite()].pay_unheld_claims(remainder);
-            claims[side].reduce_claim(key, remainder - rest);
+            let remainder = items[side].open[&key].remainder;
+            let rest = items[side.get_opposite()].pay_unheld_items(remainder);
+            items[side].reduce_item(key, remainder - rest);
         }
     }
     while is_enabled
-        && claims.0.iter().all(|claims| !claims.open.is_empty())
-        && let [Some(first), Some(second)] = claims.0.each_ref().map(Claims::find_mature_key)
+        && items.0.iter().all(|items| !items.open.is_empty())
+        && let [Some(first), Some(second)] = items.0.each_ref().map(OpenItems::find_mature_key)
     {
-        let amount = claims.0[0].get_free_amount(first).min(claims.0[1].get_free_amount(second));
-        claims.0[0].reduce_claim(first, amount);
-        claims.0[1].reduce_claim(second, amount);
+        let amount = items.0[0].get_free_amount(first).min(items.0[1].get_free_amount(second));
+        items.0[0].reduce_item(first, amount);
+        items.0[1].reduce_item(second, amount);
     }
 }

@@ -30,7 +30,7 @@ pub(super) struct Criteria {
 }
 
 /// The best rows so far.
-pub(super) struct Selection<'a> {
+pub(super) struct PageScan<'a> {
     connection: &'a Connection,
     criteria: Criteria,
     /// For each link, whether the search matches the peer's name or account code.
@@ -54,7 +54,7 @@ pub(super) fn index_numbers(connection: &Connection, items: &[Item]) -> Result<(
     })
 }
 
-impl<'a> Selection<'a> {
+impl<'a> PageScan<'a> {
     /// Prepares to find the `capacity` newest rows before `cursor`.
     pub fn new(snapshot: &'a Snapshot, criteria: Criteria, cursor: Cursor, capacity: usize) -> Self {
         let is_name_match =
