@@ -1,4 +1,4 @@
-# Assumptions about SQLite and rustls
+# Assumptions about libraries, formats and clocks
 
 ## Problem
 
@@ -44,3 +44,42 @@ Two assumptions concern the system below SQLite, and cannot be checked in its so
 | A connection can last for years on AES-128-GCM | The suite's limit is 2²⁴ records, and `send_plaintext` updates the key by itself, also within one write | Holds |
 | `read_tls` takes any amount of input | It fails while the plaintext buffer is full, and returns 0 after a close notification | Holds: the plaintext is drained after each call, also what the handshake read ahead, and 0 ends the connection |
 | Only a peer that does not read reaches the limit of unsent output | `set_buffer_limit` counts everything since the last `write_tls`, and the engine writes once per turn | **Was wrong.** By calculation, one window of the largest entries is 20 MB and the limit was 16 MiB, so every new connection would have ended alike. It is now 32 MiB |
+
+## E-invoice codes
+
+The lists were first written without their source. They were then compared with rule BR-CL-01 and the code lists of the
+repository `OpenPEPPOL/peppol-bis-invoice-3` at 261c458. For type codes that Peppol lacks, the names and definitions are
+from other projects' copies of the EN 16931 list.
+
+| The code assumed | The list says | Result |
+|---|---|---|
+| Type 71 is an invoice | It asks for the payment of invoices that are past due | **Was wrong:** a reminder would have doubled the debt. It now stops the row |
+| Types 553, 456 and 457 are invoices, and 458 is a credit note | 553 reports discrepancies, 456 advises of a debit, and the others are a bank's reversals | **Was wrong.** They stop the row |
+| Type 308 is a plain credit note | It goes to the party that pays for several buyers, and is the counterpart of 390 | **Was wrong.** It stops the row, as 390 does |
+| 471 to 473 and 500 to 503 | Corrections, prepayments and their factored forms, as classified | Holds |
+| Payment means 7 and 12 wait for the customer | They are an ACH debit and the reversal of one | **Was wrong:** a debit could have collected an invoice after its set-off |
+| No other code waits for the customer | Eleven more are ACH credits, drafts, cheques or urgent payments | Too strict, and added |
+
+Types 202 to 204, 211 and 295 are allowed by the standard but still stop the row, which is the safe error. Means
+31 is named "debit transfer", but the list has 49 and 59 for direct debits, so it is accepted unless the file has a mandate.
+
+## Bank and accounting files
+
+| The code assumes | The source says | Result |
+|---|---|---|
+| In camt.053, `CdtDbtInd` gives the sign also of a reversal | The usage rule of `RvslInd`: a credit with it reverses a debit, and the other way round | Holds |
+| A returned payment keeps the debtor and the creditor of the original | No guideline that states it could be opened | Not checked. A reversal is never booked as a payment either way |
+| Sage 50 imports `SA`, `PA`, `SP` and `PR`, and no allocated receipt | Sage's articles 200427112211627 and 200427112357427: `SP` and `PR` are refunds, and `SR` and `PP` must be imported as `SA` and `PA` | Holds |
+| Xero reads the columns `Date`, `Amount`, `Payee`, `Description` and `Reference`, and dates such as `2027/01/08` | Xero's own page could not be opened. Other firms' guides agree on the columns, and contradict each other on dates | Dates not checked |
+
+The QuickBooks and Odoo layouts were not checked a second time. `docs/accounting.md` names their sources.
+
+## Relays and clocks
+
+| The code assumes | The source says | Result |
+|---|---|---|
+| Dropping the outer TLS state loses no byte of a relayed connection | The inner client speaks first, and only after the relay's last message. The server sends no tickets | Holds, by reading the code |
+| `TCP_USER_TIMEOUT` also bounds the keepalives, so `TCP_KEEPCNT` needs no value | `tcp(7)`: it overrides keepalive in deciding when to close | Holds |
+| Keepalives notice a relay that hangs | The relay's kernel answers them | **Was wrong,** and a test with real processes showed it. See [relay](relay.md) |
+| The protocol clock includes a suspension | `clock_gettime(2)`: `CLOCK_BOOTTIME` does | Holds |
+| A timer fires when that clock reaches it | `epoll_wait(2)` counts its timeout on `CLOCK_MONOTONIC`, which leaves a suspension out | False, and harmless: the timer is late by at most its remaining wait, any input runs it, and a late deadline costs only time |
