@@ -9,7 +9,7 @@ import { showToast } from "./toast.js";
  * @param {Blob} content
  * @param {string} fileName
  */
-export function saveFile(content, fileName) {
+function saveFile(content, fileName) {
   const link = createElement("a", { href: URL.createObjectURL(content), download: fileName });
   link.click();
   URL.revokeObjectURL(link.href);
