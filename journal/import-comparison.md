@@ -40,7 +40,7 @@ of nodes. The files were mostly one suspicious column each, so their failure rat
 | Finding | Options | Choice |
 |---|---|---|
 | `--settle` booked 150, and the bank statement then booked the same 100 and 50 | Find subsets with that sum, or stop whatever fits into it | Stop. A statement may have only some of the parts |
-| A transfer of 510 for an invoice of 500 was unmatched, and the invoice stayed clearable | Book it, or hold | Hold the named invoices. A transfer that names none holds nothing, because no payment would end that hold |
+| A transfer of 510 for an invoice of 500 was unmatched, and the invoice stayed clearable | Book it, or hold | Hold the named invoices, or one of equal amount. Otherwise nothing is held, because no payment would end that hold |
 | `417` after `INV-417` doubled the debt | Compare with all open invoices, index the last digits, or convert to the latest invoice's series | Convert, at one query for each trustline. The last digits are often the year |
 | A saved credit note that the export applied to a new invoice counted twice | Always post the total, or only as far as the files show that credit note as applied | The latter. The reduction could be a payment, so an overpayment still counts twice |
 | 200 set off but not booked, and 250 paid, reads as 200 booked and 50 paid | Always assume unbooked, record exports, or take evidence from the other rows | Evidence. The first holds too much for everyone who books on time, and set-offs can be booked without an export |

@@ -224,10 +224,7 @@ impl<'a> Account<'a> {
                     Receivable { remainder, ..Receivable::new(self.link, kind, number, amount, issue_date) };
                 self.load_documents(&document.number)?.push(receivable);
             }
-            (_, DocumentBody::Hold { reason: HoldReason::Receivable, invoices, .. }) if invoices.len() == 1 => {
-                let share = HeldShare { hold: number, invoice: invoices[0].clone(), amount, is_announced: false };
-                self.held_shares.entry(share.invoice.clone()).or_default().push(share);
-            }
+            (_, DocumentBody::Hold { reason: HoldReason::Receivable, .. }) => self.hold_invoices(document, amount)?,
             (DocumentKind::Release, _) if !is_planned => self.remove_hold(&number, false),
             _ => {}
         }
@@ -251,6 +248,26 @@ impl<'a> Account<'a> {
             shares.retain(|share| share.amount > Amount::ZERO);
         }
         Ok(amount)
+    }
+
+    /// Spreads `amount` of `hold` over the invoices that it names, in their order.
+    fn hold_invoices(&mut self, hold: &Document, mut amount: Amount) -> Result<(), ReportError> {
+        for invoice in hold.get_named_invoices() {
+            let remainder =
+                self.find_exact(DocumentKind::Invoice, invoice)?.map_or(Amount::ZERO, |saved| saved.remainder);
+            let share_amount = amount.min(remainder - self.list_own_holds(invoice).map(|share| share.amount).sum());
+            if share_amount > Amount::ZERO {
+                amount -= share_amount;
+                let share = HeldShare {
+                    hold: hold.number.clone(),
+                    invoice: invoice.clone(),
+                    amount: share_amount,
+                    is_announced: false,
+                };
+                self.held_shares.entry(invoice.clone()).or_default().push(share);
+            }
+        }
+        Ok(())
     }
 
     fn remove_hold(&mut self, number: &str, is_announced: bool) {

@@ -85,7 +85,9 @@ impl<'a> CellReader<'a> {
     /// Returns the currency of the amount in `field`: that beside it, in its header or in the currency column.
     pub fn read_currency(&self, row: &Row, field: Field) -> Option<String> {
         let beside_amount = self.find_text(row, field).and_then(find_currency);
-        let sources = [beside_amount, split_header(self.get_name(field)).1, self.find_text(row, Field::Currency)];
+        // The column may have a name beside the code, as in `Euro - EUR`.
+        let in_column = self.find_text(row, Field::Currency).map(|text| split_header(text).1.unwrap_or(text));
+        let sources = [beside_amount, split_header(self.get_name(field)).1, in_column];
         let is_code = |text: &&str| text.len() == 3 && text.bytes().all(|byte| byte.is_ascii_alphabetic());
         let mut sources = sources.into_iter().flatten();
         sources.clone().find(is_code).map(str::to_uppercase).or_else(|| sources.next().map(Into::into))

@@ -126,7 +126,7 @@ test("holds the invoice of an unmatched credit until its payment is recorded", a
   await mill.chooseFiles({
     "bank.csv": ["value_date,counterparty,amount,reference", "2026-03-02,Bakery,25.00,M-1002"],
   });
-  await mill.clickButton("Hold the named invoices");
+  await mill.clickButton("Hold these invoices");
   await mill.sendDocument("Record payment", {}, mill.getRow("Result", /M-1002.*Unmatched/));
   await mill.waitForText(".totals", "Already saved 1 row, 25.00");
   assert.equal((await mill.node.getTrustline(id)).peer.clearable, "95.00");

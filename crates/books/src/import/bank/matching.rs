@@ -29,6 +29,8 @@ struct Matcher<'a> {
     account: Account<'a>,
     announcements: Vec<Announcement>,
     payments: RecordedPayments,
+    /// The numbers of the open invoices by remainder, newest first. They are read on first use.
+    open_invoices: Option<BTreeMap<Amount, Vec<String>>>,
 }
 
 /// Plans a payment for each credit of `statement` whose payer has a trustline and whose text proves what it pays.
@@ -122,7 +124,7 @@ impl<'a> Matcher<'a> {
             announcement.invoices.push(share.invoice.clone());
         }
         let payments = RecordedPayments::new(account.list_payments(amounts, first_date, firm.view.today)?);
-        Ok(Self { announcements: announcements.into_values().collect(), payments, account })
+        Ok(Self { announcements: announcements.into_values().collect(), payments, account, open_invoices: None })
     }
 
     fn match_transaction(
@@ -161,7 +163,7 @@ impl<'a> Matcher<'a> {
         Ok(())
     }
 
-    /// Marks `row` as unmatched, and holds up to its amount of the invoices that it names, because it may have paid them.
+    /// Marks `row` as unmatched, and holds up to its amount of the invoices that it may have paid.
     fn hold_invoices(
         &mut self,
         row: &mut MatchedTransaction,
@@ -170,7 +172,8 @@ impl<'a> Matcher<'a> {
         submissions: &mut Vec<Submission>,
     ) -> Result<(), ReportError> {
         let BankTransaction { amount, value_date, .. } = row.transaction;
-        let invoices = references.invoices.iter().take(MAX_NAMED_INVOICES);
+        let equal_invoice = if references.invoices.is_empty() { self.take_open_invoice(amount)? } else { None };
+        let invoices = references.invoices.iter().chain(&equal_invoice).take(MAX_NAMED_INVOICES);
         let open_amount: Amount = invoices.clone().map(|invoice| invoice.remainder).sum();
         let held_amount = invoices.clone().map(|invoice| self.account.sum_held_shares(&invoice.number)).sum();
         let hold_amount = amount.min(open_amount) - held_amount;
@@ -184,6 +187,17 @@ impl<'a> Matcher<'a> {
         }
         row.outcome.set_state(ImportState::Unmatched, cause);
         Ok(())
+    }
+
+    /// Returns the oldest invoice with exactly `amount` open that no earlier call has returned.
+    fn take_open_invoice(&mut self, amount: Amount) -> Result<Option<Receivable>, ReportError> {
+        let invoices = if self.open_invoices.is_none() { self.account.list_open_invoices()? } else { Vec::new() };
+        let numbers = self.open_invoices.get_or_insert_default();
+        for invoice in invoices.into_iter().rev() {
+            numbers.entry(invoice.remainder).or_default().push(invoice.number);
+        }
+        let Some(number) = numbers.get_mut(&amount).and_then(Vec::pop) else { return Ok(None) };
+        Ok(self.account.find_exact(DocumentKind::Invoice, &number)?.cloned())
     }
 
     /// Returns the announcement and the invoices that `amount` pays, or why the text does not prove them.

@@ -73,7 +73,7 @@ pub struct MatchedTransaction {
     pub number: Option<String>,
     /// The announcement that it confirms.
     pub announcement: Option<String>,
-    /// The invoices that it pays. If it is unmatched, those that its text names, which are held up to its amount.
+    /// The invoices that it pays. If it is unmatched, those that it may pay, which are held up to its amount.
     pub invoices: Vec<String>,
 }
 

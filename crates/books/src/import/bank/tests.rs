@@ -1,4 +1,5 @@
-use sinbrook_protocol::trustline::HoldReason;
+use sinbrook_protocol::LinkId;
+use sinbrook_protocol::trustline::{Document, HoldReason};
 
 use super::*;
 use crate::calendar::to_protocol_date;
@@ -102,7 +103,7 @@ fn never_guesses_a_match() {
         mill.import_statement("2027-01-05,Bakery,USD 50,A-2\n2027-01-05,Bakery,-30,A-3\n2027-01-05,Shop,7,X"),
         ["wrong_currency"]
     );
-    assert_eq!(mill.get_debts(), (200, 80));
+    assert_eq!(mill.get_debts(), (200, 20));
 }
 
 #[test]
@@ -117,6 +118,17 @@ fn holds_the_invoices_of_an_unmatched_payment_until_it_is_confirmed() {
     mill.issue_document("P-2", build_payment(110, &["A-1"], None));
     mill.import_statement(rows);
     assert_eq!(mill.get_debts(), (10, 10));
+    assert_eq!(mill.import_statement("2027-01-02,Bakery,10,thanks"), ["unmatched A-3"]);
+    assert_eq!(mill.get_debts(), (10, 0));
+}
+
+#[test]
+fn does_not_repeat_a_queued_hold() {
+    let mut mill = Mill::with_invoices("Bakery,A-1,50\nBakery,A-2,50");
+    let hold = Document { number: "H".into(), body: build_hold(60, HoldReason::Receivable, &["A-1", "A-2"]) };
+    mill.view.queued_documents.insert(LinkId(0), vec![hold]);
+    assert_eq!(mill.import_statement("2027-01-01,Bakery,60,A-1 A-2"), ["unmatched A-1 A-2"]);
+    assert_eq!(mill.documents, []);
 }
 
 #[test]

@@ -112,7 +112,10 @@ impl<'a> RowReader<'a> {
         if has_type || (number.is_some() && (counterparty.is_some() || self.is_grouped)) {
             return None;
         }
-        if number.or(kind).or(amount).is_none() {
+        // A footer such as `Page 1 of 1` may stand in the column of the number.
+        let is_footer =
+            row.get_cells().next().is_some_and(|cell| cell.contains(' ')) && row.get_cells().skip(1).all(is_blank);
+        if amount.is_none() && (is_footer || number.or(kind).is_none()) {
             // A row that starts further right continues a document, and a group is named after its customer.
             if !self.is_grouped && row.get_cells().next().is_some_and(|cell| !is_blank(cell)) {
                 self.headings.read_heading(row);

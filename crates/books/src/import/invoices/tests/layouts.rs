@@ -181,3 +181,9 @@ fn tells_a_total_with_a_number_from_a_firm_of_that_name() {
     let expected = ["Invoice 1 to Nord: 60.00", "Invoice 2 to Total: 85.00", "row 4: it is a total"];
     assert_content("counterparty,number,amount\nNord,1,60\nTotal,2,85\nTotal,3,145", Layout::Plain, &expected);
 }
+
+#[test]
+fn reads_past_footers_and_the_name_of_a_currency() {
+    let text = "Number,Customer,Total,Currency\n1,Nord,10.00,Euro - EUR\nPrinted by admin\nPage 1 of 1,,,";
+    assert_content(text, Layout::Plain, &["Invoice 1 to Nord: 10.00 EUR"]);
+}

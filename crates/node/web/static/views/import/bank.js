@@ -49,7 +49,7 @@ function createPaymentButton(
 function renderReport({ items, skipped }, { post, showPreview }) {
   const newCount = items.filter(({ state }) => state === "new").length;
   const needsHold = items.some(({ state, invoices }) => state === "unmatched" && invoices.length > 0);
-  const label = newCount > 0 ? `Record ${formatCount(newCount, "payment")}` : needsHold && "Hold the named invoices";
+  const label = newCount > 0 ? `Record ${formatCount(newCount, "payment")}` : needsHold && "Hold these invoices";
   return renderResults({
     rows: /** @type {Row[]} */ ([...items, ...skipped.map(convertSkippedItem)]),
     stateOrder: STATE_ORDER,
