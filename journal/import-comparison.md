@@ -34,8 +34,8 @@ Its claim that a repeat changes nothing was too strong in one case: a document t
 
 ## An independent test
 
-A model that had read only the user docs wrote 169 files and 113 sequences with their expected debts, and ran each on a fresh pair
-of nodes. The files were mostly one suspicious column each, so their failure rate says little about real exports.
+A model that had read only the user docs ran 282 files and sequences, the known defects among them, each with its expected
+debt and on fresh nodes. The files were mostly one suspicious column each, so their failure rate says little about real exports.
 
 | Finding | Options | Choice |
 |---|---|---|

@@ -92,12 +92,18 @@ test("holds what a complete export lacks, and releases it when a later one lists
   assert.equal((await mill.node.getTrustline(id)).peer.clearable, "130.00");
 });
 
-test("records the matching credits of a bank statement with their value date", async () => {
+/** Starts a mill with two invoices, and opens its bank statement form. */
+async function startBankImport() {
   const { mill, id } = await startPair();
   await mill.node.issueDocument(id, "invoice", "M-1001", { amount: "100" });
   await mill.node.issueDocument(id, "invoice", "M-1002", { amount: "20" });
   await mill.openSection("Import");
   await mill.selectTab("Bank statement");
+  return { mill, id };
+}
+
+test("records the matching credits of a bank statement with their value date", async () => {
+  const { mill, id } = await startBankImport();
   await mill.chooseFiles({
     "bank.csv": [
       "value_date,counterparty,amount,reference",
@@ -118,11 +124,7 @@ test("records the matching credits of a bank statement with their value date", a
 });
 
 test("holds the invoice of an unmatched credit until its payment is recorded", async () => {
-  const { mill, id } = await startPair();
-  await mill.node.issueDocument(id, "invoice", "M-1001", { amount: "100" });
-  await mill.node.issueDocument(id, "invoice", "M-1002", { amount: "20" });
-  await mill.openSection("Import");
-  await mill.selectTab("Bank statement");
+  const { mill, id } = await startBankImport();
   await mill.chooseFiles({
     "bank.csv": ["value_date,counterparty,amount,reference", "2026-03-02,Bakery,25.00,M-1002"],
   });

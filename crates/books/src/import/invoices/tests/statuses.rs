@@ -72,6 +72,7 @@ fn stops_a_row_that_it_does_not_understand() {
         ("In dispute", "yes", "\"yes\" in column \"In dispute\""),
         ("Zahlungsart", "Lastschrift", "is no bank transfer"),
         ("S/H", "H", "may be a credit note or a payment"),
+        ("Category", "Quote", "\"Quote\" in column \"Category\""),
         ("Approved", "No", "\"No\" in column \"Approved\""),
         ("Is Credit", "Y", "\"Y\" in column \"Is Credit\""),
         ("Notes", "PAID 5 Jan by cheque", "in column \"Notes\""),
