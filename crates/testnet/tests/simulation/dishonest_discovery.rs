@@ -136,8 +136,11 @@ fn claim_flood_stays_within_a_quota() {
             simulation.run_for(SECOND);
         }
     }
-    let claim_count: u64 = simulation.get_statistics(1).filter_map(|run| run.sent_messages.get("claim")).sum();
-    assert!((1..=48).contains(&claim_count), "{claim_count}");
+    let [probe_count, claim_count] = ["probe", "claim"]
+        .map(|kind| simulation.get_statistics(1).filter_map(|run| run.sent_messages.get(kind)).sum::<u64>());
+    // The first probes fill the quota, and the claims that replace them keep it full.
+    assert_eq!(probe_count, 48);
+    assert!((24..=48).contains(&claim_count), "{claim_count}");
     assert_eq!(simulation.post_document(1, 2, build_invoice("during the flood", Amount(1))), SAVED);
 }
 
@@ -154,8 +157,8 @@ fn forge_message(message: &mut DiscoveryMessage, random: &mut Xoshiro256PlusPlus
     }
 }
 
-#[test]
-fn one_percent_of_liars_do_not_stop_the_other_firms() {
+/// Asserts P5 among the honest firms, while 1% forge their messages and send only those that satisfy `is_sent`.
+fn assert_liars_do_not_stop_clearing(is_sent: fn(&DiscoveryMessage) -> bool) {
     let firm_count = std::env::var("LIAR_TEST_FIRMS").map_or(300, |text| text.parse().expect("an integer"));
     let workload = generate_workload(&build_options(Shape::Uniform, firm_count)).unwrap();
     let liars = Vec::from_iter((0..firm_count as u32).step_by(100));
@@ -170,7 +173,7 @@ fn one_percent_of_liars_do_not_stop_the_other_firms() {
         let mut random = Xoshiro256PlusPlus::seed_from_u64(liar.into());
         rewrite_messages(&mut simulation, liar, move |mut message| {
             forge_message(&mut message, &mut random);
-            vec![message]
+            Vec::from_iter(Some(message).filter(is_sent))
         });
     }
     let balances = list_honest_balances(&simulation);
@@ -189,4 +192,15 @@ fn one_percent_of_liars_do_not_stop_the_other_firms() {
         simulation.run_for(5 * SECOND);
     }
     println!("90% with {:?} to spare", end - simulation.get_time());
+}
+
+#[test]
+fn one_percent_of_liars_do_not_stop_the_other_firms() {
+    assert_liars_do_not_stop_clearing(|_| true);
+}
+
+#[test]
+#[ignore = "fails: planned flow through a firm that drops claims is not rerouted; see journal/independent-check.md"]
+fn one_percent_of_liars_that_drop_claims_do_not_stop_the_other_firms() {
+    assert_liars_do_not_stop_clearing(|message| message.get_kind() != "claim");
 }

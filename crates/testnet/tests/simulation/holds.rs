@@ -67,7 +67,7 @@ fn hold_waits_only_if_it_needs_reserved_debt_and_no_new_lift_passes_it() {
         simulation.assert_promises(&[]);
         let view = simulation.get_view(debtor, creditor);
         assert_eq!(view.record.state.get_held_amount(view.side), view.record.state.get_debt(view.side));
-        assert!(view.record.state.get_debt(view.side) >= NEW_DEBT);
+        assert_eq!(view.record.state.get_debt(view.side), NEW_DEBT);
     }
 }
 

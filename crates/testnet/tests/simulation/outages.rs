@@ -58,10 +58,10 @@ fn assert_fault_is_harmless(
     }
 }
 
-/// Returns times just before and at each cutoff and deadline of the loop, and at the timers that precede them.
+/// Returns times just before and at each cutoff and deadline of the loop, and at the timers around them.
 fn list_critical_delays() -> Vec<Duration> {
     let thresholds = (0..=2 * u32::from(HOP_COUNT)).map(|index| 7 * DAY + 10 * MINUTE * index);
-    thresholds.flat_map(|age| [age - 2 * MINUTE - SECOND, age - SECOND, age]).collect()
+    thresholds.flat_map(|age| [age - 2 * MINUTE - SECOND, age - SECOND, age, age + 2 * MINUTE - SECOND]).collect()
 }
 
 #[test]
@@ -76,7 +76,7 @@ fn stall_around_the_deadlines_does_not_move_a_split_to_a_reachable_node() {
 
 #[test]
 fn pause_isolation_or_restart_of_thirty_seconds_does_not_move_a_split() {
-    list_critical_delays().into_par_iter().step_by(4).for_each(|delay| {
+    list_critical_delays().into_par_iter().step_by(3).for_each(|delay| {
         for build_fault in [FaultKind::Pause, ISOLATE, KILL] {
             for position in [1, 3, 4, 6] {
                 assert_fault_is_harmless([2, 5], position, build_fault, delay, 30 * SECOND);
