@@ -54,6 +54,8 @@ pub(crate) enum Protocol {
 #[derive(Debug)]
 pub(crate) struct Connection {
     pub peer_instance: InstanceId,
+    /// The last instance with this node's key against which it has sent a proof on this connection.
+    pub refused_instance: Option<Box<InstanceId>>,
     /// The last protocol for which the ends have a common version, once the peer's versions have arrived.
     top_protocol: Option<Protocol>,
     /// The later of the peer's two clocks in its last frame, and that frame's arrival.
@@ -78,6 +80,7 @@ impl Connection {
     pub fn new(now: Time, peer_instance: InstanceId) -> Self {
         Self {
             peer_instance,
+            refused_instance: None,
             top_protocol: None,
             peer_clock: None,
             outgoing: Vec::new(),

@@ -71,10 +71,13 @@ impl Node {
         InstanceCheck::Pending
     }
 
-    /// Returns the proof that stops `other`, an instance with this node's key, unless that is this instance.
+    /// Returns the proof that stops `other`, which has dialled with this node's key, unless that is this instance.
     pub fn sign_duplicate_proof(&mut self, other: InstanceId) -> Option<DuplicateProof> {
+        self.build_proof(other).inspect(|_| self.refused_instance = Some(other))
+    }
+
+    fn build_proof(&self, other: InstanceId) -> Option<DuplicateProof> {
         (other != self.instance).then(|| {
-            self.refused_instance = Some(other);
             let signature = self.effects.signer.sign(&build_signed_message(self.instance, other));
             DuplicateProof { signer: self.instance, signature }
         })
@@ -82,9 +85,13 @@ impl Node {
 
     /// Returns whether `proof` shows that this instance is a duplicate, which the driver must stop at once.
     ///
-    /// Two instances may each be refused by another peer. The earlier one then keeps running.
+    /// Two instances may each be refused by another peer. The earlier one then keeps running, unless the connection
+    /// that carried its own proof has ended: a process that wakes from a pause answers challenges on closed connections.
     pub fn is_duplicate(&self, proof: &DuplicateProof) -> bool {
-        let has_precedence = self.refused_instance == Some(proof.signer) && self.instance < proof.signer;
+        let mut connections = self.links.iter().filter_map(|state| state.connection.as_ref());
+        let has_refused_signer = self.refused_instance == Some(proof.signer)
+            || connections.any(|connection| connection.refused_instance.as_deref() == Some(&proof.signer));
+        let has_precedence = has_refused_signer && self.instance < proof.signer;
         !has_precedence && self.verify_proof(self.effects.signer.get_public_key(), proof, self.instance)
     }
 
@@ -93,7 +100,10 @@ impl Node {
     }
 
     pub(super) fn handle_challenge(&mut self, now: Time, link: LinkId, other: InstanceId) -> Result<(), Violation> {
-        let proof = self.sign_duplicate_proof(other).ok_or("the peer reported this instance as its own duplicate")?;
+        let proof = self.build_proof(other).ok_or("the peer reported this instance as its own duplicate")?;
+        if let Some(connection) = &mut self.links[link.get_index()].connection {
+            connection.refused_instance = Some(Box::new(other));
+        }
         self.send_message(link, Message::Proof(Box::new(proof)));
         self.report_duplicate(link, Duplicate { is_own_key: true, detected_at: now });
         Ok(())

@@ -47,7 +47,7 @@ const MAX_SENDING_LINKS: usize = 128;
 /// One firm's node, without IO.
 pub struct Node {
     instance: InstanceId,
-    /// The last instance with this node's key against which it has signed a proof.
+    /// The last instance with this node's key that has dialled it and got a proof.
     refused_instance: Option<InstanceId>,
     wall_clock_offset: i64,
     /// How often clearing was switched in this run. It is on if the count is odd.

@@ -149,6 +149,14 @@ fn earlier_instance_keeps_running_when_both_are_refused() {
 }
 
 #[test]
+fn earlier_instance_stops_if_it_answered_its_challenge_on_a_closed_connection() {
+    let [mut earlier, mut later] = [1, 2].map(|run_index| start_instance(1, 2, run_index));
+    deliver_frames(&mut start_challenge(&mut earlier, &later), &mut earlier);
+    earlier.handle_disconnected(Time(9), LINK);
+    assert!(earlier.is_duplicate(&obtain_proof(&mut later, &earlier)));
+}
+
+#[test]
 fn new_instance_replaces_one_that_does_not_answer() {
     let [mut silent, restarted] = [1, 2].map(|run_index| start_instance(1, 2, run_index));
     let mut peer = start_challenge(&mut silent, &restarted);
