@@ -4,15 +4,18 @@
 //! better loop. So new debt waits under a *lease*, which invoices anywhere renew by heartbeats. A batch starts when the
 //! lease expires, and at every multiple of [`BATCH_PERIOD`] on the node's own clock. False heartbeats therefore delay
 //! new debt no longer than steady trade does.
+//!
+//! One lift can cancel many invoices of a trustline, so the debt of a *busy* one waits for [`BUSY_BATCH_PERIOD`], but only
+//! while the node's own documents show that trade continues. A trustline near its limit ends both waits by a *flush*.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::seq::IteratorRandom;
-use sinbrook_ledger::{LinkId, Time};
+use sinbrook_ledger::{Amount, Debts, LinkId, Time};
 
 use crate::config::*;
-use crate::{Context, DiscoveryMessage, Heartbeat};
+use crate::{Context, DiscoveryMessage, Flush, Heartbeat, Magnitude};
 
 const MAX_HEARTBEAT_NUMBER: u8 = LEASE_SECONDS.len() as u8 - 1;
 
@@ -25,17 +28,57 @@ pub struct BatchScheduler {
     heartbeat_links: BTreeSet<LinkId>,
     /// The earliest and the latest start of the next batch, while the node has deferred debt.
     window: Option<(Time, Time)>,
+    /// The links whose deferred debt enters that batch.
+    deferred_links: BTreeSet<LinkId>,
+    /// The busy links with deferred debt, and the latest start of their batch.
+    busy_links: BTreeSet<LinkId>,
+    busy_period_end: Time,
+    /// The time of each link's last document, and its change of the payable.
+    last_documents: BTreeMap<LinkId, (Time, Amount)>,
+    last_document_at: Time,
+    last_flush_at: Time,
 }
 
 fn get_lease_duration(heartbeat_number: u8) -> Duration {
     Duration::from_secs_f32(LEASE_SECONDS[usize::from(heartbeat_number)])
 }
 
+fn get_next_multiple(time: Time, period: Duration) -> Time {
+    let period = period.as_micros() as i64;
+    time.shift(period - time.0.rem_euclid(period))
+}
+
 impl BatchScheduler {
-    /// Takes an invoice that the planner has deferred, and renews the lease if that is nearly over.
-    pub fn handle_invoice(&mut self, context: &mut Context) {
+    /// Takes the `debts` of `link` after a document, and passes them to the planner.
+    pub fn handle_document(&mut self, context: &mut Context, link: LinkId, debts: Debts) {
+        let (now, increase) = (context.now, debts.payable - context.planner.get_payable(link));
+        let previous = self.last_documents.insert(link, (now, increase));
+        let previous = previous.filter(|&(time, _)| now - time < BUSY_BATCH_PERIOD && self.is_steady(now));
+        self.last_document_at = now;
+        if context.planner.handle_debts(link, debts) {
+            self.defer_link(now, link, previous.is_some());
+            self.renew_lease(context);
+        }
+        // One large invoice does not predict another, and an early batch would cancel less of it.
+        if previous.is_some_and(|(_, amount)| amount.min(increase) > debts.available_credit.max(Amount::ZERO)) {
+            self.flush_links(now);
+            let min_payable = Magnitude::from_amount(Amount(increase.0 / FLUSH_AMOUNT_DIVISOR));
+            context.send_message(link, DiscoveryMessage::Flush(Flush { min_payable, hop_count: 1 }));
+        }
+    }
+
+    fn defer_link(&mut self, now: Time, link: LinkId, is_busy: bool) {
+        if !is_busy {
+            self.deferred_links.insert(link);
+            self.add_deadline(now, self.get_period_end(now));
+        } else if self.busy_links.insert(link) && self.busy_links.len() == 1 {
+            self.busy_period_end = get_next_multiple(now, BUSY_BATCH_PERIOD);
+        }
+    }
+
+    /// Sends a heartbeat if the lease is nearly over.
+    fn renew_lease(&mut self, context: &mut Context) {
         let now = context.now;
-        self.add_deadline(now, self.get_period_end(now));
         if self.lease_end - now < get_lease_duration(self.heartbeat_number) / 4 {
             let number = self.get_current_number(now) + u8::from(self.lease_end + HEARTBEAT_DECAY_INTERVAL > now);
             self.handle_heartbeat(context, None, Heartbeat { number, hop_count: 0 });
@@ -44,10 +87,32 @@ impl BatchScheduler {
 
     /// Takes deferred debt that is not new: that of a link which has come up, or of an earlier lift which has aborted. It
     /// waits for the lease only in steady trade, so a backlog is cleared while the first invoices arrive.
-    pub fn handle_existing_debt(&mut self, context: &mut Context) {
+    pub fn handle_existing_debt(&mut self, context: &mut Context, link: LinkId) {
+        self.deferred_links.insert(link);
         let earliest = context.now + LINK_UP_DELAY;
         let latest = if self.is_steady(context.now) { self.get_period_end(earliest) } else { earliest };
         self.add_deadline(earliest, latest);
+    }
+
+    /// Starts a batch, and forwards `flush` to the creditors. Outside steady trade the next batch is near anyway.
+    pub fn handle_flush(&mut self, context: &mut Context, flush: Flush) {
+        if context.now - self.last_flush_at < FLUSH_INTERVAL || !self.is_steady(context.now) {
+            return;
+        }
+        self.flush_links(context.now);
+        if flush.hop_count < FLUSH_RANGE {
+            let Context { planner, random, .. } = context;
+            let is_large =
+                |&link: &LinkId| Magnitude::from_amount(planner.get_payable(link)) >= flush.min_payable.shift(0);
+            for link in planner.iter_links().filter(is_large).sample(random, MAX_LIST_LENGTH) {
+                context.send_message(link, DiscoveryMessage::Flush(Flush { hop_count: flush.hop_count + 1, ..flush }));
+            }
+        }
+    }
+
+    fn flush_links(&mut self, now: Time) {
+        (self.last_flush_at, self.busy_period_end) = (now, now);
+        self.add_deadline(now, now);
     }
 
     /// Ends the wait for further links.
@@ -85,13 +150,29 @@ impl BatchScheduler {
         self.heartbeat_links.remove(&link);
     }
 
-    /// Returns whether a batch starts now.
-    pub fn poll_batch(&mut self, now: Time) -> bool {
-        self.poll_timeout().is_some_and(|time| time <= now) && self.window.take().is_some()
+    /// Returns the links whose deferred debt enters the plan now.
+    pub fn poll_batch(&mut self, now: Time) -> BTreeSet<LinkId> {
+        if self.poll_timeout().is_none_or(|time| now < time) {
+            return BTreeSet::new();
+        }
+        if self.get_busy_batch_time().is_some_and(|time| time <= now) {
+            self.deferred_links.append(&mut self.busy_links);
+        }
+        self.window = None;
+        std::mem::take(&mut self.deferred_links)
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
-        self.window.map(|(earliest, latest)| self.lease_end.max(earliest).min(latest))
+        let batch_time = self.window.map(|(earliest, latest)| self.lease_end.max(earliest).min(latest));
+        batch_time.into_iter().chain(self.get_busy_batch_time()).min()
+    }
+
+    /// Returns when the debt of busy links enters the plan. Heartbeats can be false, so an idle node waits at most
+    /// [`BUSY_IDLE_TIMEOUT`]. It joins the other nodes' batch if one starts late in that time, which saves messages.
+    fn get_busy_batch_time(&self) -> Option<Time> {
+        let idle_time = get_next_multiple(self.last_document_at + BATCH_PERIOD / 2, BATCH_PERIOD)
+            .min(self.last_document_at + BUSY_IDLE_TIMEOUT);
+        (!self.busy_links.is_empty()).then(|| idle_time.min(self.lease_end).min(self.busy_period_end))
     }
 
     /// Returns the number of the last heartbeat, which falls while the lease is expired.
@@ -111,7 +192,6 @@ impl BatchScheduler {
     /// Returns the next multiple of the period. A short burst of invoices is not interrupted by it.
     fn get_period_end(&self, now: Time) -> Time {
         let earliest = if self.is_steady(now) { now } else { now + 2 * get_lease_duration(STEADY_HEARTBEAT_NUMBER) };
-        let period = BATCH_PERIOD.as_micros() as i64;
-        earliest.shift(period - earliest.0.rem_euclid(period))
+        get_next_multiple(earliest, BATCH_PERIOD)
     }
 }

@@ -52,9 +52,20 @@ pub const MAX_WAIT: Duration = Duration::from_secs(400);
 
 /// The interval of batches while invoices never pause. It leaves 150 s of the promised 600 s to plan and lift.
 pub const BATCH_PERIOD: Duration = Duration::from_secs(450);
+/// A trustline with two documents within this time is busy, and this is the interval of its batches.
+pub const BUSY_BATCH_PERIOD: Duration = Duration::from_secs(3600);
+/// The debt of a busy trustline waits at most this long after its node's last document.
+pub const BUSY_IDLE_TIMEOUT: Duration = Duration::from_secs(510);
+/// A flush follows payables of at least its invoice divided by this, for this many hops.
+pub const FLUSH_AMOUNT_DIVISOR: i64 = 4;
+pub const FLUSH_RANGE: u8 = 7;
+/// A node accepts one flush in this time.
+pub const FLUSH_INTERVAL: Duration = Duration::from_secs(5);
 /// The duration of the lease in seconds, by the number of its heartbeat.
-pub const LEASE_SECONDS: [f32; 21] =
-    [0.4, 0.6, 0.8, 1.0, 1.3, 1.6, 2.0, 2.5, 3.0, 3.5, 4.0, 5.0, 6.0, 8.0, 10.0, 14.0, 20.0, 30.0, 50.0, 80.0, 120.0];
+pub const LEASE_SECONDS: [f32; 22] = [
+    0.4, 0.6, 0.8, 1.0, 1.3, 1.6, 2.0, 2.5, 3.0, 3.5, 4.0, 5.0, 6.0, 8.0, 10.0, 14.0, 20.0, 30.0, 50.0, 80.0, 120.0,
+    200.0,
+];
 /// From this heartbeat on, trade is steady and batches follow the clock.
 pub const STEADY_HEARTBEAT_NUMBER: u8 = 16;
 /// The number of the next heartbeat falls by one for each such time since the lease expired.

@@ -24,7 +24,7 @@ use config::*;
 use context::Context;
 pub use event::{DebtChange, DiscoveryOutput, ReservationEvent, Role, RouteId};
 pub use magnitude::Magnitude;
-pub use message::{Activity, Backtrack, Claim, DiscoveryMessage, Heartbeat, Hint, PlanMessage, Probe, Tag};
+pub use message::{Activity, Backtrack, Claim, DiscoveryMessage, Flush, Heartbeat, Hint, PlanMessage, Probe, Tag};
 use search::Search;
 
 /// One node's part of loop detection.
@@ -92,11 +92,10 @@ impl Discovery {
             search.handle_reservation(context, event);
             return;
         }
-        let is_deferred = context.planner.handle_debts(link, debts);
-        if is_deferred && change == DebtChange::Document {
-            batches.handle_invoice(context);
-        } else if is_deferred {
-            batches.handle_existing_debt(context);
+        if change == DebtChange::Document {
+            batches.handle_document(context, link, debts);
+        } else if context.planner.handle_debts(link, debts) {
+            batches.handle_existing_debt(context, link);
         }
     }
 
@@ -111,6 +110,7 @@ impl Discovery {
                 context.planner.handle_message(now, link, message);
             }
             DiscoveryMessage::Heartbeat(heartbeat) => batches.handle_heartbeat(context, Some(link), heartbeat),
+            DiscoveryMessage::Flush(flush) => batches.handle_flush(context, flush),
             DiscoveryMessage::Probe(probe) => search.handle_probe(context, link, probe),
             DiscoveryMessage::Backtrack(backtrack) => search.handle_backtrack(context, link, backtrack),
             DiscoveryMessage::Capacity(capacity) => search.handle_capacity(context, link, capacity),
@@ -143,8 +143,8 @@ impl Discovery {
     /// Does the work that inputs and timers have made due. The node calls it once after each batch of inputs.
     pub fn advance(&mut self, now: Time) {
         self.set_time(now);
-        if self.batches.poll_batch(now) {
-            self.context.planner.admit_deferred_debt();
+        for link in self.batches.poll_batch(now) {
+            self.context.planner.admit_deferred_debt(link);
         }
         self.search.run_timers(&mut self.context);
         if self.round_at.is_none() && self.get_work_time().is_some_and(|time| time <= now) {

@@ -12,6 +12,8 @@ pub enum DiscoveryMessage {
     Plan(PlanMessage),
     /// Invoices are still being issued, so new debt waits for the next batch.
     Heartbeat(Heartbeat),
+    /// Upstream: a trustline is near its limit, so the receiver's deferred debt enters the plan now.
+    Flush(Flush),
     /// Downstream: a walk takes one more hop.
     Probe(Probe),
     /// Upstream: the sender cannot continue a walk.
@@ -34,6 +36,7 @@ impl DiscoveryMessage {
             Self::Plan(PlanMessage { request: Some(_), .. }) => "request",
             Self::Plan(_) => "level",
             Self::Heartbeat(_) => "heartbeat",
+            Self::Flush(_) => "flush",
             Self::Probe(_) => "probe",
             Self::Backtrack(_) => "backtrack",
             Self::Capacity(_) => "capacity",
@@ -56,7 +59,7 @@ impl DiscoveryMessage {
         match self {
             Self::Plan(message) => message.push > Amount::ZERO,
             Self::Probe(_) | Self::Backtrack(_) | Self::Claim(_) | Self::Release(_) => true,
-            Self::Heartbeat(_) | Self::Capacity(_) | Self::Hints(_) => false,
+            Self::Heartbeat(_) | Self::Flush(_) | Self::Capacity(_) | Self::Hints(_) => false,
         }
     }
 }
@@ -93,6 +96,15 @@ pub struct Heartbeat {
     /// The number of renewals so far, which determines the lease's duration.
     pub number: u8,
     /// The hops from the invoice that caused it.
+    pub hop_count: u8,
+}
+
+/// Starts a batch at the nodes that a short loop through a trustline could pass.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Flush {
+    /// The least payable over which a node forwards it.
+    pub min_payable: Magnitude,
+    /// The hops from the debtor of that trustline.
     pub hop_count: u8,
 }
 

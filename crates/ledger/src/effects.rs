@@ -18,13 +18,15 @@ pub struct ConnectionId {
 }
 
 /// A trustline's debts less holds, open reservations and what the set-off terms exclude.
-/// At most one of them is above zero.
+/// At most one of the two debts is above zero.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Debts {
     /// What this node owes the peer.
     pub payable: Amount,
     /// What the peer owes this node.
     pub receivable: Amount,
+    /// How much more this node may owe the peer once the open reservations have committed.
+    pub available_credit: Amount,
 }
 
 /// What happened to a reservation.

@@ -41,7 +41,6 @@ pub struct Planner {
     /// See [`PlanMessage::chain_age`].
     chain_age: u16,
     has_input: bool,
-    deferred_links: Vec<LinkId>,
     outbox: VecDeque<LinkId>,
     /// The links whose planned receivable has changed, and whether it has grown. The search drains them.
     pub changes: Vec<(LinkId, bool)>,
@@ -82,6 +81,10 @@ impl Planner {
     /// Returns the planned payable of `link`, or minus its planned receivable.
     pub fn get_outflow(&self, link: LinkId) -> Amount {
         self.get_edge(link).map_or(Amount::ZERO, |edge| edge.outflow)
+    }
+
+    pub fn get_payable(&self, link: LinkId) -> Amount {
+        self.get_edge(link).map_or(Amount::ZERO, |edge| edge.debts.payable)
     }
 
     pub fn get_planned_receivable(&self, link: LinkId) -> Amount {
@@ -145,9 +148,6 @@ impl Planner {
         let increase = debts.payable - edge.debts.payable;
         let is_deferred = increase > Amount::ZERO && edge.peer_level - EDGE_GAIN + self.get_step() < self.level;
         let deferred = edge.deferred + if is_deferred { increase } else { increase.min(Amount::ZERO) };
-        if is_deferred && edge.deferred == Amount::ZERO {
-            self.deferred_links.push(link);
-        }
         self.update_edge(link, |edge| (edge.debts, edge.deferred) = (debts, deferred.max(Amount::ZERO)));
         is_deferred
     }
@@ -166,11 +166,9 @@ impl Planner {
         -self.excess > self.planned / DEFICIT_RATIO + self.lifted
     }
 
-    pub fn admit_deferred_debt(&mut self) {
+    pub fn admit_deferred_debt(&mut self, link: LinkId) {
         (self.age, self.chain_age) = (0, 0);
-        for link in std::mem::take(&mut self.deferred_links) {
-            self.update_edge(link, |edge| edge.deferred = Amount::ZERO);
-        }
+        self.update_edge(link, |edge| edge.deferred = Amount::ZERO);
     }
 
     pub fn adjust_claimed(&mut self, link: LinkId, change: Amount) {
@@ -221,8 +219,8 @@ impl Planner {
         let old = edge.clone();
         change(edge);
         self.excess += i128::from((old.outflow - edge.outflow).0);
-        self.debt_count += usize::from(edge.debts != Debts::default());
-        self.debt_count -= usize::from(old.debts != Debts::default());
+        self.debt_count += usize::from(edge.debts.payable != edge.debts.receivable);
+        self.debt_count -= usize::from(old.debts.payable != old.debts.receivable);
         let growth = edge.get_planned_receivable() - old.get_planned_receivable();
         self.planned += i128::from(growth.0);
         if growth != Amount::ZERO {

@@ -161,6 +161,8 @@ impl Replica {
         Debts {
             payable: state.get_liftable_amount(self.side),
             receivable: state.get_liftable_amount(self.side.get_opposite()),
+            available_credit: state.get_limit(self.side) - state.get_debt(self.side)
+                + state.get_reserved_amount(self.side),
         }
     }
 

@@ -38,7 +38,9 @@ impl ClearingLink {
 }
 
 fn to_minor_units(debts: Debts, minor_unit: Amount) -> Debts {
-    Debts { payable: Amount(debts.payable.0 / minor_unit.0), receivable: Amount(debts.receivable.0 / minor_unit.0) }
+    let [payable, receivable, available_credit] =
+        [debts.payable, debts.receivable, debts.available_credit].map(|amount| Amount(amount.0 / minor_unit.0));
+    Debts { payable, receivable, available_credit }
 }
 
 fn is_on(switch_count: u32) -> bool {
