@@ -28,10 +28,7 @@ const REST_TIMEOUT: Duration = Duration::from_secs(600);
 
 #[derive(Debug)]
 struct Measurements {
-    /// From the start of the final part until silence, because nodes defer planning while invoices keep coming.
     joint_messages_per_invoice: f64,
-    /// The score from the last invoice on.
-    percent: f64,
     bytes_per_node: usize,
 }
 
@@ -57,7 +54,8 @@ impl Soak {
         runs.flat_map(|run| run.sent_messages.values()).sum()
     }
 
-    /// Makes the first `firm_count` firms trade among themselves for `period`. Returns the messages per invoice.
+    /// Makes the first `firm_count` firms trade among themselves for `period`, and asserts P5. Returns the messages per
+    /// invoice until silence, because nodes defer planning while invoices keep coming.
     fn run_trading(&mut self, firm_count: usize, period: Duration) -> f64 {
         let mut trustlines = self.workload.trustlines.clone();
         trustlines.retain(|trustline| trustline.firms.iter().all(|&firm| firm < firm_count));
@@ -70,6 +68,8 @@ impl Soak {
             let invoice = build_invoice(self.invoice_count, Amount(self.random.random_range(1..100_000)));
             self.simulation.submit(self.simulation.get_time(), creditor, debtor, invoice);
         }
+        let percent = self.measure_score();
+        assert!(percent >= 90.0, "{percent}% after {} invoices", self.invoice_count);
         (self.count_messages() - earlier_count) as f64 / invoice_count
     }
 
@@ -105,26 +105,22 @@ impl Soak {
     }
 }
 
-/// Returns the messages per invoice in each tenth of the first part, and the measurements of the rest.
-fn run_soak(idle_period: Duration) -> (Vec<f64>, Measurements) {
+/// Returns the messages per invoice in each of the first part's `period_count` periods, and the measurements of the rest.
+fn run_soak(period_count: u32, period: Duration) -> (Vec<f64>, Measurements) {
     let mut soak = Soak::new();
-    let message_rates = (0..10).map(|_| soak.run_trading(FIRM_COUNT / 2, idle_period / 10).round()).collect();
-    let earlier_count = soak.count_messages();
-    soak.run_trading(FIRM_COUNT, JOINT_PERIOD);
-    let percent = soak.measure_score();
-    let joint_messages_per_invoice =
-        (soak.count_messages() - earlier_count) as f64 / JOINT_PERIOD.div_duration_f64(INVOICE_INTERVAL);
+    let message_rates = (0..period_count).map(|_| soak.run_trading(FIRM_COUNT / 2, period).round()).collect();
+    let joint_messages_per_invoice = soak.run_trading(FIRM_COUNT, JOINT_PERIOD);
     assert_eq!(check_history(&soak.simulation.summarize_logs(), &FaultHistory::default()).violations, []);
-    (message_rates, Measurements { joint_messages_per_invoice, percent, bytes_per_node: soak.measure_memory() })
+    (message_rates, Measurements { joint_messages_per_invoice, bytes_per_node: soak.measure_memory() })
 }
 
 #[test]
 fn idle_firms_join_a_long_run_with_flat_memory_and_traffic() {
-    let minutes = std::env::var("SOAK_MINUTES").map_or(20, |text| text.parse().expect("SOAK_MINUTES is an integer"));
-    let (_, short) = run_soak(Duration::from_mins(minutes) / 10);
-    let (message_rates, long) = run_soak(Duration::from_mins(minutes));
+    let minutes = std::env::var("SOAK_MINUTES").map_or(80, |text| text.parse().expect("SOAK_MINUTES is an integer"));
+    let period = Duration::from_mins(minutes) / 10;
+    let (_, short) = run_soak(1, period);
+    let (message_rates, long) = run_soak(10, period);
     println!("messages per invoice: {message_rates:?}\na tenth of the run: {short:?}\nthe whole run: {long:?}");
-    assert!(short.percent >= 90.0 && long.percent >= 90.0);
     // The first tenth builds up the debt, and is no steady state.
     assert!(message_rates[7..].iter().sum::<f64>() <= 1.25 * message_rates[1..4].iter().sum::<f64>());
     assert!(long.joint_messages_per_invoice <= 1.5 * short.joint_messages_per_invoice);
