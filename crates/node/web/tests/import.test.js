@@ -103,7 +103,7 @@ async function startBankImport() {
 }
 
 test("records the matching credits of a bank statement with their value date", async () => {
-  const { mill, id } = await startBankImport();
+  const { mill } = await startBankImport();
   await mill.chooseFiles({
     "bank.csv": [
       "value_date,counterparty,amount,reference",
