@@ -45,6 +45,23 @@ impl Context {
     pub fn record_activity(&mut self, activity: Activity) {
         if self.planner.is_significant(activity) {
             self.gate.handle_activity(self.now, &self.congestion, self.planner.get_step());
+            if 2 * u32::from(activity.age) >= CONVERGENCE_HOPS {
+                self.send_broadcast(true);
+            }
+        }
+    }
+
+    /// Postpones lifts and tells the neighbours if broadcast `number` is new.
+    pub fn handle_broadcast(&mut self, number: u64) {
+        if self.planner.get_step() <= MAX_BROADCAST_STEP && self.planner.adopt_broadcast(number) {
+            self.gate.handle_activity(self.now, &self.congestion, self.planner.get_step());
+            self.send_broadcast(false);
+        }
+    }
+
+    fn send_broadcast(&mut self, is_origin: bool) {
+        if self.planner.get_step() <= MAX_BROADCAST_STEP && self.gate.poll_broadcast(self.now) {
+            self.planner.queue_broadcast(is_origin);
         }
     }
 

@@ -34,6 +34,7 @@ impl BoundedWait {
 #[derive(Debug, Default)]
 pub struct LiftGate {
     convergence: BoundedWait,
+    next_broadcast_at: Time,
     absence: BoundedWait,
     first_link_at: Option<Time>,
     /// The first of the aborts since the last commit, and the end of the wait that follows from them.
@@ -52,6 +53,15 @@ impl LiftGate {
             duration,
             (congestion.get_hop_time() * 2 * u32::from(MAX_AGE)).clamp(ABSENCE_WAIT, MAX_WAIT),
         );
+    }
+
+    /// Returns whether to tell all neighbours of the current wait, which is due when a third of the last one is over.
+    pub fn poll_broadcast(&mut self, now: Time) -> bool {
+        let is_due = (self.next_broadcast_at..self.convergence.end).contains(&now);
+        if is_due {
+            self.next_broadcast_at = now + (self.convergence.end - now) / 3;
+        }
+        is_due
     }
 
     /// Takes a link that has come up or failed, after which the node `lacks_many_links` or not.

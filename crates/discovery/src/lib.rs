@@ -75,6 +75,9 @@ impl Discovery {
     pub fn handle_link_down(&mut self, now: Time, link: LinkId, is_outage: bool) {
         self.search.remove_link(&mut self.context, link);
         self.batches.remove_link(link);
+        if is_outage {
+            self.context.planner.retain_payable(now, link);
+        }
         self.context.planner.remove_link(link);
         if is_outage {
             self.context.gate.handle_link_change(now, false, self.context.planner.lacks_many_links());
@@ -89,7 +92,7 @@ impl Discovery {
             let series_end = now + context.congestion.get_idle_time(LIFT_SERIES_HOPS);
             context.planner.handle_lift(link, debts, event.get_outflow_change(), series_end);
             context.gate.handle_reservation(now, event.stage);
-            search.handle_reservation(context, event);
+            search.handle_reservation(context, link, event);
             return;
         }
         if change == DebtChange::Document {
@@ -108,6 +111,7 @@ impl Discovery {
             DiscoveryMessage::Plan(message) => {
                 context.record_activity(message.activity);
                 context.planner.handle_message(now, link, message);
+                context.handle_broadcast(message.broadcast_number);
             }
             DiscoveryMessage::Heartbeat(heartbeat) => batches.handle_heartbeat(context, Some(link), heartbeat),
             DiscoveryMessage::Flush(flush) => batches.handle_flush(context, flush),
@@ -167,7 +171,11 @@ impl Discovery {
     /// Returns when [`Discovery::advance`] is due without further input. It is `None` once nothing is left to clear.
     pub fn poll_timeout(&self) -> Option<Time> {
         let round_at = self.round_at.or_else(|| self.get_work_time());
-        [round_at, self.batches.poll_timeout(), self.search.poll_timeout(&self.context)].into_iter().flatten().min()
+        let retention_end = self.context.planner.get_retention_end();
+        [round_at, retention_end, self.batches.poll_timeout(), self.search.poll_timeout(&self.context)]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// Returns the planned payable of `link`, or minus its planned receivable.

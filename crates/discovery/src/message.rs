@@ -79,6 +79,8 @@ pub struct PlanMessage {
     pub chain_age: u16,
     /// Has one random bit cleared for each node that the sender has heard of, which tells a small network.
     pub size_sketch: u64,
+    /// The last *broadcast* that the sender knows of. Each one tells a very small network that excess is still moving.
+    pub broadcast_number: u64,
 }
 
 /// The size and the age of excess in motion.

@@ -6,7 +6,7 @@
 mod edge;
 mod round;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use sinbrook_ledger::{Amount, Debts, LinkId, Time};
 
@@ -24,6 +24,9 @@ pub struct Planner {
     /// The level up to which the node rises as soon as its neighbours' levels allow.
     target: i64,
     excess: i128,
+    /// The planned payables of failed links, which do not count as excess until the links return or the time is over.
+    retained_payables: BTreeMap<LinkId, Amount>,
+    retention_end: Time,
     /// The sum of the planned receivables.
     planned: i128,
     /// The number of links that are up, and of those with debt.
@@ -35,6 +38,7 @@ pub struct Planner {
     lifted: i128,
     lift_series_end: Time,
     size_sketch: u64,
+    broadcast_number: u64,
     /// The age of the excess, and the excess for which the node pursues its target.
     age: u16,
     target_activity: Activity,
@@ -120,11 +124,16 @@ impl Planner {
         i128::from(activity.magnitude.get_max_amount().0) > threshold
     }
 
-    /// Ends a series of lifts, and drops the target of a plan that has converged. Claims would otherwise hide the
-    /// residuals that keep the node below it.
+    /// Ends a series of lifts and the retention of payables, and drops the target of a plan that has converged. Claims
+    /// would otherwise hide the residuals that keep the node below it.
     pub fn expire_state(&mut self, now: Time, convergence_time: Time) {
         if self.lift_series_end <= now {
             self.lifted = 0;
+        }
+        while self.retention_end <= now
+            && let Some((_, payable)) = self.retained_payables.pop_first()
+        {
+            self.adjust_excess(payable);
         }
         if convergence_time <= now {
             self.target = self.level;
@@ -134,6 +143,24 @@ impl Planner {
     pub fn add_link(&mut self, link: LinkId) {
         self.edges[link.get_index()] = Some(Edge::default());
         self.up_count += 1;
+        if let Some(payable) = self.retained_payables.remove(&link) {
+            self.adjust_excess(payable);
+        }
+    }
+
+    /// Keeps the plan that leads to the failing `link`. The other firms then lift the rest of the plan that includes
+    /// the peer, and not a new one that would use up the edges of its loops.
+    pub fn retain_payable(&mut self, now: Time, link: LinkId) {
+        let payable = self.get_outflow(link);
+        if payable > Amount::ZERO {
+            self.retention_end = self.get_retention_end().unwrap_or(now + ABSENCE_WAIT);
+            self.retained_payables.insert(link, payable);
+            self.adjust_excess(-payable);
+        }
+    }
+
+    pub fn get_retention_end(&self) -> Option<Time> {
+        (!self.retained_payables.is_empty()).then_some(self.retention_end)
     }
 
     pub fn remove_link(&mut self, link: LinkId) {
@@ -182,7 +209,7 @@ impl Planner {
 
     /// Takes a neighbour's message, whose values may be arbitrary.
     pub fn handle_message(&mut self, now: Time, link: LinkId, message: PlanMessage) {
-        let PlanMessage { push, level, request, activity, chain_age, size_sketch } = message;
+        let PlanMessage { push, level, request, activity, chain_age, size_sketch, .. } = message;
         // Honest levels stay far below this. It grows so slowly that false ones can cause only a rare new plan.
         let max_level = (now.0 / BATCH_PERIOD.as_micros() as i64 * MAX_LEVEL_GAP).max(self.level + MAX_LEVEL_GAP);
         self.size_sketch &= size_sketch;

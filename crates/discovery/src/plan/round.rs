@@ -88,6 +88,23 @@ impl Planner {
         !links.is_empty()
     }
 
+    /// Takes a neighbour's broadcast number, and returns whether it is new. A false one cannot exhaust the range.
+    pub fn adopt_broadcast(&mut self, number: u64) -> bool {
+        let increase = number.saturating_sub(self.broadcast_number).min(u16::MAX.into());
+        self.broadcast_number += increase;
+        increase > 0
+    }
+
+    /// Queues a message for each link, with a new broadcast number if this node `is_origin`.
+    pub fn queue_broadcast(&mut self, is_origin: bool) {
+        self.broadcast_number += u64::from(is_origin);
+        for (index, edge) in (0..).zip(&mut self.edges) {
+            if edge.as_mut().is_some_and(|edge| !std::mem::replace(&mut edge.is_in_outbox, true)) {
+                self.outbox.push_back(LinkId(index));
+            }
+        }
+    }
+
     pub(super) fn queue_message(&mut self, link: LinkId) {
         let step = self.get_step();
         let Some(edge) = &mut self.edges[link.get_index()] else { return };
@@ -119,6 +136,7 @@ impl Planner {
                     activity,
                     chain_age: self.chain_age.min(activity.age),
                     size_sketch: self.size_sketch,
+                    broadcast_number: self.broadcast_number,
                 },
             ));
         }

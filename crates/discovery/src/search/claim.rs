@@ -130,8 +130,12 @@ impl Search {
     }
 
     /// Takes an entry of a claim's lift.
-    pub fn handle_reservation(&mut self, context: &mut Context, event: ReservationEvent) {
+    pub fn handle_reservation(&mut self, context: &mut Context, link: LinkId, event: ReservationEvent) {
         self.starts.reset_backoff();
+        // The creditor can see the abort first, and then a report that was made without the returned amount.
+        if (event.role, event.stage) == (Role::Debtor, ReservationStage::Aborted) {
+            self.record_report(context, link, Magnitude::ZERO);
+        }
         // A reservation without a claim will be aborted soon, and must not disturb the plan until then either.
         let (expires_at, kind) = (get_expiry(context, None), RouteKind::Claim(ClaimState::default()));
         let new_route = (event.stage == ReservationStage::Reserved).then_some(Route {
