@@ -175,6 +175,11 @@ impl BatchScheduler {
         (!self.busy_links.is_empty()).then(|| idle_time.min(self.lease_end).min(self.busy_period_end))
     }
 
+    /// Returns the end of a lease that holds back a short burst of invoices.
+    pub fn get_burst_end(&self, now: Time) -> Time {
+        if self.is_steady(now) { now } else { self.lease_end }
+    }
+
     /// Returns the number of the last heartbeat, which falls while the lease is expired.
     fn get_current_number(&self, now: Time) -> u8 {
         self.heartbeat_number.saturating_sub((now - self.lease_end).div_duration_f32(HEARTBEAT_DECAY_INTERVAL) as u8)

@@ -1,6 +1,7 @@
 //! The state that the parts of loop detection share.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
@@ -17,6 +18,8 @@ use crate::{Activity, DiscoveryMessage, DiscoveryOutput};
 pub struct Context {
     /// The time of the latest input.
     pub now: Time,
+    /// When the other nodes plan the current burst of invoices.
+    pub burst_end: Time,
     pub planner: Planner,
     pub gate: LiftGate,
     pub congestion: CongestionController,
@@ -29,6 +32,7 @@ impl Context {
         let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
         Self {
             now: Time::default(),
+            burst_end: Time::default(),
             planner: Planner::new(random.random()),
             gate: LiftGate::default(),
             congestion: CongestionController::default(),
@@ -44,7 +48,7 @@ impl Context {
     /// Postpones lifts if `activity` is significant here.
     pub fn record_activity(&mut self, activity: Activity) {
         if self.planner.is_significant(activity) {
-            self.gate.handle_activity(self.now, &self.congestion, self.planner.get_step());
+            self.postpone_lifts();
             if 2 * u32::from(activity.age) >= CONVERGENCE_HOPS {
                 self.send_broadcast(true);
             }
@@ -53,14 +57,24 @@ impl Context {
 
     /// Postpones lifts and tells the neighbours if broadcast `number` is new.
     pub fn handle_broadcast(&mut self, number: u64) {
-        if self.planner.get_step() <= MAX_BROADCAST_STEP && self.planner.adopt_broadcast(number) {
-            self.gate.handle_activity(self.now, &self.congestion, self.planner.get_step());
+        if self.uses_broadcasts() && self.planner.adopt_broadcast(number) {
+            self.postpone_lifts();
             self.send_broadcast(false);
         }
     }
 
+    fn uses_broadcasts(&self) -> bool {
+        self.planner.get_step() <= MAX_BROADCAST_STEP
+    }
+
+    /// A link that comes up starts a batch at its ends only, so a very small network also waits for the rest of it.
+    fn postpone_lifts(&mut self) {
+        let batch_delay = if self.uses_broadcasts() { self.burst_end - self.now } else { Duration::ZERO };
+        self.gate.handle_activity(self.now, &self.congestion, self.planner.get_step(), batch_delay);
+    }
+
     fn send_broadcast(&mut self, is_origin: bool) {
-        if self.planner.get_step() <= MAX_BROADCAST_STEP && self.gate.poll_broadcast(self.now) {
+        if self.uses_broadcasts() && self.gate.poll_broadcast(self.now) {
             self.planner.queue_broadcast(is_origin);
         }
     }

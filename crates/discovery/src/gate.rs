@@ -34,6 +34,7 @@ impl BoundedWait {
 #[derive(Debug, Default)]
 pub struct LiftGate {
     convergence: BoundedWait,
+    broadcast_interval: Duration,
     next_broadcast_at: Time,
     absence: BoundedWait,
     first_link_at: Option<Time>,
@@ -43,11 +44,13 @@ pub struct LiftGate {
 }
 
 impl LiftGate {
-    /// Takes significant activity of the planner. A finer `step` stands for a smaller network, which waits longer.
-    pub fn handle_activity(&mut self, now: Time, congestion: &CongestionController, step: i64) {
+    /// Takes significant activity of the planner, which resumes after `batch_delay`. A finer `step` stands for a
+    /// smaller network, which waits longer.
+    pub fn handle_activity(&mut self, now: Time, congestion: &CongestionController, step: i64, batch_delay: Duration) {
         let idle_time = congestion.get_idle_time(CONVERGENCE_HOPS);
         let min_duration = idle_time + idle_time.max(SMALL_NETWORK_WAIT) * (MAX_STEP - step) as u32;
-        let duration = min_duration.max(self.convergence.get_elapsed(now).mul_f64(CONVERGENCE_SHARE));
+        self.broadcast_interval = min_duration / 3;
+        let duration = batch_delay + min_duration.max(self.convergence.get_elapsed(now).mul_f64(CONVERGENCE_SHARE));
         self.convergence.extend(
             now,
             duration,
@@ -55,11 +58,11 @@ impl LiftGate {
         );
     }
 
-    /// Returns whether to tell all neighbours of the current wait, which is due when a third of the last one is over.
+    /// Returns whether to tell all neighbours of the current wait, which is due three times in the shortest one.
     pub fn poll_broadcast(&mut self, now: Time) -> bool {
         let is_due = (self.next_broadcast_at..self.convergence.end).contains(&now);
         if is_due {
-            self.next_broadcast_at = now + (self.convergence.end - now) / 3;
+            self.next_broadcast_at = now + self.broadcast_interval;
         }
         is_due
     }

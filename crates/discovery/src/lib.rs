@@ -185,7 +185,7 @@ impl Discovery {
 
     fn set_time(&mut self, now: Time) {
         let context = &mut self.context;
-        context.now = now;
+        (context.now, context.burst_end) = (now, self.batches.get_burst_end(now));
         context.planner.expire_state(now, context.gate.get_convergence_time());
         self.search.update_capacities(context);
     }

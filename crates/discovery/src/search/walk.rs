@@ -49,7 +49,9 @@ impl Search {
 
     pub fn handle_backtrack(&mut self, context: &mut Context, link: LinkId, backtrack: Backtrack) {
         let Backtrack { walk_id, min_capacity, capacity } = backtrack;
-        self.handle_capacity(context, link, capacity);
+        // A report that this node has yet to correct can come back around a loop, and would then confirm itself.
+        let is_reliable = self.links.find_outdated_report().is_none();
+        self.handle_capacity(context, link, if is_reliable { capacity } else { Magnitude::MAX });
         if self.routes.get(&walk_id).is_some_and(|route| route.downstream == Some(link)) {
             let failed_link = (capacity >= min_capacity).then_some(link);
             let decrease = match failed_link {

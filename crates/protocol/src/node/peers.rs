@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use super::clearing::ClearingLink;
 use super::effects::Effect;
-use super::{DisconnectReason, InstanceId, Node, Output};
+use super::{DisconnectReason, InstanceId, MAX_CLOCK_STEP, Node, Output};
 use crate::connection::{Connection, Protocol};
 use crate::trustline::Violation;
 use crate::wire::{Frame, Message};
@@ -51,8 +51,10 @@ impl Node {
     /// Takes the next frame of the current connection of `link`.
     pub fn handle_frame(&mut self, now: Time, link: LinkId, frame: Frame) {
         let Some(connection) = &mut self.links[link.get_index()].connection else { return };
-        self.discovery.handle_queueing_delay(link, connection.handle_header(now, &frame));
-        if connection.has_clock_jumped(now) {
+        let queueing_delay = connection.handle_header(now, &frame);
+        self.discovery.handle_queueing_delay(link, queueing_delay);
+        // A frame that has waited through a long pause gives a reading of the peer's clock that would backdate entries.
+        if connection.has_clock_jumped(now) || queueing_delay > MAX_CLOCK_STEP {
             return self.disconnect_link(now, link, DisconnectReason::ClockJump);
         }
         self.lifts.handle_peer_clock(now, frame.get_wall_time());
