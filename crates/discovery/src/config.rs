@@ -38,8 +38,6 @@ pub const CONVERGENCE_HOPS: u32 = 16;
 pub const CONVERGENCE_SHARE: f64 = 0.1;
 /// Each unit by which the step is finer adds that time again, and at least this, which covers the spread of a batch.
 pub const SMALL_NETWORK_WAIT: Duration = Duration::from_millis(150);
-/// Up to this step, which is that of about 80 firms, each node waits for the excess of all others.
-pub const MAX_BROADCAST_STEP: i64 = 1;
 /// A node whose plan is less than this many times its deficit waits this much longer.
 pub const DEFICIT_RATIO: i128 = 64;
 pub const DEFICIT_WAIT_HOPS: u32 = 2048;

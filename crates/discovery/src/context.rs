@@ -57,24 +57,20 @@ impl Context {
 
     /// Postpones lifts and tells the neighbours if broadcast `number` is new.
     pub fn handle_broadcast(&mut self, number: u64) {
-        if self.uses_broadcasts() && self.planner.adopt_broadcast(number) {
+        if self.planner.is_tiny_network() && self.planner.adopt_broadcast(number) {
             self.postpone_lifts();
             self.send_broadcast(false);
         }
     }
 
-    fn uses_broadcasts(&self) -> bool {
-        self.planner.get_step() <= MAX_BROADCAST_STEP
-    }
-
-    /// A link that comes up starts a batch at its ends only, so a very small network also waits for the rest of it.
+    /// A link that comes up starts a batch at its ends only, so a tiny network also waits for the rest of it.
     fn postpone_lifts(&mut self) {
-        let batch_delay = if self.uses_broadcasts() { self.burst_end - self.now } else { Duration::ZERO };
+        let batch_delay = if self.planner.is_tiny_network() { self.burst_end - self.now } else { Duration::ZERO };
         self.gate.handle_activity(self.now, &self.congestion, self.planner.get_step(), batch_delay);
     }
 
     fn send_broadcast(&mut self, is_origin: bool) {
-        if self.uses_broadcasts() && self.gate.poll_broadcast(self.now) {
+        if self.planner.is_tiny_network() && self.gate.poll_broadcast(self.now) {
             self.planner.queue_broadcast(is_origin);
         }
     }

@@ -75,7 +75,7 @@ pub struct PlanMessage {
     pub request: Option<i64>,
     /// The excess that caused the push or the request.
     pub activity: Activity,
-    /// The pushes of that excess since it was at a node with more than two debts, or in a very small network.
+    /// The pushes of that excess since it was at a node with more than two debts, or in a tiny network.
     pub chain_age: u16,
     /// Has one random bit cleared for each node that the sender has heard of, which tells a small network.
     pub size_sketch: u64,

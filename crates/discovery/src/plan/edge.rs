@@ -18,6 +18,11 @@ pub struct Residual {
 }
 
 impl Residual {
+    /// Returns whether the push raises a planned payable.
+    pub fn is_forward(self) -> bool {
+        self.rank.0
+    }
+
     pub fn get_amount(self) -> Amount {
         self.rank.1.abs()
     }

@@ -117,6 +117,11 @@ impl Planner {
         self.get_step() < MAX_STEP
     }
 
+    /// Returns whether the node has heard of fewer than about 80 others.
+    pub fn is_tiny_network(&self) -> bool {
+        self.get_step() == 1
+    }
+
     /// Returns whether `activity` could change this node's plan by much. In a small network any activity can. Once lifts
     /// run, only excess above their sum interrupts them.
     pub fn is_significant(&self, activity: Activity) -> bool {

@@ -18,7 +18,14 @@ impl Planner {
 
     /// Excess that has found no deficit for too long stays where it is, so that planning ends on any graph.
     pub(super) fn has_movable_excess(&self) -> bool {
-        self.excess > 0 && self.chain_age < MAX_CHAIN_AGE && (self.age < MAX_AGE || self.is_small_network())
+        self.excess > 0 && !self.is_chain_bottleneck() && (self.age < MAX_AGE || self.is_small_network())
+    }
+
+    /// Excess on a chain stays only at a fully planned payable, so each edge of a ring plans at least its bottleneck.
+    fn is_chain_bottleneck(&self) -> bool {
+        self.chain_age >= MAX_CHAIN_AGE
+            && !self.is_tiny_network()
+            && self.residuals.iter().all(|(residual, _)| !residual.is_forward())
     }
 
     /// Pushes and rises. Returns the activity that the round's messages carry.
