@@ -130,3 +130,38 @@ firms therefore end by a timeout; their score comes from the logs either way.
 A steady state needs debts that are already cleared, which would take ten minutes of clearing before each run. So the
 generator can subtract the optimum from the backlog. Those debts have no cycle at all, which makes the test easier than a
 network that is 99% cleared, and 90 s of invoices close few loops.
+
+## The walks on 100 machines
+
+The walks replaced the searches on the strength of the simulator, so these are their first runs on many machines. All ran
+on the same 100 two-core machines, in the order given, with a 20 ms round trip, release builds and no books database. The
+walks are commit 1058fbe. Each figure is one run, not the three alternating runs that a comparison should have.
+
+```sh
+sinbrook testnet generate hubs --firms 40000 --seed 1704 --output-directory workload
+sinbrook testnet run workload --directory network --hosts hosts.txt --host-index INDEX --target-percent 99 --timeout-seconds SECONDS
+```
+
+| `hubs`, seed 1704 | To 90% (target: 30 s) | To 99% | Messages per trustline until 90% | Lifts (mean hops) | Oldest reservation | Promises |
+|---|---|---|---|---|---|---|
+| Searches, 827700f | 79.1 s | 147.8 s | 78.8 | 107,022 (13.8) | 37 s | P1 to P5 hold |
+| Walks | 113.8 s | 98.5% at the timeout of 180 s | 62.1 | 59,774 (19.2) | 13 s | P1 to P5 hold |
+| Walks, with a power loss and `--target-percent 90` | 84.1% at the timeout of 200 s | | 138 until the timeout | 33,154 (15.9) | 52 s | P1 to P4 hold; **P5 broken** by that score |
+
+**The walks sent a fifth fewer messages and took 44% longer.** So the time is not simply the message count divided by a
+fixed rate. Once lifts had begun, the searches moved 200,000 to 340,000 messages a second, and the walks 110,000 to 170,000.
+The walks also began later: they had cancelled 1% after 30 s, and the searches after about 22 s. I did not find the cause of the
+lower rate. The median machine was 86% busy in the half minute before the score reached 58%.
+
+| Messages per trustline, whole run | `probe` | `hints` | `level` | `push` | `request` | `receipt` | `claim` | `lift` | `entries` | All |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Searches | 58.7 | | 8.2 | 6.5 | 3.3 | 1.5 | 5.5 | 8.4 | 9.0 | 128 |
+| Walks | 10.7 | 9.2 | 15.4 | 7.9 | 1.1 | 4.1 | 3.8 | 6.1 | 7.4 | 85 |
+| Walks, with a power loss | 10.3 | 8.7 | 58.2 | 28.3 | 2.1 | 6.6 | 1.8 | 2.8 | 3.3 | 138 |
+
+**A power loss of 2% of the machines stalled the whole network for 90 s.** Two machines lost power 47 s after the switch, at a
+score of 29%, and were restarted at once. The score reached 63% at 87 s, but only 69% at 158 s and 72% at 178 s. The machines were
+saturated when the stall began, and the extra messages were `level` and `push`: the network planned again, at about three
+times the cost of all planning in the run without a fault. No lift split.
+
+That run was the rehearsal for 1,000 machines, and had to reach 90%. **The run on 1,000 machines was therefore not made.**
