@@ -2,6 +2,7 @@
 
 pub mod calendar;
 pub mod import;
+mod numbers;
 pub mod report;
 pub mod row_store;
 pub mod sql;

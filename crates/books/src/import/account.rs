@@ -8,14 +8,14 @@ use sinbrook_protocol::trustline::{Document, DocumentBody, DocumentKind, HoldRea
 use sinbrook_protocol::{Amount, LinkId, TrustlineId};
 
 use super::compare::IMPORT_NUMBER_PREFIX;
-use super::numbers::get_number_key;
 use super::{ImportState, RowOutcome, Submission};
 use crate::calendar::to_civil_date;
+use crate::numbers::get_number_key;
 use crate::report::ReportError;
 use crate::report::receivables::{HeldShare, Receivable, Receivables};
 
 /// The most saved documents with look-alike numbers that a row is compared with.
-const MAX_LOOK_ALIKE_COUNT: u32 = 100;
+const MAX_CANDIDATE_COUNT: u32 = 100;
 /// The most days between the arrival of money and the date of a payment that records it.
 const MAX_RECORDING_DELAY_DAYS: i32 = 45;
 
@@ -94,7 +94,7 @@ impl<'a> Account<'a> {
     }
 
     /// Returns the documents of `kind` whose numbers look like `number`.
-    pub fn find_look_alikes(&self, kind: DocumentKind, number: &str) -> Result<Vec<Receivable>, ReportError> {
+    pub fn find_similar_documents(&self, kind: DocumentKind, number: &str) -> Result<Vec<Receivable>, ReportError> {
         let key = get_number_key(number);
         let mut documents = self.documents.get(&key).cloned().map_or_else(|| self.read_documents(&key), Ok)?;
         documents.retain(|document| document.kind == kind);
@@ -202,7 +202,7 @@ impl<'a> Account<'a> {
     }
 
     fn read_documents(&self, number_key: &str) -> Result<Vec<Receivable>, ReportError> {
-        self.receivables.find_by_number(number_key, Some(self.link), MAX_LOOK_ALIKE_COUNT)
+        self.receivables.find_by_number(number_key, Some(self.link), MAX_CANDIDATE_COUNT)
     }
 
     fn apply_document(&mut self, document: &Document, is_planned: bool) -> Result<(), ReportError> {

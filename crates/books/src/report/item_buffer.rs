@@ -7,7 +7,7 @@ use rusqlite::{Connection, Result, params};
 
 use super::database::{Direction, EntryId, Item, ItemKind};
 use super::page_scan::index_numbers;
-use crate::import::get_number_key;
+use crate::numbers::get_number_key;
 use crate::sql::execute_statement;
 
 const CAPACITY: usize = 4_096;

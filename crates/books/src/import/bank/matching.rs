@@ -11,8 +11,8 @@ use super::references::{References, find_numbers};
 use super::{BankReport, BankStatement, BankTransaction, MatchedTransaction};
 use crate::calendar::to_protocol_date;
 use crate::import::account::Account;
-use crate::import::numbers::get_number_key;
 use crate::import::{Firm, ImportState, Plan, RowOutcome, Submission};
+use crate::numbers::get_number_key;
 use crate::report::ReportError;
 use crate::report::receivables::Receivable;
 

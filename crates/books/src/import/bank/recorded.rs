@@ -27,7 +27,7 @@ pub(super) struct RecordedPayments {
 
 /// Whether a payment records a transaction of the same amount.
 #[derive(PartialEq)]
-enum Likeness {
+enum MatchConfidence {
     Different,
     Possible,
     Certain,
@@ -66,41 +66,41 @@ impl RecordedPayments {
         references: &References,
     ) -> Result<Option<Document>, String> {
         let Some(payments) = self.by_amount.get_mut(&transaction.amount) else { return Ok(None) };
-        let find_index = |likeness| {
+        let find_index = |confidence| {
             payments.iter().position(|(payment, date)| {
-                compare_payment(payment, *date, transaction.value_date, references) == likeness
+                compare_payment(payment, *date, transaction.value_date, references) == confidence
             })
         };
-        if let Some(index) = find_index(Likeness::Certain) {
+        if let Some(index) = find_index(MatchConfidence::Certain) {
             return Ok(Some(payments.remove(index).0));
         }
-        find_index(Likeness::Possible).map(|index| &payments[index]).map_or(Ok(None), |(payment, date)| {
+        find_index(MatchConfidence::Possible).map(|index| &payments[index]).map_or(Ok(None), |(payment, date)| {
             Err(format!("payment {:?} of {date} has the same amount, and may record it already", payment.number))
         })
     }
 }
 
 /// `date` is the value date of `payment`, or else its booking date.
-fn compare_payment(payment: &Document, date: Date, value_date: Date, references: &References) -> Likeness {
+fn compare_payment(payment: &Document, date: Date, value_date: Date, references: &References) -> MatchConfidence {
     let is_typed = !payment.number.starts_with(NUMBER_PREFIX);
     let has_equal_date = payment.get_date().is_some() && date == value_date;
     if !(has_equal_date || (is_typed && (date > value_date || is_near_date(date, value_date)))) {
-        return Likeness::Different;
+        return MatchConfidence::Different;
     }
     let invoices = payment.get_named_invoices();
     let shares_invoice = invoices.iter().any(|number| references.has_invoice(number));
     let lacks_invoices = invoices.is_empty() || (is_typed && references.invoices.is_empty());
     let is_settled = references.invoices.iter().all(|invoice| invoice.remainder == Amount::ZERO);
     if payment.get_announcement().is_some_and(|number| references.has_number(number)) {
-        Likeness::Certain
+        MatchConfidence::Certain
     } else if !shares_invoice && !lacks_invoices {
-        Likeness::Different
+        MatchConfidence::Different
     } else if has_equal_date
         || (shares_invoice && is_settled)
         || (references.has_number(&payment.number) && (value_date - date).get_days() <= MAX_EARLY_DAYS)
     {
-        Likeness::Certain
+        MatchConfidence::Certain
     } else {
-        Likeness::Possible
+        MatchConfidence::Possible
     }
 }

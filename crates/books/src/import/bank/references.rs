@@ -6,8 +6,8 @@ use sinbrook_protocol::Amount;
 use sinbrook_protocol::trustline::DocumentKind;
 
 use crate::import::account::Account;
-use crate::import::numbers::get_number_key;
 use crate::import::vocabulary::VOCABULARY;
+use crate::numbers::get_number_key;
 use crate::report::ReportError;
 use crate::report::receivables::Receivable;
 
@@ -33,7 +33,7 @@ impl References {
         let mut references = Self { keys: HashSet::new(), invoices: Vec::new(), ambiguous_number: None };
         let look_up = |phrase: &str| {
             references.keys.insert(get_number_key(phrase));
-            account.find_look_alikes(DocumentKind::Invoice, phrase)
+            account.find_similar_documents(DocumentKind::Invoice, phrase)
         };
         for mut invoices in find_numbers(text, look_up)? {
             invoices.sort_by_key(|invoice| invoice.remainder == Amount::ZERO);

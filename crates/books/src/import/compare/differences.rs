@@ -10,8 +10,8 @@ use super::history::{ReductionHistory, get_unexplained_amount};
 use super::trustline::{Comparison, IdentifiedRows, add_capped};
 use super::{Difference, ImportedItem};
 use crate::import::item::ItemStatus;
-use crate::import::numbers::get_number_key;
 use crate::import::{ImportItem, ImportState, SettlementKind};
+use crate::numbers::get_number_key;
 use crate::report::ReportError;
 use crate::report::receivables::{Receivable, Reduction};
 
@@ -29,7 +29,7 @@ pub(super) struct KnownInvoice<'r> {
     /// What the node has applied to it and the file has not.
     pub surplus: Amount,
     /// Why `difference` is not booked, if the row alone does not say so.
-    pub doubt: Option<String>,
+    pub ambiguity: Option<String>,
 }
 
 impl Comparison<'_> {
@@ -114,7 +114,7 @@ impl Comparison<'_> {
         let mut difference = (saved.remainder - open_amount).max(Amount::ZERO);
         let lower_total =
             row.item.total.filter(|total| (Amount(1)..saved.amount).contains(total) && !row.item.is_cancelled);
-        let mut doubt = lower_total.map(|total| format!("the file lowers its amount to {total} without a cause"));
+        let mut ambiguity = lower_total.map(|total| format!("the file lowers its amount to {total} without a cause"));
         if is_partly_paid(&row.item, &saved) {
             let is_unbooked = |reduction: &Reduction| {
                 reduction.source.is_none() && unbooked_date.is_some_and(|date| reduction.booking_date >= date)
@@ -123,7 +123,8 @@ impl Comparison<'_> {
                 history.list_reductions(&self.account, &saved.number)?.iter().cloned().partition(is_unbooked);
             if saved.remainder < open_amount || !unbooked.is_empty() {
                 difference = get_unexplained_amount(saved.amount - open_amount, &others).min(saved.remainder);
-                doubt = Some("the file has a reduction that equals no booked set-off, payment or credit note".into());
+                ambiguity =
+                    Some("the file has a reduction that equals no booked set-off, payment or credit note".into());
             }
         }
         if row.item.is_cancelled && saved.remainder + saved.credited_amount < saved.amount {
@@ -138,7 +139,7 @@ impl Comparison<'_> {
             }
         }
         let surplus = (open_amount + difference - saved.remainder).max(Amount::ZERO);
-        Ok(KnownInvoice { row, saved, difference, surplus, doubt })
+        Ok(KnownInvoice { row, saved, difference, surplus, ambiguity })
     }
 
     /// The node applies a credit that names no invoice to the oldest one, and an accounting program to any. Where the
@@ -175,7 +176,8 @@ impl Comparison<'_> {
             explained_amount -= amount;
             invoice.difference -= amount;
             if reallocated_amount > applied_credit {
-                invoice.doubt = Some("the node may have applied its payment or credit note to another invoice".into());
+                invoice.ambiguity =
+                    Some("the node may have applied its payment or credit note to another invoice".into());
             }
         }
         new_invoices.iter_mut().for_each(|row| explained_amount -= undo_credit(row, explained_amount));
@@ -183,7 +185,7 @@ impl Comparison<'_> {
     }
 
     fn resolve_difference(&mut self, invoice: KnownInvoice) -> Result<(), ReportError> {
-        let KnownInvoice { row, saved, difference: amount, doubt, .. } = invoice;
+        let KnownInvoice { row, saved, difference: amount, ambiguity, .. } = invoice;
         let remainder = saved.remainder;
         let held_amount = self.release_excess_holds(row, &saved.number, amount)?;
         if amount == Amount::ZERO {
@@ -196,9 +198,9 @@ impl Comparison<'_> {
             ));
         }
         let staleness = self.firm.check_caught_up(self.account.link).err().filter(|_| self.options.settle);
-        let doubt = doubt.or(staleness.map(|error| error.message));
-        let kind = row.item.settlement.filter(|_| doubt.is_none() && !row.is_refused());
-        let cause = doubt.unwrap_or_else(|| match &row.item.status {
+        let ambiguity = ambiguity.or(staleness.map(|error| error.message));
+        let kind = row.item.settlement.filter(|_| ambiguity.is_none() && !row.is_refused());
+        let cause = ambiguity.unwrap_or_else(|| match &row.item.status {
             ItemStatus::Open => format!("the file has {} open", row.item.amount),
             ItemStatus::Closed(reason) | ItemStatus::Unclear(reason) => reason.clone(),
         });

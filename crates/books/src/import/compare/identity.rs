@@ -3,8 +3,10 @@
 use jiff::civil::Date;
 
 use super::ListedNumbers;
-use crate::import::numbers::{append_year, get_number_key, remove_year};
+use crate::import::dates::is_date;
+use crate::import::vocabulary::VOCABULARY;
 use crate::import::{Firm, ImportItem, RowError};
+use crate::numbers::{append_year, get_number_key, remove_year};
 use crate::report::ReportError;
 use crate::report::receivables::Receivable;
 
@@ -13,37 +15,40 @@ const MIN_REUSE_DAYS: i32 = 90;
 /// A number that this many documents have is counted for each customer, and says nothing about a duplicate.
 const SHARED_NUMBER_COUNT: u32 = 8;
 
+/// A spreadsheet replaces the further digits of a number by zeros.
+const SPREADSHEET_DIGIT_COUNT: usize = 15;
+
 /// What a row is to the node.
-pub(super) enum Identity {
+pub(super) enum DocumentMatch {
     /// This document.
     Known(Receivable),
     /// A new document, which gets this number.
     New(String),
 }
 
-/// Finds `item` among `look_alikes`. `is_distinct` tells whether a document of that date is known to be another one.
+/// Finds `item` among `candidates`. `is_distinct` tells whether a document of that date is known to be another one.
 pub(super) fn identify_item(
     item: &ImportItem,
-    mut look_alikes: Vec<Receivable>,
+    mut candidates: Vec<Receivable>,
     is_distinct: impl Fn(Date) -> bool,
-) -> Result<Identity, RowError> {
+) -> Result<DocumentMatch, RowError> {
     let is_other_year = |saved: &mut Receivable| {
         saved.issue_date.zip(item.issue_date).is_some_and(|(saved_date, date)| saved_date.year() != date.year())
     };
-    let other_years: Vec<_> = look_alikes.extract_if(.., is_other_year).collect();
-    if look_alikes.iter().any(|saved| remove_year(&saved.number) == item.number) {
-        look_alikes.retain(|saved| remove_year(&saved.number) == item.number);
+    let other_years: Vec<_> = candidates.extract_if(.., is_other_year).collect();
+    if candidates.iter().any(|saved| remove_year(&saved.number) == item.number) {
+        candidates.retain(|saved| remove_year(&saved.number) == item.number);
     }
-    if let [first, second, ..] = &look_alikes[..] {
+    if let [first, second, ..] = &candidates[..] {
         let message =
             format!("it may be {:?} or {:?}; export its exact number and its date", first.number, second.number);
         return Err(RowError::new("ambiguous_number", message));
     }
-    if let Some(saved) = look_alikes.pop() {
-        return Ok(Identity::Known(saved));
+    if let Some(saved) = candidates.pop() {
+        return Ok(DocumentMatch::Known(saved));
     }
     let Some(date) = item.issue_date.filter(|_| !other_years.is_empty()) else {
-        return Ok(Identity::New(item.number.clone()));
+        return Ok(DocumentMatch::New(item.number.clone()));
     };
     for (saved, saved_date) in other_years.iter().filter_map(|saved| Some((saved, saved.issue_date?))) {
         let has_equal_amount = [item.total, Some(item.amount)].contains(&Some(saved.amount));
@@ -56,7 +61,7 @@ pub(super) fn identify_item(
             return Err(RowError::new("ambiguous_number", message));
         }
     }
-    Ok(Identity::New(append_year(&item.number, date.year())))
+    Ok(DocumentMatch::New(append_year(&item.number, date.year())))
 }
 
 /// Returns why `item` cannot be a later state of `saved`.
@@ -90,4 +95,12 @@ pub(super) fn find_unlisted_document(
 pub(super) fn has_equal_content(item: &ImportItem, saved: &Receivable) -> bool {
     (saved.kind, saved.issue_date) == (item.get_document_kind(), item.issue_date)
         && [item.total, Some(item.amount)].contains(&Some(saved.amount))
+}
+
+/// Returns whether `number` may be what a spreadsheet has made of another: a date such as `Jan-27`, or a rounded integer.
+pub(super) fn may_be_converted(number: &str) -> bool {
+    if number.bytes().all(|byte| byte.is_ascii_digit()) {
+        return number.len() > SPREADSHEET_DIGIT_COUNT && number.trim_end_matches('0').len() <= SPREADSHEET_DIGIT_COUNT;
+    }
+    is_date(number) || VOCABULARY.find_month(number.trim_matches(char::is_numeric)).is_some()
 }

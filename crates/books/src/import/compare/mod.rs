@@ -20,11 +20,11 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::item::ItemStatus;
 use super::matching::is_same_firm;
-use super::numbers::get_number_key;
 use super::{
     Firm, ImportItem, ImportState, Layout, MAX_DOCUMENT_COUNT, ParsedFile, Plan, RowError, RowOutcome, SettlementKind,
     SkippedItem,
 };
+use crate::numbers::get_number_key;
 use crate::report::ReportError;
 
 /// What the user declares or confirms about the files.
@@ -178,12 +178,12 @@ fn check_item(firm: &Firm, item: &mut ImportItem, options: &CompareOptions) -> R
     firm.check_currency(item.currency.as_deref())?;
     let currency = &firm.view.currency;
     let has_invalid_fraction = item.amount.0 % 100 != 0 && get_decimal_count(currency) == 0;
-    let fraction_doubt =
+    let fraction_ambiguity =
         has_invalid_fraction.then(|| format!("its amount {} has decimals, which {currency} lacks", item.amount));
-    if let Some(doubt) = describe_other_firm("payee", &item.payee).or(fraction_doubt)
+    if let Some(ambiguity) = describe_other_firm("payee", &item.payee).or(fraction_ambiguity)
         && item.status == ItemStatus::Open
     {
-        (item.status, item.settlement) = (ItemStatus::Unclear(doubt), None);
+        (item.status, item.settlement) = (ItemStatus::Unclear(ambiguity), None);
     }
     Ok(())
 }

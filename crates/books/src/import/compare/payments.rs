@@ -98,7 +98,7 @@ impl Comparison<'_> {
             };
             for invoice in known_invoices.iter_mut() {
                 if let Some(amount) = take_amount(invoice.saved.remainder - invoice.difference) {
-                    (invoice.difference, invoice.doubt) = (invoice.difference + amount, Some(cause.clone()));
+                    (invoice.difference, invoice.ambiguity) = (invoice.difference + amount, Some(cause.clone()));
                 }
             }
             for row in new_invoices.iter_mut().filter(|row| !row.is_refused()) {

@@ -5,14 +5,16 @@ use std::collections::{HashMap, HashSet};
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::trustline::{Document, DocumentBody, DocumentKind};
 
-use super::identity::{Identity, find_conflict, find_unlisted_document, has_equal_content, identify_item};
+use super::identity::{
+    DocumentMatch, find_conflict, find_unlisted_document, has_equal_content, identify_item, may_be_converted,
+};
 use super::{CompareOptions, ImportedItem, ListedNumbers, TrustlineRows};
 use crate::calendar::to_protocol_date;
 use crate::import::account::Account;
 use crate::import::item::ItemStatus;
 use crate::import::matching::is_same_firm;
-use crate::import::numbers::{convert_to_series, get_number_key, may_be_converted};
 use crate::import::{Firm, ImportItem, ImportState, ItemKind, RowError, Submission};
+use crate::numbers::{convert_to_series, get_number_key};
 use crate::report::ReportError;
 use crate::report::receivables::Receivable;
 
@@ -71,8 +73,8 @@ impl Comparison<'_> {
                 row.outcome.set_error(RowError::new("unclear", reason));
             }
             match identity {
-                Identity::Known(known) => self.add_known_row(&mut identified, row, &known),
-                Identity::New(_) => self.add_new_row(&mut identified, row)?,
+                DocumentMatch::Known(known) => self.add_known_row(&mut identified, row, &known),
+                DocumentMatch::New(_) => self.add_new_row(&mut identified, row)?,
             }
         }
         self.refuse_converted_numbers(&mut identified.new_invoices)?;
@@ -106,7 +108,7 @@ impl Comparison<'_> {
     fn list_distinct_rows<'r>(
         &self,
         rows: Vec<&'r mut ImportedItem>,
-    ) -> Result<Vec<(&'r mut ImportedItem, Identity)>, ReportError> {
+    ) -> Result<Vec<(&'r mut ImportedItem, DocumentMatch)>, ReportError> {
         let get_key = |item: &ImportItem| (item.kind, get_number_key(&item.number));
         let listed_dates: HashSet<_> = rows.iter().map(|row| (get_key(&row.item), row.item.issue_date)).collect();
         let mut new_documents = HashMap::<_, Vec<Receivable>>::new();
@@ -117,21 +119,21 @@ impl Comparison<'_> {
             row.outcome = self.account.build_outcome();
             let (key, kind) = (get_key(&row.item), row.item.get_document_kind());
             let is_distinct = |date| self.options.yearly_numbers || listed_dates.contains(&(key.clone(), Some(date)));
-            let mut look_alikes = self.account.find_look_alikes(kind, &row.item.number)?;
-            look_alikes.extend(new_documents.get(&key).into_iter().flatten().cloned());
-            if let Some(series_key) = series_key.as_ref().filter(|_| look_alikes.is_empty()) {
-                look_alikes = self.find_with_other_prefix(&row.item, series_key)?;
+            let mut candidates = self.account.find_similar_documents(kind, &row.item.number)?;
+            candidates.extend(new_documents.get(&key).into_iter().flatten().cloned());
+            if let Some(series_key) = series_key.as_ref().filter(|_| candidates.is_empty()) {
+                candidates = self.find_with_other_prefix(&row.item, series_key)?;
             }
-            let identity = identify_item(&row.item, look_alikes, is_distinct);
+            let identity = identify_item(&row.item, candidates, is_distinct);
             let Ok(identity) = identity.map_err(|error| row.outcome.set_error(error)) else { continue };
-            let (Identity::Known(Receivable { number, .. }) | Identity::New(number)) = &identity;
+            let (DocumentMatch::Known(Receivable { number, .. }) | DocumentMatch::New(number)) = &identity;
             row.saved_number = Some(number.clone()).filter(|number| *number != row.item.number);
             let index = *indexes.entry((kind, number.clone())).or_insert(distinct_rows.len());
             if let Some((first, _)) = distinct_rows.get_mut(index) {
                 mark_repeat(first, row);
                 continue;
             }
-            if let Identity::New(number) = &identity {
+            if let DocumentMatch::New(number) = &identity {
                 let document =
                     Receivable::new(self.account.link, kind, number.clone(), row.item.amount, row.item.issue_date);
                 new_documents.entry(key).or_default().push(document);
@@ -144,7 +146,7 @@ impl Comparison<'_> {
     /// Returns the documents that equal `item` except for a prefix of the number, which some reports leave out.
     fn find_with_other_prefix(&self, item: &ImportItem, series_key: &str) -> Result<Vec<Receivable>, ReportError> {
         let Some(key) = convert_to_series(&get_number_key(&item.number), series_key) else { return Ok(Vec::new()) };
-        let mut documents = self.account.find_look_alikes(item.get_document_kind(), &key)?;
+        let mut documents = self.account.find_similar_documents(item.get_document_kind(), &key)?;
         let has_own_row = self.listed_numbers.contains(&(Some(self.account.link), key));
         documents.retain(|saved| !has_own_row && has_equal_content(item, saved));
         Ok(documents)
@@ -221,7 +223,7 @@ impl Comparison<'_> {
     /// Otherwise the credit note lowers the customer's debt as a whole.
     fn find_credited_invoice(&self, credit_note: &ImportItem) -> Result<Option<String>, ReportError> {
         let Some(number) = &credit_note.invoice else { return Ok(None) };
-        let mut invoices = self.account.find_look_alikes(DocumentKind::Invoice, number)?;
+        let mut invoices = self.account.find_similar_documents(DocumentKind::Invoice, number)?;
         invoices.retain(|invoice| invoice.remainder >= credit_note.amount);
         Ok(<[_; 1]>::try_from(invoices).ok().map(|[invoice]| invoice.number))
     }

@@ -40,7 +40,7 @@ impl AmountReader {
         if total_field == Some(Field::NetAmount) && !has_tax && cells.has_field(Field::Amount) {
             total_field = Some(Field::Amount);
         }
-        let doubt = match total_field {
+        let ambiguity = match total_field {
             Some(Field::NetAmount) if !has_tax => Some(format!(
                 "column {net_name:?} excludes tax; export the total, or set --columns \"amount={net_name}\""
             )),
@@ -52,8 +52,8 @@ impl AmountReader {
             }
             _ => None,
         };
-        if let Some(doubt) = doubt {
-            open_field.ok_or(ImportError::Option(doubt))?;
+        if let Some(ambiguity) = ambiguity {
+            open_field.ok_or(ImportError::Option(ambiguity))?;
             total_field = None;
         }
         let is_net = total_field.is_some_and(|field| cells.get_name(field) == net_name);

@@ -9,11 +9,11 @@ use super::rows::{RowContent, RowReader};
 use crate::import::cells::CellReader;
 use crate::import::columns::{ColumnMapping, Field};
 use crate::import::item::ItemStatus;
-use crate::import::numbers::get_number_key;
 use crate::import::vocabulary::{VOCABULARY, fold_word};
 use crate::import::{
     DateOrder, FormatOptions, ImportError, ImportItem, ItemKind, Layout, ParsedFile, check_document_count,
 };
+use crate::numbers::get_number_key;
 use crate::table::{Row, TableError, fold_case};
 
 /// The rows that share a kind, a counterparty and a number.

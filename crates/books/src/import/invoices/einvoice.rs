@@ -3,7 +3,7 @@
 use roxmltree::Node;
 use sinbrook_protocol::Amount;
 
-use super::status::{find_payment_method_doubt, is_relevant_remark};
+use super::status::{find_payment_method_ambiguity, is_relevant_remark};
 use super::syntax::{SYNTAXES, Syntax};
 use crate::import::columns::{ColumnMapping, Field};
 use crate::import::item::ItemStatus;
@@ -82,7 +82,7 @@ fn add_document(file: &mut ParsedFile, root: Node, syntax: &Syntax, mapping: &Co
         return Ok(());
     }
     let is_open_invoice = item.kind == ItemKind::Invoice && item.status == ItemStatus::Open;
-    let doubt = match document_type {
+    let ambiguity = match document_type {
         DocumentType::Factored => Some(format!("its type {code} says that it is assigned to a factor")),
         DocumentType::Unknown => Some(format!("its type code {code:?} is not that of an invoice or a credit note")),
         // A negative correction can only be a difference, and is a credit note like any negative invoice.
@@ -98,18 +98,18 @@ fn add_document(file: &mut ParsedFile, root: Node, syntax: &Syntax, mapping: &Co
             let mandate = find_text(settlement, &[syntax.mandate]).map(|_| "direct debit".into());
             let mut methods = mandate.into_iter().chain(list_texts(settlement, &[syntax.payment_means]));
             let notes = list_texts(get_element(root, syntax.header)?, &[syntax.note]);
-            let note_doubt = notes.iter().find(|note| is_relevant_remark(note, true)).map(|note| {
+            let note_ambiguity = notes.iter().find(|note| is_relevant_remark(note, true)).map(|note| {
                 format!(
                     "by its note {note:?} it may be assigned or collected by direct debit; \
                          if it is not, set --columns payment_method="
                 )
             });
-            methods.find_map(|method| find_payment_method_doubt(&method)).or(note_doubt)
+            methods.find_map(|method| find_payment_method_ambiguity(&method)).or(note_ambiguity)
         }
         _ => None,
     };
-    if let Some(doubt) = doubt {
-        (item.status, item.settlement) = (ItemStatus::Unclear(doubt), None);
+    if let Some(ambiguity) = ambiguity {
+        (item.status, item.settlement) = (ItemStatus::Unclear(ambiguity), None);
     }
     file.items.push(item);
     Ok(())

@@ -55,7 +55,7 @@ impl HeadingReader {
     }
 
     /// Returns why a heading contradicts `item`, which its row shows as open.
-    pub fn find_doubt(&self, item: &ImportItem) -> Option<String> {
+    pub fn find_ambiguity(&self, item: &ImportItem) -> Option<String> {
         let is_invoice = item.kind == ItemKind::Invoice && item.amount > Amount::ZERO;
         let heading = self.purchase_title.as_ref().or(self.section_heading.as_ref().filter(|_| is_invoice))?;
         Some(format!("below the heading {heading:?} it may be no open sales invoice; if it is one, remove the heading"))

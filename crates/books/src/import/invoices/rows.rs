@@ -92,14 +92,14 @@ impl<'a> RowReader<'a> {
             }
         }
         item.kind = if row_type == Ok(RowType::CreditNote) { ItemKind::CreditNote } else { ItemKind::Invoice };
-        if let Err(doubt) = row_type {
+        if let Err(ambiguity) = row_type {
             item.status =
-                if status >= RowStatus::Paid { ItemStatus::Closed(cause) } else { ItemStatus::Unclear(doubt) };
+                if status >= RowStatus::Paid { ItemStatus::Closed(cause) } else { ItemStatus::Unclear(ambiguity) };
             return Ok(RowContent::Document(item));
         }
-        let doubt = self.find_doubt(row, &item, &amounts, status, &cause);
+        let ambiguity = self.find_ambiguity(row, &item, &amounts, status, &cause);
         item.is_cancelled = status == RowStatus::Cancelled;
-        (item.status, item.settlement) = resolve_status(status, cause, doubt, &amounts);
+        (item.status, item.settlement) = resolve_status(status, cause, ambiguity, &amounts);
         Ok(RowContent::Document(item))
     }
 
@@ -224,7 +224,7 @@ impl<'a> RowReader<'a> {
     }
 
     /// Returns why the row does not prove that the amount of `item` is owed.
-    fn find_doubt(
+    fn find_ambiguity(
         &self,
         row: &Row,
         item: &ImportItem,
@@ -250,7 +250,7 @@ impl<'a> RowReader<'a> {
             _ if status == RowStatus::PartlyPaid && !is_reduced => {
                 Some(format!("{status_cause}, but no column has the open or the paid amount"))
             }
-            _ => self.statuses.find_doubt(&self.cells, row, item).or_else(|| self.headings.find_doubt(item)),
+            _ => self.statuses.find_ambiguity(&self.cells, row, item).or_else(|| self.headings.find_ambiguity(item)),
         }
     }
 
@@ -265,19 +265,19 @@ impl<'a> RowReader<'a> {
     }
 }
 
-/// Returns the status of a document, and what has lowered its open amount. A closed one leaves no doubt.
+/// Returns the status of a document, and what has lowered its open amount. A closed one is never unclear.
 fn resolve_status(
     status: RowStatus,
     cause: String,
-    doubt: Option<String>,
+    ambiguity: Option<String>,
     amounts: &RowAmounts,
 ) -> (ItemStatus, Option<SettlementKind>) {
     let reduction = if amounts.is_credited { SettlementKind::CreditNote } else { SettlementKind::Payment };
-    match (status, doubt) {
+    match (status, ambiguity) {
         (RowStatus::Cancelled, _) => (ItemStatus::Closed(cause), Some(SettlementKind::CreditNote)),
         (RowStatus::Draft, _) => (ItemStatus::Closed(cause), None),
         (RowStatus::Paid, _) => (ItemStatus::Closed(cause), Some(reduction)),
-        (_, Some(doubt)) => (ItemStatus::Unclear(doubt), None),
+        (_, Some(ambiguity)) => (ItemStatus::Unclear(ambiguity), None),
         (_, None) => (ItemStatus::Open, Some(reduction)),
     }
 }

@@ -14,7 +14,7 @@ pub(super) const MIN_KEYWORD_LETTERS: usize = 4;
 
 /// What the name of an unknown column suggests.
 #[derive(Clone, Copy, PartialEq)]
-enum Suspicion {
+enum ColumnHint {
     /// An open amount, in a file that has none.
     Balance,
     /// Such as paid, disputed or assigned.
@@ -28,7 +28,7 @@ enum Suspicion {
 /// Reads the statuses of one file's rows.
 pub(super) struct StatusReader<'a> {
     /// The columns that no field reads.
-    unknown_columns: Vec<(Column<'a>, Option<Suspicion>)>,
+    unknown_columns: Vec<(Column<'a>, Option<ColumnHint>)>,
     /// The columns of free text, and that of the number, to which a word such as `VOID` may be added.
     remark_columns: Vec<Column<'a>>,
     /// The file states how much of each invoice is open or paid.
@@ -38,19 +38,19 @@ pub(super) struct StatusReader<'a> {
 impl<'a> StatusReader<'a> {
     pub fn new(cells: &CellReader<'a>, amounts: &AmountReader, mapping: &ColumnMapping) -> Self {
         let words = &VOCABULARY.words;
-        let find_suspicion = |name: &str| {
+        let find_hint = |name: &str| {
             let may_be_amount = !amounts.has_open_amount() && !words.rate_stems.has_substring_of(name);
             let is_unknown = mapping.count_fields(name) == 0;
             let is_charge = is_unknown && amounts.adds_tax && words.charge_stems.has_substring_of(name);
             if words.confirmations.contains(name) {
-                Some(Suspicion::Confirmation)
+                Some(ColumnHint::Confirmation)
             } else if may_be_amount && words.balance_stems.has_substring_of(name) {
-                Some(Suspicion::Balance)
+                Some(ColumnHint::Balance)
             } else if is_unknown && words.status_stems.has_substring_of(name) {
-                Some(Suspicion::Status)
+                Some(ColumnHint::Status)
             } else {
                 (may_be_amount && (is_charge || words.reduction_stems.has_substring_of(name)))
-                    .then_some(Suspicion::Adjustment)
+                    .then_some(ColumnHint::Adjustment)
             }
         };
         let columns = cells.list_unassigned_columns().filter(|column| !mapping.is_declined(column.name));
@@ -59,7 +59,7 @@ impl<'a> StatusReader<'a> {
         let remark_columns = cells.table.get_header().list_columns().filter(has_remarks);
         Self {
             remark_columns: remark_columns.chain(cells.list_columns(Field::Number)).collect(),
-            unknown_columns: columns.map(|column| (column, find_suspicion(column.name))).collect(),
+            unknown_columns: columns.map(|column| (column, find_hint(column.name))).collect(),
             has_settled_amounts: amounts.has_open_amount() || cells.has_field(Field::PaidAmount),
         }
     }
@@ -88,22 +88,24 @@ impl<'a> StatusReader<'a> {
     }
 
     /// Returns why the means of payment or an unknown column could change the debt of `item`.
-    pub fn find_doubt(&self, cells: &CellReader, row: &Row, item: &ImportItem) -> Option<String> {
+    pub fn find_ambiguity(&self, cells: &CellReader, row: &Row, item: &ImportItem) -> Option<String> {
         let is_credit = item.kind == ItemKind::CreditNote || item.amount < Amount::ZERO;
-        let is_relevant = |&&(column, suspicion): &&(Column, Option<Suspicion>)| match row.get_text(column) {
+        let is_relevant = |&&(column, hint): &&(Column, Option<ColumnHint>)| match row.get_text(column) {
             text if text.contains(char::is_numeric) => {
-                suspicion.is_some_and(|suspicion| self.is_relevant_number(text, suspicion, item.amount))
+                hint.is_some_and(|hint| self.is_relevant_number(text, hint, item.amount))
             }
-            text if suspicion == Some(Suspicion::Confirmation) && VOCABULARY.words.no.contains(text) => true,
-            text if suspicion == Some(Suspicion::Adjustment) && VOCABULARY.words.yes.contains(text) => !is_credit,
-            text => self.is_relevant_word(cells, text, suspicion == Some(Suspicion::Status), is_credit),
+            text if hint == Some(ColumnHint::Confirmation) && VOCABULARY.words.no.contains(text) => true,
+            text if hint == Some(ColumnHint::Adjustment) && VOCABULARY.words.yes.contains(text) => !is_credit,
+            text => self.is_relevant_word(cells, text, hint == Some(ColumnHint::Status), is_credit),
         };
         let has_relevant_remark =
             |column: &Column| !is_credit && is_relevant_remark(row.get_text(*column), self.has_settled_amounts);
         let unknown_column = self.unknown_columns.iter().find(is_relevant).map(|(column, _)| *column);
         let column = unknown_column.or_else(|| self.remark_columns.iter().copied().find(has_relevant_remark));
-        let doubt = column.map(|column| describe_unknown_value(column, row.get_text(column)));
-        doubt.or_else(|| find_payment_method_doubt(cells.find_text(row, Field::PaymentMethod).filter(|_| !is_credit)?))
+        let ambiguity = column.map(|column| describe_unknown_value(column, row.get_text(column)));
+        ambiguity.or_else(|| {
+            find_payment_method_ambiguity(cells.find_text(row, Field::PaymentMethod).filter(|_| !is_credit)?)
+        })
     }
 
     fn is_relevant_word(&self, cells: &CellReader, text: &str, may_be_status: bool, is_credit: bool) -> bool {
@@ -125,17 +127,17 @@ impl<'a> StatusReader<'a> {
         }
     }
 
-    fn is_relevant_number(&self, text: &str, suspicion: Suspicion, open_amount: Amount) -> bool {
-        match (suspicion, parse_decimal(text, None)) {
+    fn is_relevant_number(&self, text: &str, hint: ColumnHint, open_amount: Amount) -> bool {
+        match (hint, parse_decimal(text, None)) {
             (_, Err(DecimalError::Invalid(_))) => {
-                suspicion == Suspicion::Status && VOCABULARY.get_status(text) != RowStatus::Open
+                hint == ColumnHint::Status && VOCABULARY.get_status(text) != RowStatus::Open
             }
-            (Suspicion::Balance, amount) => amount.map(Amount::abs) != Ok(open_amount.abs()),
-            (Suspicion::Confirmation, amount) => amount == Ok(Amount::ZERO),
+            (ColumnHint::Balance, amount) => amount.map(Amount::abs) != Ok(open_amount.abs()),
+            (ColumnHint::Confirmation, amount) => amount == Ok(Amount::ZERO),
             (_, Ok(Amount::ZERO)) => false,
-            (Suspicion::Adjustment, _) => true,
+            (ColumnHint::Adjustment, _) => true,
             // A single digit is a flag or a code, and not a part of the paid amount.
-            (Suspicion::Status, _) => !self.has_settled_amounts || text.len() == 1,
+            (ColumnHint::Status, _) => !self.has_settled_amounts || text.len() == 1,
         }
     }
 }
@@ -150,7 +152,7 @@ pub(super) fn is_relevant_remark(text: &str, has_settled_amounts: bool) -> bool 
 }
 
 /// Returns why an invoice with this means of payment could be paid a second time after a set-off.
-pub(super) fn find_payment_method_doubt(method: &str) -> Option<String> {
+pub(super) fn find_payment_method_ambiguity(method: &str) -> Option<String> {
     (!VOCABULARY.words.customer_initiated.contains(method)).then(|| {
         format!(
             "its means of payment {method:?} is no bank transfer, so it may be paid already or collected by direct \

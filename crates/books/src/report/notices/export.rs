@@ -13,7 +13,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::content::read_settled_claims;
 use super::{NoticeRow, get_first_provisional_date, visit_notice_rows};
 use crate::calendar::to_civil_date;
-use crate::import::remove_year;
+use crate::numbers::remove_year;
 use crate::report::database::Direction;
 use crate::report::statement::MovementKind;
 use crate::report::{LedgerReader, Period, ReportError, Snapshot, protect_cell};

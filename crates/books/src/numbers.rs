@@ -1,11 +1,6 @@
 //! Document numbers that are spelled in several ways, or that restart each year.
 
-use super::dates::is_date;
-use super::vocabulary::VOCABULARY;
 use crate::table::fold_case;
-
-/// A spreadsheet replaces the further digits of a number by zeros.
-const SPREADSHEET_DIGIT_COUNT: usize = 15;
 
 /// Returns the form that look-alike numbers share: the runs of letters and of digits, without letter case, leading
 /// zeros and the suffix of [`append_year`]. So `INV-0417` equals `inv 417`, but `1-23` differs from `12-3`.
@@ -27,23 +22,15 @@ pub(crate) fn get_number_key(number: &str) -> String {
 
 /// Returns the form that the number key `key` has in the series of `series_key`, if one of the two lacks a prefix of
 /// the other. So `417` is `inv 417` beside `inv 9`, and `inv 417` is `417` beside `9`.
-pub(super) fn convert_to_series(key: &str, series_key: &str) -> Option<String> {
+pub(crate) fn convert_to_series(key: &str, series_key: &str) -> Option<String> {
     let [prefix, series_prefix] = [key, series_key].map(|key| key.trim_end_matches(|character| character != ' '));
     let is_abbreviated =
         prefix != series_prefix && (prefix.ends_with(series_prefix) || series_prefix.ends_with(prefix));
     is_abbreviated.then(|| format!("{series_prefix}{}", &key[prefix.len()..]))
 }
 
-/// Returns whether `number` may be what a spreadsheet has made of another: a date such as `Jan-27`, or a rounded integer.
-pub(super) fn may_be_converted(number: &str) -> bool {
-    if number.bytes().all(|byte| byte.is_ascii_digit()) {
-        return number.len() > SPREADSHEET_DIGIT_COUNT && number.trim_end_matches('0').len() <= SPREADSHEET_DIGIT_COUNT;
-    }
-    is_date(number) || VOCABULARY.find_month(number.trim_matches(char::is_numeric)).is_some()
-}
-
 /// Returns the number under which a document is saved if an earlier year has used its own.
-pub(super) fn append_year(number: &str, year: i16) -> String {
+pub(crate) fn append_year(number: &str, year: i16) -> String {
     format!("{number} ({year})")
 }
 
