@@ -363,6 +363,16 @@ proptest! {
     }
 }
 
+#[test]
+fn compares_an_undated_row_with_the_documents_of_all_years() {
+    let text = "Customer,Number,Amount,Date\nBakery,3,5,2027-01-01\nBakery,3,6,\nBakery,3,7,2026-01-01";
+    let mut mill = Mill::with_invoices("Bakery,1,100");
+    for _ in 0..2 {
+        assert_eq!(mill.import_file(text, "")[1], "3 ambiguous_number");
+        assert_eq!(mill.get_debts(), (112, 112));
+    }
+}
+
 const HEADERS: &str = "Total;Amount;Net;Tax;Balance;Due;Paid;Credits;Status;Type;Date;Invoice;Open;S/H;Payee;Left;";
 const CELLS: &str = "0;1;-1;5;5,5;1000000000000;-1000000000000;(€2);Paid;Void;Partial;Invoice;Credit;Payment;Journal;H;\
                      2026-01-01;2027-01-01;2999-12-31;é;-;";

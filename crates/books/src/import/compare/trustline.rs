@@ -1,6 +1,6 @@
 //! Compares the rows of one trustline with its account, and plans the new documents.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::trustline::{Document, DocumentBody, DocumentKind};
@@ -112,10 +112,13 @@ impl Comparison<'_> {
         let get_key = |item: &ImportItem| (item.kind, get_number_key(&item.number));
         let listed_dates: HashSet<_> = rows.iter().map(|row| (get_key(&row.item), row.item.issue_date)).collect();
         let mut new_documents = HashMap::<_, Vec<Receivable>>::new();
-        let (mut distinct_rows, mut indexes) = (Vec::<(&mut ImportedItem, _)>::new(), HashMap::new());
+        let (mut distinct_rows, mut indexes) = (BTreeMap::<_, (&mut ImportedItem, _)>::new(), HashMap::new());
         let latest_invoice = self.account.receivables.find_latest_invoice(self.account.link)?;
         let series_key = latest_invoice.map(|invoice| get_number_key(&invoice.number));
-        for row in rows {
+        // A row without a date may be the document of any year, so it is compared after those with one.
+        let mut rows: Vec<_> = rows.into_iter().enumerate().collect();
+        rows.sort_by_key(|(_, row)| row.item.issue_date.is_none());
+        for (row_index, row) in rows {
             row.outcome = self.account.build_outcome();
             let (key, kind) = (get_key(&row.item), row.item.get_document_kind());
             let is_distinct = |date| self.options.yearly_numbers || listed_dates.contains(&(key.clone(), Some(date)));
@@ -128,8 +131,8 @@ impl Comparison<'_> {
             let Ok(identity) = identity.map_err(|error| row.outcome.set_error(error)) else { continue };
             let (DocumentMatch::Known(Receivable { number, .. }) | DocumentMatch::New(number)) = &identity;
             row.saved_number = Some(number.clone()).filter(|number| *number != row.item.number);
-            let index = *indexes.entry((kind, number.clone())).or_insert(distinct_rows.len());
-            if let Some((first, _)) = distinct_rows.get_mut(index) {
+            let index = *indexes.entry((kind, number.clone())).or_insert(row_index);
+            if let Some((first, _)) = distinct_rows.get_mut(&index) {
                 mark_repeat(first, row);
                 continue;
             }
@@ -138,9 +141,9 @@ impl Comparison<'_> {
                     Receivable::new(self.account.link, kind, number.clone(), row.item.amount, row.item.issue_date);
                 new_documents.entry(key).or_default().push(document);
             }
-            distinct_rows.push((row, identity));
+            distinct_rows.insert(row_index, (row, identity));
         }
-        Ok(distinct_rows)
+        Ok(distinct_rows.into_values().collect())
     }
 
     /// Returns the documents that equal `item` except for a prefix of the number, which some reports leave out.
