@@ -93,4 +93,47 @@ a reservation does not change. It now counts reservations.
 |---|---|
 | The three limits of the two invitation requests | Their defaults differ, and serde's `flatten` does not work with `deny_unknown_fields`, which catches a misspelt limit |
 | `Statistics` in the core and in the API | One type would make the core depend on `utoipa`, and turn each new counter into an API change |
-| Two HTTP clients | The command line blocks and streams exports. The test network drives thousands of nodes from one thread |
+
+## Second review
+
+After the split into eight crates, week-long lifts, walks, open items and relays, a model that had written none of it read the
+Rust code of the product again, and about half of `testnet`. The page and the tests were only searched.
+
+### Faults
+
+All but the last were found by reading. Each has a test, which was not run against the old code.
+
+| Fault | Effect | Fix |
+|---|---|---|
+| Eight e-invoice codes were classified wrongly | A reminder was posted as new debt | See [assumptions](assumptions.md#e-invoice-codes) |
+| A follower could propose a reservation of format 1 | It passed a waiting hold, so a creditor could keep lifting disputed debt | A follower proposes only documents and current reservations |
+| Address announcements had no rate limit | Each wrote to `peers.txt` on the engine's thread, and some synced it, so one neighbour could stall a node | One a second, with a burst of 16 |
+| A hold's defaults looked up its invoices before counting them | One request cost up to a million lookups on the engine's thread, and its sum could overflow | The count comes first |
+| The attention list did not know a payment with a value date | It showed no kind and no amount | It uses the document's own getters |
+| An import compared an undated row only with the rows above it. A property test failed on it in one of three runs | With one number in two years, a repeated import posted a row that the first had stopped | Undated rows are compared last |
+
+Loop detection had five more, which its author fixed:
+
+- A released walk stayed in the queue and was charged its pause, so one neighbour could stop all walks through a hub.
+- The initiator took a lift's hop count from the returned claim, which any node on the loop could change.
+- A neighbour without planned debt could claim a node's whole plan.
+- Each new epoch added a round-trip sample, so one neighbour could stretch every timer of a hub.
+- The wait for a deficit had no upper bound.
+
+### Structure
+
+- Eight modules of `node` formed one import cycle, as did four of `protocol` and two of `books`. The compiler only prevents
+  that between crates. `address`, `contacts`, `transport`, `instance` and `numbers` now lie below their users, and no
+  cycle of `crate::module` paths remains.
+- `duplicates` found no repeated logic, only field lists, imports and route signatures. Reading found four small helpers twice.
+- `Snapshot`, `Selection`, `Admission`, `Claim`, `Effect`, `Route`, `Announcement` and `Identity` each name one type now.
+
+### Declined
+
+| Finding | Why it stays |
+|---|---|
+| `protocol` exports the crate `ledger` as `trustline` | A hundred files import it so, and other work was changing them |
+| About 35 type names, such as `Edge`, `Row` and `Submission`, occur in several modules | Most are private, and those of the API name its schemas |
+| The refusal list and the attention list each decide whether a refusal is resolved, and only the first counts a queued repeat | The books cannot see the outbox |
+| A neighbour's calls make a node dial that neighbour's announced address, 256 at a time | It sends only a TLS handshake there, but that neighbour can keep the node from answering its relays |
+| One heartbeat can start the longest lease of loop detection | It delays new debt no longer than steady trade does |
