@@ -123,6 +123,12 @@ fn idle_firms_join_a_long_run_with_flat_memory_and_traffic() {
     println!("messages per invoice: {message_rates:?}\na tenth of the run: {short:?}\nthe whole run: {long:?}");
     // The first tenth builds up the debt, and is no steady state.
     assert!(message_rates[7..].iter().sum::<f64>() <= 1.25 * message_rates[1..4].iter().sum::<f64>());
-    assert!(long.joint_messages_per_invoice <= 1.5 * short.joint_messages_per_invoice);
-    assert!(long.bytes_per_node <= short.bytes_per_node * 5 / 4);
+    // Silence between periods could reset state that grows only while invoices keep coming.
+    let (uninterrupted_rates, uninterrupted) = run_soak(1, 10 * period);
+    println!("without pauses: {uninterrupted_rates:?}, {uninterrupted:?}");
+    assert!(3.0 * uninterrupted_rates[0] <= 1.25 * message_rates[1..4].iter().sum::<f64>());
+    for measurements in [long, uninterrupted] {
+        assert!(measurements.joint_messages_per_invoice <= 1.5 * short.joint_messages_per_invoice);
+        assert!(measurements.bytes_per_node <= short.bytes_per_node * 5 / 4);
+    }
 }
