@@ -15,6 +15,7 @@ use rand::seq::IteratorRandom;
 use sinbrook_ledger::{Amount, Debts, LinkId, Time};
 
 use crate::config::*;
+use crate::plan::Planner;
 use crate::{Context, DiscoveryMessage, Flush, Heartbeat, Magnitude};
 
 const MAX_HEARTBEAT_NUMBER: u8 = LEASE_SECONDS.len() as u8 - 1;
@@ -39,6 +40,21 @@ pub struct BatchScheduler {
     last_flush_at: Time,
 }
 
+/// The start of a node's next batch, and the new debt that a burst of invoices has deferred until then.
+#[derive(Debug, Default)]
+pub struct NextBatch {
+    start: Time,
+    burst_amount: i128,
+}
+
+impl NextBatch {
+    /// Returns the time from which the node lifts. A plan that is smaller than the new debt waits for it. Steady trade
+    /// does not count, because the smallest loops would then never be lifted.
+    pub fn get_lift_time(&self, planner: &Planner) -> Time {
+        if self.burst_amount > planner.get_planned_sum() { self.start } else { Time::default() }
+    }
+}
+
 fn get_lease_duration(heartbeat_number: u8) -> Duration {
     Duration::from_secs_f32(LEASE_SECONDS[usize::from(heartbeat_number)])
 }
@@ -58,6 +74,9 @@ impl BatchScheduler {
         if context.planner.handle_debts(link, debts) {
             self.defer_link(now, link, previous.is_some());
             self.renew_lease(context);
+            if !self.is_steady(now) {
+                context.next_batch.burst_amount += i128::from(increase.0);
+            }
         }
         // One large invoice does not predict another, and an early batch would cancel less of it.
         if previous.is_some_and(|(_, amount)| amount.min(increase) > debts.available_credit.max(Amount::ZERO)) {
@@ -150,16 +169,20 @@ impl BatchScheduler {
         self.heartbeat_links.remove(&link);
     }
 
-    /// Returns the links whose deferred debt enters the plan now.
-    pub fn poll_batch(&mut self, now: Time) -> BTreeSet<LinkId> {
-        if self.poll_timeout().is_none_or(|time| now < time) {
-            return BTreeSet::new();
+    /// Admits deferred debt to the plan if its batch is due.
+    pub fn run_timers(&mut self, context: &mut Context) {
+        let now = context.now;
+        context.next_batch.start = self.poll_timeout().unwrap_or(now);
+        if now < context.next_batch.start {
+            return;
         }
         if self.get_busy_batch_time().is_some_and(|time| time <= now) {
             self.deferred_links.append(&mut self.busy_links);
         }
-        self.window = None;
-        std::mem::take(&mut self.deferred_links)
+        (self.window, context.next_batch) = (None, NextBatch::default());
+        for link in std::mem::take(&mut self.deferred_links) {
+            context.planner.admit_deferred_debt(link);
+        }
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {

@@ -7,6 +7,7 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use sinbrook_ledger::{LinkId, Time};
 
+use crate::batch::NextBatch;
 use crate::config::*;
 use crate::congestion::CongestionController;
 use crate::gate::LiftGate;
@@ -21,6 +22,7 @@ pub struct Context {
     /// When the other nodes plan the current burst of invoices.
     pub burst_end: Time,
     pub planner: Planner,
+    pub next_batch: NextBatch,
     pub gate: LiftGate,
     pub congestion: CongestionController,
     pub random: Xoshiro256PlusPlus,
@@ -34,6 +36,7 @@ impl Context {
             now: Time::default(),
             burst_end: Time::default(),
             planner: Planner::new(random.random()),
+            next_batch: NextBatch::default(),
             gate: LiftGate::default(),
             congestion: CongestionController::default(),
             random,
@@ -86,6 +89,6 @@ impl Context {
         let deficit_wait = self.congestion.get_idle_time(DEFICIT_WAIT_HOPS).min(ABSENCE_WAIT);
         let convergence_time =
             if has_deficit { self.gate.get_convergence_time() + deficit_wait } else { self.get_convergence_time() };
-        convergence_time.max(self.gate.get_recovery_time())
+        convergence_time.max(self.gate.get_recovery_time()).max(self.next_batch.get_lift_time(&self.planner))
     }
 }

@@ -147,9 +147,7 @@ impl Discovery {
     /// Does the work that inputs and timers have made due. The node calls it once after each batch of inputs.
     pub fn advance(&mut self, now: Time) {
         self.set_time(now);
-        for link in self.batches.poll_batch(now) {
-            self.context.planner.admit_deferred_debt(link);
-        }
+        self.batches.run_timers(&mut self.context);
         self.search.run_timers(&mut self.context);
         if self.round_at.is_none() && self.get_work_time().is_some_and(|time| time <= now) {
             let delay = self.context.congestion.get_pacing_delay();

@@ -87,6 +87,10 @@ impl Planner {
         self.get_edge(link).map_or(Amount::ZERO, |edge| edge.outflow)
     }
 
+    pub fn get_planned_sum(&self) -> i128 {
+        self.planned
+    }
+
     pub fn get_payable(&self, link: LinkId) -> Amount {
         self.get_edge(link).map_or(Amount::ZERO, |edge| edge.debts.payable)
     }
