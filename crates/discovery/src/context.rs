@@ -78,6 +78,12 @@ impl Context {
         }
     }
 
+    /// Returns the mean delay of the next round. A tiny network would take a long pause of one planner for convergence.
+    pub fn get_round_delay(&self) -> Duration {
+        let delay = self.congestion.get_pacing_delay();
+        if self.planner.is_tiny_network() && self.planner.has_work() { delay.min(SMALL_NETWORK_WAIT) } else { delay }
+    }
+
     /// Returns the time until which walks wait at this node. One that has no choice of loop leaves that to the others.
     pub fn get_convergence_time(&self) -> Time {
         if self.planner.has_choice() { self.gate.get_convergence_time() } else { Time::default() }

@@ -150,7 +150,7 @@ impl Discovery {
         self.batches.run_timers(&mut self.context);
         self.search.run_timers(&mut self.context);
         if self.round_at.is_none() && self.get_work_time().is_some_and(|time| time <= now) {
-            let delay = self.context.congestion.get_pacing_delay();
+            let delay = self.context.get_round_delay();
             self.round_at = Some(now + delay.mul_f64(self.context.random.random_range(0.0..2.0)));
         }
         if self.round_at.take_if(|round_at| *round_at <= now).is_some() {

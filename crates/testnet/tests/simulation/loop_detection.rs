@@ -7,9 +7,10 @@ use sinbrook_protocol::Amount;
 use sinbrook_protocol::discovery::{DiscoveryMessage, Magnitude};
 use sinbrook_protocol::wire::{Frame, Message};
 use sinbrook_testnet::generate::{GenerateOptions, Shape, generate_workload};
-use sinbrook_testnet::simulator::{Direction, Options, Simulation, build_invoice, load_workload};
+use sinbrook_testnet::report::compute_percent;
+use sinbrook_testnet::simulator::{CrashKind, Direction, FaultKind, Options, Simulation, build_invoice, load_workload};
 
-use crate::invariants::REST_TIMEOUT;
+use crate::invariants::{REST_TIMEOUT, compute_optimum};
 use crate::support::{SECOND, SimulationExt, add_loop};
 use crate::workloads::{build_options, simulate_workload};
 
@@ -92,6 +93,19 @@ fn small_graphs_of_every_shape_clear() {
 #[test]
 fn firms_that_start_one_by_one_clear() {
     assert_min_score(&GenerateOptions { start_seconds: 300, ..build_options(Shape::Uniform, 100) }, 95.0);
+}
+
+#[test]
+fn loops_through_a_hub_outlast_its_restart() {
+    let workload = generate_workload(&build_options(Shape::Tiers, 200)).unwrap();
+    let mut simulation = load_workload(&workload, Options::default()).unwrap();
+    let (debt_before, optimum) = (simulation.get_total_debt(), compute_optimum(&mut simulation));
+    let hub = (0..simulation.get_firm_count()).max_by_key(|&firm| simulation.get_peers(firm).len()).unwrap();
+    simulation.switch_clearing(true);
+    simulation.run_for(2 * SECOND);
+    simulation.start_fault(FaultKind::Crash(hub, CrashKind::Kill), 20 * SECOND);
+    let percent = compute_percent(debt_before - simulation.assert_promises(&[]).total_debt, optimum);
+    assert!(percent >= 99.0, "{percent}%");
 }
 
 #[test]
