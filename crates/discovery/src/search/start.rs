@@ -27,8 +27,10 @@ impl StartTimer {
 
     /// Takes a walk that passes at `depth`. A deep one needs long to close its loop.
     pub fn postpone(&mut self, context: &mut Context, depth: u16) {
-        let hop_count = WALK_POSTPONEMENT_HOPS * context.planner.get_step() as u32 / MAX_STEP as u32;
-        let delay = context.congestion.get_hop_time() * (hop_count + 2 * u32::from(depth));
+        let hop_time = context.congestion.get_hop_time();
+        // A small network with long links would otherwise have one walk at a time.
+        let max_delay = MAX_WALK_INTERVAL * context.planner.get_step() as u32 / MAX_STEP as u32;
+        let delay = (hop_time * WALK_POSTPONEMENT_HOPS).min(max_delay) + hop_time * 2 * u32::from(depth);
         self.start_at = Some(context.now + delay.min(MAX_WALK_INTERVAL).mul_f64(context.random.random_range(1.0..2.0)));
     }
 
