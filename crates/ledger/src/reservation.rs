@@ -92,18 +92,20 @@ pub enum Verdict {
     Abort,
     /// Keep the debt, even if the neighbour commits.
     FinalAbort,
-    /// A further grade of [`Verdict::Abort`] that logs of format 1 contain.
-    UnconfirmedAbortV1,
+    /// Keep the debt, unless the neighbour's commit is confirmed. The sender may have been cut off from it.
+    UnconfirmedAbort,
     /// A further grade of [`Verdict::Commit`] that logs of format 1 contain.
     LateCommitV1(Secret),
+    /// Cancel the debt. The sender has held this verdict for days, and was reachable.
+    ConfirmedCommit(Secret),
 }
 
 impl Verdict {
     /// Returns the secret of a commit, or `None` for an abort.
     pub fn get_secret(self) -> Option<Secret> {
         match self {
-            Self::Commit(secret) | Self::LateCommitV1(secret) => Some(secret),
-            Self::Abort | Self::FinalAbort | Self::UnconfirmedAbortV1 => None,
+            Self::Commit(secret) | Self::LateCommitV1(secret) | Self::ConfirmedCommit(secret) => Some(secret),
+            Self::Abort | Self::FinalAbort | Self::UnconfirmedAbort => None,
         }
     }
 }

@@ -13,7 +13,7 @@ pub(crate) const RECONNECT_GRACE: Duration = Duration::from_mins(2);
 /// A peer confirms a wall clock that differs from its own by at most this much.
 pub(crate) const CLOCK_TOLERANCE: Duration = Duration::from_mins(1);
 /// A longer absence does not add to an age. A weekend does.
-const MAX_COUNTED_ABSENCE: Duration = Duration::from_hours(3 * 24);
+pub(crate) const MAX_COUNTED_ABSENCE: Duration = Duration::from_hours(3 * 24);
 /// A waiting lift stores its age at multiples of this, so that a crash is not taken for a long absence.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_hours(1);
 /// A timer that is this late shows that the process was paused, and that its connections may be dead.
@@ -54,6 +54,11 @@ impl AgeClock {
     pub fn remove_connection(&mut self) {
         self.connection_count -= 1;
         self.grace_end.take_if(|_| self.connection_count == 0);
+    }
+
+    /// Returns whether at least half of `link_count` trustlines have a connection.
+    pub fn has_quorum(&self, link_count: usize) -> bool {
+        2 * self.connection_count >= link_count
     }
 
     /// Restarts the grace if a timer for `timeout` fires so late that the process must have been paused.
@@ -102,12 +107,20 @@ impl AgeClock {
     /// Returns when to update an age of `elapsed` next, so that it is updated at each of `thresholds`.
     ///
     /// The timer also fires one grace before a threshold, and so detects a pause that ends just before it.
-    pub fn get_update_time(&self, now: Time, elapsed: Duration, thresholds: [Duration; 3]) -> Option<Time> {
+    pub fn get_update_time(
+        &self,
+        now: Time,
+        elapsed: Duration,
+        min_checkpoint_age: Duration,
+        thresholds: [Duration; 3],
+    ) -> Option<Time> {
         if !self.is_running(now) {
             return self.grace_end;
         }
         let checkpoint = CHECKPOINT_INTERVAL * (elapsed.as_secs() / CHECKPOINT_INTERVAL.as_secs() + 1) as u32;
         let ages = thresholds.into_iter().flat_map(|threshold| [threshold - RECONNECT_GRACE, threshold]);
-        Some(now + (ages.filter(|&age| age > elapsed).fold(checkpoint, Duration::min) - elapsed))
+        Some(
+            now + (ages.filter(|&age| age > elapsed).fold(checkpoint.max(min_checkpoint_age), Duration::min) - elapsed),
+        )
     }
 }

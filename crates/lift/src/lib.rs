@@ -18,6 +18,7 @@ mod failure_detector;
 mod format_1;
 mod lift;
 mod participant;
+mod reachability;
 mod record;
 mod rules;
 mod schedule;

@@ -1,5 +1,7 @@
 //! An unfinished lift at one node.
 
+use std::time::Duration;
+
 use sinbrook_ledger::{LinkId, RouteToken, Secret, Time};
 
 use crate::age::AgeClock;
@@ -92,10 +94,10 @@ impl Lift {
         self.reserved_at.is_some_and(|start| now < start + self.record.schedule.get_early_window())
     }
 
-    pub fn update_age(&mut self, now: Time, clock: &AgeClock) {
-        if clock.is_running(now) {
-            self.record.age = clock.advance_age(now, self.record.age, self.age_updated_at.replace(now));
-        }
+    /// Advances the age to `now`, and returns its previous value.
+    pub fn update_age(&mut self, now: Time, clock: &AgeClock) -> Duration {
+        let age = clock.advance_age(now, self.record.age, self.age_updated_at.replace(now));
+        std::mem::replace(&mut self.record.age, age).elapsed
     }
 
     /// Returns when the result of a rule can next change without an input.
@@ -109,7 +111,9 @@ impl Lift {
         let timeouts = [
             self.get_reveal_end().filter(|&end| awaits_reveal && now < end),
             self.is_pinging(now).then_some(self.failure_detector.round_end),
-            clock.get_update_time(now, age.elapsed, thresholds).filter(|_| self.depends_on_age()),
+            clock
+                .get_update_time(now, age.elapsed, self.get_min_checkpoint_age(), thresholds)
+                .filter(|_| self.depends_on_age()),
         ];
         timeouts.into_iter().flatten().min()
     }

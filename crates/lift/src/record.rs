@@ -5,6 +5,7 @@ use sinbrook_ledger::{Amount, LiftId, LinkId, Outcome, Secret, Time, TrustlineId
 
 use crate::Schedule;
 use crate::age::Age;
+use crate::reachability::Reachability;
 
 /// One of a node's two edges on a loop.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,6 +49,7 @@ pub struct LiftRecord {
     pub(crate) edges: [Option<Edge>; 2],
     /// The node's decision for both edges. It never changes.
     pub(crate) verdict: Option<Outcome>,
+    pub(crate) reachability: Reachability,
     /// The secret that the initiator has revealed, at the initiator and at its upstream neighbour.
     pub(crate) revealed_secret: Option<Secret>,
     /// The trustline of the upstream edge, even before that exists. Format 1 did not record it.
@@ -84,7 +86,16 @@ pub struct SplitEdge {
 
 impl LiftRecord {
     pub(crate) fn new(amount: Amount, schedule: Schedule, age: Age) -> Self {
-        Self { amount, schedule, age, edges: [None; 2], verdict: None, revealed_secret: None, upstream_trustline: None }
+        Self {
+            amount,
+            schedule,
+            age,
+            edges: [None; 2],
+            verdict: None,
+            reachability: Reachability::default(),
+            revealed_secret: None,
+            upstream_trustline: None,
+        }
     }
 
     pub(crate) fn get_edge(&self, direction: Direction) -> Option<Edge> {

@@ -38,10 +38,16 @@ impl Signal {
     }
 }
 
-/// The settlement table: a commit prevails over an abort, unless that is final.
+/// The settlement table: of two verdicts, the one with the higher rank prevails.
 pub(crate) fn choose_outcome(verdicts: [Verdict; 2]) -> Outcome {
-    let secret = verdicts.into_iter().find_map(Verdict::get_secret);
-    secret.filter(|_| !verdicts.contains(&Verdict::FinalAbort)).map_or(Outcome::Aborted, Outcome::Committed)
+    let prevailing_verdict = verdicts.into_iter().max_by_key(|verdict| match verdict {
+        Verdict::Abort => 0,
+        Verdict::Commit(_) | Verdict::LateCommitV1(_) => 1,
+        Verdict::UnconfirmedAbort => 2,
+        Verdict::ConfirmedCommit(_) => 3,
+        Verdict::FinalAbort => 4,
+    });
+    prevailing_verdict.and_then(Verdict::get_secret).map_or(Outcome::Aborted, Outcome::Committed)
 }
 
 impl Lift {
@@ -107,12 +113,22 @@ impl Lift {
     pub fn choose_signal(&self, now: Time, direction: Direction, has_caught_up: [bool; 2]) -> Option<Signal> {
         let verdict = match self.record.verdict {
             None => return self.choose_undecided_signal(now, direction, has_caught_up),
-            Some(Outcome::Committed(secret)) => Verdict::Commit(secret),
-            // A creditor's abort always prevails. A debtor's does once the creditor's commit has had time to arrive.
+            Some(Outcome::Committed(secret)) => self.grade_commit(direction, secret),
+            Some(Outcome::Aborted) if self.record.reachability.was_cut_off[direction as usize] => {
+                Verdict::UnconfirmedAbort
+            }
+            // A creditor's abort is final at once. A debtor's is once the creditor's commit has had time to arrive.
             Some(Outcome::Aborted) if direction == Downstream || self.is_past_forward_cutoff() => Verdict::FinalAbort,
             Some(Outcome::Aborted) => Verdict::Abort,
         };
         Some(Signal::Decided(verdict, None))
+    }
+
+    /// A commit that the current connection has carried keeps its grade there, so that a waiting lift sends nothing.
+    fn grade_commit(&self, direction: Direction, secret: Secret) -> Verdict {
+        let commit = Verdict::Commit(secret);
+        let is_sent = self.sent_signals[direction as usize] == Some(Signal::Decided(commit, None));
+        if self.record.reachability.is_commit_confirmed && !is_sent { Verdict::ConfirmedCommit(secret) } else { commit }
     }
 
     fn choose_undecided_signal(&self, now: Time, direction: Direction, has_caught_up: [bool; 2]) -> Option<Signal> {
@@ -154,11 +170,12 @@ impl Lift {
 
     /// Returns whether a higher age can still change the verdict or a signal.
     pub fn depends_on_age(&self) -> bool {
-        self.record.verdict.is_none_or(|verdict| {
-            verdict == Outcome::Aborted
-                && self.record.get_reserved_link(Upstream).is_some()
-                && self.record.age.elapsed < self.record.schedule.get_forward_cutoff()
-        })
+        self.can_confirm_commit()
+            || self.record.verdict.is_none_or(|verdict| {
+                verdict == Outcome::Aborted
+                    && self.record.get_reserved_link(Upstream).is_some()
+                    && self.record.age.elapsed < self.record.schedule.get_forward_cutoff()
+            })
     }
 
     pub fn is_past_deadline(&self) -> bool {

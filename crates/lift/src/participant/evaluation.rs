@@ -25,7 +25,7 @@ impl Participant {
                 self.outputs.extend(split.map(|split| LiftOutput::Split(Box::new(split))));
                 self.table.finish_lift(lift_id, &lift);
             } else {
-                lift.update_age(now, &self.clock);
+                self.age_lift(now, &mut lift);
                 self.ping_neighbours(now, &mut lift);
                 self.decide_lift(now, &mut lift);
                 self.send_signals(now, lift_id, &mut lift);
@@ -53,6 +53,14 @@ impl Participant {
         self.outputs.push_back(LiftOutput::Drained);
     }
 
+    fn age_lift(&self, now: Time, lift: &mut Lift) {
+        if self.clock.is_running(now) {
+            let previous_age = lift.update_age(now, &self.clock);
+            let has_quorum = self.clock.has_quorum(self.neighbours.len());
+            lift.update_reachability(previous_age, has_quorum, self.get_caught_up_times(lift));
+        }
+    }
+
     fn ping_neighbours(&mut self, now: Time, lift: &mut Lift) {
         if !lift.is_pinging(now) {
             return;
@@ -73,6 +81,7 @@ impl Participant {
             true => lift.choose_late_verdict(now, self.get_caught_up_times(lift)),
             false => lift.choose_verdict(now),
         };
+        lift.record.reachability.verdict_age = lift.record.age.elapsed;
         self.outputs.extend(lift.record.verdict.map(LiftOutput::Decided));
         let max_delay = match lift.record.verdict {
             Some(Outcome::Committed(_)) => lift.record.schedule.get_max_write_delay(),

@@ -3,5 +3,6 @@
 mod deadlines;
 mod failure_detector;
 mod fixture;
+mod reachability;
 mod recovery;
 mod verdicts;

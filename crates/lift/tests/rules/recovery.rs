@@ -143,7 +143,7 @@ fn record_of_format_1_keeps_its_verdict() {
     for (verdict, expected_signals) in [
         (None, [None, Some(Poll)]),
         (Some(Verdict::LateCommitV1(node.secret)), [Some(node.build_commit()); 2]),
-        (Some(Verdict::UnconfirmedAbortV1), [Some(ABORT), Some(FINAL_ABORT)]),
+        (Some(Verdict::UnconfirmedAbort), [Some(ABORT), Some(FINAL_ABORT)]),
     ] {
         let mut node = Fixture::start_lift(1);
         let edges = [UPSTREAM, DOWNSTREAM].map(|link| Some((link, RESERVED_STAGE)));

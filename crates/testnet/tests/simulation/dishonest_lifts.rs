@@ -62,7 +62,14 @@ fn run_attacker(seed: u64) {
     ring.add_common_peer();
     ring.drop_signals(attacker);
     let schedule = ring.run_until_reserved(0);
-    let verdicts = [Verdict::Abort, Verdict::FinalAbort, Verdict::Commit(secret), Verdict::LateCommitV1(secret)];
+    let verdicts = [
+        Verdict::Abort,
+        Verdict::FinalAbort,
+        Verdict::Commit(secret),
+        Verdict::LateCommitV1(secret),
+        Verdict::UnconfirmedAbort,
+        Verdict::ConfirmedCommit(secret),
+    ];
     let mut signals = vec![Signal::Reveal(secret), Signal::Cancel, Signal::Poll, Signal::Shutdown];
     signals.extend(verdicts.map(|verdict| Signal::Decided(verdict, None)));
     let mut time = draw_time(&mut random, ring.start, schedule);

@@ -118,16 +118,18 @@ fn node_whose_only_peers_are_the_failed_nodes_is_not_split() {
     }
 }
 
-/// This is a limit in `docs/promises.md`: the node cannot tell this from the failure of both of its neighbours.
 #[test]
-fn node_that_is_cut_off_together_with_a_peer_moves_its_split_across_the_cut_only_after_a_week() {
-    for (duration, expected_split_count) in [(7 * DAY - MINUTE, 0), (LONG_OUTAGE, 2)] {
-        let mut ring = start_reserved_ring();
-        let [upstream, firm, paused_firm] = [1, 2, 5].map(|position| ring.get_firm(position));
-        ring.simulation.open_trustline([firm, HOP_COUNT.into()], [LIMIT; 2]);
-        ring.simulation.start_fault(FaultKind::Partition([firm, HOP_COUNT.into()].into()), duration);
-        ring.simulation.start_fault(FaultKind::Pause(paused_firm), duration);
-        assert_eq!(ring.simulation.assert_promises(&[upstream, paused_firm]).splits.len(), expected_split_count);
+fn node_that_is_cut_off_together_with_a_third_of_its_peers_bears_the_split() {
+    for failed_positions in [[2, 5], [5, 2], [2, 4], [4, 2]] {
+        for (duration, expected_split_count) in [(7 * DAY - MINUTE, 0), (LONG_OUTAGE, 2)] {
+            let mut ring = start_reserved_ring();
+            let (failed_firms, spare_firm) =
+                (failed_positions.map(|position| ring.get_firm(position)), HOP_COUNT.into());
+            ring.simulation.open_trustline([failed_firms[0], spare_firm], [LIMIT; 2]);
+            ring.simulation.start_fault(FaultKind::Partition([failed_firms[0], spare_firm].into()), duration);
+            ring.simulation.start_fault(FaultKind::Pause(failed_firms[1]), duration);
+            assert_eq!(ring.simulation.assert_promises(&failed_firms).splits.len(), expected_split_count);
+        }
     }
 }
 
