@@ -110,6 +110,13 @@ impl Participant {
         self.table.pop_dirty()
     }
 
+    /// Returns whether this run has started a lift that it has neither revealed nor aborted.
+    pub fn has_unrevealed_lift(&self) -> bool {
+        self.table.iter_active().any(|(_, lift)| {
+            lift.secret.is_some() && lift.record.revealed_secret.is_none() && lift.record.verdict.is_none()
+        })
+    }
+
     /// Returns the number of lifts with an open edge.
     pub fn get_open_count(&self) -> usize {
         self.table.iter_active().len()

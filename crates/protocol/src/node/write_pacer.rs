@@ -19,6 +19,10 @@ const MEMORY_DURATION: Duration = Duration::from_secs(3);
 const OVERLOAD_DELAY: Duration = Duration::from_millis(50);
 const OVERLOAD_FACTOR: u32 = 16;
 const PEAK_HALF_LIFE: Duration = Duration::from_secs(30);
+/// After a longer transaction, an initiator pauses for [`REVEAL_PAUSE`].
+const SLOW_WRITE_DURATION: Duration = Duration::from_secs(1);
+/// The time for a neighbour to acknowledge a reservation.
+const REVEAL_PAUSE: Duration = Duration::from_millis(250);
 
 #[derive(Debug, Default)]
 pub(super) struct WritePacer {
@@ -28,6 +32,7 @@ pub(super) struct WritePacer {
     peak: (Duration, Time),
     previous_sample: Duration,
     write_end: Time,
+    was_write_slow: bool,
 }
 
 impl WritePacer {
@@ -43,6 +48,7 @@ impl WritePacer {
             self.peak = (self.get_peak_delay(now).max(self.queueing_delay), now);
         }
         self.write_end = now;
+        self.was_write_slow = duration > SLOW_WRITE_DURATION;
     }
 
     /// Returns the smoothed time for which a transaction waits for the disk.
@@ -64,6 +70,12 @@ impl WritePacer {
 
     pub fn get_pause_end(&self, max_pause: Duration) -> Time {
         self.write_end + self.get_pause().min(max_pause)
+    }
+
+    /// Returns until when a slow disk stays idle for a reveal that the last transaction may have enabled. Otherwise the
+    /// reveal would just miss the next transaction, and the whole loop would stay reserved for one more.
+    pub fn get_reveal_pause_end(&self) -> Option<Time> {
+        self.was_write_slow.then_some(self.write_end + REVEAL_PAUSE)
     }
 
     fn get_pause(&self) -> Duration {

@@ -1,6 +1,7 @@
 //! Assembles the node's transactions.
 //!
-//! Documents and aborts make a transaction due at once, and the other writes of lifts when the [`WritePacer`] allows.
+//! Documents and aborts make a transaction due at once, unless a very slow disk is kept idle for a reveal. The other
+//! writes of lifts do so when the [`WritePacer`] allows.
 //! Trustline and lift records only describe what the logs imply, so they join the next transaction, or follow after a
 //! delay.
 
@@ -92,7 +93,9 @@ impl Node {
     /// Returns when the next transaction is due.
     fn get_write_time(&self) -> Option<Time> {
         let max_delay = self.effects.get_max_delay().filter(|_| !self.effects.is_write_in_flight())?;
-        Some(self.write_state.pacer.get_pause_end(if self.is_paced() { max_delay } else { Duration::ZERO }))
+        let pacer = &self.write_state.pacer;
+        let pause_end = pacer.get_pause_end(if self.is_paced() { max_delay } else { Duration::ZERO });
+        pacer.get_reveal_pause_end().filter(|_| self.lifts.has_unrevealed_lift()).max(Some(pause_end))
     }
 
     pub(super) fn get_write_timeout(&self) -> Option<Time> {

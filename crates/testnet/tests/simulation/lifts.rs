@@ -208,6 +208,32 @@ fn node_with_an_old_disk_does_not_poll_before_it_has_caught_up() {
 }
 
 #[test]
+fn slow_disk_holds_the_other_edges_for_at_most_ten_seconds_and_two_syncs() {
+    (0..3000).into_par_iter().for_each(|seed| {
+        let slow_firm = (seed % 3) as u32;
+        let (mut simulation, sync_time) = (Simulation::new(4, Options { seed, ..Options::default() }), 4 * SECOND);
+        add_loop(&mut simulation, &[0, 1, 2]);
+        simulation.open_trustline([slow_firm, 3], [LIMIT; 2]);
+        assert!(simulation.run_until_idle(REST_TIMEOUT));
+        simulation.start_fault(FaultKind::SlowDisk(slow_firm, sync_time), 300 * SECOND);
+        // These writes keep the disk busy, and the overload extends the reveal timeout of the firm's lifts.
+        for index in 0..100 {
+            let invoice = build_invoice(index.to_string(), Amount(1));
+            simulation.submit(simulation.get_time() + index * SECOND, slow_firm, 3, invoice);
+        }
+        simulation.run_for(20 * SECOND);
+        simulation.switch_clearing(true);
+        assert_eq!(simulation.assert_promises(&[]).total_debt, Amount(100), "seed {seed}");
+        let summaries = simulation.summarize_logs();
+        let summary = summaries.iter().find(|summary| ![summary.firm, summary.peer].contains(&slow_firm)).unwrap();
+        for edge in &summary.lift_edges {
+            let duration = edge.settlement.unwrap().settled_at - edge.reserved_at;
+            assert!(duration <= 10 * SECOND + 2 * sync_time, "seed {seed} holds the edge for {duration:?}");
+        }
+    });
+}
+
+#[test]
 fn verdict_is_synced_before_a_neighbour_hears_it() {
     let mut ring = Ring::start(5, Options::default());
     ring.run_until_reserved(3);
