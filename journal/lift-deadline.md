@@ -50,8 +50,38 @@ Removing any one of the model's 30 rules from the product fails a test in `crate
 - **"All candidate trustlines have caught up"** was true for none, so an initiator with an empty disk cancelled a lift that it had
   revealed. One of about 35,000 seeds split on it.
 
-## Still open
+## A node that is cut off together with a peer
 
-A node that is cut off for over a week together with one peer, while another node on the loop is away as long, moves its split to its
-reachable upstream neighbour. The grades of verdict used to prevent that. An untested rule: its abort is not final if its downstream
-neighbour returns with a final abort, which shows that the neighbour was running while the link was down.
+Such a node goes on ageing. If a second node on the loop was also away for over a week, its final abort split the reachable
+neighbour across the cut, which the two-minute rules had prevented. The model did not notice, because it excused both ends of a cut
+link. With a check that excuses only the partitioned node:
+
+| 1 million seeds of the model | A reachable neighbour of a partitioned node is split | Other violations |
+|---|---|---|
+| No change | 3,251 | 0 |
+| The abort is not final if the downstream neighbour returns with a final abort | 3,192 | 75 other reachable nodes split, 354 late resolutions |
+| An abort without a quorum yields to a commit that was held for 3 days with one (chosen) | 628 | 0 |
+
+The first rule covers only the upstream edge, must wait for the downstream neighbour, and trusts an abort from a node that may itself
+have been cut off. The chosen one restores two grades of verdict, but counts connections and so needs no sampling. The 3 days keep
+a node that returns and commits late from overruling a neighbour whose other peers are away. The 628 were not classified. In the
+first of them, the neighbour committed on the seventh day.
+
+In 10,000 seeds of the campaign with failures of up to three weeks, 7 seeds fail before and 7 after this and the next change, none on P1 to P4.
+They split 436 and 442 firms. That campaign also excuses both ends of a cut link, so only `outages` shows the gain in the product.
+Hourly checkpoints of committed lifts failed the test that counts the wakeups of a waiting loop, so they start after two days.
+
+## An initiator with a very slow disk
+
+Three of 100,000 seeds held an edge for 18 to 21 s behind syncs of nearly 4 s. The extension let the initiator reveal that late, but the
+time went into four syncs: one in flight, the returned reservation, one that started just before its acknowledgement, and the reveal.
+
+| Option | Aborted lifts, 10,000 seeds of each campaign | Seeds with over a million frames | 3,000 triangles with 4 s syncs |
+|---|---|---|---|
+| No change | 18,523 and 35,003 | 1 | Up to 21 s |
+| No extension after a write of over 2.5 s | 21,279 and 42,746 | 3 | Within 18 s |
+| The same, counted from the first reservation | 17,854 and 39,826 | 3 | 18.3 s |
+| Keep the disk idle for up to 250 ms, so that the reveal joins the next sync (chosen) | 13,989 and 31,957 | 1 | Within 18 s |
+
+Without the extension, the initiator aborts and retries for as long as its disk is slow. Loops through a relay with such a disk still
+do that, because their initiators set no extension.
