@@ -63,7 +63,7 @@ the score was 94.6%. A node now waits for its next batch when the burst's deferr
 that raised `tiers` from 98.7 to 99.6%, and `uniform` from 96.8 to over 99.3%, for any threshold from a quarter to twice the plan.
 
 Steady trade has the same loss if it ends while a batch is being lifted. The optimum is then small, and the score at 1.15
-invoices a second was as low as 86.5% in the model and **75.4%** in the simulator (`uniform`). This is not solved. The rule for bursts
+invoices a second was as low as 86.5% in the model and **59.7%** in the simulator (`uniform`; 99.1% when trade ends 200 s later). This is not solved. The rule for bursts
 still gave 89.8% once, and delayed a quarter of the one-cent cycles beyond 600 s.
 
 ## Heartbeats
