@@ -60,10 +60,16 @@ is now proportional to the step. Scaling the whole delay was tried first, but it
 ## What remains
 
 In 16,000 fresh seeds within a week, before the limit on the planner's pause, 7 failed: the two that led to that limit, and
-five of the last three kinds below. None of 10,000 seeds past the deadlines failed.
+five of the last three kinds below. None of 10,000 seeds past the deadlines failed. With all changes, 3 of 14,000 fresh
+seeds failed: one by traffic, one by a late release, and one by a split.
+
+The split is in the lift protocol. A relay proposed its downstream reservation and lost power. It then synced with a
+duplicate of its debtor, which lacked the entry, and aborted. The original, which was the initiator, returned with the
+entry and revealed 9 ms before the abort arrived.
 
 - On links of 200 ms, restarted nodes need up to 400 s to climb 900 levels with a step of 1, and silence comes too late.
 - With a disk that takes 3.6 s for each sync for eight days, nearly every lift aborts, and the retries exceed the limit on
   frames. Levels rose to 47,000 in that run.
 - With such a disk a lift can be held for 18 s, probably because its timeout grows with the duration of its claim.
-- A node that has lost its disk refuses entries more than a day ahead of its clock, and reconnects without backoff.
+- In one run with a slow disk, levels rose to 278,000 within 100 s; the cause is unknown.
+- A node refuses entries more than a day ahead of its clock, and reconnects without backoff.
