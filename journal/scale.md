@@ -135,7 +135,7 @@ network that is 99% cleared, and 90 s of invoices close few loops.
 
 The walks replaced the searches on the strength of the simulator, so these are their first runs on many machines. All ran
 on the same 100 two-core machines, in the order given, with a 20 ms round trip, release builds and no books database. The
-walks are commit 1058fbe. Each figure is one run, not the three alternating runs that a comparison should have.
+walks are commit 1058fbe unless another is named. Each figure is one run, not the three alternating runs that a comparison should have.
 
 ```sh
 sinbrook testnet generate hubs --firms 40000 --seed 1704 --output-directory workload
@@ -165,3 +165,13 @@ saturated when the stall began, and the extra messages were `level` and `push`: 
 times the cost of all planning in the run without a fault. No lift split.
 
 That run was the rehearsal for 1,000 machines, and had to reach 90%. **The run on 1,000 machines was therefore not made.**
+
+Commit 82d325a keeps the plan of a failed link, which I expected to cure the stall. It did not. With the same workload and the same
+fault at 47 s, the score was 73.4% at 76 s, 74.8% at 157 s and 88.3% at the timeout of 200 s. In between, as few as 9 nodes were busy,
+while the network sent up to 270,000 messages a second. There were 67.3 `level` and 22.7 `push` messages per trustline. P1 to P4 held,
+with no split. The searches were not run with this fault.
+
+**Invoices still wait behind clearing.** Commit 1058fbe ran `hubs` with `--seed 1719 --live-rate 150 --live-seconds 120`, until 60 s
+after the last invoice. All 18,000 invoices were saved. Their latency had a p50 of 37 ms, a p99 of 647 ms and a maximum of 3.0 s,
+which misses the targets of 100 ms and 1 s. The searches had a p99 of 1,732 ms on other machines and another seed. Clearing was still under
+way at the timeout, with 97.3% of the optimum of all invoices and a live score of 81.7%, so the report counts P5 as broken. P1 to P4 held.
