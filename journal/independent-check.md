@@ -1,5 +1,106 @@
 # The independent promise check
 
+Each release is checked by a model that wrote none of its code. The check of [format 2](#format-2) comes first, then that of
+[0.1.0](#release-010).
+
+## Format 2
+
+### Promises and method
+
+A new driver and checker, about 300 lines of Python outside this repository, use only the command line, the HTTP API and signals.
+Each network has 12 real nodes, as a bare ring or with up to about 40 trustlines, and fails for 60 to 130 s. Clients post invoices,
+repeats, credit notes, announcements, disputes of both sides, payments and releases, and keep reading heads and logs.
+
+| Promise | Check on the record |
+|---|---|
+| P1 | Both logs are equal. A `saved` document is in them once, with its amount; a refused or unsent one is not. Every head, balance and page ever shown is a prefix, and no node's listed log shrinks |
+| Queued documents | Later saved or listed as refused, unless the issuer lost its disk. At most one answer is 201 |
+| P2 | No exposure rises beyond the limit, for any outcome of the reservations |
+| P3, nights | Every lift commits one amount on a closed loop, or nowhere. No split is allowed |
+| P4 | From 33 s after the last fault, no reservation is older than 33 s |
+| P5 | The maximum circulation of the unheld debt, by NetworkX, reaches zero within 200 s |
+| Holds and terms | No reservation covers held or immature debt, or follows a saved "off". No announced invoice is paid twice |
+| Books | Each invoice's remainder and held amount equal the checker's own allocation, on one-way trustlines. Statements agree at both ends, and verify |
+| Operation | SIGTERM exits with 0 within 15 s, no node exits by itself, and one of two copies exits |
+
+| Scenario | Faults |
+|---|---|
+| Nights | From 2 to all nodes get SIGTERM, SIGSTOP or SIGKILL for 2 to 18 s (200 s in two networks). All wall clocks advance by 15 or 63 hours, for under a week in all. The nodes return one by one |
+| Restores | An empty ledger, an old ledger or any earlier backup, with up to two other failures and a second kill while catching up |
+| Duplicates, takeover | A restored copy starts beside a running original, or beside one that is paused for 1 or 15 s. Clients post to both |
+| Relays | Ten nodes have no port. One or both relays stop, hang or are killed |
+| Holds | Holds, set-off terms and lower limits are sent while reservations are open and single nodes fail |
+| Upgrade | All nodes of `827700f` are stopped or killed under load, and restart one by one with the new program. Restores follow, also of old backups. In 16 networks, 52 reservations and 242 holds were open at the `upgrade` entries |
+
+A preloaded library moves the clocks and replaces each sync with a delay of 5 to 40 ms. The first faults mostly missed the lifts,
+because nodes defer clearing while invoices flow. So the clients now pause until a reservation appears, and resume just before the fault.
+
+Not checked: power loss that drops writes, cut links, deadlines, dishonest peers, silence on real nodes, imports, exports and the
+web page. The checker reported each of nine deliberate corruptions of a record.
+
+| Commit | Networks | With a finding | Documents sent | Saved | Lifts committed, aborted | Signals | Lost disks | Copies | Holds beside a reservation |
+|---|---|---|---|---|---|---|---|---|---|
+| `b67fe4f` | 14 | 2 | 53,475 | 29,375 | 512, 30 | 221 | 36 | 16 | 55 |
+| `773fae4` | 37 | 5 | 113,697 | 82,569 | 628, 180 | 643 | 115 | 83 | 979 |
+| `00ff1a2` | 42 | 1 | 109,695 | 77,664 | 968, 160 | 812 | 152 | 105 | 943 |
+| `82d325a` | 21 | 0 | 47,361 | 34,146 | 518, 77 | 367 | 65 | 54 | 398 |
+| `7e55e2d` | 14 | 0 | 18,423 | 14,091 | 190, 34 | 151 | 26 | 16 | 158 |
+
+### Findings on real nodes
+
+No lift was split, no saved document lost, and no limit or hold violated.
+
+1. **An original that woke after its copy had taken over kept running,** in all 7 takeover networks of the first two commits. It
+   answered 422 to documents that the copy had saved. It had answered the buffered challenge on a closed connection, and assumed for good that
+   its proof had stopped the copy. Since `00ff1a2` that precedence ends with the connection, and one copy exited in all 175 attempts.
+2. **Open: one ring stood at 32% when the driver stopped after 200 s,** on `00ff1a2` after five nights. One lift had run at 23 s, and 964.86
+   stayed clearable on every edge. The bottleneck's creditor had been killed 44 s before the last document. P5 allows 600 s, so this
+   is not shown to be a violation. The other 127 networks had nothing clearable left within 90 s, and ten more runs of that
+   scenario on `82d325a` did not reproduce it.
+
+### Two new debt graphs
+
+Both were designed before their author had read anything of the loop detection beyond the design's outline. Each has about 7.5 trustlines
+per firm, and one backlog invoice on each.
+
+- **Treasuries:** in groups of 1,000 firms, half pool their debts up a 6-ary tree, and half are funded down another. A tree's debts
+  grow with the subtree, and the roots owe each other. All other trade is between leaves, at five list prices, and 90% of it closes
+  the loops. So thousands of small loops share a few large debts.
+- **Rivers:** towns of 20 firms form a tree, in which a town continues the previous one with probability 0.93. There is no
+  long-distance trade. Within a town debts follow a rank order, 90% of those between adjacent towns run upstream, and one firm of
+  each town owes a large amount downstream. Only the sources and about 8% of the other towns join the two directions.
+
+`sinbrook simulate --seed 1`, one run each, on `773fae4` (2,000 firms: a build from just before it). The goal is 99% within 600 s, then silence.
+
+| Graph | Firms | 90% | 99% | Final | Silent | Mean hops | Messages per trustline |
+|---|---|---|---|---|---|---|---|
+| Treasuries | 2,000 | 31 s | 58 s | 99.99% | 127 s | 16 | 171 |
+| Treasuries | 40,000 | 142 s | 266 s | 99.99% | **No** | 24 | 406 |
+| Rivers | 2,000 | 65 s | 125 s | 99.80% | 356 s | 66 | 530 |
+| Rivers | 8,000 | **No** | **No** | **84.2%** | **No** | 27 | 653 |
+| Rivers | 40,000 | **No** | **No** | **45.2%** | **No** | 12 | 763 |
+
+**Rivers breaks P5** at 8,000 and 40,000 firms. The lifts get shorter as the graph gets deeper, so long loops rarely close. At 40,000 a
+trustline carries 79 probes and 63 releases for one claim, which suggests that walks block each other. That cause is not verified.
+`82d325a` ends at 83.1% with 8,000 firms. `827700f` is worse at 2,000 firms, the only size tried: 90% after 377 s, and 97.6% in the end.
+
+### Replaced fault tests
+
+| Test | Against `827700f` | Change |
+|---|---|---|
+| `dishonest_discovery`, claim flood | Weaker: any count from 1 to 48 passed | The probes must fill the quota of 48 exactly |
+| `dishonest_discovery`, 1% of liars | New, but loosened after it failed: the liars no longer dropped claims | That case is back, ignored. **It fails, at 86.3%** |
+| `holds` | More cases, but one exact amount had become a bound | Exact again |
+| `outages` | No stall fell at the end of the 2 minutes after a deadline | Added |
+| `outages`, cut off with a peer | Weaker, because the product was: after a week the split fell on the reachable neighbour across the cut, not on the node that is cut off | `8b8b01e` fixed this case and restored the test, with more positions. A narrower limit of P3 remains |
+| `soak` | It had lost the run without pauses | Added |
+| `cutoffs` | As strict, for the new rule table; the deadline is now exact to 1 µs | |
+| `contention`, `lifts` | As strict. Walks compete in place of claims, and the first reservation must still end within 10 s | |
+| The campaign | Stricter within a week. Past the deadlines it excuses a firm whose peers were all away, where it required most to be away and one partitioned | |
+| The checker | Stricter: 30 s + 0.2 s a hop for P4, and holds by invoice. It excuses an open reservation only beside a lost host | |
+
+## Release 0.1.0
+
 The problem: the node, its simulator and its checker share their authors' assumptions. A model that wrote none of them
 therefore listed the promises and tested them on real processes, through the command line and the HTTP API alone, with
 its own checker and optimum solver. It read the product's code only to name the cause of a violation. Its harness,
@@ -9,7 +110,7 @@ The last full check was of `2b9faa6`, as a release build, with added scenarios f
 No promise was broken in 190 networks of that build alone. `dee372b` then raised the wire version (finding 8), and passed 17 more. Of eight
 [findings](#findings), six are fixed and two are stated limits.
 
-## What was checked
+### What was checked
 
 The list comes from the requirements and from [promises](../docs/promises.md), [api](../docs/api.md),
 [backup](../docs/backup.md), [bookkeeping](../docs/bookkeeping.md), [operations](../docs/operations.md) and
@@ -37,7 +138,7 @@ Not checked here: dishonest peers, networks of more than 281 nodes, latency, imp
 microsecond of each cutoff. Power loss is emulated, and keeps a prefix of each file's unsynced writes; it neither reorders
 them nor drops directory entries.
 
-## Method
+### Method
 
 Clients post invoices, batches, concurrent and late repeats, conflicting repeats, credit notes, payments, announcements,
 disputes, approvals, releases and limit changes, and keep reading logs, balances and the feed. Every request and response
@@ -64,7 +165,7 @@ The last two rows are whole campaigns on different commits, with some faults tha
 went wrong twice, because deferred writes and checkpoints sync too; only the count of faults by phase of the lift showed it. The first 20 runs with two long
 failures split nothing, and so tested nothing, until the victims were placed ahead of the two commit waves.
 
-## The checker can fail
+### The checker can fail
 
 - Two control runs break P1 on real nodes: both ends return to an old disk, or the disks ignore syncs and all nodes lose
   power. Both are reported.
@@ -72,7 +173,7 @@ failures split nothing, and so tested nothing, until the victims were placed ahe
   are each reported by the expected check.
 - The solver (successive shortest paths) agrees with NetworkX's network simplex on 300 random graphs.
 
-## Findings
+### Findings
 
 | | Found at | Violation | Cause | Fix |
 |---|---|---|---|---|
@@ -103,7 +204,7 @@ Five kinds of report were errors of the harness:
   checks allow it during such a fault only.
 - A final read timed out while the harness was stalled for 18 s; both ends' heads were equal. That read is now repeated.
 
-## The gap rule
+### The gap rule
 
 At `461f6c4`, a gap needed over 3/4 of the sampled peers to be silent, not over half. The long double failures of the full set
 cannot tell the two rules apart, because each node of a ring has two peers. An added scenario gives each node of an 8-hop ring a
@@ -130,7 +231,7 @@ of `2b9faa6`, with harness stalls of at most 0.5 s. The deliberate pause stands 
 | With a third peer | 12 | 2 | 0 |
 | Either, and a third node pauses for 1, 3 or 5 s, 120 to 138 s after the failures | 60 | 17 | 0 |
 
-## A hub's batches
+### A hub's batches
 
 A hub has paths that no smaller network reaches: worker threads from 64 items, and pipelining from 128 documents or links. One
 hub with 280 peers therefore takes three concurrent streams of batches, of 280 or 840 invoices over all its trustlines. The peers
@@ -161,7 +262,7 @@ Reading the write path found no early `saved` either:
 - Every database commit still syncs the WAL, however rare the checkpoints are.
 - A worker's verification counts only for the same key, message and signature.
 
-## Changed tests
+### Changed tests
 
 The tests that changed between `f603331` and `2b9faa6` were compared with their predecessors.
 
@@ -186,7 +287,7 @@ of 190 ranges, so parallel copies can collide. When it times out, it neither sho
 | 800, with distinct ranges among them | 2 | One probably got the error of a child that the first row left behind, whose timeout of 300 s ended just then. In the other, the coordinator was gone, for an unknown cause; the machine's other test runs use the same ranges |
 | 640, patched to use ports that nothing else uses | 0 | |
 
-## Counts
+### Counts
 
 The machine was shared. Up to `461f6c4`, load averages reached 450, the harness ran at the lowest priority except in one run
 above, and it was stalled for up to 54 s at a time. Later runs had normal priority, and stalls of up to 2.2 s.
