@@ -24,6 +24,8 @@ const MAX_HEARTBEAT_NUMBER: u8 = LEASE_SECONDS.len() as u8 - 1;
 #[derive(Debug, Default)]
 pub struct BatchScheduler {
     heartbeat_number: u8,
+    /// The start of the current series of leases, and the end of the last one.
+    series_start: Time,
     lease_end: Time,
     /// The links that carry heartbeats: two random ones, and those that neighbours have chosen.
     heartbeat_links: BTreeSet<LinkId>,
@@ -72,8 +74,8 @@ impl BatchScheduler {
         let previous = previous.filter(|&(time, _)| now - time < BUSY_BATCH_PERIOD && self.is_steady(now));
         self.last_document_at = now;
         if context.planner.handle_debts(link, debts) {
-            self.defer_link(now, link, previous.is_some());
             self.renew_lease(context);
+            self.defer_link(now, link, previous.is_some());
             if !self.is_steady(now) {
                 context.next_batch.burst_amount += i128::from(increase.0);
             }
@@ -155,6 +157,9 @@ impl BatchScheduler {
             }
             return;
         }
+        if self.lease_end <= context.now {
+            self.series_start = context.now;
+        }
         (self.heartbeat_number, self.lease_end) = (number, context.now + get_lease_duration(number));
         if heartbeat.hop_count < HEARTBEAT_RANGE * (number + 2) {
             let informed_link = source.filter(|_| heartbeat.number >= number);
@@ -219,7 +224,6 @@ impl BatchScheduler {
 
     /// Returns the next multiple of the period. A short burst of invoices is not interrupted by it.
     fn get_period_end(&self, now: Time) -> Time {
-        let earliest = if self.is_steady(now) { now } else { now + 2 * get_lease_duration(STEADY_HEARTBEAT_NUMBER) };
-        get_next_multiple(earliest, BATCH_PERIOD)
+        get_next_multiple(now.max(self.series_start + MAX_BURST_DURATION), BATCH_PERIOD)
     }
 }

@@ -61,6 +61,8 @@ pub const FLUSH_AMOUNT_DIVISOR: i64 = 4;
 pub const FLUSH_RANGE: u8 = 7;
 /// A node accepts one flush in this time.
 pub const FLUSH_INTERVAL: Duration = Duration::from_secs(5);
+/// No such batch starts this soon after invoices have begun, because its lifts could outlast a burst.
+pub const MAX_BURST_DURATION: Duration = Duration::from_secs(90);
 /// The duration of the lease in seconds, by the number of its heartbeat.
 pub const LEASE_SECONDS: [f32; 22] = [
     0.4, 0.6, 0.8, 1.0, 1.3, 1.6, 2.0, 2.5, 3.0, 3.5, 4.0, 5.0, 6.0, 8.0, 10.0, 14.0, 20.0, 30.0, 50.0, 80.0, 120.0,
