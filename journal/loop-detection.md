@@ -88,5 +88,7 @@ delay that planning itself had caused.
   corridor, so about six long loops close each second. Sparing deep, old or a random 2% of walks made 2,000 such firms slower.
 - **Dropped claims:** with 1% of firms dropping them, the others reached 86 to 93%. The plan would have to leave out such a link.
 - **Pushes are exact.** Planning in rounded units leaves plan without debt behind it, which could hide small cycles. It was not built.
-- With a machine for each firm, 90% comes about 3 s later than with trees.
+- **Large hubs:** the full simulator stands at 79% after 50 s on `hubs` with 40,000 firms, where trees reached 90% in 13 s. With 14,000
+  firms it has 69% after 16 s, and the model 90% after 14 s, so the model misses the cause. Exempting hubs from the priority rule
+  changed nothing in the model. Letting a delayed round move more walks changed nothing in the simulator.
 - Each rule above was measured when it was added. They were not switched off in turn on the final code.

@@ -83,6 +83,7 @@ that can connect, from a linear program. Every promise held in every run.
 
 I suspected the failover for the runs below their ceiling. The last two rows show that it is loop detection, whose first
 version with walks left debt behind after a hub's outage. `tiers` misses 99% even without that, for lack of relays.
+Once debtors kept the plan of a failed link, seeds 11 to 14 gave 99.79%, 99.09%, 98.47% and 96.34%, so that was not the whole cause.
 
 A relay that was asked for 3,020 trustlines carried 3,000 in 29 MB, and the other 20 showed `relay_full`. On a node with
 3,000 trustlines, `GET /v1/addresses` took under 1 ms, a new address 4 to 7 ms, and a page of 1,000 connections 12 to 22 ms.
