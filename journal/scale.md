@@ -175,3 +175,19 @@ with no split. The searches were not run with this fault.
 after the last invoice. All 18,000 invoices were saved. Their latency had a p50 of 37 ms, a p99 of 647 ms and a maximum of 3.0 s,
 which misses the targets of 100 ms and 1 s. The searches had a p99 of 1,732 ms on other machines and another seed. Clearing was still under
 way at the timeout, with 97.3% of the optimum of all invoices and a live score of 81.7%, so the report counts P5 as broken. P1 to P4 held.
+
+**Other shapes** ran on commit 82d325a with `--seed 1730`. All miss their targets. The searches' figures are earlier ones, from
+other machines and seeds, so small differences mean nothing.
+
+| Backlog | Target | To 90% | Searches | To 99% | Searches | Messages per trustline until 90% | Searches |
+|---|---|---|---|---|---|---|---|
+| `tiers` | 30 s | 75.4 s | 68 s | 134.9 s | 130 s | 49.1 | 71 |
+| `uniform` | 60 s | 108.7 s | 125 s | 97.7% at the timeout of 200 s | 372 s | 70.6 | 120 |
+| `hubs --amounts-by-size` | 30 s | About 150 s | 168 s | Stopped at 91.4% | | About 36 | |
+
+- P1 to P5 held on `tiers`.
+- `uniform` lost a machine permanently after about 80 s, which was not planned. P1 to P5 held on the other 99, and 254 lifts stayed open
+  beside it. Clearing did not stall, which suggests that the stall above comes from the restart rather than the outage. The shape differs too.
+- The run with `--amounts-by-size` was stopped before its logs were checked, so its figures come from the progress lines. It stood at
+  4% after 76 s, with about 35,000 messages a second, an eighth of what the machines carry.
+- In all these runs, the first 1% took at least about 30 s, which is the whole of the 30 s target.
