@@ -72,3 +72,35 @@ That hub computed for 1.5 s in all for 1,055 lifts, its plan included. Two furth
 - mimalloc, in [the simulator's entry](simulator-speed.md).
 
 So the cost of a hop is unchanged, and [the search](search-rules.md) spends fewer hops where they are expensive.
+
+## Deferred heads on real processes
+
+A profile of commit ef83a8b without LTO: `hubs --firms 1000 --backlog-per-firm 10 --seed 7001` on eight cores, until 99%. Its 623,000 frames
+had 1.07 messages each, and lifts sent 41% of the messages. Shares of the samples that were not idle:
+
+| Engines in the kernel | Of that, `fdatasync` | `epoll_wait` | `pread`, which reads `/proc` | Ed25519 | Allocator | TLS | Loop detection |
+|---|---|---|---|---|---|---|---|
+| 45% | 9% | 7% | 6% | 15% | 9% | 4% | 4% |
+
+Without any signature, allocation or reading of `/proc`, 70% of the time would remain. Halving it therefore needs fewer frames.
+
+The prototype *defers* a head that adds only committed `settle` entries, at both ends. Unlike the waits above, it is not signed until
+it leaves, so the link's next entry also shares its signature and verification. Each row is one run, beside other work on the machine
+and its disk. A row adds to the one above, and "or" replaces it.
+
+| Variant | CPU (s) | Hops | CPU a frame (µs) | CPU a hop (µs) | Signed messages a hop | Commits a hop | To 90%; 99% (s) | Oldest reservation (s) |
+|---|---|---|---|---|---|---|---|---|
+| None, while profiled | 78.1 | 54,800 | 125 | 1,424 | 3.04 | 2.56 | 5.5; 9.5 | 3.8 |
+| None | 75.9 | 40,200 | 175 | 1,887 | 2.87 | 2.64 | 6.2; 8.9 | 2.4 |
+| Buffers that fit glibc's thread cache | 72.4 | 41,900 | 150 | 1,725 | 2.83 | 2.53 | 6.3; 8.7 | 2.5 |
+| Defer for 100 pacing delays, up to 1 s | 77.4 | 40,000 | 176 | 1,935 | 2.90 | 2.71 | 6.4; 9.2 | 2.4 |
+| or: also for 1 s while several lifts are open | 77.2 | 46,800 | 170 | 1,648 | **1.71** | 2.25 | 6.2; 8.6 | 3.1 |
+| Read `schedstat` at most every 100 ms, and `loadavg` every 20 ms | 72.6 | 48,700 | 160 | 1,489 | **1.72** | 2.17 | 6.2; 8.4 | 3.3 |
+
+Deferral removes 40% of the signed messages and about 15% of the commits of a hop. The two runs without a change differ by more than
+any variant does, so no gain in CPU time is shown. The pacing delay was the wrong trigger: it changed nothing, presumably because it is
+near zero while this host lifts. The wait of a `settle` entry for another write has the same trigger.
+
+**None of this is in the product,** because neither the fault campaign nor a run with invoices has tested it. The branch `deferred-heads`
+has the code. One risk is known: a committed `settle` entry changes the planner's `reserved` and `max_debts`, and a later
+message of the sequencer can now overtake that entry, which loop detection assumes never happens.
