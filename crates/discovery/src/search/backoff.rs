@@ -1,6 +1,7 @@
 //! The backoff of links whose lifts fail. Without it, a walk would claim the same loop again at the speed of its links.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use sinbrook_ledger::{LinkId, Time};
 
@@ -35,9 +36,25 @@ impl Search {
 
     /// Takes `link` out of the plan for [`MAX_WAIT`], so that the loops through its faulty peer are planned anew.
     pub fn exclude_link(&mut self, context: &mut Context, link: LinkId) {
+        self.interrupt_epoch(context, link, MAX_WAIT);
+    }
+
+    /// Ends the epoch of `link`, which resets its plan at both ends, and starts the next one after `duration`.
+    pub(super) fn interrupt_epoch(&mut self, context: &mut Context, link: LinkId, duration: Duration) {
         if !self.is_link_excluded(link) {
-            self.backoff.exclusions.insert((context.now + MAX_WAIT, link));
+            self.backoff.exclusions.insert((context.now + duration, link));
             context.outputs.push_back(DiscoveryOutput::RefreshEpoch(link));
+        }
+    }
+
+    /// Removes a visit whose walk has left on `link`. That needs no message, because the walk may still be running. All walks
+    /// of a plan that cannot be lifted end at the firm that drops them, so its links are the first to reach the limit.
+    pub(super) fn expire_visit(&mut self, context: &mut Context, visit_id: RouteId, link: LinkId) {
+        self.remove_route(context, visit_id);
+        let lost_walk_count = self.links.get_state(link).lost_walk_count.saturating_add(1);
+        self.links.update_state(&context.planner, link, |state| state.lost_walk_count = lost_walk_count);
+        if lost_walk_count >= MAX_LOST_WALK_COUNT {
+            self.exclude_link(context, link);
         }
     }
 
