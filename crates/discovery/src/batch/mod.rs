@@ -35,6 +35,8 @@ pub struct BatchScheduler {
     deferred_links: BTreeSet<LinkId>,
     /// The end of the wait for further links, after which the deferred debt enters the plan regardless of the lease.
     link_up_deadline: Option<Time>,
+    /// The same for the debt of links that have come up while the plan was being lifted.
+    repair_at: Option<Time>,
     /// When that last happened, and whether the node has learned just afterwards that trade is steady.
     admitted_at: Time,
     has_partial_plan: bool,
@@ -97,7 +99,13 @@ impl BatchScheduler {
         self.deferred_links.insert(link);
         self.idle_check_at.get_or_insert(context.now + MAX_WAIT);
         if !self.lease.is_steady(context.now) {
-            self.link_up_deadline.get_or_insert(self.get_burst_end(context).max(context.now + MIN_FLOOD_TIME));
+            let is_lifting = context.get_lift_time() <= context.now && context.planner.has_intact_plan();
+            match context.planner.find_repair_time(context.now).filter(|_| is_lifting) {
+                Some(time) => self.repair_at.get_or_insert(time),
+                None => {
+                    self.link_up_deadline.get_or_insert(self.get_burst_end(context).max(context.now + MIN_FLOOD_TIME))
+                }
+            };
         }
     }
 
@@ -240,7 +248,7 @@ impl BatchScheduler {
         }
         if self.get_batch_time().is_some_and(|time| time <= now) {
             self.start_batch(context);
-        } else if self.link_up_deadline.is_some_and(|time| time <= now) {
+        } else if self.link_up_deadline.or(self.repair_at).is_some_and(|time| time <= now) {
             self.admitted_at = now;
             self.admit_deferred_debt(context);
         }
@@ -258,7 +266,7 @@ impl BatchScheduler {
             self.get_period_end(context),
             self.lease.get_release_time(context),
             self.idle_check_at.filter(|&time| time < self.lease.end),
-            self.link_up_deadline,
+            self.link_up_deadline.or(self.repair_at),
             self.overlay.subscribe_at,
         ]
         .into_iter()
@@ -326,7 +334,7 @@ impl BatchScheduler {
     }
 
     fn admit_deferred_debt(&mut self, context: &mut Context) {
-        self.link_up_deadline = None;
+        (self.link_up_deadline, self.repair_at) = (None, None);
         for link in std::mem::take(&mut self.deferred_links) {
             context.planner.admit_deferred_debt(link);
         }
