@@ -52,3 +52,16 @@ An attacker that leaves the two ends' plans unequal acts as a source or a sink. 
 
 On a later build, seed 1 cancelled 86.7%. Its trace has a second wave of pushes 17 s after the first, which fits two concurrent leases of 35 and 52 s
 that were not aligned within 250 ms. They are now aligned in the first eighth of a lease. That seed passes since, but no fresh large seeds were run.
+
+## Dropped probes and postponements
+
+One seed of 300 firms with three attackers. A run stops at 90%, so the margin is unknown.
+
+| Attackers drop | Before, at 600 s | Rule | After |
+|---|---|---|---|
+| Probes, in a backlog | 89.8% | Eight expired walks without a change of its plan exclude a link | 90% after 105 s |
+| Probes, in trade | 36.2% | The same | 90% after 110 s |
+| Postponements | 47.8% | A timed-out claim that could be postponed restarts its upstream link's epoch | 93.5% after 70 s |
+
+Both rules were switched together. Whether the first excludes honest links on large rivers or chains was not measured.
+False positive levels remain unsolved. Excluding a distant level was not built, because honest nodes adopt one and would then be excluded too.
