@@ -3,6 +3,7 @@
 use rusqlite::types::{Assign, FromSql, FromSqlError, FromSqlResult, ValueRef};
 use rusqlite::{Connection, Row, ToSql};
 use serde::{Deserialize, Serialize};
+use sinbrook_protocol::ledger::Side;
 use sinbrook_protocol::{Amount, Date, LinkId, Time};
 use utoipa::ToSchema;
 
@@ -33,7 +34,6 @@ pub(super) const TABLES: &str = "
         PRIMARY KEY (entry_id, source_id, item_id)) WITHOUT ROWID;
     CREATE TABLE holds (id INTEGER PRIMARY KEY, booked_at, direction, number TEXT, is_payment, amount, is_own,
         original_amount);
-    CREATE INDEX holds_by_number ON holds (id >> 40, number, direction);
     CREATE INDEX holds_by_time ON holds (booked_at);
     CREATE TABLE held_items (hold_id, item_id, amount, PRIMARY KEY (hold_id, item_id)) WITHOUT ROWID;
     CREATE TABLE invoice_events (item_id, entry_id, number TEXT, booked_at, kind, amount,
@@ -152,6 +152,46 @@ define_column_enum! {
     }
 }
 
+/// What a movement or an allocated document is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum MovementKind {
+    Invoice,
+    CreditNote,
+    Payment,
+    /// One edge of a lift.
+    SetOff,
+    /// The two firms' invoices cancel each other. The balance does not change.
+    BilateralSetOff,
+    /// The rest of an earlier credit note, payment or set-off pays invoices. The balance does not change.
+    CarriedCredit,
+}
+
+/// Converts an [`ItemKind`] to each enumeration of the API that extends it.
+macro_rules! implement_from_item_kind {
+    ($($name:ident),*) => {$(
+        impl From<ItemKind> for $name {
+            fn from(kind: ItemKind) -> Self {
+                match kind {
+                    ItemKind::Invoice => Self::Invoice,
+                    ItemKind::CreditNote => Self::CreditNote,
+                    ItemKind::Payment => Self::Payment,
+                    ItemKind::Lift => Self::SetOff,
+                }
+            }
+        }
+    )*};
+}
+
+implement_from_item_kind!(HistoryEventKind, MovementKind);
+
+impl std::fmt::Display for MovementKind {
+    /// Writes the name that JSON has.
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
 impl ItemKind {
     /// Returns the `status` column of a credit of this kind. The values follow those of [`InvoiceStatus`], so that one
     /// index serves the lists of invoices and of credits.
@@ -161,6 +201,11 @@ impl ItemKind {
 }
 
 impl Direction {
+    /// Returns the direction of the debt to `creditor`, for the firm on `own_side`.
+    pub(super) fn from_sides(creditor: Side, own_side: Side) -> Self {
+        if creditor == own_side { Self::Receivable } else { Self::Payable }
+    }
+
     pub(super) fn get_opposite(self) -> Self {
         match self {
             Self::Receivable => Self::Payable,

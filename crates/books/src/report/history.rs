@@ -37,17 +37,6 @@ impl HistoryEvent {
     }
 }
 
-impl From<ItemKind> for HistoryEventKind {
-    fn from(kind: ItemKind) -> Self {
-        match kind {
-            ItemKind::Invoice => Self::Invoice,
-            ItemKind::CreditNote => Self::CreditNote,
-            ItemKind::Payment => Self::Payment,
-            ItemKind::Lift => Self::SetOff,
-        }
-    }
-}
-
 /// Returns up to `limit` events that follow `cursor`, oldest first, of the document in entry `sequence`.
 pub fn list_history(
     snapshot: &Snapshot,

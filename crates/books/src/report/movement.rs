@@ -9,7 +9,7 @@ use sinbrook_protocol::ledger::{Side, Sides};
 use sinbrook_protocol::{Amount, LinkId, PublicKey, Time, TrustlineId};
 use utoipa::ToSchema;
 
-use super::database::{Direction, EntryId, Item, ItemKind, SET_OFF_ALLOCATIONS};
+use super::database::{Direction, EntryId, Item, MovementKind, SET_OFF_ALLOCATIONS};
 use super::firms::Firm;
 use super::period::Period;
 use super::snapshot::Snapshot;
@@ -25,21 +25,6 @@ const ALL_MOVEMENTS: &str = "
         SELECT entry_id, source_id, booked_at, item_id, amount, remainder FROM allocations
         WHERE entry_id BETWEEN ?1 AND ?2 AND booked_at BETWEEN ?3 AND ?4)
     ORDER BY entry_id, source_id != entry_id, source_id = 0, source_id, item_id";
-
-/// What a movement or an allocated document is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub(super) enum MovementKind {
-    Invoice,
-    CreditNote,
-    Payment,
-    /// One edge of a lift.
-    SetOff,
-    /// The two firms' invoices cancel each other. The balance does not change.
-    BilateralSetOff,
-    /// The rest of an earlier credit note, payment or set-off pays invoices. The balance does not change.
-    CarriedCredit,
-}
 
 /// One event on one trustline.
 #[derive(Debug, Serialize, ToSchema)]
@@ -110,31 +95,6 @@ pub(super) struct MovementReader<'a> {
     pub snapshot: &'a Snapshot,
     /// It has every link that is read.
     pub histories: &'a BTreeMap<LinkId, FirmHistory>,
-}
-
-impl MovementKind {
-    /// Returns the name that JSON has.
-    pub fn get_name(self) -> &'static str {
-        match self {
-            Self::Invoice => "invoice",
-            Self::CreditNote => "credit_note",
-            Self::Payment => "payment",
-            Self::SetOff => "set_off",
-            Self::BilateralSetOff => "bilateral_set_off",
-            Self::CarriedCredit => "carried_credit",
-        }
-    }
-}
-
-impl From<ItemKind> for MovementKind {
-    fn from(kind: ItemKind) -> Self {
-        match kind {
-            ItemKind::Invoice => Self::Invoice,
-            ItemKind::CreditNote => Self::CreditNote,
-            ItemKind::Payment => Self::Payment,
-            ItemKind::Lift => Self::SetOff,
-        }
-    }
 }
 
 impl MovementReader<'_> {

@@ -36,9 +36,9 @@ impl Period {
 
     /// Returns the first and the last booking time.
     pub fn get_bounds(self) -> (Time, Time) {
-        let get_start = |date| i64::from(to_protocol_date(date).0) * MICROSECONDS_PER_DAY;
+        let first_time = self.from.map_or(Time(i64::MIN), |from| get_day_start(to_protocol_date(from)));
         let last_time = self.to.map_or(Time(i64::MAX), |to| get_day_end(to_protocol_date(to)));
-        (Time(self.from.map_or(i64::MIN, get_start)), last_time)
+        (first_time, last_time)
     }
 
     /// Returns the first and the last booking date.
@@ -47,9 +47,14 @@ impl Period {
     }
 }
 
+/// Returns the first booking time of `date`.
+pub(super) fn get_day_start(date: Date) -> Time {
+    Time(i64::from(date.0) * MICROSECONDS_PER_DAY)
+}
+
 /// Returns the last booking time of `date`.
 pub(super) fn get_day_end(date: Date) -> Time {
-    Time((i64::from(date.0) + 1) * MICROSECONDS_PER_DAY - 1)
+    get_day_start(date).shift(MICROSECONDS_PER_DAY - 1)
 }
 
 impl std::fmt::Display for Period {

@@ -6,7 +6,7 @@ use sinbrook_protocol::ledger::{DocumentKind, TrustlineState};
 use sinbrook_protocol::{Amount, LinkId, Time, TrustlineId};
 
 use super::database::{EntryId, ItemKind};
-use super::period::MICROSECONDS_PER_DAY;
+use super::period::get_day_start;
 use super::projection::read_state;
 use super::{LedgerReader, ReportError, Snapshot};
 use crate::calendar::{to_civil_date, to_protocol_date};
@@ -148,7 +148,7 @@ impl Receivables<'_> {
 
     /// Returns the payments of `link` that were saved on `first_date` or later, oldest first.
     pub(crate) fn list_payments(self, link: LinkId, first_date: Date) -> Result<Vec<Receivable>, ReportError> {
-        let first_time = i64::from(to_protocol_date(first_date).0) * MICROSECONDS_PER_DAY;
+        let first_time = get_day_start(to_protocol_date(first_date)).0;
         self.query_receivables(
             "kind = 2 AND id >> 40 = ? AND booked_at >= ? ORDER BY booked_at",
             params![link.0, first_time],

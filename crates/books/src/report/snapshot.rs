@@ -96,7 +96,7 @@ impl Trustline {
 
     /// Returns the direction of the debt to `creditor`.
     pub(super) fn get_direction(&self, creditor: Side) -> Direction {
-        if creditor == self.side { Direction::Receivable } else { Direction::Payable }
+        Direction::from_sides(creditor, self.side)
     }
 
     pub(super) fn get_creditor_side(&self, direction: Direction) -> Side {

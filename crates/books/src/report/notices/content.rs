@@ -8,9 +8,9 @@ use utoipa::ToSchema;
 
 use super::NoticeRow;
 use crate::calendar::to_civil_date;
-use crate::report::database::{Direction, EntryId, Item, SET_OFF_ALLOCATIONS};
+use crate::report::database::{Direction, EntryId, Item, MovementKind, SET_OFF_ALLOCATIONS};
 use crate::report::firms::{Firm, FirmHistory};
-use crate::report::movement::{AppliedAmounts, MovementKind};
+use crate::report::movement::AppliedAmounts;
 use crate::report::period::get_day_end;
 use crate::report::{ReportError, Snapshot, add_amounts};
 

@@ -15,8 +15,7 @@ use super::content::read_settled_claims;
 use super::{NoticeRow, get_first_provisional_date, visit_notice_rows};
 use crate::calendar::to_civil_date;
 use crate::numbers::remove_year;
-use crate::report::database::Direction;
-use crate::report::movement::MovementKind;
+use crate::report::database::{Direction, MovementKind};
 use crate::report::{LedgerReader, Period, ReportError, Snapshot, escape_formula};
 
 /// The longest account reference and nominal code of Sage 50.

@@ -117,10 +117,6 @@ impl Recorder<'_> {
         EntryId::new(self.id.get_link(), sequence)
     }
 
-    fn get_direction(&self, creditor: Side) -> Direction {
-        if creditor == self.own_side { Direction::Receivable } else { Direction::Payable }
-    }
-
     /// Returns the number of the entry's document, or the id of its lift.
     fn get_number(&self) -> String {
         match &self.entry.operation {
@@ -150,7 +146,7 @@ impl Recorder<'_> {
             _ => (None, None),
         };
         let kind = self.get_item_kind();
-        let claim_direction = self.get_direction(item.creditor);
+        let claim_direction = Direction::from_sides(item.creditor, self.own_side);
         Item {
             id: self.id,
             booked_at: self.entry.booked_at,
@@ -236,7 +232,8 @@ impl Recorder<'_> {
     /// Changes what `hold` covers of `invoice`. Only its own entry raises that, and it is deleted with its last share.
     fn update_hold(&self, hold: HoldId, invoice: EntryId, change: Amount) -> Result<()> {
         let hold_id = self.get_id(hold.sequence);
-        let (direction, is_payment) = (self.get_direction(hold.get_creditor()), hold.reason == HoldReason::Payment);
+        let direction = Direction::from_sides(hold.get_creditor(), self.own_side);
+        let is_payment = hold.reason == HoldReason::Payment;
         let (booked_at, is_own) = (self.entry.booked_at, hold.issuer == self.own_side);
         let sql = "INSERT INTO holds VALUES (?, ?, ?, ?, ?, ?, ?, ?6) ON CONFLICT DO UPDATE SET amount = amount + ?6
                    RETURNING number";

@@ -5,7 +5,8 @@ use std::io::Write;
 use sinbrook_protocol::{Amount, TrustlineId};
 
 use super::{Agreement, Record, Statement};
-use crate::report::movement::{AppliedAmounts, Movement, MovementKind};
+use crate::report::database::MovementKind;
+use crate::report::movement::{AppliedAmounts, Movement};
 use crate::report::notices::Notice;
 use crate::report::{ReportError, escape_formula};
 
@@ -28,7 +29,7 @@ struct Group {
 #[derive(Default)]
 struct Cells<'a> {
     row: &'a str,
-    kind: &'a str,
+    kind: String,
     creditor: &'a str,
     debtor: &'a str,
     amount: Option<Amount>,
@@ -60,7 +61,7 @@ pub(super) fn write_csv(statement: &Statement, output: &mut dyn Write) -> Result
     })?;
     rows.group = Group::default();
     for (kind, amount) in totals {
-        let (creditor, creditor_key) = (&header.party.name, header.party.public_key.to_string());
+        let (kind, creditor, creditor_key) = (kind.into(), &header.party.name, header.party.public_key.to_string());
         rows.write_row(Cells { row: "total", kind, creditor, creditor_key, amount: Some(amount), ..Cells::default() })?;
     }
     for Agreement { trustline_id, entry_count, head_hash, booked_at, .. } in &header.agreements {
@@ -89,7 +90,7 @@ impl<'a> Cells<'a> {
         amounts: AppliedAmounts,
     ) -> Self {
         let (kind, [document_amount, applied, remainder]) =
-            (kind.get_name(), [amounts.amount, amounts.applied, amounts.remainder].map(Some));
+            (kind.to_string(), [amounts.amount, amounts.applied, amounts.remainder].map(Some));
         let row = "allocation";
         Self { row, kind, creditor, document_number, document_amount, applied, remainder, ..Self::default() }
     }
@@ -101,7 +102,7 @@ impl RowWriter<'_> {
         self.group = Group::new(date, &movement.trustline_id, movement.sequence, &movement.reference);
         self.write_row(Cells {
             row: "movement",
-            kind: movement.kind.get_name(),
+            kind: movement.kind.to_string(),
             creditor: &movement.creditor,
             debtor: &movement.debtor,
             amount: Some(movement.amount),
@@ -121,7 +122,7 @@ impl RowWriter<'_> {
         for (creditor, debtor) in notice.list_debts() {
             self.write_row(Cells {
                 row: "notice",
-                kind: if is_provisional { "provisional" } else { "final" },
+                kind: if is_provisional { "provisional" } else { "final" }.into(),
                 creditor: &creditor.firm.name,
                 debtor: &debtor.name,
                 amount: Some(creditor.claims.amount),
@@ -151,7 +152,7 @@ impl RowWriter<'_> {
             date,
             trustline_id,
             sequence,
-            cells.kind,
+            &cells.kind,
             reference,
             &escape_formula(cells.creditor),
             &escape_formula(cells.debtor),

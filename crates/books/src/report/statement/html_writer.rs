@@ -8,8 +8,9 @@ use sinbrook_protocol::{Amount, PublicKey};
 
 use super::{Header, Record, Statement, StatementKind};
 use crate::report::ReportError;
+use crate::report::database::MovementKind;
 use crate::report::firms::Firm;
-use crate::report::movement::{IssuerRole, Movement, MovementKind};
+use crate::report::movement::{IssuerRole, Movement};
 use crate::report::notices::Notice;
 
 /// The number of digits of a lift's id that are shown.

@@ -25,9 +25,9 @@ pub use output::{Format, StatementFile};
 pub use verify::{Verification, VerifyError, verify_statement};
 
 use super::cleared::ClearedAmounts;
-use super::database::{Direction, EntryId, Item, ItemKind};
+use super::database::{Direction, EntryId, Item, ItemKind, MovementKind};
 use super::firms::{Firm, FirmHistory};
-use super::movement::{Movement, MovementKind, MovementReader};
+use super::movement::{Movement, MovementReader};
 use super::notices::{Notice, has_notices, read_notice_links, visit_notice_rows};
 use super::period::Period;
 use super::snapshot::{Snapshot, Trustline};

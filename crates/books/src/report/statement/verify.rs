@@ -167,7 +167,8 @@ fn replay_logs(
     // The empty name is a temporary database that spills to disk.
     let connection = Connection::open("").map_err(ReportError::from)?;
     // Only lists and imports use these indexes.
-    let sql = "BEGIN; DROP INDEX documents_by_status; DROP INDEX receivables_by_number_key";
+    let sql = "BEGIN; DROP INDEX documents_by_status; DROP INDEX receivables_by_number_key;
+               DROP INDEX credits_and_reduced_invoices; DROP INDEX payments_by_time";
     create_tables(&connection).and_then(|()| connection.execute_batch(sql)).map_err(ReportError::from)?;
     let own_key = header.party.get_first_key();
     let (mut records, mut histories, mut peer_keys) = (Vec::new(), Vec::new(), BTreeSet::new());
