@@ -125,6 +125,25 @@ impl<'a> Account<'a> {
         self.copy.find_document(&DocumentKey { issuer: self.trustline.side, kind, number: number.into() })
     }
 
+    /// Returns the contents of `documents` by number. One read of the ledger covers all that are saved.
+    pub fn read_documents<'d>(
+        &self,
+        documents: impl Iterator<Item = &'d Receivable>,
+    ) -> Result<HashMap<String, Document>, ReportError> {
+        let (mut sequences, mut contents) = (Vec::new(), Vec::new());
+        for document in documents {
+            match document.sequence {
+                Some(sequence) => sequences.push(sequence),
+                None => contents.extend(self.find_document(document.kind, &document.number)?),
+            }
+        }
+        let runs = sequences.chunk_by(|first, second| first + 1 == *second);
+        let ranges = runs.map(|run| (self.link, run[0]..=run[run.len() - 1])).collect();
+        let entries = self.receivables.ledger.read_entry_ranges(ranges)?;
+        contents.extend(entries.into_iter().filter_map(|stored| Some(stored.into_document_record()?.document)));
+        Ok(contents.into_iter().map(|document| (document.number.clone(), document)).collect())
+    }
+
     /// Returns a document of the peer, who may have seen it `saved` before its acknowledgement arrives here.
     pub fn find_peer_document(&self, kind: DocumentKind, number: &str) -> Result<Option<DocumentRecord>, ReportError> {
         let key = DocumentKey { issuer: self.trustline.side.get_opposite(), kind, number: number.into() };

@@ -145,11 +145,14 @@ impl<'p, 'a> Register<'p, 'a> {
         for (saved, date) in self.account.list_payments(first_date, self.planner.firm.view.today)? {
             let amount = saved.amount - get_deduction(&saved.number)?;
             if amount > Amount::ZERO {
-                let document = self.account.find_document(DocumentKind::Payment, &saved.number)?;
-                payments.extend(document.map(|document| Payment { amount, ..Payment::from_document(&document, date) }));
+                payments.push((saved, amount, date));
             }
         }
-        Ok(payments)
+        let documents = self.account.read_documents(payments.iter().map(|(saved, ..)| saved))?;
+        let payments = payments.into_iter().filter_map(|(saved, amount, date)| {
+            Some(Payment { amount, ..Payment::from_document(documents.get(&saved.number)?, date) })
+        });
+        Ok(payments.collect())
     }
 
     /// Returns the document of `payment`, in the latest kind that the peer's node knows.
