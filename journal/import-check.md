@@ -8,9 +8,20 @@ ones with model-labelled debts. The bank and accounting layouts among them were 
 | First | 188 | 90 |
 | Second, written after the first fixes | 40 | 20 |
 
-Seven remain. Two are silent: a note `200 received 3 Jan`, and a discount of the whole amount. Five exit with 1: a two-digit year, a
-date that only a day's first row has, `Firm, Contact` as the customer, an invoice beside its unapplied payment, and a pending row that a
-later file shows as booked. The second set's rate suggests that a third would find more.
+Seven remained after those fixes. The second set's rate suggests that a third would find more.
+
+| Case | Result | Why not more |
+|---|---|---|
+| A note `200 received 3 Jan`, which was silent | Refused, unless the row's amounts show a payment | It depends on a word list. A bare `200 on 3 Jan` still passes, because refusing every note with a number would stop most files |
+| A discount of the whole amount, which was silent | The column needs confirmation. Only an aging period may equal the amount | |
+| A date that only a day's first row has | The row gets the previous date and is held. The file was refused before | Other banks leave a pending row undated |
+| A pending row that another file shows as booked | It stays held, and the message says that the files differ | That file may be the older one |
+| A two-digit year | Refused, and the message names the year | `28/12/26` is also a date of 2028 |
+| `Firm, Contact` | Refused as an unknown counterparty, as before | `Smith, Jones` is not `Smith` |
+| An invoice beside its unapplied payment | Refused with that cause, as before | It could be set off before its hold |
+
+Rule BR-CO-16 of EN 16931 was applied only to an e-invoice with a prepaid amount, so a payable amount that included an earlier balance
+was posted. It now applies to all.
 
 ## Decisions
 

@@ -33,7 +33,7 @@ impl DateOrder {
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub(super) enum DateError {
     #[error(
-        "date {0:?} is ambiguous, as the day or the month may come first; \
+        "date {0:?} is ambiguous, as the day, the month or a two-digit year may come first; \
          set --date-order day-first or --date-order month-first"
     )]
     Ambiguous(String),

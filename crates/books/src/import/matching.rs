@@ -127,7 +127,7 @@ mod tests {
     fn prefers_an_account_code_and_then_the_whole_name() {
         assert_eq!(["NORD LTD", "mü-1", "Nord", "Deli"].map(find_index), [Ok(0), Ok(1), Ok(2), Ok(5)]);
         assert_eq!(find_index("Mill"), Err("ambiguous_counterparty".into()));
-        for name in ["MÜ1", "?", "Deli AG"] {
+        for name in ["MÜ1", "?", "Deli AG", "Deli, Jones"] {
             assert_eq!(find_index(name), Err("unknown_counterparty".into()), "{name}");
         }
     }

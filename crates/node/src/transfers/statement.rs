@@ -375,7 +375,14 @@ fn describe_row(
         outcome.state = if outcome.error.is_some() { ImportState::Refused } else { ImportState::Unmatched };
         outcome.submission_index = outcome.submission_index.or(hold_index.filter(|_| outcome.error.is_none()));
         let holding = (held_amount > Amount::ZERO).then(|| format!("; {held_amount} is held until it is resolved"));
-        outcome.message = Some(format!("{}{}", transfer.message, holding.unwrap_or_default()));
+        // This file may be the older one, or may only lack the heading, so it does not end the ambiguity.
+        let (origin, advice) = match (&transaction.ambiguity, &transfer.get_transaction().ambiguity) {
+            (None, Some(cause)) if *cause == transfer.message => {
+                ("in an earlier file, ", "; this file shows it as booked, so record it if this is the later one")
+            }
+            _ => ("", ""),
+        };
+        outcome.message = Some(format!("{origin}{}{advice}{}", transfer.message, holding.unwrap_or_default()));
     }
     let (transaction, number) = (transaction.clone(), transfer.document.clone());
     let (suggested_number, is_from_peer) = (number.is_none().then(|| transfer.format_number()), transfer.is_from_peer);

@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 
+use jiff::civil::Date;
 use sinbrook_protocol::Amount;
 
 use super::direction::{DirectionEvidence, find_sign_column, read_signed_amount};
@@ -48,7 +49,8 @@ pub(super) fn parse_csv(text: Cow<str>, options: &FormatOptions) -> Result<BankS
     while let Some(row) = rows.next().transpose()? {
         let mut statuses = cells.list_texts(&row, &[Field::Status, Field::ValueDate, Field::BookingDate, Field::Kind]);
         let pending_status = statuses.find(|text| words.pending.contains(text));
-        let mut transaction = read_transaction(&cells, &row, pending_status.is_some())?;
+        let previous_date = statement.items.last().map(|previous| previous.value_date);
+        let mut transaction = read_transaction(&cells, &row, pending_status.is_some(), previous_date)?;
         if transaction.amount == Amount::ZERO {
             pending_heading = update_pending_heading(pending_heading, &row);
             if let Some(previous) = statement.items.last_mut() {
@@ -128,8 +130,14 @@ fn find_title_account(table: &Table) -> Option<String> {
     })
 }
 
-/// The amount of a total or a footer is zero.
-fn read_transaction(cells: &CellReader, row: &Row, is_pending: bool) -> Result<BankTransaction, TableError> {
+/// The amount of a total or a footer is zero. A row without a date gets `previous_date`, because some banks date only
+/// the first row of a day. It is ambiguous, because others leave a pending row undated.
+fn read_transaction(
+    cells: &CellReader,
+    row: &Row,
+    is_pending: bool,
+    previous_date: Option<Date>,
+) -> Result<BankTransaction, TableError> {
     let find_text = |field| cells.find_text(row, field);
     let reference = join_cells(cells, row, &[Field::Reference]);
     let has_date = [Field::ValueDate, Field::BookingDate].into_iter().filter_map(find_text).any(is_date);
@@ -164,8 +172,11 @@ fn read_transaction(cells: &CellReader, row: &Row, is_pending: bool) -> Result<B
     } else {
         Field::ValueDate
     };
-    let value_date =
-        cells.read_date(row, date_field)?.ok_or_else(|| cells.create_error(row, date_field, "it is empty"))?;
+    let own_date = cells.read_date(row, date_field)?;
+    if own_date.is_none() {
+        transaction.ambiguity = Some("it has no date of its own, and may not be booked".into());
+    }
+    let value_date = own_date.or(previous_date).ok_or_else(|| cells.create_error(row, date_field, "it is empty"))?;
     let booking_date = cells.read_date(row, Field::BookingDate).ok().flatten().unwrap_or(value_date);
     if amount > Amount::ZERO {
         transaction.charge = cells.read_amount(row, Field::Charge)?.unwrap_or_default().abs();

@@ -63,6 +63,14 @@ fn reads_the_sign_of_a_csv_row_in_every_form() {
 }
 
 #[test]
+fn gives_an_undated_row_the_previous_date_and_an_ambiguity() {
+    let text = "Date,Name,Memo,Amount\n2027-01-04,Deli,A-1,5\n,Farm,A-2,7\n2027-01-05,Deli,A-3,9";
+    assert_eq!(describe_statement(text).unwrap()[1], "2027-01-04 7.00 Farm: A-2");
+    let items = parse_statement(text.as_bytes(), &FormatOptions::default()).unwrap().items;
+    assert_eq!(Vec::from_iter(items.iter().map(|item| item.ambiguity.is_some())), [false, true, false]);
+}
+
+#[test]
 fn names_the_cause_of_a_bad_statement() {
     for (text, expected) in [
         (CAMT.replace(">70.00<", ">71.00<"), "entry 2: the amounts of its 2 transactions do not add up to 100.00"),
@@ -72,6 +80,8 @@ fn names_the_cause_of_a_bad_statement() {
         ("28.12.2026;Deli A-1;500,00;EUR\n29.12.2026;Deli A-2;300,00;EUR".into(), "header row"),
         ("date,amount,memo,d/c\n2027-01-05,5,A,Z".into(), "row 2: column \"d/c\": \"Z\" is not debit or credit"),
         ("date,amount,memo\n01/02/2027,5,A".into(), "--date-order"),
+        ("date,amount,memo\n28/12/26,5,A".into(), "a two-digit year may come first"),
+        ("date,amount,memo\n,5,A\n2027-01-04,5,B".into(), "row 2: column \"date\": it is empty"),
         ("payer,amount\nDeli,5".into(), "no column for value_date, reference"),
     ] {
         let message = describe_statement(&text).unwrap_err();

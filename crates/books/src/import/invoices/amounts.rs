@@ -90,14 +90,17 @@ impl AmountReader {
         }
         let has_breakdown = [Field::NetAmount, Field::Tax, Field::Price].iter().any(|field| cells.has_field(*field));
         let is_debt_known = self.has_open_amount() || (has_total && has_breakdown);
-        // A part that is zero or the whole leaves no doubt about the rest.
-        let has_proper_part = |row: Row| {
-            let mut parts = cells.list_columns(Field::PartialAmount).map(|column| row.get_text(column));
-            parts.any(|text| has_nonzero_digit(text) && Some(text) != cells.find_text(&row, self.get_main_field()))
+        // An aging period that has the whole amount leaves no doubt about the debt, but such a discount does.
+        let has_unclear_part = |row: Row| {
+            cells.list_columns(Field::PartialAmount).any(|column| {
+                let text = row.get_text(column);
+                let is_whole = Some(text) == cells.find_text(&row, self.get_main_field());
+                has_nonzero_digit(text) && (!is_whole || VOCABULARY.words.adjustments.contains(column.name))
+            })
         };
         let has_unclear_parts = !is_debt_known
             && cells.has_field(Field::PartialAmount)
-            && cells.read_transaction_rows().any(has_proper_part);
+            && cells.read_transaction_rows().any(has_unclear_part);
         let relevant_columns =
             if mapping.is_given(Field::Ignore) { Vec::new() } else { self.list_relevant_columns(cells) };
         cells.columns.retain(|&(field, column)| match field {

@@ -166,7 +166,8 @@ fn read_amounts(settlement: Node, syntax: &Syntax) -> Result<ImportItem, String>
     let find_amount = |path| get_element(totals, path).ok().map(read_amount).transpose();
     let total = find_amount(syntax.total_amount)?;
     let rounding = find_amount(syntax.rounding_amount)?.unwrap_or_default();
-    let total = total.map(|total| total + rounding);
+    // Some issuers include the rounding in the total.
+    let total = total.map(|total| total + rounding.max(Amount::ZERO));
     let prepaid = find_amount(syntax.prepaid_amount)?.unwrap_or_default();
     let payable = get_element(settlement, &format!("{}/{}", syntax.totals, syntax.payable_amount))?;
     let amount = read_amount(payable)?;
@@ -177,7 +178,7 @@ fn read_amounts(settlement: Node, syntax: &Syntax) -> Result<ImportItem, String>
         (currency, other) => currency.or(other.map(Into::into)).ok_or_else(|| describe_missing(syntax.currency))?,
     };
     // Rule BR-CO-16 of EN 16931.
-    let (status, settlement) = match total.filter(|total| prepaid != Amount::ZERO && amount > *total - prepaid) {
+    let (status, settlement) = match total.filter(|total| amount > *total - prepaid) {
         Some(total) => {
             let reason = format!("its payable amount {amount} exceeds its total {total} less the prepaid {prepaid}");
             (ItemStatus::Unclear(reason), None)

@@ -47,6 +47,7 @@ pub(super) fn find_text_ambiguity(
     if item.kind == ItemKind::CreditNote || item.amount < Amount::ZERO {
         return None;
     }
+    let may_omit_payment = !amounts.shows_payments || item.total == Some(item.amount);
     let is_relevant = |column: &Column| {
         let text = row.get_text(*column);
         let is_other_type = || {
@@ -54,8 +55,10 @@ pub(super) fn find_text_ambiguity(
                 && VOCABULARY.find_type(text).is_some_and(|row_type| row_type != RowType::Invoice)
         };
         let is_closed = || !text.contains(char::is_numeric) && VOCABULARY.get_status(text) >= RowStatus::Paid;
+        let has_terms = VOCABULARY.words.terms_columns.contains(column.name);
         is_relevant_remark(text, amounts.shows_payments)
-            || (VOCABULARY.words.terms_columns.contains(column.name) && !grants_credit(text))
+            || (has_terms && !grants_credit(text))
+            || (!has_terms && may_omit_payment && mentions_receipt(text))
             || VOCABULARY.words.purchase_titles.contains(text)
             || (!cells.has_field(Field::Kind) && is_other_type())
             || (!cells.has_field(Field::Status) && is_closed())
@@ -80,6 +83,17 @@ pub(super) fn is_relevant_remark(text: &str, has_settled_amounts: bool) -> bool 
     text.split(['.', ';', '\n']).any(|sentence| {
         let is_settled = !has_settled_amounts && words.settlement_phrases.has_phrase_of(sentence);
         (is_settled || words.collection_phrases.has_phrase_of(sentence)) && !words.qualifiers.has_phrase_of(sentence)
+    })
+}
+
+/// Returns whether a clause of `text` has an amount or a date, and says that money was received or credited.
+fn mentions_receipt(text: &str) -> bool {
+    let words = &VOCABULARY.words;
+    text.split([';', '\n', '(']).flat_map(|part| part.split(", ")).flat_map(|part| part.split(". ")).any(|clause| {
+        clause.contains(char::is_numeric)
+            && words.receipt_phrases.has_phrase_of(clause)
+            && !words.qualifiers.has_phrase_of(clause)
+            && !words.deliveries.has_phrase_of(clause)
     })
 }
 

@@ -31,6 +31,21 @@ fn gives_the_right_debt_for_the_files_of_many_banks() {
 }
 
 #[test]
+fn pending_row_that_another_file_shows_as_booked_stays_held_and_is_recorded_once() {
+    let mill = Mill::launch();
+    let build_file =
+        |heading| format!("Date,Name,Description,Amount\n{heading}\n2027-01-05,Corner Bakery,INV-1041,500");
+    for heading in ["Pending transactions", "Posted transactions"] {
+        assert_eq!((&*mill.import_file(&build_file(heading)), mill.get_debts()), ("unmatched", (1700, 1200)));
+    }
+    assert_eq!(mill.record_transfer(&mill.list_transfers()[0], None), "new");
+    assert_eq!(
+        (&*mill.import_file(&build_file("Posted transactions")), mill.get_debts()),
+        ("already_saved", (1200, 1200))
+    );
+}
+
+#[test]
 fn confirms_announcements_and_invoices_once() {
     let mill = Mill::launch_with_invoices(&[("A-1", 100), ("A-2", 50), ("A-3", 30), ("A-4", 20), ("00417", 80)]);
     mill.announce_payment("T-1", 100, "A-1");

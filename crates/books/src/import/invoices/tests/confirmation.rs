@@ -16,7 +16,8 @@ fn requires_confirmation_of_each_column_that_is_not_accounted_for() {
     let cells = "Check No=1042,Assigned to=River Finance,Stage=Lost,Direction=Incoming,Unit=USD,Vorgang=Gutschrift,\
                  Retention held=50,Left to collect=0,Left to collect=-,In dispute=yes,Category=Quote,Approved=No,\
                  Is Credit=Y,Оплачено=40,Maksamatta=0,Company=Other Ltd,Amount=200,Gross=600,\
-                 Bill to=Other Ltd,Discount=20,Project=Cancelled,Exchange Rate=0.9,31-60=200,=x";
+                 Bill to=Other Ltd,Discount=20,Discount=500,Shipping=500,\
+                 Project=Cancelled,Exchange Rate=0.9,31-60=200,=x";
     for (name, value) in cells.split(',').filter_map(|cell| cell.split_once('=')) {
         let (text, layouts) = (format!("Customer;Number;Total;{name}\nNord;7;500;{value}"), &mut Default::default());
         let message = read_file(&text, "", layouts).unwrap_err().to_string();

@@ -88,6 +88,8 @@ fn refuses_an_e_invoice_that_is_collected_in_another_way() {
     assert_refusal(&UBL_INVOICE.replace(">380<", ">393<"), "assigned to a factor");
     assert_refusal(&CII_INVOICE.replace(">380<", ">308<"), "assigned to a factor");
     assert_refusal(&UBL_INVOICE.replace(">140.50<", ">240.50<"), "less the prepaid 100.00");
+    let without_prepayment = UBL_INVOICE.replace("PrepaidAmount", "ChargeTotalAmount");
+    assert_refusal(&without_prepayment.replace(">140.50<", ">940.50<"), "payable amount 940.50 exceeds its total");
 }
 
 #[test]

@@ -22,6 +22,9 @@ fn derives_the_open_amount() {
         ("Amount;Paid;Date Paid;Payment Method", "500;0;;Bank transfer"),
         ("Amount;State;Payment Terms;Credit Limit;Notes;Email Status", "500;SC;Net 30;9000;call first;Bounced"),
         ("Amount;Notes", "500;Not paid yet. To be paid by Friday, carriage paid"),
+        ("Amount;Notes", "500;Order 17 received 3 Jan"),
+        ("Amount;Notes", "500;2% off if paid in 10 days"),
+        ("Amount;Balance;Notes", "700;500;200 received 3 Jan"),
         ("Amount;Amt Pd;Notes", "800;300;300 paid in cash"),
     ] {
         assert_eq!(summarize_file(&build_file(columns, values), "").1, ["Invoice 7 to Nord: 500.00"], "{columns}");
@@ -68,6 +71,10 @@ fn stops_a_row_that_it_does_not_understand() {
         ("S/H", "H", "may be a credit note or a payment"),
         ("Notes", "PAID 5 Jan by cheque", "in column \"Notes\""),
         ("Balance;Memo", "500;Assigned to River Finance", "in column \"Memo\""),
+        ("Notes", "200 received 3 Jan", "in column \"Notes\""),
+        ("Notes", "200.50 paid, rest to be sent on Friday", "in column \"Notes\""),
+        ("Bemerkung", "200,00 erhalten am 3.1.", "in column \"Bemerkung\""),
+        ("Balance;Memo", "500;Rec'd 200", "in column \"Memo\""),
         ("Terms", "COD", "in column \"Terms\""),
         ("Terms", "Direct Debit", "in column \"Terms\""),
         ("Status", "Payment pending", "in column \"Status\""),
