@@ -281,3 +281,18 @@ Commit 827700f ran on a third. The second VM's cores waited longer for their hos
 P1 to P4 held in every run. In the stalled burst of ac091a4, the machine was 98% idle for about 40 s. Commit a694ef5 has the changes to leases
 that followed from that run, so these seeds were not new to it. It did not stall, but three runs cannot rule out a stall that came once in three.
 It takes 4 to 8 s longer to 99% than ac091a4 did on the two seeds where that finished. The cause was not isolated.
+
+## A sweep of the constants on shared hosts
+
+Nineteen variants of ef83a8b changed the walks' interval and margins, the reports, the announcements, the target's age and the planner's pause. Each
+ran with 8,000 simulated firms and two seeds. Unchanged, 90% took 26 to 27 s with amounts by size, and 39 to 40 s on `tiers`. None was adopted.
+
+- Half the contention margin was the best that still reached 99%, with 26 and 38 s. Rarer announcements and longer pauses saved no messages.
+- Stopping more excess, and sooner, took 25 to 26 and 35 to 36 s, but `tiers` did not reach 99%.
+- 3,000 real processes on one VM for each variant took 19 to 36 s, which does not separate the variants from the VMs' speeds.
+
+## Commit 0fa6c89 on 100 machines
+
+[The targets](targets.md) have the times. Until 90%, it sends 21 to 24 messages per trustline against 34 to 38 of 4d469f9, and nearly all of that gain is the
+planner's. The run of 65 s stood at 81% after 30 s; its slow end is unexplained. The invoice p99 is 201 ms at hubs and 90 ms elsewhere. With the power loss,
+the batch after the last invoice lifted nothing for about 45 s, and the report's oldest reservation on an unfaulted trustline was 40 s, which was not traced.
