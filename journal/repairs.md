@@ -31,3 +31,9 @@ cancellations within about 10 s. The final score was 100.00%, the hindsight scor
 
 Of 1,500 runs of 12 firms with 0, 2 or 4 faults during a burst, four ended below 90%, the lowest at 75%. With option E of the
 [independent check](independent-check.md) two did, but one of them at 74% without any fault, and messages rose by 22%. It was not adopted.
+
+## Lost walks
+
+With 1% of 300 firms dropping probes, a backlog ends at 89.8% and trade at 36.2%. Commit fe30fcd excluded a link once eight walks had expired behind it,
+and both then reached 90% within 110 s. But honest walks expire too where loops are long: `narrow-rivers` with seed 5101 ended at 10.6%. With only
+that rule off, it reaches 90% in 271 s. The rule and its two tests were removed, so dropped probes remain a way to break P5. `rivers` ended at 96.9% with the rule.

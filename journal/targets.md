@@ -10,13 +10,13 @@ Single runs of commit 0fa6c89. Rows with † are from a694ef5 or earlier.
 | The same | `sectors` 8.2 | **Missed** |
 | `treasuries` in 20 s | 12.0 | Met |
 | `spatial` in 45 s; `rivers` in 75 s | 49; 132 | **Missed** |
-| Chains and narrow rivers: 90% in 600 s | At 10,000 firms: chains 195 s; narrow rivers end at 10.6% (90% in 253 s with an earlier seed and build) | **Missed: P5 fails** |
+| Chains and narrow rivers: 90% in 600 s | At 10,000 firms: chains 195 s; narrow rivers 271 s once the rule for lost walks is off, and 10.6% with it | Met after its removal |
 | 99% in 600 s, then silence | 16 of 18 reach 99%, and `rivers` 96.9%; 12 are silent after 28 to 343 s | **Missed** |
 | † Steady trade: no run under 90% | 99.4% or more in 56 runs (earlier build); 99.95% at 40,000 firms | Met |
 | † 3 hops and 300 messages per invoice | 6.1 and 485 at 40,000 firms; 2.2 to 3.6 and 78 to 272 on `tiers` at 2,000 | **Missed** |
 | † Hindsight at least the central solver's; no more refusals | +16 points, but −3 to −9 where limits bind; −0.4 to +2% refusals | **Missed** where limits bind |
 | † 2% restart: at most 10% more messages | +30% at 40,000 firms; 90% in 7.9 s instead of 6.3 | **Missed** |
-| 1% dishonest: 90% | Dropped probes and postponements: 90% in 70 to 110 s at 300 firms. False positive levels with false ages: 83 to 87% † | **Missed** |
+| 1% dishonest: 90% | Dropped postponements: 90% in 70 s at 300 firms. Dropped probes: 88 to 89.8%, and 36% in trade †. False positive levels with false ages: 83 to 87% † | **Missed** |
 | † At most 70 constants; phases as one enum | 69 in `config/`, but over 70 with the literals elsewhere; `Phase` | Enum met; count **missed** |
 | † 100,000 fresh campaign seeds | No split and no failure of P1 to P5; seed 20849872 exceeds the limit on frames | **Missed** by one seed |
 | 100 machines, by size: 90% in 25 s, 99% in 75 s, silence | 65, 31 and 36 s (4d469f9, alternately: 113, 89 and 90); 99% in 109 s; not silent after 170 s | **Missed**; the median is 2.5 times as fast |

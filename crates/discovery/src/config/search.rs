@@ -41,5 +41,3 @@ pub const MAX_HINT_COUNT: usize = 64;
 /// A route expires after this time, and after this many hop times for each edge of its loop.
 pub const MIN_ROUTE_LIFETIME: Duration = Duration::from_secs(30);
 pub const ROUTE_LIFETIME_HOPS: u32 = 8;
-/// A link leaves the plan once this many walks have expired behind it without a lift.
-pub const MAX_LOST_WALK_COUNT: u8 = 8;

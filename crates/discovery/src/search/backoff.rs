@@ -47,17 +47,6 @@ impl Search {
         }
     }
 
-    /// Removes a visit whose walk has left on `link`. That needs no message, because the walk may still be running. All walks
-    /// of a plan that cannot be lifted end at the firm that drops them, so its links are the first to reach the limit.
-    pub(super) fn expire_visit(&mut self, context: &mut Context, visit_id: RouteId, link: LinkId) {
-        self.remove_route(context, visit_id);
-        let lost_walk_count = self.links.get_state(link).lost_walk_count.saturating_add(1);
-        self.links.update_state(&context.planner, link, |state| state.lost_walk_count = lost_walk_count);
-        if lost_walk_count >= MAX_LOST_WALK_COUNT {
-            self.exclude_link(context, link);
-        }
-    }
-
     pub fn is_link_excluded(&self, link: LinkId) -> bool {
         self.backoff.exclusions.iter().any(|&(_, excluded_link)| excluded_link == link)
     }

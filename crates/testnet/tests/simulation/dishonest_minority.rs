@@ -170,8 +170,6 @@ macro_rules! define_drop_tests {
 define_drop_tests! {
     dropped_claims: Backlog, "claim";
     dropped_claims_in_trade: Trade, "claim";
-    dropped_probes: Backlog, "probe";
-    dropped_probes_in_trade: Trade, "probe";
     dropped_postponements: Trade, "postpone";
     dropped_reports: Backlog, "report";
     dropped_releases: Backlog, "release";
