@@ -4,7 +4,7 @@ use anyhow::{Context, ensure};
 use sinbrook_node::api::web::format_page_link;
 use sinbrook_testnet::generate::{GenerateOptions, Shape, generate_workload};
 use sinbrook_testnet::network::{DEFAULT_BASE_PORT, Network, NetworkOptions, wait_for_signal};
-use sinbrook_testnet::run::{DEFAULT_TIMEOUT_SECONDS, RunOptions, run_workload};
+use sinbrook_testnet::run::{RunOptions, run_workload};
 
 use crate::testnet::block_on;
 
@@ -36,21 +36,13 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let directory = tempfile::Builder::new().prefix("sinbrook-demo-").tempdir()?;
     workload.write(directory.path())?;
     let network_options = NetworkOptions::new(directory.path(), arguments.base_port);
-    let options = RunOptions {
-        timeout_seconds: DEFAULT_TIMEOUT_SECONDS,
-        target_percent: None,
-        is_clearing_enabled: true,
-        start_seconds: None,
-        is_resumed: false,
-        are_faults_in_lifts: false,
-    };
     println!(
         "Starting {} firms, each with its own node, to clear {} invoices.",
         arguments.firms,
         workload.invoices.len()
     );
     block_on(async {
-        let outcome = run_workload(directory.path(), &network_options, &options).await?;
+        let outcome = run_workload(directory.path(), &network_options, &RunOptions::default()).await?;
         print!("{}", outcome.report.context("the run gave no report")?);
         ensure!(outcome.is_success, "the run failed a check");
         if !arguments.exit {

@@ -106,11 +106,6 @@ fn list_cells(name: &str, report: &Report) -> [(&'static str, String); 11] {
     let Report { workload, score, lifts, traffic, .. } = report;
     let format_value = |value: Option<f64>| value.map_or("-".into(), |value| format!("{value:.1}"));
     let format_count = |count: f64| format_value(Some(count / workload.trustline_count.max(1) as f64));
-    let exceptions = report.promises.iter().filter_map(|(promise, result)| match result.violation_count {
-        0 => result.undecided.then(|| format!("{promise:?} undecided")),
-        _ => Some(format!("{promise:?} broken")),
-    });
-    let exceptions: Vec<_> = exceptions.collect();
     [
         ("workload", name.into()),
         ("firms", workload.firm_count.to_string()),
@@ -122,6 +117,6 @@ fn list_cells(name: &str, report: &Report) -> [(&'static str, String); 11] {
         ("messages to 90%", format_value(traffic.messages_per_trustline_to_90_percent)),
         ("frames", format_count(traffic.frame_count as f64)),
         ("lift hops", format_count(lifts.committed_count as f64 * lifts.mean_hop_count)),
-        ("promises", if exceptions.is_empty() { "hold".into() } else { exceptions.join(", ") }),
+        ("promises", report.format_exceptions()),
     ]
 }

@@ -26,6 +26,7 @@ use super::{ApiError, AppState, build_application};
 use crate::config::Config;
 use crate::descriptors::{SocketKind, check_descriptor, get_file_limit};
 use crate::listener::accept_connections;
+use crate::peer::configure_stream;
 
 const MAX_CONNECTIONS: usize = 4096;
 const MAX_UNADMITTED_CONNECTIONS: usize = 512;
@@ -74,7 +75,8 @@ fn describe_refusal(stream: &TcpStream, connection_count: usize) -> Option<Strin
 
 /// Serves `stream` until it closes or is admitted. An admitted connection continues in a task of its own.
 async fn admit_connection(stream: TcpStream, responder: Arc<Responder>, shutdown: Watcher) -> io::Result<()> {
-    stream.set_nodelay(true)?;
+    // Only keepalives end an idle connection whose client has vanished.
+    configure_stream(&stream)?;
     rustix::net::sockopt::set_tcp_user_timeout(&stream, UNREAD_RESPONSE_TIMEOUT.as_millis() as u32)?;
     let service_responder = responder.clone();
     let service = service_fn(move |request| service_responder.clone().answer_request(request));

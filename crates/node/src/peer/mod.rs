@@ -28,4 +28,4 @@ pub(crate) use dialer::run_dialer;
 use handshake::AdmissionRequest;
 pub(crate) use handshake::Endpoint;
 pub(crate) use relay::Relay;
-pub(crate) use socket::bind_listener;
+pub(crate) use socket::{bind_listener, configure_stream};

@@ -1,7 +1,7 @@
 //! The first stage: one end of one trustline.
 
 use std::borrow::Borrow;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
@@ -111,7 +111,28 @@ pub struct LogSummary {
     pub violations: Vec<Violation>,
 }
 
+impl LogEnd<'_> {
+    /// Returns how many of this end's `entries` the other end must show, even if the trustline is disconnected.
+    ///
+    /// The follower has stored each document that the sequencer answered as saved. The sequencer shows a document of
+    /// the follower only after the acknowledgement, which a partition can delay.
+    pub fn count_shared_entries<'a>(&self, entries: impl Iterator<Item = &'a Entry>) -> usize {
+        let records =
+            self.records.iter().filter(|record| self.side == Side::Sequencer && record.answer == Answer::Saved);
+        let saved_keys: BTreeSet<_> = records.map(|record| record.get_key(self.side)).collect();
+        let is_saved = |entry: &Entry| match &entry.operation {
+            Operation::Document(document) => saved_keys.contains(&document.get_key(entry.get_author())),
+            _ => false,
+        };
+        (1..).zip(entries).filter(|(_, entry)| is_saved(entry)).last().map_or(0, |(count, _)| count)
+    }
+}
+
 impl ClientRecord {
+    fn get_key(&self, issuer: Side) -> DocumentKey {
+        DocumentKey { issuer, kind: self.kind, number: self.number.clone() }
+    }
+
     /// Creates the record of `document`.
     pub fn from_document(document: &Document, answer: Answer) -> Self {
         Self {
@@ -289,9 +310,8 @@ impl<'a> Replay<'a> {
 
     fn check_records(&mut self) {
         let LogEnd { side, records, .. } = self.end;
-        for ClientRecord { kind, number, amount, answer } in records {
-            let key = DocumentKey { issuer: side, kind: *kind, number: number.clone() };
-            let problem = match (self.document_amounts.remove(&key), answer) {
+        for record @ ClientRecord { kind, number, amount, answer } in records {
+            let problem = match (self.document_amounts.remove(&record.get_key(side)), answer) {
                 (None, Answer::Saved) => "was answered as saved and is missing".into(),
                 (Some(_), Answer::Refused) => "was refused and is saved".into(),
                 (Some(saved), _) if saved != *amount => format!("was sent as {amount} and is saved as {saved}"),

@@ -14,11 +14,11 @@ mod shard;
 #[cfg(test)]
 mod tests;
 
+use std::fmt;
 use std::time::Duration;
 
-use std::fmt;
-
 use serde::{Deserialize, Serialize};
+use sinbrook_protocol::Time;
 
 pub use history::{FaultHistory, HistoryReport, SplitFirm, check_history, get_resolution_timeout};
 pub use log::{Answer, ClientRecord, LiftEdge, LiftKey, LogEnd, LogSummary, Settlement, summarize_log};
@@ -26,6 +26,19 @@ pub use shard::{LostFirms, Shard, ShardReport, split_summaries};
 
 /// No failures split a lift if all of them end within this time. The checker states it independently of the protocol.
 pub(crate) const MAX_HARMLESS_OUTAGE: Duration = Duration::from_hours(7 * 24);
+
+/// The seconds in which P5 requires 90% of the optimum to be cancelled.
+pub const MAX_CLEARING_SECONDS: u32 = 600;
+/// [`MAX_CLEARING_SECONDS`] as a duration.
+pub(crate) const MAX_CLEARING_TIME: Duration = Duration::from_secs(MAX_CLEARING_SECONDS as u64);
+
+/// Returns when a run times out whose last invoice or fault is scheduled for `schedule_end`.
+///
+/// P5 counts from `last_answer`, which is later. A `timeout` that is long enough for P5 must not leave it undecided.
+pub(crate) fn get_run_deadline(schedule_end: Time, last_answer: Time, timeout: Duration) -> Time {
+    let deadline = schedule_end + timeout;
+    if timeout < MAX_CLEARING_TIME { deadline } else { deadline.max(last_answer + MAX_CLEARING_TIME) }
+}
 
 /// A property that a run must have. `docs/promises.md` defines each one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -182,3 +182,15 @@ fn reports_a_key_replacement() {
     let operation = Operation::ReplaceKey { side: Side::Follower, signing_key: PublicKey([7; 32]) };
     assert_broken(Promise::P1, "key is replaced", |ring| ring.logs[0].push(build_entry(Side::Sequencer, operation)));
 }
+
+#[test]
+fn a_disconnected_follower_must_have_what_the_sequencer_answered_as_saved() {
+    let log = &Ring::new().logs[0];
+    for (side, answer, expected_count) in
+        [(Side::Sequencer, Answer::Saved, 3), (Side::Sequencer, Answer::Unknown, 0), (Side::Follower, Answer::Saved, 0)]
+    {
+        let records = &[build_record("1", 80, answer)];
+        let end = LogEnd { trustline: TRUSTLINE, firm: 0, peer: 1, side, records, shown_heads: &[] };
+        assert_eq!(end.count_shared_entries(log.iter()), expected_count);
+    }
+}

@@ -8,12 +8,13 @@ use rand::seq::index::sample;
 use sinbrook_protocol::Amount;
 
 use super::Generator;
+use crate::checker::MAX_CLEARING_TIME;
 use crate::workload::{Invoice, NEW_CYCLE_PREFIX, Trustline};
 
 const MAX_HOP_COUNT: usize = 8;
 const MAX_ATTEMPT_COUNT: usize = 10_000;
-/// The firms of a cycle have no fault for this long after its invoices, which is the time that P5 allows.
-const FAULT_FREE_MS: u64 = 600_000;
+/// The firms of a cycle have no fault for this long after its invoices.
+const FAULT_FREE_MS: u64 = MAX_CLEARING_TIME.as_millis() as u64;
 
 impl Generator<'_> {
     /// Adds the trustlines and invoices of `--new-cycles`, within a live period that begins at `start_ms`.

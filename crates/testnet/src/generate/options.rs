@@ -6,6 +6,7 @@ use std::ops::RangeInclusive;
 use anyhow::ensure;
 use clap::{Args, Command, FromArgMatches, ValueEnum};
 use sinbrook_protocol::Amount;
+use sinbrook_protocol::ledger::MAX_HOP_COUNT;
 
 use super::BURST_INVOICE_COUNT;
 use super::economies::MIN_ECONOMY_FIRM_COUNT;
@@ -15,7 +16,7 @@ use crate::workload::FaultAction;
 const MAX_FIRM_COUNT: usize = 1_000_000;
 const MAX_ROW_COUNT: f64 = 50_000_000.0;
 /// The length of the longest loop that a lift can cancel.
-const MAX_RING_HOP_COUNT: usize = 2047;
+const MAX_RING_HOP_COUNT: usize = MAX_HOP_COUNT as usize;
 const DAY_SECONDS: u32 = 86_400;
 
 /// The structure of a debt graph.

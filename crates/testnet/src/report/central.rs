@@ -7,11 +7,12 @@ use serde::{Deserialize, Serialize};
 use sinbrook_protocol::Amount;
 
 use super::{InvoiceOutcome, InvoiceResult};
+use crate::checker::MAX_CLEARING_TIME;
 use crate::optimum::compute_cancelled_amounts;
 use crate::workload::{Workload, compute_total_debt};
 
-/// The time between two runs of the central solver, which is the time that P5 allows.
-const SOLVER_INTERVAL: Duration = Duration::from_secs(600);
+/// The time between two runs of the central solver.
+const SOLVER_INTERVAL: Duration = MAX_CLEARING_TIME;
 
 /// What the saved live invoices add to the balances, by interval of the central solver and by trustline index.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

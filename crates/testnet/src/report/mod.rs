@@ -15,7 +15,7 @@ use std::time::Duration;
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 
-use crate::checker::{HistoryReport, Promise, SplitFirm, Violation};
+use crate::checker::{HistoryReport, MAX_CLEARING_SECONDS, MAX_CLEARING_TIME, Promise, SplitFirm, Violation};
 use crate::workload::Workload;
 pub use central::BalanceChanges;
 pub use cycles::{CycleInvoice, CycleReport, list_cycle_invoices};
@@ -226,9 +226,11 @@ impl Report {
     pub fn check_progress(&mut self, duration: Duration) {
         let result = self.promises.entry(Promise::P5).or_default();
         let problem = match self.score.seconds_to_90_percent {
-            Some(seconds) if seconds <= 600.0 => return,
-            Some(seconds) => format!("cancelling 90% of the optimum took {seconds:.0} s, which is more than 600 s"),
-            None if self.silence.is_none() && duration.as_secs() < 600 => return result.undecided = true,
+            Some(seconds) if seconds <= MAX_CLEARING_TIME.as_secs_f64() => return,
+            Some(seconds) => format!(
+                "cancelling 90% of the optimum took {seconds:.0} s, which is more than {MAX_CLEARING_SECONDS} s"
+            ),
+            None if self.silence.is_none() && duration < MAX_CLEARING_TIME => return result.undecided = true,
             None => format!("the run ended with {:.2}% of the optimum cancelled, below 90%", self.score.percent),
         };
         self.add_violation(Violation::new(Promise::P5, problem));
@@ -248,7 +250,17 @@ impl Report {
 
 #[cfg(test)]
 mod tests {
+    use sinbrook_protocol::Time;
+
     use super::*;
+    use crate::checker::get_run_deadline;
+
+    #[test]
+    fn the_latency_of_the_last_invoice_does_not_leave_p5_undecided() {
+        let (sent_at, saved_at, mut report) = (Time(0), Time(20_000), Report::default());
+        report.check_progress(get_run_deadline(sent_at, saved_at, MAX_CLEARING_TIME) - saved_at);
+        assert!(!report.is_success());
+    }
 
     #[test]
     fn percentiles_use_the_nearest_rank() {

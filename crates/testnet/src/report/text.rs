@@ -28,6 +28,21 @@ impl Report {
     pub fn format_promises(&self) -> String {
         join_items(self.promises.iter().map(|(&promise, result)| format_verdict(promise, result)))
     }
+
+    /// Returns the promises that do not hold and the number of errors and lost hosts, or "hold" if there are none.
+    pub fn format_exceptions(&self) -> String {
+        let promises = self.promises.iter().filter_map(|(promise, result)| match result.violation_count {
+            0 => result.undecided.then(|| format!("{promise:?} undecided")),
+            _ => Some(format!("{promise:?} broken")),
+        });
+        let counts = [("errors", self.errors.len()), ("lost hosts", self.hosts.lost_indexes.len())];
+        let counts = counts.into_iter().filter(|&(_, count)| count > 0).map(|(name, count)| format!("{name}: {count}"));
+        match join_items(promises.chain(counts)) {
+            _ if self.promises.is_empty() => "not checked".into(),
+            exceptions if exceptions.is_empty() => "hold".into(),
+            exceptions => exceptions,
+        }
+    }
 }
 
 fn format_verdict(promise: Promise, result: &PromiseResult) -> String {
@@ -221,5 +236,19 @@ impl Display for HostReport {
 impl Display for Distribution {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
         write!(formatter, "p50 {:.2}, p99 {:.2}, max {:.2}", self.p50, self.p99, self.max)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_checked_run_without_errors_or_lost_hosts_has_no_exception() {
+        assert_eq!(Report::default().format_exceptions(), "not checked");
+        let mut report = Report::new(Default::default(), &Default::default());
+        assert_eq!(report.format_exceptions(), "hold");
+        (report.errors, report.hosts.lost_indexes) = (vec!["a node ended".into()], vec![3, 4]);
+        assert_eq!(report.format_exceptions(), "errors: 1, lost hosts: 2");
     }
 }

@@ -4,83 +4,24 @@
 //! The coordinator gets only totals. If a host is lost meanwhile, the others start again without it.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use serde::{Deserialize, Serialize};
 use sinbrook_books::calendar::read_wall_clock;
-use sinbrook_protocol::Time;
 use tokio::time::Instant;
 
 use super::digest::{HostDigest, LogDigest, RunDigest};
-use super::faults::get_period;
 use super::journal::Record;
+use super::plan::CheckPlan;
 use super::snapshot::StartingPoint;
 use super::{Run, logs};
-use crate::checker::{FaultHistory, LogSummary, LostFirms, MAX_HARMLESS_OUTAGE, Shard, split_summaries};
+use crate::checker::{LogSummary, Shard, split_summaries};
 use crate::network::process::read_peak_memory;
 use crate::network::quorum::QUORUM_PERCENT;
 use crate::network::run_blocking;
 use crate::report::{InvoiceOutcome, InvoiceResult, Report};
 
-const MAX_SHARD_COUNT: usize = 64;
 const FETCH_CONCURRENCY: usize = 128;
-
-/// What all hosts must agree on before they check the logs.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct CheckPlan {
-    /// The hosts that take part, in ascending order.
-    hosts: Vec<usize>,
-    /// The host and the period of each time that a host was down, paused or cut off.
-    host_outages: Vec<(usize, [Time; 2])>,
-    /// The trustlines that are still down because their hosts cannot reach each other.
-    pub partitioned_trustlines: BTreeSet<usize>,
-    /// When the last partition between two hosts ended.
-    healed_at: Time,
-    /// When clearing was switched on.
-    pub start: Time,
-    /// When the measured phase ended.
-    end: Time,
-    /// When the last live invoice was saved.
-    pub last_saved_at: Option<Time>,
-}
-
-/// The faults of a run, by firm.
-pub struct FirmFaults {
-    pub history: FaultHistory,
-    /// The firms that had a fault or are lost.
-    pub faulted_firms: BTreeSet<usize>,
-    pub lost: LostFirms,
-}
-
-impl CheckPlan {
-    fn merge(mut self, other: Self) -> Self {
-        self.hosts.extend(other.hosts);
-        self.host_outages.extend(other.host_outages);
-        self.partitioned_trustlines.extend(other.partitioned_trustlines);
-        Self {
-            healed_at: self.healed_at.max(other.healed_at),
-            last_saved_at: self.last_saved_at.max(other.last_saved_at),
-            ..self
-        }
-    }
-
-    /// Returns when the score's clock starts.
-    pub fn get_clock_start(&self) -> Time {
-        self.last_saved_at.unwrap_or(self.start)
-    }
-
-    /// Returns the time after which a lift counts for the score. In a backlog run every lift does, on any clock.
-    pub fn get_cutoff(&self) -> Time {
-        self.last_saved_at.unwrap_or_default()
-    }
-
-    /// Returns the host that checks each shard. They are the last ones, because the first ones have the hubs.
-    fn get_checkers(&self) -> &[usize] {
-        &self.hosts[self.hosts.len().saturating_sub(MAX_SHARD_COUNT)..]
-    }
-}
 
 impl Run<'_> {
     /// Checks the logs, and returns whether the run is a success. The coordinator also returns the report.
@@ -152,21 +93,6 @@ impl Run<'_> {
         self.journal.append(Record::Sample(self.monitor.get_sample()))
     }
 
-    async fn agree_on_plan(&self, attempt: u32, results: &[InvoiceResult], end: Time) -> anyhow::Result<CheckPlan> {
-        let (step, hosts) = (format!("plan-{attempt}"), &self.exchange.hosts);
-        let saved_results = results.iter().filter(|result| result.outcome == InvoiceOutcome::Saved);
-        let own_part = CheckPlan {
-            partitioned_trustlines: self.find_partitioned_trustlines().await?,
-            healed_at: self.partitions.healed_at.get(),
-            end,
-            hosts: vec![hosts.index],
-            host_outages: self.journal.get_contents().outages.iter().map(|&period| (hosts.index, period)).collect(),
-            start: self.start,
-            last_saved_at: saved_results.map(|result| self.start + result.get_answer_time(&self.share.workload)).max(),
-        };
-        self.exchange.reduce_messages(&step, &own_part, CheckPlan::merge).await
-    }
-
     /// Reads this host's logs, publishes their shards, and checks this host's shard if it has one.
     async fn digest_logs(
         &self,
@@ -209,34 +135,16 @@ impl Run<'_> {
         Ok(shard)
     }
 
-    fn list_faults(&self, plan: &CheckPlan) -> FirmFaults {
-        let (workload, hosts) = (&self.share.workload, &self.exchange.hosts);
-        let mut outages: Vec<_> =
-            workload.faults.iter().map(|fault| (fault.firm, get_period(fault, self.start))).collect();
-        for &(host, period) in &plan.host_outages {
-            outages.extend(hosts.get_firms(host).iter().map(|&firm| (firm, period)));
-        }
-        let lost_hosts = (0..hosts.get_count()).filter(|host| !plan.hosts.contains(host));
-        let lost_firms = lost_hosts.flat_map(|host| hosts.get_firms(host)).copied();
-        let firms: BTreeSet<_> = lost_firms.clone().map(|firm| firm as u32).collect();
-        let pairs = workload.trustlines.iter().map(|trustline| trustline.firms.map(|firm| firm as u32));
-        let pairs = pairs.enumerate().filter(|(index, pair)| {
-            plan.partitioned_trustlines.contains(index) || pair.iter().any(|firm| firms.contains(firm))
-        });
-        let (trustlines, history) = (pairs.map(|(_, pair)| pair).collect(), summarize_outages(&outages));
-        FirmFaults {
-            history: FaultHistory { healed_at: history.healed_at.max(plan.healed_at), ..history },
-            faulted_firms: outages.iter().map(|&(firm, _)| firm).chain(lost_firms.clone()).collect(),
-            lost: LostFirms::new(firms, trustlines),
-        }
-    }
-
     /// Adds what the journal has to the `digest` of the measured phase.
     fn complete_digest(&self, digest: HostDigest) -> HostDigest {
         let contents = self.journal.get_contents();
-        let outcomes = contents.setup.unsaved_outcomes.values();
+        let backlog_outcomes = contents.setup.unsaved_outcomes.iter().map(|(&index, &outcome)| (index, outcome));
+        let live_outcomes = contents.answers.values().map(|result| (result.index, result.outcome));
+        let get_refused_index = |(index, outcome)| (outcome == InvoiceOutcome::Refused).then_some(index);
+        let refused_indexes = backlog_outcomes.clone().chain(live_outcomes).filter_map(get_refused_index);
         HostDigest {
-            backlog_refused_count: outcomes.filter(|&&outcome| outcome == InvoiceOutcome::Refused).count(),
+            backlog_refused_count: backlog_outcomes.filter_map(get_refused_index).count(),
+            unjustified_refusal_count: self.share.workload.count_unjustified_refusals(refused_indexes),
             samples: contents.samples.clone(),
             queue_times: contents.queue_times.clone(),
             poll_period: self.monitor.period,
@@ -255,25 +163,5 @@ impl Run<'_> {
         if self.options.is_clearing_enabled {
             report.check_progress(duration);
         }
-    }
-}
-
-fn summarize_outages(outages: &[(usize, [Time; 2])]) -> FaultHistory {
-    let first_start = outages.iter().map(|(_, [start, _])| *start).min().unwrap_or_default();
-    let late_outages = outages.iter().filter(|(_, [_, end])| *end - first_start > MAX_HARMLESS_OUTAGE);
-    FaultHistory {
-        unreachable_firms: late_outages.map(|&(firm, _)| firm as u32).collect(),
-        healed_at: outages.iter().map(|(_, [_, end])| *end).max().unwrap_or_default(),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_outages_that_end_late_allow_a_split() {
-        let outages = [(1, [Time(0), Time(0) + MAX_HARMLESS_OUTAGE]), (2, [Time(90), Time(1) + MAX_HARMLESS_OUTAGE])];
-        assert_eq!(summarize_outages(&outages).unreachable_firms, [2].into());
     }
 }

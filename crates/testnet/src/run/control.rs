@@ -13,6 +13,7 @@ use super::journal::{HostSample, Record};
 use super::snapshot::{BalanceSnapshot, StartingPoint};
 use super::target::{LiveTarget, Step};
 use super::{Run, faults};
+use crate::checker::get_run_deadline;
 use crate::network::exchange::Delivery;
 
 const HEARTBEAT_STEP: &str = "heartbeat";
@@ -177,7 +178,7 @@ impl Run<'_> {
     /// Shows the progress of all hosts, and stops them at silence, at the target or at the timeout.
     async fn coordinate_hosts(&self, backlog: Option<&StartingPoint>) -> anyhow::Result<()> {
         let (hosts, options, live_count) = (&self.share.hosts, self.options, self.share.summary.live_invoice_count);
-        let deadline = self.get_schedule_end() + Duration::from_secs(options.timeout_seconds.into());
+        let (schedule_end, timeout) = (self.get_schedule_end(), Duration::from_secs(options.timeout_seconds.into()));
         let mut live_target = options.target_percent.filter(|_| live_count > 0).map(LiveTarget::new);
         loop {
             sleep(SAMPLE_INTERVAL).await;
@@ -207,6 +208,7 @@ impl Run<'_> {
 
             let is_done = is_complete && total.done_at.is_some();
             let is_silent = is_done && total.is_silent();
+            let deadline = get_run_deadline(schedule_end, total.done_at.unwrap_or(schedule_end), timeout);
             if is_silent || (is_done && is_target_reached) || read_wall_clock() > deadline {
                 self.exchange.publish_replies(HEARTBEAT_STEP, [Directive::Stop { is_silent }]);
                 return Ok(());

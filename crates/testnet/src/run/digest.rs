@@ -6,9 +6,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::{Amount, Time};
 
-use super::check::{CheckPlan, FirmFaults};
 use super::journal::HostSample;
 use super::monitor::NodeUsage;
+use super::plan::{CheckPlan, FirmFaults};
 use super::snapshot::StartingPoint;
 use crate::checker::{LogSummary, Shard, ShardReport};
 use crate::network::Share;
@@ -25,6 +25,8 @@ const TIMELINE_RESOLUTION: Duration = Duration::from_millis(100);
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct HostDigest {
     pub backlog_refused_count: usize,
+    /// See [`Workload::count_unjustified_refusals`].
+    pub unjustified_refusal_count: usize,
     pub usages: Vec<NodeUsage>,
     pub traffic: TrafficTally,
     pub samples: Vec<HostSample>,
@@ -197,6 +199,10 @@ impl RunDigest {
         report.errors.extend(logs.compare_splits_with_logs(|firm| share.hosts.is_firm_lost(firm)));
         let count = logs.unanswered_count;
         report.errors.extend((count > 0).then(|| format!("{count} live invoices got no final answer")));
+        let count: usize = hosts.iter().map(|host| host.unjustified_refusal_count).sum();
+        report
+            .errors
+            .extend((count > 0).then(|| format!("{count} invoices were refused although their limits cover them")));
         report
     }
 

@@ -150,6 +150,8 @@ impl Ledger {
             let summarize = |end| summarize_log(end, entries.iter().map(|stored| &stored.entry));
             let heads = entries.iter().map(|stored| stored.get_head());
             let earlier_heads = std::iter::once(Head::from_trustline(trustline)).chain(heads).zip(&entries);
+            let earlier_heads =
+                earlier_heads.skip(end.count_shared_entries(entries.iter().map(|stored| &stored.entry)));
             let earlier_heads = earlier_heads.filter(|(_, next)| next.entry.booked_at > *settled_until);
             summaries
                 .push(LogSummary { earlier_heads: earlier_heads.map(|(head, _)| head).collect(), ..summarize(end) });

@@ -112,6 +112,7 @@ impl<'a> Monitor<'a> {
     /// Polls each node at a fixed interval, spread evenly. It returns only if a node exits by itself.
     pub async fn poll_continuously(&self) -> anyhow::Result<()> {
         let (node_count, period) = (self.network.nodes.len() as f64, self.period);
+        self.states.values().for_each(|state| state.borrow_mut().window_start.0 = read_wall_clock());
         let pollers = (0..).zip(&self.network.nodes).map(async |(index, node)| {
             let mut interval = interval_at(Instant::now() + period.mul_f64(f64::from(index) / node_count), period);
             interval.set_missed_tick_behavior(MissedTickBehavior::Skip);

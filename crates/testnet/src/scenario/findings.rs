@@ -7,6 +7,7 @@ use sinbrook_protocol::Amount;
 
 use super::PERIOD_SECONDS;
 use super::activity::Activity;
+use crate::checker::MAX_CLEARING_SECONDS;
 use crate::report::Report;
 
 /// The length of the shortest loop in a probe storm.
@@ -105,9 +106,13 @@ pub(super) fn check_backlog(Report { workload, score, .. }: &Report) -> Finding 
 pub(super) fn check_results(Report { workload, score, invoices, silence, .. }: &Report) -> Vec<Finding> {
     let start = if workload.live_invoice_count > 0 { "the last invoice" } else { "clearing started" };
     let mut text = format!("The nodes cancelled {:.2}% of the debt that was clearable after {start}", score.percent);
-    text.extend(score.seconds_to_90_percent.map(|seconds| format!(", 90% within {seconds:.1} s (promised: 600 s)")));
+    text.extend(
+        score
+            .seconds_to_90_percent
+            .map(|seconds| format!(", 90% within {seconds:.1} s (promised: {MAX_CLEARING_SECONDS} s)")),
+    );
     text.extend(silence.map(|silence| format!(", and fell silent after {:.1} s", silence.seconds_to_silence)));
-    let is_met = score.seconds_to_90_percent.is_some_and(|seconds| seconds <= 600.0);
+    let is_met = score.seconds_to_90_percent.is_some_and(|seconds| seconds <= MAX_CLEARING_SECONDS.into());
     let mut findings = vec![Finding { is_met, labels: RESULT, text: text + "." }];
     if workload.live_invoice_count > 0 {
         let text = format!(

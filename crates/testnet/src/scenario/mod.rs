@@ -6,7 +6,7 @@ mod findings;
 use std::collections::BTreeSet;
 
 use anyhow::{Context, ensure};
-use clap::{Args, Command, FromArgMatches, ValueEnum};
+use clap::{Args, ValueEnum};
 use sinbrook_protocol::Amount;
 
 use crate::generate::{GenerateOptions, Shape, generate_workload};
@@ -121,9 +121,8 @@ async fn run_attempt(
 ) -> anyhow::Result<(Report, Vec<Finding>)> {
     let workload = options.generate_workload()?;
     workload.write(&network_options.directory)?;
-    let matches = RunOptions::augment_args(Command::new("run")).try_get_matches_from(["run", "--faults-in-lifts"])?;
-    let outcome =
-        run_workload(&network_options.directory, network_options, &RunOptions::from_arg_matches(&matches)?).await?;
+    let run_options = RunOptions { are_faults_in_lifts: true, ..RunOptions::default() };
+    let outcome = run_workload(&network_options.directory, network_options, &run_options).await?;
     let (report, nodes) = (outcome.report.context("the run gave no report")?, &outcome.network.nodes);
     let hub = nodes.iter().max_by_key(|node| node.trustlines.len()).context("the network has no node")?;
     let mut findings = match options.scenario {

@@ -2,6 +2,7 @@
 
 mod files;
 mod placement;
+mod refusals;
 mod relays;
 
 use std::collections::BTreeSet;

@@ -55,7 +55,7 @@ impl Workload {
         let mut relays_by_firm = vec![Vec::new(); self.firms.len()];
         for &relay in &relays {
             for trustline in trustlines_by_firm[relay].iter().map(|&index| &self.trustlines[index]) {
-                relays_by_firm[trustline.firms[1 - trustline.get_end(relay)]].push(relay);
+                relays_by_firm[trustline.get_peer(relay)].push(relay);
             }
         }
 

@@ -191,7 +191,7 @@ impl Host {
         }
         self.traffic.last_sent_at = self.now;
         self.turn_totals.message_count += frame.messages.len() as u64;
-        self.spend_time_on(&frame);
+        self.charge_frame(&frame);
         self.send_packet(slot, connection, Payload::Frame(frame));
     }
 
@@ -298,13 +298,13 @@ impl Host {
             interceptor(self.now, Direction::Incoming, firm, &mut frame);
         }
         self.is_boosted |= frame.has_document();
-        self.spend_time_on(&frame);
+        self.charge_frame(&frame);
         if let (Some(link), Some((node, now))) = (link, self.get_node()) {
             node.handle_frame(now, link, frame);
         }
     }
 
-    fn spend_time_on(&mut self, frame: &Frame) {
+    fn charge_frame(&mut self, frame: &Frame) {
         self.busy_until = self.busy_until + self.options.cpu_times.frame;
         let traffic = &mut self.traffic;
         if self.now >= traffic.second_end {

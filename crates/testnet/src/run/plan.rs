@@ -1,0 +1,132 @@
+//! What the hosts agree on before they check the logs: who takes part, and which faults the run had.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use sinbrook_protocol::Time;
+
+use super::Run;
+use super::faults::get_period;
+use crate::checker::{FaultHistory, LostFirms, MAX_HARMLESS_OUTAGE};
+use crate::report::{InvoiceOutcome, InvoiceResult};
+
+const MAX_SHARD_COUNT: usize = 64;
+
+/// What all hosts must agree on before they check the logs.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct CheckPlan {
+    /// The hosts that take part, in ascending order.
+    pub hosts: Vec<usize>,
+    /// The host and the period of each time that a host was down, paused or cut off.
+    host_outages: Vec<(usize, [Time; 2])>,
+    /// The trustlines that are still down because their hosts cannot reach each other.
+    pub partitioned_trustlines: BTreeSet<usize>,
+    /// When the last partition between two hosts ended.
+    healed_at: Time,
+    /// When clearing was switched on.
+    pub start: Time,
+    /// When the measured phase ended.
+    pub end: Time,
+    /// When the last live invoice was saved.
+    pub last_saved_at: Option<Time>,
+}
+
+/// The faults of a run, by firm.
+pub struct FirmFaults {
+    pub history: FaultHistory,
+    /// The firms that had a fault or are lost.
+    pub faulted_firms: BTreeSet<usize>,
+    pub lost: LostFirms,
+}
+
+impl CheckPlan {
+    fn merge(mut self, other: Self) -> Self {
+        self.hosts.extend(other.hosts);
+        self.host_outages.extend(other.host_outages);
+        self.partitioned_trustlines.extend(other.partitioned_trustlines);
+        Self {
+            healed_at: self.healed_at.max(other.healed_at),
+            last_saved_at: self.last_saved_at.max(other.last_saved_at),
+            ..self
+        }
+    }
+
+    /// Returns when the score's clock starts.
+    pub fn get_clock_start(&self) -> Time {
+        self.last_saved_at.unwrap_or(self.start)
+    }
+
+    /// Returns the time after which a lift counts for the score. In a backlog run every lift does, on any clock.
+    pub fn get_cutoff(&self) -> Time {
+        self.last_saved_at.unwrap_or_default()
+    }
+
+    /// Returns the host that checks each shard. They are the last ones, because the first ones have the hubs.
+    pub fn get_checkers(&self) -> &[usize] {
+        &self.hosts[self.hosts.len().saturating_sub(MAX_SHARD_COUNT)..]
+    }
+}
+
+impl Run<'_> {
+    pub(super) async fn agree_on_plan(
+        &self,
+        attempt: u32,
+        results: &[InvoiceResult],
+        end: Time,
+    ) -> anyhow::Result<CheckPlan> {
+        let (step, hosts) = (format!("plan-{attempt}"), &self.exchange.hosts);
+        let saved_results = results.iter().filter(|result| result.outcome == InvoiceOutcome::Saved);
+        let own_part = CheckPlan {
+            partitioned_trustlines: self.find_partitioned_trustlines().await?,
+            healed_at: self.partitions.healed_at.get(),
+            end,
+            hosts: vec![hosts.index],
+            host_outages: self.journal.get_contents().outages.iter().map(|&period| (hosts.index, period)).collect(),
+            start: self.start,
+            last_saved_at: saved_results.map(|result| self.start + result.get_answer_time(&self.share.workload)).max(),
+        };
+        self.exchange.reduce_messages(&step, &own_part, CheckPlan::merge).await
+    }
+
+    pub(super) fn list_faults(&self, plan: &CheckPlan) -> FirmFaults {
+        let (workload, hosts) = (&self.share.workload, &self.exchange.hosts);
+        let mut outages: Vec<_> =
+            workload.faults.iter().map(|fault| (fault.firm, get_period(fault, self.start))).collect();
+        for &(host, period) in &plan.host_outages {
+            outages.extend(hosts.get_firms(host).iter().map(|&firm| (firm, period)));
+        }
+        let lost_hosts = (0..hosts.get_count()).filter(|host| !plan.hosts.contains(host));
+        let lost_firms = lost_hosts.flat_map(|host| hosts.get_firms(host)).copied();
+        let firms: BTreeSet<_> = lost_firms.clone().map(|firm| firm as u32).collect();
+        let pairs = workload.trustlines.iter().map(|trustline| trustline.firms.map(|firm| firm as u32));
+        let pairs = pairs.enumerate().filter(|(index, pair)| {
+            plan.partitioned_trustlines.contains(index) || pair.iter().any(|firm| firms.contains(firm))
+        });
+        let (trustlines, history) = (pairs.map(|(_, pair)| pair).collect(), summarize_outages(&outages));
+        FirmFaults {
+            history: FaultHistory { healed_at: history.healed_at.max(plan.healed_at), ..history },
+            faulted_firms: outages.iter().map(|&(firm, _)| firm).chain(lost_firms.clone()).collect(),
+            lost: LostFirms::new(firms, trustlines),
+        }
+    }
+}
+
+fn summarize_outages(outages: &[(usize, [Time; 2])]) -> FaultHistory {
+    let first_start = outages.iter().map(|(_, [start, _])| *start).min().unwrap_or_default();
+    let late_outages = outages.iter().filter(|(_, [_, end])| *end - first_start > MAX_HARMLESS_OUTAGE);
+    FaultHistory {
+        unreachable_firms: late_outages.map(|&(firm, _)| firm as u32).collect(),
+        healed_at: outages.iter().map(|(_, [_, end])| *end).max().unwrap_or_default(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_outages_that_end_late_allow_a_split() {
+        let outages = [(1, [Time(0), Time(0) + MAX_HARMLESS_OUTAGE]), (2, [Time(90), Time(1) + MAX_HARMLESS_OUTAGE])];
+        assert_eq!(summarize_outages(&outages).unreachable_firms, [2].into());
+    }
+}
