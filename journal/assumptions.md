@@ -111,3 +111,20 @@ The QuickBooks and Odoo layouts were not checked a second time. `docs/accounting
 | `cpu/present` gives the number of cores | The kernel's `cputopology` page: only those in `online` are scheduled | **Not with offline cores.** The run queue then looks shorter, but the thread's own wait is still measured |
 | A node works without the right to raise priorities | Tried: two nodes of the user `nobody` connected, saved invoices, booked a statement and wrote a backup, at nice 0 and without a warning | Holds |
 | A boost ends with its document | Not read: Linux gives a new thread the nice value of its creator | Only the blocking threads reset it. A hub's workers keep it if they start during a boost, which is harmless because the engine waits for them |
+
+## Keepalives, groups and child processes
+
+Read against the Linux manual pages 6.03.
+
+| The code assumes | The source says | Result |
+|---|---|---|
+| `TCP_USER_TIMEOUT` ends an API connection whose client is gone | `tcp(7)`: it covers only unacknowledged or buffered data, and probes need `SO_KEEPALIVE` | **Was wrong.** Each idle client that lost power kept one of 4,096 connections until a restart. They now have keepalives |
+| A short read has emptied an edge-triggered socket | `epoll(7)` says so for streams | Holds |
+| Any user may select Reno | `tcp(7)`: it is in the default `tcp_allowed_congestion_control` | Holds |
+| Any backlog is accepted | `listen(2)`: it is capped at `somaxconn`, by default 4,096 | Holds |
+| A trial bind finds a port that is in use, despite `SO_REUSEADDR` | `socket(7)`: it fails beside a listener | Holds |
+| `setpriority` changes one thread | `getpriority(2)`: on Linux it does | Holds |
+| A boost lets invoices pass all other work on the computer | `sched(7)`: a nice value counts only within one cgroup or autogroup | **Only within the group.** The harness's nodes share its session. The manual now says so |
+| The fourth field of `/proc/loadavg` is the present run queue | `proc(5)`: the runnable threads of the whole system | Holds. That includes cores which the node may not use |
+| A node never outlives its harness | `prctl(2)`: no signal comes if the parent died before `PR_SET_PDEATHSIG`. `exit(3)`: a stopped orphan gets SIGHUP | **Not while it starts.** `testnet down` finds such a node |
+| `ru_maxrss` is in kilobytes | `getrusage(2)` | Holds |

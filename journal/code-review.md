@@ -184,3 +184,38 @@ succeed where it is still allowed.
 |---|---|
 | Two tests of the journal are marked as ignored | They need hledger, and `cargo test` must need nothing. `.ci/run` runs them |
 | A journal that is downloaded with the read-only token counts as an export of its set-offs | An accounting program may fetch it with that token |
+
+## Fourth review
+
+A model that had written none of it read the page's JavaScript and `crates/testnet/src`, except the graph shapes, the simulator's
+run queue and most unit tests. Its main question was whether a report can look better than its run.
+
+### Faults
+
+All were found by reading. The first four have a unit test of the new rule, but no run that shows the old fault.
+
+| Fault | Effect | Fix |
+|---|---|---|
+| The timeout counted from the last invoice's send time, and P5 from its answer | A live run that was neither silent nor at 90% stopped just short of 600 s. P5 was then `undecided`, with exit status 0 | A timeout of 600 s or more lasts until P5 is decided |
+| Nothing checked a refusal | Nodes that refused every invoice would have scored 100% of an optimum of zero, with every promise held | On real processes, it is an error unless a limit binds or a number repeats |
+| Across a lasting partition, any prefix of the other end's log passed | A sequencer that answered `saved` too early would have passed P1 in the one situation that exposes it | The follower's log must include those documents |
+| `testnet table` ignored errors, lost hosts and missing checks | It printed `hold` for a failed run, and for the file `{}` | It names them |
+| The first window of a node's peak rate started in 1970 | The peak omitted the messages before the first poll | It starts with the polls |
+| The pilot's `sinbrook clearing off` followed `sinbrook run &` at once (found by running it) | It failed, and clearing stayed on | The page repeats it |
+
+No wrong answer and no unused export was found in the page. `duplicates` finds only imports and declarations in both.
+
+### Structure
+
+- `run/plan.rs` and `network/trustlines.rs` are split from files with two jobs, which ends the import cycle of `check` and `digest`.
+- The 600 s of P5, the maximum hop count and the default options of a run are each written once.
+
+### Declined
+
+| Finding | Why it stays |
+|---|---|
+| P4 counts from the end of the run's last fault, also for a loop without one. A heartbeat that is 5 s late counts as a fault | That is what P4 says. `oldest_unfaulted_reservation_seconds` shows the rest |
+| A silent lost host does not fail a run, and takes its invoices' latencies with it | The report and the table name it |
+| The simulator's score starts at the last answer, also if that is a refusal, and it accepts every refusal | Its results must stay comparable, and its clients do not repeat after `outbox_full` |
+| Across a lasting partition, the follower's saved documents are not sought at the sequencer | They may be in its unconfirmed tail, which the checker does not read |
+| The two hledger tests stay marked as ignored | As in the third review |
