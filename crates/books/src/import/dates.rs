@@ -20,7 +20,7 @@ impl DateOrder {
     ///
     /// A two-digit year proves nothing, because it may also come first.
     pub(super) fn infer(text: &str) -> Option<Self> {
-        let has_full_year = split_parts(text).get(2)?.len() == 4;
+        let has_full_year = split_parts(text).nth(2)?.len() == 4;
         match [Self::DayFirst, Self::MonthFirst].map(|order| parse_with_order(text, order)) {
             [Some(_), None] if has_full_year => Some(Self::DayFirst),
             [None, Some(_)] if has_full_year => Some(Self::MonthFirst),
@@ -59,13 +59,25 @@ pub(super) fn is_date(text: &str) -> bool {
     !matches!(parse_date(text, None), Err(DateError::Invalid(..)))
 }
 
-fn split_parts(text: &str) -> Vec<&str> {
-    let parts = text.split([' ', '-', '/', '.', ',', '+']).filter(|part| !part.is_empty());
-    parts.take(3).collect()
+/// Returns whether all of `text` is a date as a note spells it: in either order, also as `3rd Jan` or without a year.
+pub(super) fn is_informal_date(text: &str) -> bool {
+    let remove_ordinal_suffix = |part| {
+        let mut days = ["st", "nd", "rd", "th"].into_iter().filter_map(|suffix| str::strip_suffix(part, suffix));
+        days.find(|day| day.ends_with(char::is_numeric)).unwrap_or(part)
+    };
+    match split_parts(text).map(remove_ordinal_suffix).collect::<Vec<_>>()[..] {
+        [first, second] => is_date(&format!("{first} {second} 2000")),
+        [first, second, third] => is_date(&format!("{first} {second} {third}")),
+        _ => false,
+    }
+}
+
+fn split_parts(text: &str) -> impl Iterator<Item = &str> {
+    text.split([' ', '-', '/', '.', ',', '+']).filter(|part| !part.is_empty())
 }
 
 fn parse_with_order(text: &str, order: DateOrder) -> Option<Date> {
-    let (year, month, day) = match *split_parts(text) {
+    let (year, month, day) = match split_parts(text).take(3).collect::<Vec<_>>()[..] {
         [compact] if compact.len() == 8 => (compact.get(..4)?, compact.get(4..6)?, compact.get(6..)?),
         [year, month, day] if year.len() == 4 && find_month_name(year).is_none() => {
             (year, month, day.split(['T', 'Z']).next()?)

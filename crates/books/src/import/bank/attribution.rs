@@ -160,8 +160,9 @@ impl InvoiceFinder<'_> {
     /// Returns the open invoices of any trustline that `text` names without their prefix, clearly or with their `amount`.
     fn find_in_series(&self, text: &str, amount: Amount) -> Result<NamedInvoices, ReportError> {
         let found = find_numbers(text, |phrase| {
-            let prefixes = self.series_prefixes.iter().filter(|_| phrase.bytes().all(|byte| byte.is_ascii_digit()));
-            let invoices = prefixes.map(|prefix| self.find_invoices(&format!("{prefix}{phrase}"), None));
+            let key = get_number_key(phrase);
+            let prefixes = self.series_prefixes.iter().filter(|_| key.bytes().all(|byte| byte.is_ascii_digit()));
+            let invoices = prefixes.map(|prefix| self.find_invoices(&format!("{prefix}{key}"), None));
             Ok::<_, ReportError>(invoices.collect::<Result<Vec<_>, _>>()?.concat())
         })?;
         let plausible = found.into_iter().filter(|(invoice, confidence)| match confidence {

@@ -60,15 +60,17 @@ pub(super) fn parse_csv(text: Cow<str>, options: &FormatOptions) -> Result<BankS
             check_document_count(statement.skipped.len())?;
             continue;
         }
+        let section_ambiguity =
+            pending_heading.as_ref().map(|heading| format!("below the heading {heading:?} it may not be booked"));
         while let Some(Ok(next)) = rows.next_if(|next| next.as_ref().is_ok_and(|next| has_only_text(&cells, next))) {
+            if is_status_heading(&next.join_cells()) {
+                pending_heading = update_pending_heading(pending_heading, &next);
+            }
             transaction.reference += &format!(", {}", join_cells(&cells, &next, &TEXT_FIELDS));
         }
         let kind = cells.find_text(&row, Field::Kind).unwrap_or_default();
         transaction.is_reversal |= words.returns.has_phrase_of(&format!("{kind} {}", transaction.reference));
-        let section_ambiguity =
-            || Some(format!("below the heading {:?} it may not be booked", pending_heading.as_ref()?));
-        transaction.ambiguity =
-            direction.find_ambiguity(&cells, &row).or(transaction.ambiguity).or_else(section_ambiguity);
+        transaction.ambiguity = direction.find_ambiguity(&cells, &row).or(transaction.ambiguity).or(section_ambiguity);
         transaction.currency = transaction.currency.or_else(|| title_currency.clone());
         transaction.other_names = name_columns.iter().map(|column| row.get_text(*column).into()).collect();
         statement.add_transaction(transaction, pending_status)?;
@@ -80,8 +82,18 @@ pub(super) fn parse_csv(text: Cow<str>, options: &FormatOptions) -> Result<BankS
 /// Returns the heading, such as `Pending transactions`, that applies below `row` if `heading` applies above it.
 fn update_pending_heading(heading: Option<String>, row: &Row) -> Option<String> {
     let text = row.join_cells();
-    let is_heading = !text.contains(char::is_numeric) && row.get_cells().next() != Some("");
+    let is_heading =
+        !text.contains(char::is_numeric) && (row.get_cells().next() != Some("") || is_status_heading(&text));
     if is_heading { Some(text).filter(|text| VOCABULARY.words.pending.has_phrase_of(text)) } else { heading }
+}
+
+/// Returns whether `text` is a heading in any column, as `Pending` and `Posted transactions` are. `Processing fee` may
+/// continue the text of a transaction.
+fn is_status_heading(text: &str) -> bool {
+    let words = &VOCABULARY.words;
+    [&words.pending, &words.booked]
+        .iter()
+        .any(|list| list.contains(text) || (list.has_phrase_of(text) && words.transactions.has_phrase_of(text)))
 }
 
 /// Returns whether `row` continues the text of the row above it.
@@ -108,7 +120,9 @@ fn join_other_cells(cells: &CellReader, row: &Row) -> String {
 /// Returns why `row`, which has no pending status, may not be booked.
 fn find_status_ambiguity(cells: &CellReader, row: &Row) -> Option<String> {
     let words = &VOCABULARY.words;
-    let labels = cells.list_texts(row, &[Field::Reference]).filter_map(|text| text.split([' ', ':']).next());
+    let find_label =
+        |text| str::split(text, |character: char| !character.is_alphanumeric()).find(|word| !word.is_empty());
+    let labels = cells.list_texts(row, &[Field::Reference]).filter_map(find_label);
     let mut statuses =
         cells.list_texts(row, &[Field::Status]).chain(labels.filter(|label| words.pending.contains(label)));
     let lacks_booking = cells.has_field(Field::BookingDate)

@@ -61,7 +61,9 @@ pub(super) fn find_numbers<T, E>(
                 continue 'words;
             }
         }
-        for part in list_joined_numbers(word).into_iter().filter(|part| rate_number(part, "", false) > Confidence::Low)
+        for part in list_joined_numbers(word.trim_end_matches([',', ';']))
+            .into_iter()
+            .filter(|part| rate_number(part, "", false) > Confidence::Low)
         {
             results.extend(look_up(part)?.into_iter().map(|item| (item, Confidence::Medium)));
         }

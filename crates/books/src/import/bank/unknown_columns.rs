@@ -25,9 +25,9 @@ pub(super) fn assign_by_values(cells: &mut CellReader, mapping: &ColumnMapping) 
     let rows: Vec<_> = cells.table.read_rows().map_while(Result::ok).take(SAMPLE_ROW_COUNT).collect();
     for fields in [&[BookingDate, ValueDate][..], &[Currency]] {
         let is_match = |column: &Column| {
-            let mut texts = rows.iter().map(|row| row.get_text(*column));
+            let mut texts = rows.iter().map(|row| row.get_text(*column)).filter(|text| !text.is_empty()).peekable();
             match fields[0] {
-                Currency => mentions_field(column, fields) && texts.all(is_currency),
+                Currency => mentions_field(column, fields) && texts.peek().is_some() && texts.all(is_currency),
                 _ => texts.any(is_date) && !VOCABULARY.words.return_columns.has_phrase_of(column.name),
             }
         };

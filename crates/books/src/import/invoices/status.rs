@@ -4,13 +4,16 @@ use sinbrook_protocol::Amount;
 
 use super::amounts::AmountReader;
 use crate::import::cells::CellReader;
+use crate::import::dates::is_informal_date;
 use crate::import::field::Field;
 use crate::import::item::{ImportItem, ItemKind};
 use crate::import::vocabulary::{RowStatus, RowType, VOCABULARY};
-use crate::table::{Column, Row, is_blank};
+use crate::table::{Column, DecimalError, Row, is_blank, parse_decimal};
 
 /// A shorter word in free text is more likely a code than a type.
 pub(super) const MIN_KEYWORD_LETTERS: usize = 4;
+/// The most words of a clause that has only an amount and a date, as `EUR 200 by bank transfer on 3 Jan 2027` does.
+const MAX_DATED_AMOUNT_WORD_COUNT: usize = 10;
 
 /// Returns the status that applies to `row`, and a clause that names its cause.
 pub(super) fn read_status(cells: &CellReader, amounts: &AmountReader, row: &Row) -> (RowStatus, String) {
@@ -58,7 +61,7 @@ pub(super) fn find_text_ambiguity(
         let has_terms = VOCABULARY.words.terms_columns.contains(column.name);
         is_relevant_remark(text, amounts.shows_payments)
             || (has_terms && !grants_credit(text))
-            || (!has_terms && may_omit_payment && mentions_receipt(text))
+            || (!has_terms && may_omit_payment && (mentions_receipt(text) || has_dated_amount(text, item.amount)))
             || VOCABULARY.words.purchase_titles.contains(text)
             || (!cells.has_field(Field::Kind) && is_other_type())
             || (!cells.has_field(Field::Status) && is_closed())
@@ -94,6 +97,35 @@ fn mentions_receipt(text: &str) -> bool {
             && words.receipt_phrases.has_phrase_of(clause)
             && !words.qualifiers.has_phrase_of(clause)
             && !words.deliveries.has_phrase_of(clause)
+    })
+}
+
+/// Returns whether a clause of `text` has only a date and an amount of up to `max_amount`, as `200 on 3 Jan` does.
+fn has_dated_amount(text: &str, max_amount: Amount) -> bool {
+    text.split([';', '\n', '(', ')']).flat_map(|part| part.split(", ")).any(|clause| {
+        let words: Vec<_> = clause.split_whitespace().take(MAX_DATED_AMOUNT_WORD_COUNT + 1).collect();
+        words.len() <= MAX_DATED_AMOUNT_WORD_COUNT
+            && clause.contains(char::is_numeric)
+            && (1..words.len()).any(|index| is_dated_amount(&words[..index], &words[index..], max_amount))
+    })
+}
+
+/// Returns whether one of `first` and `second` is such an amount, and the other a date. Unless a colon or a word such as
+/// `on` joins them, the amount needs decimals or a symbol, because a reference may be a number and a date too.
+fn is_dated_amount(first: &[&str], second: &[&str], max_amount: Amount) -> bool {
+    let lists = [&VOCABULARY.words.payment_connectors, &VOCABULARY.words.customer_initiated];
+    let is_connector = |word: &str| !word.contains(char::is_numeric) && lists.iter().any(|list| list.contains(word));
+    let is_joined = first[first.len() - 1].ends_with(':') || is_connector(second[0]);
+    let [first, second] = [first, second].map(|words| {
+        let values = words.iter().filter(|word| !is_connector(word)).map(|word| word.trim_end_matches(':'));
+        values.collect::<Vec<_>>().join(" ")
+    });
+    [[&first, &second], [&second, &first]].into_iter().any(|[amount, date]| {
+        let is_amount = parse_decimal(amount, None)
+            .map_or_else(|error| matches!(error, DecimalError::Ambiguous(_)), |amount| amount.abs() <= max_amount);
+        is_amount
+            && is_informal_date(date)
+            && (is_joined || (amount.contains(['.', ',', '$', '€', '£']) && !is_informal_date(amount)))
     })
 }
 
