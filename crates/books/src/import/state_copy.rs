@@ -1,6 +1,5 @@
 //! A copy of a trustline's state, to which the ledger's own rules apply documents that are not saved.
 
-use std::cell::Cell;
 use std::collections::HashMap;
 
 use sinbrook_protocol::LinkId;
@@ -10,8 +9,8 @@ use sinbrook_protocol::ledger::{
 };
 
 use crate::calendar::read_wall_clock;
-use crate::report::ReportError;
 use crate::report::receivables::Receivables;
+use crate::report::{DeferredError, ReportError};
 use crate::row_store::read_rows;
 
 /// The number of buffered rows of open items at which they move to a table, where an insertion takes logarithmic time.
@@ -29,8 +28,7 @@ struct OverlayStore<'a> {
     documents: HashMap<DocumentKey, DocumentRecord>,
     /// All open items, once the state's buffer has been full.
     rows: Option<RowTable>,
-    /// An error of a read, which voids the result of the entry.
-    error: Cell<Option<ReportError>>,
+    error: DeferredError,
 }
 
 /// An [`OverlayStore`] with the observer of one entry.
@@ -39,7 +37,8 @@ struct ObservedStore<'s, 'a>(&'s OverlayStore<'a>, &'s mut dyn FnMut(ItemEvent))
 impl<'a> StateCopy<'a> {
     /// Open reservations count as aborted, because they only delay a document.
     pub fn load(receivables: Receivables<'a>, link: LinkId) -> Result<Self, ReportError> {
-        let store = OverlayStore { receivables, link, documents: HashMap::new(), rows: None, error: Cell::new(None) };
+        let store =
+            OverlayStore { receivables, link, documents: HashMap::new(), rows: None, error: DeferredError::default() };
         let mut copy = Self { state: receivables.read_state(link)?, store };
         copy.state.reservations.clear();
         if copy.state.has_version_1_rules() {
@@ -67,7 +66,7 @@ impl<'a> StateCopy<'a> {
         if self.state.get_item_changes().get_row_count() >= MAX_BUFFERED_ROWS {
             self.spill_rows()?;
         }
-        self.store.error.take().map_or(Ok(()), Err)?;
+        self.store.error.take_result()?;
         Ok(result.map(|applied| {
             self.store.documents.extend(entry.get_index_items(self.state.head.entry_count, applied.is_held))
         }))
@@ -102,23 +101,23 @@ impl OverlayStore<'_> {
         let trustline = &self.receivables.snapshot.trustlines[self.link.get_index()];
         if applied.is_some() { Ok(applied) } else { trustline.find_document(self.receivables.ledger, key) }
     }
-
-    fn keep_error<T: Default>(&self, result: Result<T, impl Into<ReportError>>) -> T {
-        result.map_err(|error| self.error.set(Some(error.into()))).unwrap_or_default()
-    }
 }
 
 impl History for ObservedStore<'_, '_> {
     fn find_document(&mut self, key: &DocumentKey) -> Option<DocumentRecord> {
-        self.0.keep_error(self.0.find_record(key))
+        self.0.error.keep_error(self.0.find_record(key))
     }
 
     fn read_rows(&self, queue: Queue, from: Position, limit: usize) -> Vec<(Position, Row)> {
         match &self.0.rows {
             Some(rows) => rows.read_rows(queue, from, limit),
-            None => {
-                self.0.keep_error(read_rows(&self.0.receivables.snapshot.connection, self.0.link, queue, from, limit))
-            }
+            None => self.0.error.keep_error(read_rows(
+                &self.0.receivables.snapshot.connection,
+                self.0.link,
+                queue,
+                from,
+                limit,
+            )),
         }
     }
 

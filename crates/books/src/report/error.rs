@@ -1,5 +1,7 @@
 //! Why a list, statement or export fails.
 
+use std::cell::Cell;
+
 use sinbrook_protocol::{Amount, TrustlineId};
 
 /// Why a list, statement or export cannot be produced.
@@ -67,6 +69,22 @@ pub enum ReportError {
     /// CSV output cannot be written.
     #[error(transparent)]
     Csv(#[from] csv::Error),
+}
+
+/// The first error of the callbacks of one entry, which cannot return it. It voids the result of that entry.
+#[derive(Default)]
+pub(crate) struct DeferredError(Cell<Option<ReportError>>);
+
+impl DeferredError {
+    /// Returns the value of `result`, or else the default, and keeps the error unless there is an earlier one.
+    pub fn keep_error<T: Default>(&self, result: Result<T, impl Into<ReportError>>) -> T {
+        result.map_err(|error| self.0.set(self.0.take().or(Some(error.into())))).unwrap_or_default()
+    }
+
+    /// Fails with the kept error, and forgets it.
+    pub fn take_result(&self) -> Result<(), ReportError> {
+        self.0.take().map_or(Ok(()), Err)
+    }
 }
 
 /// Adds to a total. Limits bound each balance, but not the turnover of a period.

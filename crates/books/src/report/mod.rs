@@ -35,6 +35,7 @@ pub(crate) mod tests;
 pub use completeness::check_completeness;
 pub use cursor::{Cursor, Page};
 pub use database::Direction;
+pub(crate) use error::DeferredError;
 pub use error::ReportError;
 use error::add_amounts;
 pub use firms::FirmHistory;

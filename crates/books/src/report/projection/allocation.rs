@@ -1,7 +1,5 @@
 //! Applies entries with the ledger's own rule, and records each step of it in the tables of the books.
 
-use std::cell::Cell;
-
 use rusqlite::{Connection, Result, params};
 use sinbrook_protocol::ledger::{
     self, Applied, Document, DocumentBody, DocumentKey, DocumentRecord, Entry, History, HoldId, HoldReason, ItemEvent,
@@ -10,9 +8,9 @@ use sinbrook_protocol::ledger::{
 use sinbrook_protocol::{Amount, LinkId};
 
 use super::item_buffer::ItemBuffer;
-use crate::report::ReportError;
 use crate::report::database::{Direction, EntryId, HistoryEventKind, Item, ItemKind};
 use crate::report::period::MICROSECONDS_PER_MINUTE;
+use crate::report::{DeferredError, ReportError};
 use crate::row_store;
 use crate::sql::{execute_statement, query_row};
 
@@ -49,11 +47,11 @@ impl<'a> BookedLog<'a> {
             Operation::Settle(settle) => self.state.find_reservation(settle.lift_id).map(|open| open.reserve.amount),
             _ => None,
         };
-        let (amount, error) = (amount.unwrap_or_default(), Cell::new(None));
+        let (amount, error) = (amount.unwrap_or_default(), DeferredError::default());
         let mut recorder =
             Recorder { connection, items: &mut self.items, own_side, id, entry, amount, find_document, error };
         let result = self.state.apply(entry, &mut recorder);
-        recorder.error.take().map_or(Ok(()), Err)?;
+        recorder.error.take_result()?;
         self.spill_rows(MAX_BUFFERED_ROWS)?;
         Ok(result?)
     }
@@ -83,17 +81,16 @@ struct Recorder<'a> {
     /// The amount of the entry's document or lift.
     amount: Amount,
     find_document: DocumentFinder<'a>,
-    /// The first error, which voids the result of the entry.
-    error: Cell<Option<ReportError>>,
+    error: DeferredError,
 }
 
 impl History for Recorder<'_> {
     fn find_document(&mut self, key: &DocumentKey) -> Option<DocumentRecord> {
-        self.keep_error((self.find_document)(key)).filter(|record| record.sequence < self.id.get_sequence())
+        self.error.keep_error((self.find_document)(key)).filter(|record| record.sequence < self.id.get_sequence())
     }
 
     fn read_rows(&self, queue: Queue, from: Position, limit: usize) -> Vec<(Position, Row)> {
-        self.keep_error(row_store::read_rows(self.connection, self.id.get_link(), queue, from, limit))
+        self.error.keep_error(row_store::read_rows(self.connection, self.id.get_link(), queue, from, limit))
     }
 
     fn record_event(&mut self, event: ItemEvent<'_>) {
@@ -104,15 +101,11 @@ impl History for Recorder<'_> {
             ItemEvent::Paid { source, item, amount } => self.record_payment(source, item, amount),
             ItemEvent::Held { hold, invoice, change } => self.update_hold(hold, self.get_id(invoice.sequence), change),
         };
-        self.keep_error(result);
+        self.error.keep_error(result);
     }
 }
 
 impl Recorder<'_> {
-    fn keep_error<T: Default>(&self, result: Result<T, impl Into<ReportError>>) -> T {
-        result.map_err(|error| self.error.set(self.error.take().or(Some(error.into())))).unwrap_or_default()
-    }
-
     fn get_id(&self, sequence: u64) -> EntryId {
         EntryId::new(self.id.get_link(), sequence)
     }

@@ -1,7 +1,6 @@
 //! The journal.
 
 use std::collections::BTreeMap;
-use std::process::Command;
 
 use sinbrook_protocol::Amount;
 
@@ -10,7 +9,7 @@ use super::fixture::*;
 use crate::report::Period;
 
 /// Returns a network whose names and numbers look like journal syntax, and the journal of its first firm.
-fn write_example_journal() -> (Network, String) {
+pub(super) fn write_example_journal() -> (Network, String) {
     let name = "(A:b)  9 EUR ;\u{a0}\u{a0}x|y ";
     let network = create_network(["Mill", name, name], "date:1999-01-01 [1999-01-01]");
     let journal = network.write_journal(Period::default());
@@ -18,7 +17,7 @@ fn write_example_journal() -> (Network, String) {
 }
 
 /// Returns `account=balance` for each account of the example journal, in sorted order.
-fn list_expected_balances(network: &Network) -> Vec<String> {
+pub(super) fn list_expected_balances(network: &Network) -> Vec<String> {
     let build_row = |peer| {
         let id = network.get_trustline_id(peer).to_string();
         let name = "(A%3Ab) %209 EUR %3B%C2%A0%C2%A0x%7Cy%20";
@@ -58,39 +57,4 @@ fn all_lifts_of_a_day_and_counterparty_are_one_posting() {
         |(amount, ordinal)| format!("    assets:trustlines:Bakery #{id:.8}  {amount} EUR  ; SO-{id:.12}-{ordinal}");
     assert_eq!(postings, [("-26.00", 1), ("7.00", 2)].map(format_posting));
     assert_eq!(journal.matches("    assets:set-offs").count(), 2);
-}
-
-/// Runs hledger on `main_journal`, which can include `journal` as `sinbrook.journal`.
-fn run_hledger(main_journal: &str, journal: &str, arguments: &str) -> String {
-    let directory = tempfile::tempdir().unwrap();
-    std::fs::write(directory.path().join("sinbrook.journal"), journal).unwrap();
-    std::fs::write(directory.path().join("main.journal"), main_journal).unwrap();
-    let mut command = Command::new("hledger");
-    let output = command.current_dir(&directory).args(["-f", "main.journal"]).args(arguments.split(' ')).output();
-    let output = output.expect("this test needs hledger on the PATH");
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-    String::from_utf8(output.stdout).unwrap()
-}
-
-#[test]
-#[ignore = "needs hledger on the PATH; .ci/run runs it"]
-fn hledger_accepts_the_journal_and_computes_the_same_balances() {
-    let (network, journal) = write_example_journal();
-    let run_hledger = |arguments| run_hledger("commodity 1000.00 EUR\ninclude sinbrook.journal\n", &journal, arguments);
-    run_hledger("check --strict ordereddates");
-    let balances = run_hledger("balance --begin 2027-01-01 --no-total --format %(account)=%(total)");
-    let mut balances: Vec<_> = balances.lines().collect();
-    balances.sort();
-    assert_eq!(balances, list_expected_balances(&network));
-    assert_eq!(run_hledger("print --end 2027-01-02 desc:^Invoices.to").matches("2027-01-01").count(), 1);
-}
-
-#[test]
-#[ignore = "needs hledger on the PATH; .ci/run runs it"]
-fn hledger_keeps_the_decimal_comma_of_an_including_journal() {
-    let main_journal =
-        "commodity 1.000,00 EUR\ninclude sinbrook.journal\n\n2027-01-09 Rent\n  rent  1.500 EUR\n  cash\n";
-    let arguments = "balance rent sales --no-total --format %(account)=%(total)";
-    let balances = run_hledger(main_journal, &write_example_journal().1, arguments);
-    assert_eq!(balances, "income:sales=-335,00 EUR\nrent=1.500,00 EUR\n");
 }

@@ -4,6 +4,8 @@ mod allocation;
 mod awaited;
 mod exports;
 pub(crate) mod fixture;
+#[cfg(feature = "hledger-tests")]
+mod hledger;
 mod journal;
 mod lists;
 mod memory_ledger;
