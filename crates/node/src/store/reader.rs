@@ -297,6 +297,7 @@ pub(super) fn open_read_only(data_directory: &Path) -> Result<(Connection, i32),
     let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_NO_MUTEX;
     let connection = Connection::open_with_flags(&path, flags)?;
     connection.execute_batch("PRAGMA cache_size = -128")?;
+    schema::disable_replanning(&connection)?;
     let format_version = schema::read_format(&connection, &path)?;
     Ok((connection, format_version))
 }

@@ -2,6 +2,7 @@
 
 use std::path::Path;
 
+use rusqlite::config::DbConfig;
 use rusqlite::{Connection, Row};
 use serde::de::DeserializeOwned;
 use sinbrook_protocol::ledger::{DocumentKind, Side};
@@ -39,6 +40,12 @@ const TABLES: &str = "
     CREATE TABLE splits (lift_id BLOB PRIMARY KEY, record BLOB NOT NULL) WITHOUT ROWID;
     CREATE TABLE lift_log (salt BLOB NOT NULL);
     INSERT INTO lift_log VALUES (randomblob(16));";
+
+/// Makes the query plans of `connection` independent of the parameters, which no index of the ledger depends on. SQLite
+/// otherwise compiles a cached statement again whenever it has a bound limit, or compares a key with a bound 0 or 1.
+pub(super) fn disable_replanning(connection: &Connection) -> rusqlite::Result<()> {
+    connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_QPSG, true).map(drop)
+}
 
 /// Returns whether the database has no tables yet.
 pub(super) fn is_empty(connection: &Connection) -> rusqlite::Result<bool> {

@@ -63,6 +63,7 @@ impl Store {
         let connection = open_private_database(&path)?;
         // The WAL then exists in every copy of the files, so an older copy never meets a newer WAL.
         connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
+        schema::disable_replanning(&connection)?;
         let is_new = schema::is_empty(&connection)?;
         let format_version = if is_new { FORMAT_VERSION } else { schema::read_format(&connection, &path)? };
         connection.execute_batch(SETTINGS)?;
