@@ -1,5 +1,6 @@
 //! When the books catch up: before each read, and in the background once their file exists.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::{Arc, Once};
@@ -65,8 +66,18 @@ impl Books {
         ledger: &Reader,
         query: impl FnOnce(&Snapshot) -> Result<T, ReportError>,
     ) -> Result<T, ReportError> {
+        self.run_link_query(ledger, None, query)
+    }
+
+    /// Does the same for a `query` that reads only the receivables of `links`, unless that is `None`.
+    pub fn run_link_query<T>(
+        self: &Arc<Self>,
+        ledger: &Reader,
+        links: Option<&BTreeSet<LinkId>>,
+        query: impl FnOnce(&Snapshot) -> Result<T, ReportError>,
+    ) -> Result<T, ReportError> {
         self.start_following();
-        let mut snapshot = self.projection.catch_up(ledger)?;
+        let mut snapshot = self.projection.catch_up(ledger, links)?;
         Trustline::set_account_codes(&mut snapshot.trustlines, &self.contacts.get().account_codes);
         query(&snapshot).inspect_err(|error| self.projection.discard_if_damaged(error))
     }
@@ -100,7 +111,7 @@ impl Books {
             commits.mark_unchanged();
             document_commits.mark_unchanged();
             let books = self.clone();
-            let catch_up = move || books.projection.catch_up(&Reader::open(&books.data_directory)?).map(drop);
+            let catch_up = move || books.projection.catch_up(&Reader::open(&books.data_directory)?, None).map(drop);
             if let Ok(Err(error)) = tokio::task::spawn_blocking(catch_up).await {
                 tracing::warn!("the books cannot catch up: {error}");
             }
@@ -134,6 +145,10 @@ impl From<StoreError> for ReportError {
 impl LedgerReader for Reader {
     fn read_trustlines(&self) -> Result<Vec<TrustlineRecord>, ReportError> {
         Ok(Reader::read_trustlines(self)?)
+    }
+
+    fn read_trustline(&self, link: LinkId) -> Result<Option<TrustlineRecord>, ReportError> {
+        Ok(Reader::read_trustline(self, link)?)
     }
 
     fn read_entry_ranges(&self, ranges: Vec<(LinkId, RangeInclusive<u64>)>) -> Result<Vec<StoredEntry>, ReportError> {

@@ -36,7 +36,6 @@ pub struct Firm<'a> {
     pub view: &'a NodeView,
     pub(super) counterparties: CounterpartyIndex,
     pub(super) receivables: Receivables<'a>,
-    pub(super) trustlines: &'a [Trustline],
     links: BTreeMap<TrustlineId, LinkId>,
 }
 
@@ -48,7 +47,7 @@ impl<'a> Firm<'a> {
             counterparties.add_trustline(trustline.link, trustline.get_peer_name(), trustline.account_code.as_deref());
         }
         let links = trustlines.iter().map(|trustline| (trustline.id, trustline.link)).collect();
-        Self { view, counterparties, receivables, trustlines, links }
+        Self { view, counterparties, receivables, links }
     }
 
     /// Returns the link of the trustline with `id`.
@@ -56,15 +55,19 @@ impl<'a> Firm<'a> {
         self.links.get(&id).copied()
     }
 
+    pub(super) fn get_trustline(&self, link: LinkId) -> &'a Trustline {
+        self.receivables.snapshot.get_link_trustline(link)
+    }
+
     /// Returns the id of the trustline of `link`.
     pub fn get_trustline_id(&self, link: LinkId) -> TrustlineId {
-        self.trustlines[link.get_index()].id
+        self.get_trustline(link).id
     }
 
     /// Returns the account of `link`, with its queued documents applied.
     pub fn load_account(&self, link: LinkId) -> Result<Account<'a>, ReportError> {
         let queued_documents = self.view.queued_documents.get(&link).map_or(&[][..], Vec::as_slice);
-        Account::load(self.receivables, &self.trustlines[link.get_index()], queued_documents)
+        Account::load(self.receivables, self.get_trustline(link), queued_documents)
     }
 
     /// Fails if the books of `link` may lack a payment, which would then be booked twice.

@@ -98,7 +98,7 @@ impl<'a> StateCopy<'a> {
 impl OverlayStore<'_> {
     fn find_record(&self, key: &DocumentKey) -> Result<Option<DocumentRecord>, ReportError> {
         let applied = self.documents.get(key).cloned();
-        let trustline = &self.receivables.snapshot.trustlines[self.link.get_index()];
+        let trustline = self.receivables.snapshot.get_link_trustline(self.link);
         if applied.is_some() { Ok(applied) } else { trustline.find_document(self.receivables.ledger, key) }
     }
 }

@@ -15,6 +15,9 @@ pub trait LedgerReader {
     /// Returns every trustline, indexed by [`LinkId`].
     fn read_trustlines(&self) -> Result<Vec<TrustlineRecord>, ReportError>;
 
+    /// Returns the trustline of `link`, if the ledger has it.
+    fn read_trustline(&self, link: LinkId) -> Result<Option<TrustlineRecord>, ReportError>;
+
     /// Returns the entries in `ranges`, in that order. Each range is within a record that was read before.
     fn read_entry_ranges(&self, ranges: Vec<(LinkId, RangeInclusive<u64>)>) -> Result<Vec<StoredEntry>, ReportError>;
 

@@ -79,7 +79,7 @@ pub struct HeldShare {
 impl Receivables<'_> {
     /// Returns the state of `link` whose stored rows are in the books.
     pub(crate) fn read_state(self, link: LinkId) -> Result<TrustlineState, ReportError> {
-        read_state(&self.snapshot.connection, &self.snapshot.trustlines[link.get_index()])
+        read_state(&self.snapshot.connection, self.snapshot.get_link_trustline(link))
     }
 
     /// Returns this firm's document in entry `sequence` of `link`.

@@ -40,21 +40,29 @@ pub struct PeerReference {
 pub struct Snapshot {
     pub(crate) connection: Connection,
     pub(super) own_key: PublicKey,
-    /// Indexed by link.
+    /// Indexed by link. A snapshot of [some links](super::Projection::catch_up) has only those, in their order.
     pub trustlines: Vec<Trustline>,
 }
 
 impl Trustline {
     /// Returns the trustlines of the firm with `own_key`. `records` is indexed by link.
     pub fn from_records(own_key: PublicKey, records: Vec<TrustlineRecord>) -> Vec<Self> {
-        let build_trustline = |(record, index): (TrustlineRecord, u32)| Self {
-            link: LinkId(index),
+        records.into_iter().zip(0..).map(|(record, index)| Self::from_record(own_key, LinkId(index), record)).collect()
+    }
+
+    pub(super) fn from_record(own_key: PublicKey, link: LinkId, record: TrustlineRecord) -> Self {
+        Self {
+            link,
             id: TrustlineId::from_keys(own_key, record.peer_key),
             side: Side::from_keys(own_key, record.peer_key),
             record,
             account_code: None,
-        };
-        records.into_iter().zip(0..).map(build_trustline).collect()
+        }
+    }
+
+    /// Returns the index of `link` among `trustlines`, which are ordered by link.
+    pub(super) fn find_index(trustlines: &[Self], link: LinkId) -> Option<usize> {
+        trustlines.binary_search_by_key(&link, |trustline| trustline.link).ok()
     }
 
     /// Gives each of `trustlines` its code in this firm's accounting system.
@@ -136,6 +144,11 @@ impl Trustline {
 impl Snapshot {
     pub(super) fn get_trustline(&self, entry: EntryId) -> &Trustline {
         &self.trustlines[entry.get_link().get_index()]
+    }
+
+    /// Returns the trustline of `link`, also in a snapshot of only some links.
+    pub(crate) fn get_link_trustline(&self, link: LinkId) -> &Trustline {
+        &self.trustlines[Trustline::find_index(&self.trustlines, link).expect("the snapshot covers the link")]
     }
 
     /// Returns the link of `id`, or `None` if no trustline is asked for.

@@ -81,8 +81,9 @@ pub(super) async fn match_look_alike(
     number: &mut String,
 ) -> Result<(), ApiError> {
     let (books, typed_number) = (state.books.clone(), number.clone());
+    let links = state.engine.look_up(move |node| node.find_link(id).into_iter().collect()).await;
     let find_number = move |ledger: &Reader| {
-        Ok(books.run_query(ledger, |snapshot| {
+        Ok(books.run_link_query(ledger, Some(&links), |snapshot| {
             Receivables { snapshot, ledger }.find_saved_number(id, kind, &typed_number)
         })?)
     };

@@ -177,7 +177,7 @@ async fn post_resolution(
     Json(request): Json<ResolutionRequest>,
 ) -> Result<Receipt, ApiError> {
     let (result, planned) =
-        run_plan(&state, false, move |planner| Ok(resolve_transfer(planner, &id, request.resolution))).await?;
+        run_plan(&state, None, false, move |planner| Ok(resolve_transfer(planner, &id, request.resolution))).await?;
     result?;
     let receipts = state.submit_documents(|_| planned.into_submissions().collect()).await;
     let mut receipts = receipts.into_iter().collect::<Result<Vec<_>, _>>()?.into_iter();
@@ -192,7 +192,12 @@ pub(super) async fn plan_typed_payments(
     requests: Vec<PaymentRequest>,
     is_preview: bool,
 ) -> Result<(Vec<Result<TypedPayment, ApiError>>, PlannedDocuments), ApiError> {
-    run_plan(state, is_preview, move |planner| {
+    let ids: Vec<_> = requests.iter().map(|request| request.trustline_id).collect();
+    let find_links = |node: &Node| ids.into_iter().filter_map(|id| node.find_link(id)).collect();
+    // A named transfer may be that of another trustline.
+    let names_transfer = requests.iter().any(|request| request.transfer.is_some());
+    let links = if names_transfer { None } else { Some(state.engine.look_up(find_links).await) };
+    run_plan(state, links, is_preview, move |planner| {
         Ok(plan_payments(planner, &requests)?.into_iter().map(|result| Ok(result?)).collect())
     })
     .await
@@ -227,9 +232,9 @@ pub(crate) async fn follow_transfers(state: AppState) {
         let (mut links, current_amounts) = state.engine.look_up(inspect_links).await;
         links.extend(current_amounts.difference(&held_amounts).map(|(link, _)| *link));
         held_amounts = current_amounts;
-        let has_links = !links.is_empty();
+        let (has_links, scope) = (!links.is_empty(), Some(links.clone()));
         let review_all = |planner: &mut Planner| links.into_iter().try_for_each(|link| review_trustline(planner, link));
-        if has_links && let Ok(((), planned)) = run_plan(&state, false, review_all).await {
+        if has_links && let Ok(((), planned)) = run_plan(&state, scope, false, review_all).await {
             state.submit_documents(|_| planned.into_submissions().collect()).await;
         }
         tokio::select! {
@@ -273,10 +278,11 @@ fn wrap_plan<T, F: FnOnce(&mut Planner) -> Result<T, ReportError>>(
 
 async fn run_plan<T: Send + 'static>(
     state: &AppState,
+    links: Option<BTreeSet<LinkId>>,
     is_preview: bool,
     plan: impl FnOnce(&mut Planner) -> Result<T, ReportError> + Send + 'static,
 ) -> Result<(T, PlannedDocuments), ApiError> {
-    let (Plan { report, submissions }, guard) = build_plan(state, wrap_plan(state, is_preview, plan)).await?;
+    let (Plan { report, submissions }, guard) = build_plan(state, links, wrap_plan(state, is_preview, plan)).await?;
     let documents = submissions.into_iter().filter_map(|Submission { link, document }| Some((link, document.ok()?)));
     Ok((report, PlannedDocuments { documents: documents.collect(), _guard: guard }))
 }

@@ -70,7 +70,7 @@ impl Comparison<'_> {
         let Receivable { link, number, remainder, issue_date, .. } = invoice;
         let (amount, status) = closing_reason
             .map_or((remainder, ItemStatus::Open), |reason| (Amount::ZERO, ItemStatus::Closed(reason.into())));
-        let counterparty = self.firm.trustlines[link.get_index()].get_peer_name().into();
+        let counterparty = self.firm.get_trustline(link).get_peer_name().into();
         let item = ImportItem { number, amount, counterparty, issue_date, status, ..ImportItem::default() };
         ImportedItem::new(item, self.account.build_outcome())
     }

@@ -66,8 +66,14 @@ fn group_rows<'r>(
     payments: Vec<ImportItem>,
     options: &CompareOptions,
 ) -> Result<(BTreeMap<LinkId, TrustlineRows<'r>>, ListedNumbers), ReportError> {
-    let mut groups: BTreeMap<_, TrustlineRows> =
-        firm.trustlines.iter().filter(|_| options.complete).map(|trustline| (trustline.link, <_>::default())).collect();
+    let mut groups: BTreeMap<_, TrustlineRows> = firm
+        .receivables
+        .snapshot
+        .trustlines
+        .iter()
+        .filter(|_| options.complete)
+        .map(|trustline| (trustline.link, <_>::default()))
+        .collect();
     let (mut listed_numbers, mut unassigned_rows) = (ListedNumbers::new(), Vec::new());
     for row in reports.iter_mut().flat_map(|report| &mut report.items) {
         let link = firm.counterparties.find_customer_link(&row.item.counterparty, &row.item.counterparty_aliases);

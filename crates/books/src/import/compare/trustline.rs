@@ -175,7 +175,7 @@ impl Comparison<'_> {
                 let message = format!(
                     "the same number, amount and date are saved on the trustline with {:?}; check the account code, \
                      or cancel it there with a credit note",
-                    self.firm.trustlines[saved.link.get_index()].get_peer_name()
+                    self.firm.get_trustline(saved.link).get_peer_name()
                 );
                 row.outcome.set_error(RowError::new("saved_elsewhere", message));
                 if saved.kind == DocumentKind::Invoice && !self.options.complete {

@@ -4,6 +4,7 @@ mod allocation;
 mod item_buffer;
 
 use std::cmp::Ordering;
+use std::collections::BTreeSet;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
@@ -42,15 +43,24 @@ impl Projection {
 
     /// Applies the entries that are new in `ledger`, and returns the result. Books that are corrupt, of another
     /// version or not a prefix of `ledger` are rebuilt.
-    pub fn catch_up(&self, ledger: &dyn LedgerReader) -> Result<Snapshot, ReportError> {
+    ///
+    /// With `links`, the result may cover only those, so its cost does not depend on the other trustlines. Only
+    /// [`Receivables`](super::receivables::Receivables) of those links may be read from it.
+    pub fn catch_up(
+        &self,
+        ledger: &dyn LedgerReader,
+        links: Option<&BTreeSet<LinkId>>,
+    ) -> Result<Snapshot, ReportError> {
         let mut writer = self.writer.lock().unwrap_or_else(PoisonError::into_inner);
-        let trustlines = Trustline::from_records(self.own_key, ledger.read_trustlines()?);
+        // A new writer may have to finish an upgrade, or find books of another ledger, which takes all links.
+        let links = links.filter(|_| writer.is_some());
+        let (trustlines, is_complete) = (self.read_trustlines(ledger, links)?, links.is_none());
         // After an error the connection is dropped, which rolls its transaction back.
-        *writer = Some(match self.apply_new_entries(writer.take(), ledger, &trustlines) {
+        *writer = Some(match self.apply_new_entries(writer.take(), ledger, &trustlines, is_complete) {
             Err(error) if needs_rebuild(&error) => {
                 tracing::warn!("rebuilding the books: {error}");
                 self.remove_files()?;
-                self.apply_new_entries(None, ledger, &trustlines)?
+                self.apply_new_entries(None, ledger, &trustlines, is_complete)?
             }
             result => result?,
         });
@@ -69,6 +79,20 @@ impl Projection {
             *writer = None;
             self.remove_files().unwrap_or_else(|error| tracing::error!("cannot delete the damaged books: {error}"));
         }
+    }
+
+    fn read_trustlines(
+        &self,
+        ledger: &dyn LedgerReader,
+        links: Option<&BTreeSet<LinkId>>,
+    ) -> Result<Vec<Trustline>, ReportError> {
+        let Some(links) = links else { return Ok(Trustline::from_records(self.own_key, ledger.read_trustlines()?)) };
+        let mut trustlines = Vec::new();
+        for &link in links {
+            trustlines
+                .extend(ledger.read_trustline(link)?.map(|record| Trustline::from_record(self.own_key, link, record)));
+        }
+        Ok(trustlines)
     }
 
     fn get_path(&self, suffix: &str) -> PathBuf {
@@ -105,9 +129,10 @@ impl Projection {
         writer: Option<Connection>,
         ledger: &dyn LedgerReader,
         trustlines: &[Trustline],
+        is_complete: bool,
     ) -> Result<Connection, ReportError> {
         let connection = writer.map_or_else(|| self.open_writer(), Ok)?;
-        let heads = read_heads(&connection, trustlines)?;
+        let heads = read_heads(&connection, trustlines, is_complete)?;
         let mut uncommitted_count = 0;
         connection.execute_batch("BEGIN")?;
         // Links are booked in order, so after an upgrade the later ones may have a feed but no state yet.
@@ -166,18 +191,19 @@ fn needs_rebuild(error: &ReportError) -> bool {
     }
 }
 
-/// Returns the head up to which the feed covers each of `trustlines`.
-fn read_heads(connection: &Connection, trustlines: &[Trustline]) -> Result<Vec<Head>, ReportError> {
-    let rows = query_rows(connection, "SELECT * FROM heads", [], |row| {
+/// Returns the head up to which the feed covers each of `trustlines`, which are all of the ledger's if `is_complete`.
+fn read_heads(connection: &Connection, trustlines: &[Trustline], is_complete: bool) -> Result<Vec<Head>, ReportError> {
+    let bounds = trustlines.first().zip(trustlines.last()).filter(|_| !is_complete);
+    let bounds = bounds.map_or([0, u32::MAX], |(first, last)| [first.link.0, last.link.0]);
+    let rows = query_rows(connection, "SELECT * FROM heads WHERE link BETWEEN ? AND ?", bounds, |row| {
         let head = Head { entry_count: row.get::<_, i64>(2)? as u64, hash: Digest(row.get(3)?) };
         Ok((LinkId(row.get(0)?), row.get::<_, bool>(1)?, head))
     })?;
     let mut heads = vec![None; trustlines.len()];
     for (link, is_sequencer, head) in rows {
-        match trustlines.get(link.get_index()) {
-            Some(trustline) if is_sequencer == (trustline.side == Side::Sequencer) => {
-                heads[link.get_index()] = Some(head);
-            }
+        match Trustline::find_index(trustlines, link) {
+            Some(index) if is_sequencer == (trustlines[index].side == Side::Sequencer) => heads[index] = Some(head),
+            None if !is_complete => {}
             _ => return Err(ReportError::Diverged),
         }
     }

@@ -125,7 +125,7 @@ impl Network {
 
     pub fn read_books(&self, firm: usize) -> (MemoryLedger, Snapshot) {
         let ledger = self.build_ledger(firm);
-        let snapshot = self.firms[firm].projection.catch_up(&ledger).unwrap();
+        let snapshot = self.firms[firm].projection.catch_up(&ledger, None).unwrap();
         (ledger, snapshot)
     }
 

@@ -18,6 +18,7 @@ use crate::report::feed::list_changes;
 use crate::report::history::list_history;
 use crate::report::lists::{list_credits, list_holds, list_invoices};
 use crate::report::period::Period;
+use crate::report::receivables::Receivables;
 use crate::report::{LinkStatus, ReportError};
 
 fn create_network() -> Network {
@@ -241,6 +242,27 @@ fn books_that_overflow_the_write_buffer_equal_those_built_in_steps() {
     assert_eq!(expected.len(), 5_000);
     network.firms[0].projection.discard_if_damaged(&ReportError::Diverged);
     assert_eq!(read_invoices(), expected);
+}
+
+#[test]
+fn catching_up_with_one_link_leaves_the_others_for_later() {
+    let mut network = Network::new(&["Mill", "Bakery", "Deli", "Kiosk"]);
+    let catch_up_link = |network: &Network| {
+        let (ledger, links) = (network.build_ledger(0), [LinkId(1), LinkId(7)].into());
+        (network.firms[0].projection.catch_up(&ledger, Some(&links)).unwrap(), ledger)
+    };
+    assert_eq!(catch_up_link(&network).0.trustlines.len(), 3, "the first call checks all links");
+    (1..=3).for_each(|peer| network.issue_document(0, peer, &format!("S{peer}"), build_invoice(30, 10)));
+    network.append_lift(0, 2, 1, 10);
+
+    let (snapshot, ledger) = catch_up_link(&network);
+    let receivables = Receivables { snapshot: &snapshot, ledger: &ledger };
+    assert_eq!(Vec::from_iter(snapshot.trustlines.iter().map(|trustline| trustline.link)), [LinkId(1)]);
+    assert_eq!(receivables.read_state(LinkId(1)).unwrap().head, ledger.logs[1].0.state.head);
+    assert_eq!(receivables.list_open_documents(LinkId(1)).unwrap()[0].remainder, Amount(2_000));
+    assert_eq!(receivables.count_open_invoices().unwrap(), 1);
+    let expected = ["S1 30.00 0.00 open", "S2 20.00 0.00 partly_paid", "S3 30.00 0.00 open"];
+    assert_eq!(network.describe_invoices(0), expected);
 }
 
 #[test]

@@ -25,6 +25,10 @@ impl LedgerReader for MemoryLedger {
         Ok(self.logs.iter().map(|(record, _)| record.clone()).collect())
     }
 
+    fn read_trustline(&self, link: LinkId) -> Result<Option<TrustlineRecord>, ReportError> {
+        Ok(self.logs.get(link.get_index()).map(|(record, _)| record.clone()))
+    }
+
     fn read_entry_ranges(&self, ranges: Vec<(LinkId, RangeInclusive<u64>)>) -> Result<Vec<StoredEntry>, ReportError> {
         let read_range = |(link, sequences): (LinkId, RangeInclusive<u64>)| {
             self.logs[link.get_index()].1.iter().filter(move |stored| sequences.contains(&stored.sequence))

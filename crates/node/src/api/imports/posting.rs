@@ -1,5 +1,6 @@
 //! Plans an import against the running node, and issues the plan's documents unless it is a preview.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use axum::response::{IntoResponse, Response};
@@ -41,15 +42,19 @@ impl Report for Batch<ImportReport> {
     }
 }
 
-/// Returns the result of `plan`, and the lock that the caller must hold until the engine has its documents.
+/// Returns the result of `plan`, and the lock that the caller must hold until the engine has its documents. With
+/// `links`, the firm may lack all other trustlines.
 pub async fn build_plan<T: Send + 'static>(
     state: &AppState,
+    links: Option<BTreeSet<LinkId>>,
     plan: impl FnOnce(&Firm) -> Result<T, ReportError> + Send + 'static,
 ) -> Result<(T, OwnedMutexGuard<()>), ApiError> {
     let guard = state.import_lock.clone().lock_owned().await;
-    let (view, books) = (read_node_view(state).await, state.books.clone());
+    let (view, books) = (read_node_view(state, links.clone()).await, state.books.clone());
     let query_books = move |ledger: &Reader| {
-        Ok(books.run_query(ledger, |snapshot| plan(&Firm::new(&view, Receivables { snapshot, ledger })))?)
+        Ok(books.run_link_query(ledger, links.as_ref(), |snapshot| {
+            plan(&Firm::new(&view, Receivables { snapshot, ledger }))
+        })?)
     };
     Ok((state.read_ledger(query_books).await?, guard))
 }
@@ -60,7 +65,7 @@ pub async fn run_import<R: Report>(
     PreviewQuery { dry_run }: PreviewQuery,
     plan: impl FnOnce(&Firm) -> Result<Plan<R>, ReportError> + Send + 'static,
 ) -> Result<Response, ApiError> {
-    let (Plan { mut report, submissions }, guard) = build_plan(state, plan).await?;
+    let (Plan { mut report, submissions }, guard) = build_plan(state, None, plan).await?;
     let mut documents = Vec::new();
     let take_document =
         |Submission { link, document }| (link, document.map(|document| documents.push((link, document))));
@@ -87,11 +92,16 @@ pub async fn run_import<R: Report>(
     state.limits.run_blocking(build_response).await
 }
 
-async fn read_node_view(state: &AppState) -> NodeView {
-    let list_queued = |node: &Node| {
-        node.iter_links().map(|link| (link, node.get_pending_documents(link).cloned().collect())).collect()
+async fn read_node_view(state: &AppState, links: Option<BTreeSet<LinkId>>) -> NodeView {
+    let list_links = move |node: &Node| links.clone().unwrap_or_else(|| node.iter_links().collect()).into_iter();
+    let list_queued = {
+        let list_links = list_links.clone();
+        move |node: &Node| {
+            list_links(node).map(|link| (link, node.get_pending_documents(link).cloned().collect())).collect()
+        }
     };
-    let list_stale = |node: &Node| node.iter_links().filter(|link| !node.get_trustline(*link).has_caught_up).collect();
+    let list_stale =
+        move |node: &Node| list_links(node).filter(|link| !node.get_trustline(*link).has_caught_up).collect();
     NodeView {
         stale_links: state.engine.look_up(list_stale).await,
         names: [Some(&state.config.name), state.config.registration_number.as_ref()]
