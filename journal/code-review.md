@@ -219,3 +219,71 @@ No wrong answer and no unused export was found in the page. `duplicates` finds o
 | The simulator's score starts at the last answer, also if that is a refusal, and it accepts every refusal | Its results must stay comparable, and its clients do not repeat after `outbox_full` |
 | Across a lasting partition, the follower's saved documents are not sought at the sequencer | They may be in its unconfirmed tail, which the checker does not read |
 | The two hledger tests stay marked as ignored | As in the third review |
+
+## Fifth review
+
+A model that had written none of it read `crates/discovery/src/search` and the [repair time](repairs.md), as of 28a6c98. It did not change
+that crate. It found no way to lose money, and no panic that a message can cause.
+
+### Findings in loop detection
+
+Only the first was reproduced.
+
+| Finding | Effect | Proposed fix |
+|---|---|---|
+| A restarted node waits for the repair time also while the plan is still being made | With the largest hub of 600 firms in tiers killed after 0.5 s, the score is 92.5% at 60 s instead of 97.7%. All 24 such runs ended at 97.4% or more | End the wait at a message with a renewal |
+| A batch shortens that wait, but does not set its phase there | The node plans a periodic or final batch as a backlog | Expire the wait first |
+| `repair_at` outlasts the start of steady trade | Some nodes admit two minutes of invoices outside a batch | Skip it then |
+| Reports follow all waiting walks, and a node with a closed payable closes no receivable | The walks of a saturated hub can bounce off one dead end | Reopen payables first |
+| A claim's lifetime depends on each node's own hop time | With unequal links, a lost claim excludes an honest link and not the faulty one | Constant times for each hop |
+| A suspension lasts as long as the time since the first failure | Two unrelated aborts 300 s apart suspend a link for 300 s | At most double it |
+| A claim with the id of a visit is dropped without a release | The node before it excludes an honest link | Send the release |
+| `max_planned_sum` is never reset | A batch far below the backlog counts as a tail from its start | Reset it with the tag |
+
+### Changed tests
+
+| Test | Change | Verdict |
+|---|---|---|
+| A long ring of layers | 400 messages per trustline instead of 240 | It still demands 99% and silence, but the new bound admitted a regression, and was no derived one: six seeds need 370, 428, 404, 347, 362 and 363. It now demands 99% of three seeds, and a mean below 480. That is higher again, and nobody else has checked it |
+| Late links and restarts in a huge network | New | Its bound of 10 messages separates 5.4 with the repair time from 33.6 without. Its 90% says nothing about the repair, which raises 96.2% to 96.5% |
+| The two hledger tests | They are compiled with the feature `hledger-tests`, which `.ci/run` enables | No test is ignored now |
+
+### Imports
+
+3,379 variants of 62 invoice files and bank statements ran through the previews, and 196 of an accounts file and a workload. Only bank
+statements gave wrong results. The second fault was found while fixing the first, and the last was known.
+
+| Fault | Effect | Fix |
+|---|---|---|
+| A heading such as `Pending transactions` counted only in the first column | The pending credits below it were booked | A status, alone or with a word such as `transactions`, is a heading in any column |
+| In a column of text, such a heading continued the row above it | The same | It is a heading too. It stays in that row's text, which is a part of the row's identity |
+| The label `PENDING` ended only at a space or a colon | Before a no-break space or in brackets, the credit was booked | Any separator ends it |
+| `1041.0` from an unknown payer named no invoice | The invoice was not held | The number's key is looked up |
+| `INV-1041-1042` before a second column of text, and a total row below a currency column with an unknown name | A needless question | Both are read |
+| The note `200 on 3 Jan` passed | A partly paid invoice was posted in full | A clause with only a date and an amount up to the open one stops the row |
+
+For that note, a warning would have left the wrong debt in clearing, and subtracting 200 would be a guess. A whole number needs a colon or a
+word such as `on`, because `417 03/01/2027` is a common reference. `200 loaves on 3 Jan` and a bare `200` pass.
+
+Still wrong: `PENDING` inside HTML tags or colour codes is booked, and `1,041` from an unknown payer holds nothing. Amounts with an exponent
+stay refused, because a spreadsheet has usually rounded them.
+
+### Typed payments
+
+The guess was the comparison with recent payments. That is a fifth of the time on a trustline with 667 of them. More went into reading and indexing
+*all* trustlines for each request. A payment, the review of its transfers and the look-up of a typed number now read only their own.
+
+A hub with 900 trustlines on six cores of a busy machine, in three alternating runs of release builds:
+
+| Build | Payment, median ms | After 667 payments, ms | Preview of 10,000 bank rows, s | Their import, s |
+|---|---|---|---|---|
+| 4d469f9 | 3.7, 3.1, 3.5 | 2.9, 4.2, 3.6 | 0.28, 0.32, 0.29 | 2.0, 2.1, 2.1 |
+| 28a6c98 | 14.1, 13.6, 11.8 | 16.7, 16.3, 15.6 | 0.93, 1.13, 1.00 | 3.0, 2.9, 2.8 |
+| Only its own trustline | 9.1, 10.4, 5.6 | 10.7, 12.4, 9.4 | 2.12, 1.00, 1.06 | 4.1, 2.8, 2.9 |
+| Also with fixed query plans | 7.8, 9.6, 6.9 | 10.9, 12.2, 7.8 | 0.84, 1.07, 0.92 | 2.9, 2.8, 2.5 |
+
+- With 30 trustlines, a payment takes the same 6 to 7 ms. The rest is spread over opening three databases, syncs and calls of the engine.
+- SQLite 3.55 compiles a cached statement again whenever a key is compared with a bound 0 or 1, as links and namespaces are. Fixed plans
+  for the ledger took that from 8.3% to 1.5% of a bank import's profile, which is within the noise of the table. The books keep
+  variable plans, because they have partial indexes.
+- The first page after many lifts was not profiled again, and is unchanged.
