@@ -13,11 +13,11 @@ use sinbrook_protocol::discovery::{
 use sinbrook_protocol::{Amount, Time};
 use sinbrook_testnet::generate::{GenerateOptions, Shape, generate_workload};
 use sinbrook_testnet::report::compute_percent;
-use sinbrook_testnet::simulator::{Fault, FaultKind, Options, Simulation, build_invoice, load_workload};
+use sinbrook_testnet::simulator::{Direction, Fault, FaultKind, Options, Simulation, build_invoice, load_workload};
 use sinbrook_testnet::workload::compute_total_debt;
 
 use crate::campaign::read_variable;
-use crate::dishonest_discovery::{draw_boundary_value, rewrite_messages};
+use crate::dishonest_discovery::{draw_boundary_value, rewrite_messages_in_direction};
 use crate::invariants::REST_TIMEOUT;
 use crate::steady_trade::{build_heartbeat, inject_message};
 use crate::support::SECOND;
@@ -56,8 +56,13 @@ impl Scenario {
     }
 }
 
-/// Asserts that the honest firms cancel 90% of the optimum of their own debts within 600 s of the last invoice.
 fn assert_attackers_do_not_stop_clearing(scenario: Scenario, forge: Forgery) {
+    assert_honest_firms_clear(scenario, Direction::Outgoing, forge);
+}
+
+/// Asserts that the honest firms cancel 90% of the optimum of their own debts within 600 s of the last invoice, while the
+/// attackers apply `forge` to their messages in `direction`.
+fn assert_honest_firms_clear(scenario: Scenario, direction: Direction, forge: Forgery) {
     let firm_count = read_variable("ATTACK_TEST_FIRMS", 300) as u32;
     let mut options = GenerateOptions {
         seed: read_variable("ATTACK_TEST_SEED", 1),
@@ -78,7 +83,7 @@ fn assert_attackers_do_not_stop_clearing(scenario: Scenario, forge: Forgery) {
     let mut simulation = load_workload(&workload, Options::default()).unwrap();
     for &attacker in &attackers {
         let mut random = Random::seed_from_u64(attacker.into());
-        rewrite_messages(&mut simulation, attacker, move |mut message| {
+        rewrite_messages_in_direction(&mut simulation, attacker, direction, move |mut message| {
             Vec::from_iter(forge(&mut message, &mut random).then_some(message))
         });
     }
@@ -157,6 +162,16 @@ fn one_percent_of_attackers_that_drop_claims_do_not_stop_the_other_firms() {
     });
 }
 
+#[test]
+fn ignored_probes() {
+    assert_honest_firms_clear(Scenario::Backlog, Direction::Incoming, |message, _| message.get_kind() != "probe");
+}
+
+#[test]
+fn ignored_probes_in_trade() {
+    assert_honest_firms_clear(Scenario::Trade, Direction::Incoming, |message, _| message.get_kind() != "probe");
+}
+
 /// Defines a test for each kind of message that the attackers drop.
 macro_rules! define_drop_tests {
     ($($name:ident: $scenario:ident, $kind:literal;)*) => {$(
@@ -170,6 +185,8 @@ macro_rules! define_drop_tests {
 define_drop_tests! {
     dropped_claims: Backlog, "claim";
     dropped_claims_in_trade: Trade, "claim";
+    dropped_probes: Backlog, "probe";
+    dropped_probes_in_trade: Trade, "probe";
     dropped_postponements: Trade, "postpone";
     dropped_reports: Backlog, "report";
     dropped_releases: Backlog, "release";
