@@ -44,7 +44,7 @@ pub const ROUTE_LIFETIME_HOPS: u32 = 8;
 /// A link leaves the plan after this many lost walks without an answer of its debtor, or without a change of its plan.
 /// `journal/lost-walks.md` has the counts of honest networks.
 pub const MAX_UNANSWERED_WALK_COUNT: u8 = 2;
-pub const MAX_LOST_WALK_COUNT: u8 = 16;
+pub const MAX_LOST_WALK_COUNT: u8 = 32;
 /// A debtor need not answer a probe that follows its last answer within this time.
 pub const MAX_REPORT_INTERVAL: Duration = Duration::from_secs(5);
 /// A longer wait for convergence, or a longer pause of the node, explains the expiry of all walks that were open during it.
