@@ -27,7 +27,7 @@ every node before it. So both now suspend only the lift's own link.
 | Forge a claim's id | 94.2% | 98.8% |
 | Report a capacity of zero | 95.9% | |
 | Forge a probe's depth | 88.3% | Now refused: the lists of a probe must fit its depth |
-| Drop probes | 86.3% | Not solved: 88.3% on 300 firms |
+| Drop probes | 86.3% | 88.3% on 300 firms; see [lost walks](lost-walks.md) |
 | Drop postponements | 74.6% | Not solved: 75 to 97% on 300 firms |
 
 - I first released a forged claim at once. That was worse than ignoring it (88 to 90% on 300 firms), because the walks found the same loop again and
@@ -63,5 +63,20 @@ One seed of 300 firms with three attackers. A run stops at 90%, so the margin is
 | Probes, in trade | 36.2% | The same | 90% after 110 s |
 | Postponements | 47.8% | A timed-out claim that could be postponed restarts its upstream link's epoch | 93.5% after 70 s |
 
-Both rules were switched together. Whether the first excludes honest links on large rivers or chains was not measured.
-False positive levels remain unsolved. Excluding a distant level was not built, because honest nodes adopt one and would then be excluded too.
+Both rules were switched together. The first excluded honest links on large rivers, and [was replaced](lost-walks.md).
+
+## False positive levels
+
+One seed of a backlog of 300 firms with three attackers. Their levels are random and positive, and their ages are random up to 10,000.
+
+| Attackers forge | Planner | Result |
+|---|---|---|
+| Levels | Unchanged | 94.3% after 5 s |
+| Ages | Unchanged | 97.2% after 5 s |
+| Both | Unchanged | 0% after 50 s, with 100,000 messages a second; stopped there |
+| Both | Accepts a level only half of the adoption gap above its own, past the bound by time | 0% after 85 s, with 60,000 messages a second; stopped there |
+| Both, with or without requests | Never adopts a distant level | 92 to 93% after 5 s |
+
+So the false age makes honest nodes adopt the false level. This remains unsolved, because [idle groups need that adoption](level-drift.md).
+Excluding a distant level was not built, because honest nodes adopt one and would then be excluded too. Bounding an age by the time
+since the plan began was not tried; it would only delay the adoption.

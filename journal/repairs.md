@@ -34,6 +34,11 @@ Of 1,500 runs of 12 firms with 0, 2 or 4 faults during a burst, four ended below
 
 ## Lost walks
 
-With 1% of 300 firms dropping probes, a backlog ends at 89.8% and trade at 36.2%. Commit fe30fcd excluded a link once eight walks had expired behind it,
-and both then reached 90% within 110 s. But honest walks expire too where loops are long: `narrow-rivers` with seed 5101 ended at 10.6%. With only
-that rule off, it reaches 90% in 271 s. The rule and its two tests were removed, so dropped probes remain a way to break P5. `rivers` ended at 96.9% with the rule.
+Commit fe30fcd excluded a link once eight walks had expired behind it. With that rule, `narrow-rivers` with seed 5101 ended at 10.6% and `rivers` at 96.9%.
+[Lost walks](lost-walks.md) has the cause and its replacement.
+
+## A slow disk for four days
+
+Campaign seed 20849872 exceeds the limit of a million frames after 216,000 s. One node's syncs take about 4 s for 343,000 s, so lifts through it keep aborting
+and are retried. Pings and pongs are 42% of the frames, and plan messages 25%. The mean is under 5 frames a second for the whole network.
+It is not fixed. A longer backoff than 400 s would leave too little of P5's 600 s once the disk recovers.

@@ -16,7 +16,7 @@ Single runs of commit 0fa6c89. Rows with † are from a694ef5 or earlier.
 | † 3 hops and 300 messages per invoice | 6.1 and 485 at 40,000 firms; 2.2 to 3.6 and 78 to 272 on `tiers` at 2,000 | **Missed** |
 | † Hindsight at least the central solver's; no more refusals | +16 points, but −3 to −9 where limits bind; −0.4 to +2% refusals | **Missed** where limits bind |
 | † 2% restart: at most 10% more messages | +30% at 40,000 firms; 90% in 7.9 s instead of 6.3 | **Missed** |
-| 1% dishonest: 90% | Dropped postponements: 90% in 70 s at 300 firms. Dropped probes: 88 to 89.8%, and 36% in trade †. False positive levels with false ages: 83 to 87% † | **Missed** |
+| 1% dishonest: 90% | Dropped postponements: 90% in 70 s at 300 firms. [Dropped probes](lost-walks.md): 20 of 20 seeds in a backlog, and 7 to 19 of 20 in trade, by attacker. False positive levels with false ages: 83 to 87% † | **Missed** |
 | † At most 70 constants; phases as one enum | 69 in `config/`, but over 70 with the literals elsewhere; `Phase` | Enum met; count **missed** |
 | † 100,000 fresh campaign seeds | No split and no failure of P1 to P5; seed 20849872 exceeds the limit on frames | **Missed** by one seed |
 | 100 machines, by size: 90% in 25 s, 99% in 75 s, silence | 65, 31 and 36 s (4d469f9, alternately: 113, 89 and 90); 99% in 109 s; not silent after 170 s | **Missed**; the median is 2.5 times as fast |
