@@ -21,6 +21,8 @@ const EARLY_WINDOW_MARGIN: Duration = DETECTION_TIME.saturating_mul(4);
 const SHORT_LOOP_HOP_COUNT: u16 = 12;
 /// A longer loop gets one more second for each further hop, up to this many, so that load delays it without aborting it.
 const MAX_SLACK_SECONDS: u16 = 15;
+/// Long loops would otherwise finish last, and keep the disk busy with syncs that no other lift shares.
+const MAX_WRITE_WAIT: Duration = Duration::from_secs(12);
 
 // The 10 s release leaves one second for the signals.
 const _: () = assert!(
@@ -85,9 +87,9 @@ impl Schedule {
     }
 
     /// Returns how long one write may wait for those of other lifts. A hop has at most two writes in sequence, and
-    /// each waits half of this on average, so waiting takes about half of the reveal timeout.
+    /// each waits half of this on average, so waiting takes about half of the reveal timeout, or of [`MAX_WRITE_WAIT`].
     pub fn get_max_write_delay(&self) -> Duration {
-        self.get_reveal_timeout() / (2 * u32::from(self.hop_count))
+        self.get_reveal_timeout().min(MAX_WRITE_WAIT) / (2 * u32::from(self.hop_count))
     }
 
     /// Returns the age before which a commit from upstream counts. It increases downstream.
