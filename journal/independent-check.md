@@ -1,7 +1,81 @@
 # The independent promise check
 
-Each release is checked by a model that wrote none of its code. The check of [format 3](#format-3) comes first, then those of
-[format 2](#format-2) and [0.1.0](#release-010).
+Each release is checked by a model that wrote none of its code. The [release check of 0.3.0](#release-030) comes first, then the earlier checks of
+[format 3](#format-3), [format 2](#format-2) and [0.1.0](#release-010).
+
+## Release 0.3.0
+
+### Promises and method
+
+A new driver and checker in Python, outside this repository, use only the command line, the HTTP API, signals, files, loopback proxies and a
+preloaded library. One pass runs 65 networks of real nodes and two controls on 10 cores, in under 11 minutes. Clients post invoices, batches, repeats,
+conflicting repeats, credit notes, announcements, payments, releases and limit changes, and keep reading heads and logs. Most faults first wait for a
+reservation. The library replaces each sync by a delay of 2 to 35 ms, and keeps an undo log of the ledger's unsynced writes for power losses.
+
+| Promise | Check on the record |
+|---|---|
+| P1 | Both logs are equal. A saved document is in them once, with its amount; a refused or unsent one is not. Nothing is saved while the peer is down. Each shown head, balance and log is a prefix, and no listed log shrinks. A queued document is saved or listed as refused, unless its issuer lost its disk |
+| P2 | No exposure rises beyond the limit, for any outcome of the reservations. A reservation covers only debt that is neither reserved nor announced |
+| P3 | Each lift commits one amount on one closed loop, or nowhere, and no node lists a split |
+| P4 | No lift stays open for 30 s + 0.2 s a hop without a fault at one of its nodes. On 12 hops with one fault, the other edges are free within 10 s |
+| P5 | Within 600 s of the last document, 90% of the maximum circulation at that moment, by NetworkX. The driver waits for all 600 s unless under 0.5% is left |
+| Keys | A blocked key saves nothing that it sent after the block. Each replacement is in each log once, and an earlier backup then saves nothing |
+| Versions | `other_version` lists exactly the mixed trustlines |
+| Operation | SIGTERM exits with 0, no node exits by itself or logs a panic or a protocol violation, and every trustline reconnects |
+
+### Results
+
+These are the networks of `d400a2c`, with seeds that no earlier pass used. They have 12 nodes unless the row says otherwise, and all pass.
+
+| Case | Networks | Faults | Lifts open at a fault | Lowest score | Latest 90% |
+|---|---|---|---|---|---|
+| SIGKILL, SIGTERM, SIGSTOP | 2 | 58 | 54 | 100% | 27 s |
+| Empty and old ledgers, restores, only the key | 2 | 59 | 53 | 100% | 28 s |
+| Power loss of one node or all, with 109,943 writes undone | 2 | 65 | 70 | 100% | 20 s |
+| Cut, one-way, reset, delayed and slow (2,000 bytes a second) links | 2 | 69 | 49 | 100% | 17 s |
+| All of those, on 40 nodes | 1 | 48 | 3 | 100% | 45 s |
+| 14 blocks and 11 key replacements, beside other faults | 2 | 54 | 66 | 100% | 25 s |
+| Ten nodes behind two relays | 1 | 43 | 15 | 100% | 9 s |
+| A bare ring with one fault at a time | 3 | 32 | 20 | 100% | 21 s |
+| A loop of 8 with two to four faults at a time | 6 | 235 | 68 | 99.0% | 11 s |
+| Half of the nodes away for 130 to 200 s | 2 | 14 | 0 | 100% | 12 s |
+| A burst of 5 to 20 s with up to four faults | 30 | 60 | 0 | 99.96% | 31 s |
+| Steady trade on 12 and 100 nodes, then a tenth stay down; P5 among the others | 3 | 45 | 0 | 100% | 124 s |
+| 320 nodes and 1,280 trustlines, with 20 blocks and 6 key replacements | 1 | 195 | 97 | 99.6% | 51 s |
+| Upgrade from `827700f` by the changelog's steps | 1 | 32 | 22 | 100% | 5 s |
+| Upgrade from `827700f` with open lifts; 12 conversions were refused at first | 2 | 55 | 46 | 100% | 57 s |
+| Upgrade from `4d469f9` with open lifts | 2 | 67 | 44 | 100% | 9 s |
+| Half of 16 nodes stay on `4d469f9`; new half, old half | 2 | 74 | 26 | 100%, 96.6% | 23 s, 115 s |
+| Half of 320 nodes stay on `4d469f9`; new half, old half | 1 | 125 | 6 | 99.1%, 99.8% | 24 s, 91 s |
+
+The longest release on 12 hops took 8.3 s, and no lift stayed open for over 8.0 s without a fault. Every network without absent nodes fell silent.
+The two long outages met no open lift, so ten more networks ran that case. Twelve more had syncs of 82 to 100 ms, one of them with 320 nodes,
+where a lift stayed open for 24 s without a fault. Those 22 are the last row below.
+
+| Commit | Networks | Documents sent | Lifts committed, aborted | Faults | Lifts open at a fault | Lowest score; of nodes on `4d469f9` | Latest 90% |
+|---|---|---|---|---|---|---|---|
+| `28a6c98`, 480 of them bursts | 583 | 889,219 | 14,792, 594 | 4,316 | 1,319 | 95.1%; 94.6% | 338 s |
+| `4f9f2c5` | 65 | 323,216 | 3,537, 325 | 1,464 | 688 | 95.0%; 90.6% | 345 s |
+| `d400a2c` | 65 | 323,675 | 3,356, 326 | 1,330 | 639 | 99.0%; 96.6% | 124 s |
+| `d400a2c`, long outages and slow disks | 22 | 53,399 | 1,461, 66 | 208 | 125 | 97.6% | 43 s |
+
+No lift was split, no saved document lost, and no limit, hold or block violated. P5 is now decided for the upgrade from 0.1.0. One such upgrade on `4f9f2c5`
+had 77 refused conversions, which the driver repeats every 20 s, and then passed.
+
+- **Mixed releases keep P5 only within each release.** No lift starts on a trustline between them, as the changelog says. In the three mixed networks of
+  `d400a2c`, lifts cancelled 31%, 32% and 44% of the sum of the cancelled debt and the circulation left over all trustlines.
+- **One network with slow disks failed the check for logged violations.** A node logged "protocol violation: the sequencer's key is blocked, so its entry is
+  refused", 0.5 s into that sequencer's key replacement. The refusal is the [intended one](../docs/keys.md#blocking), and the network passed every other check.
+- **One control run of `28a6c98` ended at 80.9% with no cycle left,** after all 12 nodes had returned to old ledgers. That was not traced, and is in no row above.
+
+The checker reported each of 21 corruptions of a record. It also reported lost documents in both controls: all nodes return to an old ledger, or the
+disks ignore syncs and all nodes lose power.
+
+Three errors were the harness's. A port was in use, so each network now has its own network namespace. A reused directory name stopped 30 loops
+before their checks. A timeout ended the checker of the 71 slowest bursts, which would have hidden any late miss; their records were then checked, and pass.
+
+Not checked: dishonest peers, deadlines of a week, wrong clocks, two copies of a node, disputes, statements, imports, latency and the web page. The emulated power
+loss drops all unsynced writes of the ledger, and none of other files.
 
 ## Format 3
 
