@@ -56,3 +56,4 @@ The burst's p99 was 81 to 104 ms on 0fa6c89, on another machine. The shorter pau
 In d400a2c, walks also waited up to 2 ms for the jitter of an idle disk. That alone failed three tests: `dropped_postponements` ended at 87.0%,
 `forged_postponed_amount` at 84.8%, and `restarts_during_clearing_cause_few_planner_messages` needed 11 planner messages per trustline instead of under 1.
 An idle disk should cost nothing, so that wait is gone, and the unchanged tests pass. **That repairs none of the three.** They show failures that other timings can reach.
+With seeds 2 to 11 on ebaa6b1, `dropped_postponements` fails six times and `forged_postponed_amount` never.

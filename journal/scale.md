@@ -296,3 +296,9 @@ ran with 8,000 simulated firms and two seeds. Unchanged, 90% took 26 to 27 s wit
 [The targets](targets.md) have the times. Until 90%, it sends 21 to 24 messages per trustline against 34 to 38 of 4d469f9, and nearly all of that gain is the
 planner's. The run of 65 s stood at 81% after 30 s; its slow end is unexplained. The invoice p99 is 201 ms at hubs and 90 ms elsewhere. With the power loss,
 the batch after the last invoice lifted nothing for about 45 s, and the report's oldest reservation on an unfaulted trustline was 40 s, which was not traced.
+
+## Steady trade with the books on 100 machines
+
+40,000 processes, seed 6102, and a batch after 130 s of trade. At 150 invoices a second the p99 of the whole run was 84 ms against 49 ms without clearing. From the
+batch's start, the median p99 of a second was 78 ms, and it planned for about 45 s. At 1,500 a second the p99 was 131 ms, and no lift had begun after 60 s of
+planning. Planning bounds a batch on shared hosts, however little debt it has. The run without clearing at that rate was cut off for lack of machine time.

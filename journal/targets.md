@@ -17,14 +17,14 @@ Single runs. Figures with * are from d400a2c, rows with † from a694ef5 or earl
 | † 3 hops and 300 messages per invoice | 6.1 and 485 at 40,000 firms; 2.2 to 3.6 and 78 to 272 on `tiers` at 2,000 | **Missed** |
 | † Hindsight at least the central solver's; no more refusals | +16 points, but −3 to −9 where limits bind; −0.4 to +2% refusals | **Missed** where limits bind |
 | † 2% restart: at most 10% more messages | +30% at 40,000 firms; 90% in 7.9 s instead of 6.3 | **Missed** |
-| 1% dishonest: 90% | Dropped probes: 20 of 20 backlogs and 19 of 20 runs in trade (4f9f2c5), but 7 of 20 if the attackers exclude no link. Dropped or forged postponements: 85 to 87% with some timings\*. False positive levels with false ages: 83 to 87% † | **Missed** |
+| 1% dishonest: 90% | Dropped probes: 20 of 20 backlogs and 19 of 20 runs in trade (4f9f2c5), but 7 of 20 if the attackers exclude no link. Dropped postponements: 4 of 10 fresh seeds pass (ebaa6b1). Forged amounts: 10 of 10, but 85% once\*. False positive levels with false ages: 83 to 87% † | **Missed** |
 | † At most 70 constants; phases as one enum | 69 in `config/`, but over 70 with the literals elsewhere; `Phase` | Enum met; count **missed** |
 | † 100,000 fresh campaign seeds | No split and no failure of P1 to P5; seed 20849872 exceeds the limit on frames | **Missed** by one seed |
 | 100 machines, by size: 90% in 25 s, 99% in 75 s, silence | 50 s\*; 65, 31 and 36 s (4d469f9, alternately: 113, 89 and 90); 99% in 109 s; not silent after 170 s | **Missed**; the median is 2.5 times as fast |
 | 100 machines, `hubs` and `tiers`: 90% in 40 s, 99% in 120 s | 74 / 152 s; 58 s / 98.9% at 150 s | **Missed** |
 | Invoice p99 100 ms, none over 1 s | 117 ms (72 with clearing off); slowest 416 ms | p99 **missed** |
 | Power loss and a paused hub: p99 at most doubles | 96 ms; P1 to P5 hold; 90% 117 s after the last invoice | Met |
-| Steady p99 at most twice that without clearing | 150 a second: 84 against 49 ms\*, with a batch after 130 s instead of 2,000. 1,500 a second: not run at full size | Met at 150, with a small batch |
+| Steady p99 at most twice that without clearing | 150 a second: 84 against 49 ms\*, with a batch after 130 s instead of 2,000. 1,500 a second (ebaa6b1): 131 ms, slowest 1,450 ms; its batch was still planning after 60 s, and the run without clearing was cut off | Met at 150, with a small batch; **not shown** at 1,500 |
 | † 1,000 machines: 90% in 90 s, ten lose power | 62% at 90 s; 86% at 150 s; P1 to P4 hold; no machine lost power (669fedb) | **Missed** |
 | † `crates/books`: no import cycle; under 13,225 lines | No cycle; about 14,600 | Lines **missed** |
 | † A distributor's speeds hold | First read after lifts 2.6 s; 162 MB in bank imports; one batch case 7,800 a second | **Partly missed** |
