@@ -9,7 +9,7 @@ use sinbrook_testnet::simulator::{CrashKind, FaultKind, Options, Simulation, bui
 use crate::connections::run_loop;
 use crate::support::{DEBT, HOUR, LIMIT, Ring, SECOND, SimulationExt, add_loop};
 
-fn get_state(simulation: &Simulation, firm: u32, peer: u32) -> ClearingState {
+pub fn get_state(simulation: &Simulation, firm: u32, peer: u32) -> ClearingState {
     let (node, link) = (simulation.get_node(firm).unwrap(), simulation.get_link(firm, peer).unwrap());
     find_state(node, link, simulation.get_time()).0
 }
