@@ -162,6 +162,18 @@ fn one_percent_of_attackers_that_drop_claims_do_not_stop_the_other_firms() {
     });
 }
 
+/// A negative level would exclude its sender, so these are all valid.
+#[test]
+fn forged_levels_and_ages() {
+    assert_attackers_do_not_stop_clearing(Scenario::Backlog, |message, random| {
+        if let DiscoveryMessage::Plan(plan) = message {
+            plan.level = random.random_range(0..i64::MAX) >> random.random_range(0..64);
+            plan.age = random.random_range(0..10_000);
+        }
+        true
+    });
+}
+
 #[test]
 fn ignored_probes() {
     assert_honest_firms_clear(Scenario::Backlog, Direction::Incoming, |message, _| message.get_kind() != "probe");
