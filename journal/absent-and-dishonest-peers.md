@@ -77,6 +77,38 @@ One seed of a backlog of 300 firms with three attackers. Their levels are random
 | Both | Accepts a level only half of the adoption gap above its own, past the bound by time | 0% after 85 s, with 60,000 messages a second; stopped there |
 | Both, with or without requests | Never adopts a distant level | 92 to 93% after 5 s |
 
-So the false age makes honest nodes adopt the false level. This remains unsolved, because [idle groups need that adoption](level-drift.md).
+So the false age makes honest nodes adopt the false level. But [idle groups need that adoption](level-drift.md).
 Excluding a distant level was not built, because honest nodes adopt one and would then be excluded too. Bounding an age by the time
 since the plan began was not tried; it would only delay the adoption.
+
+### A rise before the adoption
+
+A node's own rise is harder to forge than an age, so it now adopts a level only after it has risen by a part of the gap. *Honest* is a temporary patch
+that starts 5% of the nodes at level 2^36, with four seeds. The other cells count the seeds that reach 90%. Most of the rest were stopped after 60 to 120 s of
+computing, because they were still planning.
+
+| Rise | Honest, to 90% | Levels and ages, backlog | Also false requests, renewals, probes, reports and heartbeats | Levels and ages, trade |
+|---|---|---|---|---|
+| Any | 60 to 65 s | 0 of 10 | 0 of 10 | 2 of 10 |
+| A sixteenth of the gap | | 10 of 10 | 8 of 10 | |
+| **An eighth** | 60 to 65 s | 10 of 10 | 7 of 10 | |
+| A quarter | 65 to 70 s | 10 of 10 | | |
+| The whole gap | All stopped | 10 of 10 | 10 of 10 | 2 of 10 |
+| No adoption | | 10 of 10 | 9 of 10 | 1 of 10 |
+
+With 1,500 firms, an eighth leaves two honest seeds at 65 s, and passes 3 of 4 backlogs with false levels and ages.
+
+**Trade remains unsolved, and needs no false age.** With `plan.level = value & i64::MAX` in `Scenario::Trade` of `dishonest_minority.rs`, three of ten seeds ended
+at 2 to 3%, and the others were stopped. That build required the whole gap. No committed test has this case, because it would fail; `forged_level` has a backlog, and
+its negative values exclude the sender. False ages alone pass 9 of 10 seeds in trade, and false requests 6.
+
+The probable cause is not the adoption: a firm that seems far above its neighbours can push excess that they can never return. An honest busy group looks the
+same to an idle one. A fix must therefore keep honest levels close together, so that a distant one can exclude its sender.
+
+## The blame for a lost postponement
+
+The nodes after a dropped postponement still hold the claim, so the last one took it for lost, and excluded its honest link to the first node for 400 s.
+The first node knows that the claim has returned. It now times out earlier, and its release travels upstream.
+
+Of seeds 1 to 40 with 300 firms, 4 miss P5 instead of 12. Those four exclude no link, and end at 56 to 88%. In them, the stranded claims and the resets of their
+links continue until trade ends. Forged ids of postponements miss P5 in 2 of 40 seeds, and forged amounts in none, both as before.

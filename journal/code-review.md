@@ -288,5 +288,5 @@ A hub with 900 trustlines on six cores of a busy machine, in three alternating r
   variable plans, because they have partial indexes.
 - The first page after many lifts was not profiled again, and is unchanged.
 
-Of the fifth review's findings in loop detection, none is fixed. The three largest: a restarted node holds its excess for 60 to 120 s even while the plan is
+Of the fifth review's findings in loop detection, only the phase of a restarted node is fixed. The three largest: a restarted node holds its excess for 60 to 120 s even while the plan is
 still being made (92.5% instead of 97.7% at 60 s); a saturated hub may not reopen a closed link; and with unequal links a lost claim can exclude an honest link for 400 s.

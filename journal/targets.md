@@ -1,23 +1,23 @@
 # The targets of version 0.3.0
 
-Single runs. Figures with * are from d400a2c, rows with † from a694ef5 or earlier, and the rest from 0fa6c89.
+Single runs. Figures with ‡ are from 55cb809, those with * from d400a2c, rows with † from a694ef5 or earlier, and the rest from 0fa6c89.
 
 | Target | Measured | Result |
 |---|---|---|
-| Simulated, 40,000 firms: 90% in 6 s, 99% in 15 s | `hubs` 6.3 / 12.2\*; by size 6.9 / 12.2\* (5.1 / 14.6 with another seed); `tiers` 6.5 / 16.4\*; `uniform` 6.4 / 11.7\*; `bridges` 4.1 / 15.7 | **Missed** |
-| The same | Hubs of 2,000 trustlines 5.9 / 11.1 and, by size, 5.5 / 11.0 | Met, without margin |
-| Twice as fast as either release, 4,000 processes | 90% in 10.8 to 12.8 s\* against 15.4 to 16.5 for 4d469f9; 99% in 17.5 to 19.0\* against 21.0 to 22.6. 827700f took 12.4 to 14.4 and 19.1 to 21.6 on another machine | **Missed** |
-| 90% in 8 s | `regions` 7.0; `long-loops` 6.4; `deep` 3.4; `hierarchy` 4.8 (11.0 with an earlier seed) | Met on this seed |
-| The same | `sectors` 8.2 | **Missed** |
-| `treasuries` in 20 s | 12.0 | Met |
-| `spatial` in 45 s; `rivers` in 75 s | 61\* (49 with another seed); 132 | **Missed** |
+| ‡ Simulated, 40,000 firms: 90% in 6 s, 99% in 15 s | `hubs` 6.3 / 12.2; by size 6.3 / 12.9; `tiers` 6.3 / 17.2; `uniform` 6.5 / 11.9; `bridges` 3.5 / 15.2 | **Missed** |
+| ‡ The same | Hubs of 2,000 trustlines 6.0 / 11.2 and, by size, 6.4 / 12.2 | **Missed** by size |
+| ‡ Twice as fast as either release, 4,000 processes | 90% in 11.9 to 12.3 s against 15.9 to 17.7 for 4d469f9; 99% in 19.1, 21.4 and over 60 s (98.93%) against 21.3 to 24.2. Five more runs of the slowest seed took 18.2 to 22.1 s, and five of ebaa6b1 17.0 to 20.5. 827700f took 12.4 to 14.4 and 19.1 to 21.6 on another machine | **Missed** |
+| ‡ 90% in 8 s | `regions` 7.2; `long-loops` 6.4; `deep` 3.5; `hierarchy` 3.5 (11.0 with an earlier seed and build) | Met on this seed |
+| ‡ The same | `sectors` 8.0 (8.2 with an earlier seed and build) | At the limit; **missed** on that seed |
+| ‡ `treasuries` in 20 s | 11.2 | Met |
+| ‡ `spatial` in 45 s; `rivers` in 75 s | 44.7 (49 and 61 with earlier seeds and builds); 100 | **Missed**, except `spatial` on this seed |
 | Chains and narrow rivers: 90% in 600 s | At 10,000 firms: chains 195 s; narrow rivers 264 s\* | Met |
-| 99% in 600 s, then silence | 16 of 18 reach 99%, and `rivers` 96.9%; 12 are silent after 28 to 343 s | **Missed** |
+| 99% in 600 s, then silence | All 18 reach 99%‡. With an earlier seed 16 did, `rivers` stood at 96.9%, and 12 were silent after 28 to 343 s | 99% met on this seed; silence **missed** |
 | † Steady trade: no run under 90% | 99.4% or more in 56 runs (earlier build); 99.95% at 40,000 firms | Met |
 | † 3 hops and 300 messages per invoice | 6.1 and 485 at 40,000 firms; 2.2 to 3.6 and 78 to 272 on `tiers` at 2,000 | **Missed** |
 | † Hindsight at least the central solver's; no more refusals | +16 points, but −3 to −9 where limits bind; −0.4 to +2% refusals | **Missed** where limits bind |
 | † 2% restart: at most 10% more messages | +30% at 40,000 firms; 90% in 7.9 s instead of 6.3 | **Missed** |
-| 1% dishonest: 90% | Dropped probes: 20 of 20 backlogs and 19 of 20 runs in trade (4f9f2c5), but 7 of 20 if the attackers exclude no link. Dropped postponements: 4 of 10 fresh seeds pass (ebaa6b1). Forged amounts: 10 of 10, but 85% once\*. False positive levels with false ages: 83 to 87% † | **Missed** |
+| 1% dishonest: 90% | Dropped probes: 20 of 20 backlogs and 19 of 20 runs in trade (4f9f2c5), but 7 of 20 if the attackers exclude no link. Dropped postponements: 36 of 40, and forged amounts 40 of 40 (dbca577). False levels and ages: 10 of 10 backlogs (9e5ba29). False levels in trade: 2 to 3% cleared | **Missed** |
 | † At most 70 constants; phases as one enum | 69 in `config/`, but over 70 with the literals elsewhere; `Phase` | Enum met; count **missed** |
 | † 100,000 fresh campaign seeds | No split and no failure of P1 to P5; seed 20849872 exceeds the limit on frames | **Missed** by one seed |
 | 100 machines, by size: 90% in 25 s, 99% in 75 s, silence | 50 s\*; 65, 31 and 36 s (4d469f9, alternately: 113, 89 and 90); 99% in 109 s; not silent after 170 s | **Missed**; the median is 2.5 times as fast |
