@@ -77,6 +77,46 @@ before their checks. A timeout ended the checker of the 71 slowest bursts, which
 Not checked: dishonest peers, deadlines of a week, wrong clocks, two copies of a node, disputes, statements, imports, latency and the web page. The emulated power
 loss drops all unsynced writes of the ledger, and none of other files.
 
+### Repeat on `55cb809`
+
+The earlier driver was not kept, so another model wrote a new one by the same method, also outside this repository. It reported 16 of 16 corruptions of a
+record, and lost documents in both controls. Its 41 networks had new seeds, and 12 nodes unless the row says otherwise. Clients sent 210,243 documents;
+4,022 lifts committed and 213 aborted. No lift was split, no saved document lost, and no limit, hold or block violated. One network failed, by finding 1.
+
+| Case | Networks | Faults | Lifts open at a fault | Lowest score | Latest 90% |
+|---|---|---|---|---|---|
+| Signals; empty, old and restored ledgers; power losses | 6 | 477 | 88 | 99.5% | 94 s |
+| Cut, one-way, reset, delayed and slow links | 2 | 155 | 89 | 97.1% | 28 s |
+| All of those: on 40 nodes, in steady trade on 24, with syncs of 80 to 100 ms, and in ten bursts | 13 | 293 | 38 | 100% | 35 s |
+| 26 blocks and 18 key replacements, beside other faults | 2 | 110 | 43 | 100% | 5 s |
+| A bare ring with one fault at a time; the longest release took 8.4 s | 8 | 82 | 61 | 100% | 11 s |
+| 320 nodes, with 16 blocks and 12 key replacements | 3 | 250 | 0 | 99.9% | 342 s |
+| Upgrades from `827700f` and `4d469f9`, two each; 6 lifts were open at an upgrade | 4 | 342 | 56 | 97.6% | 83 s |
+| Half of 16 nodes stay on `4d469f9`; new half, old half | 2 | 135 | 47 | 96.7%, 93.7% | 8 s, 45 s |
+| Half of 320 nodes stay on `4d469f9`; new half, old half | 1 | 362 | 81 | 98.8%, 94.7% | 157 s, 112 s |
+
+The simulated campaign ran 10,000 seeds from 73,100,000 in each of its three sets, and 40 large ones. Five seeds fail (findings 2 to 4), and fail alike with the
+four changes since `d400a2c` reverted. None of these findings is fixed in `55cb809`.
+
+1. **The exact repeat of a saved invoice can get 409 `conflict`,** while a conflicting repeat from the same follower awaits the sequencer. `add_document` compares
+   it with the outbox, and not with the log. With a link delay of 250 ms and no fault, that happened in 17 of 17 tries at a follower and 0 of 13 at a sequencer.
+   `4d469f9` does the same. The log stays right, and the next repeat gets 200.
+2. **Seed 73,101,145 (failures within a week) falls silent at 35.4%, with an 11-hop cycle left.** After the faults, two of its 11 firms are at a level of about 13,800, and the
+   others at a few hundred or less. The excess moves between two firms that border neither, so no node adopts the distant level, and it stops at the age limit of 6,553.
+3. **Seed 73,104,172 (failures past the deadlines) ends at 79.6% with no cycle left,** on 19 firms. Its first lift starts 114 s after the last invoice, so planning
+   probably reached its limit of 100 s. That was not traced further.
+4. **Seeds 73,101,952, 73,105,247 and 73,109,191 (blocked keys) report a violation by an honest firm:** "the sequencer's key is blocked". The simulator excuses that
+   only if the key is still blocked at the disconnection, so the test is probably wrong for a block that ends just before it. Their later checks did not run.
+
+Each of the three new tests fails with its fix reverted, but `forged_levels_and_ages` only narrowly, at 89.8% against 90%. No existing test became weaker. The 2 ms
+threshold of `get_disk_pause_end` has no new test. With `adopt_distant_level` disabled, all 222 tests of `simulation` and the 7 of `discovery` still pass.
+
+Two errors were the harness's. The checker matched refusals by number alone, and so reported a refused conflicting repeat; all records were checked with the correction.
+The driver failed on an empty peer name in one ring, which then ran again with its seed. Eight short runs tested the harness, and are not counted: the two controls,
+four that passed, and two that started before the old builds existed. The checker allows the logged refusal of a blocked key's entry, which occurred once.
+
+Not checked on real nodes, beyond the list above: relays, outages over 15 s, nodes that stay down, recovery from only the key, and silence afterwards.
+
 ## Format 3
 
 ### Promises and method
