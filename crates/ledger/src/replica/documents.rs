@@ -28,6 +28,12 @@ impl Replica {
         effects: &mut dyn Effects,
     ) -> Option<u64> {
         self.outbox.advance_position(clocks.wall_time);
+        // A pending document that conflicts with the log must not refuse the content that is saved.
+        if let Some(position) = self.outbox.find_position(&document)
+            && let Some(result @ Err(_)) = self.find_saved_result(position, effects)
+        {
+            self.resolve_document(position, result, clocks, effects);
+        }
         let position = match self.add_document(document) {
             Ok(position) => position,
             Err(error) => {

@@ -158,6 +158,24 @@ fn repeat_is_harmless_and_other_content_is_a_conflict() {
 }
 
 #[test]
+fn repeat_of_a_saved_document_is_not_refused_while_a_conflict_is_pending() {
+    for side in Side::ALL {
+        let (mut simulation, firm, peer) = build_pair(side);
+        assert_eq!(simulation.post_document(firm, peer, build_invoice("1", CENT)), SAVED);
+        let conflict_index = simulation.submit(simulation.get_time(), firm, peer, build_invoice("1", LIMIT));
+        simulation.run_for(simulation.get_options().link_delay);
+        let reply = simulation.post_document(firm, peer, build_invoice("1", CENT));
+        assert_eq!(reply, Reply::Answered(Ok(DocumentState::AlreadySaved)));
+        assert!(simulation.run_until_idle(REST_TIMEOUT));
+        assert_eq!([firm, peer].map(|end| list_numbers(&simulation, end)), [["open", "open", "1"]; 2]);
+        assert_eq!(simulation.get_debt(peer, firm), CENT);
+        assert_eq!(simulation.get_violation(firm, peer), None);
+        let conflict_reply = &simulation.get_submissions(firm)[conflict_index].reply;
+        assert_eq!(*conflict_reply, Reply::Answered(Err(Rejection::Conflict.into())));
+    }
+}
+
+#[test]
 fn repeat_of_a_saved_document_is_not_refused_before_catching_up() {
     for side in Side::ALL {
         let (mut simulation, firm, peer) = build_pair(side);
