@@ -285,6 +285,11 @@ fn seeds_with_wrong_clocks_and_slow_disks_break_no_promise() {
 }
 
 #[test]
+fn seed_with_excess_far_from_a_higher_group_breaks_no_promise() {
+    Scenario::new(73_101_145, NetworkSize::Small, WORKING_WEEK, 1).run().unwrap();
+}
+
+#[test]
 fn random_faults_past_the_deadlines_split_only_firms_that_were_away() {
     assert!(run_campaign(NetworkSize::Small, &[Severity::Overdue])["committed lifts"] > 0);
 }
