@@ -45,6 +45,9 @@ pub enum DisconnectReason {
     /// The owner has approved another key of the peer, or has ended a block.
     #[error("this firm has approved or unblocked a key of the peer")]
     KeyPolicy,
+    /// A message of a blocked key was refused. An honest peer can have sent it before it heard of the block.
+    #[error("refused a message of a blocked key: {0}")]
+    BlockedKey(String),
     /// The peer broke the protocol, or its log differs from this one.
     #[error("protocol violation: {0}")]
     Violation(String),

@@ -161,9 +161,7 @@ impl Host {
 
     pub(super) fn handle_disconnect(&mut self, link: LinkId, reason: DisconnectReason) {
         let slot = self.slots_by_link[link.get_index()];
-        // A node also refuses the entries that an honest peer sent before it heard of a block.
-        let is_blocked = self.node.as_ref().is_some_and(|node| node.get_trustline(link).is_blocked);
-        if let (DisconnectReason::Violation(violation), false) = (reason, is_blocked) {
+        if let DisconnectReason::Violation(violation) = reason {
             self.neighbours[slot as usize].violation.get_or_insert(violation);
         }
         self.close_connection(slot, false);
