@@ -117,6 +117,28 @@ four that passed, and two that started before the old builds existed. The checke
 
 Not checked on real nodes, beyond the list above: relays, outages over 15 s, nodes that stay down, recovery from only the key, and silence afterwards.
 
+### Repeat on `aefd25c`
+
+Another model ran the same harness with new seeds on 22 networks, at least one of each case and three of 320 nodes. All pass, with 128,400 documents, 1,253 faults,
+245 lifts open at a fault, and 2,688 lifts committed and 98 aborted. The lowest score was 95.4%, the latest 90% took 361 s, and the longest release 8.2 s.
+The controls and the corruptions were not repeated, and the unchecked cases above remain so.
+
+Findings 1, 2 and 4 are fixed. The exact repeat got 200 in 17 of 17 tries at a follower, against 0 of 30 on `4d469f9`. Of the 10,000 seeds from 73,100,000 in each
+set, only finding 3 still fails. Of 30,000 seeds from 81,000,000 in each set and 100 large ones, three fail. All three have failures past the deadlines, and
+fail alike on `55cb809`:
+
+- **Seeds 81,012,781 and 81,013,467 miss P5,** at 89.6% and 88.4%. The cause was not traced.
+- **Seed 81,002,518 exceeds the limit of 1,000,000 frames,** so its later checks did not run. One firm has a slow disk of 3.9 s for weeks. Lifts keep aborting and
+  starting again for 38 hours after a partition ends: 3,229 aborted and 63 committed in all, and one log reached 1,725 entries.
+
+The simulator's check with `DisconnectReason::BlockedKey` is as strict as before: it tests the same condition, at the refusal instead of the disconnection. Both versions
+excuse any violation by a blocked key. With only the cause "the sequencer's key is blocked" excused, the 10,000 seeds of blocked keys pass too.
+The trustline's status still reports that refusal as a protocol violation. No real node logged it in this pass.
+
+A neighbour's request can now trigger the adoption of a distant level. `forged_levels_and_ages` and `one_percent_of_attackers_do_not_stop_the_other_firms`
+score within 0.1 points of `55cb809` in 39 of 40 runs with seeds 1 to 20. Seed 10 of the former was stopped after 40 s of CPU time on both commits. Without that limit
+it reaches 90.6% after 110 s on `aefd25c`.
+
 ## Format 3
 
 ### Promises and method
