@@ -26,6 +26,7 @@ fn both_ends_record_the_terms_of_the_invitation_and_keep_them_when_reopened() {
     let preview = connect(&["--after-due-date", "--delay-hours", "48", "--daily-approval-limit", "7"]);
     assert_eq!(preview["set_off"], expected);
     mill.run_json(&["invoice", "Bakery", "A", "100"]);
+    wait_for_agreement(&mill, &bakery, trustline);
     let view = json!(bakery.get_trustline(trustline).unwrap());
     assert_eq!([&view["own"]["consent"]["set_off"], &view["peer"]["consent"]["set_off"]], [&expected; 2]);
     assert_eq!([&view["own"]["immature"], &view["own"]["clearable"]], ["100.00", "0.00"]);
