@@ -29,3 +29,8 @@ needs no push. Its gap is larger because a path of 100 hops makes honest gaps of
 node's residuals.
 
 `soak.rs` checks that messages per invoice and memory stay flat while half of a network is idle and then joins.
+
+## Excess far from the higher group
+
+Adoption needed old excess at a node that borders the higher group. In campaign seed 73,101,145, the excess moved between two other nodes until its age limit, and
+an honest network fell silent at 35.4%. A node that has risen by the whole gap in one batch, and still has a target, now adopts too. No other option was tried.
