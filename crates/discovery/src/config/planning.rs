@@ -19,7 +19,7 @@ pub const MAX_TARGET_STEP_COUNT: u16 = 256;
 /// Excess with the highest target makes a node adopt a neighbour's level that is this far above its own. The longest loop
 /// has this gap at its bottleneck.
 pub const MAX_LEVEL_GAP: i64 = MAX_HOP_COUNT as i64 * (EDGE_GAIN + MAX_STEP);
-/// The node must first have risen by that gap divided by this. Honest excess of that age has raised it further.
+/// A node with such excess must first have risen by that gap divided by this. Honest excess has raised it further.
 pub const OWN_RISE_DIVISOR: i64 = 8;
 /// Excess of this age stops if it is negligible.
 pub const MIN_STOP_AGE: u16 = 64;

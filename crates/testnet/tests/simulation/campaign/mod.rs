@@ -276,17 +276,13 @@ fn random_faults_within_a_week_break_no_promise_and_split_no_lift() {
 }
 
 #[test]
-fn seeds_with_wrong_clocks_and_slow_disks_break_no_promise() {
-    for seed in [208_050, 227_907, 230_344, 248_200, 249_828, 250_891, 261_143, 299_550] {
+fn regression_seeds_break_no_promise() {
+    // The last seed has excess far from a group with higher levels. The others have wrong clocks and slow disks.
+    for seed in [208_050, 227_907, 230_344, 248_200, 249_828, 250_891, 261_143, 299_550, 73_101_145] {
         Scenario::new(seed, NetworkSize::Small, WORKING_WEEK, 1)
             .run()
             .unwrap_or_else(|error| panic!("seed {seed}: {error}"));
     }
-}
-
-#[test]
-fn seed_with_excess_far_from_a_higher_group_breaks_no_promise() {
-    Scenario::new(73_101_145, NetworkSize::Small, WORKING_WEEK, 1).run().unwrap();
 }
 
 #[test]
