@@ -1,9 +1,10 @@
 //! Starts node processes in temporary directories.
 
 use std::fs::{self, File};
+use std::net::Ipv4Addr;
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus};
-use std::sync::atomic::{AtomicU8, Ordering};
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
@@ -51,6 +52,16 @@ pub fn get_error<T: std::fmt::Debug>(result: Result<T, ClientError>) -> (u16, St
     }
 }
 
+/// Returns an address in 127.1.0.0 to 127.254.255.255 that no earlier call in this process has returned.
+/// The process id selects the start of the sequence, which separates concurrent test processes.
+pub fn allocate_loopback_address() -> Ipv4Addr {
+    const ADDRESS_COUNT: u64 = 254 << 16;
+    const PROCESS_STRIDE: u64 = 4099;
+    static NEXT_INDEX: AtomicU32 = AtomicU32::new(0);
+    let index = u64::from(std::process::id()) * PROCESS_STRIDE + u64::from(NEXT_INDEX.fetch_add(1, Ordering::Relaxed));
+    Ipv4Addr::from_bits(Ipv4Addr::new(127, 1, 0, 0).to_bits() + (index % ADDRESS_COUNT) as u32)
+}
+
 /// A node with its own loopback address, so that no other test takes its ports while it is stopped.
 pub struct TestNode {
     pub data_directory: PathBuf,
@@ -71,9 +82,7 @@ impl TestNode {
 
     /// Runs `sinbrook init` with further `options`.
     pub fn create_with_options(name: &str, options: &[&str]) -> Self {
-        static NEXT_ADDRESS_BYTE: AtomicU8 = AtomicU8::new(1);
-        let [low, high, ..] = std::process::id().to_le_bytes();
-        let address = format!("127.{high}.{low}.{}:0", NEXT_ADDRESS_BYTE.fetch_add(1, Ordering::Relaxed));
+        let address = format!("{}:0", allocate_loopback_address());
         let root = tempfile::tempdir().unwrap();
         let data_directory = root.path().join("node");
         let mut command = build_command(&["init", "--name", name, "--currency", "EUR"]);
