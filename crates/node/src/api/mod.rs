@@ -7,6 +7,7 @@ mod backup;
 mod batch;
 pub mod clearing;
 pub mod clearing_state;
+mod completion;
 pub mod documents;
 pub mod entries;
 mod error;
@@ -183,10 +184,11 @@ fn merge_routes(modules: &[BuildRouter]) -> Router<AppState> {
 }
 
 /// Returns the whole API.
-fn build_application(state: AppState) -> Router {
+fn build_application(state: AppState, running: completion::RunningRequests) -> Router {
     let token_layer = axum::middleware::from_fn_with_state(state.clone(), auth::check_token);
     merge_routes(PROTECTED_MODULES)
         .route_layer(axum::middleware::from_fn_with_state(state.limits.clone(), limits::limit_body))
+        .route_layer(axum::middleware::from_fn_with_state(running, completion::complete_request))
         .route_layer(token_layer)
         .merge(merge_routes(PUBLIC_MODULES))
         .fallback(async |uri: Uri| ApiError::not_found(format!("there is no route {}", uri.path())))

@@ -22,6 +22,7 @@ use tokio::sync::Notify;
 use tokio::time::timeout;
 
 use super::auth::find_access;
+use super::completion::RunningRequests;
 use super::{ApiError, AppState, build_application};
 use crate::config::Config;
 use crate::descriptors::{SocketKind, check_descriptor, get_file_limit};
@@ -49,7 +50,8 @@ struct Responder {
 
 /// Serves requests until `stop_signal`, and then lets those in progress finish.
 pub(crate) async fn serve_api(listener: TcpListener, state: AppState, stop_signal: impl Future<Output = ()>) {
-    let (config, application) = (state.config.clone(), TowerToHyperService::new(build_application(state)));
+    let (config, running) = (state.config.clone(), RunningRequests::new());
+    let application = TowerToHyperService::new(build_application(state, running.clone()));
     let connections = GracefulShutdown::new();
     let admit = |stream| {
         let (application, config) = (application.clone(), config.clone());
@@ -61,7 +63,11 @@ pub(crate) async fn serve_api(listener: TcpListener, state: AppState, stop_signa
         () = accept_connections(listener, SocketKind::RefusedApi, MAX_UNADMITTED_CONNECTIONS, admit) => {}
         () = stop_signal => {}
     }
-    timeout(REQUEST_DRAIN_TIMEOUT, connections.shutdown()).await.ok();
+    let drain_requests = async {
+        connections.shutdown().await;
+        running.wait_until_idle().await;
+    };
+    timeout(REQUEST_DRAIN_TIMEOUT, drain_requests).await.ok();
 }
 
 /// Returns why `stream` is not served beside `connection_count` others.
