@@ -16,7 +16,7 @@ use tempfile::TempDir;
 
 use crate::support::{TestNode, build_command, wait_for_agreement, wait_until};
 
-const FORMAT_VERSIONS: std::ops::RangeInclusive<u8> = 1..=2;
+const FORMAT_VERSIONS: std::ops::RangeInclusive<u8> = 1..=3;
 
 fn get_fixture_path(file_name: &str) -> String {
     format!("{}/tests/fixtures/{file_name}", env!("CARGO_MANIFEST_DIR"))
@@ -198,9 +198,17 @@ fn continues_the_change_feed_from_a_cursor_of_earlier_formats() {
 
 fn check_change_feed(format_version: u8) {
     let archive = extract_archive(format_version);
-    let mut nodes = [load_node(&archive, "mill"), load_node(&archive, "kiosk")];
+    // Format 3 recorded a peer's acknowledgement up to 1 s late, so its killed mill needs the peer for one invoice.
+    let names = if format_version == 3 { &["mill", "kiosk", "bakery", "farm"][..] } else { &["mill", "kiosk"] };
+    let mut nodes: Vec<_> = names.iter().map(|name| load_node(&archive, name)).collect();
     start_nodes(&mut nodes);
-    wait_for_agreement(&nodes[0], &nodes[1], TrustlineId::from_keys(nodes[0].public_key, nodes[1].public_key));
+    for peer in &nodes[1..] {
+        let trustline = TrustlineId::from_keys(nodes[0].public_key, peer.public_key);
+        wait_until("the trustline is synced", || {
+            let view = nodes[0].get_trustline(trustline).unwrap();
+            view.synced && view.pending_count == 0
+        });
+    }
     let old_page: Value = serde_json::from_slice(&fs::read(archive.path().join("changes.json")).unwrap()).unwrap();
     let arguments = ["changes", "--cursor", old_page["next_cursor"].as_str().unwrap()];
     let entries = list_fields(&nodes[0], &arguments, &["entry"]);
@@ -211,8 +219,12 @@ fn check_change_feed(format_version: u8) {
 }
 
 #[test]
-fn keeps_set_off_terms_own_holds_and_write_offs_of_format_2() {
-    let archive = extract_archive(2);
+fn keeps_set_off_terms_own_holds_and_write_offs_of_formats_2_and_3() {
+    (2..=3).for_each(check_set_off_terms);
+}
+
+fn check_set_off_terms(format_version: u8) {
+    let archive = extract_archive(format_version);
     verify_statement(&archive.path().join("shop.json"));
     let mut nodes = ["shop", "press"].map(|name| load_node(&archive, name));
     start_nodes(&mut nodes);
@@ -225,6 +237,44 @@ fn keeps_set_off_terms_own_holds_and_write_offs_of_format_2() {
     shop.run_json(&["confirm-payment", "press", "T1"]);
     assert_eq!(list_fields(press, &["trustlines"], &["balance"]), json!([["-260.00"]]));
     verify_log(shop, "press");
+}
+
+#[test]
+fn keeps_transfers_import_holds_withdrawals_and_keys_of_format_3() {
+    for source in ["directory", "brewery.backup"] {
+        let archive = extract_archive(3);
+        verify_statement(&archive.path().join("brewery.json"));
+        let mut nodes = ["brewery", "inn"].map(|name| load_node(&archive, name));
+        let get_path = |file_name: &str| archive.path().join(file_name).to_str().unwrap().to_owned();
+        if source != "directory" {
+            fs::remove_dir_all(&nodes[0].data_directory).unwrap();
+            nodes[0].run_json(&["restore", &get_path(source)]);
+            nodes[0].config.save(&nodes[0].data_directory).unwrap();
+        }
+        start_nodes(&mut nodes);
+        let [brewery, inn] = &nodes;
+        brewery.run_json(&["clearing", "off"]);
+        wait_for_agreement(brewery, inn, TrustlineId::from_keys(brewery.public_key, inn.public_key));
+
+        for (list, fields) in [
+            ("invoices", &["number", "amount", "remainder", "held_amount"][..]),
+            ("holds", &["number", "amount", "invoices"]),
+            ("transfers", &["id", "amount", "reference"]),
+        ] {
+            let old_page = serde_json::from_slice(&fs::read(get_path(&format!("brewery-{list}.json"))).unwrap());
+            assert_eq!(list_fields(brewery, &[list], fields), select_fields(&old_page.unwrap(), fields), "{source}");
+        }
+        assert_eq!(brewery.run_json(&["set-off", "thief"])["clearing"]["state"], "key_blocked", "{source}");
+        // The layout is still confirmed, the booked row is known, and the dismissed one stays so.
+        for (command, file_name) in [("import", "later-items.csv"), ("bank-statement", "bank.csv")] {
+            let output = brewery.build_command(&[command, &get_path(file_name), "--json"]).output().unwrap();
+            let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+            assert!(report["items"].as_array().unwrap().iter().all(|item| item["state"] != "saved"), "{report}");
+        }
+        assert_eq!(list_fields(brewery, &["transfers"], &["amount"]), json!([["33.00"]]), "{source}");
+        assert_eq!(list_fields(inn, &["trustlines"], &["balance"]), json!([["-430.00"]]), "{source}");
+        verify_log(brewery, "inn");
+    }
 }
 
 #[test]
