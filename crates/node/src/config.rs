@@ -5,16 +5,15 @@ use std::io;
 use std::net::SocketAddr;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use serde::{Deserialize, Serialize};
+use sinbrook_protocol::Identity;
 use sinbrook_protocol::ledger::{Profile, Setting};
-use sinbrook_protocol::{Identity, PublicKey, Signer};
 
 use crate::address::validate_dial_address;
 use crate::clearing::{ClearingHours, ClearingSchedule};
-use crate::files::{
-    FileError, attach_path, create_private_directory, create_private_file, read_text_file, write_private_file,
-};
+use crate::files::{FileError, attach_path, read_text_file, write_private_file};
 use crate::random::generate_random_bytes;
 
 /// The name of the settings file in a data directory.
@@ -52,6 +51,18 @@ pub enum ConfigError {
     /// The directory already has a `config.toml`.
     #[error("{} already has a {CONFIG_FILE_NAME}", .0.display())]
     AlreadyInitialized(PathBuf),
+    /// The directory has no `identity.key`.
+    #[error(
+        "{} has no {IDENTITY_FILE_NAME}; put a copy of it back, or run `sinbrook replace-key --lost-key FIRST_KEY`",
+        .0.display()
+    )]
+    MissingKey(PathBuf),
+    /// A restore has written only some of the files.
+    #[error("a restore into {} was interrupted; repeat `sinbrook restore`", .0.display())]
+    InterruptedRestore(PathBuf),
+    /// The node does not take the change now, for this cause.
+    #[error("{0}; try again")]
+    Unavailable(&'static str),
 }
 
 /// The settings of a node, as in `config.toml`.
@@ -122,8 +133,13 @@ impl Config {
 
     /// Replaces `config.toml` in `data_directory` atomically and durably.
     pub fn save(&self, data_directory: &Path) -> Result<(), ConfigError> {
-        let text = toml::to_string(self).expect("the settings are strings and booleans");
-        Ok(write_private_file(data_directory, CONFIG_FILE_NAME, &text)?)
+        let _lock = lock_config_file();
+        Ok(write_private_file(data_directory, CONFIG_FILE_NAME, &self.to_toml())?)
+    }
+
+    /// Returns the text of `config.toml`.
+    pub(crate) fn to_toml(&self) -> String {
+        toml::to_string(self).expect("the settings are strings and booleans")
     }
 
     /// Sets `clearing` in the `config.toml` of `data_directory` durably, and keeps the rest of the file as it is.
@@ -132,12 +148,13 @@ impl Config {
         struct Switch {
             clearing: toml::Spanned<bool>,
         }
-        let path = data_directory.join(CONFIG_FILE_NAME);
+        let (_lock, path) = (lock_config_file(), data_directory.join(CONFIG_FILE_NAME));
         let mut text = read_text_file(&path)?;
         let Switch { clearing } = toml::from_str(&text)
             .map_err(|error| ConfigError::Invalid { path: path.clone(), message: error.to_string() })?;
         if *clearing.get_ref() == is_enabled {
-            return Ok(());
+            // The value may come from a write whose sync failed.
+            return Ok(write_private_file(data_directory, CONFIG_FILE_NAME, &text)?);
         }
         let (mut span, value) = (clearing.span(), if is_enabled { "true " } else { "false" });
         span.end += usize::from(!is_enabled && text[span.end..].starts_with(' '));
@@ -165,11 +182,17 @@ impl Config {
         data_directory: &Path,
         change: impl FnOnce(&mut toml_edit::DocumentMut),
     ) -> Result<(), ConfigError> {
-        let path = data_directory.join(CONFIG_FILE_NAME);
-        let document = read_text_file(&path)?.parse::<toml_edit::DocumentMut>();
-        let mut document = document.map_err(|error| ConfigError::Invalid { path, message: error.to_string() })?;
+        let _lock = lock_config_file();
+        let mut document = Self::read_document(data_directory)?;
         change(&mut document);
         Ok(write_private_file(data_directory, CONFIG_FILE_NAME, &document.to_string())?)
+    }
+
+    /// Returns the `config.toml` of `data_directory` with its comments.
+    pub(crate) fn read_document(data_directory: &Path) -> Result<toml_edit::DocumentMut, ConfigError> {
+        let path = data_directory.join(CONFIG_FILE_NAME);
+        let document = read_text_file(&path)?.parse::<toml_edit::DocumentMut>();
+        document.map_err(|error| ConfigError::Invalid { path, message: error.to_string() })
     }
 
     /// Returns when the node takes part in clearing.
@@ -196,7 +219,8 @@ impl Config {
         }
     }
 
-    fn validate(&self) -> Result<(), String> {
+    /// Checks the ranges of all settings.
+    pub(crate) fn validate(&self) -> Result<(), String> {
         if self.currency.len() != 3 || !self.currency.bytes().all(|byte| byte.is_ascii_uppercase()) {
             return Err(format!("currency {:?} is not a three-letter ISO 4217 code such as EUR", self.currency));
         }
@@ -219,29 +243,24 @@ impl Config {
     }
 }
 
-/// Creates `data_directory` with `config`, and returns the node's public key.
-///
-/// An `identity.key` that is already there is kept, which is how a node is recovered from its key alone.
-pub fn initialize_data_directory(data_directory: &Path, config: &Config) -> Result<PublicKey, ConfigError> {
-    let config_path = data_directory.join(CONFIG_FILE_NAME);
-    if config_path.exists() {
-        return Err(ConfigError::AlreadyInitialized(data_directory.into()));
-    }
-    config.validate().map_err(|message| ConfigError::Invalid { path: config_path, message })?;
-    create_private_directory(data_directory)?;
-    if !data_directory.join(IDENTITY_FILE_NAME).exists() {
-        create_private_file(&data_directory.join(PEER_LIST_FILE_NAME))?;
-        let text = hex::encode(generate_random_bytes::<32>()) + "\n";
-        write_private_file(data_directory, IDENTITY_FILE_NAME, &text)?;
-    }
-    let public_key = load_identity(data_directory)?.get_public_key();
-    config.save(data_directory)?;
-    Ok(public_key)
+/// Excludes this process's other writers of `config.toml`. The lock of the data directory excludes other processes.
+pub(crate) fn lock_config_file() -> MutexGuard<'static, ()> {
+    static WRITER: Mutex<()> = Mutex::new(());
+    WRITER.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// Sets both tokens in the `document` of a `config.toml`.
+pub(crate) fn set_tokens(document: &mut toml_edit::DocumentMut, api_token: &str, read_only_api_token: &str) {
+    document["api_token"] = toml_edit::value(api_token);
+    document["read_only_api_token"] = toml_edit::value(read_only_api_token);
 }
 
 /// Reads `identity.key` in `data_directory`.
 pub fn load_identity(data_directory: &Path) -> Result<Identity, ConfigError> {
     let path = data_directory.join(IDENTITY_FILE_NAME);
+    if matches!(path.try_exists(), Ok(false)) {
+        return Err(ConfigError::MissingKey(data_directory.into()));
+    }
     parse_identity(&read_text_file(&path)?)
         .ok_or_else(|| ConfigError::Invalid { path, message: "the key is not 64 hexadecimal digits".into() })
 }
@@ -257,6 +276,11 @@ pub(crate) fn parse_identity(text: &str) -> Option<Identity> {
     Identity::from_seeds(lost_key, &seeds?)
 }
 
+/// Returns the line of a new key in `identity.key`.
+pub(crate) fn generate_key_line() -> String {
+    hex::encode(generate_random_bytes::<32>()) + "\n"
+}
+
 /// Returns a new bearer token.
 pub(crate) fn generate_token() -> String {
     hex::encode(generate_random_bytes::<20>())
@@ -266,7 +290,10 @@ pub(crate) fn generate_token() -> String {
 mod tests {
     use std::os::unix::fs::PermissionsExt;
 
+    use sinbrook_protocol::Signer;
+
     use super::*;
+    use crate::initialization::{InitializationError, initialize_data_directory};
 
     fn build_config() -> Config {
         Config::new("Bakery", "eur", "127.0.0.1:2001".parse().unwrap())
@@ -276,15 +303,15 @@ mod tests {
     fn initializes_private_files_once() {
         let directory = tempfile::tempdir().unwrap();
         let config = build_config();
-        let public_key = initialize_data_directory(directory.path(), &config).unwrap();
+        let public_key = initialize_data_directory(directory.path(), &config, true).unwrap().public_key;
 
         assert_eq!(Config::load(directory.path()).unwrap(), config);
-        assert_eq!(load_identity(directory.path()).unwrap().get_public_key(), public_key);
+        assert_eq!(Some(load_identity(directory.path()).unwrap().get_public_key()), public_key);
         for file_name in [CONFIG_FILE_NAME, IDENTITY_FILE_NAME] {
             assert_eq!(fs::metadata(directory.path().join(file_name)).unwrap().permissions().mode() & 0o777, 0o600);
         }
-        let result = initialize_data_directory(directory.path(), &config);
-        assert!(matches!(result, Err(ConfigError::AlreadyInitialized(_))));
+        let result = initialize_data_directory(directory.path(), &config, true);
+        assert!(matches!(result, Err(InitializationError::Config(ConfigError::AlreadyInitialized(_)))));
     }
 
     #[test]
@@ -304,9 +331,9 @@ mod tests {
     #[test]
     fn keeps_an_existing_key() {
         let directory = tempfile::tempdir().unwrap();
-        let public_key = initialize_data_directory(directory.path(), &build_config()).unwrap();
+        let public_key = initialize_data_directory(directory.path(), &build_config(), true).unwrap().public_key;
         fs::remove_file(directory.path().join(CONFIG_FILE_NAME)).unwrap();
-        assert_eq!(initialize_data_directory(directory.path(), &build_config()).unwrap(), public_key);
+        assert_eq!(initialize_data_directory(directory.path(), &build_config(), true).unwrap().public_key, public_key);
     }
 
     #[test]

@@ -45,16 +45,56 @@ pub(crate) fn read_text_file(path: &Path) -> Result<String, FileError> {
     fs::read_to_string(path).map_err(attach_path(path))
 }
 
+/// The durable new content of a file, under a temporary name. It is deleted unless it is committed.
+///
+/// The temporary name is fixed, so all writers of one file must share a lock.
+pub(crate) struct StagedFile {
+    directory: PathBuf,
+    path: PathBuf,
+}
+
+impl StagedFile {
+    /// Writes `text` beside the file `file_name` of `directory`.
+    pub fn create(directory: &Path, file_name: &str, text: &str) -> Result<Self, FileError> {
+        let staged = Self { directory: directory.into(), path: directory.join(file_name) };
+        let write_text = |mut file: File| file.write_all(text.as_bytes()).and_then(|()| file.sync_all());
+        let file = build_private_options().truncate(true).open(staged.get_temporary_path());
+        file.and_then(write_text).map_err(attach_path(&staged.path))?;
+        Ok(staged)
+    }
+
+    /// Replaces the file atomically and durably. After an error it may have either content.
+    pub fn commit(self) -> Result<(), FileError> {
+        let replace_file = |directory: File| {
+            fs::rename(self.get_temporary_path(), &self.path)?;
+            directory.sync_all()
+        };
+        File::open(&self.directory).and_then(replace_file).map_err(attach_path(&self.path))
+    }
+
+    fn get_temporary_path(&self) -> PathBuf {
+        self.path.with_added_extension("tmp")
+    }
+}
+
+impl Drop for StagedFile {
+    fn drop(&mut self) {
+        fs::remove_file(self.get_temporary_path()).ok();
+    }
+}
+
 /// Replaces a file atomically and durably with a private one.
 pub(crate) fn write_private_file(directory: &Path, file_name: &str, text: &str) -> Result<(), FileError> {
-    let path = directory.join(file_name);
-    let temporary_path = path.with_added_extension("tmp");
-    let replace_file = || {
-        let mut file = build_private_options().truncate(true).open(&temporary_path)?;
-        file.write_all(text.as_bytes())?;
-        file.sync_all()?;
-        fs::rename(&temporary_path, &path)?;
-        File::open(directory)?.sync_all()
-    };
-    replace_file().map_err(attach_path(&path))
+    StagedFile::create(directory, file_name, text)?.commit()
+}
+
+/// Deletes the temporary copies of the ledger that an interrupted backup or restore has left in `data_directory`.
+pub(crate) fn remove_temporary_files(data_directory: &Path) {
+    // `tempfile` appends six random characters to its prefix, and SQLite may append a suffix.
+    let is_temporary = |name: &str| name.starts_with(".tmp") && name.trim_end_matches("-journal").len() == 10;
+    for entry in fs::read_dir(data_directory).into_iter().flatten().flatten() {
+        if entry.file_name().to_str().is_some_and(is_temporary) {
+            fs::remove_file(entry.path()).ok();
+        }
+    }
 }

@@ -7,12 +7,13 @@ use sinbrook_protocol::{PublicKey, Signer};
 use utoipa::ToSchema;
 
 use crate::config::{
-    Config, ConfigError, IDENTITY_FILE_NAME, LOST_KEY_PREFIX, PEER_LIST_FILE_NAME, generate_token, load_identity,
+    CONFIG_FILE_NAME, Config, ConfigError, IDENTITY_FILE_NAME, LOST_KEY_PREFIX, generate_key_line, generate_token,
+    load_identity, lock_config_file, parse_identity, set_tokens,
 };
-use crate::contacts::{CONTACTS_FILE_NAME, Contacts};
-use crate::files::{FileError, read_text_file, write_private_file};
-use crate::random::generate_random_bytes;
-use crate::store::{self, LEDGER_FILE_NAME, StoreError};
+use crate::contacts::{ContactWriter, Contacts};
+use crate::files::{FileError, StagedFile, read_text_file, write_private_file};
+use crate::recovery::{check_restore_finished, has_node_data, require_confirmation};
+use crate::store::{self, StoreError};
 
 /// The revocations of this many keys fit into a handshake message.
 const MAX_REPLACED_KEYS: usize = 30;
@@ -34,7 +35,8 @@ pub enum ReplaceKeyError {
     TooManyKeys,
     /// Another first key would change the id of every trustline.
     #[error(
-        "the first key of another firm needs a data directory in which no node has run; create one with `sinbrook init`"
+        "--lost-key is not the first key of the firm in this directory; check its digits. The first key of another \
+         firm needs a data directory in which no node has run; create one with `sinbrook init`"
     )]
     NotNew,
 }
@@ -57,45 +59,80 @@ pub struct NewKey {
 /// Replaces the key of the stopped node in `data_directory`. `lost_key` is the first key of a firm that has lost any
 /// of its keys. Only a new directory can belong to another firm so far.
 pub fn replace_key_offline(data_directory: &Path, lost_key: Option<PublicKey>) -> Result<NewKey, ReplaceKeyError> {
+    let lock = store::lock_directory(data_directory);
     Config::load(data_directory)?;
-    let has_peers = data_directory.join(PEER_LIST_FILE_NAME).metadata().is_ok_and(|metadata| metadata.len() > 0);
-    let first_key = load_identity(data_directory)?.get_public_key();
-    if lost_key.is_some_and(|key| key != first_key) && (has_peers || data_directory.join(LEDGER_FILE_NAME).exists()) {
-        return Err(ReplaceKeyError::NotNew);
+    lost_key.map_or(Ok(()), |key| check_lost_key(data_directory, key))?;
+    let _lock = lock?;
+    check_restore_finished(data_directory)?;
+    let key_text = build_key_text(data_directory, lost_key)?;
+    if lost_key.is_some() && !has_node_data(data_directory) {
+        require_confirmation(data_directory, 0)?;
+        Config::save_clearing(data_directory, false)?;
     }
-    let _lock = store::lock_directory(data_directory)?;
     let mut contacts = Contacts::load(data_directory)?;
     contacts.remove_unused_invitations();
-    write_private_file(data_directory, CONTACTS_FILE_NAME, &contacts.to_json())?;
-    write_new_secrets(data_directory, lost_key)
+    contacts.save(data_directory)?;
+    write_new_secrets(data_directory, &key_text)
 }
 
-/// Writes new API tokens, and then appends a new key. A running node must restart before it serves another request.
-pub(crate) fn write_new_secrets(data_directory: &Path, lost_key: Option<PublicKey>) -> Result<NewKey, ReplaceKeyError> {
-    let old_identity = load_identity(data_directory)?;
-    if old_identity.get_replaced_keys().len() >= MAX_REPLACED_KEYS {
-        return Err(ReplaceKeyError::TooManyKeys);
-    }
-    // A backup lacks the keys that were made after it.
-    let is_restored = Contacts::load(data_directory)?.unconfirmed_restore.is_some();
-    let lost_key = lost_key.or(is_restored.then(|| old_identity.get_public_key()));
-    let [api_token, read_only_api_token] = [(); 2].map(|()| generate_token());
-    Config::edit_file(data_directory, |document| {
-        document["api_token"] = toml_edit::value(&api_token);
-        document["read_only_api_token"] = toml_edit::value(&read_only_api_token);
+/// Replaces the key of the running node in `data_directory`, which must restart if its files have changed.
+pub(crate) fn replace_key_online(data_directory: &Path, writer: &mut ContactWriter) -> Result<NewKey, ReplaceKeyError> {
+    let key_text = build_key_text(data_directory, None)?;
+    writer.apply_change(|contacts| {
+        contacts.remove_unused_invitations();
+        Ok::<_, ConfigError>(())
     })?;
-    let mut lines = Vec::from_iter(read_text_file(&data_directory.join(IDENTITY_FILE_NAME))?.lines().map(String::from));
-    if let Some(lost_key) = lost_key {
-        lines.retain(|line| !line.starts_with(LOST_KEY_PREFIX));
-        lines.insert(0, format!("{LOST_KEY_PREFIX} {lost_key}"));
+    write_new_secrets(data_directory, &key_text)
+}
+
+/// Fails if `data_directory` has the data of another firm than the one with `first_key`.
+fn check_lost_key(data_directory: &Path, first_key: PublicKey) -> Result<(), ReplaceKeyError> {
+    let is_owner = store::is_ledger_owner(data_directory, first_key)?.unwrap_or_else(|| {
+        let has_other_key = load_identity(data_directory).is_ok_and(|identity| identity.get_public_key() != first_key);
+        !has_other_key || !has_node_data(data_directory)
+    });
+    if is_owner { Ok(()) } else { Err(ReplaceKeyError::NotNew) }
+}
+
+/// Returns the text of `identity.key` with a new key at its end. With a `lost_key`, the file may be missing or damaged.
+fn build_key_text(data_directory: &Path, mut lost_key: Option<PublicKey>) -> Result<String, ReplaceKeyError> {
+    let old_text = match load_identity(data_directory) {
+        Ok(identity) if identity.get_replaced_keys().len() >= MAX_REPLACED_KEYS => {
+            return Err(ReplaceKeyError::TooManyKeys);
+        }
+        Ok(identity) => {
+            // A backup lacks the keys that were made after it.
+            let is_restored = Contacts::load(data_directory)?.unconfirmed_restore.is_some();
+            lost_key = lost_key.or(is_restored.then(|| identity.get_public_key()));
+            read_text_file(&data_directory.join(IDENTITY_FILE_NAME))?
+        }
+        Err(ConfigError::MissingKey(_) | ConfigError::Invalid { .. }) if lost_key.is_some() => String::new(),
+        Err(error) => return Err(error.into()),
+    };
+    let old_lines = old_text.lines().filter(|line| lost_key.is_none() || !line.starts_with(LOST_KEY_PREFIX));
+    let first_line = lost_key.map(|key| format!("{LOST_KEY_PREFIX} {key}"));
+    let lines = first_line.into_iter().chain(old_lines.map(String::from)).chain([generate_key_line()]);
+    Ok(Vec::from_iter(lines).join("\n"))
+}
+
+/// Writes new API tokens, and then `key_text`. So an old token is never valid with the new key.
+fn write_new_secrets(data_directory: &Path, key_text: &str) -> Result<NewKey, ReplaceKeyError> {
+    let identity = parse_identity(key_text).expect("the text has valid lines and a new seed");
+    let (public_key, signing_key) = (identity.get_public_key(), identity.get_signing_key());
+    let [api_token, read_only_api_token] = [(); 2].map(|()| generate_token());
+    let _lock = lock_config_file();
+    let mut document = Config::read_document(data_directory)?;
+    let old_config_text = document.to_string();
+    set_tokens(&mut document, &api_token, &read_only_api_token);
+    // A full disk fails one of these two writes, before anything has changed.
+    let key_file = StagedFile::create(data_directory, IDENTITY_FILE_NAME, key_text)?;
+    let config_file = StagedFile::create(data_directory, CONFIG_FILE_NAME, &document.to_string())?;
+    if let Err(error) = config_file.commit().and_then(|()| key_file.commit()) {
+        // The caller does not learn the new tokens.
+        if load_identity(data_directory).is_ok_and(|identity| identity.get_signing_key() != signing_key) {
+            write_private_file(data_directory, CONFIG_FILE_NAME, &old_config_text).ok();
+        }
+        return Err(error.into());
     }
-    lines.push(hex::encode(generate_random_bytes::<32>()));
-    write_private_file(data_directory, IDENTITY_FILE_NAME, &(lines.join("\n") + "\n"))?;
-    let identity = load_identity(data_directory)?;
-    Ok(NewKey {
-        public_key: identity.get_public_key(),
-        signing_key: identity.get_signing_key(),
-        api_token,
-        read_only_api_token,
-    })
+    Ok(NewKey { public_key, signing_key, api_token, read_only_api_token })
 }

@@ -1,5 +1,6 @@
 //! The life of a node process: start, serve, and stop.
 
+use std::fs::File;
 use std::io;
 use std::net::SocketAddr;
 use std::path::Path;
@@ -24,11 +25,12 @@ use crate::config::{Config, ConfigError, load_identity};
 use crate::contacts::ContactBook;
 use crate::descriptors::{MIN_FILE_LIMIT, get_file_limit};
 use crate::engine::{Engine, EngineError, ThreadPriority};
+use crate::files::remove_temporary_files;
 use crate::invitation::Invitations;
 use crate::peer::{self, Endpoint, Relay};
 use crate::profile::announce_profile;
-use crate::recovery::find_recovery_end;
-use crate::store::{Store, StoreError, check_conversion};
+use crate::recovery::{check_restore_finished, find_recovery_end};
+use crate::store::{Store, StoreError, check_conversion, is_ledger_owner, lock_directory};
 use crate::transport::PeerTable;
 use crate::withdrawals::load_withdrawals;
 
@@ -59,6 +61,12 @@ pub enum RunError {
          the hard limit (`ulimit -Hn`, `LimitNOFILE`)"
     )]
     FileLimit(u64),
+    /// Under this key, the ledger would have other trustline ids and sides.
+    #[error(
+        "ledger.sqlite belongs to another key than identity.key; put the firm's identity.key back, or run `sinbrook \
+         replace-key --lost-key FIRST_KEY`"
+    )]
+    OtherOwner,
     /// The ledger cannot be opened.
     #[error(transparent)]
     Store(#[from] StoreError),
@@ -85,6 +93,14 @@ pub fn run_node(data_directory: &Path, options: RunOptions) -> Result<(), RunErr
     if options.is_supervised {
         set_parent_process_death_signal(Some(Signal::KILL)).map_err(io::Error::from)?;
     }
+    // The lock precedes every read that counts, and lasts across restarts.
+    let is_in_use = |error: &StoreError| matches!(error, StoreError::InUse(_));
+    let directory_lock = match data_directory.exists() {
+        true => retry_until_released(|| lock_directory(data_directory), is_in_use)?,
+        false => return Err(ConfigError::NotInitialized(data_directory.into()).into()),
+    };
+    check_restore_finished(data_directory)?;
+    remove_temporary_files(data_directory);
     if Config::load(data_directory)?.clearing_hours.is_some() {
         crate::clearing::get_time_zone_name().map_err(io::Error::other)?;
     }
@@ -100,8 +116,9 @@ pub fn run_node(data_directory: &Path, options: RunOptions) -> Result<(), RunErr
             // A blocking thread would inherit the boost of the HTTP thread.
             .on_thread_start(move || _ = setpriority_process(None, nice))
             .build()?;
-        let must_restart = runtime.block_on(serve_node(data_directory, Config::load(data_directory)?, options));
+        let must_restart = runtime.block_on(serve_node(data_directory, directory_lock.try_clone()?, options));
         runtime.shutdown_background();
+        remove_temporary_files(data_directory);
         if !must_restart? {
             return Ok(());
         }
@@ -115,14 +132,21 @@ pub fn raise_open_file_limit() -> io::Result<()> {
 }
 
 /// Runs the node until it stops, and returns whether it must start again.
-async fn serve_node(data_directory: &Path, config: Config, options: RunOptions) -> Result<bool, RunError> {
+async fn serve_node(data_directory: &Path, directory_lock: File, options: RunOptions) -> Result<bool, RunError> {
     let (stop_signal, exit_signal) = (watch_stop_signals()?, watch_stop_signals()?);
     // With a handler, a write beyond the file size limit fails with an error instead of killing the process.
     drop(signal(SignalKind::from_raw(Signal::XFSZ.as_raw()))?);
-    let identity = load_identity(data_directory)?;
-    check_conversion(data_directory, read_wall_clock())?;
-    let store = retry_until_released(|| Store::open(data_directory), |error| matches!(error, StoreError::InUse(_)))?;
+    let (mut config, identity) = (Config::load(data_directory)?, load_identity(data_directory)?);
+    if is_ledger_owner(data_directory, identity.get_public_key())? == Some(false) {
+        return Err(RunError::OtherOwner);
+    }
     let contacts = ContactBook::open(data_directory)?;
+    if config.clearing && contacts.get().unconfirmed_restore.is_some() {
+        config.clearing = false;
+        Config::save_clearing(data_directory, false)?;
+    }
+    check_conversion(data_directory, read_wall_clock())?;
+    let store = Store::open_locked(data_directory, directory_lock)?;
     let recovery_end = find_recovery_end(data_directory, contacts.get().unconfirmed_restore.is_some())?;
     let withdrawals = load_withdrawals(data_directory)?;
     let peer_listener = config.listen_address.map(|address| bind_port("listen_address", address)).transpose()?;

@@ -8,21 +8,38 @@ use std::io;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
-use crate::config::{Config, ConfigError, PEER_LIST_FILE_NAME};
-use crate::contacts::{CONTACTS_FILE_NAME, Contacts};
-use crate::files::{build_private_options, write_private_file};
+use crate::config::{ConfigError, PEER_LIST_FILE_NAME};
+use crate::contacts::Contacts;
+use crate::files::build_private_options;
+use crate::store::LEDGER_FILE_NAME;
 
+/// An empty file that exists from the first to the last write of a restore. Only another restore runs meanwhile.
+pub(crate) const RESTORE_MARKER_FILE_NAME: &str = "restoring";
 /// An empty file whose modification time is the start of the last recovery, which may span restarts.
 const MARKER_FILE_NAME: &str = "recovered";
 /// Running peers dial within a minute. This also covers one that is switched off overnight.
 const RECOVERY_DURATION: Duration = Duration::from_hours(24);
 
-/// Switches clearing off in the stopped node's `data_directory`, and pauses the documents below position `outbox_end`.
-/// Setting the switch confirms the restore.
-pub fn require_confirmation(data_directory: &Path, outbox_end: u64) -> Result<(), ConfigError> {
-    Config::save_clearing(data_directory, false)?;
-    let contacts = Contacts { unconfirmed_restore: Some(outbox_end), ..Contacts::load(data_directory)? };
-    Ok(write_private_file(data_directory, CONTACTS_FILE_NAME, &contacts.to_json())?)
+/// Pauses the documents below position `outbox_end` of the stopped node in `data_directory`, and makes it start with
+/// clearing off. Setting the switch confirms the restore.
+pub(crate) fn require_confirmation(data_directory: &Path, outbox_end: u64) -> Result<(), ConfigError> {
+    let mut contacts = Contacts::load(data_directory)?;
+    contacts.unconfirmed_restore = contacts.unconfirmed_restore.max(Some(outbox_end));
+    contacts.save(data_directory)
+}
+
+/// Fails if a restore into `data_directory` has started and not ended.
+pub(crate) fn check_restore_finished(data_directory: &Path) -> Result<(), ConfigError> {
+    match data_directory.join(RESTORE_MARKER_FILE_NAME).exists() {
+        true => Err(ConfigError::InterruptedRestore(data_directory.into())),
+        false => Ok(()),
+    }
+}
+
+/// Returns whether `data_directory` has a ledger or peers, which belong to one first key.
+pub(crate) fn has_node_data(data_directory: &Path) -> bool {
+    let has_peers = data_directory.join(PEER_LIST_FILE_NAME).metadata().is_ok_and(|metadata| metadata.len() > 0);
+    has_peers || data_directory.join(LEDGER_FILE_NAME).exists()
 }
 
 /// Returns the end of the time in which the node may have trustlines that it does not know. That time starts now if the

@@ -1,11 +1,15 @@
 //! `sinbrook backup` and `sinbrook restore`.
 
 use std::io::{self, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use clap::{Args, Subcommand};
 use serde_json::json;
-use sinbrook_node::backup::{create_backup, restore_backup};
+use sinbrook_node::backup::PendingBackup;
+use sinbrook_node::restore::{Restoration, restore_backup};
+use sinbrook_testnet::network::wait_for_signal;
+
+use crate::testnet::block_on;
 
 /// What the owner of a restored data directory must do.
 pub const CONFIRMATION_NOTE: &str = "Clearing is off, and earlier queued documents wait. Repeat the write-offs, blocks, \
@@ -38,7 +42,8 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
             (format!("Wrote {}. It holds the private key, so keep it secret.", arguments.file.display()), arguments)
         }
         Command::Restore(arguments) => {
-            let config = restore_backup(&arguments.file, &arguments.data_directory)?;
+            let Restoration { config, conflicts } = restore_backup(&arguments.file, &arguments.data_directory)?;
+            conflicts.iter().for_each(|conflict| eprintln!("{conflict}"));
             let text = format!(
                 "Restored {}. Make sure that its previous node is stopped, then run: sinbrook run --data-directory {}\n\
                  It fetches everything since the backup from its peers.\n{CONFIRMATION_NOTE}",
@@ -51,4 +56,23 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
     let result =
         json!({"file": arguments.file.to_string_lossy(), "data_directory": arguments.data_directory.to_string_lossy()});
     Ok(writeln!(io::stdout(), "{}", if arguments.json { format!("{result:#}") } else { text })?)
+}
+
+/// Writes a backup to the new file `path`. A stop signal deletes the incomplete copy, which has the private key.
+fn create_backup(data_directory: &Path, path: &Path) -> anyhow::Result<()> {
+    block_on(async {
+        let mut temporary_paths = Vec::new();
+        let write_backup = async {
+            let (backup, data_directory) = (PendingBackup::create(path)?, data_directory.to_owned());
+            temporary_paths.extend(backup.list_temporary_paths());
+            Ok(tokio::task::spawn_blocking(move || backup.finish(&data_directory)).await??)
+        };
+        tokio::select! {
+            biased;
+            result = wait_for_signal() => result?,
+            result = write_backup => return result,
+        }
+        temporary_paths.iter().for_each(|path| drop(std::fs::remove_file(path)));
+        anyhow::bail!("a signal interrupted the backup")
+    })
 }

@@ -5,8 +5,8 @@ use std::ops::Range;
 use std::path::PathBuf;
 
 use anyhow::Context;
-use sinbrook_books::report::create_books;
-use sinbrook_node::config::{self, Config};
+use sinbrook_node::config::{self, Config, ConfigError};
+use sinbrook_node::initialization::{Initialization, initialize_data_directory};
 use sinbrook_node::random::generate_random_bytes;
 use sinbrook_protocol::currency::get_decimal_count;
 
@@ -64,12 +64,14 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         (config.listen_address, config.relay) = (Some(listen_address), arguments.relay);
         config.advertised_address = arguments.advertised_address.or_else(|| Some(get_dial_address(listen_address)));
     }
-    let public_key = config::initialize_data_directory(&arguments.data_directory, &config)?;
-    if has_key {
-        sinbrook_node::recovery::require_confirmation(&arguments.data_directory, 0)?;
-        println!("The directory has a key, so this is a recovery. {}", crate::backup::CONFIRMATION_NOTE);
+    let Initialization { public_key, is_recovery } =
+        initialize_data_directory(&arguments.data_directory, &config, true)?;
+    if is_recovery {
+        let content = if public_key.is_some() { "a key" } else { "a firm's data" };
+        println!("The directory has {content}, so this is a recovery. {}", crate::backup::CONFIRMATION_NOTE);
     }
-    create_books(&arguments.data_directory).context("cannot create the books")?;
+    let describe_loss = || ConfigError::MissingKey(arguments.data_directory.clone()).to_string();
+    let public_key = public_key.map_or_else(describe_loss, |key| key.to_string());
 
     let data_directory = arguments.data_directory.display();
     println!("Created {data_directory} for {} ({}).", config.name, config.currency);

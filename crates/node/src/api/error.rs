@@ -96,7 +96,10 @@ impl From<StoreError> for ApiError {
 
 impl From<ConfigError> for ApiError {
     fn from(error: ConfigError) -> Self {
-        Self::internal(error)
+        match error {
+            ConfigError::Unavailable(_) => Self::new(StatusCode::SERVICE_UNAVAILABLE, "overloaded", error),
+            error => Self::internal(error),
+        }
     }
 }
 

@@ -9,9 +9,9 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::{ApiError, AppState, ErrorBody, Json, Path};
-use crate::config::load_identity;
-use crate::contacts::{Block, Contacts, validate_label};
-use crate::own_key::{NewKey, ReplaceKeyError, write_new_secrets};
+use crate::config::{Config, load_identity};
+use crate::contacts::{Block, ContactWriter, validate_label};
+use crate::own_key::{NewKey, ReplaceKeyError, replace_key_online};
 
 /// This firm's public keys.
 #[derive(Serialize, Deserialize, ToSchema)]
@@ -72,20 +72,29 @@ async fn replace_own_key(
     State(state): State<AppState>,
     Json(ReplaceKeyRequest { replaced_key }): Json<ReplaceKeyRequest>,
 ) -> Result<Json<NewKey>, ApiError> {
-    let replace_key = move |contacts: &mut Contacts| {
-        if load_identity(&state.data_directory)?.get_signing_key() != replaced_key {
+    let contacts = state.contacts.clone();
+    let replace_key = move |writer: &mut ContactWriter| {
+        let AppState { data_directory, identity, config, .. } = &state;
+        if identity.get_signing_key() != replaced_key {
             let message = format!("replaced_key {replaced_key} is not this firm's current key");
             return Err(ApiError::new(StatusCode::CONFLICT, "conflict", message));
         }
-        let new_key = write_new_secrets(&state.data_directory, None).map_err(|error| match error {
+        let result = replace_key_online(data_directory, writer);
+        // A failed replacement can have changed the files too.
+        if result.is_ok()
+            || Config::load(data_directory).is_ok_and(|saved| saved.api_token != config.api_token)
+            || load_identity(data_directory).is_ok_and(|saved| saved.get_signing_key() != replaced_key)
+        {
+            // A request with the old token that is still in progress must not add an invitation.
+            writer.close();
+            state.restart_signal.notify_one();
+        }
+        result.map(Json).map_err(|error| match error {
             ReplaceKeyError::TooManyKeys => ApiError::invalid(error),
             error => ApiError::internal(error),
-        })?;
-        contacts.remove_unused_invitations();
-        state.restart_signal.notify_one();
-        Ok(Json(new_key))
+        })
     };
-    state.contacts.update(replace_key).await
+    contacts.run_exclusively(replace_key).await
 }
 
 /// Block the peer's key

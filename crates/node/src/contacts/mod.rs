@@ -3,13 +3,14 @@
 //!
 //! No peer can give this data back, so it is apart from the ledger, which may be lost or replaced by an older copy.
 
+mod book;
 mod invitation;
 mod keys;
+mod merge;
 mod records;
 
 use std::collections::BTreeMap;
 use std::path::Path;
-use std::sync::{Arc, Mutex};
 use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
@@ -17,8 +18,9 @@ use sinbrook_books::import::ConfirmedLayouts;
 use sinbrook_books::table::is_equal_ignoring_case;
 use sinbrook_protocol::ledger::SetOffTerms;
 use sinbrook_protocol::{Node, PublicKey, Time, TrustlineId};
-use tokio::sync::watch;
 
+pub use self::book::ContactBook;
+pub(crate) use self::book::ContactWriter;
 pub(crate) use self::invitation::get_invitation_id;
 pub use self::invitation::{Extension, Invitation};
 pub use self::keys::{Block, PeerKeys};
@@ -90,6 +92,11 @@ impl Contacts {
         }
     }
 
+    /// Replaces the contacts in `data_directory` atomically and durably.
+    pub(crate) fn save(&self, data_directory: &Path) -> Result<(), ConfigError> {
+        Ok(write_private_file(data_directory, CONTACTS_FILE_NAME, &self.to_json())?)
+    }
+
     /// Returns the text of `contacts.json`.
     pub fn to_json(&self) -> String {
         serde_json::to_string_pretty(self).expect("every map key is a string")
@@ -137,44 +144,4 @@ pub fn validate_label(field: &str, text: &str) -> Result<(), String> {
         return Ok(());
     }
     Err(format!("{field} must have 1 to {MAX_LABEL_BYTES} bytes, no surrounding spaces and no control characters"))
-}
-
-/// The contacts of a running node.
-pub struct ContactBook {
-    /// Held during a change.
-    data_directory: Mutex<Box<Path>>,
-    current: watch::Sender<Arc<Contacts>>,
-}
-
-impl ContactBook {
-    /// Reads the contacts in `data_directory`.
-    pub fn open(data_directory: &Path) -> Result<Arc<Self>, ConfigError> {
-        let current = watch::Sender::new(Contacts::load(data_directory)?.into());
-        Ok(Arc::new(Self { data_directory: Mutex::new(data_directory.into()), current }))
-    }
-
-    /// Returns the durable contacts.
-    pub fn get(&self) -> Arc<Contacts> {
-        self.current.borrow().clone()
-    }
-
-    /// Applies `change` durably, or not at all if it fails. Changes run one at a time, and cannot be cancelled.
-    pub async fn update<T: Send + 'static, E: From<ConfigError> + Send + 'static>(
-        self: &Arc<Self>,
-        change: impl FnOnce(&mut Contacts) -> Result<T, E> + Send + 'static,
-    ) -> Result<T, E> {
-        let book = self.clone();
-        let apply_change = move || {
-            let data_directory = book.data_directory.lock().expect("no change panics");
-            let mut contacts = Contacts::clone(&book.get());
-            let result = change(&mut contacts)?;
-            if contacts != *book.get() {
-                write_private_file(&data_directory, CONTACTS_FILE_NAME, &contacts.to_json())
-                    .map_err(ConfigError::from)?;
-                book.current.send_replace(contacts.into());
-            }
-            Ok(result)
-        };
-        tokio::task::spawn_blocking(apply_change).await.expect("no change panics")
-    }
 }

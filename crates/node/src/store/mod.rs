@@ -1,6 +1,7 @@
 //! The ledger: an SQLite database with a small log in front of it. It has a single writer, the [`Store`], and any number
 //! of [`Reader`]s.
 
+mod inspection;
 mod log;
 mod migration;
 mod reader;
@@ -13,6 +14,7 @@ mod writer;
 
 use std::path::PathBuf;
 
+pub(crate) use inspection::{find_outbox_end, is_ledger_owner};
 pub use migration::check_conversion;
 pub use reader::{Reader, copy_ledger};
 pub use schema::{FORMAT_VERSION, LEDGER_FILE_NAME};
@@ -33,7 +35,7 @@ pub enum StoreError {
     #[error(transparent)]
     File(#[from] crate::files::FileError),
     /// Another process writes to the data directory.
-    #[error("a node is already running in {0}")]
+    #[error("a node or a command is already running in {0}")]
     InUse(PathBuf),
     /// There is no ledger to read.
     #[error("{0} does not exist; a node creates it at its first start")]

@@ -58,7 +58,11 @@ pub struct Store {
 impl Store {
     /// Opens or creates `ledger.sqlite` in `data_directory`, which it locks against other writers.
     pub fn open(data_directory: &Path) -> Result<Self, StoreError> {
-        let directory_lock = lock_directory(data_directory)?;
+        Self::open_locked(data_directory, lock_directory(data_directory)?)
+    }
+
+    /// Does the same as [`Store::open`] for a caller that has the `directory_lock`.
+    pub(crate) fn open_locked(data_directory: &Path, directory_lock: File) -> Result<Self, StoreError> {
         let path = data_directory.join(LEDGER_FILE_NAME);
         let connection = open_private_database(&path)?;
         // The WAL then exists in every copy of the files, so an older copy never meets a newer WAL.

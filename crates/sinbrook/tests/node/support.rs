@@ -70,6 +70,8 @@ pub struct TestNode {
     pub client: Client,
     /// The `TZ` of the next run.
     pub time_zone: Option<&'static str>,
+    /// Further variables of the next runs and commands.
+    pub environment: Vec<(&'static str, PathBuf)>,
     process: Option<Child>,
     root: TempDir,
 }
@@ -95,6 +97,7 @@ impl TestNode {
             client: Client::from_data_directory(&data_directory).unwrap(),
             data_directory,
             time_zone: None,
+            environment: Vec::new(),
             process: None,
             root,
         }
@@ -117,7 +120,7 @@ impl TestNode {
     /// Returns a command that names this node's data directory.
     pub fn build_command(&self, arguments: &[&str]) -> Command {
         let mut command = build_command(arguments);
-        command.arg("--data-directory").arg(&self.data_directory);
+        command.arg("--data-directory").arg(&self.data_directory).envs(self.environment.clone());
         command
     }
 

@@ -24,8 +24,9 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use rayon::prelude::*;
 use rustix::process::Signal;
 use sinbrook_books::report::create_books;
-use sinbrook_node::config::{Config, ConfigError, initialize_data_directory, load_identity};
+use sinbrook_node::config::{Config, ConfigError, load_identity};
 use sinbrook_node::files::build_private_options;
+use sinbrook_node::initialization::{InitializationError, initialize_data_directory};
 use sinbrook_node::process::raise_open_file_limit;
 use sinbrook_protocol::{PublicKey, Signer, TrustlineId};
 use tokio::signal::unix::{SignalKind, signal};
@@ -233,10 +234,13 @@ fn build_config(name: &str, host_name: &str, listen_address: SocketAddr, api_add
 /// Loads the settings and key of a data directory, which it creates with `new_config` if there is none.
 fn prepare_data_directory(
     (firm, path, new_config): (usize, PathBuf, Config),
-) -> Result<(usize, PathBuf, Config, PublicKey), ConfigError> {
-    let (config, public_key) = match Config::load(&path) {
-        Err(ConfigError::NotInitialized(_)) => (new_config.clone(), initialize_data_directory(&path, &new_config)?),
-        result => (result?, load_identity(&path)?.get_public_key()),
+) -> Result<(usize, PathBuf, Config, PublicKey), InitializationError> {
+    let config = match Config::load(&path) {
+        Err(ConfigError::NotInitialized(_)) => {
+            initialize_data_directory(&path, &new_config, false).map(|_| new_config)?
+        }
+        result => result?,
     };
+    let public_key = load_identity(&path)?.get_public_key();
     Ok((firm, path, config, public_key))
 }

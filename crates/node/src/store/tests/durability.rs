@@ -14,8 +14,9 @@ use std::os::unix::fs::MetadataExt;
 use tempfile::TempDir;
 
 use super::*;
-use crate::backup::{create_backup, restore_backup};
+use crate::backup::PendingBackup;
 use crate::files::write_private_file;
+use crate::restore::restore_backup;
 
 #[derive(Default)]
 struct Disk {
@@ -141,7 +142,8 @@ fn private_files_backups_and_restored_ledgers_survive() {
     write_private_file(directory.path(), "identity.key", &"1".repeat(64)).unwrap();
     write_private_file(directory.path(), "config.toml", &settings).unwrap();
 
-    create_backup(simulate_power_loss(&directory).path(), &backup_directory.path().join("backup")).unwrap();
+    let backup = PendingBackup::create(&backup_directory.path().join("backup")).unwrap();
+    backup.finish(simulate_power_loss(&directory).path()).unwrap();
     restore_backup(&simulate_power_loss(&backup_directory).path().join("backup"), restored_directory.path()).unwrap();
     check_restart(simulate_power_loss(&restored_directory).path(), 1);
 }

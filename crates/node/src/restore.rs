@@ -1,0 +1,147 @@
+//! Restores a backup into a directory that may have older or newer files of the same firm.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io;
+use std::path::Path;
+
+use rusqlite::Connection;
+use sinbrook_books::report::create_books;
+use sinbrook_protocol::{Identity, Signer};
+use tempfile::NamedTempFile;
+
+use crate::backup::{BackupError, persist_file};
+use crate::config::{
+    CONFIG_FILE_NAME, Config, IDENTITY_FILE_NAME, PEER_LIST_FILE_NAME, generate_token, parse_identity, set_tokens,
+};
+use crate::contacts::{CONTACTS_FILE_NAME, Contacts};
+use crate::files::{attach_path, create_private_directory, read_text_file, remove_temporary_files, write_private_file};
+use crate::recovery::RESTORE_MARKER_FILE_NAME;
+use crate::store::{self, LEDGER_FILE_NAME, StoreError};
+use crate::transfers::restore_transfers;
+
+/// The result of a restore.
+pub struct Restoration {
+    /// The node's settings.
+    pub config: Config,
+    /// One sentence for each value of the backup that differs from the one that the directory has kept.
+    pub conflicts: Vec<String>,
+}
+
+/// Restores the backup at `path` into `data_directory`. It adds to the files that are there, and removes nothing.
+///
+/// From its first write to its last one, only another restore can use the directory, and a repeat completes it.
+pub fn restore_backup(path: &Path, data_directory: &Path) -> Result<Restoration, BackupError> {
+    let mut backup = File::open(path).map_err(attach_path(path))?;
+    create_private_directory(data_directory)?;
+    let directory = store::lock_directory(data_directory)?;
+    let [marker_path, ledger_path] = [RESTORE_MARKER_FILE_NAME, LEDGER_FILE_NAME].map(|name| data_directory.join(name));
+    // Beside the marker, a ledger without a WAL is the copy of an interrupted restore.
+    let wal_path = data_directory.join(format!("{LEDGER_FILE_NAME}-wal"));
+    if ledger_path.exists() && !marker_path.exists() {
+        return Err(BackupError::LedgerExists(ledger_path));
+    } else if wal_path.exists() {
+        return Err(BackupError::LedgerExists(wal_path));
+    }
+    remove_temporary_files(data_directory);
+    let mut ledger = NamedTempFile::new_in(data_directory).map_err(attach_path(data_directory))?;
+    io::copy(&mut backup, &mut ledger).map_err(attach_path(path))?;
+    let files = extract_files(ledger.path()).map_err(|error| match error {
+        StoreError::NewerFormat(_) => error.into(),
+        StoreError::NotLedger(_) => BackupError::Damaged("it has no ledger".into()),
+        error => BackupError::Damaged(error.to_string()),
+    })?;
+    let get_content = |name: &str| files.get(name).ok_or_else(|| BackupError::Damaged(format!("it has no {name}")));
+    let key_text = get_content(IDENTITY_FILE_NAME)?;
+    let key_order = compare_keys(key_text, data_directory)?;
+    let config_text = get_content(CONFIG_FILE_NAME)?;
+    let config: Config = toml::from_str(config_text).map_err(|error| BackupError::Damaged(error.to_string()))?;
+    let backup_contacts = serde_json::from_str(get_content(CONTACTS_FILE_NAME)?);
+    let backup_contacts: Contacts = backup_contacts.map_err(|error| BackupError::Damaged(error.to_string()))?;
+    let mut contacts = Contacts::load(data_directory)?;
+    let mut conflicts = contacts.merge_backup(backup_contacts);
+    contacts.unconfirmed_restore = Some(store::read_outbox_end(ledger.path())?);
+    let has_config = data_directory.join(CONFIG_FILE_NAME).exists();
+    let mut document = match has_config {
+        true => Config::read_document(data_directory)?,
+        false => config_text.parse().expect("the text has been parsed as settings"),
+    };
+    document["clearing"] = toml_edit::value(false);
+    // The tokens and invitations of a replaced key stay invalid.
+    if key_order == KeyOrder::BackupIsNewer {
+        contacts.remove_unused_invitations();
+        set_tokens(&mut document, &config.api_token, &config.read_only_api_token);
+    } else if key_order == KeyOrder::OwnIsNewer && !has_config {
+        set_tokens(&mut document, &generate_token(), &generate_token());
+    }
+
+    write_private_file(data_directory, RESTORE_MARKER_FILE_NAME, "")?;
+    if key_order == KeyOrder::NoOwnKey {
+        write_private_file(data_directory, IDENTITY_FILE_NAME, key_text)?;
+    }
+    contacts.save(data_directory)?;
+    write_private_file(data_directory, CONFIG_FILE_NAME, &document.to_string())?;
+    if key_order == KeyOrder::BackupIsNewer {
+        write_private_file(data_directory, IDENTITY_FILE_NAME, key_text)?;
+    }
+    if let Some(text) = files.get(PEER_LIST_FILE_NAME) {
+        // A later line replaces an earlier one.
+        let own_bytes = fs::read(data_directory.join(PEER_LIST_FILE_NAME)).unwrap_or_default();
+        let text = text.clone() + String::from_utf8_lossy(&own_bytes).trim_start_matches(text.as_str());
+        write_private_file(data_directory, PEER_LIST_FILE_NAME, &text)?;
+    }
+    restore_transfers(ledger.path(), data_directory)?;
+    create_books(data_directory).map_err(attach_path(data_directory))?;
+    if ledger_path.exists() {
+        fs::remove_file(&ledger_path).map_err(attach_path(&ledger_path))?;
+    }
+    persist_file(ledger, data_directory, &ledger_path)?;
+    fs::remove_file(&marker_path).and_then(|()| directory.sync_all()).map_err(attach_path(&marker_path))?;
+
+    let own_config = Config::load(data_directory)?;
+    if has_config && own_config != (Config { clearing: false, ..config }) {
+        conflicts.push(format!("The directory keeps its {CONFIG_FILE_NAME}, which differs from that of the backup."));
+    }
+    Ok(Restoration { config: own_config, conflicts })
+}
+
+/// How the key of a backup relates to that of a data directory.
+#[derive(Clone, Copy, PartialEq)]
+enum KeyOrder {
+    NoOwnKey,
+    Same,
+    BackupIsNewer,
+    OwnIsNewer,
+}
+
+/// Compares `key_text`, the key file of a backup, with that of `data_directory`.
+fn compare_keys(key_text: &str, data_directory: &Path) -> Result<KeyOrder, BackupError> {
+    let identity = parse_identity(key_text).ok_or_else(|| BackupError::Damaged("its key is malformed".into()))?;
+    let key_path = data_directory.join(IDENTITY_FILE_NAME);
+    if !key_path.exists() {
+        return Ok(KeyOrder::NoOwnKey);
+    }
+    let is_same_firm = |own: &Identity| own.get_public_key() == identity.get_public_key();
+    let own = parse_identity(&read_text_file(&key_path)?).filter(is_same_firm);
+    let own_key = own.ok_or(BackupError::OtherIdentity(key_path))?.get_signing_key();
+    let mut replaced_keys = identity.get_replaced_keys().iter().map(Signer::get_signing_key);
+    Ok(if own_key == identity.get_signing_key() {
+        KeyOrder::Same
+    } else if own_key == identity.get_public_key() || replaced_keys.any(|key| key == own_key) {
+        KeyOrder::BackupIsNewer
+    } else {
+        KeyOrder::OwnIsNewer
+    })
+}
+
+/// Checks the copy of a backup at `path`, and turns it into a plain ledger. Returns the other files by name.
+fn extract_files(path: &Path) -> Result<BTreeMap<String, String>, StoreError> {
+    let connection = Connection::open(path)?;
+    store::check_ledger(&connection, path)?;
+    let mut statement = connection.prepare("SELECT name, content FROM files")?;
+    let files = statement.query_map([], |row| row.try_into())?.collect::<Result<_, _>>()?;
+    connection.execute_batch(
+        "PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; PRAGMA secure_delete = ON; DROP TABLE files",
+    )?;
+    Ok(files)
+}

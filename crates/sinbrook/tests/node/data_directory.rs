@@ -1,0 +1,284 @@
+//! `init`, `restore` and `replace-key` beside other processes, on used directories, and with a fault at each write.
+
+use std::fs::{self, File};
+use std::path::PathBuf;
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use sinbrook_node::config::{CONFIG_FILE_NAME, Config, IDENTITY_FILE_NAME, load_identity};
+use sinbrook_node::contacts::Contacts;
+use sinbrook_protocol::{Amount, PublicKey, Signer, TrustlineId};
+
+use crate::disk_faults::DiskFaults;
+use crate::invitations::create_invitation;
+use crate::keys::replace_key;
+use crate::recovery::take_ledger;
+use crate::support::{TestNode, launch_pair, wait_for_agreement, wait_until};
+
+fn write_backup(node: &TestNode, name: &str) -> String {
+    let path = node.data_directory.with_file_name(name).to_str().unwrap().to_owned();
+    node.run_json(&["backup", &path]);
+    path
+}
+
+fn run_init(node: &TestNode) -> bool {
+    let (listen_address, api_address) = (node.config.listen_address.unwrap(), node.config.api_address);
+    let mut init = node.build_command(&["init", "--name", &node.config.name, "--currency", "EUR"]);
+    init.args(["--listen-address", &listen_address.to_string(), "--api-address", &api_address.to_string()]);
+    init.output().unwrap().status.success()
+}
+
+fn is_successful(node: &TestNode, arguments: &[&str]) -> bool {
+    node.build_command(arguments).output().unwrap().status.success()
+}
+
+fn read_files(node: &TestNode) -> Vec<(PathBuf, Vec<u8>)> {
+    let paths = fs::read_dir(&node.data_directory).unwrap().map(|entry| entry.unwrap().path());
+    paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect()
+}
+
+fn reset_directory(node: &TestNode, files: &[(PathBuf, Vec<u8>)]) {
+    fs::remove_dir_all(&node.data_directory).unwrap();
+    fs::create_dir(&node.data_directory).unwrap();
+    files.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+}
+
+fn read_signing_key(node: &TestNode) -> PublicKey {
+    load_identity(&node.data_directory).unwrap().get_signing_key()
+}
+
+/// Returns a running node with a queued invoice, and its stopped peer.
+fn launch_with_queued_invoice() -> ([TestNode; 2], TrustlineId) {
+    let ([node, mut peer], trustline) = launch_pair();
+    peer.stop(Signal::TERM);
+    wait_until("the connection has ended", || node.get_status().connected_count == 0);
+    assert_eq!(node.post_invoice(trustline, "1", "5.00").unwrap(), "queued");
+    ([node, peer], trustline)
+}
+
+#[test]
+fn restore_adds_the_decisions_and_the_key_of_a_newer_backup() {
+    let ([mut node, _peer], trustline) = launch_pair();
+    let (id, old_backup) = (trustline.to_string(), write_backup(&node, "old"));
+    for command in [&["block", &id][..], &["write-off", &id], &["account", &id, "C-1"]] {
+        node.run_json(command);
+    }
+    node.stop(Signal::TERM);
+    let (key, api_token) = (replace_key(&mut node, &[]), node.config.api_token.clone());
+    let new_backup = write_backup(&node, "new");
+    for backups in [[&old_backup, &new_backup], [&new_backup, &old_backup]] {
+        reset_directory(&node, &[]);
+        node.run_json(&["restore", backups[0]]);
+        take_ledger(&node);
+        node.run_json(&["restore", backups[1]]);
+        node.reload_files();
+        assert_eq!((&read_signing_key(&node).to_string(), &node.config.api_token), (&key, &api_token));
+        node.start();
+        let view = json!(node.get_trustline(trustline).unwrap());
+        assert!(view["block"].is_object() && view["write_off"].is_object() && view["account_code"] == "C-1", "{view}");
+        node.stop(Signal::KILL);
+    }
+}
+
+#[test]
+fn init_pauses_the_documents_of_an_existing_ledger() {
+    let ([mut node, _peer], _) = launch_with_queued_invoice();
+    let backup = write_backup(&node, "backup");
+    for is_restored in [false, true] {
+        node.stop(Signal::KILL);
+        if is_restored {
+            reset_directory(&node, &[]);
+            node.run_json(&["restore", &backup]);
+        }
+        fs::remove_file(node.data_directory.join(CONFIG_FILE_NAME)).unwrap();
+        assert!(run_init(&node));
+        node.reload_files();
+        node.start();
+        assert_eq!(node.run_json(&["outbox"])["items"][0]["reason"], "restored");
+    }
+}
+
+#[test]
+fn init_from_a_key_needs_a_confirmation_after_a_fault_at_any_write() {
+    let mut node = TestNode::create("Mill");
+    let faults = DiskFaults::install(&mut node);
+    let mut files = read_files(&node);
+    files.retain(|(path, _)| path.ends_with(IDENTITY_FILE_NAME));
+    for files in [&files[..], &[]] {
+        DiskFaults::test_each_fault(|action, index| {
+            reset_directory(&node, files);
+            let (_, is_hit) = faults.inject_fault(action, index, "/node", || run_init(&node));
+            assert!(Config::load(&node.data_directory).is_ok() || run_init(&node), "{action} {index}");
+            let is_unconfirmed = Contacts::load(&node.data_directory).unwrap().unconfirmed_restore.is_some();
+            assert_eq!(Config::load(&node.data_directory).unwrap().clearing, !is_unconfirmed, "{action} {index}");
+            let is_recovered = read_signing_key(&node) == node.public_key && is_unconfirmed;
+            assert_eq!(is_recovered, !files.is_empty(), "{action} {index}");
+            is_hit
+        });
+    }
+}
+
+#[test]
+fn restore_is_complete_or_repeatable_after_a_fault_at_any_write() {
+    let ([mut node, _peer], trustline) = launch_with_queued_invoice();
+    node.run_json(&["block", &trustline.to_string()]);
+    let backup = write_backup(&node, "backup");
+    node.stop(Signal::KILL);
+    let faults = DiskFaults::install(&mut node);
+    DiskFaults::test_each_fault(|action, index| {
+        reset_directory(&node, &[]);
+        let (_, is_hit) = faults.inject_fault(action, index, "/node", || is_successful(&node, &["restore", &backup]));
+        let is_interrupted = node.data_directory.join("restoring").exists();
+        if is_interrupted {
+            assert!(node.run_failing(&["run"]).contains("repeat `sinbrook restore`"), "{action} {index}");
+            assert!(!run_init(&node), "{action} {index}");
+        }
+        if is_interrupted || !node.data_directory.join(CONFIG_FILE_NAME).exists() {
+            node.run_json(&["restore", &backup]);
+        }
+        assert!(
+            !read_files(&node).iter().any(|(path, _)| path.file_name().unwrap().to_str().unwrap().contains(".tmp"))
+        );
+        node.start();
+        assert!(!node.get_status().clearing && node.get_trustline(trustline).unwrap().block.is_some());
+        assert_eq!(node.run_json(&["outbox"])["items"][0]["reason"], "restored", "{action} {index}");
+        node.stop(Signal::KILL);
+        is_hit
+    });
+}
+
+#[test]
+fn new_key_never_has_old_secrets_after_a_fault_at_any_write() {
+    let mut node = TestNode::launch("Mill");
+    create_invitation(&node, &[]);
+    node.stop(Signal::TERM);
+    let (faults, files, old_token) = (DiskFaults::install(&mut node), read_files(&node), node.config.api_token.clone());
+    let replace = ["replace-key", "--yes"];
+    let cases = [(false, "/node"), (true, "contacts.json"), (true, "config.toml"), (true, "identity.key")];
+    for (is_running, pattern) in cases {
+        DiskFaults::test_each_fault(|action, index| {
+            reset_directory(&node, &files);
+            node.reload_files();
+            is_running.then(|| node.start());
+            let (is_replaced, is_hit) = faults.inject_fault(action, index, pattern, || is_successful(&node, &replace));
+            node.reload_files();
+            let has_new_key = read_signing_key(&node) != node.public_key;
+            let has_invitation = !Contacts::load(&node.data_directory).unwrap().invitations.is_empty();
+            assert!(has_new_key || !is_replaced, "{pattern} {action} {index}");
+            assert!(
+                !has_new_key || (node.config.api_token != old_token && !has_invitation),
+                "{pattern} {action} {index}"
+            );
+            if is_running && action != "kill" {
+                let expected_key = read_signing_key(&node).to_string();
+                let has_key = |keys: Value| keys["signing_key"] == expected_key;
+                wait_until("the node runs with its files", || node.client.get("/v1/key", &[]).is_ok_and(has_key));
+                assert!(is_successful(&node, &replace), "{pattern} {action} {index}");
+            }
+            is_running.then(|| node.stop(Signal::KILL));
+            assert!(is_successful(&node, &replace), "{pattern} {action} {index}");
+            is_hit
+        });
+    }
+}
+
+#[test]
+fn node_reads_its_files_only_once_it_has_the_lock() {
+    let mut node = TestNode::create("Mill");
+    let old_files = read_files(&node);
+    let key = replace_key(&mut node, &[]);
+    let new_files = read_files(&node);
+    reset_directory(&node, &old_files);
+    let lock = File::open(&node.data_directory).unwrap();
+    lock.lock().unwrap();
+    // A node that read this file would exit.
+    fs::write(node.data_directory.join(CONFIG_FILE_NAME), "incomplete").unwrap();
+    assert!(node.run_failing(&["run"]).contains("already running"));
+    new_files.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+    lock.unlock().unwrap();
+    node.start();
+    assert_eq!(node.run_json(&["key"])["signing_key"], key);
+}
+
+#[test]
+fn key_replacement_and_clearing_changes_keep_each_other() {
+    let mut node = TestNode::launch("Mill");
+    for round in 0..12 {
+        node.run_json(&["clearing", "on"]);
+        let request = json!({"replaced_key": read_signing_key(&node)});
+        let change = json!({"enabled": false, "hours": {"start": "08:00", "end": format!("17:{round:02}")}});
+        let (new_key, clearing) = std::thread::scope(|scope| {
+            let replacement = scope.spawn(|| node.client.post::<Value>("/v1/key/replace", &request).unwrap());
+            let clearing =
+                (0..round % 4 + 1).map(|_| node.client.put::<Value>("/v1/clearing", &change)).find(Result::is_ok);
+            (replacement.join().unwrap(), clearing)
+        });
+        node.reload_files();
+        assert_eq!(new_key["api_token"], node.config.api_token);
+        assert!(clearing.is_none() || !node.config.clearing);
+        wait_until("the node has restarted", || node.client.get::<Value>("/v1/key", &[]).is_ok());
+    }
+}
+
+#[test]
+fn directory_without_its_key_gets_a_new_one_and_never_runs_under_another() {
+    let ([mut node, peer], trustline) = launch_pair();
+    node.post_invoice(trustline, "1", "10.00").unwrap();
+    let (first_key, stranger) = (node.public_key.to_string(), TestNode::create("Cafe"));
+    let key_path = node.data_directory.join(IDENTITY_FILE_NAME);
+    for has_other_key in [false, true] {
+        node.stop(Signal::TERM);
+        fs::remove_file(&key_path).unwrap();
+        if has_other_key {
+            fs::copy(stranger.data_directory.join(IDENTITY_FILE_NAME), &key_path).unwrap();
+        } else {
+            fs::remove_file(node.data_directory.join(CONFIG_FILE_NAME)).unwrap();
+            assert!(run_init(&node) && !key_path.exists());
+        }
+        assert!(node.run_failing(&["run"]).contains("--lost-key"));
+        let wrong_key = peer.public_key.to_string();
+        assert!(node.run_failing(&["replace-key", "--yes", "--lost-key", &wrong_key]).contains("not the first key"));
+        peer.run_json(&["approve-key", &first_key, &replace_key(&mut node, &["--lost-key", &first_key])]);
+        node.start();
+        wait_for_agreement(&node, &peer, trustline);
+        assert_eq!(node.get_trustline(trustline).unwrap().balance, Amount(1_000));
+    }
+}
+
+#[test]
+fn new_directory_with_a_lost_key_needs_a_confirmation() {
+    let (original, mut node) = (TestNode::create("Mill"), TestNode::create("Mill"));
+    replace_key(&mut node, &["--lost-key", &original.public_key.to_string()]);
+    for _ in 0..2 {
+        node.start();
+        assert!(!node.get_status().clearing);
+        node.stop(Signal::TERM);
+        Config { clearing: true, ..node.config.clone() }.save(&node.data_directory).unwrap();
+    }
+}
+
+#[test]
+fn repeated_switch_is_synced_after_a_failed_sync() {
+    let mut node = TestNode::create("Mill");
+    let faults = DiskFaults::install(&mut node);
+    node.start();
+    for index in [1, 0] {
+        let (is_saved, is_hit) =
+            faults.inject_fault("full", index, "config.toml", || is_successful(&node, &["clearing", "off"]));
+        assert!(is_hit && !is_saved);
+    }
+}
+
+#[test]
+fn start_deletes_the_copy_of_an_interrupted_backup() {
+    let mut node = TestNode::create("Mill");
+    let faults = DiskFaults::install(&mut node);
+    node.start();
+    assert!(faults.inject_fault("kill", 3, "/node/.tmp", || node.client.post::<Value>("/v1/backup", &())).1);
+    node.wait_for_exit();
+    let has_copy =
+        |node: &TestNode| read_files(node).iter().any(|(path, _)| path.to_str().unwrap().contains("/node/.tmp"));
+    assert!(has_copy(&node));
+    node.start();
+    assert!(!has_copy(&node));
+}
