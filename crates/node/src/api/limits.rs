@@ -129,6 +129,7 @@ pub(super) async fn limit_body(State(limits): State<Limits>, request: Request, n
     error.map_or(response, IntoResponse::into_response)
 }
 
-fn build_overload_error(cause: &str) -> ApiError {
+/// Returns the 503 of a request that may be repeated unchanged.
+pub(super) fn build_overload_error(cause: &str) -> ApiError {
     ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "overloaded", format!("{cause}; try again"))
 }

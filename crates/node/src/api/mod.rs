@@ -28,6 +28,7 @@ mod page;
 mod receipt;
 mod reports;
 mod reservations;
+mod responses;
 mod server;
 mod splits;
 pub mod status;
@@ -188,6 +189,7 @@ fn build_application(state: AppState, running: completion::RunningRequests) -> R
     let token_layer = axum::middleware::from_fn_with_state(state.clone(), auth::check_token);
     merge_routes(PROTECTED_MODULES)
         .route_layer(axum::middleware::from_fn_with_state(state.limits.clone(), limits::limit_body))
+        .route_layer(axum::middleware::from_fn_with_state(Default::default(), responses::limit_response))
         .route_layer(axum::middleware::from_fn_with_state(running, completion::complete_request))
         .route_layer(token_layer)
         .merge(merge_routes(PUBLIC_MODULES))

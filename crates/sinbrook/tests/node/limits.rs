@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use sinbrook_node::process::raise_open_file_limit;
 use sinbrook_protocol::TrustlineId;
 
-use crate::support::{TestNode, launch_pair, wait_for_agreement};
+use crate::support::{TestNode, get_error, launch_pair, wait_for_agreement, wait_until};
 
 fn launch_limited_pair() -> ([TestNode; 2], TrustlineId) {
     raise_open_file_limit().unwrap();
@@ -95,4 +95,34 @@ fn concurrent_queries_are_all_answered() {
     let ([node, _peer], _) = launch_limited_pair();
     let streams: Vec<_> = (0..900).map(|_| send_partial_request(&node, "GET /v1/invoices", 0, 0)).collect();
     assert_eq!(read_status_codes(&streams), [200]);
+}
+
+#[test]
+fn unread_pages_are_refused_beyond_the_limit() {
+    let ([node, _peer], trustline) = launch_limited_pair();
+    let items = Vec::from_iter((0..1_000).map(|index| json!({"peer_key": format!("{index:064x}")})));
+    node.client.post::<Value>("/v1/trustlines/batch", &json!({"items": items})).unwrap();
+    let request =
+        format!("GET /v1/trustlines?limit=1000 HTTP/1.1\r\nAuthorization: Bearer {}\r\n\r\n", node.config.api_token);
+    let send_request = |_| {
+        let mut stream = TcpStream::connect(node.config.api_address).unwrap();
+        // Several pages must exceed the socket buffers.
+        stream.write_all(request.repeat(8).as_bytes()).unwrap();
+        stream
+    };
+    let streams: Vec<_> = (0..130).map(send_request).collect();
+    let read_page = || node.client.get::<Value>("/v1/trustlines", &[("limit", "1000")]);
+    wait_until("a page is refused", || read_page().is_err_and(|error| get_error::<()>(Err(error)).0 == 503));
+    assert_serving(&node, trustline);
+    drop(streams);
+    wait_until("a page is served", || read_page().is_ok());
+}
+
+#[test]
+fn concurrent_changes_of_the_contacts_share_a_thread() {
+    let ([node, _peer], trustline) = launch_limited_pair();
+    let create_invitations =
+        || (0..4).for_each(|_| drop(node.client.post::<Value>("/v1/invitations", &json!({})).unwrap()));
+    std::thread::scope(|scope| (0..64).for_each(|_| drop(scope.spawn(create_invitations))));
+    assert_serving(&node, trustline);
 }
