@@ -149,6 +149,7 @@ async fn serve_node(data_directory: &Path, directory_lock: File, options: RunOpt
     let store = Store::open_locked(data_directory, directory_lock)?;
     let recovery_end = find_recovery_end(data_directory, contacts.get().unconfirmed_restore.is_some())?;
     let withdrawals = load_withdrawals(data_directory)?;
+    let withdrawn_trustlines = withdrawals.iter().map(|withdrawal| withdrawal.0).collect();
     let peer_listener = config.listen_address.map(|address| bind_port("listen_address", address)).transpose()?;
     let api_listener = bind_port("api_address", config.api_address)?;
 
@@ -177,7 +178,7 @@ async fn serve_node(data_directory: &Path, directory_lock: File, options: RunOpt
     let invitations =
         Invitations { own_key: public_key, profile: config.get_profile(), contacts, peers, engine: handle.clone() };
     let endpoint = Arc::new(Endpoint::new(&identity, handle.clone(), invitations, config.relay.then(Relay::default)));
-    tokio::spawn(endpoint.clone().resume_invitations());
+    tokio::spawn(endpoint.clone().resume_invitations(withdrawn_trustlines));
     tokio::spawn(endpoint.clone().dial_own_addresses());
     tokio::spawn(peer::run_dialer(dial_requests, endpoint.clone()));
     if options.is_supervised {

@@ -145,7 +145,10 @@ fn accept_invitation(
     let receipt: Value = client.post("/v1/invitations/accept", &request)?;
     let text = match receipt["state"].as_str() {
         Some("accepted") => "Accepted: the trustline is open.",
-        _ => "Accepted: the trustline opens when the other firm's node dials this one, about once a minute.",
+        _ => {
+            "Waiting: the two nodes try to reach each other about once a minute. The trustline then opens, unless the \
+              other firm has revoked the invitation. Repeat this command to see its answer."
+        }
     };
     action.print_result(&receipt, text)
 }

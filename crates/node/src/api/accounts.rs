@@ -17,7 +17,7 @@ use super::imports::PreviewQuery;
 use super::invitations::issue_invitations;
 use super::terms::{LimitChange, SetOffChange, submit_changes};
 use super::{ApiError, AppState, Batch, Json, Path, Query, Receipt, RequestEffect, SaveState};
-use crate::contacts::{Contacts, IssuedInvitation, validate_label};
+use crate::contacts::{Contacts, IssuedInvitation, OmittedLimits, validate_label};
 use crate::invitation::Draft;
 use crate::profile::{build_change, list_pending_changes};
 
@@ -140,7 +140,12 @@ fn build_drafts<'a>(contacts: &Contacts, rows: impl Iterator<Item = &'a AccountL
         let predecessor = predecessors.get(&fold_case(&row.account_code));
         let invitation = predecessor.map(|issued| &issued.invitation);
         let set_off = invitation.and_then(|invitation| Some(invitation.extension.as_ref()?.set_off));
+        let omitted = predecessor.map(|issued| issued.omitted_limits);
         Draft {
+            omitted_limits: OmittedLimits {
+                granted_limit: row.granted_limit.is_none() && omitted.is_none_or(|omitted| omitted.granted_limit),
+                accepted_limit: row.accepted_limit.is_none() && omitted.is_none_or(|omitted| omitted.accepted_limit),
+            },
             terms: LimitChange::from(row).apply(invitation.map(|invitation| invitation.terms).unwrap_or_default()),
             set_off: SetOffChange::from(row).apply(set_off.unwrap_or(contacts.default_set_off)),
             account_code: Some(row.account_code.clone()),

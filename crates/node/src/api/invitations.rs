@@ -15,7 +15,7 @@ use super::auth::{Access, find_access};
 use super::terms::SetOffChange;
 use super::{ApiError, AppState, Json, Page, PageQuery, Path, Query, Search};
 use crate::calendar::{read_wall_clock, to_timestamp};
-use crate::contacts::{Acceptance, Contacts, Invitation, IssuedInvitation};
+use crate::contacts::{Acceptance, Contacts, Invitation, IssuedInvitation, OmittedLimits};
 use crate::invitation::{Draft, InvitationError};
 
 /// The inviter's side of a future trustline.
@@ -141,7 +141,8 @@ struct InvitationPreview {
     set_off: SetOffControl,
     /// What both firms accept with the invitation.
     set_off_clause: &'static str,
-    /// The two firms already have a trustline, whose limits the invitation would replace.
+    /// The two firms already have a trustline, whose limits the invitation would replace. Where it offers zero, this
+    /// firm's side keeps its limit.
     replaces_terms: bool,
 }
 
@@ -166,7 +167,7 @@ struct AcceptRequest {
 enum AcceptanceState {
     /// Both firms have the trustline.
     Accepted,
-    /// The trustline appears when the inviter next dials this node, which it does about once a minute.
+    /// The nodes try to reach each other about once a minute. The trustline then opens, unless the inviter refuses.
     Waiting,
 }
 
@@ -199,15 +200,15 @@ pub(super) fn build_router() -> OpenApiRouter<AppState> {
         .routes(routes!(accept_invitation))
 }
 
-/// Makes one invitation for each of `drafts` in a single write, and starts to offer the new ones.
+/// Makes one invitation for each of `drafts` in a single write, and starts to offer them.
 pub(super) async fn issue_invitations(
     state: &AppState,
     drafts: Vec<Draft>,
 ) -> Result<Vec<Result<IssuedInvitation, InvitationError>>, ApiError> {
-    let (endpoint, started_at) = (state.endpoint.clone(), read_wall_clock());
+    let endpoint = state.endpoint.clone();
     let issue_all = move |contacts: &mut Contacts| Ok::<_, ApiError>(endpoint.invitations.issue_all(contacts, drafts));
     let results = state.contacts.update(issue_all).await?;
-    for issued in results.iter().flatten().filter(|issued| issued.created_at >= started_at) {
+    for issued in results.iter().flatten() {
         state.endpoint.start_offers(&issued.invitation);
     }
     Ok(results)
@@ -228,7 +229,15 @@ async fn create_invitation(
     };
     let expires_at = request.expires_at.map(|timestamp| Time(timestamp.as_microsecond()));
     let set_off = request.set_off.unwrap_or_default().apply(state.contacts.get().default_set_off);
-    let draft = Draft { terms, set_off, account_code, label, peer_address, expires_at };
+    let draft = Draft {
+        terms,
+        omitted_limits: OmittedLimits::default(),
+        set_off,
+        account_code,
+        label,
+        peer_address,
+        expires_at,
+    };
     let issued = issue_invitations(&state, vec![draft]).await?.remove(0)?;
     Ok((
         StatusCode::CREATED,
@@ -271,7 +280,13 @@ async fn list_invitations(
     responses((status = 204), (status = 409, description = "It has been accepted", body = super::ErrorBody)))]
 async fn revoke_invitation(State(state): State<AppState>, Path(id): Path<String>) -> Result<StatusCode, ApiError> {
     let revoke = move |contacts: &mut Contacts| match contacts.invitations.remove(&id) {
-        Some(IssuedInvitation { accepted_by: None, .. }) => Ok(StatusCode::NO_CONTENT),
+        Some(IssuedInvitation { accepted_by: None, invitation, .. }) => {
+            // The offers continue, so that an acceptance which waits for them gets its refusal.
+            contacts
+                .revoked_offers
+                .extend(invitation.peer_address.map(|address| (id, (address, invitation.expires_at))));
+            Ok(StatusCode::NO_CONTENT)
+        }
         Some(_) => {
             let message = format!("invitation {id} has been accepted; close its trustline instead");
             Err(ApiError::new(StatusCode::CONFLICT, "conflict", message))
@@ -294,14 +309,15 @@ async fn preview_invitation(
         (request.invitation.parse::<Invitation>().map_err(ApiError::invalid)?, &state.endpoint.invitations);
     invitations.check_invitation(&invitation)?;
     let set_off = invitations.predict_set_off(&invitation).await.into();
-    let Invitation { inviter_key, profile, terms, expires_at, .. } = invitation;
+    let terms = invitations.propose_terms(&invitation).await;
+    let Invitation { inviter_key, profile, expires_at, .. } = invitation;
     let id = TrustlineId::from_keys(invitations.own_key, inviter_key);
     Ok(Json(InvitationPreview {
         peer_name: profile.name,
         peer_key: inviter_key,
         currency: profile.currency,
-        granted_limit: terms.accepted_limit,
-        accepted_limit: terms.granted_limit,
+        granted_limit: terms.granted_limit,
+        accepted_limit: terms.accepted_limit,
         expires_at: to_timestamp(expires_at),
         set_off,
         set_off_clause: SET_OFF_CLAUSE,
@@ -323,12 +339,14 @@ async fn accept_invitation(
     let invitation: Invitation = request.invitation.parse().map_err(ApiError::invalid)?;
     let trustline_id = TrustlineId::from_keys(state.endpoint.invitations.own_key, invitation.inviter_key);
     let peer_name = invitation.profile.name.clone();
+    let proposed_terms = state.endpoint.invitations.propose_terms(&invitation).await;
     let terms = Terms {
-        granted_limit: request.granted_limit.unwrap_or(invitation.terms.accepted_limit),
-        accepted_limit: request.accepted_limit.unwrap_or(invitation.terms.granted_limit),
+        granted_limit: request.granted_limit.unwrap_or(proposed_terms.granted_limit),
+        accepted_limit: request.accepted_limit.unwrap_or(proposed_terms.accepted_limit),
         daily_approval_limit: request.daily_approval_limit,
     };
-    let acceptance = Acceptance { invitation, terms, account_code: request.account_code };
+    let acceptance =
+        Acceptance { invitation, terms, account_code: request.account_code, last_created_at: Time::default() };
     let is_complete = state.endpoint.accept_invitation(acceptance).await?;
     let state = if is_complete { AcceptanceState::Accepted } else { AcceptanceState::Waiting };
     Ok(Json(AcceptReceipt { trustline_id, peer_name, state }))

@@ -120,6 +120,11 @@ impl Invitation {
         get_invitation_id(self.get_proof())
     }
 
+    /// Returns the number of the document with which either firm opens its side.
+    pub(crate) fn get_document_number(&self) -> String {
+        format!("invitation-{}", self.get_id())
+    }
+
     /// Returns the document with which either firm opens its side. Its number makes a repeat harmless.
     pub(crate) fn build_open_document(&self, profile: Profile, terms: Terms, own_set_off: SetOffTerms) -> Document {
         let mut settings = Setting::list_opening(profile, terms);
@@ -129,7 +134,7 @@ impl Invitation {
             settings.push(Setting::Consent { clause_version: SET_OFF_CLAUSE_VERSION, terms: set_off });
         }
         settings.retain(|setting| *setting != Setting::DailyApprovalLimit(None));
-        Document { number: format!("invitation-{}", self.get_id()), body: DocumentBody::Amend(settings) }
+        Document { number: self.get_document_number(), body: DocumentBody::Amend(settings) }
     }
 
     /// Checks the ranges of all fields.

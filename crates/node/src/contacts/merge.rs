@@ -18,6 +18,8 @@ impl Contacts {
             invitations,
             acceptances: _,
             used_invitations,
+            refused_invitations: _,
+            revoked_offers: _,
             superseded_invitations,
             default_set_off,
             unconfirmed_restore: _,

@@ -24,7 +24,7 @@ pub(crate) use self::book::ContactWriter;
 pub(crate) use self::invitation::get_invitation_id;
 pub use self::invitation::{Extension, Invitation};
 pub use self::keys::{Block, PeerKeys};
-pub use self::records::{Acceptance, IssuedInvitation};
+pub use self::records::{Acceptance, IssuedInvitation, OmittedLimits};
 use crate::config::ConfigError;
 use crate::files::{attach_path, write_private_file};
 
@@ -47,13 +47,19 @@ pub struct Contacts {
     pub export_times: BTreeMap<TrustlineId, Time>,
     /// The invitations that this firm made, by id.
     pub invitations: BTreeMap<String, IssuedInvitation>,
-    /// The invitations that this firm accepted, and whose inviter has yet to dial, by the inviter's key.
+    /// The invitations that this firm accepted, and whose inviter's answer has yet to arrive, by the inviter's key.
     pub acceptances: BTreeMap<PublicKey, Acceptance>,
     /// The expiry of each invitation with which this firm has opened a trustline as the invited firm, by id.
     #[serde(default)]
     pub used_invitations: BTreeMap<String, Time>,
-    /// For a trustline that this firm closed or changed, the latest `created_at` of the invitations that were unused
-    /// then. The peer cannot undo the change with any of them.
+    /// The expiry of each waiting acceptance whose inviter had revoked the invitation, by id.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub refused_invitations: BTreeMap<String, Time>,
+    /// The `peer_address` and the expiry of each revoked invitation whose acceptance may wait there, by id.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub revoked_offers: BTreeMap<String, (String, Time)>,
+    /// For a trustline that this firm closed or changed, the latest `created_at` of the invitations that are older than
+    /// that change. The peer cannot undo the change with any of them.
     #[serde(default)]
     pub superseded_invitations: BTreeMap<TrustlineId, Time>,
     /// The set-off terms with which this firm opens a new trustline.
@@ -111,6 +117,25 @@ impl Contacts {
     pub(crate) fn remove_unused_invitations(&mut self) {
         self.invitations.retain(|_, issued| issued.accepted_by.is_some());
         self.acceptances.clear();
+    }
+
+    /// Keeps the invitations up to `created_at` from changing `trustline`.
+    pub(crate) fn supersede_invitations(&mut self, trustline: TrustlineId, created_at: Time) {
+        let time = self.superseded_invitations.entry(trustline).or_insert(created_at);
+        *time = created_at.max(*time);
+    }
+
+    /// Does the same if there is such an invitation.
+    pub(crate) fn supersede_existing_invitations(&mut self, trustline: TrustlineId, created_at: Time) {
+        if self.invitations.values().any(|issued| issued.created_at <= created_at) {
+            self.supersede_invitations(trustline, created_at);
+        }
+    }
+
+    /// Returns whether this firm has changed its trustline with `peer_key` since it made `issued`.
+    pub(crate) fn is_superseded(&self, issued: &IssuedInvitation, peer_key: PublicKey) -> bool {
+        let trustline = TrustlineId::from_keys(issued.invitation.inviter_key, peer_key);
+        self.superseded_invitations.get(&trustline).is_some_and(|&time| issued.created_at <= time)
     }
 
     /// Returns the trustline that has `account_code`.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use sinbrook_books::table::fold_case;
-use sinbrook_protocol::ledger::Terms;
+use sinbrook_protocol::ledger::{Setting, Terms};
 use sinbrook_protocol::{PublicKey, Time};
 
 use super::{Extension, Invitation};
@@ -12,7 +12,7 @@ use super::{Extension, Invitation};
 pub struct IssuedInvitation {
     /// What the invited firm sees.
     pub invitation: Invitation,
-    /// When it was made.
+    /// Orders it among the invitations and changes. It is the time at which it was made, unless the clock went back.
     pub created_at: Time,
     /// See [`Draft::account_code`].
     pub account_code: Option<String>,
@@ -20,6 +20,33 @@ pub struct IssuedInvitation {
     pub label: Option<String>,
     /// The firm that used it.
     pub accepted_by: Option<PublicKey>,
+    /// The limits that an existing trustline keeps.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub omitted_limits: OmittedLimits,
+    /// It is accepted, and may have yet to change this firm's side, which was opened before.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub is_change_pending: bool,
+}
+
+/// The limits that an invitation states as zero only because its maker gave none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OmittedLimits {
+    /// See [`Terms::granted_limit`].
+    pub granted_limit: bool,
+    /// See [`Terms::accepted_limit`].
+    pub accepted_limit: bool,
+}
+
+impl OmittedLimits {
+    /// Returns whether `setting` sets one of these limits.
+    pub(crate) fn has_setting(self, setting: &Setting) -> bool {
+        (self.granted_limit && matches!(setting, Setting::GrantedLimit(_)))
+            || (self.accepted_limit && matches!(setting, Setting::AcceptedLimit(_)))
+    }
+}
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
 }
 
 impl IssuedInvitation {
@@ -33,13 +60,13 @@ impl IssuedInvitation {
         self.account_code.as_deref().map(fold_case)
     }
 
-    /// Returns whether it is open and makes the same offer as `other`, whose relays and default expiry do not count.
+    /// Returns whether it makes the same offer as `other`, whose relays and default expiry do not count.
     pub(crate) fn is_repeated_by(&self, other: &Self, has_default_expiry: bool) -> bool {
         let expires_at = if has_default_expiry { self.invitation.expires_at } else { other.invitation.expires_at };
         let mut repeat = Invitation { nonce: self.invitation.nonce, expires_at, ..other.invitation.clone() };
         repeat.extension.iter_mut().for_each(|extension| extension.relays = self.invitation.get_relays().into());
         repeat.extension.take_if(|extension| self.invitation.extension.is_none() && *extension == Extension::default());
-        self.is_open(other.created_at) && self.invitation == repeat
+        self.invitation == repeat
     }
 }
 
@@ -52,4 +79,7 @@ pub struct Acceptance {
     pub terms: Terms,
     /// The code that the trustline gets at the invited firm.
     pub account_code: Option<String>,
+    /// The latest `created_at` of this firm's own invitations when it accepted.
+    #[serde(default)]
+    pub last_created_at: Time,
 }

@@ -1,13 +1,17 @@
 //! The invited firm's part of an invitation.
 
-use sinbrook_protocol::ledger::{Profile, SetOffTerms};
-use sinbrook_protocol::{Node, PublicKey, TrustlineId};
+use std::collections::BTreeMap;
 
-use super::{InvitationError, Invitations, assign_account_code, check_expiry};
+use sinbrook_protocol::ledger::{Profile, SetOffTerms, Terms};
+use sinbrook_protocol::{Amount, LinkId, Node, Time, TrustlineId};
+
+use super::{
+    InvitationError, Invitations, Opening, REVOKED_REFUSAL, SUPERSEDED_REFUSAL, assign_account_code, check_expiry,
+};
 use crate::calendar::read_wall_clock;
 use crate::config::ConfigError;
-use crate::contacts::{Acceptance, Contacts, Invitation};
-use crate::profile::find_own_set_off;
+use crate::contacts::{Acceptance, Contacts, Invitation, OmittedLimits};
+use crate::profile::{find_own_set_off, list_pending_changes};
 
 impl Invitations {
     /// As the invited firm, checks what can be checked without the inviter.
@@ -22,6 +26,9 @@ impl Invitations {
         }
         if self.contacts.get().used_invitations.contains_key(&invitation.get_id()) {
             return Err(InvitationError::Used);
+        }
+        if self.contacts.get().refused_invitations.contains_key(&invitation.get_id()) {
+            return Err(InvitationError::Refused(format!("{name} refused: {REVOKED_REFUSAL}")));
         }
         check_expiry(invitation)
     }
@@ -38,10 +45,31 @@ impl Invitations {
         self.engine.read(read_terms).await.intersect_terms(invitation.get_set_off_terms())
     }
 
+    /// As the invited firm, returns the limits that mirror those of `invitation`.
+    ///
+    /// A zero may only mean that the inviter gave no limit, so an existing side keeps its own. If the inviter means
+    /// zero, its side enforces that.
+    pub async fn propose_terms(&self, invitation: &Invitation) -> Terms {
+        let id = TrustlineId::from_keys(self.own_key, invitation.inviter_key);
+        let read_terms = move |node: &Node| node.find_link(id).map(|link| read_own_terms(node, link));
+        let own = self.engine.read(read_terms).await.unwrap_or_default();
+        let choose_limit = |offered, own| if offered == Amount::ZERO { own } else { offered };
+        Terms {
+            granted_limit: choose_limit(invitation.terms.accepted_limit, own.granted_limit),
+            accepted_limit: choose_limit(invitation.terms.granted_limit, own.accepted_limit),
+            daily_approval_limit: None,
+        }
+    }
+
     /// As the invited firm, checks the invitation and this firm's own choices.
-    pub fn check_acceptance(&self, acceptance: &Acceptance) -> Result<(), InvitationError> {
-        let Acceptance { invitation, terms, account_code } = acceptance;
+    async fn check_acceptance(&self, acceptance: &Acceptance) -> Result<(), InvitationError> {
+        let Acceptance { invitation, terms, account_code, .. } = acceptance;
         self.check_invitation(invitation)?;
+        if !has_acceptance(&self.contacts.get(), invitation)
+            && self.is_logged(invitation, invitation.inviter_key, self.own_key).await
+        {
+            return Err(InvitationError::Used);
+        }
         let document =
             invitation.build_open_document(self.profile.clone(), *terms, self.contacts.get().default_set_off);
         document.validate().map_err(|rejection| InvitationError::Invalid(rejection.to_string()))?;
@@ -50,46 +78,92 @@ impl Invitations {
         account_code.iter().try_for_each(check_code).map_err(InvitationError::Invalid)
     }
 
-    /// As the invited firm, keeps `acceptance` until the inviter dials.
-    pub async fn store_acceptance(&self, acceptance: Acceptance) -> Result<(), InvitationError> {
+    /// As the invited firm, checks `acceptance`, and keeps it until the inviter has answered. Returns the one that it
+    /// replaces.
+    pub(crate) async fn store_acceptance(&self, acceptance: Acceptance) -> Result<Option<Acceptance>, InvitationError> {
+        self.check_acceptance(&acceptance).await?;
         let store = move |contacts: &mut Contacts| {
             contacts.acceptances.retain(|_, other| check_expiry(&other.invitation).is_ok());
-            contacts.acceptances.insert(acceptance.invitation.inviter_key, acceptance);
-            Ok(())
+            let last_created_at = contacts.invitations.values().map(|issued| issued.created_at).max();
+            let acceptance = Acceptance { last_created_at: last_created_at.unwrap_or_default(), ..acceptance };
+            Ok(contacts.acceptances.insert(acceptance.invitation.inviter_key, acceptance))
         };
         self.contacts.update(store).await
     }
 
-    /// As the invited firm, forgets the waiting acceptance that `inviter_key` has refused.
-    pub(crate) async fn discard_acceptance(&self, inviter_key: PublicKey) -> Result<(), ConfigError> {
+    /// As the invited firm, replaces the acceptance of `invitation`, which has had no effect, by the `previous` one.
+    /// `is_revoked` keeps that refusal for a repeated request, which could not reach the inviter.
+    pub(crate) async fn discard_acceptance(
+        &self,
+        invitation: Invitation,
+        previous: Option<Acceptance>,
+        is_revoked: bool,
+    ) -> Result<(), ConfigError> {
         let discard = move |contacts: &mut Contacts| {
-            contacts.acceptances.remove(&inviter_key);
+            if has_acceptance(contacts, &invitation) {
+                contacts.acceptances.remove(&invitation.inviter_key);
+                let previous = previous.filter(|previous| previous.invitation != invitation);
+                contacts.acceptances.extend(previous.map(|previous| (invitation.inviter_key, previous)));
+            }
+            if is_revoked {
+                record_expiry(&mut contacts.refused_invitations, &invitation);
+            }
             Ok(())
         };
         self.contacts.update(discard).await
     }
 
-    /// As the invited firm, opens this side after the inviter has redeemed the invitation. `dial_address` is the
-    /// address at which this node reached the inviter.
+    /// As the invited firm, opens this side after the inviter has redeemed `invitation`. `dial_address` is the address
+    /// at which this node reached the inviter. Concurrent calls have the effect of one.
     pub(crate) async fn complete_acceptance(
         &self,
-        acceptance: Acceptance,
+        invitation: &Invitation,
         dial_address: Option<String>,
     ) -> Result<(), InvitationError> {
-        let Acceptance { invitation, terms, account_code } = acceptance;
-        self.peers.set_invitation_relays(invitation.inviter_key, invitation.get_relays());
-        let dial_address = dial_address.or_else(|| invitation.profile.address.clone());
-        let is_new = self.open_side(invitation.inviter_key, dial_address, &invitation, terms).await?;
-        let trustline = TrustlineId::from_keys(self.own_key, invitation.inviter_key);
-        let finish = move |contacts: &mut Contacts| {
-            assign_account_code(contacts, trustline, account_code.filter(|_| is_new));
-            contacts.acceptances.remove(&invitation.inviter_key);
-            let now = read_wall_clock();
-            contacts.used_invitations.retain(|_, expires_at| now < *expires_at);
-            contacts.used_invitations.insert(invitation.get_id(), invitation.expires_at);
-            Ok::<_, ConfigError>(())
-        };
-        self.contacts.update(finish).await?;
-        if is_new { Ok(()) } else { Err(InvitationError::Used) }
+        let result = self.apply_acceptance(invitation.clone(), dial_address).await;
+        if self.contacts.get().used_invitations.contains_key(&invitation.get_id()) { Ok(()) } else { result }
     }
+
+    async fn apply_acceptance(&self, invitation: Invitation, address: Option<String>) -> Result<(), InvitationError> {
+        let peer_key = invitation.inviter_key;
+        let (trustline, accepted) = (TrustlineId::from_keys(self.own_key, peer_key), invitation.clone());
+        let supersede = move |contacts: &mut Contacts| {
+            let acceptance = contacts.acceptances.get(&peer_key).filter(|other| other.invitation == accepted).cloned();
+            let acceptance = acceptance.ok_or_else(|| InvitationError::Refused(SUPERSEDED_REFUSAL.into()))?;
+            contacts.supersede_existing_invitations(trustline, acceptance.last_created_at);
+            Ok::<_, InvitationError>(acceptance)
+        };
+        let Acceptance { invitation: accepted, terms, account_code, .. } = self.contacts.update(supersede).await?;
+        self.peers.set_invitation_relays(peer_key, invitation.get_relays());
+        let (dial_address, omitted_limits) = (address.or(invitation.profile.address.clone()), OmittedLimits::default());
+        let opening = Opening { peer_key, dial_address, invitation: invitation.clone(), terms, omitted_limits };
+        self.open_side(opening, move |contacts| has_acceptance(contacts, &accepted)).await?;
+        let finish = move |contacts: &mut Contacts| {
+            assign_account_code(contacts, trustline, account_code);
+            contacts.acceptances.retain(|_, other| other.invitation != invitation);
+            record_expiry(&mut contacts.used_invitations, &invitation);
+            Ok(())
+        };
+        self.contacts.update(finish).await
+    }
+}
+
+/// Returns this firm's limits on `link` after its pending changes.
+fn read_own_terms(node: &Node, link: LinkId) -> Terms {
+    let view = node.get_trustline(link);
+    let mut party = view.record.state.parties[view.side].clone();
+    let settings = list_pending_changes(node, link).flat_map(|document| document.get_settings());
+    settings.for_each(|setting| party.apply_setting(setting, Time::default()));
+    party.terms
+}
+
+fn has_acceptance(contacts: &Contacts, invitation: &Invitation) -> bool {
+    contacts.acceptances.get(&invitation.inviter_key).is_some_and(|acceptance| acceptance.invitation == *invitation)
+}
+
+/// Adds `invitation` to `expiries`, and removes the expired ones.
+fn record_expiry(expiries: &mut BTreeMap<String, Time>, invitation: &Invitation) {
+    let now = read_wall_clock();
+    expiries.retain(|_, expires_at| now < *expires_at);
+    expiries.insert(invitation.get_id(), invitation.expires_at);
 }

@@ -1,24 +1,25 @@
 //! Invitations: how two firms that have never met open a trustline.
 //!
-//! The invited firm shows the invitation's proof to the inviter, on a connection that either of them dials. The inviter
-//! durably binds the invitation to that firm's key, and only then do both open their sides. An interrupted
-//! acceptance may be repeated, and a finished one is refused.
+//! The invited firm stores its acceptance, and shows the invitation's proof to the inviter, on a connection that either
+//! of them dials. The inviter durably binds the invitation to that firm's key, and only then do both open their sides.
+//! Each end finishes an interrupted acceptance by itself, and a finished one is refused.
 
 mod acceptance;
+mod redemption;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use sinbrook_protocol::ledger::{Profile, Rejection, SetOffTerms, Terms};
-use sinbrook_protocol::node::{DocumentState, SubmitError};
-use sinbrook_protocol::{Digest, Node, PublicKey, Time, TrustlineId};
+use sinbrook_protocol::ledger::{
+    DocumentBody, DocumentKey, DocumentKind, Profile, Rejection, SetOffTerms, Side, Terms,
+};
+use sinbrook_protocol::node::SubmitError;
+use sinbrook_protocol::{Node, PublicKey, Time, TrustlineId};
 
 use crate::calendar::{read_wall_clock, to_timestamp};
 use crate::config::ConfigError;
-use crate::contacts::{
-    ContactBook, Contacts, Extension, Invitation, IssuedInvitation, get_invitation_id, validate_label,
-};
+use crate::contacts::{ContactBook, Contacts, Extension, Invitation, IssuedInvitation, OmittedLimits, validate_label};
 use crate::engine::EngineHandle;
 use crate::profile::find_own_set_off;
 use crate::random::generate_random_bytes;
@@ -28,6 +29,10 @@ use crate::transport::PeerTable;
 const DEFAULT_VALIDITY: Duration = Duration::from_hours(14 * 24);
 /// How long an invitation stays in the list after it expires.
 const RETENTION: Duration = Duration::from_hours(30 * 24);
+
+/// The refusal of an invitation that its maker does not have. The invited firm recognizes it.
+pub(crate) const REVOKED_REFUSAL: &str = "the invitation was revoked or replaced; ask for a new one";
+const SUPERSEDED_REFUSAL: &str = "the trustline was closed or changed after the invitation was made; ask for a new one";
 
 /// Why an invitation cannot be made or accepted.
 #[derive(Debug, thiserror::Error)]
@@ -56,6 +61,8 @@ pub enum InvitationError {
 pub struct Draft {
     /// The inviter's terms.
     pub terms: Terms,
+    /// See [`IssuedInvitation::omitted_limits`].
+    pub omitted_limits: OmittedLimits,
     /// See [`Extension::set_off`].
     pub set_off: SetOffTerms,
     /// The code that the trustline gets.
@@ -91,22 +98,35 @@ impl Invitations {
         contacts: &mut Contacts,
         drafts: Vec<Draft>,
     ) -> Vec<Result<IssuedInvitation, InvitationError>> {
-        // A new invitation is never superseded, even if the clock was set back.
-        let now = contacts.superseded_invitations.values().fold(read_wall_clock(), |now, time| now.max(time.shift(1)));
+        // A new invitation follows every invitation and change, even if the clock was set back.
+        let (now, last_change) = (read_wall_clock(), contacts.superseded_invitations.values().max().copied());
+        let times = contacts.invitations.values().map(|issued| issued.created_at).chain(last_change);
+        let times = times.chain(contacts.acceptances.values().map(|acceptance| acceptance.last_created_at));
+        let created_at = times.fold(now, |created_at, time| created_at.max(time.shift(1)));
+        let connected_relays = self.peers.list_connected_relays();
+        contacts.revoked_offers.retain(|_, (_, expires_at)| now < *expires_at);
         contacts.invitations.retain(|_, issued| now < issued.invitation.expires_at + RETENTION);
         let unused = contacts.invitations.iter().filter(|(_, issued)| issued.accepted_by.is_none());
         let mut ids_by_code: BTreeMap<_, _> =
             unused.filter_map(|(id, issued)| Some((issued.get_code_key()?, id.clone()))).collect();
         let issue_invitation = |draft: Draft| {
             let has_default_expiry = draft.expires_at.is_none();
-            let mut issued = self.build_invitation(draft, now)?;
-            validate_issued(contacts, &issued).map_err(InvitationError::Invalid)?;
+            let mut issued = self.build_invitation(draft, now, created_at)?;
+            validate_issued(contacts, &issued, now).map_err(InvitationError::Invalid)?;
             let predecessor =
                 issued.get_code_key().and_then(|code| contacts.invitations.remove(ids_by_code.get(&code)?));
-            if let Some(predecessor) =
-                predecessor.filter(|predecessor| predecessor.is_repeated_by(&issued, has_default_expiry))
-            {
-                issued = predecessor;
+            let is_repeated = |predecessor: &IssuedInvitation| {
+                let relays = predecessor.invitation.get_relays();
+                let has_lost_relays = !relays.is_empty()
+                    && !connected_relays.is_empty()
+                    && !relays.iter().any(|relay| connected_relays.contains(relay));
+                predecessor.is_open(now) && predecessor.is_repeated_by(&issued, has_default_expiry) && !has_lost_relays
+            };
+            if let Some(predecessor) = predecessor.filter(is_repeated) {
+                // A repeat makes the offer again, so it follows the changes since.
+                let is_superseded = Some(predecessor.created_at) <= last_change;
+                let created_at = if is_superseded { created_at } else { predecessor.created_at };
+                issued = IssuedInvitation { created_at, omitted_limits: issued.omitted_limits, ..predecessor };
             }
             let id = issued.invitation.get_id();
             ids_by_code.extend(issued.get_code_key().map(|code| (code, id.clone())));
@@ -116,8 +136,8 @@ impl Invitations {
         drafts.into_iter().map(issue_invitation).collect()
     }
 
-    fn build_invitation(&self, draft: Draft, created_at: Time) -> Result<IssuedInvitation, InvitationError> {
-        let Draft { terms, set_off, account_code, label, peer_address, expires_at } = draft;
+    fn build_invitation(&self, draft: Draft, now: Time, created_at: Time) -> Result<IssuedInvitation, InvitationError> {
+        let Draft { terms, omitted_limits, set_off, account_code, label, peer_address, expires_at } = draft;
         let relays = self.peers.watch_own_announcement().borrow().relays.clone();
         if self.profile.address.is_none() && relays.is_empty() && peer_address.is_none() {
             return Err(InvitationError::Unreachable(
@@ -131,12 +151,20 @@ impl Invitations {
             // The rest of the profile reaches the peer in the log.
             profile: Profile { registration_number: None, postal_address: None, ..self.profile.clone() },
             terms,
-            expires_at: expires_at.unwrap_or(created_at + DEFAULT_VALIDITY),
+            expires_at: expires_at.unwrap_or(now + DEFAULT_VALIDITY),
             peer_address,
             nonce: generate_random_bytes(),
             extension: Some(Extension { relays, set_off }),
         };
-        Ok(IssuedInvitation { invitation, created_at, account_code, label, accepted_by: None })
+        Ok(IssuedInvitation {
+            invitation,
+            created_at,
+            account_code,
+            label,
+            accepted_by: None,
+            omitted_limits,
+            is_change_pending: false,
+        })
     }
 
     /// Keeps the unused invitations and waiting acceptances from undoing a closure or a change of `trustlines`.
@@ -146,9 +174,12 @@ impl Invitations {
         }
         let own_key = self.own_key;
         let supersede = move |contacts: &mut Contacts| {
-            let unused = contacts.invitations.values().filter(|issued| issued.accepted_by.is_none());
-            if let Some(created_at) = unused.map(|issued| issued.created_at).max() {
-                contacts.superseded_invitations.extend(trustlines.iter().map(|&id| (id, created_at)));
+            let trustlines = BTreeSet::from_iter(trustlines);
+            let is_usable = |issued: &&IssuedInvitation| {
+                issued.accepted_by.is_none_or(|key| trustlines.contains(&TrustlineId::from_keys(own_key, key)))
+            };
+            if let Some(time) = contacts.invitations.values().filter(is_usable).map(|issued| issued.created_at).max() {
+                trustlines.iter().for_each(|&id| contacts.supersede_invitations(id, time));
             }
             contacts
                 .acceptances
@@ -158,67 +189,57 @@ impl Invitations {
         self.contacts.update(supersede).await
     }
 
-    /// As the inviter, binds the invitation with `proof` to `peer_key`, and opens this side.
-    pub(crate) async fn redeem_invitation(&self, peer_key: PublicKey, proof: Digest) -> Result<(), InvitationError> {
-        let trustline = TrustlineId::from_keys(self.own_key, peer_key);
-        let is_closed =
-            move |node: &Node| node.find_link(trustline).is_some_and(|link| node.get_trustline(link).is_side_closed());
-        let is_closed = self.engine.look_up(is_closed).await;
-        // An unknown caller is refused before it costs a copy of the contacts.
-        let id = find_redeemable(&self.contacts.get(), peer_key, proof, is_closed)?.invitation.get_id();
-        let bind_invitation = move |contacts: &mut Contacts| {
-            let mut issued = find_redeemable(contacts, peer_key, proof, is_closed)?.clone();
-            if issued.accepted_by.replace(peer_key).is_none() {
-                assign_account_code(contacts, trustline, issued.account_code.clone());
-                contacts.invitations.insert(id, issued.clone());
-            }
-            Ok::<_, InvitationError>(issued.invitation)
-        };
-        let invitation = self.contacts.update(bind_invitation).await?;
-        self.open_side(peer_key, invitation.peer_address.clone(), &invitation, invitation.terms).await.map(drop)
+    /// Returns whether the log with `peer_key` has the document with which `issuer_key` took up `invitation`.
+    pub(crate) async fn is_logged(&self, invitation: &Invitation, peer_key: PublicKey, issuer_key: PublicKey) -> bool {
+        let (id, side) = (TrustlineId::from_keys(self.own_key, peer_key), Side::from_keys(self.own_key, peer_key));
+        let issuer = if issuer_key == peer_key { side.get_opposite() } else { side };
+        let key = DocumentKey { issuer, kind: DocumentKind::Open, number: invitation.get_document_number() };
+        self.engine
+            .look_up(move |node| node.find_link(id).and_then(|link| node.find_document(link, &key)).is_some())
+            .await
     }
 
-    /// As the inviter, opens the sides of redeemed invitations that a crash or a lost ledger left unopened.
-    pub(crate) async fn reopen_accepted(&self) -> Result<(), InvitationError> {
-        for IssuedInvitation { invitation, accepted_by, .. } in self.contacts.get().invitations.values() {
-            let Some(peer_key) = *accepted_by else { continue };
-            let id = TrustlineId::from_keys(self.own_key, peer_key);
-            let has_opened = move |node: &Node| {
-                let trustline = node.find_link(id).map(|link| node.get_trustline(link));
-                trustline.is_some_and(|view| view.record.state.parties[view.side].has_opened())
-            };
-            if !self.engine.look_up(has_opened).await {
-                self.open_side(peer_key, invitation.peer_address.clone(), invitation, invitation.terms).await?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Opens this firm's side. Returns false if `invitation` has opened it before, which changes nothing.
+    /// Opens this firm's side, if `is_current` holds at that moment. A repeat changes nothing.
     async fn open_side(
         &self,
-        peer_key: PublicKey,
-        dial_address: Option<String>,
-        invitation: &Invitation,
-        terms: Terms,
-    ) -> Result<bool, InvitationError> {
+        opening: Opening,
+        is_current: impl FnOnce(&Contacts) -> bool + Send + 'static,
+    ) -> Result<(), InvitationError> {
+        let Opening { peer_key, dial_address, invitation, terms, omitted_limits } = opening;
         let link = self.engine.update(move |node| node.add_trustline(peer_key, dial_address)).await;
-        // The inviter has put its default terms into the invitation, or has chosen others.
-        let default = (invitation.inviter_key == peer_key).then(|| self.contacts.get().default_set_off);
-        let set_off =
-            self.engine.look_up(move |node| find_own_set_off(node, link)).await.or(default).unwrap_or_default();
-        let document = invitation.build_open_document(self.profile.clone(), terms, set_off);
-        match self.engine.submit_document(link, document).await {
-            // A conflict means that this invitation has opened the side before, with another profile or other terms.
-            Ok(DocumentState::AlreadySaved) | Err(SubmitError::Rejected(Rejection::Conflict)) => Ok(false),
-            Ok(_) => Ok(true),
-            Err(error) => Err(InvitationError::Invalid(error.to_string())),
+        let (contacts, profile) = (self.contacts.clone(), self.profile.clone());
+        let build_document = move |node: &Node| {
+            // The inviter has put its default terms into the invitation, or has chosen others.
+            let default = (invitation.inviter_key == peer_key).then(|| contacts.get().default_set_off);
+            let set_off = find_own_set_off(node, link).or(default).unwrap_or_default();
+            let mut document = invitation.build_open_document(profile, terms, set_off);
+            if let DocumentBody::Amend(settings) = &mut document.body {
+                settings.retain(|setting| !omitted_limits.has_setting(setting));
+            }
+            // A repeat may have another profile or other terms.
+            let pending = node.find_pending_document(link, DocumentKind::Open, &document.number);
+            let document = pending.map_or(document, |pending| pending.document.clone());
+            Vec::from_iter(is_current(&contacts.get()).then_some(Ok((link, document))))
+        };
+        match self.engine.submit_with(build_document).await.pop() {
+            None => Err(InvitationError::Refused(SUPERSEDED_REFUSAL.into())),
+            Some(Ok(_) | Err(SubmitError::Rejected(Rejection::Conflict))) => Ok(()),
+            Some(Err(error)) => Err(InvitationError::Invalid(error.to_string())),
         }
     }
 }
 
-fn validate_issued(contacts: &Contacts, issued: &IssuedInvitation) -> Result<(), String> {
-    if issued.invitation.expires_at <= issued.created_at {
+/// How this firm opens its side with an invitation.
+struct Opening {
+    peer_key: PublicKey,
+    dial_address: Option<String>,
+    invitation: Invitation,
+    terms: Terms,
+    omitted_limits: OmittedLimits,
+}
+
+fn validate_issued(contacts: &Contacts, issued: &IssuedInvitation, now: Time) -> Result<(), String> {
+    if issued.invitation.expires_at <= now {
         return Err(format!("expires_at {} is in the past", to_timestamp(issued.invitation.expires_at)));
     }
     issued.label.iter().try_for_each(|label| validate_label("label", label))?;
@@ -232,33 +253,6 @@ fn check_expiry(invitation: &Invitation) -> Result<(), InvitationError> {
     }
     let expires_at = to_timestamp(invitation.expires_at);
     Err(InvitationError::Refused(format!("the invitation expired at {expires_at:.0}; ask for a new one")))
-}
-
-/// Returns the invitation with `proof` if it is open, or if `peer_key` has already used it. `is_closed` means that
-/// this firm has closed its trustline with `peer_key`.
-fn find_redeemable(
-    contacts: &Contacts,
-    peer_key: PublicKey,
-    proof: Digest,
-    is_closed: bool,
-) -> Result<&IssuedInvitation, InvitationError> {
-    let issued = contacts.invitations.get(&get_invitation_id(proof));
-    let is_superseded = |IssuedInvitation { invitation, created_at, .. }: &IssuedInvitation| {
-        let trustline = TrustlineId::from_keys(invitation.inviter_key, peer_key);
-        // Format 1 did not record whether a closure came after the invitation.
-        contacts.superseded_invitations.get(&trustline).is_some_and(|time| created_at <= time)
-            || (is_closed && invitation.extension.is_none())
-    };
-    let cause = match issued
-        .filter(|issued| issued.invitation.get_proof() == proof && issued.invitation.inviter_key != peer_key)
-    {
-        Some(issued) if issued.accepted_by == Some(peer_key) => return Ok(issued),
-        Some(issued) if issued.accepted_by.is_some() => "another firm has already used the invitation",
-        Some(issued) if is_superseded(issued) => "the trustline was closed or changed after the invitation was made",
-        Some(issued) => return check_expiry(&issued.invitation).map(|()| issued),
-        None => "the invitation was revoked or replaced",
-    };
-    Err(InvitationError::Refused(format!("{cause}; ask for a new one")))
 }
 
 /// A code that another trustline has taken since the invitation stays with that trustline.

@@ -16,6 +16,7 @@ use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use super::connector::DialError;
+use super::invitations::InvitationTasks;
 use super::keys::{Introduction, Peer};
 use super::{Relay, socket, tls};
 use crate::descriptors::SocketKind;
@@ -82,6 +83,7 @@ pub struct Endpoint {
     /// `None` unless this node relays for its partners.
     pub relay: Option<Relay>,
     own_key: PublicKey,
+    pub(super) invitation_tasks: InvitationTasks,
     pub(super) introduction: Introduction,
     pub(super) connector: TlsConnector,
     /// Calls a relay, which needs no introduction and may be of an earlier release.
@@ -102,6 +104,7 @@ impl Endpoint {
             invitations,
             relay,
             own_key: identity.get_public_key(),
+            invitation_tasks: InvitationTasks::default(),
             introduction: Introduction::new(identity),
             relay_connector: Arc::new(relay_config).into(),
             connector: Arc::new(client_config).into(),
@@ -143,18 +146,26 @@ impl Endpoint {
 
     /// Accepts peers until the runtime stops.
     pub async fn accept_peers(self: Arc<Self>, listener: TcpListener) {
-        let admit = |stream| self.clone().accept_peer(stream, ConnectionPath::Accepted);
+        let admit = |stream| self.clone().accept_peer(stream, ConnectionPath::Accepted, None);
         accept_connections(listener, SocketKind::Peer, MAX_INBOUND_HANDSHAKES, admit).await;
     }
 
-    /// Admits or refuses an inbound connection.
-    pub(super) async fn accept_peer(self: Arc<Self>, stream: TcpStream, path: ConnectionPath) -> io::Result<()> {
+    /// Admits or refuses an inbound connection. A relayed one must prove the `caller_key` that the relay has admitted.
+    pub(super) async fn accept_peer(
+        self: Arc<Self>,
+        stream: TcpStream,
+        path: ConnectionPath,
+        caller_key: Option<PublicKey>,
+    ) -> io::Result<()> {
         let handshake = async {
             self.wait_until_reachable().await;
             let _suspension = ThreadPriority::suspend_boost();
             socket::configure_stream(&stream)?;
             let mut stream = Stream::from(self.acceptor.accept(stream).await?);
             let peer @ Peer { first_key: peer_key, .. } = self.identify_peer(&mut stream).await?;
+            if caller_key.is_some_and(|key| key != peer.signing_key) {
+                return Err(io::Error::other("the caller has shown another key to the relay"));
+            }
             let (credential, instance) = match read_message(&mut stream).await? {
                 AdmissionRequest::Trustline { credential, instance } => (credential, instance),
                 AdmissionRequest::OwnAddress(instance) if peer_key == self.own_key && peer.status.may_connect() => {
@@ -164,7 +175,7 @@ impl Endpoint {
                 AdmissionRequest::Acceptance { proof } => {
                     return self.answer_acceptance(&mut stream, peer, proof).await;
                 }
-                AdmissionRequest::Offer { id } => return self.answer_offer(&mut stream, peer, &id).await,
+                AdmissionRequest::Offer { .. } => return self.answer_offer(&mut stream, peer).await,
                 // A relay's partner does not relay in turn, so that a chain of sessions cannot bypass its admission.
                 AdmissionRequest::Forward { .. } if path.get_relay_address().is_some() => return Ok(()),
                 AdmissionRequest::Forward { target_key } => {
@@ -174,11 +185,13 @@ impl Endpoint {
                 AdmissionRequest::Callback { .. } if !peer.status.may_connect() => return Ok(()),
                 AdmissionRequest::Callback { call_id } => {
                     let relay = self.relay.as_ref().ok_or_else(|| io::Error::other("this node does not relay"))?;
-                    relay.accept_callback(stream, peer_key, call_id);
+                    relay.accept_callback(stream, peer, call_id);
                     return Ok(());
                 }
             };
-            self.complete_waiting_acceptance(peer).await?;
+            if credential.is_none() {
+                self.complete_waiting_acceptance(peer).await?;
+            }
             // A lost trustline comes back also for an unapproved key, so that the owner can approve that again.
             let link = self.engine.call_node(move |node| node.admit_peer(peer_key, credential.as_ref())).await;
             let result = match peer.status.may_connect() {

@@ -24,8 +24,10 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::connector::DialError;
 use super::handshake::{Stream, split_stream, write_message};
+use super::keys::Peer;
 use super::quota::Quotas;
 use super::{AdmissionRequest, Endpoint};
+use crate::contacts::Contacts;
 use crate::descriptors::{SocketKind, check_descriptor};
 use crate::transport::{Call, ConnectionPath, DisconnectionCause, ForwardError};
 
@@ -53,11 +55,14 @@ impl From<ForwardError> for DisconnectionCause {
     }
 }
 
+/// The socket on which a partner answers a call, and the key that it has proved.
+type Callback = (TcpStream, PublicKey);
+
 #[derive(Default)]
 struct RelayState {
     next_call_id: u64,
     /// Where each callback's socket goes, by the call's id and the only key that may answer it.
-    waiting_calls: BTreeMap<(u64, PublicKey), oneshot::Sender<TcpStream>>,
+    waiting_calls: BTreeMap<(u64, PublicKey), oneshot::Sender<Callback>>,
     quotas: Quotas,
     is_draining: bool,
 }
@@ -75,10 +80,10 @@ impl Relay {
         self.lock_state().quotas.get_session_count()
     }
 
-    /// Passes the socket of `stream` to the call `call_id`, if that waits for `partner_key`.
-    pub(super) fn accept_callback(&self, stream: Stream, partner_key: PublicKey, call_id: u64) {
-        if let Some(sender) = self.lock_state().waiting_calls.remove(&(call_id, partner_key)) {
-            sender.send(split_stream(stream).0).ok();
+    /// Passes the socket of `stream` to the call `call_id`, if that waits for `partner`.
+    pub(super) fn accept_callback(&self, stream: Stream, partner: Peer, call_id: u64) {
+        if let Some(sender) = self.lock_state().waiting_calls.remove(&(call_id, partner.first_key)) {
+            sender.send((split_stream(stream).0, partner.signing_key)).ok();
         }
     }
 
@@ -87,7 +92,7 @@ impl Relay {
         &self,
         caller_socket: &TcpStream,
         target_key: PublicKey,
-    ) -> Result<(u64, oneshot::Receiver<TcpStream>), ForwardError> {
+    ) -> Result<(u64, oneshot::Receiver<Callback>), ForwardError> {
         let state = &mut *self.lock_state();
         if state.is_draining {
             return Err(ForwardError::Disabled);
@@ -161,7 +166,8 @@ impl Endpoint {
         }
     }
 
-    /// As the relay, connects the caller on `stream` to `target_key`, and forwards until either end closes.
+    /// As the relay, connects the caller on `stream` to `target_key`, and forwards until either end closes
+    /// or has its key blocked.
     pub(super) async fn forward_stream(
         self: Arc<Self>,
         mut stream: Box<Stream>,
@@ -170,12 +176,19 @@ impl Endpoint {
     ) -> io::Result<()> {
         let result = self.start_session(stream.get_ref().0, caller_key, target_key).await;
         write_message(&mut stream, &result.as_ref().map(drop)).await?;
-        let Ok((session, mut target_socket)) = result else { return Ok(()) };
+        let Ok((session, (mut target_socket, target_signing_key))) = result else { return Ok(()) };
         let mut caller_socket = split_stream(*{ stream }).0;
         let ((caller_source, caller_sink), (target_source, target_sink)) =
             (caller_socket.split(), target_socket.split());
-        tokio::try_join!(session.copy_bytes(caller_source, target_sink), session.copy_bytes(target_source, caller_sink))
-            .map(drop)
+        let is_refused = |contacts: &Contacts| {
+            [caller_key, target_signing_key].iter().any(|&key| contacts.is_key_refused(self.invitations.own_key, key))
+        };
+        tokio::select! {
+            biased;
+            () = self.invitations.contacts.wait_until(is_refused) => Ok(()),
+            Err(error) = session.copy_bytes(caller_source, target_sink) => Err(error),
+            Err(error) = session.copy_bytes(target_source, caller_sink) => Err(error),
+        }
     }
 
     async fn start_session(
@@ -183,8 +196,11 @@ impl Endpoint {
         caller_socket: &TcpStream,
         caller_key: PublicKey,
         target_key: PublicKey,
-    ) -> Result<(Session<'_>, TcpStream), ForwardError> {
+    ) -> Result<(Session<'_>, Callback), ForwardError> {
         let relay = self.relay.as_ref().ok_or(ForwardError::Disabled)?;
+        if self.invitations.contacts.get().is_key_refused(self.invitations.own_key, caller_key) {
+            return Err(ForwardError::Disabled);
+        }
         let (id, callback) = relay.add_call(caller_socket, target_key)?;
         let wait_for_callback = async {
             self.engine.send_call(target_key, Call { id, caller_key }).await?;
@@ -211,6 +227,6 @@ impl Endpoint {
         let (mut stream, _, relay_address) = self.connect_any(addresses, relay_key).await?;
         write_message(&mut stream, &AdmissionRequest::Callback { call_id: call.id }).await?;
         let path = ConnectionPath::Callback { relay_key, relay_address: relay_address.into() };
-        Ok(self.accept_peer(split_stream(stream).0, path).await?)
+        Ok(self.accept_peer(split_stream(stream).0, path, Some(call.caller_key)).await?)
     }
 }

@@ -39,7 +39,7 @@ pub enum Control {
 pub struct Call {
     /// The callback names it.
     pub id: u64,
-    /// The caller according to the relay. It only decides the priority: the handshake proves the key.
+    /// The caller according to the relay. The handshake must prove the same key.
     pub caller_key: PublicKey,
 }
 

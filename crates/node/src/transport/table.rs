@@ -92,6 +92,16 @@ impl PeerTable {
         self.own_announcement.borrow().list_addresses(self.own_key)
     }
 
+    /// Returns the `host:port` of each of this node's relays to which it is connected.
+    pub(crate) fn list_connected_relays(&self) -> Vec<String> {
+        let peers = self.lock_peers();
+        let is_connected = |key| matches!(peers.states.get(key), Some(PeerState::Connected { .. }));
+        let records = peers.list.get_records().iter().filter(|(key, _)| is_connected(*key));
+        let addresses = records.filter_map(|(_, record)| record.announcement.address.as_ref());
+        let own = self.own_announcement.borrow();
+        addresses.filter(|address| own.relays.contains(address)).cloned().collect()
+    }
+
     /// Returns a receiver of this node's announcement.
     pub(crate) fn watch_own_announcement(&self) -> watch::Receiver<AddressAnnouncement> {
         self.own_announcement.subscribe()

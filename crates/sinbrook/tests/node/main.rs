@@ -1,5 +1,6 @@
 //! Tests of real node processes, through the command line and the HTTP API.
 
+mod acceptances;
 mod api;
 mod backup;
 mod books;

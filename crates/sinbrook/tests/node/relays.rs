@@ -163,3 +163,24 @@ fn shows_the_start_of_an_outage_across_a_restart() {
     let table = String::from_utf8(bakery.build_command(&["connections"]).output().unwrap().stdout).unwrap();
     assert!(table.contains("does not answer"), "{table}");
 }
+
+#[test]
+fn relay_ends_and_refuses_the_sessions_of_a_blocked_key() {
+    for blocked_name in ["Mill", "Bakery"] {
+        let (relay, [mill, mut bakery]) = (launch_relay("Carrier"), ["Mill", "Bakery"].map(launch_without_listener));
+        join_relay(&mill, &relay);
+        join_relay(&bakery, &relay);
+        bakery.run_json(&["accept", &create_invitation(&mill, &[]), "--yes"]);
+        let trustline = check_trustline(&mill, &bakery);
+        relay.run_json(&["block", blocked_name]);
+        wait_until("the session has ended", || get_addresses(&relay).relayed_count == 0);
+        bakery.stop(Signal::KILL);
+        bakery.start();
+        for node in [&mill, &bakery] {
+            let has_failed = || get_connection(node, trustline).cause > Some(DisconnectionCause::Connecting);
+            wait_until("the relay has refused", has_failed);
+        }
+        relay.run_json(&["unblock", blocked_name]);
+        wait_for_agreement(&mill, &bakery, trustline);
+    }
+}
