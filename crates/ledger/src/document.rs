@@ -114,12 +114,25 @@ pub enum HoldReason {
     Payment,
     /// The creditor holds its own invoice, which may be wrong or paid outside the trustline.
     Receivable,
+    /// The creditor's bank or accounts show that its invoice may be paid. The hold may overlap all others, and no
+    /// credit lowers it, because only the creditor's node knows which money it is about.
+    Unreconciled,
 }
 
 impl HoldReason {
     /// Returns the side whose invoices a hold of `issuer` covers.
     pub fn get_creditor(self, issuer: Side) -> Side {
-        if self == Self::Receivable { issuer } else { issuer.get_opposite() }
+        if self.is_of_creditor() { issuer } else { issuer.get_opposite() }
+    }
+
+    /// Returns whether the creditor issues holds for this reason.
+    pub fn is_of_creditor(self) -> bool {
+        matches!(self, Self::Receivable | Self::Unreconciled)
+    }
+
+    /// Returns the reason of the holds that a node derives from its transfers and imports, at `ledger_version`.
+    pub fn get_derived(ledger_version: u16) -> Self {
+        if ledger_version >= 4 { Self::Unreconciled } else { Self::Receivable }
     }
 }
 
@@ -169,6 +182,7 @@ impl DocumentBody {
     /// See [`Operation::get_ledger_version`](crate::Operation::get_ledger_version).
     pub fn get_ledger_version(&self) -> u16 {
         match self {
+            Self::Hold { reason: HoldReason::Unreconciled, .. } => 4,
             Self::Transfer { .. } | Self::Acknowledgement { .. } => 3,
             Self::Amend(_) | Self::DatedPayment { .. } | Self::Hold { reason: HoldReason::Receivable, .. } => 2,
             Self::Open { .. }

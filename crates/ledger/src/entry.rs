@@ -5,17 +5,19 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Authenticator, Digest, Document, DocumentKey, DocumentRecord, PublicKey, Reserve, ReserveV1, Settle, Side,
-    Signature, Time, TrustlineId, encoding,
+    Authenticator, Digest, Document, DocumentKey, DocumentRecord, EntryRules, PublicKey, Reserve, ReserveV1, Settle,
+    Side, Signature, Time, TrustlineId, encoding,
 };
 
 /// One change of a trustline. Its hash covers its [`encoding::encode`] form.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Entry {
     /// The sequencer's wall clock. It never decreases along a log.
     pub booked_at: Time,
     /// Who proposed it.
     pub origin: Origin,
+    /// How it changes the open items.
+    pub rules: EntryRules,
     /// What it does.
     pub operation: Operation,
 }
@@ -52,7 +54,8 @@ pub enum Operation {
         /// The new version, at most [`RULES_VERSION`].
         version: u16,
     },
-    /// Lets set-offs pay the invoices that have matured under the [`SetOffTerms`](crate::SetOffTerms).
+    /// Lets set-offs pay the invoices that have matured under the [`SetOffTerms`](crate::SetOffTerms), and makes the
+    /// set-offs that earlier entries deferred.
     Mature,
     /// Records the key with which `side` signs from here on. The other side's signature of the log is its approval.
     ReplaceKey {
@@ -63,11 +66,12 @@ pub enum Operation {
     },
 }
 
-/// The version to which an [`Operation::Upgrade`] leads. Later versions only add kinds of entries, which need none.
+/// The version to which an [`Operation::Upgrade`] leads. Later versions add kinds of entries and [`EntryRules`],
+/// which need none.
 pub const RULES_VERSION: u16 = 2;
 
 /// The versions of the log protocol that this release offers. See [`Operation::get_ledger_version`].
-pub const LEDGER_VERSIONS: RangeInclusive<u16> = 2..=3;
+pub const LEDGER_VERSIONS: RangeInclusive<u16> = 2..=4;
 
 impl Operation {
     /// Returns the first version of the log protocol that has this kind of operation. It is proposed and appended only

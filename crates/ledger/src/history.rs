@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use crate::items::{ItemEvent, Position, Queue, Row, RowChanges};
 use crate::{
-    Amount, Applied, Document, DocumentBody, DocumentKey, DocumentKind, Entry, HoldReason, Operation, Origin,
-    RULES_VERSION, Rejection, Time, TrustlineId, TrustlineState, UncoveredAnnouncement,
+    Amount, Applied, Document, DocumentBody, DocumentKey, DocumentKind, Entry, EntryRules, HoldReason, Operation,
+    Origin, RULES_VERSION, Rejection, Time, TrustlineId, TrustlineState, UncoveredAnnouncement,
 };
 
 /// The part of a log's state that stays out of memory.
@@ -104,7 +104,8 @@ impl Replay {
     /// Returns the open announcements of a log of version 1 that its upgrade would end or lower.
     pub fn list_uncovered_announcements(&mut self, found_at: Time) -> Box<[UncoveredAnnouncement]> {
         let (mut state, operation) = (self.state.clone(), Operation::Upgrade { version: RULES_VERSION });
-        let upgrade = Entry { booked_at: state.booked_at, origin: Origin::Sequencer, operation };
+        let upgrade =
+            Entry { booked_at: state.booked_at, origin: Origin::Sequencer, rules: EntryRules::Version3, operation };
         if state.apply(&upgrade, &mut self.history).is_err() {
             return Box::default();
         }

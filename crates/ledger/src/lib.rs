@@ -6,6 +6,7 @@ mod document;
 mod effects;
 pub mod encoding;
 mod entry;
+mod entry_rules;
 mod history;
 pub mod identity;
 mod items;
@@ -26,6 +27,7 @@ pub use document::{
 };
 pub use effects::{ConnectionId, Debts, Effects, LedgerEffect, ReservationStage};
 pub use entry::{Entry, Head, LEDGER_VERSIONS, Operation, Origin, RULES_VERSION, SignedHead};
+pub use entry_rules::EntryRules;
 pub use history::{DocumentRecord, History, Replay, RowTable};
 pub use identity::{
     Authenticator, Digest, Identity, LiftId, LinkId, PublicKey, Secret, Signature, Signer, TrustlineId,

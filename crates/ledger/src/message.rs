@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::encoding::deserialize_bounded;
 use crate::replica::MAX_BATCH_ENTRIES;
-use crate::{Authenticator, Entry, Head, Operation, Rejection, Signature, SignedHead};
+use crate::{Authenticator, Entry, Head, Operation, Rejection, Sides, Signature, SignedHead};
 
 /// One message of the log protocol.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -51,13 +51,16 @@ pub enum LedgerMessage {
         /// The cause.
         rejection: Rejection,
     },
+    /// For each debtor, whether the follower's outbox has a hold on its debt. It needs ledger version 4, and is sent
+    /// after each change, and ahead of [`LedgerMessage::Hello`] if there is one.
+    WaitingHolds(Sides<bool>),
 }
 
 impl LedgerMessage {
     /// Returns the name under which statistics count this message.
     pub fn get_kind(&self) -> &'static str {
         match self {
-            Self::Hello(_) | Self::Fetch { .. } | Self::Synced { .. } => "sync",
+            Self::Hello(_) | Self::Fetch { .. } | Self::Synced { .. } | Self::WaitingHolds(_) => "sync",
             Self::Entries { .. } => "entries",
             Self::Acknowledge(_) => "acknowledge",
             Self::Propose { .. } => "propose",
@@ -67,6 +70,6 @@ impl LedgerMessage {
 
     /// Returns whether the sender waits for a reaction.
     pub fn needs_acknowledgement(&self) -> bool {
-        !matches!(self, Self::Acknowledge(_) | Self::Reject { .. })
+        !matches!(self, Self::Acknowledge(_) | Self::Reject { .. } | Self::WaitingHolds(_))
     }
 }

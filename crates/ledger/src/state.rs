@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use crate::document::validate_amount;
 use crate::items::{Allocator, OpenItems};
 use crate::{
-    Amount, Entry, Head, History, HoldId, HoldReason, LiftId, MAX_HOP_COUNT, Operation, Origin, Outcome, Party,
-    RULES_VERSION, Reserve, RowChanges, SetOffTerms, Settle, Side, Sides, Time, TrustlineId, Verdict,
+    Amount, Entry, EntryRules, Head, History, HoldId, HoldReason, LiftId, MAX_HOP_COUNT, Operation, Origin, Outcome,
+    Party, RULES_VERSION, Reserve, RowChanges, SetOffTerms, Settle, Side, Sides, Time, TrustlineId, Verdict,
 };
 use documents::{DocumentRules, find_hold, find_invoice};
 pub use format_2::TrustlineRecordV2;
@@ -152,7 +152,7 @@ impl TrustlineState {
     /// Returns what the hold of `issuer` with `number` still covers.
     pub fn get_hold_amount(&self, issuer: Side, number: &str, history: &mut dyn History) -> Amount {
         let Some((hold, _)) = find_hold(history, issuer, number) else { return Amount::ZERO };
-        self.clone().get_allocator(self.booked_at, history).get_hold_amount(hold)
+        self.clone().get_allocator(self.booked_at, EntryRules::LATEST, history).get_hold_amount(hold)
     }
 
     /// Returns the most that a new hold of `issuer` can cover of `invoices`, or of any if there are none.
@@ -166,7 +166,10 @@ impl TrustlineState {
         let hold = HoldId { sequence: self.head.entry_count + 1, issuer, reason };
         let find_id = |number: &String| Some(find_invoice(history, hold.get_creditor(), number).ok()?.id);
         let Some(ids) = invoices.iter().map(find_id).collect::<Option<Vec<_>>>() else { return Amount::ZERO };
-        self.clone().get_allocator(self.booked_at, history).plan_hold(hold, Amount::MAX, &ids).amount
+        self.clone()
+            .get_allocator(self.booked_at, EntryRules::LATEST, history)
+            .plan_hold(hold, Amount::MAX, &ids)
+            .amount
     }
 
     /// Returns the set-off terms that satisfy both sides.
@@ -217,7 +220,9 @@ impl TrustlineState {
             Origin::Follower { nonce, .. } => return Err(Rejection::Invalid(format!("nonce {nonce} is not new"))),
         };
         let applied = self.apply_operation(entry, history)?;
-        self.get_allocator(entry.booked_at, history).finish_entry();
+        let can_set_off = self.get_set_off_terms().is_enabled
+            && (entry.rules == EntryRules::Version3 || !self.needs_reserved_claims());
+        self.get_allocator(entry.booked_at, entry.rules, history).finish_entry(can_set_off);
         self.head = self.head.chain_entry(entry);
         self.booked_at = entry.booked_at;
         self.follower_nonce = follower_nonce;
@@ -228,22 +233,30 @@ impl TrustlineState {
         self.reservations.iter().filter(move |reservation| reservation.debtor == debtor)
     }
 
-    fn get_allocator<'a>(&'a mut self, booked_at: Time, history: &'a mut dyn History) -> Allocator<'a> {
+    fn get_allocator<'a>(
+        &'a mut self,
+        booked_at: Time,
+        rules: EntryRules,
+        history: &'a mut dyn History,
+    ) -> Allocator<'a> {
         let (terms, is_version_1) = (self.get_set_off_terms(), self.has_version_1_rules());
         let sequence = self.head.entry_count + 1;
-        Allocator { items: &mut self.items, history, terms, sequence, booked_at, is_version_1, read_count: 0 }
+        Allocator { items: &mut self.items, history, terms, sequence, booked_at, is_version_1, rules, read_count: 0 }
     }
 
     fn apply_operation(&mut self, entry: &Entry, history: &mut dyn History) -> Result<Applied, Rejection> {
-        let (author, booked_at) = (entry.get_author(), entry.booked_at);
+        let (author, booked_at, rules) = (entry.get_author(), entry.booked_at, entry.rules);
         let needs_upgrade = self.has_version_1_rules() && entry.operation.needs_version_2();
         let mut applied = Applied::default();
         match &entry.operation {
             _ if needs_upgrade && self.head.entry_count > 0 => {
                 return Err(Rejection::Invalid("the entry needs an upgrade to version 2".into()));
             }
+            operation if rules == EntryRules::Version3 && operation.get_ledger_version() > 3 => {
+                return Err(Rejection::Invalid("the entry needs the rules of version 4".into()));
+            }
             Operation::Document(document) => {
-                let mut rules = DocumentRules { state: self, history, issuer: author, document, booked_at };
+                let mut rules = DocumentRules { state: self, history, issuer: author, document, booked_at, rules };
                 applied.is_held = rules.apply_document()?;
                 self.version_1_holds.take_if(|_| needs_upgrade);
             }
@@ -255,19 +268,19 @@ impl TrustlineState {
                 let reservation = applied.reservation.insert(self.apply_settle(settle)?);
                 if settle.outcome != Outcome::Aborted {
                     let creditor = reservation.debtor.get_opposite();
-                    self.get_allocator(booked_at, history).apply_lift(creditor, reservation.reserve.amount);
+                    self.get_allocator(booked_at, rules, history).apply_lift(creditor, reservation.reserve.amount);
                 }
             }
             Operation::Upgrade { version: RULES_VERSION } if self.has_version_1_rules() => {
                 self.version_1_holds = None;
-                self.get_allocator(booked_at, history).trim_holds();
+                self.get_allocator(booked_at, rules, history).trim_holds();
             }
             Operation::Upgrade { version } => {
                 return Err(Rejection::Invalid(format!("version {version} is not the next version of the rules")));
             }
             Operation::ReplaceKey { side, signing_key } => self.apply_key_replacement(*side, *signing_key)?,
             Operation::Mature if self.get_next_maturity().is_some_and(|time| time <= booked_at) => {
-                self.get_allocator(booked_at, history).mature_invoices();
+                self.get_allocator(booked_at, rules, history).mature_invoices();
             }
             Operation::Mature => return Err(Rejection::Invalid("no invoice has matured by booked_at".into())),
         }

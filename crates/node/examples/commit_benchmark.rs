@@ -13,7 +13,7 @@ use sinbrook_node::store::Store;
 use sinbrook_protocol::identity::{Authenticator, LiftId, Secret};
 use sinbrook_protocol::ledger::Verdict;
 use sinbrook_protocol::ledger::{
-    Document, DocumentBody, Entry, Operation, Origin, Outcome, Settle, Side, SignedHead, TrustlineState,
+    Document, DocumentBody, Entry, EntryRules, Operation, Origin, Outcome, Settle, Side, SignedHead, TrustlineState,
 };
 use sinbrook_protocol::storage::{Archive, StoredEntry, TrustlineRecord, Write, WriteBatch};
 use sinbrook_protocol::{Amount, Digest, LinkId, PublicKey, Signature, Time, TrustlineId};
@@ -72,7 +72,8 @@ fn run_worker(directory: &Path, link_count: u32, entry_count: u32, commit_count:
             let operation =
                 if entry_count == 1 { create_settle(&mut writes) } else { create_invoice(index, link, &*archive) };
             let record = &mut records[link.get_index()];
-            let entry = Entry { booked_at: Time(1 << 50), origin: Origin::Sequencer, operation };
+            let entry =
+                Entry { booked_at: Time(1 << 50), origin: Origin::Sequencer, rules: EntryRules::LATEST, operation };
             record.state.head = record.state.head.chain_entry(&entry);
             let (sequence, sequencer_signature) = (record.state.head.entry_count, Some(Signature([1; 64])));
             let stored = StoredEntry { sequence, hash, entry, is_held: false, sequencer_signature };

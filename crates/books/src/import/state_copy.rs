@@ -4,8 +4,8 @@ use std::collections::HashMap;
 
 use sinbrook_protocol::LinkId;
 use sinbrook_protocol::ledger::{
-    Authenticator, Document, DocumentKey, DocumentRecord, Entry, History, ItemEvent, Operation, Origin, Position,
-    Queue, Rejection, Row, RowTable, Side, TrustlineState,
+    Authenticator, Document, DocumentKey, DocumentRecord, Entry, EntryRules, History, ItemEvent, Operation, Origin,
+    Position, Queue, Rejection, Row, RowTable, Side, TrustlineState,
 };
 
 use crate::calendar::read_wall_clock;
@@ -18,6 +18,7 @@ const MAX_BUFFERED_ROWS: usize = 2048;
 
 pub(super) struct StateCopy<'a> {
     pub state: TrustlineState,
+    rules: EntryRules,
     store: OverlayStore<'a>,
 }
 
@@ -39,7 +40,9 @@ impl<'a> StateCopy<'a> {
     pub fn load(receivables: Receivables<'a>, link: LinkId) -> Result<Self, ReportError> {
         let store =
             OverlayStore { receivables, link, documents: HashMap::new(), rows: None, error: DeferredError::default() };
-        let mut copy = Self { state: receivables.read_state(link)?, store };
+        let rules =
+            EntryRules::from_ledger_version(receivables.snapshot.get_link_trustline(link).record.ledger_version);
+        let mut copy = Self { state: receivables.read_state(link)?, rules, store };
         copy.state.reservations.clear();
         if copy.state.has_version_1_rules() {
             copy.apply_operation(Side::Sequencer, Operation::Upgrade { version: 2 }, &mut |_| ())??;
@@ -61,7 +64,8 @@ impl<'a> StateCopy<'a> {
                 authenticator: Authenticator([0; 16]),
             },
         };
-        let entry = Entry { booked_at: self.state.booked_at.max(read_wall_clock()), origin, operation };
+        let entry =
+            Entry { booked_at: self.state.booked_at.max(read_wall_clock()), origin, rules: self.rules, operation };
         let result = self.state.apply(&entry, &mut ObservedStore(&self.store, observe_event));
         if self.state.get_item_changes().get_row_count() >= MAX_BUFFERED_ROWS {
             self.spill_rows()?;

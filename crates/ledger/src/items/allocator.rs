@@ -1,7 +1,7 @@
 //! Reads and changes the open items for one entry, and keeps their totals.
 
 use super::{Item, ItemEvent, ItemId, OpenItems, Position, Queue, Row};
-use crate::{Amount, History, SetOffTerms, Side, Time};
+use crate::{Amount, EntryRules, History, SetOffTerms, Side, Time};
 
 /// The most invoices of one side that mature in one entry, which bounds its time and memory.
 const MAX_MATURING_COUNT: usize = 1024;
@@ -17,6 +17,7 @@ pub(crate) struct Allocator<'a> {
     pub booked_at: Time,
     /// Under version 1 rules no credit changes a hold, which may therefore exceed its invoice's remainder.
     pub is_version_1: bool,
+    pub rules: EntryRules,
     /// The number of rows in the last read of the store.
     pub read_count: usize,
 }
@@ -73,11 +74,17 @@ impl Allocator<'_> {
         items.iter().for_each(|item| self.insert_item(item));
     }
 
-    /// Completes the entry.
-    pub fn finish_entry(mut self) {
-        self.cancel_free_claims();
+    /// Completes the entry. Without `can_set_off` the two firms' invoices do not pay each other.
+    pub fn finish_entry(mut self, can_set_off: bool) {
+        let is_deferred = self.rules == EntryRules::Version4 { is_set_off_deferred: true };
+        if !is_deferred {
+            self.cancel_free_claims(can_set_off);
+        }
         let first_items = Side::ALL.map(|creditor| self.load_item(Queue::Immature(creditor), 0));
         self.items.next_maturity = first_items.iter().flatten().map(|item| item.id.get_maturity(self.terms)).min();
+        if is_deferred && self.has_cancellable_claims(can_set_off) {
+            self.items.next_maturity = Some(self.booked_at);
+        }
     }
 
     pub(super) fn find_row(&self, key: (Queue, Position)) -> Option<Row> {

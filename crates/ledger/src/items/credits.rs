@@ -1,7 +1,8 @@
 //! Which invoices a credit note, a payment or a set-off pays.
 
+use super::holds::MAX_COVERED_INVOICES;
 use super::{Allocator, HoldId, Item, ItemEvent, ItemId, Position, Queue, Row};
-use crate::{Amount, HoldReason, Side};
+use crate::{Amount, EntryRules, HoldReason, Side};
 
 /// What a credit note or a payment refers to.
 pub(crate) struct CreditTarget {
@@ -28,15 +29,17 @@ impl Allocator<'_> {
     /// 3. what its announcement held,
     /// 4. the rest of the named invoices,
     /// 5. the unheld parts of all invoices,
-    /// 6. if it refers to nothing, the held invoices.
+    /// 6. if it refers to nothing, the invoices that await approval, and up to version 3 also the held ones.
     pub fn apply_credit(&mut self, creditor: Side, amount: Amount, target: &CreditTarget) {
         let mut credit = self.build_credit(creditor, amount);
-        if !self.is_version_1 {
-            self.resolve_holds(&mut credit, target);
+        match self.rules {
+            _ if self.is_version_1 => {}
+            EntryRules::Version3 => self.resolve_holds(&mut credit, target),
+            EntryRules::Version4 { .. } => self.pay_related_shares(&mut credit, target),
         }
         let announced = target.announcement.map(|hold| self.release_hold(hold)).unwrap_or_default();
         for &id in &target.invoices {
-            self.pay_invoice(&mut credit, id, Item::get_unheld_amount);
+            self.pay_invoice(&mut credit, id, Item::get_uncontested_amount);
         }
         for (id, announced_amount) in announced {
             self.pay_invoice(&mut credit, id, |_| announced_amount);
@@ -46,7 +49,10 @@ impl Allocator<'_> {
         }
         self.pay_unheld_items(&mut credit);
         if !self.is_version_1 && target.invoices.is_empty() && target.announcement.is_none() {
-            self.pay_held_items(&mut credit, target.reason);
+            match self.rules {
+                EntryRules::Version3 => self.pay_held_items(&mut credit, target.reason),
+                EntryRules::Version4 { .. } => self.pay_unapproved_items(&mut credit),
+            }
         }
         self.add_credit(&credit);
     }
@@ -66,8 +72,24 @@ impl Allocator<'_> {
         self.items.changes.write_row((Queue::Credited(creditor), Position::from_sequence(id.sequence)), Some(row));
     }
 
-    /// Applies unapplied credits, and then cancels the two firms' free invoices against each other.
-    pub(super) fn cancel_free_claims(&mut self) {
+    /// Returns whether [`Self::cancel_free_claims`] would change an item.
+    pub(super) fn has_cancellable_claims(&mut self, can_set_off: bool) -> bool {
+        Side::ALL.into_iter().any(|side| self.load_applicable_credit(side).is_some())
+            || (can_set_off && self.load_opposite_invoices().is_some())
+    }
+
+    fn load_applicable_credit(&mut self, side: Side) -> Option<Item> {
+        let credit = self.load_item(Queue::Free(side), 0).filter(|item| item.id.is_credit())?;
+        self.load_unheld_item(side.get_opposite()).map(|_| credit)
+    }
+
+    fn load_opposite_invoices(&mut self) -> Option<[Item; 2]> {
+        let [first, second] = Side::ALL.map(|side| self.load_item(Queue::Free(side), 0));
+        Some([first?, second?])
+    }
+
+    /// Applies unapplied credits, and then with `can_set_off` cancels the two firms' free invoices against each other.
+    pub(super) fn cancel_free_claims(&mut self, can_set_off: bool) {
         let changes = &self.items.changes;
         let may_have_claims =
             |side| changes.may_have_rows(Queue::Free(side)) || changes.may_have_rows(Queue::Immature(side));
@@ -75,15 +97,11 @@ impl Allocator<'_> {
             return;
         }
         for side in Side::ALL {
-            while let Some(mut credit) = self.load_item(Queue::Free(side), 0).filter(|item| item.id.is_credit())
-                && self.load_unheld_item(side.get_opposite()).is_some()
-            {
+            while let Some(mut credit) = self.load_applicable_credit(side) {
                 self.update_item(&mut credit, Self::pay_unheld_items);
             }
         }
-        while self.terms.is_enabled
-            && let [Some(first), Some(second)] = Side::ALL.map(|side| self.load_item(Queue::Free(side), 0))
-        {
+        while can_set_off && let Some([first, second]) = self.load_opposite_invoices() {
             let amount = first.get_free_amount().min(second.get_free_amount());
             [first, second].into_iter().for_each(|item| self.reduce_item(None, item, amount));
         }
@@ -99,7 +117,39 @@ impl Allocator<'_> {
         self.insert_item(credit);
     }
 
-    /// Pays the parts of the named invoices that the creditor holds, or that the debtor holds for this credit.
+    /// Pays the parts of the named invoices that this credit is most likely about. A payment lowers only its
+    /// announcement, and a credit note the debtor's disputes and then the creditor's, each by what it pays of them.
+    fn pay_related_shares(&mut self, credit: &mut Item, target: &CreditTarget) {
+        let is_credit_note = target.reason == HoldReason::Dispute;
+        for &id in &target.invoices {
+            if is_credit_note {
+                for reason in [HoldReason::Dispute, HoldReason::Receivable] {
+                    self.pay_shares(credit, id, &[&|hold| hold.reason == reason]);
+                }
+            } else {
+                self.pay_shares(credit, id, &[&|hold| target.announcement == Some(hold)]);
+            }
+        }
+        for &id in target.invoices.iter().filter(|_| target.announcement.is_none()) {
+            self.pay_invoice(credit, id, |invoice| invoice.sum_shares(|hold| hold.reason == HoldReason::Unreconciled));
+        }
+    }
+
+    /// Pays the unheld parts of the invoices that await approval, by due date.
+    fn pay_unapproved_items(&mut self, credit: &mut Item) {
+        let (queue, mut index) = (Queue::Held(credit.creditor.get_opposite()), 0);
+        while credit.remainder > Amount::ZERO
+            && index < MAX_COVERED_INVOICES
+            && let Some(item) = self.load_item(queue, index)
+        {
+            let unheld_amount = item.get_unheld_amount();
+            index += usize::from(unheld_amount < item.remainder);
+            self.pay_item(credit, item, unheld_amount);
+        }
+    }
+
+    /// Up to version 3: pays the parts of the named invoices that the creditor holds, or that the debtor holds for this
+    /// credit.
     fn resolve_holds(&mut self, credit: &mut Item, target: &CreditTarget) {
         let is_creditor_hold = |hold: HoldId| hold.reason == HoldReason::Receivable;
         let is_debtor_hold = |hold: HoldId| match target.reason {

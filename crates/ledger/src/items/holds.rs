@@ -1,10 +1,10 @@
 //! Which parts of which invoices a hold covers.
 
 use super::{Allocator, HoldId, Item, ItemEvent, ItemId, Queue, Row, Share};
-use crate::{Amount, HoldReason, Side};
+use crate::{Amount, EntryRules, HoldReason, Side};
 
 /// The most invoices that a hold covers without naming them, which bounds the time and memory of its entries.
-const MAX_COVERED_INVOICES: usize = 1000;
+pub(super) const MAX_COVERED_INVOICES: usize = 1000;
 /// The most holds of one side on one invoice, which bounds the size of its row.
 const MAX_SHARES_PER_SIDE: usize = 100;
 /// The most announcements with which an unannounced payment is compared.
@@ -23,9 +23,10 @@ pub(crate) struct HoldPlan {
 }
 
 impl HoldPlan {
-    /// Returns what the hold would take out of clearing.
-    pub fn get_excluded_amount(&self) -> Amount {
-        self.shares.iter().map(|(invoice, amount)| invoice.get_free_amount().min(*amount)).sum()
+    /// Returns what the hold would take out of clearing, of the invoices that `is_counted` selects.
+    pub fn get_excluded_amount(&self, is_counted: impl Fn(&Item) -> bool) -> Amount {
+        let shares = self.shares.iter().filter(|(invoice, _)| is_counted(invoice));
+        shares.map(|(invoice, amount)| invoice.get_free_amount().min(*amount)).sum()
     }
 
     fn add_share(&mut self, invoice: Item, amount: Amount) {
@@ -64,7 +65,10 @@ impl Allocator<'_> {
                 if !self.is_version_1 && plan.shares.len().max(index) >= MAX_COVERED_INVOICES {
                     return HoldPlan { is_too_long: true, ..plan };
                 }
-                let share_amount = self.get_holdable_amount(hold, &item).min(amount - plan.amount);
+                let mut share_amount = self.get_holdable_amount(hold, &item).min(amount - plan.amount);
+                if hold.reason == HoldReason::Unreconciled {
+                    share_amount = share_amount.min(item.get_unheld_amount());
+                }
                 plan.add_share(item, share_amount);
                 index += 1;
             }
@@ -79,7 +83,9 @@ impl Allocator<'_> {
         if item.id.is_credit() || (is_refused && !self.is_version_1) {
             return Amount::ZERO;
         }
-        (item.remainder - item.sum_shares(is_own)).max(Amount::ZERO)
+        let is_exclusive =
+            |other: HoldId| is_own(other) && ![hold.reason, other.reason].contains(&HoldReason::Unreconciled);
+        (item.remainder - item.sum_shares(is_exclusive)).max(Amount::ZERO)
     }
 
     /// Adds the entry's hold.
@@ -141,7 +147,7 @@ impl Allocator<'_> {
             let mut index = 0;
             while let Some(mut invoice) = self.load_item(Queue::Held(creditor), index) {
                 if invoice.sum_shares(|_| true) > invoice.remainder {
-                    self.update_item(&mut invoice, Self::trim_shares);
+                    self.update_item(&mut invoice, Self::trim_sides);
                 }
                 index += 1;
             }
@@ -156,11 +162,21 @@ impl Allocator<'_> {
         Some((HoldId { sequence: position.sequence, issuer, reason }, invoices))
     }
 
-    /// Cuts each side's holds down to the remainder. Announcements go last, because their money is on its way.
+    /// Cuts the holds on `invoice` down to its remainder. From version 4 on each is cut by itself, because the ledger
+    /// cannot tell which of them the paid part belonged to.
     pub(super) fn trim_shares(&mut self, invoice: &mut Item) {
+        if self.rules == EntryRules::Version3 {
+            self.trim_sides(invoice);
+        }
+        while let Some(&Share { hold, amount }) = invoice.shares.iter().find(|share| share.amount > invoice.remainder) {
+            self.reduce_shares(invoice, amount - invoice.remainder, |other| other == hold);
+        }
+    }
+
+    /// Cuts each side's holds down to the remainder. Announcements go last, because their money is on its way.
+    fn trim_sides(&mut self, invoice: &mut Item) {
         for reason in [HoldReason::Receivable, HoldReason::Dispute, HoldReason::Payment] {
-            let is_same_side =
-                |hold: HoldId| (hold.reason == HoldReason::Receivable) == (reason == HoldReason::Receivable);
+            let is_same_side = |hold: HoldId| hold.reason.is_of_creditor() == reason.is_of_creditor();
             let excess = invoice.sum_shares(is_same_side) - invoice.remainder;
             self.reduce_shares(invoice, excess, |hold| hold.reason == reason);
         }

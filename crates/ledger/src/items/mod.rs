@@ -30,7 +30,7 @@ pub(crate) struct OpenItems {
     pub held: Sides<Total>,
     /// By creditor: what is not held, but is too recent or not due under the set-off terms.
     pub immature: Sides<Total>,
-    /// When the first immature item matures.
+    /// When the first immature item matures, or the booking time of an entry that deferred a set-off.
     pub next_maturity: Option<Time>,
     /// The rows that differ from the stored ones.
     pub changes: RowChanges,

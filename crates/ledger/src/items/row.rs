@@ -131,7 +131,7 @@ pub struct Item {
     pub is_unapproved: bool,
     /// The set-off terms exclude it until a later [`Operation::Mature`](crate::Operation::Mature).
     pub is_immature: bool,
-    /// The parts that open holds cover, oldest first. Those of each side add up to at most `remainder`.
+    /// The parts that open holds cover, oldest first. Each is at most `remainder`, but they may overlap.
     pub shares: Vec<Share>,
 }
 
@@ -181,6 +181,11 @@ impl Item {
     /// they add up.
     pub fn get_unheld_amount(&self) -> Amount {
         (self.remainder - self.sum_shares(|_| true)).max(Amount::ZERO)
+    }
+
+    /// Returns the part of the remainder that is neither disputed nor announced.
+    pub(super) fn get_uncontested_amount(&self) -> Amount {
+        (self.remainder - self.sum_shares(|hold| hold.reason != HoldReason::Unreconciled)).max(Amount::ZERO)
     }
 
     /// Returns the part of the remainder that is neither held nor awaits approval.

@@ -1,20 +1,11 @@
 //! What the sequencer does beyond validation: it keeps new lifts from passing a hold that waits, and appends the
 //! entries that no user issues.
 
-use super::outbox::PendingDocument;
 use super::{Clocks, Replica, WINDOW_ENTRIES};
-use crate::{
-    Document, DocumentBody, DocumentKind, Effects, Entry, Operation, Origin, RULES_VERSION, Rejection, Side, Time,
-};
+use crate::{Effects, Entry, Operation, Origin, RULES_VERSION, Rejection, Side, Time};
 
 /// The most open reservations of one creditor that a peer with ledger version 2 accepts.
 const MAX_VERSION_2_RESERVATIONS: usize = 64;
-
-/// Returns the side whose debt `document` holds, if it is a hold.
-fn find_held_debtor(document: &Document, issuer: Side) -> Option<Side> {
-    let DocumentBody::Hold { reason, .. } = document.body else { return None };
-    Some(reason.get_creditor(issuer).get_opposite())
-}
 
 impl Replica {
     /// Returns the booking time at which [`Self::append_due_entry`] has work.
@@ -25,7 +16,12 @@ impl Replica {
         if self.needs_upgrade() { Some(Time::default()) } else { self.get_latest_state().get_next_maturity() }
     }
 
-    /// Upgrades a log of version 1, or else frees the invoices that have matured.
+    /// Returns whether [`Self::append_due_entry`] must wait until the waiting holds are saved, refused or withdrawn.
+    pub fn is_due_entry_deferred(&self) -> bool {
+        !self.needs_upgrade() && self.is_set_off_deferred()
+    }
+
+    /// Upgrades a log of version 1, or else frees the invoices that have matured and makes the deferred set-offs.
     pub fn append_due_entry(&mut self, clocks: Clocks, effects: &mut dyn Effects) {
         let operation =
             if self.needs_upgrade() { Operation::Upgrade { version: RULES_VERSION } } else { Operation::Mature };
@@ -54,19 +50,6 @@ impl Replica {
         self.append_entry(entry, effects)
     }
 
-    /// Returns whether a hold of this node on the debt of `debtor` is on its way into the log. A new reservation would
-    /// keep it waiting, and lift the debt that it is meant for.
-    pub(super) fn has_waiting_hold(&self, debtor: Side) -> bool {
-        let mut holds = self.outbox.get_documents_of_kind(DocumentKind::Hold);
-        holds.any(|hold| find_held_debtor(&hold.document, self.side) == Some(debtor))
-    }
-
-    /// Returns whether a hold of this node is blocked or queued. The node must then keep the trustline out of clearing,
-    /// because neither the peer nor loop detection knows of the hold.
-    pub fn has_delayed_hold(&self) -> bool {
-        self.outbox.get_documents_of_kind(DocumentKind::Hold).any(PendingDocument::is_delayed_hold)
-    }
-
     /// Returns whether the peer's release would reject a further reservation of the debt of `debtor`.
     fn exceeds_peer_quota(&self, debtor: Side) -> bool {
         self.record.ledger_version < 3
@@ -74,7 +57,8 @@ impl Replica {
     }
 
     fn build_entry(&self, origin: Origin, operation: Operation, clocks: Clocks) -> Entry {
-        Entry { booked_at: clocks.booking_time.max(self.get_latest_state().booked_at), origin, operation }
+        let booked_at = clocks.booking_time.max(self.get_latest_state().booked_at);
+        Entry { booked_at, origin, rules: self.get_entry_rules(), operation }
     }
 
     /// An empty log needs no upgrade, because its first entry sets its version.

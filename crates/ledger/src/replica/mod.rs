@@ -16,6 +16,7 @@ mod outbox;
 mod pending;
 mod rollback;
 mod sequencer;
+mod waiting_holds;
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -31,6 +32,7 @@ pub use keys::KeyPolicy;
 use outbox::Outbox;
 pub use pending::{PendingView, WaitReason, WithdrawError};
 use sequencer::TailEntry;
+use waiting_holds::HoldReport;
 
 /// The most entries in one [`LedgerMessage::Entries`].
 pub(crate) const MAX_BATCH_ENTRIES: usize = 128;
@@ -119,6 +121,7 @@ pub struct Replica {
     /// The follower's unanswered proposals by nonce, and the last nonce that it used.
     proposals: BTreeMap<u64, Proposal>,
     last_nonce: u64,
+    hold_report: HoldReport,
 }
 
 impl Replica {
@@ -148,6 +151,7 @@ impl Replica {
             acknowledged_count: 0,
             proposals: BTreeMap::new(),
             last_nonce: 0,
+            hold_report: HoldReport::default(),
             record,
         };
         if replica.side == Side::Sequencer {
@@ -209,6 +213,7 @@ impl Replica {
 
     /// Records the highest `version` of the log protocol that both ends offer on the current connection.
     pub fn set_ledger_version(&mut self, version: u16) {
+        self.hold_report.has_version = true;
         self.is_dirty |= std::mem::replace(&mut self.record.ledger_version, version) != version;
     }
 
@@ -229,6 +234,7 @@ impl Replica {
         self.phase = Phase::Disconnected;
         self.is_blocked_by_peer = false;
         self.proposals = BTreeMap::new();
+        self.hold_report = HoldReport::default();
         self.requeue_documents(clocks, effects);
     }
 
@@ -253,6 +259,10 @@ impl Replica {
             }
             (Sequencer, Phase::Synced, LedgerMessage::Propose { nonce, authenticator, operation }) => {
                 self.handle_proposal(nonce, authenticator, operation, clocks, effects)
+            }
+            (Sequencer, _, LedgerMessage::WaitingHolds(holds)) => {
+                self.hold_report.follower_holds = holds;
+                Ok(())
             }
             (Follower, Phase::CatchingUp, LedgerMessage::Fetch { first_sequence }) => {
                 self.answer_fetch(first_sequence, effects)

@@ -15,11 +15,12 @@ impl TrustlineState {
 
     /// Returns `false` if [`TrustlineState::sum_mutual_claims`] is known to be zero. It reads nothing.
     pub fn may_have_mutual_claims(&self) -> bool {
-        !self.get_set_off_terms().is_enabled
+        let is_deferred = self.get_next_maturity().is_some_and(|time| time <= self.booked_at);
+        (!self.get_set_off_terms().is_enabled || is_deferred || self.needs_reserved_claims())
             && Side::ALL.into_iter().all(|side| self.items.changes.may_have_rows(Queue::Free(side)))
     }
 
-    /// Returns the amount of each firm's claims that a bilateral set-off would pay if set-off were enabled.
+    /// Returns the amount of each firm's claims that a bilateral set-off would pay if none were disabled or deferred.
     pub fn sum_mutual_claims(&self, read_stored: RowReader<'_>) -> Amount {
         let is_follower_smaller = self.get_net_free_claims(Side::Sequencer) > Amount::ZERO;
         let queue = Queue::Free(if is_follower_smaller { Side::Follower } else { Side::Sequencer });
@@ -34,6 +35,14 @@ impl TrustlineState {
             }
             from = Position { sequence: last.sequence + 1, ..last };
         }
+    }
+
+    /// Returns whether a bilateral set-off of all free claims would leave a creditor less than its lifts have reserved.
+    pub(super) fn needs_reserved_claims(&self) -> bool {
+        Side::ALL.into_iter().any(|creditor| {
+            let reserved_amount = self.get_reserved_amount(creditor.get_opposite());
+            reserved_amount > self.get_net_free_claims(creditor).max(Amount::ZERO)
+        })
     }
 
     /// Returns the claims of `creditor` that are held or immature.

@@ -3,8 +3,8 @@
 use super::{Rejection, TrustlineState};
 use crate::items::{Allocator, CreditTarget, HoldId, HoldPlan, Item, ItemId};
 use crate::{
-    Amount, Document, DocumentBody, DocumentKey, DocumentKind, DocumentRecord, History, HoldReason, Profile,
-    ReleaseTarget, SetOffTerms, Side, Time,
+    Amount, Document, DocumentBody, DocumentKey, DocumentKind, DocumentRecord, EntryRules, History, HoldReason,
+    Profile, ReleaseTarget, SetOffTerms, Side, Time,
 };
 
 /// A change of when invoices mature sorts all open invoices again, so a peer must not repeat it at will.
@@ -17,6 +17,7 @@ pub(super) struct DocumentRules<'a> {
     pub issuer: Side,
     pub document: &'a Document,
     pub booked_at: Time,
+    pub rules: EntryRules,
 }
 
 impl DocumentRules<'_> {
@@ -216,13 +217,20 @@ impl DocumentRules<'_> {
                 "amount {amount} exceeds the {} that is owed and not held: the rest is {causes}",
                 plan.amount
             )),
-            _ if self.state.get_reserved_amount(debtor) > Amount::ZERO
-                && plan.get_excluded_amount() > self.state.get_liftable_amount(debtor) =>
-            {
-                Rejection::Blocked
-            }
+            _ if self.needs_reserved_debt(debtor, plan) => Rejection::Blocked,
             _ => return Ok(()),
         })
+    }
+
+    /// Returns whether the open reservations of the debt of `debtor` may pay a part of `plan`. They pay immature
+    /// invoices last, which counts from version 4 on.
+    fn needs_reserved_debt(&self, debtor: Side, plan: &HoldPlan) -> bool {
+        let reserved_amount = self.state.get_reserved_amount(debtor);
+        let spare_amount = self.state.get_debt(debtor) - self.state.get_held_amount(debtor) - reserved_amount;
+        let mature_amount = plan.get_excluded_amount(|item| !item.is_immature || self.rules == EntryRules::Version3);
+        reserved_amount > Amount::ZERO
+            && (mature_amount > self.state.get_liftable_amount(debtor)
+                || plan.get_excluded_amount(|_| true) > spare_amount.max(Amount::ZERO))
     }
 
     fn apply_release(&mut self) -> Result<(), Rejection> {
@@ -264,7 +272,7 @@ impl DocumentRules<'_> {
     }
 
     fn get_allocator(&mut self) -> Allocator<'_> {
-        self.state.get_allocator(self.booked_at, self.history)
+        self.state.get_allocator(self.booked_at, self.rules, self.history)
     }
 
     fn find_named_invoices(&mut self, issuer: Side) -> Result<Vec<ItemId>, Rejection> {

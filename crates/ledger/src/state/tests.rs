@@ -3,6 +3,7 @@
 mod holds;
 mod set_off_terms;
 mod upgrade;
+mod version_4;
 
 use crate::*;
 
@@ -11,10 +12,11 @@ const BUYER: Side = Side::Follower;
 const SECRET: Secret = Secret([7; 32]);
 const DAY: i64 = 86_400_000_000;
 
-/// A log whose two sides are open with limits of 100.
+/// A log whose two sides are open with limits of 100. It starts under the rules of version 3.
 struct Log {
     replay: Replay,
     now: Time,
+    rules: EntryRules,
 }
 
 fn build_terms(limit: i64, daily_approval_limit: i64) -> Terms {
@@ -53,7 +55,7 @@ impl Log {
     }
 
     fn from_opening(opening: &DocumentBody) -> Self {
-        let mut log = Self { replay: Replay::new(TrustlineId([0; 16])), now: Time(0) };
+        let mut log = Self { replay: Replay::new(TrustlineId([0; 16])), now: Time(0), rules: EntryRules::Version3 };
         for side in Side::ALL {
             log.issue_document(side, "open", opening.clone()).unwrap();
         }
@@ -69,7 +71,7 @@ impl Log {
             }
         };
         let before = self.replay.state.clone();
-        let result = self.replay.apply(&Entry { booked_at: self.now, origin, operation });
+        let result = self.replay.apply(&Entry { booked_at: self.now, origin, rules: self.rules, operation });
         assert_eq!(result.is_err(), self.replay.state == before);
         result
     }

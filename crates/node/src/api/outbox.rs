@@ -70,7 +70,9 @@ impl UnsavedDocument {
             (DocumentKind::CreditNote, _) => (UnsavedKind::CreditNote, receivable),
             (DocumentKind::Payment, _) => (UnsavedKind::Payment, receivable),
             (_, DocumentBody::Hold { reason: HoldReason::Payment, .. }) => (UnsavedKind::Announcement, payable),
-            (_, DocumentBody::Hold { reason: HoldReason::Receivable, .. }) => (UnsavedKind::Dispute, receivable),
+            (_, DocumentBody::Hold { reason: HoldReason::Receivable | HoldReason::Unreconciled, .. }) => {
+                (UnsavedKind::Dispute, receivable)
+            }
             (DocumentKind::Hold, _) => (UnsavedKind::Dispute, payable),
             (DocumentKind::Release, _) => (UnsavedKind::Release, None),
             (DocumentKind::Approval, _) => (UnsavedKind::Approval, payable),

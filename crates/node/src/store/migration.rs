@@ -55,6 +55,9 @@ pub(super) fn migrate_ledger(connection: &Connection, format_version: i32, log_b
         for (link, record) in migrate_lifts::<TrustlineRecordV1, LiftRecordV1>(connection, log_bytes)? {
             migrate_trustline(connection, link, record)?;
         }
+    } else if format_version == 3 {
+        let records = migrate_lifts::<Box<TrustlineRecord>, LiftRecord>(connection, log_bytes)?.into_iter();
+        apply_writes(connection, records.map(|(link, record)| Write::Trustline(link, record)))?;
     } else {
         let records = migrate_lifts::<TrustlineRecordV2, LiftRecord>(connection, log_bytes)?.into_iter();
         apply_writes(connection, records.map(|(link, record)| Write::Trustline(link, Box::new(record.into()))))?;

@@ -30,6 +30,6 @@ impl Node {
     pub(super) fn send_hello(&mut self, now: Time, link: LinkId) {
         self.links[link.get_index()].next_proof_time = Time::default();
         self.renew_clock_proof(now, link);
-        self.links[link.get_index()].replica.send_hello(&mut self.effects);
+        self.links[link.get_index()].replica.send_holds_and_hello(&mut self.effects);
     }
 }

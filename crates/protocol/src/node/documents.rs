@@ -41,6 +41,7 @@ impl Node {
 
     /// See [`Replica::withdraw_document`](sinbrook_ledger::Replica::withdraw_document).
     pub fn withdraw_document(&mut self, link: LinkId, position: u64, is_forced: bool) -> Result<(), WithdrawError> {
+        self.activate_link(link);
         self.links[link.get_index()].replica.withdraw_document(position, is_forced, &mut self.effects)
     }
 

@@ -67,7 +67,12 @@ fn list_operations() -> Vec<Operation> {
 fn list_ledger_messages() -> Vec<LedgerMessage> {
     let (nonce, authenticator, signature) = (10, AUTHENTICATOR, SIGNATURE);
     let origins = [Origin::Sequencer, Origin::Follower { nonce, authenticator }];
-    let entries = origins.map(|origin| Entry { booked_at: TIME, origin, operation: Operation::Mature });
+    let entries = origins.map(|origin| Entry {
+        booked_at: TIME,
+        origin,
+        rules: EntryRules::Version3,
+        operation: Operation::Mature,
+    });
     let head = entries.iter().fold(Head::from_trustline(TrustlineId([11; 16])), |head, entry| head.chain_entry(entry));
     let rejections = [
         Rejection::Invalid("cause".into()),

@@ -1,7 +1,7 @@
 //! The checker's own bookkeeping of one trustline.
 
 use sinbrook_protocol::ledger::{
-    Document, DocumentBody, HoldReason, ReleaseTarget, SetOffTerms, Setting, Side, Sides, Terms,
+    Document, DocumentBody, EntryRules, HoldReason, ReleaseTarget, SetOffTerms, Setting, Side, Sides, Terms,
 };
 use sinbrook_protocol::{Date, Time};
 
@@ -21,6 +21,9 @@ pub(super) struct Account {
     /// The sequence number and the booking time of the current entry.
     sequence: u64,
     booked_at: Time,
+    /// Whether the current entry has the rules of version 4, and whether it defers set-offs.
+    is_version_4: bool,
+    is_deferred: bool,
     /// The last day on which each side was invoiced, and the sum that it approved on that day.
     approvals: Sides<(Date, i128)>,
 }
@@ -54,14 +57,23 @@ impl Account {
         }
     }
 
-    pub fn start_entry(&mut self, booked_at: Time) {
+    pub fn start_entry(&mut self, booked_at: Time, rules: EntryRules) {
         (self.sequence, self.booked_at) = (self.sequence + 1, booked_at);
-        self.items.0.iter_mut().for_each(|items| items.set_time(booked_at));
+        self.is_version_4 = rules != EntryRules::Version3;
+        self.is_deferred = rules == EntryRules::Version4 { is_set_off_deferred: true };
+        self.items.0.iter_mut().for_each(|items| items.start_entry(booked_at, self.is_version_4));
     }
 
     pub fn finish_entry(&mut self) {
-        let is_enabled = self.get_set_off_terms().is_enabled;
-        cancel_items(&mut self.items, is_enabled);
+        let needs_reserved_debt = Side::ALL.into_iter().any(|debtor| {
+            let surplus =
+                self.items[debtor.get_opposite()].sum_mature_amounts() - self.items[debtor].sum_mature_amounts();
+            self.is_version_4 && self.reserved_amounts[debtor] > surplus.max(0)
+        });
+        let is_enabled = self.get_set_off_terms().is_enabled && !needs_reserved_debt;
+        if !self.is_deferred {
+            cancel_items(&mut self.items, is_enabled);
+        }
     }
 
     pub fn update_maturities(&mut self) {

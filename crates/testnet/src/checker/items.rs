@@ -1,7 +1,7 @@
 //! The checker's own model of which invoices are open and held, written from the manual. It shares no code with the
 //! ledger, and scans where the ledger keeps queues and totals.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
 use sinbrook_protocol::ledger::{HoldReason, SetOffTerms, Side, Sides};
@@ -36,11 +36,13 @@ pub(super) struct OpenItems {
     shares: Vec<Share>,
     terms: SetOffTerms,
     now: Time,
+    is_version_4: bool,
 }
 
 impl Share {
     fn is_of_side(&self, reason: HoldReason) -> bool {
-        (self.reason == HoldReason::Receivable) == (reason == HoldReason::Receivable)
+        let is_of_debtor = |reason| matches!(reason, HoldReason::Dispute | HoldReason::Payment);
+        is_of_debtor(self.reason) == is_of_debtor(reason)
     }
 }
 
@@ -58,9 +60,13 @@ impl OpenItems {
         self.open.iter().map(|(&key, item)| item.remainder - self.get_mature_amount(key)).sum()
     }
 
-    /// Starts an entry.
-    pub fn set_time(&mut self, now: Time) {
-        self.now = now;
+    /// Returns what a set-off may pay.
+    pub fn sum_mature_amounts(&self) -> i128 {
+        self.open.keys().map(|&key| self.get_mature_amount(key)).sum()
+    }
+
+    pub fn start_entry(&mut self, now: Time, is_version_4: bool) {
+        (self.now, self.is_version_4) = (now, is_version_4);
     }
 
     /// Decides again which invoices are immature.
@@ -91,10 +97,16 @@ impl OpenItems {
     }
 
     pub fn add_hold(&mut self, number: &str, reason: HoldReason, mut amount: i128, named: &[String]) {
-        let keys = if named.is_empty() { self.sort_keys() } else { self.find_keys(named) };
+        let mut keys = if named.is_empty() { self.sort_keys() } else { self.find_keys(named) };
+        let mut seen_keys = BTreeSet::new();
+        keys.retain(|&key| seen_keys.insert(key));
         for key in keys.into_iter().filter(|key| key.0.is_some()) {
             let item = &self.open[&key];
-            let unheld_amount = item.remainder - self.sum_shares(key, |share| share.is_of_side(reason));
+            let is_exclusive = |share: &Share| match reason {
+                HoldReason::Unreconciled => named.is_empty(),
+                _ => share.is_of_side(reason) && share.reason != HoldReason::Unreconciled,
+            };
+            let unheld_amount = item.remainder - self.sum_shares(key, is_exclusive);
             let share = Share { number: number.into(), reason, key, amount: unheld_amount.min(amount) };
             if share.amount > 0 && !(item.is_unapproved && reason == HoldReason::Payment) {
                 amount -= share.amount;
@@ -138,18 +150,32 @@ impl OpenItems {
             share.reason == reason && (reason == HoldReason::Dispute || announcement == Some(&share.number))
         };
         let is_own = |share: &Share| share.reason == HoldReason::Receivable;
+        let is_unreconciled = |share: &Share| share.reason == HoldReason::Unreconciled;
         for &key in &keys {
-            let amount = self.sum_shares(key, is_resolved).max(self.sum_shares(key, is_own)).min(rest);
-            self.reduce_shares(key, amount, is_resolved);
-            self.reduce_shares(key, amount, is_own);
-            self.pay_item(key, amount, &mut rest);
+            if self.is_version_4 {
+                self.pay_shares(key, is_resolved, &mut rest);
+                self.pay_shares(key, |share| is_own(share) && reason == HoldReason::Dispute, &mut rest);
+            } else {
+                let amount = self.sum_shares(key, is_resolved).max(self.sum_shares(key, is_own)).min(rest);
+                self.reduce_shares(key, amount, is_resolved);
+                self.reduce_shares(key, amount, is_own);
+                self.pay_item(key, amount, &mut rest);
+            }
+        }
+        if self.is_version_4 && announcement.is_none() {
+            keys.iter().for_each(|&key| self.pay_item(key, self.sum_shares(key, is_unreconciled), &mut rest));
         }
         let announced = announcement.map(|number| self.release_hold(number, reason)).unwrap_or_default();
-        keys.iter().for_each(|&key| self.pay_item(key, self.get_unheld_amount(key), &mut rest));
+        for &key in &keys {
+            let remainder = self.open.get(&key).map_or(0, |item| item.remainder);
+            self.pay_item(key, remainder - self.sum_shares(key, |share| !is_unreconciled(share)), &mut rest);
+        }
         announced.into_iter().for_each(|(key, amount)| self.pay_item(key, amount, &mut rest));
         keys.iter().for_each(|&key| self.pay_item(key, i128::MAX, &mut rest));
         rest = self.pay_unheld_items(rest);
-        if named.is_empty() && announcement.is_none() {
+        if named.is_empty() && announcement.is_none() && self.is_version_4 {
+            self.sort_keys().into_iter().for_each(|key| self.pay_item(key, self.get_unheld_amount(key), &mut rest));
+        } else if named.is_empty() && announcement.is_none() {
             while let Some(index) = self.shares.iter().position(|share| share.reason == HoldReason::Payment)
                 && reason == HoldReason::Payment
                 && rest > 0
@@ -223,6 +249,12 @@ impl OpenItems {
         self.shares.retain(|share| share.amount > 0);
     }
 
+    fn pay_shares(&mut self, key: ItemKey, is_selected: impl Fn(&Share) -> bool, rest: &mut i128) {
+        let amount = self.sum_shares(key, &is_selected).min(*rest);
+        self.reduce_shares(key, amount, is_selected);
+        self.pay_item(key, amount, rest);
+    }
+
     fn pay_item(&mut self, key: ItemKey, limit: i128, rest: &mut i128) {
         let amount = self.open.get(&key).map_or(0, |item| item.remainder).min(limit).min(*rest);
         if amount > 0 {
@@ -231,15 +263,19 @@ impl OpenItems {
         }
     }
 
-    /// Lowers a remainder, and cuts each side's holds down to it. Any change of an item also lets it mature.
+    /// Lowers a remainder, and cuts the holds down to it. Any change of an item also lets it mature.
     fn reduce_item(&mut self, key: ItemKey, amount: i128) {
         let Some(mut item) = self.open.remove(&key) else { return };
         item.remainder -= amount;
         item.is_immature = get_maturity(self.terms, key, &item) > Some(self.now);
         for reason in [HoldReason::Receivable, HoldReason::Dispute, HoldReason::Payment] {
             let excess = self.sum_shares(key, |share| share.is_of_side(reason)) - item.remainder;
-            self.reduce_shares(key, excess, |share| share.reason == reason);
+            self.reduce_shares(key, if self.is_version_4 { 0 } else { excess }, |share| share.reason == reason);
         }
+        self.shares.retain_mut(|share| {
+            share.amount = if share.key == key { share.amount.min(item.remainder) } else { share.amount };
+            share.amount > 0
+        });
         self.open.extend((item.remainder > 0).then_some((key, item)));
     }
 }

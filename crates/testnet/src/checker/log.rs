@@ -233,7 +233,7 @@ impl<'a> Replay<'a> {
     fn apply_entry(&mut self, entry: &Entry) {
         self.summary.head = self.summary.head.chain_entry(entry);
         let earlier_exposures = Side::ALL.map(|debtor| self.account.get_exposure(debtor));
-        self.account.start_entry(entry.booked_at);
+        self.account.start_entry(entry.booked_at, entry.rules);
         match &entry.operation {
             Operation::Document(document) => self.apply_document(entry, document),
             Operation::Reserve(reserve) => self.apply_reserve(entry, reserve),

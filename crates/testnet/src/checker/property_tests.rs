@@ -42,7 +42,7 @@ fn list_rows(state: &TrustlineState, table: &RowTable) -> BTreeMap<(Queue, Posit
 }
 
 /// Draws the numbers of recent steps, so that documents often name open ones.
-fn draw_operation(random: &mut Random, step: u64) -> Operation {
+fn draw_operation(random: &mut Random, step: u64, rules: EntryRules) -> Operation {
     let draw_number = |random: &mut Random| (step / 8).saturating_sub(random.random_range(0..6)).to_string();
     let amount = Amount(10 * random.random_range(1..7));
     let invoices: Vec<_> = (0..random.random_range(0..3)).map(|_| draw_number(random)).collect();
@@ -56,6 +56,9 @@ fn draw_operation(random: &mut Random, step: u64) -> Operation {
         8 => DocumentBody::DatedPayment { amount, invoices, announcement: other, value_date: date },
         9 | 10 => DocumentBody::Hold { amount, reason: HoldReason::Payment, invoices },
         11 => DocumentBody::Hold { amount, reason: HoldReason::Dispute, invoices },
+        12 if rules != EntryRules::Version3 && other.is_some() => {
+            DocumentBody::Hold { amount, reason: HoldReason::Unreconciled, invoices }
+        }
         12 => DocumentBody::Hold { amount, reason: HoldReason::Receivable, invoices },
         13 => DocumentBody::Release(ReleaseTarget::Hold),
         14 => DocumentBody::Release(ReleaseTarget::Invoice),
@@ -84,7 +87,7 @@ fn build_opening() -> Operation {
 }
 
 /// Asserts that the remainders add up to the balance, and that every held cent belongs to a listed open invoice.
-fn assert_rows_explain_state(state: &TrustlineState, rows: &BTreeMap<(Queue, Position), Row>) {
+fn assert_rows_explain_state(state: &TrustlineState, rows: &BTreeMap<(Queue, Position), Row>, rules: EntryRules) {
     let (mut remainders, mut held_amounts) = (Sides::<Amount>::default(), Sides::<Amount>::default());
     let (mut shares, mut listed_shares) = (Vec::new(), Vec::new());
     for ((_, position), row) in rows {
@@ -92,7 +95,10 @@ fn assert_rows_explain_state(state: &TrustlineState, rows: &BTreeMap<(Queue, Pos
             listed_shares.extend(invoices.iter().map(|id| (position.sequence, id.sequence)));
         } else if let Row::Item(item) = row {
             assert!(item.remainder > Amount::ZERO && item.shares.iter().all(|share| share.amount > Amount::ZERO));
-            assert!(Side::ALL.iter().all(|&side| item.sum_shares(|hold| hold.issuer == side) <= item.remainder));
+            assert!(item.shares.iter().all(|share| share.amount <= item.remainder));
+            let is_disjoint =
+                Side::ALL.iter().all(|&side| item.sum_shares(|hold| hold.issuer == side) <= item.remainder);
+            assert!(is_disjoint || rules != EntryRules::Version3);
             remainders[item.creditor] += item.remainder;
             held_amounts[item.creditor.get_opposite()] += item.remainder - item.get_free_amount();
             shares.extend(item.shares.iter().map(|share| (share.hold.sequence, item.id.sequence)));
@@ -105,8 +111,41 @@ fn assert_rows_explain_state(state: &TrustlineState, rows: &BTreeMap<(Queue, Pos
     assert_eq!(shares, listed_shares);
 }
 
-/// Returns the number of entries that were valid.
-fn run_sequence(seed: u64) -> u64 {
+/// Asserts that no hold of `earlier_rows` has fallen below its invoice's remainder, unless `entry` is about that hold.
+fn assert_other_holds_stay(
+    entry: &Entry,
+    earlier_rows: &BTreeMap<(Queue, Position), Row>,
+    rows: &BTreeMap<(Queue, Position), Row>,
+) {
+    let list_items = |rows: &BTreeMap<_, Row>| -> Vec<Item> {
+        rows.values().filter_map(|row| if let Row::Item(item) = row { Some(item.clone()) } else { None }).collect()
+    };
+    let is_named = |hold: HoldId| match &entry.operation {
+        Operation::Document(document) => match &document.body {
+            DocumentBody::Release(ReleaseTarget::Hold) => true,
+            DocumentBody::CreditNote { invoice: Some(_), .. } => {
+                [HoldReason::Dispute, HoldReason::Receivable].contains(&hold.reason)
+            }
+            DocumentBody::Transfer { announcement: None, .. } => false,
+            _ => document.get_kind() != DocumentKind::Invoice && hold.reason == HoldReason::Payment,
+        },
+        _ => false,
+    };
+    let can_pay_held_part = matches!(&entry.operation, Operation::Document(document) if !document.get_named_invoices().is_empty() || document.get_announcement().is_some() || matches!(document.body, DocumentBody::Payment { .. } | DocumentBody::DatedPayment { .. }));
+    let items = list_items(rows);
+    for earlier in list_items(earlier_rows) {
+        let item = items.iter().find(|item| item.id == earlier.id);
+        for share in earlier.shares.iter().filter(|share| !is_named(share.hold)) {
+            let remainder = item.map_or(Amount::ZERO, |item| item.remainder);
+            let expected = if can_pay_held_part { share.amount.min(remainder) } else { share.amount };
+            let amount = item.map_or(Amount::ZERO, |item| item.sum_shares(|hold| hold == share.hold));
+            assert_eq!(amount, expected, "{entry:?}");
+        }
+    }
+}
+
+/// Uses the rules of version 4 from `upgrade_step` on. Returns the number of entries that were valid.
+fn run_sequence(seed: u64, upgrade_step: u64) -> u64 {
     let mut random = Random::seed_from_u64(seed);
     let (mut replay, mut state, mut store) = (Replay::new(TRUSTLINE), TrustlineState::new(TRUSTLINE), Store::default());
     let (mut model, mut booked_at) = (Account::default(), Time(0));
@@ -115,8 +154,15 @@ fn run_sequence(seed: u64) -> u64 {
         booked_at = booked_at + Duration::from_secs(random.random_range(0..8_640));
         let is_follower = if step < 2 { step == 1 } else { random.random_bool(follower_share) };
         let follower = Origin::Follower { nonce: step, authenticator: Authenticator([0; 16]) };
-        let operation = if step < 2 { build_opening() } else { draw_operation(&mut random, step) };
-        let entry = Entry { booked_at, origin: if is_follower { follower } else { Origin::Sequencer }, operation };
+        let rules = if step < upgrade_step {
+            EntryRules::Version3
+        } else {
+            EntryRules::Version4 { is_set_off_deferred: random.random_bool(0.2) }
+        };
+        let operation = if step < 2 { build_opening() } else { draw_operation(&mut random, step, rules) };
+        let entry =
+            Entry { booked_at, origin: if is_follower { follower } else { Origin::Sequencer }, rules, operation };
+        assert_eq!(encoding::decode(&encoding::encode(&entry)).as_ref(), Ok(&entry));
         let earlier_rows = list_rows(&state, &store.table);
         let result = state.apply(&entry, &mut store);
         assert_eq!(result, replay.apply(&entry), "seed {seed}");
@@ -129,7 +175,10 @@ fn run_sequence(seed: u64) -> u64 {
             continue;
         };
         store.documents.extend(entry.get_index_items(state.head.entry_count, applied.is_held));
-        assert_rows_explain_state(&state, &rows);
+        assert_rows_explain_state(&state, &rows, rules);
+        if rules != EntryRules::Version3 {
+            assert_other_holds_stay(&entry, &earlier_rows, &rows);
+        }
         apply_to_model(&mut model, &entry, applied);
         for debtor in Side::ALL {
             let expected = Amount(model.get_free_debt(debtor).max(0) as i64);
@@ -141,7 +190,7 @@ fn run_sequence(seed: u64) -> u64 {
 }
 
 fn apply_to_model(model: &mut Account, entry: &Entry, applied: Applied) {
-    model.start_entry(entry.booked_at);
+    model.start_entry(entry.booked_at, entry.rules);
     match (&entry.operation, applied.reservation) {
         (Operation::Document(document), _) => model.apply_document(entry.get_author(), document),
         (Operation::Settle(settle), Some(Reservation { debtor, reserve, .. })) => {
@@ -155,6 +204,8 @@ fn apply_to_model(model: &mut Account, entry: &Entry, applied: Applied) {
 
 #[test]
 fn open_items_explain_the_balance_and_the_holds_at_both_ends() {
-    let entry_count: u64 = (0..SEED_COUNT).map(run_sequence).sum();
-    assert!(entry_count > SEED_COUNT * STEP_COUNT / 4, "only {entry_count} entries were valid");
+    for upgrade_step in [STEP_COUNT, STEP_COUNT / 2, 0] {
+        let entry_count: u64 = (0..SEED_COUNT).map(|seed| run_sequence(seed, upgrade_step)).sum();
+        assert!(entry_count > SEED_COUNT * STEP_COUNT / 4, "only {entry_count} entries were valid");
+    }
 }

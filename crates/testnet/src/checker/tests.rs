@@ -3,8 +3,8 @@
 use sinbrook_protocol::identity::{Authenticator, Secret};
 use sinbrook_protocol::ledger::Verdict;
 use sinbrook_protocol::ledger::{
-    Document, DocumentBody, DocumentKind, Entry, Head, HoldReason, Operation, Origin, Outcome, Reserve, Settle, Side,
-    Terms,
+    Document, DocumentBody, DocumentKind, Entry, EntryRules, Head, HoldReason, Operation, Origin, Outcome, Reserve,
+    Settle, Side, Terms,
 };
 use sinbrook_protocol::{Amount, PublicKey, Time, TrustlineId};
 
@@ -28,6 +28,7 @@ fn build_entry(author: Side, operation: Operation) -> Entry {
     Entry {
         booked_at: Time(0),
         origin: if author == Side::Sequencer { Origin::Sequencer } else { follower },
+        rules: EntryRules::LATEST,
         operation,
     }
 }

@@ -228,8 +228,8 @@ impl Recorder<'_> {
         let direction = Direction::from_sides(hold.get_creditor(), self.own_side);
         let is_payment = hold.reason == HoldReason::Payment;
         let (booked_at, is_own) = (self.entry.booked_at, hold.issuer == self.own_side);
-        let sql = "INSERT INTO holds VALUES (?, ?, ?, ?, ?, ?, ?, ?6) ON CONFLICT DO UPDATE SET amount = amount + ?6
-                   RETURNING number";
+        let sql = "INSERT INTO holds VALUES (?, ?, ?, ?, ?, ?, ?, ?6) ON CONFLICT DO UPDATE
+                   SET amount = amount + ?6, original_amount = original_amount + max(?6, 0) RETURNING number";
         let row = params![hold_id.0, booked_at.0, direction, self.get_number(), is_payment, change.0, is_own];
         let number: String = query_row(self.connection, sql, row, |row| row.get(0))?;
         let kind = if change > Amount::ZERO { HistoryEventKind::Hold } else { HistoryEventKind::Release };

@@ -39,6 +39,8 @@ pub struct Network {
     pub firms: Vec<Firm>,
     logs: Vec<Log>,
     pub now: Time,
+    /// The version whose rules the next entries have.
+    pub ledger_version: u16,
 }
 
 impl Network {
@@ -51,7 +53,8 @@ impl Network {
             Firm { identity, profile, directory, projection }
         };
         let firms = names.iter().zip(1..).map(create_firm).collect();
-        let mut network = Self { firms, logs: Vec::new(), now: Time(i64::from(FIRST_DATE) * MICROSECONDS_PER_DAY) };
+        let now = Time(i64::from(FIRST_DATE) * MICROSECONDS_PER_DAY);
+        let mut network = Self { firms, logs: Vec::new(), now, ledger_version: *LEDGER_VERSIONS.start() };
         for peer in 1..names.len() {
             let replay = Replay::new(network.get_trustline_id(peer));
             network.logs.push(Log { firms: [0, peer], replay, entries: Vec::new() });
@@ -88,7 +91,12 @@ impl Network {
             Side::Follower => Origin::Follower { nonce: sequence, authenticator: Authenticator([0; 16]) },
         };
         self.now = self.now.shift(1);
-        let entry = Entry { booked_at: self.now, origin, operation };
+        let entry = Entry {
+            booked_at: self.now,
+            origin,
+            rules: EntryRules::from_ledger_version(self.ledger_version),
+            operation,
+        };
         let is_held = log.replay.apply(&entry)?.is_held;
         let stored =
             StoredEntry { sequence, hash: log.replay.state.head.hash, entry, is_held, sequencer_signature: None };
@@ -117,7 +125,11 @@ impl Network {
             let (peer, head) = (&self.firms[log.firms[0] + log.firms[1] - firm].identity, log.replay.state.head);
             let signature = peer.sign(&head.get_signed_message(self.get_trustline_id(log.firms[1])));
             let (peer_key, peer_head) = (peer.get_public_key(), Some(SignedHead { head, signature }));
-            let record = TrustlineRecord { peer_head, ..TrustlineRecord::new(peer_key, log.replay.state.clone()) };
+            let record = TrustlineRecord {
+                peer_head,
+                ledger_version: self.ledger_version,
+                ..TrustlineRecord::new(peer_key, log.replay.state.clone())
+            };
             ledger.logs.push((record, log.entries.clone()));
         }
         ledger

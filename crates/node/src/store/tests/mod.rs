@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use sinbrook_protocol::identity::{Authenticator, LiftId};
 use sinbrook_protocol::ledger::Verdict;
 use sinbrook_protocol::ledger::{
-    Document, DocumentBody, Entry, Operation, Origin, Outcome, Rejection, Settle, Side, TrustlineState,
+    Document, DocumentBody, Entry, EntryRules, Operation, Origin, Outcome, Rejection, Settle, Side, TrustlineState,
 };
 use sinbrook_protocol::storage::{Refusal, StoredEntry, TrustlineRecord, Write, WriteBatch};
 use sinbrook_protocol::{Amount, Digest, LinkId, PublicKey, Time, TrustlineId};
@@ -44,7 +44,7 @@ fn commit_settle(store: &mut Store, sequence: u64) {
 }
 
 fn create_entry(link: LinkId, sequence: u64, operation: Operation) -> Write {
-    let entry = Entry { booked_at: Time(1), origin: Origin::Sequencer, operation };
+    let entry = Entry { booked_at: Time(1), origin: Origin::Sequencer, rules: EntryRules::LATEST, operation };
     let stored = StoredEntry { sequence, hash: Digest([3; 32]), entry, is_held: false, sequencer_signature: None };
     Write::Entry(link, Box::new(stored))
 }

@@ -1,0 +1,66 @@
+//! The allocation rules under which an entry applies, and their place in its encoding.
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::{Authenticator, Entry, Operation, Origin, Time};
+
+/// How an [`Entry`] changes the open items. The sequencer chooses the latest rules that both ends offer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum EntryRules {
+    /// Up to ledger version 3: a credit also lowers holds that it does not name, and a set-off follows every entry.
+    Version3,
+    /// A payment lowers only its own announcement, and no bilateral set-off pays reserved debt.
+    Version4 {
+        /// A hold waits in an outbox, so the set-offs that would follow the entry are left to a later one.
+        is_set_off_deferred: bool,
+    },
+}
+
+impl EntryRules {
+    /// The rules of this release while no hold waits.
+    pub const LATEST: Self = Self::Version4 { is_set_off_deferred: false };
+
+    /// Returns the latest rules of `ledger_version`, while no hold waits.
+    pub fn from_ledger_version(ledger_version: u16) -> Self {
+        if ledger_version >= 4 { Self::LATEST } else { Self::Version3 }
+    }
+}
+
+/// An [`Origin`] with its [`EntryRules`]. The first two variants have the bytes that entries of version 3 have.
+#[derive(Serialize, Deserialize)]
+enum EncodedOrigin {
+    Sequencer,
+    Follower { nonce: u64, authenticator: Authenticator },
+    Version4 { origin: Origin, is_set_off_deferred: bool },
+}
+
+impl Serialize for Entry {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let origin = match (self.rules, self.origin) {
+            (EntryRules::Version3, Origin::Sequencer) => EncodedOrigin::Sequencer,
+            (EntryRules::Version3, Origin::Follower { nonce, authenticator }) => {
+                EncodedOrigin::Follower { nonce, authenticator }
+            }
+            (EntryRules::Version4 { is_set_off_deferred }, origin) => {
+                EncodedOrigin::Version4 { origin, is_set_off_deferred }
+            }
+        };
+        (self.booked_at, origin, &self.operation).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Entry {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (booked_at, origin, operation) = <(Time, EncodedOrigin, Operation)>::deserialize(deserializer)?;
+        let (rules, origin) = match origin {
+            EncodedOrigin::Sequencer => (EntryRules::Version3, Origin::Sequencer),
+            EncodedOrigin::Follower { nonce, authenticator } => {
+                (EntryRules::Version3, Origin::Follower { nonce, authenticator })
+            }
+            EncodedOrigin::Version4 { origin, is_set_off_deferred } => {
+                (EntryRules::Version4 { is_set_off_deferred }, origin)
+            }
+        };
+        Ok(Self { booked_at, origin, rules, operation })
+    }
+}

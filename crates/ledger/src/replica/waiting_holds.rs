@@ -1,0 +1,105 @@
+//! Keeps every set-off from passing a hold that is not in the log yet.
+//!
+//! A queued payment, credit note or restriction of the set-off terms counts as a hold here. From ledger version 4 on,
+//! the follower tells the sequencer which debts the holds in its outbox are about. While a hold of either end waits, the
+//! sequencer refuses new reservations of that debt and defers bilateral set-offs.
+
+use super::outbox::PendingDocument;
+use super::{Phase, Replica};
+use crate::{DocumentBody, DocumentKind, Effects, EntryRules, LedgerMessage, SetOffTerms, Setting, Side, Sides};
+
+/// The kinds of the documents that can keep debt out of set-offs.
+const HOLDING_KINDS: [DocumentKind; 5] =
+    [DocumentKind::Hold, DocumentKind::CreditNote, DocumentKind::Payment, DocumentKind::Limit, DocumentKind::Open];
+
+/// What the two ends of the current connection have exchanged about the follower's waiting holds.
+#[derive(Debug, Default)]
+pub(super) struct HoldReport {
+    /// The last [`LedgerMessage::WaitingHolds`].
+    pub follower_holds: Sides<bool>,
+    /// The ledger version is agreed, so the follower knows whether the sequencer can decode that message.
+    pub has_version: bool,
+    /// The follower's [`LedgerMessage::Hello`] waits for that, because the sequencer may append as soon as it has it.
+    pub is_hello_delayed: bool,
+}
+
+impl PendingDocument {
+    /// Returns whether this document of `issuer` keeps debt of `debtor` out of set-offs once it is saved. Only a hold
+    /// counts before its submission has had to wait, since any other is then concurrent with a set-off.
+    fn holds_debt(&self, issuer: Side, debtor: Side) -> bool {
+        let is_restriction = |setting: &Setting| match *setting {
+            Setting::SetOffEnabled(_) | Setting::AfterDueDate(_) | Setting::DelayHours(_) => {
+                !SetOffTerms::default().to_settings().contains(setting)
+            }
+            _ => false,
+        };
+        match &self.document.body {
+            DocumentBody::Hold { reason, .. } => reason.get_creditor(issuer) != debtor,
+            _ if !self.is_stored && !self.was_blocked => false,
+            DocumentBody::Amend(settings) => settings.iter().any(is_restriction),
+            _ => {
+                issuer != debtor && matches!(self.document.get_kind(), DocumentKind::CreditNote | DocumentKind::Payment)
+            }
+        }
+    }
+}
+
+impl Replica {
+    fn has_own_hold(&self, debtor: Side) -> bool {
+        let mut documents = HOLDING_KINDS.into_iter().flat_map(|kind| self.outbox.get_documents_of_kind(kind));
+        documents.any(|pending| pending.holds_debt(self.side, debtor))
+    }
+
+    /// Returns whether a hold on the debt of `debtor` is on its way into the log. A new reservation would keep it
+    /// waiting, and lift the debt that it is meant for.
+    pub(super) fn has_waiting_hold(&self, debtor: Side) -> bool {
+        self.has_own_hold(debtor) || (self.side == Side::Sequencer && self.hold_report.follower_holds[debtor])
+    }
+
+    /// Returns whether a hold of this node is blocked or queued. The node must then keep the trustline out of clearing,
+    /// because loop detection does not know of the hold.
+    pub fn has_delayed_hold(&self) -> bool {
+        self.outbox.get_documents_of_kind(DocumentKind::Hold).any(PendingDocument::is_delayed_hold)
+    }
+
+    /// Returns whether the sequencer's next entry must not cause a set-off.
+    pub(super) fn is_set_off_deferred(&self) -> bool {
+        Side::ALL.into_iter().any(|debtor| self.has_waiting_hold(debtor))
+    }
+
+    /// Returns the rules for the sequencer's next entry.
+    pub(super) fn get_entry_rules(&self) -> EntryRules {
+        match EntryRules::from_ledger_version(self.record.ledger_version) {
+            EntryRules::Version3 => EntryRules::Version3,
+            EntryRules::Version4 { .. } => EntryRules::Version4 { is_set_off_deferred: self.is_set_off_deferred() },
+        }
+    }
+
+    /// Reports the follower's holds, and then calls [`Self::send_hello`]. With holds, both wait for the version.
+    pub fn send_holds_and_hello(&mut self, effects: &mut dyn Effects) {
+        self.send_hold_report(effects);
+        self.hold_report.is_hello_delayed = !self.hold_report.has_version && self.is_set_off_deferred();
+        if !self.hold_report.is_hello_delayed {
+            self.send_hello(effects);
+        }
+    }
+
+    /// At the follower, tells the sequencer of a change of the waiting holds. It must precede [`Self::send_documents`].
+    pub fn report_waiting_holds(&mut self, effects: &mut dyn Effects) {
+        if self.hold_report.is_hello_delayed {
+            self.send_holds_and_hello(effects);
+        } else if self.side == Side::Follower && self.phase != Phase::Disconnected {
+            self.send_hold_report(effects);
+        }
+    }
+
+    fn send_hold_report(&mut self, effects: &mut dyn Effects) {
+        let rules = EntryRules::from_ledger_version(self.record.ledger_version);
+        if self.hold_report.has_version && rules != EntryRules::Version3 {
+            let holds = Sides(Side::ALL.map(|debtor| self.has_own_hold(debtor)));
+            if std::mem::replace(&mut self.hold_report.follower_holds, holds) != holds {
+                self.send_message(LedgerMessage::WaitingHolds(holds), effects);
+            }
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! No bilateral set-off passes a hold that is still in an outbox.
+
+use sinbrook_protocol::Amount;
+use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind, HoldReason, Setting, Side};
+use sinbrook_testnet::simulator::{CrashKind, FaultKind, Options, Simulation, build_invoice};
+
+use crate::support::{DEBT, HOUR, MINUTE, QUEUED, Ring, SAVED, SECOND, SimulationExt, build_pair};
+
+const REASONS: [HoldReason; 4] =
+    [HoldReason::Dispute, HoldReason::Payment, HoldReason::Receivable, HoldReason::Unreconciled];
+
+/// Queues a hold of up to `amount` of `invoice`.
+fn queue_hold(
+    simulation: &mut Simulation,
+    [creditor, debtor]: [u32; 2],
+    reason: HoldReason,
+    invoice: &str,
+    amount: Amount,
+) {
+    let [firm, peer] = if reason.is_of_creditor() { [creditor, debtor] } else { [debtor, creditor] };
+    let body = DocumentBody::Hold { amount, reason, invoices: vec![invoice.into()] };
+    assert_eq!(simulation.post_document(firm, peer, Document { number: "H".into(), body }), QUEUED);
+}
+
+/// Returns what is held of the invoices to `debtor`, and whether a set-off is still due.
+fn get_state(simulation: &Simulation, [creditor, debtor]: [u32; 2]) -> (Amount, bool) {
+    let view = simulation.get_view(debtor, creditor);
+    (view.record.state.get_held_amount(view.side), view.record.state.get_next_maturity().is_some())
+}
+
+/// Returns a pair that is disconnected for two more minutes, with the invoice "A" and a queued opposite one.
+fn build_absent_pair(side: Side) -> (Simulation, [u32; 2]) {
+    let (mut simulation, creditor, debtor) = build_pair(side);
+    assert_eq!(simulation.post_document(creditor, debtor, build_invoice("A", DEBT)), SAVED);
+    simulation.start_fault(FaultKind::CutLink(creditor, debtor), 5 * MINUTE);
+    simulation.run_for(3 * MINUTE);
+    assert_eq!(simulation.post_document(debtor, creditor, build_invoice("X", DEBT)), QUEUED);
+    (simulation, [creditor, debtor])
+}
+
+#[test]
+fn queued_hold_is_saved_in_full_although_an_opposite_invoice_was_queued_first() {
+    for (side, reason) in Side::ALL.into_iter().flat_map(|side| REASONS.map(|reason| (side, reason))) {
+        for is_restarted in [false, true] {
+            let (mut simulation, pair) = build_absent_pair(side);
+            queue_hold(&mut simulation, pair, reason, "A", Amount(7_000));
+            for firm in pair.into_iter().filter(|_| is_restarted) {
+                simulation.start_fault(FaultKind::Crash(firm, CrashKind::PowerLoss), SECOND);
+            }
+            simulation.assert_promises(&[]);
+            assert_eq!(get_state(&simulation, pair), (Amount(7_000), false), "{side:?} {reason:?}");
+        }
+    }
+}
+
+#[test]
+fn maturity_passes_no_queued_hold_credit_or_stop_of_set_offs() {
+    let invoices = vec!["A".to_owned()];
+    let bodies = [
+        DocumentBody::Hold { amount: DEBT, reason: HoldReason::Receivable, invoices: invoices.clone() },
+        DocumentBody::CreditNote { amount: DEBT, invoice: Some("A".into()), issue_date: None },
+        DocumentBody::Transfer { amount: DEBT, invoices, announcement: None, value_date: None },
+        DocumentBody::Amend(vec![Setting::SetOffEnabled(false)]),
+    ];
+    for (side, body) in Side::ALL.into_iter().flat_map(|side| bodies.clone().map(|body| (side, body))) {
+        let (mut simulation, creditor, debtor) = build_pair(side);
+        let delay = Document { number: "delay".into(), body: DocumentBody::Amend(vec![Setting::DelayHours(1)]) };
+        assert_eq!(simulation.post_document(creditor, debtor, delay), SAVED);
+        assert_eq!(simulation.post_document(creditor, debtor, build_invoice("A", DEBT)), SAVED);
+        assert_eq!(simulation.post_document(debtor, creditor, build_invoice("X", DEBT)), SAVED);
+        simulation.start_fault(FaultKind::Crash(debtor, CrashKind::Kill), 2 * HOUR);
+        simulation.run_for(SECOND);
+        let document = Document { number: "H".into(), body: body.clone() };
+        assert_eq!(simulation.post_document(creditor, debtor, document), QUEUED);
+        simulation.assert_promises(&[]);
+        // An invoice that a set-off has paid cannot be announced.
+        let announcement = DocumentBody::Hold { amount: DEBT, reason: HoldReason::Payment, invoices: vec!["X".into()] };
+        let reply = simulation.post_document(creditor, debtor, Document { number: "T".into(), body: announcement });
+        assert_eq!(reply, SAVED, "{side:?} {body:?}");
+    }
+}
+
+#[test]
+fn deferred_set_off_follows_the_refusal_of_the_hold() {
+    for (side, reason) in Side::ALL.into_iter().flat_map(|side| REASONS.map(|reason| (side, reason))) {
+        let (mut simulation, pair) = build_absent_pair(side);
+        queue_hold(&mut simulation, pair, reason, "unknown", DEBT);
+        simulation.assert_promises(&[]);
+        assert_eq!(get_state(&simulation, pair), (Amount::ZERO, false), "{side:?} {reason:?}");
+    }
+}
+
+#[test]
+fn hold_that_waits_for_a_reservation_gets_the_rest_of_its_invoice_unless_it_is_withdrawn() {
+    const NEW_DEBT: Amount = Amount(2_000);
+    let mut sides = Vec::new();
+    for (seed, reason) in
+        (0..4).flat_map(|seed| [HoldReason::Dispute, HoldReason::Receivable].map(|reason| (seed, reason)))
+    {
+        for is_withdrawn in [false, true] {
+            let mut ring = Ring::start(4, Options { seed, ..Options::default() });
+            let pair @ [creditor, debtor] = [ring.get_firm(0), ring.get_firm(1)];
+            ring.withhold_signals(0, &[1]);
+            ring.withhold_signals(1, &[0]);
+            ring.run_until_reserved(0);
+            let simulation = &mut ring.simulation;
+            assert_eq!(simulation.post_document(creditor, debtor, build_invoice("new", NEW_DEBT)), SAVED);
+            let body = DocumentBody::Hold { amount: DEBT + NEW_DEBT, reason, invoices: Vec::new() };
+            let [firm, peer] = if reason.is_of_creditor() { pair } else { [debtor, creditor] };
+            assert_eq!(simulation.post_document(firm, peer, Document { number: "H".into(), body }), QUEUED);
+            assert_eq!(simulation.post_document(debtor, creditor, build_invoice("X", NEW_DEBT)), SAVED);
+            sides.push(simulation.get_view(firm, peer).side);
+            if is_withdrawn {
+                let link = simulation.get_link(firm, peer).unwrap();
+                simulation.update_node(firm, |node| {
+                    let position = node.find_pending_document(link, DocumentKind::Hold, "H").unwrap().position;
+                    node.withdraw_document(link, position, false).unwrap();
+                });
+                // The simulator gives the node a turn only with an input.
+                simulation.switch_clearing(true);
+                simulation.run_for(SECOND);
+                assert_eq!(get_state(simulation, pair), (Amount::ZERO, false), "{seed} {reason:?}");
+                continue;
+            }
+            ring.restore_signals();
+            ring.simulation.assert_promises(&[]);
+            assert!(ring.is_cancelled(0));
+            assert_eq!(get_state(&ring.simulation, pair), (NEW_DEBT, false), "{seed} {reason:?}");
+        }
+    }
+    assert!(Side::ALL.iter().all(|side| sides.contains(side)));
+}
