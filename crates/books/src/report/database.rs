@@ -29,6 +29,7 @@ pub(super) const TABLES: &str = "
     CREATE INDEX credits_and_reduced_invoices ON items (id >> 40) WHERE remainder > 0 AND (kind > 0 OR remainder < amount);
     CREATE INDEX payments_by_time ON items (id >> 40, booked_at) WHERE kind = 2;
     CREATE INDEX documents_by_status ON items (status, direction, booked_at) WHERE kind < 3;
+    CREATE INDEX unapplied_lifts ON items (booked_at) WHERE kind = 3 AND remainder > 0;
     CREATE TABLE number_blocks (id INTEGER PRIMARY KEY, booked_at, last_booked_at, numbers TEXT);
     CREATE TABLE allocations (entry_id, source_id, item_id, booked_at, amount, remainder,
         PRIMARY KEY (entry_id, source_id, item_id)) WITHOUT ROWID;

@@ -58,7 +58,7 @@ pub(super) enum StatusFilter {
 #[derive(Default, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct CreditFilter {
-    /// Only credit notes, or only payments.
+    /// Only credit notes, only payments, or only set-offs on account.
     #[param(inline)]
     kind: Option<CreditKind>,
 }
@@ -68,6 +68,7 @@ pub struct CreditFilter {
 enum CreditKind {
     CreditNote,
     Payment,
+    SetOff,
 }
 
 /// The filter that only the list of holds has.
@@ -111,7 +112,7 @@ pub struct ListedInvoice {
     status: InvoiceStatus,
 }
 
-/// A saved credit note or payment.
+/// A saved credit note or payment, or a lift that a payment overtook, while a part of it is unapplied.
 #[derive(Serialize, ToSchema)]
 pub struct ListedCredit {
     #[serde(flatten)]
@@ -210,7 +211,7 @@ pub fn list_invoices(
     })
 }
 
-/// Returns up to `limit` credit notes and payments that follow `cursor`.
+/// Returns up to `limit` credit notes, payments and set-offs on account that follow `cursor`.
 pub fn list_credits(
     snapshot: &Snapshot,
     filter: &Filter,
@@ -219,16 +220,21 @@ pub fn list_credits(
     limit: usize,
 ) -> Result<Page<ListedCredit>, ReportError> {
     let kinds = match credit_filter.kind {
-        None => [ItemKind::CreditNote, ItemKind::Payment],
+        None => [ItemKind::CreditNote, ItemKind::Lift],
         Some(CreditKind::CreditNote) => [ItemKind::CreditNote; 2],
         Some(CreditKind::Payment) => [ItemKind::Payment; 2],
+        Some(CreditKind::SetOff) => [ItemKind::Lift; 2],
     };
     let [first_status, last_status] = kinds.map(ItemKind::get_credit_status);
     let scan = filter.start_scan(snapshot, first_status..=last_status, cursor, limit)?;
     load_page(scan.find_documents()?, limit, |id| {
         let item = Item::read(&snapshot.connection, id)?;
         Ok(ListedCredit {
-            kind: if item.kind == ItemKind::Payment { CreditKind::Payment } else { CreditKind::CreditNote },
+            kind: match item.kind {
+                ItemKind::Payment => CreditKind::Payment,
+                ItemKind::Lift => CreditKind::SetOff,
+                ItemKind::CreditNote | ItemKind::Invoice => CreditKind::CreditNote,
+            },
             date: item.issue_date.map(to_civil_date),
             unapplied: item.remainder,
             document: ListedDocument::new(snapshot, id, item.booked_at, item.direction, item.number, item.amount),

@@ -13,7 +13,7 @@ use sinbrook_protocol::LinkId;
 
 use super::Search;
 use super::cursor::Cursor;
-use super::database::{BLOCK_SIZE, Direction, EntryId};
+use super::database::{BLOCK_SIZE, Direction, EntryId, ItemKind};
 use super::snapshot::Snapshot;
 use crate::sql::query_row;
 
@@ -64,6 +64,11 @@ impl<'a> PageScan<'a> {
             self.scan_blocks(first_id, last_id)?;
         } else {
             self.scan_ids(first_id, last_id.min(self.cursor.1))?;
+        }
+        if self.criteria.states.contains(&ItemKind::Lift.get_credit_status()) {
+            let sql = "SELECT booked_at, id, direction, status, number FROM items INDEXED BY unapplied_lifts
+                       WHERE kind = 3 AND remainder > 0 AND booked_at <= ? ORDER BY booked_at DESC, id DESC";
+            self.merge_rows(sql, [self.cursor.0])?;
         }
         Ok(self.keys)
     }

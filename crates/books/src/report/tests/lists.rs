@@ -338,3 +338,39 @@ fn lists_what_needs_attention() {
     assert_eq!(read_list("kind=over_limit", &["amount"]), ["50.00"]);
     assert_eq!(read_list("search=farm+was+not+cancelled", &["amount"]), ["1.00"]);
 }
+
+#[test]
+fn lists_a_lift_that_a_payment_overtook_until_its_remainder_is_applied() {
+    let mut network = create_network();
+    network.append_entry(0, 1, build_reserve(2, 200)).unwrap();
+    network.issue_document(0, 1, "P", build_payment(40, &["S-2"], None));
+    network.append_entry(0, 1, build_settle(2, true)).unwrap();
+    let list_rows = |network: &Network, query: &str| {
+        let snapshot = network.read_books(0).1;
+        let list = |cursor| list_credits(&snapshot, &parse_query(query), &parse_query(query), cursor, 1);
+        read_all(&["kind", "direction", "amount", "unapplied"], list)
+    };
+    let (set_off, payment) = ("set_off receivable 200.00 40.00", "payment receivable 40.00 0.00");
+    for (query, expected) in [
+        ("", &[set_off, payment][..]),
+        (&format!("trustline_id={}", network.get_trustline_id(1)), &[set_off, payment]),
+        (&format!("trustline_id={}", network.get_trustline_id(2)), &[]),
+        ("kind=set_off", &[set_off]),
+        ("kind=payment", &[payment]),
+    ] {
+        assert_eq!(list_rows(&network, query), expected, "{query}");
+    }
+    network.issue_document(0, 1, "S-3", build_invoice(40, 30));
+    assert_eq!(list_rows(&network, ""), [payment]);
+}
+
+#[test]
+fn original_amount_of_a_hold_sums_all_its_invoices() {
+    let mut network = create_network();
+    network.issue_document(0, 1, "S-3", build_invoice(50, 30));
+    network.issue_document(1, 0, "T", build_hold(250, HoldReason::Payment, &["S-2", "S-3"]));
+    network.issue_document(0, 1, "C", build_credit_note(20, Some("S-3")));
+    let snapshot = network.read_books(0).1;
+    let list = |cursor| list_holds(&snapshot, &parse_query(""), &parse_query(""), cursor, 1);
+    assert_eq!(read_all(&["amount", "original_amount"], list), ["230.00 250.00"]);
+}

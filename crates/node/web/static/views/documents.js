@@ -41,6 +41,11 @@ const CREDIT_KINDS = {
     dateTitle: "Value date",
     emptyText: "No payments.",
   },
+  set_off: {
+    directions: { receivable: "Received", payable: "Paid" },
+    dateTitle: "Value date",
+    emptyText: "No set-off has an unapplied part.",
+  },
 };
 
 /** @type {Column<HistoryEvent>[]} */
@@ -165,6 +170,7 @@ export function createDocumentsCard(trustline_id) {
     Invoices: () => [createInvoiceList(trustline_id)],
     "Credit notes": () => [createCreditList("credit_note", trustline_id)],
     Payments: () => [createCreditList("payment", trustline_id)],
+    "Unapplied set-offs": () => [createCreditList("set_off", trustline_id)],
   });
   return createCard("Saved documents", tabs);
 }
