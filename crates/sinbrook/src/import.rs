@@ -10,11 +10,10 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use sinbrook_books::import::bank::parse_statement;
-use sinbrook_books::import::{
-    ColumnLayout, ConfirmedLayouts, FormatOptions, MAX_DOCUMENT_COUNT, MAX_FILE_BYTES, parse_file,
-};
+use sinbrook_books::import::{ColumnLayout, FormatOptions, MAX_DOCUMENT_COUNT, MAX_FILE_BYTES, parse_file};
 use sinbrook_node::api::Batch;
 use sinbrook_node::api::status::Status;
+use sinbrook_node::client::Client;
 
 use crate::connection::ConnectionArguments;
 use crate::listing::{borrow_query, build_query, format_cell, print_table};
@@ -103,47 +102,53 @@ struct Upload {
 /// Imports the files together. A malformed one fails the command before anything is posted.
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let input = &arguments.input;
-    let reports = if input.needs_node() {
-        post_files(&arguments)?
-    } else {
-        input.map_files(ConfirmedLayouts::new(), |bytes, format| {
-            Ok(serde_json::to_value(parse_file(bytes, format)?.into_listing())?)
-        })?
+    let columns = ["row", "kind", "number", "counterparty", "amount", "currency", "issue_date", "due_date"];
+    if !input.needs_node() {
+        let read_listing =
+            |bytes: &[u8], format: &_| Ok(serde_json::to_value(parse_file(bytes, format)?.into_listing())?);
+        return input.print_reports(&input.map_files(FormatOptions::default(), read_listing)?, &columns);
+    }
+    let client = input.connection.connect()?;
+    let post_upload = |Upload { body, file_sizes, .. }| {
+        let query = [build_query(&arguments)?, vec![("file_sizes".into(), file_sizes.join(","))]].concat();
+        Ok(client.post_bytes::<Batch<Value>>("/v1/imports/batch", &borrow_query(&query), &body)?.items)
     };
-    input.print_reports(
-        &reports,
-        &["row", "kind", "number", "counterparty", "amount", "currency", "issue_date", "due_date"],
-    )
+    input.print_results(build_uploads(&arguments, &client)?.into_iter().map(post_upload), &columns)
 }
 
-/// Imports each bank statement in turn.
+/// Imports each bank statement in turn. A malformed one fails the command before anything is posted.
 pub fn import_bank_statements(arguments: BankArguments) -> anyhow::Result<()> {
     let input = &arguments.input;
-    let reports = input.map_files(ConfirmedLayouts::new(), |bytes, format| {
-        if !input.needs_node() {
-            return Ok(serde_json::to_value(parse_statement(bytes, format)?)?);
-        }
-        Ok(input.connection.connect()?.post_bytes(
-            "/v1/bank-statements",
-            &borrow_query(&build_query(&arguments)?),
-            bytes,
-        )?)
+    let columns = ["row", "value_date", "counterparty", "amount", "currency", "reference", "invoices", "transfer"];
+    if !input.needs_node() {
+        let read_statement = |bytes: &[u8], format: &_| Ok(serde_json::to_value(parse_statement(bytes, format)?)?);
+        return input.print_reports(&input.map_files(FormatOptions::default(), read_statement)?, &columns);
+    }
+    let client = input.connection.connect()?;
+    let files = input.map_files(read_node_format(&client)?, |bytes, format| {
+        input.check_layout(&parse_statement(bytes, format)?.column_layout)?;
+        Ok(bytes.to_vec())
     })?;
-    input.print_reports(
-        &reports,
-        &["row", "value_date", "counterparty", "amount", "currency", "reference", "invoices", "transfer"],
-    )
+    let query = build_query(&arguments)?;
+    let post_file = |(bytes, path): (&Vec<u8>, &PathBuf)| {
+        let report = client.post_bytes("/v1/bank-statements", &borrow_query(&query), bytes);
+        Ok(vec![report.with_context(|| path.display().to_string())?])
+    };
+    input.print_results(files.iter().zip(&input.files).map(post_file), &columns)
 }
 
-fn post_files(arguments: &Arguments) -> anyhow::Result<Vec<Value>> {
-    let client = arguments.input.connection.connect()?;
+/// Returns the options that the node adds to those of a request.
+fn read_node_format(client: &Client) -> anyhow::Result<FormatOptions> {
     let Status { currency, .. } = client.get("/v1/status", &[])?;
+    let confirmed_layouts = client.get("/v1/imports/layouts", &[])?;
+    Ok(FormatOptions { confirmed_layouts, default_currency: Some(currency), ..FormatOptions::default() })
+}
+
+fn build_uploads(arguments: &Arguments, client: &Client) -> anyhow::Result<Vec<Upload>> {
     let (mut uploads, mut upload) = (Vec::new(), Upload::default());
-    arguments.input.map_files(client.get("/v1/imports/layouts", &[])?, |bytes, format| {
-        let file = parse_file(bytes, &FormatOptions { default_currency: Some(currency.clone()), ..format.clone() })?;
-        if !arguments.input.dry_run {
-            file.column_layout.check_confirmed()?;
-        }
+    arguments.input.map_files(read_node_format(client)?, |bytes, format| {
+        let file = parse_file(bytes, format)?;
+        arguments.input.check_layout(&file.column_layout)?;
         let document_count = file.count_documents().max(1);
         if upload.body.len() + bytes.len() > MAX_FILE_BYTES
             || upload.document_count + document_count > MAX_DOCUMENT_COUNT
@@ -160,12 +165,8 @@ fn post_files(arguments: &Arguments) -> anyhow::Result<Vec<Value>> {
         uploads.is_empty() || !arguments.complete,
         "--complete takes at most {MAX_REQUEST_FILE_COUNT} files with {MAX_FILE_BYTES} bytes and {MAX_DOCUMENT_COUNT} documents in all"
     );
-    let mut reports = Vec::new();
-    for Upload { body, file_sizes, .. } in uploads.into_iter().chain([upload]) {
-        let query = [build_query(arguments)?, vec![("file_sizes".into(), file_sizes.join(","))]].concat();
-        reports.extend(client.post_bytes::<Batch<Value>>("/v1/imports/batch", &borrow_query(&query), &body)?.items);
-    }
-    Ok(reports)
+    uploads.push(upload);
+    Ok(uploads)
 }
 
 impl FileArguments {
@@ -173,13 +174,38 @@ impl FileArguments {
         !self.dry_run || self.connection.is_given()
     }
 
+    fn check_layout(&self, layout: &ColumnLayout) -> anyhow::Result<()> {
+        Ok(if self.dry_run { Ok(()) } else { layout.check_confirmed() }?)
+    }
+
+    /// Prints the reports of `requests`, up to the first that fails. The earlier ones have been posted by then.
+    fn print_results(
+        &self,
+        mut requests: impl Iterator<Item = anyhow::Result<Vec<Value>>>,
+        columns: &[&str],
+    ) -> anyhow::Result<()> {
+        let mut reports = Vec::new();
+        let result = requests.try_for_each(|result| result.map(|more| reports.extend(more)));
+        if result.is_err() && reports.is_empty() {
+            return result;
+        }
+        let print_result = self.print_reports(&reports, columns);
+        result
+            .with_context(|| format!("only the first {} of the files were processed", reports.len()))
+            .and(print_result)
+    }
+
     /// Returns the result of `convert` for the content of each file. An error names the file.
     fn map_files<T>(
         &self,
-        confirmed_layouts: ConfirmedLayouts,
+        FormatOptions { confirmed_layouts, default_currency, .. }: FormatOptions,
         mut convert: impl FnMut(&[u8], &FormatOptions) -> anyhow::Result<T>,
     ) -> anyhow::Result<Vec<T>> {
-        let format = FormatOptions { confirmed_layouts, ..serde_json::from_value(serde_json::to_value(self)?)? };
+        let format = FormatOptions {
+            confirmed_layouts,
+            default_currency,
+            ..serde_json::from_value(serde_json::to_value(self)?)?
+        };
         let convert_file = |path: &PathBuf| {
             read_file(path).and_then(|bytes| convert(&bytes, &format)).with_context(|| path.display().to_string())
         };

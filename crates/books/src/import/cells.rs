@@ -12,7 +12,8 @@ use super::error::ImportError;
 use super::field::Field;
 use super::format::FormatOptions;
 use crate::table::{
-    Column, DecimalError, DecimalSeparator, Row, Table, TableError, find_currency, is_blank, parse_decimal,
+    Column, DecimalError, DecimalSeparator, Row, Table, TableError, denotes_currency, find_currency, is_blank,
+    is_currency, parse_decimal,
 };
 
 /// How to read the cells of one file.
@@ -121,15 +122,29 @@ impl<'a> CellReader<'a> {
         row.create_error(format_args!("column {:?}: {cause}", self.get_name(field)))
     }
 
-    /// Returns the currency of the amount in `field`: that beside it, in its header or in the currency column.
+    /// Returns the currency of the amount in `field`: that beside it, in its header or in the currency column, or else
+    /// that of another amount.
     pub fn read_currency(&self, row: &Row, field: Field) -> Option<String> {
+        let other_fields = self.columns.iter().map(|(other, _)| *other).filter(|other| other.is_amount());
+        std::iter::once(field).chain(other_fields).find_map(|field| {
+            let mut sources = self.list_currencies(row, field);
+            sources.clone().find(is_code).map(str::to_uppercase).or_else(|| sources.next().map(Into::into))
+        })
+    }
+
+    /// Returns two currencies that `row` gives to the amounts of `fields`, if they cannot be the same.
+    pub fn find_currency_conflict(&self, row: &Row, fields: &[Field]) -> Option<(String, String)> {
+        let mut sources = fields.iter().flat_map(|field| self.list_currencies(row, *field));
+        let code = sources.clone().find(is_code)?.to_uppercase();
+        let other = sources.find(|other| (is_code(other) || is_currency(other)) && !denotes_currency(other, &code))?;
+        Some((code.clone().min(other.into()), code.max(other.into())))
+    }
+
+    fn list_currencies<'r>(&'r self, row: &'r Row, field: Field) -> impl Iterator<Item = &'r str> + Clone {
         let beside_amount = self.find_text(row, field).and_then(find_currency);
         // The column may have a name beside the code, as in `Euro - EUR`.
         let in_column = self.find_text(row, Field::Currency).map(|text| split_header(text).1.unwrap_or(text));
-        let sources = [beside_amount, split_header(self.get_name(field)).1, in_column];
-        let is_code = |text: &&str| text.len() == 3 && text.bytes().all(|byte| byte.is_ascii_alphabetic());
-        let mut sources = sources.into_iter().flatten();
-        sources.clone().find(is_code).map(str::to_uppercase).or_else(|| sources.next().map(Into::into))
+        [beside_amount, split_header(self.get_name(field)).1, in_column].into_iter().flatten()
     }
 
     /// Returns the sum of the cells of `field`, or `None` if all are empty.
@@ -166,4 +181,8 @@ impl<'a> CellReader<'a> {
         let date = self.find_text(row, field).map(|text| parse_date(text, self.date_order));
         date.transpose().map_err(|error| self.create_error(row, field, error))
     }
+}
+
+fn is_code(text: &&str) -> bool {
+    text.len() == 3 && text.bytes().all(|byte| byte.is_ascii_alphabetic())
 }

@@ -13,7 +13,8 @@ use super::field::Field;
 use super::format::FormatOptions;
 use super::vocabulary::{RowStatus, VOCABULARY, WordList, fold_word};
 use crate::table::{
-    Column, DecimalError, Row, Table, TableError, is_blank, is_currency, normalize_keyword, parse_decimal,
+    Column, DecimalError, Row, Table, TableError, is_blank, is_common_currency_code, is_currency, normalize_keyword,
+    parse_decimal,
 };
 
 /// Each of them is looked at for every row.
@@ -204,9 +205,19 @@ pub(super) fn split_header(name: &str) -> (&str, Option<&str>) {
     (name, None)
 }
 
-/// Returns the currency that a `heading` such as `All amounts in USD` gives to all rows.
+/// Returns the currency that a `heading` such as `All amounts in USD` or `Receivables (USD)` gives to all rows.
 pub(super) fn find_heading_currency(heading: &str) -> Option<String> {
-    split_header(heading).1.filter(|_| VOCABULARY.words.currency_titles.has_phrase_of(heading)).map(Into::into)
+    let labels = [&VOCABULARY.words.currency_titles, &VOCABULARY.words.account_titles];
+    let has_label = labels.iter().any(|list| list.has_phrase_of(heading));
+    let words: Vec<_> = heading.split_whitespace().collect();
+    let find_code = |(index, word): (usize, &&str)| {
+        let follows_preposition = index > 0 && ["in", "en"].contains(&&*words[index - 1].to_lowercase());
+        let is_marked = has_label || follows_preposition || words.len() == 1 || word.ends_with([')', ']']);
+        let mut parts = word.split(|character: char| !character.is_alphanumeric());
+        parts.find(|part| is_marked && is_common_currency_code(part)).map(String::from)
+    };
+    let suffix = split_header(heading).1.filter(|_| VOCABULARY.words.currency_titles.has_phrase_of(heading));
+    suffix.map(Into::into).or_else(|| words.iter().enumerate().find_map(find_code))
 }
 
 /// Returns the type of the first conclusive value of each of `columns`, in one pass over `table`.

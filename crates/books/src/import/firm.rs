@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use jiff::civil::Date;
 use sinbrook_protocol::ledger::Document;
-use sinbrook_protocol::{LinkId, Time, TrustlineId};
+use sinbrook_protocol::{LinkId, TrustlineId};
 
+use super::exported_times::ExportedTimes;
 use super::matching::CounterpartyIndex;
 use super::outcome::RowError;
 use super::preview::Account;
@@ -24,8 +25,8 @@ pub struct NodeView {
     pub queued_documents: BTreeMap<LinkId, Vec<Document>>,
     /// The trustlines that may still show an old disk.
     pub stale_links: BTreeSet<LinkId>,
-    /// The time up to which the set-offs of each trustline were exported for the accounting program.
-    pub export_times: BTreeMap<TrustlineId, Time>,
+    /// The times whose set-offs were exported for the accounting program, by trustline.
+    pub export_times: BTreeMap<TrustlineId, ExportedTimes>,
     /// The current date.
     pub today: Date,
 }
@@ -67,7 +68,7 @@ impl<'a> Firm<'a> {
     /// Returns the account of `link`, with its queued documents applied.
     pub fn load_account(&self, link: LinkId) -> Result<Account<'a>, ReportError> {
         let queued_documents = self.view.queued_documents.get(&link).map_or(&[][..], Vec::as_slice);
-        Account::load(self.receivables, self.get_trustline(link), queued_documents)
+        Account::load(self.receivables, self.get_trustline(link), queued_documents, self.view.today)
     }
 
     /// Fails if the books of `link` may lack a payment, which would then be booked twice.

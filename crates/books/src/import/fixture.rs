@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use sinbrook_protocol::TrustlineId;
-use sinbrook_protocol::ledger::{Document, DocumentBody};
+use sinbrook_protocol::ledger::{Document, DocumentBody, LEDGER_VERSIONS};
+
+use sinbrook_protocol::{LinkId, Time, TrustlineId};
 
 use super::*;
 use crate::report::Trustline;
@@ -30,7 +31,9 @@ impl Mill {
     pub fn new() -> Self {
         let today = jiff::civil::date(2027, 1, 1);
         let view = NodeView { names: vec!["Mill".into()], currency: "EUR".into(), today, ..NodeView::default() };
-        Self { network: Network::new(&["Mill", "Bakery", "Deli"]), view, ..Self::default() }
+        let mut network = Network::new(&["Mill", "Bakery", "Deli"]);
+        network.ledger_version = *LEDGER_VERSIONS.end();
+        Self { network, view, ..Self::default() }
     }
 
     /// Returns a mill that has imported `rows` of counterparty, number and amount.
@@ -43,12 +46,30 @@ impl Mill {
     /// Issues a document to the bakery.
     pub fn issue_document(&mut self, number: &str, body: DocumentBody) {
         self.network.issue_document(0, 1, number, body);
+        self.reconcile_holds();
+    }
+
+    /// Does what a node does after each saved credit.
+    fn reconcile_holds(&mut self) {
+        let ((ledger, snapshot), mut submissions) = (self.network.read_books(0), Vec::new());
+        let firm = Firm::new(&self.view, Receivables { snapshot: &snapshot, ledger: &ledger });
+        firm.load_account(LinkId(0)).unwrap().reconcile_import_holds(&mut submissions).unwrap();
+        for Document { number, body } in submissions.into_iter().map(|submission| submission.document.unwrap()) {
+            self.network.issue_document(0, 1, &number, body);
+        }
     }
 
     /// Sets off `units` of the bakery's debt.
     pub fn append_lift(&mut self, units: i64) {
         self.lift_count += 1;
         self.network.append_lift(0, 1, self.lift_count, units);
+    }
+
+    /// Records that the bakery's set-offs from `first_time` to `last_time` are the exported ones.
+    pub fn set_exported_times(&mut self, first_time: Time, last_time: Time) {
+        self.view
+            .export_times
+            .insert(self.network.get_trustline_id(1), ExportedTimes::from_period(first_time, last_time));
     }
 
     /// Returns the units that the bakery owes, and those of them that can be set off.
@@ -65,18 +86,25 @@ impl Mill {
     /// Returns `NUMBER RESULT` for each item, followed by its difference if it has one. It fails if the ledger refuses a
     /// document that the plan expects to be saved.
     pub fn import_files(&mut self, texts: &[&str], query: &str) -> Vec<String> {
+        let (submissions, results) = self.plan_files(texts, query);
+        self.documents.clear();
+        for Submission { link, document } in submissions {
+            let Ok(document) = document else { continue };
+            self.network.issue_document(0, link.get_index() + 1, &document.number, document.body.clone());
+            self.documents.push(document);
+        }
+        self.reconcile_holds();
+        results
+    }
+
+    /// Returns the submissions of an import and the results of [`Self::import_files`], and posts nothing.
+    pub fn plan_files(&mut self, texts: &[&str], query: &str) -> (Vec<Submission>, Vec<String>) {
         let format = FormatOptions { default_currency: Some(self.view.currency.clone()), ..parse_query(query) };
         let files = texts.iter().map(|text| parse_file(text.as_bytes(), &format).unwrap()).collect();
         let (ledger, mut snapshot) = self.network.read_books(0);
         Trustline::set_account_codes(&mut snapshot.trustlines, &self.account_codes);
         let firm = Firm::new(&self.view, Receivables { snapshot: &snapshot, ledger: &ledger });
         let plan = compare_files(&firm, files, &parse_query(query)).unwrap();
-        self.documents.clear();
-        for Submission { link, document } in plan.submissions.clone() {
-            let Ok(document) = document else { continue };
-            self.network.issue_document(0, link.get_index() + 1, &document.number, document.body.clone());
-            self.documents.push(document);
-        }
         self.settlements = plan.report[0].items.iter().filter_map(|row| row.difference?.kind).collect();
         self.messages = plan.report.iter().flat_map(|report| report.warnings.clone()).collect();
         let describe_row = |row: &ImportedItem| {
@@ -84,7 +112,8 @@ impl Mill {
             let number = row.saved_number.as_ref().unwrap_or(&row.item.number);
             format!("{number} {}{difference}", self.record_outcome(&row.outcome, &plan.submissions))
         };
-        plan.report.iter().flat_map(|report| &report.items).map(describe_row).collect()
+        let results = plan.report.iter().flat_map(|report| &report.items).map(describe_row).collect();
+        (plan.submissions, results)
     }
 
     /// Keeps the messages of `outcome`, and returns its error code or else its state.

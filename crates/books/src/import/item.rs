@@ -78,6 +78,12 @@ pub struct ImportItem {
     /// The amount before payments and credits, if the file has it.
     #[serde(skip)]
     pub(super) total: Option<Amount>,
+    /// The file keeps `amount` up to date with payments and credits.
+    #[serde(skip)]
+    pub(super) has_open_amount: bool,
+    /// `total` exceeds `amount` only by what an e-invoice states as prepaid.
+    #[serde(skip)]
+    pub(super) is_prepaid: bool,
     #[serde(skip)]
     pub(super) status: ItemStatus,
     /// What has lowered the open amount, if the file shows that.
@@ -149,6 +155,11 @@ impl ImportItem {
         }
         self.invoice.take_if(|_| self.kind == ItemKind::Invoice);
         Self { amount: self.amount.abs(), total: self.total.map(Amount::abs), ..self }
+    }
+
+    /// Returns whether payments or credits have closed it.
+    pub(super) fn is_paid(&self) -> bool {
+        matches!(self.status, ItemStatus::Closed(_)) && self.settlement.is_some() && !self.is_cancelled
     }
 
     pub(super) fn get_document_kind(&self) -> DocumentKind {

@@ -53,7 +53,19 @@ impl CounterpartyIndex {
         links
     }
 
-    /// Returns the only one of them.
+    /// Returns whether `name`, a parent of it or one of `aliases` is an account code.
+    pub fn has_code(&self, name: &str, aliases: &[String]) -> bool {
+        let mut names = list_customer_names(name).chain(aliases.iter().map(String::as_str));
+        names.any(|name| self.links_by_code.contains_key(&fold_case(name)))
+    }
+
+    /// Returns the name of a peer before `link` that `name` matches too.
+    pub fn find_earlier_peer(&self, name: &str, link: LinkId) -> Option<&str> {
+        let mut peers = self.peers_by_name.get(&split_legal_form(name).0)?.iter();
+        peers.find(|(other, peer_name)| *other < link && is_same_firm(name, peer_name)).map(|(_, name)| &**name)
+    }
+
+    /// Returns the only trustline of [`Self::find_links`].
     pub fn find_link(&self, name: &str, aliases: &[String]) -> Result<LinkId, RowError> {
         let links = self.find_links(name, aliases);
         match (links.first(), links.len()) {
@@ -75,8 +87,7 @@ impl CounterpartyIndex {
     pub fn find_customer_link(&self, name: &str, aliases: &[String]) -> Result<LinkId, RowError> {
         let is_conclusive =
             |result: &Result<_, RowError>| !matches!(result, Err(error) if error.code == "unknown_counterparty");
-        let parents = name.rmatch_indices(':').take(MAX_JOB_DEPTH).map(|(index, _)| &name[..index]);
-        let mut results = std::iter::once(name).chain(parents).map(|name| self.find_link(name, aliases));
+        let mut results = list_customer_names(name).map(|name| self.find_link(name, aliases));
         results.find(is_conclusive).unwrap_or_else(|| self.find_link(name, aliases))
     }
 
@@ -88,6 +99,11 @@ impl CounterpartyIndex {
         let links: BTreeSet<_> = peers.map(|(link, _)| *link).collect();
         links.first().copied().filter(|_| links.len() == 1)
     }
+}
+
+/// Returns `name`, and then the customers of which it may be a job.
+fn list_customer_names(name: &str) -> impl Iterator<Item = &str> {
+    std::iter::once(name).chain(name.rmatch_indices(':').take(MAX_JOB_DEPTH).map(|(index, _)| &name[..index]))
 }
 
 /// Returns whether two names have the same letters and digits, apart from a legal form that only one of them has.

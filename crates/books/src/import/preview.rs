@@ -1,6 +1,6 @@
 //! One customer's account as it will be once the outbox and the planned documents are saved.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use jiff::ToSpan;
 use jiff::civil::Date;
@@ -9,11 +9,13 @@ use sinbrook_protocol::ledger::{
 };
 use sinbrook_protocol::{Amount, LinkId, TrustlineId};
 
+use super::deductions::Deduction;
+use super::notes::{Note, NoteIndex};
 use super::outcome::{ImportState, RowOutcome, Submission};
 use super::state_copy::StateCopy;
 use crate::calendar::to_civil_date;
 use crate::numbers::get_number_key;
-use crate::report::receivables::{HeldShare, Receivable, Receivables, Reduction};
+use crate::report::receivables::{AppliedCredit, HeldShare, Receivable, Receivables, Reduction};
 use crate::report::{ReportError, Trustline};
 
 /// The start of the numbers of the holds that an import issues, and of the payments that earlier releases booked.
@@ -28,6 +30,11 @@ pub(super) fn is_near_date(recorded_date: Date, date: Date) -> bool {
     (recorded_date - date).get_days().abs() <= MAX_RECORDING_DELAY_DAYS
 }
 
+/// Returns the digits at the end of the number key `key`.
+pub(super) fn get_last_digits(key: &str) -> &str {
+    &key[key.trim_end_matches(|character: char| character.is_ascii_digit()).len()..]
+}
+
 /// This firm's receivables on one trustline.
 pub struct Account<'a> {
     pub(super) receivables: Receivables<'a>,
@@ -35,6 +42,9 @@ pub struct Account<'a> {
     pub link: LinkId,
     /// The trustline's id.
     pub id: TrustlineId,
+    /// The saved and the unsaved notes.
+    pub(super) notes: NoteIndex,
+    pub(super) today: Date,
     trustline: &'a Trustline,
     copy: StateCopy<'a>,
     /// The unsaved documents, and the saved ones that they have changed, by sequence number.
@@ -42,6 +52,8 @@ pub struct Account<'a> {
     /// The sequence numbers of the unsaved ones, by number key.
     unsaved_sequences: HashMap<String, Vec<u64>>,
     unsaved_reductions: Vec<Reduction>,
+    /// By the number of the invoice.
+    unsaved_credits: HashMap<String, Vec<AppliedCredit>>,
     /// By the number of the invoice.
     held_shares: HashMap<String, Vec<HeldShare>>,
     /// Whether each unsaved document is planned or queued, by kind and number.
@@ -53,22 +65,30 @@ impl<'a> Account<'a> {
         receivables: Receivables<'a>,
         trustline: &'a Trustline,
         queued_documents: &[Document],
+        today: Date,
     ) -> Result<Self, ReportError> {
         let mut account = Self {
             receivables,
             link: trustline.link,
             id: trustline.id,
+            notes: NoteIndex::default(),
+            today,
             trustline,
             copy: StateCopy::load(receivables, trustline.link)?,
             changed_documents: BTreeMap::new(),
             unsaved_sequences: HashMap::new(),
             unsaved_reductions: Vec::new(),
+            unsaved_credits: HashMap::new(),
             held_shares: HashMap::new(),
             is_planned: HashMap::new(),
         };
         for share in receivables.list_held_shares(trustline.link)? {
             account.held_shares.entry(share.invoice.clone()).or_default().push(share);
         }
+        receivables
+            .list_own_amendments(trustline.link)?
+            .iter()
+            .for_each(|document| account.notes.add_document(document));
         for document in queued_documents {
             // The rules refuse a document that the books have got since the outbox was read.
             account.apply_document(document, false)?.ok();
@@ -79,6 +99,16 @@ impl<'a> Account<'a> {
     /// Returns the version of the log protocol that both ends offer.
     pub fn get_ledger_version(&self) -> u16 {
         self.trustline.record.ledger_version
+    }
+
+    /// Returns whether no set-off passes a queued hold.
+    pub(super) fn can_defer_set_offs(&self) -> bool {
+        self.copy.can_defer_set_offs()
+    }
+
+    /// Returns whether no invoice is set off before its due date.
+    pub(super) fn waits_for_due_dates(&self) -> bool {
+        self.copy.state.get_set_off_terms().after_due_date
     }
 
     /// Returns the peer's current name.
@@ -117,11 +147,17 @@ impl<'a> Account<'a> {
 
     /// Returns the document of `kind` with exactly this `number`.
     pub fn find_exact(&self, kind: DocumentKind, number: &str) -> Result<Option<Receivable>, ReportError> {
+        if let Some(deduction) = self.resolve_deduction(kind, number)? {
+            return Ok(deduction.to_payment());
+        }
         Ok(self.find_similar_documents(kind, number)?.into_iter().find(|document| document.number == number))
     }
 
     /// Returns the content of a saved or unsaved document of this firm.
     pub fn find_document(&self, kind: DocumentKind, number: &str) -> Result<Option<Document>, ReportError> {
+        if let Some(deduction) = self.resolve_deduction(kind, number)? {
+            return Ok(deduction.to_document());
+        }
         self.copy.find_document(&DocumentKey { issuer: self.trustline.side, kind, number: number.into() })
     }
 
@@ -201,8 +237,21 @@ impl<'a> Account<'a> {
         Ok(reductions)
     }
 
-    /// Returns the payments that may record money of `first_date` or later, each with its value or booking date.
+    /// Returns the payments that may record money of `first_date` or later, each with its value or booking date. What an
+    /// import has deducted from an invoice counts as a payment of the day of that import.
     pub fn list_payments(&self, first_date: Date, today: Date) -> Result<Vec<(Receivable, Date)>, ReportError> {
+        let mut deductions = self.list_deductions()?;
+        deductions.retain(|deduction| deduction.date >= first_date || is_near_date(deduction.date, first_date));
+        let deducted = deductions.iter().filter_map(|deduction| Some((deduction.to_payment()?, deduction.date)));
+        Ok(deducted.chain(self.list_recorded_payments(first_date, today)?).collect())
+    }
+
+    /// Returns those of them that are documents.
+    pub(super) fn list_recorded_payments(
+        &self,
+        first_date: Date,
+        today: Date,
+    ) -> Result<Vec<(Receivable, Date)>, ReportError> {
         let first_date = first_date.min(today).saturating_sub(MAX_RECORDING_DELAY_DAYS.days());
         let unsaved = self.list_unsaved().filter(|document| document.kind == DocumentKind::Payment).cloned();
         let add_date = |payment: Receivable| {
@@ -221,6 +270,48 @@ impl<'a> Account<'a> {
         let result = self.apply_document(&document, true)?;
         submissions.push(Submission { link: self.link, document: result.map(|()| document) });
         Ok(submissions.len() - 1)
+    }
+
+    pub(super) fn has_note(&self, note: &Note) -> Result<bool, ReportError> {
+        Ok(self.find_document(DocumentKind::Limit, &note.to_document().number)?.is_some())
+    }
+
+    /// Plans `note` unless the trustline has it. Returns whether it is valid, which one with very long numbers is not.
+    pub(super) fn plan_note(&mut self, note: &Note, submissions: &mut Vec<Submission>) -> Result<bool, ReportError> {
+        let document = note.to_document();
+        let is_valid = document.validate().is_ok();
+        if is_valid && !self.has_note(note)? {
+            self.plan_document(document, submissions)?;
+        }
+        Ok(is_valid)
+    }
+
+    /// Returns the invoices that the saved or unsaved `payment` has paid, each with the amount, in that order.
+    pub(super) fn list_paid_invoices(&self, payment: &str) -> Result<Vec<(String, Amount)>, ReportError> {
+        let sequence = self.find_exact(DocumentKind::Payment, payment)?.and_then(|payment| payment.sequence);
+        if let Some(Deduction { invoice, amount, .. }) = self.resolve_deduction(DocumentKind::Payment, payment)? {
+            return Ok(Vec::from_iter(amount.map(|amount| (invoice.number, amount))));
+        }
+        let saved = sequence.map(|sequence| self.receivables.list_paid_invoices(self.link, sequence)).transpose()?;
+        let source = Some((DocumentKind::Payment, payment.to_owned()));
+        let unsaved = self.unsaved_reductions.iter().filter(|reduction| reduction.source == source);
+        Ok(saved.into_iter().flatten().chain(unsaved.map(|paid| (paid.invoice.clone(), paid.amount))).collect())
+    }
+
+    /// Returns the saved and unsaved credits after entry `sequence` whose own entries paid `invoice`, oldest first.
+    pub(super) fn list_later_credits(&self, invoice: &str, sequence: u64) -> Result<Vec<AppliedCredit>, ReportError> {
+        let saved = self.find_exact(DocumentKind::Invoice, invoice)?.filter(|saved| saved.remainder < saved.amount);
+        let list_saved = |invoice_sequence| self.receivables.list_later_credits(self.link, invoice_sequence, sequence);
+        let saved = saved.and_then(|saved| saved.sequence).map(list_saved).transpose()?.into_iter().flatten();
+        let unsaved = self.unsaved_credits.get(invoice).into_iter().flatten();
+        Ok(saved.chain(unsaved.filter(|credit| credit.sequence > sequence).cloned()).collect())
+    }
+
+    /// Returns the saved and unsaved invoices and credit notes whose number keys end with one of `suffixes`.
+    pub(super) fn list_by_last_digits(&self, suffixes: &HashSet<String>) -> Result<Vec<Receivable>, ReportError> {
+        let unsaved = (self.list_unsaved())
+            .filter(|document| suffixes.contains(get_last_digits(&get_number_key(&document.number))));
+        Ok(self.merge_documents(self.receivables.list_by_last_digits(self.link, suffixes)?, unsaved))
     }
 
     fn list_unsaved(&self) -> impl Iterator<Item = &Receivable> {
@@ -253,16 +344,26 @@ impl<'a> Account<'a> {
             return Ok(Err(rejection));
         }
         let (kind, number, sequence) = (document.get_kind(), &document.number, self.count_entries());
+        self.notes.add_document(document);
         self.is_planned.insert((kind, number.clone()), is_planned);
         if let Some(amount) = document.get_amount().filter(|_| kind != DocumentKind::Hold) {
             let date = document.get_date().map(to_civil_date);
             self.changed_documents.insert(sequence, Receivable::new(self.link, kind, number.clone(), amount, date));
             self.unsaved_sequences.entry(get_number_key(number)).or_default().push(sequence);
         }
+        let mut credits = HashMap::<_, AppliedCredit>::new();
         for (source, item, amount) in payments {
+            let is_own_entry = source == Some(sequence);
             let source = source.map(|source| self.reduce_remainder(source, amount)).transpose()?.flatten();
             let (source, booked_at) = (source.map(|credit| (credit.kind, credit.number)), self.copy.state.booked_at);
             let invoice = self.reduce_remainder(item, amount)?.filter(|item| item.kind == DocumentKind::Invoice);
+            if let Some(&Receivable { number: ref invoice, remainder, .. }) = invoice.as_ref().filter(|_| is_own_entry)
+            {
+                let (number, [paid_amount, released_amount]) = (number.clone(), [Amount::ZERO; 2]);
+                let empty = AppliedCredit { sequence, kind, number, paid_amount, released_amount, remainder };
+                let credit = credits.entry(invoice.clone()).or_insert(empty);
+                (credit.paid_amount, credit.remainder) = (credit.paid_amount + amount, remainder);
+            }
             self.unsaved_reductions.extend(invoice.map(|invoice| Reduction {
                 invoice: invoice.number,
                 amount,
@@ -274,13 +375,18 @@ impl<'a> Account<'a> {
             let Some(Receivable { number: invoice, .. }) = self.find_by_sequence(item)? else { continue };
             let shares = self.held_shares.entry(invoice.clone()).or_default();
             match shares.iter_mut().find(|share| share.hold_sequence == hold_sequence) {
-                Some(share) => share.amount += amount,
+                Some(share) => {
+                    share.amount += amount;
+                    let credit = credits.get_mut(&invoice).filter(|_| share.hold.starts_with(IMPORT_NUMBER_PREFIX));
+                    credit.into_iter().for_each(|credit| credit.released_amount -= amount);
+                }
                 None => {
                     shares.push(HeldShare { hold: number.clone(), hold_sequence, invoice, amount, is_announced: false })
                 }
             }
             shares.retain(|share| share.amount > Amount::ZERO);
         }
+        credits.into_iter().for_each(|(invoice, credit)| self.unsaved_credits.entry(invoice).or_default().push(credit));
         Ok(Ok(()))
     }
 

@@ -44,10 +44,18 @@ impl<'a> StateCopy<'a> {
             EntryRules::from_ledger_version(receivables.snapshot.get_link_trustline(link).record.ledger_version);
         let mut copy = Self { state: receivables.read_state(link)?, rules, store };
         copy.state.reservations.clear();
+        // An unsaved invoice then stays open, so that a hold can be planned that defers its set-off.
+        if copy.can_defer_set_offs() {
+            copy.state.parties.0.iter_mut().for_each(|party| party.set_off.is_enabled = false);
+        }
         if copy.state.has_version_1_rules() {
             copy.apply_operation(Side::Sequencer, Operation::Upgrade { version: 2 }, &mut |_| ())??;
         }
         Ok(copy)
+    }
+
+    pub fn can_defer_set_offs(&self) -> bool {
+        self.rules != EntryRules::Version3
     }
 
     /// Returns whether the ledger accepts `operation` as the next entry of `author`.

@@ -66,6 +66,10 @@ pub(super) struct Words {
     pub other_parties: WordList,
     pub factor_names: WordList,
     pub collection_phrases: WordList,
+    pub future_phrases: WordList,
+    pub paid_phrases: WordList,
+    pub remark_columns: WordList,
+    pub neutral_parties: WordList,
     pub settlement_phrases: WordList,
     pub receipt_phrases: WordList,
     pub deliveries: WordList,
@@ -76,6 +80,7 @@ pub(super) struct Words {
     pub other_titles: WordList,
     pub conjunctions: WordList,
     pub currency_titles: WordList,
+    pub account_titles: WordList,
 }
 
 /// The kind of transaction in a row.

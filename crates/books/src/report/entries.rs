@@ -13,6 +13,7 @@ use super::FirmHistory;
 use super::firms::Firm;
 use super::settings::SettingChanges;
 use crate::calendar::{to_civil_date, to_timestamp};
+use crate::import::find_note_text;
 
 /// One change of a trustline. Both ends show it identically.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -45,6 +46,9 @@ pub enum EntryContent {
     },
     Limit {
         issuer: String,
+        /// What the issuer's node has noted about its invoices. Such an entry changes no terms.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        note: Option<String>,
         #[serde(flatten)]
         changes: Box<SettingChanges>,
     },
@@ -173,7 +177,7 @@ fn describe_document(document: Document, side: Side, firms: &Sides<Firm>, held: 
             let issuer = changes.name.clone().unwrap_or(issuer);
             match document.get_kind() {
                 DocumentKind::Open => EntryContent::Open { issuer, changes },
-                _ => EntryContent::Limit { issuer, changes },
+                _ => EntryContent::Limit { issuer, note: find_note_text(&document).map(Into::into), changes },
             }
         }
         DocumentBody::Invoice { amount, issue_date, due_date } => {

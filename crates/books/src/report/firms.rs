@@ -141,7 +141,7 @@ impl Snapshot {
     }
 
     /// Returns the name under which the peer of `link` opened its side. Accounts are named after it, as it cannot change.
-    pub(super) fn read_first_peer_name(&self, ledger: &dyn LedgerReader, link: LinkId) -> Result<String, ReportError> {
+    pub(crate) fn read_first_peer_name(&self, ledger: &dyn LedgerReader, link: LinkId) -> Result<String, ReportError> {
         let side = self.trustlines[link.get_index()].side.get_opposite();
         let history = self.read_firm_history(ledger, link)?;
         let mut names = history.versions.iter().map(|version| &version.firms[side].name);

@@ -1,15 +1,18 @@
 //! What an import reads from the books: the documents that this firm has issued, and what has paid or holds them.
 
+use std::collections::HashSet;
+
 use jiff::civil::Date;
 use rusqlite::{Params, Row, params};
-use sinbrook_protocol::ledger::{DocumentKind, TrustlineState};
+use sinbrook_protocol::ledger::{Document, DocumentKind, TrustlineState};
 use sinbrook_protocol::{Amount, LinkId, Time, TrustlineId};
 
-use super::database::{EntryId, ItemKind};
+use super::database::{EntryId, HistoryEventKind, ItemKind};
 use super::period::get_day_start;
 use super::projection::read_state;
 use super::{LedgerReader, ReportError, Snapshot};
 use crate::calendar::{to_civil_date, to_protocol_date};
+use crate::import::IMPORT_NUMBER_PREFIX;
 use crate::numbers::{get_number_key, remove_year};
 use crate::sql::query_rows;
 
@@ -59,6 +62,30 @@ pub(crate) struct Reduction {
     pub booked_at: Time,
     /// The kind and number of the credit note or payment, or `None` for a set-off.
     pub source: Option<(DocumentKind, String)>,
+}
+
+/// A part of this firm's credit note or payment that was cancelled against a debt of this firm.
+#[derive(Clone, Debug)]
+pub(crate) struct Refund {
+    /// The number of that credit.
+    pub credit: String,
+    pub amount: Amount,
+    pub booked_at: Time,
+    /// A lift cancelled it, so a notice has it.
+    pub is_set_off: bool,
+}
+
+/// What the entry of a payment or a credit note did to one invoice.
+#[derive(Clone, Debug)]
+pub(crate) struct AppliedCredit {
+    pub sequence: u64,
+    pub kind: DocumentKind,
+    pub number: String,
+    pub paid_amount: Amount,
+    /// By how much the ledger lowered the holds of imports.
+    pub released_amount: Amount,
+    /// That of the invoice afterwards.
+    pub remainder: Amount,
 }
 
 /// A part of an invoice that one hold covers.
@@ -140,10 +167,81 @@ impl Receivables<'_> {
         Ok(query_rows(&self.snapshot.connection, sql, [], |row| row.get(0))?)
     }
 
-    /// Returns the last saved invoice of `link`.
-    pub(crate) fn find_latest_invoice(self, link: LinkId) -> Result<Option<Receivable>, ReportError> {
-        let filter = "kind = 0 AND id BETWEEN ? AND ? ORDER BY id DESC LIMIT 1";
-        Ok(self.query_receivables(filter, EntryId::get_range(Some(link)))?.pop())
+    /// Returns the invoices and credit notes of `link` whose number keys end with exactly one of the digit `suffixes`.
+    pub(crate) fn list_by_last_digits(
+        self,
+        link: LinkId,
+        suffixes: &HashSet<String>,
+    ) -> Result<Vec<Receivable>, ReportError> {
+        let filter =
+            "+kind < 2 AND id BETWEEN ? AND ? AND substr(number_key, length(rtrim(number_key, '0123456789')) + 1)
+                      IN (SELECT value FROM json_each(?))";
+        let (first_id, last_id) = EntryId::get_range(Some(link));
+        self.query_receivables(filter, params![first_id, last_id, serde_json::to_string(suffixes)?])
+    }
+
+    /// Returns this firm's changes of terms and its notes on `link`, oldest first.
+    pub(crate) fn list_own_amendments(self, link: LinkId) -> Result<Vec<Document>, ReportError> {
+        let trustline = self.snapshot.get_link_trustline(link);
+        let mut entries =
+            self.ledger.find_documents(link, DocumentKind::Limit, trustline.record.state.head.entry_count)?;
+        entries.retain(|stored| stored.entry.get_author() == trustline.side);
+        entries.sort_by_key(|stored| stored.sequence);
+        Ok(entries.into_iter().filter_map(|stored| Some(stored.into_document_record()?.document)).collect())
+    }
+
+    /// Returns the number of each invoice that the credit in entry `sequence` of `link` has paid, with the amount.
+    pub(crate) fn list_paid_invoices(self, link: LinkId, sequence: u64) -> Result<Vec<(String, Amount)>, ReportError> {
+        let sql = "SELECT number, allocations.amount FROM allocations CROSS JOIN items ON id = item_id
+                   WHERE entry_id BETWEEN ?1 AND ?2 AND source_id = ?1 AND kind = 0 ORDER BY entry_id, item_id";
+        let ids = [EntryId::new(link, sequence).0, EntryId::get_range(Some(link)).1];
+        Ok(query_rows(&self.snapshot.connection, sql, ids, |row| Ok((row.get(0)?, Amount(row.get(1)?))))?)
+    }
+
+    /// Returns the credits after entry `sequence` of `link` whose own entries paid the invoice in `invoice_sequence`.
+    pub(crate) fn list_later_credits(
+        self,
+        link: LinkId,
+        invoice_sequence: u64,
+        sequence: u64,
+    ) -> Result<Vec<AppliedCredit>, ReportError> {
+        let sql = "SELECT entry_id, kind, number, allocations.amount, allocations.remainder,
+                       (SELECT ifnull(sum(amount), 0) FROM invoice_events AS events WHERE events.item_id = ?1
+                        AND events.entry_id = allocations.entry_id AND events.kind = ?4 AND events.number GLOB ?5)
+                   FROM items CROSS JOIN allocations ON (entry_id, source_id, item_id) = (+id, +id, ?1)
+                   WHERE id > ?2 AND id <= ?3 AND +kind IN (1, 2) ORDER BY id";
+        let decode_row = |row: &Row<'_>| {
+            Ok(AppliedCredit {
+                sequence: EntryId(row.get(0)?).get_sequence(),
+                kind: to_document_kind(row.get(1)?),
+                number: row.get(2)?,
+                paid_amount: Amount(row.get(3)?),
+                remainder: Amount(row.get(4)?),
+                released_amount: Amount(row.get(5)?),
+            })
+        };
+        let [invoice_id, first_id] = [invoice_sequence, sequence].map(|sequence| EntryId::new(link, sequence).0);
+        let (last_id, pattern) = (EntryId::get_range(Some(link)).1, format!("{IMPORT_NUMBER_PREFIX}*"));
+        let parameters = (invoice_id, first_id, last_id, HistoryEventKind::Release, pattern);
+        Ok(query_rows(&self.snapshot.connection, sql, parameters, decode_row)?)
+    }
+
+    /// Returns the parts of this firm's credit notes and payments on `link` that have paid no invoice since
+    /// `first_date`, because a lift or a credit of the peer cancelled them.
+    pub(crate) fn list_refunds(self, link: LinkId, first_date: Date) -> Result<Vec<Refund>, ReportError> {
+        let sql = "SELECT iif(item.direction = 0, item.number, source.number), allocations.amount,
+                          allocations.booked_at, 3 IN (item.kind, source.kind)
+                   FROM allocations CROSS JOIN items AS item ON item.id = item_id
+                   CROSS JOIN items AS source ON source.id = source_id
+                   WHERE entry_id BETWEEN ? AND ? AND allocations.booked_at >= ? AND item.kind > 0
+                   AND item.direction != source.direction AND iif(item.direction = 0, item.kind, source.kind) < 3";
+        let decode_row = |row: &Row<'_>| {
+            let (amount, booked_at) = (Amount(row.get(1)?), Time(row.get(2)?));
+            Ok(Refund { credit: row.get(0)?, amount, booked_at, is_set_off: row.get(3)? })
+        };
+        let ((first_id, last_id), first_time) =
+            (EntryId::get_range(Some(link)), get_day_start(to_protocol_date(first_date)));
+        Ok(query_rows(&self.snapshot.connection, sql, [first_id, last_id, first_time.0], decode_row)?)
     }
 
     /// Returns the payments of `link` that were saved on `first_date` or later, oldest first.

@@ -25,6 +25,11 @@ pub fn is_currency(text: &str) -> bool {
     (text.len() == 3 && text.bytes().all(|byte| byte.is_ascii_uppercase())) || find_symbol_codes(text).is_some()
 }
 
+/// Returns whether `text` is the code of a common currency. Other capitals may be any abbreviation.
+pub fn is_common_currency_code(text: &str) -> bool {
+    SYMBOLS.iter().any(|(_, codes)| codes.split(' ').any(|code| code == text))
+}
+
 /// Returns the code or symbol before or after the digits of an amount such as `-US$12.50` or `12,50 kr.`.
 pub fn find_currency(amount: &str) -> Option<&str> {
     let is_digit = |character: char| character.is_ascii_digit();

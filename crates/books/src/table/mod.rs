@@ -23,7 +23,7 @@ use std::borrow::Cow;
 use std::fmt::Display;
 use std::io::Read;
 
-pub use currency::{denotes_currency, find_currency, is_currency};
+pub use currency::{denotes_currency, find_currency, is_common_currency_code, is_currency};
 pub use decimal::{DecimalError, DecimalSeparator, parse_decimal};
 use encoding_rs::{Encoding, UTF_8};
 use sinbrook_protocol::Amount;

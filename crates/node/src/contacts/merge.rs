@@ -4,6 +4,8 @@
 
 use std::collections::BTreeMap;
 
+use sinbrook_books::import::ExportedTimes;
+
 use super::{Contacts, PeerKeys};
 
 const CONFLICT_NOTE: &str = "the restored backup and the data directory approve different keys";
@@ -44,7 +46,7 @@ impl Contacts {
             }
         }
         merge_maps(&mut self.confirmed_layouts, confirmed_layouts, |own, _| own);
-        merge_maps(&mut self.export_times, export_times, Ord::max);
+        merge_maps(&mut self.export_times, export_times, ExportedTimes::merge_times);
         // A backup has only accepted invitations.
         self.invitations.extend(invitations);
         self.used_invitations.extend(used_invitations);

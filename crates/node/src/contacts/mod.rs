@@ -14,7 +14,7 @@ use std::path::Path;
 use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
-use sinbrook_books::import::ConfirmedLayouts;
+use sinbrook_books::import::{ConfirmedLayouts, ExportedTimes};
 use sinbrook_books::table::is_equal_ignoring_case;
 use sinbrook_protocol::ledger::SetOffTerms;
 use sinbrook_protocol::{Node, PublicKey, Time, TrustlineId};
@@ -42,9 +42,9 @@ pub struct Contacts {
     /// The layouts of CSV files that the owner has confirmed.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub confirmed_layouts: ConfirmedLayouts,
-    /// The time up to which the set-offs of each trustline were exported for the accounting system.
+    /// The times whose set-offs were exported for the accounting system, by trustline.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub export_times: BTreeMap<TrustlineId, Time>,
+    pub export_times: BTreeMap<TrustlineId, ExportedTimes>,
     /// The invitations that this firm made, by id.
     pub invitations: BTreeMap<String, IssuedInvitation>,
     /// The invitations that this firm accepted, and whose inviter's answer has yet to arrive, by the inviter's key.

@@ -14,6 +14,7 @@ mod documents;
 mod draining;
 mod format;
 mod import;
+mod import_effects;
 mod invitations;
 mod keys;
 mod limits;

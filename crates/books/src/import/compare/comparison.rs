@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use sinbrook_protocol::ledger::Document;
 use sinbrook_protocol::{Amount, LinkId};
 
-use super::identity::ListedNumbers;
+use super::credit_notes::CreditNoteEvidence;
+use super::identity::{ListedNumbers, QueuedDocuments};
 use super::report::{CompareOptions, ImportedItem};
 use crate::import::firm::Firm;
 use crate::import::item::{ImportItem, ItemStatus};
@@ -18,6 +19,7 @@ pub(super) struct Comparison<'a> {
     pub firm: &'a Firm<'a>,
     pub options: &'a CompareOptions,
     pub listed_numbers: &'a ListedNumbers,
+    pub queued: &'a QueuedDocuments,
     pub account: Account<'a>,
     pub findings: &'a mut Findings,
 }
@@ -39,19 +41,24 @@ pub(super) struct IdentifiedRows<'r> {
     pub known_invoices: Vec<&'r mut ImportedItem>,
     /// Also the paid ones, which a saved credit note may have paid.
     pub new_invoices: Vec<&'r mut ImportedItem>,
+    /// Also the unclear ones.
     pub new_credit_notes: Vec<&'r mut ImportedItem>,
     /// The saved credit notes that name no invoice, each with the amount that the files show as unapplied.
     pub known_credit_notes: Vec<(Receivable, Amount)>,
+    pub evidence: CreditNoteEvidence,
 }
 
 /// An invoice that the node has, beside its row.
 pub(super) struct KnownInvoice<'r> {
     pub row: &'r mut ImportedItem,
+    /// Its remainder includes that of `restored_parts`.
     pub saved: Receivable,
+    /// What other invoices restore of it after returned payments.
+    pub restored_parts: Vec<Receivable>,
     /// The files say how much of it is open.
     pub is_stated: bool,
     pub reductions: Vec<Reduction>,
-    /// The part of the remainder that is not really open.
+    /// What the file has deducted and the node has not. It may exceed the remainder.
     pub difference: Amount,
     /// What the node has applied to it and the file has not.
     pub surplus: Amount,

@@ -2,19 +2,21 @@
 
 use std::collections::HashSet;
 
+use jiff::civil::Date;
 use sinbrook_protocol::Amount;
-use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind, HoldReason, ReleaseTarget};
+use sinbrook_protocol::ledger::{DocumentBody, DocumentKind};
 
 use super::comparison::{Comparison, IdentifiedRows, KnownInvoice};
+use super::credits::spread_amount;
 use super::report::{Difference, ImportedItem};
+use crate::calendar::to_protocol_date;
+use crate::import::holds::HoldTarget;
 use crate::import::item::{ImportItem, ItemStatus, SettlementKind};
 use crate::import::outcome::{ImportState, RowError};
-use crate::import::preview::IMPORT_NUMBER_PREFIX;
+use crate::import::preview::Account;
 use crate::numbers::get_number_key;
 use crate::report::ReportError;
-
-/// The number of a hold quotes at most this much of the invoice's number, so that it stays valid.
-const MAX_QUOTED_NUMBER_BYTES: usize = 150;
+use crate::report::receivables::{Receivable, Reduction};
 
 impl Comparison<'_> {
     /// Holds the differences of the known invoices, also of those that are in no file.
@@ -31,14 +33,22 @@ impl Comparison<'_> {
         let is_partly_open = |item: &ImportItem, amount| (Amount(1)..amount).contains(&item.amount);
         let may_involve_credit = !(rows.known_credit_notes.is_empty() && payments.is_empty())
             || self.account.get_balance() < Amount::ZERO
-            || listed.iter().any(|(row, saved, _)| is_partly_open(&row.item, saved.remainder))
-            || rows.new_invoices.iter().any(|row| is_partly_open(&row.item, row.item.total.unwrap_or_default()));
+            || listed.iter().any(|(row, saved, _)| is_partly_open(&row.item, saved.amount))
+            || rows.new_invoices.iter().any(|row| row.item.amount < row.item.total.unwrap_or_default());
         // An invoice that nothing has paid matters only if it may get a hold.
         let may_hold = self.options.complete || !(rows.known_credit_notes.is_empty() && payments.is_empty());
         let documents =
             if may_involve_credit || may_hold { self.account.list_open_documents(may_hold)? } else { Vec::new() };
         let (mut unlisted, credits): (Vec<_>, Vec<_>) =
             documents.into_iter().partition(|saved| saved.kind == DocumentKind::Invoice);
+        // The files know restored debt by the numbers of the original invoices.
+        let restoring: Vec<_> =
+            unlisted.extract_if(.., |saved| self.account.notes.restored_parts.contains_key(&saved.number)).collect();
+        for (number, _) in restoring.iter().flat_map(|saved| &self.account.notes.restored_parts[&saved.number]) {
+            if unlisted.iter().all(|saved| saved.number != *number) {
+                unlisted.extend(self.account.find_exact(DocumentKind::Invoice, number)?);
+            }
+        }
         let listed_numbers: HashSet<_> = listed.iter().map(|(_, saved, _)| &saved.number).collect();
         unlisted
             .retain(|saved| !listed_numbers.contains(&saved.number) && (may_hold || saved.remainder < saved.amount));
@@ -63,11 +73,16 @@ impl Comparison<'_> {
         for (row, saved, is_stated) in pairs {
             let (reductions, [difference, surplus]) =
                 (reductions.remove(&saved.number).unwrap_or_default(), [Amount::ZERO; 2]);
-            invoices.push(KnownInvoice { row, saved, is_stated, reductions, difference, surplus, cause: None });
+            let (restored_parts, cause) = Default::default();
+            let mut invoice =
+                KnownInvoice { row, saved, restored_parts, is_stated, reductions, difference, surplus, cause };
+            self.add_restored_parts(&mut invoice)?;
+            invoices.push(invoice);
         }
-        self.compute_differences(&mut invoices);
+        self.compute_differences(&mut invoices)?;
+        let mut receipt_notes = Vec::new();
         if may_involve_credit {
-            self.reconcile_credits(
+            receipt_notes = self.reconcile_credits(
                 &mut invoices,
                 &mut rows.new_invoices,
                 &rows.known_credit_notes,
@@ -75,15 +90,42 @@ impl Comparison<'_> {
                 &credits,
             )?;
         }
-        invoices.into_iter().try_for_each(|invoice| self.hold_difference(invoice))?;
+        for mut invoice in invoices {
+            self.check_due_date(&mut invoice)?;
+            self.hold_difference(invoice)?;
+        }
+        for note in receipt_notes {
+            self.account.plan_note(&note, &mut self.findings.submissions)?;
+        }
         self.findings.unlisted_rows.extend(unlisted_rows.into_iter().filter(|row| row.difference.is_some()));
         Ok(())
     }
 
+    /// Makes all of `invoice` a difference while the file has a later due date than the one by which it would be set off.
+    fn check_due_date(&self, invoice: &mut KnownInvoice) -> Result<(), ReportError> {
+        let is_relevant = |date: &Date| *date > self.firm.view.today && self.account.waits_for_due_dates();
+        let Some(date) = invoice.row.item.due_date.filter(is_relevant) else { return Ok(()) };
+        let document = self.account.find_document(DocumentKind::Invoice, &invoice.saved.number)?;
+        if let Some(DocumentBody::Invoice { issue_date, due_date, .. }) = document.map(|document| document.body)
+            && due_date.or(issue_date) < Some(to_protocol_date(date))
+            && invoice.difference < invoice.saved.remainder
+        {
+            invoice.difference = invoice.saved.remainder;
+            invoice.cause =
+                Some(format!("the file moves its due date to {date} (from then on, --release ends the hold)"));
+        }
+        Ok(())
+    }
+
     fn hold_difference(&mut self, invoice: KnownInvoice) -> Result<(), ReportError> {
-        let KnownInvoice { row, saved, difference: amount, cause, .. } = invoice;
-        let held_amount = self.release_excess_holds(row, &saved.number, amount)?;
-        if saved.sequence.is_none() && (amount > Amount::ZERO || row.item.status != ItemStatus::Open) {
+        let KnownInvoice { row, saved, restored_parts, difference, cause, .. } = invoice;
+        let amount = difference.min(saved.remainder);
+        self.update_holds(row, &saved, &restored_parts, amount)?;
+        let is_hold_in_time = amount > Amount::ZERO && self.account.can_defer_set_offs();
+        if saved.sequence.is_none()
+            && !is_hold_in_time
+            && (amount > Amount::ZERO || row.item.status != ItemStatus::Open)
+        {
             let message = format!(
                 "invoice {:?} is queued, and can be set off before a hold is saved; `sinbrook withdraw` deletes it",
                 saved.number
@@ -105,48 +147,92 @@ impl Comparison<'_> {
         );
         (row.difference, row.outcome.error) = (Some(Difference { amount, kind }), None);
         row.outcome.set_state(ImportState::Held, message);
-        if held_amount >= amount {
-            return Ok(());
-        }
-        let quoted_number = &saved.number[..saved.number.floor_char_boundary(MAX_QUOTED_NUMBER_BYTES)];
-        let number = format!("{IMPORT_NUMBER_PREFIX}{quoted_number} #{}", self.account.count_entries());
-        let body = DocumentBody::Hold {
-            amount: amount - held_amount,
-            reason: HoldReason::Receivable,
-            invoices: vec![saved.number],
-        };
-        self.plan_document(row, Document { number, body })
+        Ok(())
     }
 
-    /// Handles earlier imports' holds beyond `difference`, and returns what stays held. They end only on request,
-    /// because the file may be older than the one that caused them.
-    fn release_excess_holds(
+    /// Holds `difference` of `invoice`, whose remainder includes that of `restored_parts`. Earlier imports' holds beyond
+    /// it end only on request, because the file may be older than the one that caused them.
+    fn update_holds(
         &mut self,
         row: &mut ImportedItem,
-        invoice: &str,
+        invoice: &Receivable,
+        restored_parts: &[Receivable],
         difference: Amount,
-    ) -> Result<Amount, ReportError> {
-        let held_amount = self.account.list_own_holds(invoice).map(|share| share.amount).sum();
-        let holds: Vec<_> = self
-            .account
-            .list_own_holds(invoice)
-            .filter(|share| share.hold.starts_with(IMPORT_NUMBER_PREFIX))
-            .cloned()
-            .collect();
-        let import_amount: Amount = holds.iter().map(|share| share.amount).sum();
-        let is_listed = self.listed_numbers.contains(&(Some(self.account.link), get_number_key(invoice)));
-        if import_amount <= difference || row.is_refused() || !is_listed {
-            return Ok(held_amount);
+    ) -> Result<(), ReportError> {
+        let own_remainder = invoice.remainder - restored_parts.iter().map(|part| part.remainder).sum();
+        let parts = restored_parts.iter().map(|part| (&part.number, part.remainder));
+        let (targets, remainders): (Vec<_>, Vec<_>) = (std::iter::once((&invoice.number, own_remainder)).chain(parts))
+            .map(|(number, remainder)| (HoldTarget::new(number, &invoice.number), remainder))
+            .unzip();
+        let sum_holds = |account: &Account| {
+            targets.iter().map(|target| account.derive_held_amount(target)).sum::<Result<Amount, _>>()
+        };
+        let held_amount = sum_holds(&self.account)?.min(invoice.remainder);
+        let is_listed = self.listed_numbers.contains(&(Some(self.account.link), get_number_key(&invoice.number)));
+        if held_amount == difference || (held_amount > difference && (row.is_refused() || !is_listed)) {
+            return Ok(());
         }
-        if !self.options.release {
+        if held_amount > difference && !self.options.release {
             let advice = "if this file is the latest export, import it again with --release";
-            row.outcome.set_state(ImportState::Held, format!("an earlier import holds {import_amount}; {advice}"));
-            return Ok(held_amount);
+            row.outcome.set_state(ImportState::Held, format!("an earlier import holds {held_amount}; {advice}"));
+            return Ok(());
         }
-        row.outcome.set_state(ImportState::New, format!("the hold of {import_amount} is released"));
-        for share in holds {
-            self.plan_document(row, Document { number: share.hold, body: DocumentBody::Release(ReleaseTarget::Hold) })?;
+        for (target, amount) in targets.iter().zip(spread_amount(difference, &remainders, &[])) {
+            let index = self.account.plan_import_hold(target, amount, &mut self.findings.submissions)?;
+            row.outcome.submission_index = index.or(row.outcome.submission_index);
         }
-        Ok(held_amount - import_amount)
+        if held_amount > difference {
+            row.outcome.set_state(ImportState::New, format!("the hold of {held_amount} is released"));
+        }
+        let kept_amount = sum_holds(&self.account)?;
+        if kept_amount > difference {
+            self.findings.warnings.push(format!(
+                "{kept_amount} of invoice {:?} stays held, because the node of {:?} has an earlier release, which cannot lower a \
+                 hold without a gap",
+                invoice.number,
+                self.account.get_peer_name()
+            ));
+        }
+        Ok(())
+    }
+
+    /// Holds at least `amount` of the invoice with `number`, which credit notes that are not posted may lower.
+    pub(super) fn hold_doubtful_credit(&mut self, number: &str, amount: Amount) -> Result<(), ReportError> {
+        let Some(invoice) = self.account.find_exact(DocumentKind::Invoice, number)? else { return Ok(()) };
+        let (target, amount) = (HoldTarget::new(number, number), amount.min(invoice.remainder));
+        let mut row = self.build_row(invoice, None);
+        if self.account.derive_held_amount(&target)? < amount {
+            row.outcome.submission_index =
+                self.account.plan_import_hold(&target, amount, &mut self.findings.submissions)?;
+        }
+        row.difference = Some(Difference { amount, kind: Some(SettlementKind::CreditNote) });
+        row.outcome.set_state(ImportState::Held, format!("a refused credit note may lower it, so {amount} is held"));
+        self.findings.unlisted_rows.extend((amount > Amount::ZERO).then_some(row));
+        Ok(())
+    }
+
+    /// Makes `invoice` what it would be if its returned payments had never been booked.
+    fn add_restored_parts(&self, invoice: &mut KnownInvoice) -> Result<(), ReportError> {
+        invoice.restored_parts = self.account.list_restored_parts(&invoice.saved.number)?;
+        for part in &invoice.restored_parts {
+            invoice.saved.remainder += part.remainder;
+            let mut paid_amount = part.amount - part.remainder;
+            let later =
+                self.account.list_reductions(part.sequence.as_slice())?.remove(&part.number).unwrap_or_default();
+            // The latest payment of exactly that amount is the returned one, or else the latest ones are.
+            let mut payments: Vec<_> = (invoice.reductions.iter_mut().rev())
+                .filter(|reduction| matches!(reduction.source, Some((DocumentKind::Payment, _))))
+                .collect();
+            let amounts: Vec<_> = payments.iter().map(|payment| payment.amount).collect();
+            let shares = spread_amount(part.amount, &amounts, &[part.amount]);
+            payments.iter_mut().zip(shares).for_each(|(payment, share)| payment.amount -= share);
+            for reduction in later {
+                let amount = reduction.amount.min(paid_amount);
+                paid_amount -= amount;
+                invoice.reductions.push(Reduction { amount, ..reduction });
+            }
+            invoice.reductions.retain(|reduction| reduction.amount > Amount::ZERO);
+        }
+        Ok(())
     }
 }

@@ -1,13 +1,14 @@
 //! Decides whether a row is a document that the node has, although its number may be spelled differently or reused.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use jiff::civil::Date;
 use sinbrook_protocol::LinkId;
 
+use crate::calendar::to_civil_date;
 use crate::import::dates::is_date;
 use crate::import::firm::Firm;
-use crate::import::item::ImportItem;
+use crate::import::item::{ImportItem, ItemKind, ItemStatus};
 use crate::import::outcome::RowError;
 use crate::import::vocabulary::VOCABULARY;
 use crate::numbers::{append_year, get_number_key, remove_year};
@@ -25,6 +26,9 @@ const SPREADSHEET_DIGIT_COUNT: usize = 15;
 /// The number keys of all rows, each with its trustline if it has one.
 pub(super) type ListedNumbers = HashSet<(Option<LinkId>, String)>;
 
+/// The queued invoices and credit notes of all trustlines, by number key.
+pub(super) type QueuedDocuments = HashMap<String, Vec<Receivable>>;
+
 /// What a row is to the node.
 pub(super) enum DocumentMatch {
     /// This document.
@@ -39,8 +43,15 @@ pub(super) fn identify_item(
     mut candidates: Vec<Receivable>,
     is_distinct: impl Fn(Date) -> bool,
 ) -> Result<DocumentMatch, RowError> {
+    // A document without a date was not issued long after it was saved.
+    let find_date = |saved: &Receivable| {
+        let is_earlier = |booking_date: &Date| {
+            item.issue_date.is_some_and(|date| (date - *booking_date).get_days() >= MIN_REUSE_DAYS)
+        };
+        saved.issue_date.or(saved.booking_date.filter(is_earlier))
+    };
     let is_other_year = |saved: &mut Receivable| {
-        saved.issue_date.zip(item.issue_date).is_some_and(|(saved_date, date)| saved_date.year() != date.year())
+        find_date(saved).zip(item.issue_date).is_some_and(|(saved_date, date)| saved_date.year() != date.year())
     };
     let other_years: Vec<_> = candidates.extract_if(.., is_other_year).collect();
     if candidates.iter().any(|saved| remove_year(&saved.number) == item.number) {
@@ -57,7 +68,7 @@ pub(super) fn identify_item(
     let Some(date) = item.issue_date.filter(|_| !other_years.is_empty()) else {
         return Ok(DocumentMatch::New(item.number.clone()));
     };
-    for (saved, saved_date) in other_years.iter().filter_map(|saved| Some((saved, saved.issue_date?))) {
+    for (saved, saved_date) in other_years.iter().filter_map(|saved| Some((saved, find_date(saved)?))) {
         let has_equal_amount = [item.total, Some(item.amount)].contains(&Some(saved.amount));
         if !is_distinct(saved_date) && (has_equal_amount || (date - saved_date).get_days().abs() < MIN_REUSE_DAYS) {
             let message = format!(
@@ -73,23 +84,44 @@ pub(super) fn identify_item(
 
 /// Returns why `item` cannot be a later state of `saved`.
 pub(super) fn find_conflict(item: &ImportItem, saved: &Receivable) -> Option<RowError> {
+    let total =
+        item.total.or((!item.has_open_amount).then_some(item.amount)).filter(|_| item.status == ItemStatus::Open);
+    // A hold covers the lower total of an invoice only if the node has that much open.
+    let has_lower_total = total.is_some_and(|total| total < saved.amount - saved.credited_amount)
+        && (item.kind == ItemKind::CreditNote || (item.total.is_some() && item.amount > saved.remainder));
     let content = match saved.issue_date.zip(item.issue_date) {
         _ if item.amount > saved.amount => format!("the lower amount {}", saved.amount),
+        _ if has_lower_total => format!("the higher amount {}", saved.amount),
         Some((saved_date, date)) if saved_date != date => format!("the date {saved_date}"),
         _ => return None,
     };
     Some(RowError::new("conflict", format!("the node already has {:?} with {content}", saved.number)))
 }
 
-/// Finds `item` on a trustline to which no row assigns it.
+pub(super) fn index_queued_documents(firm: &Firm) -> QueuedDocuments {
+    let mut index = QueuedDocuments::new();
+    for (link, documents) in &firm.view.queued_documents {
+        for document in documents {
+            let Some(amount) = document.get_amount() else { continue };
+            let (number, date) = (document.number.clone(), document.get_date().map(to_civil_date));
+            let queued = Receivable::new(*link, document.get_kind(), number, amount, date);
+            index.entry(get_number_key(&document.number)).or_default().push(queued);
+        }
+    }
+    index
+}
+
+/// Finds `item` among the saved and the `queued` documents, on a trustline to which no row assigns it.
 pub(super) fn find_unlisted_document(
     firm: &Firm,
+    queued: &QueuedDocuments,
     item: &ImportItem,
     listed_numbers: &ListedNumbers,
 ) -> Result<Option<Receivable>, ReportError> {
     let key = get_number_key(&item.number);
-    let documents = firm.receivables.find_by_number(&key, None, SHARED_NUMBER_COUNT)?;
-    let is_shared = documents.len() == SHARED_NUMBER_COUNT as usize;
+    let mut documents = firm.receivables.find_by_number(&key, None, SHARED_NUMBER_COUNT)?;
+    documents.extend(queued.get(&key).into_iter().flatten().take(SHARED_NUMBER_COUNT as usize).cloned());
+    let is_shared = documents.len() >= SHARED_NUMBER_COUNT as usize;
     let is_same_document = |saved: &Receivable| {
         has_equal_content(item, saved)
             && saved.credited_amount < saved.amount

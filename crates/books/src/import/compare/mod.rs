@@ -1,9 +1,12 @@
 //! Compares files of invoices with the node, so that only what is really open can be cleared.
 
 mod comparison;
+mod counterparties;
+mod credit_notes;
 mod credits;
 mod differences;
 mod identity;
+mod receipts;
 mod report;
 mod set_offs;
 #[cfg(test)]
@@ -13,7 +16,8 @@ mod trustline;
 use std::collections::BTreeMap;
 
 use comparison::{Comparison, Findings};
-use identity::{ListedNumbers, find_unlisted_document};
+use counterparties::{get_counterparty, list_contested_names};
+use identity::{ListedNumbers, QueuedDocuments, find_unlisted_document, index_queued_documents};
 pub use report::{CompareOptions, Difference, ImportReport, ImportedItem};
 use sinbrook_protocol::LinkId;
 use sinbrook_protocol::currency::get_decimal_count;
@@ -40,11 +44,12 @@ pub fn compare_files(
     }
     let mut payments = Vec::new();
     let mut reports: Vec<_> = files.into_iter().map(|file| ImportReport::new(file, &mut payments)).collect();
-    let (groups, listed_numbers) = group_rows(firm, &mut reports, payments, options)?;
+    let queued = &index_queued_documents(firm);
+    let (groups, listed_numbers) = group_rows(firm, queued, &mut reports, payments, options)?;
     let mut findings = Findings::default();
     let compare_rows = |link, rows: TrustlineRows, findings: &mut Findings| {
-        Comparison { firm, options, listed_numbers: &listed_numbers, account: firm.load_account(link)?, findings }
-            .compare_rows(rows)
+        let account = firm.load_account(link)?;
+        Comparison { firm, options, listed_numbers: &listed_numbers, queued, account, findings }.compare_rows(rows)
     };
     groups.into_iter().try_for_each(|(link, rows)| compare_rows(link, rows, &mut findings))?;
     for (link, mut rows) in std::mem::take(&mut findings.readdressed_rows) {
@@ -62,6 +67,7 @@ pub fn compare_files(
 /// Assigns each row to its trustline, or refuses it.
 fn group_rows<'r>(
     firm: &Firm,
+    queued: &QueuedDocuments,
     reports: &'r mut [ImportReport],
     payments: Vec<ImportItem>,
     options: &CompareOptions,
@@ -75,8 +81,15 @@ fn group_rows<'r>(
         .map(|trustline| (trustline.link, <_>::default()))
         .collect();
     let (mut listed_numbers, mut unassigned_rows) = (ListedNumbers::new(), Vec::new());
-    for row in reports.iter_mut().flat_map(|report| &mut report.items) {
-        let link = firm.counterparties.find_customer_link(&row.item.counterparty, &row.item.counterparty_aliases);
+    let rows: Vec<_> = reports.iter_mut().flat_map(|report| &mut report.items).collect();
+    let find_link =
+        |item: &ImportItem| firm.counterparties.find_customer_link(&item.counterparty, &item.counterparty_aliases);
+    let links: Vec<_> = rows.iter().map(|row| find_link(&row.item)).collect();
+    let matched_rows = rows.iter().zip(&links).filter_map(|(row, link)| Some((&row.item, *link.as_ref().ok()?)));
+    let contested_names = list_contested_names(firm, queued, matched_rows)?;
+    for (row, link) in rows.into_iter().zip(links) {
+        let link = link
+            .and_then(|link| contested_names.get(&(link, get_counterparty(&row.item))).cloned().map_or(Ok(link), Err));
         listed_numbers.insert((link.as_ref().ok().copied(), get_number_key(&row.item.number)));
         match check_item(firm, &mut row.item, options).and(link) {
             Ok(link) => groups.entry(link).or_default().items.push(row),
@@ -86,7 +99,11 @@ fn group_rows<'r>(
     for (row, error) in unassigned_rows {
         // The customer of a closed invoice may have been renamed since it was imported.
         let may_be_saved = matches!(row.item.status, ItemStatus::Closed(_)) && error.code.ends_with("counterparty");
-        match may_be_saved.then(|| find_unlisted_document(firm, &row.item, &listed_numbers)).transpose()?.flatten() {
+        match may_be_saved
+            .then(|| find_unlisted_document(firm, queued, &row.item, &listed_numbers))
+            .transpose()?
+            .flatten()
+        {
             Some(saved) => {
                 row.item.settlement = None;
                 groups.entry(saved.link).or_default().items.push(row);
@@ -95,8 +112,7 @@ fn group_rows<'r>(
         }
     }
     for payment in payments {
-        let link = firm.counterparties.find_customer_link(&payment.counterparty, &payment.counterparty_aliases);
-        if let Ok(link) = firm.check_currency(payment.currency.as_deref()).and(link) {
+        if let Ok(link) = firm.check_currency(payment.currency.as_deref()).and(find_link(&payment)) {
             groups.entry(link).or_default().payments.push(payment);
         }
     }

@@ -4,14 +4,16 @@ use sinbrook_protocol::{Amount, Time};
 
 use super::comparison::{Comparison, KnownInvoice};
 use crate::import::item::ItemStatus;
+use crate::report::ReportError;
 use crate::report::receivables::Reduction;
+
+/// Of more credits that do not name an invoice, a program is taken to have applied all to it or none.
+const MAX_UNNAMED_SUM_COUNT: usize = 16;
 
 impl Comparison<'_> {
     /// Sets the difference of each of `invoices`. A file shows only the sum of what has lowered an invoice, so a set-off
     /// explains that sum only if the accounting program can have it. Otherwise it would hide a payment.
-    pub(super) fn compute_differences(&mut self, invoices: &mut [KnownInvoice]) {
-        let export_time = self.firm.view.export_times.get(&self.account.id).copied().unwrap_or_default();
-        let is_exported = |time: Time| self.options.set_offs_booked || time <= export_time;
+    pub(super) fn compute_differences(&mut self, invoices: &mut [KnownInvoice]) -> Result<(), ReportError> {
         // An invoice that the file shows in full proves that the program lacks the set-offs of that day.
         let unreduced = invoices
             .iter()
@@ -19,8 +21,9 @@ impl Comparison<'_> {
         let unbooked_date = unreduced.flat_map(list_set_offs).map(|set_off| set_off.booked_at.get_date()).min();
         let may_be_booked = |Reduction { source, booked_at, .. }: &&Reduction| {
             source.is_some()
-                || (is_exported(*booked_at) && unbooked_date.is_none_or(|date| booked_at.get_date() < date))
+                || (self.is_exported(*booked_at) && unbooked_date.is_none_or(|date| booked_at.get_date() < date))
         };
+        let mut warnings = Vec::new();
         for invoice in invoices {
             let (item, saved) = (&invoice.row.item, &invoice.saved);
             let open_amount =
@@ -32,8 +35,22 @@ impl Comparison<'_> {
             let bookable: Vec<_> = invoice.reductions.iter().filter(may_be_booked).collect();
             let is_partly_paid = item.settlement.is_some() && is_part(&open_amount) && is_part(&saved.remainder);
             if is_partly_paid && (saved.remainder < open_amount || bookable.len() < invoice.reductions.len()) {
-                invoice.difference = get_unexplained_amount(saved.amount - open_amount, bookable).min(saved.remainder);
-                invoice.cause = Some(if list_set_offs(invoice).all(|set_off| is_exported(set_off.booked_at)) {
+                let (mut named, mut unnamed, mut set_offs) = (Vec::new(), Vec::new(), Vec::new());
+                for reduction in bookable {
+                    match &reduction.source {
+                        None => &mut set_offs,
+                        Some((kind, number))
+                            if self.list_named_invoices(*kind, number)?.contains(&reduction.invoice) =>
+                        {
+                            &mut named
+                        }
+                        Some(_) => &mut unnamed,
+                    }
+                    .push(reduction);
+                }
+                let credit_sums = list_credit_sums(&named, &unnamed);
+                invoice.difference = get_unexplained_amount(saved.amount - open_amount, &credit_sums, &set_offs);
+                invoice.cause = Some(if list_set_offs(invoice).all(|set_off| self.is_exported(set_off.booked_at)) {
                     "the file has a reduction that equals no booked set-off, payment or credit note".into()
                 } else {
                     "its reduction in the file may be a payment, because a set-off of it was never exported \
@@ -48,13 +65,21 @@ impl Comparison<'_> {
                 && set_off_amount > Amount::ZERO
                 && saved.remainder + saved.credited_amount < saved.amount
             {
-                self.findings.warnings.push(format!(
+                warnings.push(format!(
                     "invoice {:?} is cancelled, but {set_off_amount} of it was set off; {:?} gets that back only by a credit note",
                     saved.number,
                     self.account.get_peer_name()
                 ));
             }
         }
+        self.findings.warnings.extend(warnings);
+        Ok(())
+    }
+
+    /// Returns whether the accounting program can have the set-offs of `time`.
+    pub(super) fn is_exported(&self, time: Time) -> bool {
+        let times = self.firm.view.export_times.get(&self.account.id);
+        self.options.set_offs_booked || times.is_some_and(|times| times.contains(time))
     }
 }
 
@@ -62,14 +87,21 @@ fn list_set_offs<'a>(invoice: &'a KnownInvoice) -> impl Iterator<Item = &'a Redu
     invoice.reductions.iter().filter(|reduction| reduction.source.is_none())
 }
 
-/// Returns the part of `booked_amount` that `reductions` do not explain.
+/// Returns the sums of credits that an accounting program may have applied to an invoice. It may lag behind with those
+/// that are `named`, and apply the `unnamed` ones elsewhere, whatever their order on the node.
+fn list_credit_sums(named: &[&Reduction], unnamed: &[&Reduction]) -> Vec<Amount> {
+    let (named_sums, mut unnamed_sums) = (list_prefix_sums(named.chunks(1)), list_prefix_sums(unnamed.chunks(1)));
+    if unnamed_sums.len() > MAX_UNNAMED_SUM_COUNT {
+        unnamed_sums.drain(1..unnamed_sums.len() - 1);
+    }
+    unnamed_sums.into_iter().flat_map(|unnamed_sum| named_sums.iter().map(move |sum| *sum + unnamed_sum)).collect()
+}
+
+/// Returns the part of `booked_amount` that one of `credit_sums` and the `set_offs` do not explain.
 ///
-/// An accounting program lags behind the node, so it has the first few set-offs and the first few credits. If no such
+/// An accounting program lags behind the node, so it has the first few set-offs. If no such
 /// sum is exact, it is taken to have whole days, as the notices do: among hundreds of set-offs some sum is always near.
-fn get_unexplained_amount(booked_amount: Amount, reductions: Vec<&Reduction>) -> Amount {
-    let (set_offs, credits): (Vec<_>, Vec<_>) =
-        reductions.into_iter().partition(|reduction| reduction.source.is_none());
-    let credit_sums = list_prefix_sums(credits.chunks(1));
+fn get_unexplained_amount(booked_amount: Amount, credit_sums: &[Amount], set_offs: &[&Reduction]) -> Amount {
     let find_least_gap = |set_off_sums: Vec<Amount>| {
         let gaps = credit_sums.iter().filter(|sum| **sum <= booked_amount).map(|credit_sum| {
             let rest = booked_amount - *credit_sum;

@@ -1,3 +1,8 @@
+mod credit_notes;
+mod holds;
+mod identities;
+mod two_way_trade;
+
 use proptest::prelude::*;
 use sinbrook_protocol::ledger::{Document, DocumentBody, HoldReason, ReleaseTarget, Terms};
 use sinbrook_protocol::{Amount, LinkId};
@@ -91,7 +96,7 @@ fn holds_a_payment_that_only_an_unexported_set_off_would_explain() {
         let earlier_time = mill.network.now;
         mill.append_lift(500);
         let export_time = if is_exported { mill.network.now } else { earlier_time };
-        mill.view.export_times.insert(mill.network.get_trustline_id(1), export_time);
+        mill.set_exported_times(earlier_time, export_time);
         for _ in 0..2 {
             mill.import_file(&build_export(&[&format!("1,1000,{open_units}")]), "");
             assert_eq!(mill.get_debts(), (500, expected_units), "{open_units}");
@@ -241,8 +246,9 @@ fn takes_a_booked_set_off_notice_for_no_further_payment() {
 fn saves_a_credit_note_wherever_its_invoice_is() {
     let mut mill = Mill::new();
     let text = "counterparty,number,amount,invoice\nBakery,C-1,-10,1\nBakery,C-2,-5,old\nBakery,1,100,";
-    assert_eq!(mill.import_file(text, ""), ["C-1 new", "C-2 new", "1 new"]);
+    assert_eq!(mill.import_file(text, ""), ["C-1 new", "C-2 unclear", "1 new"]);
     assert_eq!(mill.documents[1].get_named_invoices(), ["1"]);
+    mill.issue_document("C-2", build_credit_note(5, None));
     assert_eq!(mill.import_file(text, ""), ["C-1 already_saved", "C-2 already_saved", "1 already_saved"]);
     let text = "counterparty,number,amount,invoice\nBakery,1,65,\nBakery,C-3,-20,1";
     assert_eq!(mill.import_file(text, ""), ["1 already_saved", "C-3 new"]);
@@ -319,6 +325,7 @@ fn applies_the_outbox_by_the_rules_of_the_ledger() {
 #[test]
 fn reports_a_voided_invoice_that_is_queued_and_would_be_set_off_at_once() {
     let mut mill = Mill::new();
+    mill.network.ledger_version = 3;
     mill.network.issue_document(1, 0, "R-1", build_invoice(90, 0));
     mill.view.queued_documents.insert(LinkId(0), vec![Document { number: "1".into(), body: build_invoice(50, 0) }]);
     assert_eq!(mill.import_file(&build_export(&["1,50,0,Voided"]), ""), ["1 queued"]);

@@ -5,14 +5,14 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind};
 
 use super::comparison::{Comparison, IdentifiedRows};
-use super::identity::{
-    DocumentMatch, find_conflict, find_unlisted_document, has_equal_content, identify_item, may_be_converted,
-};
+use super::identity::{DocumentMatch, find_conflict, find_unlisted_document, identify_item, may_be_converted};
 use super::report::ImportedItem;
 use crate::calendar::to_protocol_date;
 use crate::import::item::{ImportItem, ItemKind, ItemStatus};
 use crate::import::matching::is_same_firm;
+use crate::import::notes::Note;
 use crate::import::outcome::{ImportState, RowError};
+use crate::import::preview::get_last_digits;
 use crate::numbers::{convert_to_series, get_number_key};
 use crate::report::ReportError;
 use crate::report::receivables::Receivable;
@@ -29,20 +29,77 @@ impl Comparison<'_> {
     pub fn compare_rows(mut self, rows: TrustlineRows) -> Result<(), ReportError> {
         let mut identified = self.identify_rows(rows.items)?;
         // A credit note for a known invoice may explain that invoice's lower open amount.
-        let mut deferred_rows = Vec::new();
+        let (mut unchecked_rows, mut deferred_rows) = (Vec::new(), Vec::new());
+        self.note_totals(identified.known_invoices.iter_mut().map(|row| &mut **row), false)?;
         for row in std::mem::take(&mut identified.new_credit_notes) {
-            if self.find_credited_invoice(&row.item)?.is_none() || !self.try_plan_row(row)? {
+            if self.find_credited_invoice(&row.item)?.is_none() {
+                unchecked_rows.push(row);
+            } else if self.check_credit_note(row, &mut identified.evidence)? && !self.try_plan_row(row)? {
                 deferred_rows.push(row);
             }
         }
         self.resolve_differences(&mut identified, &rows.payments)?;
+        let IdentifiedRows { mut new_invoices, mut evidence, .. } = identified;
+        new_invoices.retain(|row| row.item.status == ItemStatus::Open && !row.is_refused());
+        self.note_totals(new_invoices.iter_mut().map(|row| &mut **row), true)?;
         // An invoice that is over the limit may fit after the credit notes.
-        for row in identified.new_invoices {
-            if row.item.status == ItemStatus::Open && !row.is_refused() && !self.try_plan_row(row)? {
-                deferred_rows.push(row);
+        let mut deferred_invoices = Vec::new();
+        for row in new_invoices {
+            if !row.is_refused() && !self.try_plan_row(row)? {
+                deferred_invoices.push(row);
             }
         }
-        deferred_rows.into_iter().try_for_each(|row| self.plan_row(row))
+        deferred_rows.into_iter().try_for_each(|row| self.plan_row(row))?;
+        for row in unchecked_rows {
+            if self.check_credit_note(row, &mut evidence)? {
+                self.plan_row(row)?;
+            }
+        }
+        deferred_invoices.into_iter().try_for_each(|row| self.plan_row(row))?;
+        evidence
+            .doubtful_amounts
+            .into_iter()
+            .try_for_each(|(invoice, amount)| self.hold_doubtful_credit(&invoice, amount))
+    }
+
+    /// Notes what the amounts of the invoices of `rows` are net of. If they `are_new`, the notes precede them, so that
+    /// no crash leaves an invoice without its note.
+    fn note_totals<'r>(
+        &mut self,
+        rows: impl Iterator<Item = &'r mut ImportedItem>,
+        are_new: bool,
+    ) -> Result<(), ReportError> {
+        let mut numbers_without_total = Vec::new();
+        for row in rows.filter(|row| !row.is_refused()) {
+            let (item, number) = (&row.item, row.get_saved_number());
+            let noted_total = self.account.notes.invoices.get(number).map(|notes| notes.total);
+            let Some(total) = item.total else {
+                numbers_without_total
+                    .extend((are_new && item.has_open_amount && noted_total.is_none()).then(|| number.into()));
+                continue;
+            };
+            let is_needed = match (are_new, noted_total) {
+                (true, None) => total > item.amount,
+                (true, Some(noted_total)) => noted_total != Some(total),
+                (false, None) => {
+                    self.account.find_exact(DocumentKind::Invoice, number)?.is_some_and(|saved| total > saved.amount)
+                }
+                (false, Some(noted_total)) => noted_total.is_none(),
+            };
+            let build_note = if item.is_prepaid { Note::PrepaidTotal } else { Note::Total };
+            let note = is_needed.then(|| build_note(number.into(), total));
+            if let Some(note) = note
+                && !self.account.plan_note(&note, &mut self.findings.submissions)?
+                && are_new
+            {
+                let message = "its number is too long to note what is deducted from it; issue it by hand";
+                row.outcome.set_error(RowError::new("unclear", message));
+            }
+        }
+        for note in Note::list_without_total(numbers_without_total) {
+            self.account.plan_note(&note, &mut self.findings.submissions)?;
+        }
+        Ok(())
     }
 
     fn identify_rows<'r>(&mut self, rows: Vec<&'r mut ImportedItem>) -> Result<IdentifiedRows<'r>, ReportError> {
@@ -51,6 +108,7 @@ impl Comparison<'_> {
             if let ItemStatus::Unclear(reason) = &row.item.status {
                 row.outcome.set_error(RowError::new("unclear", reason));
             }
+            identified.evidence.add_row(row);
             match identity {
                 DocumentMatch::Known(known) => self.add_known_row(&mut identified, row, known)?,
                 DocumentMatch::New(_) => self.add_new_row(&mut identified, row)?,
@@ -92,8 +150,7 @@ impl Comparison<'_> {
         let listed_dates: HashSet<_> = rows.iter().map(|row| (get_key(&row.item), row.item.issue_date)).collect();
         let mut new_documents = HashMap::<_, Vec<Receivable>>::new();
         let (mut distinct_rows, mut indexes) = (BTreeMap::<_, (&mut ImportedItem, _)>::new(), HashMap::new());
-        let latest_invoice = self.account.receivables.find_latest_invoice(self.account.link)?;
-        let series_key = latest_invoice.map(|invoice| get_number_key(&invoice.number));
+        let similar_documents = self.index_by_last_digits(&rows)?;
         // A row without a date may be the document of any year, so it is compared after those with one.
         let mut rows: Vec<_> = rows.into_iter().enumerate().collect();
         rows.sort_by_key(|(_, row)| row.item.issue_date.is_none());
@@ -103,10 +160,9 @@ impl Comparison<'_> {
             let is_distinct = |date| self.options.yearly_numbers || listed_dates.contains(&(key.clone(), Some(date)));
             let mut candidates = self.account.find_similar_documents(kind, &row.item.number)?;
             candidates.extend(new_documents.get(&key).into_iter().flatten().cloned());
-            if let Some(series_key) = series_key.as_ref().filter(|_| candidates.is_empty()) {
-                candidates = self.find_with_other_prefix(&row.item, series_key)?;
-            }
-            let identity = identify_item(&row.item, candidates, is_distinct);
+            let similar = similar_documents.get(&get_index_key(&row.item.number)).filter(|_| candidates.is_empty());
+            let candidates = similar.map_or(Ok(candidates), |similar| self.find_with_other_prefix(&row.item, similar));
+            let identity = candidates.and_then(|candidates| identify_item(&row.item, candidates, is_distinct));
             let Ok(identity) = identity.map_err(|error| row.outcome.set_error(error)) else { continue };
             let (DocumentMatch::Known(Receivable { number, .. }) | DocumentMatch::New(number)) = &identity;
             row.saved_number = Some(number.clone()).filter(|number| *number != row.item.number);
@@ -126,12 +182,46 @@ impl Comparison<'_> {
     }
 
     /// Returns the documents that equal `item` except for a prefix of the number, which some reports leave out.
-    fn find_with_other_prefix(&self, item: &ImportItem, series_key: &str) -> Result<Vec<Receivable>, ReportError> {
-        let Some(key) = convert_to_series(&get_number_key(&item.number), series_key) else { return Ok(Vec::new()) };
-        let mut documents = self.account.find_similar_documents(item.get_document_kind(), &key)?;
-        let has_own_row = self.listed_numbers.contains(&(Some(self.account.link), key));
-        documents.retain(|saved| !has_own_row && has_equal_content(item, saved));
-        Ok(documents)
+    /// `documents` are those with the same index key. It fails for one that a row without a total may show as partly paid.
+    fn find_with_other_prefix(&self, item: &ImportItem, documents: &[Receivable]) -> Result<Vec<Receivable>, RowError> {
+        let (key, mut candidates) = (get_number_key(&item.number), Vec::new());
+        for saved in documents.iter().filter(|saved| saved.kind == item.get_document_kind()) {
+            let saved_key = get_number_key(&saved.number);
+            let has_equal_date = saved.issue_date.zip(item.issue_date).map(|(first, second)| first == second);
+            if has_equal_date == Some(false)
+                || convert_to_series(&key, &saved_key).as_ref() != Some(&saved_key)
+                || self.listed_numbers.contains(&(Some(self.account.link), saved_key))
+            {
+                continue;
+            }
+            let noted_total = self.account.notes.invoices.get(&saved.number).and_then(|notes| notes.total);
+            let amounts = [item.total, Some(item.amount)];
+            if amounts.contains(&Some(saved.amount)) || (noted_total.is_some() && amounts.contains(&noted_total)) {
+                candidates.push(saved.clone());
+            } else if has_equal_date.is_some()
+                && item.has_open_amount
+                && item.total.is_none()
+                && item.amount < saved.amount
+            {
+                let message =
+                    format!("it may be what is open of {:?}; export its exact number or its total", saved.number);
+                return Err(RowError::new("ambiguous_number", message));
+            }
+        }
+        Ok(candidates)
+    }
+
+    /// Returns the trustline's documents that have the last digits of one of `rows`, by [`get_index_key`].
+    fn index_by_last_digits(
+        &self,
+        rows: &[&mut ImportedItem],
+    ) -> Result<HashMap<String, Vec<Receivable>>, ReportError> {
+        let suffixes = rows.iter().map(|row| get_last_digits(&get_number_key(&row.item.number)).to_owned()).collect();
+        let mut index = HashMap::<_, Vec<_>>::new();
+        for document in self.account.list_by_last_digits(&suffixes)? {
+            index.entry(get_index_key(&document.number)).or_default().push(document);
+        }
+        Ok(index)
     }
 
     fn add_known_row<'r>(
@@ -166,8 +256,11 @@ impl Comparison<'_> {
 
     fn add_new_row<'r>(&mut self, rows: &mut IdentifiedRows<'r>, row: &'r mut ImportedItem) -> Result<(), ReportError> {
         if row.item.status != ItemStatus::Open {
-            let is_paid = row.item.kind == ItemKind::Invoice && row.item.settlement.is_some() && !row.item.is_cancelled;
-            rows.new_invoices.extend(is_paid.then_some(row));
+            match (row.item.kind, &row.item.status) {
+                (ItemKind::Invoice, _) if row.item.is_paid() => rows.new_invoices.push(row),
+                (ItemKind::CreditNote, ItemStatus::Unclear(_)) => rows.new_credit_notes.push(row),
+                _ => {}
+            }
             return Ok(());
         }
         match (self.find_on_other_trustline(&row.item)?, row.item.kind) {
@@ -199,7 +292,7 @@ impl Comparison<'_> {
         {
             return Ok(None);
         }
-        find_unlisted_document(self.firm, item, self.listed_numbers)
+        find_unlisted_document(self.firm, self.queued, item, self.listed_numbers)
     }
 
     fn build_document(&self, row: &ImportedItem) -> Result<Document, ReportError> {
@@ -220,6 +313,9 @@ impl Comparison<'_> {
     fn find_credited_invoice(&self, credit_note: &ImportItem) -> Result<Option<String>, ReportError> {
         let Some(number) = &credit_note.invoice else { return Ok(None) };
         let mut invoices = self.account.find_similar_documents(DocumentKind::Invoice, number)?;
+        for original in invoices.clone().iter().filter(|invoice| invoice.remainder < credit_note.amount) {
+            invoices.extend(self.account.list_restored_parts(&original.number)?);
+        }
         invoices.retain(|invoice| invoice.remainder >= credit_note.amount);
         Ok(<[_; 1]>::try_from(invoices).ok().map(|[invoice]| invoice.number))
     }
@@ -237,6 +333,15 @@ impl Comparison<'_> {
         self.plan_row(row)?;
         Ok(self.findings.submissions.pop_if(|submission| submission.document.is_err()).is_none())
     }
+}
+
+/// Returns the part of `number` that is taken to be no prefix: its last run of digits that is no year, and what follows.
+fn get_index_key(number: &str) -> String {
+    let key = get_number_key(number);
+    let is_year = |part: &str| part.parse().is_ok_and(|year: i16| (1990..2100).contains(&year));
+    let parts: Vec<_> = key.split(' ').collect();
+    let is_serial = |part: &&str| part.contains(|character: char| character.is_ascii_digit()) && !is_year(part);
+    parts[parts.iter().rposition(is_serial).unwrap_or(parts.len() - 1)..].join(" ")
 }
 
 /// Skips `repeat`, which is the same document as `first`. If the two differ, neither proves what is owed.

@@ -6,7 +6,7 @@ use crate::import::cells::CellReader;
 use crate::import::columns::ColumnMapping;
 use crate::import::error::ImportError;
 use crate::import::field::{Field, Layout};
-use crate::import::vocabulary::{RowStatus, VOCABULARY};
+use crate::import::vocabulary::{RowStatus, VOCABULARY, fold_word};
 use crate::table::{Column, Row, TableError};
 
 /// The signed amounts of a row.
@@ -31,6 +31,25 @@ pub(super) struct AmountReader {
     /// The file has no total, and the name of its open amount is that of the total in some programs.
     may_be_total: bool,
     previous_balance: Amount,
+}
+
+/// Odoo adds these to the name of an amount that it has in the company's currency and in the invoice's.
+const CURRENCY_SUFFIXES: [&str; 4] = ["signed", "incurrency", "currency", "lcy"];
+
+/// Returns the pairs of columns that have one amount in two currencies, such as `Total` and `Total Signed`.
+pub(super) fn list_converted_columns<'a>(cells: &CellReader<'a>) -> Vec<[Column<'a>; 2]> {
+    let remove_suffixes = |name: &str| {
+        CURRENCY_SUFFIXES.iter().fold(fold_word(name), |word, suffix| word.trim_end_matches(suffix).into())
+    };
+    let mut pairs = Vec::new();
+    for field in [Field::Total, Field::OpenAmount, Field::Amount] {
+        let Some(column) = cells.list_columns(field).next() else { continue };
+        let (word, stem) = (fold_word(column.name), remove_suffixes(column.name));
+        let mut others = cells.table.get_header().list_columns();
+        let other = others.find(|other| fold_word(other.name) != word && remove_suffixes(other.name) == stem);
+        pairs.extend(other.map(|other| [column, other]));
+    }
+    pairs
 }
 
 impl AmountReader {
@@ -144,6 +163,11 @@ impl AmountReader {
     /// Returns the field from which the debt comes.
     pub fn get_main_field(&self) -> Field {
         self.open_field.or(self.total_field).unwrap_or(Field::Amount)
+    }
+
+    /// Returns the fields that must all be in the currency of the document.
+    pub fn list_debt_fields(&self) -> Vec<Field> {
+        self.open_field.into_iter().chain(self.total_field).chain([Field::PaidAmount]).collect()
     }
 
     pub fn has_open_amount(&self) -> bool {

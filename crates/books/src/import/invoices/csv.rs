@@ -125,6 +125,8 @@ impl RowMerger {
             == (item.issue_date, item.due_date, &item.currency, &item.invoice, &item.payee);
         let is_repeat = row_hash == document.row_hash && self.file.layout != Layout::Sage;
         let is_line = [document.scope, scope] == [AmountScope::Line; 2] && !is_repeat;
+        let may_be_line = scope == AmountScope::Unknown
+            || (scope == AmountScope::DocumentOrLine && document.scope != AmountScope::Document);
         if self.file.layout == Layout::Quickbooks && first.amount != item.amount && !is_line {
             document.conflicting_row.get_or_insert(row.number);
             if row.get_cells().any(|cell| fold_word(cell).contains("accountsreceivable")) {
@@ -143,7 +145,7 @@ impl RowMerger {
             }
         } else if !has_equal_terms || first.amount != item.amount {
             document.conflicting_row.get_or_insert(row.number);
-        } else if scope == AmountScope::Line || (scope == AmountScope::Unknown && !is_repeat) {
+        } else if scope == AmountScope::Line || (may_be_line && !is_repeat) {
             let reason =
                 format!("row {} has the same number and amount, and may be a repeat or another line", row.number);
             if first.status == ItemStatus::Open {

@@ -3,7 +3,7 @@
 use roxmltree::Node;
 use sinbrook_protocol::Amount;
 
-use super::status::{find_payment_method_ambiguity, is_relevant_remark};
+use super::status::{find_payment_method_ambiguity, is_paid_remark, is_relevant_remark};
 use super::syntax::{SYNTAXES, Syntax};
 use crate::import::columns::ColumnMapping;
 use crate::import::field::{Field, Layout};
@@ -16,6 +16,10 @@ use crate::import::xml::{
 
 /// A party has no more names and identifiers that matter. It bounds the comparison of two parties.
 const MAX_PARTY_NAME_COUNT: usize = 32;
+/// The types of the partial and final invoices of construction work, whose totals may be those of all work so far.
+const CUMULATIVE_TYPE_CODES: [&str; 3] = ["875", "876", "877"];
+/// The business processes by which France marks an invoice of goods, services or both as paid.
+const PAID_PROCESS_CODES: [&str; 3] = ["B2", "S2", "M2"];
 
 /// What a type code of UNTDID 1001 means for the debt.
 #[derive(Clone, Copy, PartialEq)]
@@ -75,14 +79,21 @@ fn add_document(file: &mut ParsedFile, root: Node, syntax: &Syntax, mapping: &Co
     let document_type = DocumentType::from_code(&code);
     let is_credit_note = root.tag_name().name() == "CreditNote" || document_type == DocumentType::CreditNote;
     let kind = if is_credit_note { ItemKind::CreditNote } else { ItemKind::Invoice };
-    let mut item = ImportItem { kind, ..read_item(root, syntax)? }.normalize_sign();
+    let mut item = ImportItem { kind, ..read_item(root, syntax)? };
+    if is_credit_note && item.amount < Amount::ZERO {
+        let reason = "it is a credit note with a negative amount, which may lower or raise the debt; issue it by hand";
+        (item.amount, item.total, item.status) = (-item.amount, None, ItemStatus::Unclear(reason.into()));
+    }
+    item = item.normalize_sign();
     let is_test = matches!(find_text(root, syntax.test_indicator).as_deref(), Some("true" | "1"));
     if is_test || document_type == DocumentType::Informational {
         let reason = if is_test { "it is a test".into() } else { format!("its type {code} asks for no payment") };
         file.skipped.push(item.to_skipped(&reason));
         return Ok(());
     }
-    let is_open_invoice = item.kind == ItemKind::Invoice && item.status == ItemStatus::Open;
+    let is_cumulative = CUMULATIVE_TYPE_CODES.contains(&&*code)
+        && (item.kind, item.total) == (ItemKind::Invoice, None)
+        && find_text(get_element(root, syntax.settlement)?, &[syntax.preceding_invoice]).is_some();
     let ambiguity = match document_type {
         DocumentType::Factored => Some(format!("its type {code} says that it is assigned to a factor")),
         DocumentType::Unknown => Some(format!("its type code {code:?} is not that of an invoice or a credit note")),
@@ -94,26 +105,37 @@ fn add_document(file: &mut ParsedFile, root: Node, syntax: &Syntax, mapping: &Co
             );
             None
         }
-        _ if is_open_invoice && !mapping.is_given(Field::PaymentMethod) => {
-            let settlement = get_element(root, syntax.settlement)?;
-            let mandate = find_text(settlement, &[syntax.mandate]).map(|_| "direct debit".into());
-            let mut methods = mandate.into_iter().chain(list_texts(settlement, &[syntax.payment_means]));
-            let notes = list_texts(get_element(root, syntax.header)?, &[syntax.note]);
-            let note_ambiguity = notes.iter().find(|note| is_relevant_remark(note, true)).map(|note| {
-                format!(
-                    "by its note {note:?} it may be assigned or collected by direct debit; \
-                         if it is not, set --columns payment_method="
-                )
-            });
-            methods.find_map(|method| find_payment_method_ambiguity(&method)).or(note_ambiguity)
-        }
-        _ => None,
+        _ if item.status != ItemStatus::Open => None,
+        _ if is_cumulative => Some(format!(
+            "its type {code} may include the preceding invoices, but it deducts none as prepaid; \
+             issue the amount that it adds by hand"
+        )),
+        _ if mapping.is_given(Field::PaymentMethod) => None,
+        _ => find_payment_ambiguity(root, syntax, &item)?,
     };
     if let Some(ambiguity) = ambiguity {
         (item.status, item.settlement) = (ItemStatus::Unclear(ambiguity), None);
     }
     file.items.push(item);
     Ok(())
+}
+
+/// Returns why `item` may be paid, collected or refunded without a transfer by the customer.
+fn find_payment_ambiguity(root: Node, syntax: &Syntax, item: &ImportItem) -> Result<Option<String>, String> {
+    let (header, settlement) = (get_element(root, syntax.header)?, get_element(root, syntax.settlement)?);
+    let mandate = find_text(settlement, &[syntax.mandate]).map(|_| "direct debit".into());
+    let mut methods = mandate.into_iter().chain(list_texts(settlement, &[syntax.payment_means]));
+    let method_ambiguity = methods.find_map(|method| find_payment_method_ambiguity(&method));
+    if method_ambiguity.is_some() || item.kind == ItemKind::CreditNote {
+        return Ok(method_ambiguity);
+    }
+    let mut notes = list_texts(header, &[syntax.note]).into_iter().chain(list_texts(settlement, syntax.payment_notes));
+    let note = notes.find(|note| is_relevant_remark(note, true) || (item.total.is_none() && is_paid_remark(note)));
+    let cause = match find_text(root, &[syntax.process]).filter(|code| PAID_PROCESS_CODES.contains(&&**code)) {
+        Some(code) => Some(format!("by its business process {code} it is paid already")),
+        None => note.map(|note| format!("by its note {note:?} it may be assigned, collected by direct debit or paid")),
+    };
+    Ok(cause.map(|cause| format!("{cause}; if it is not, set --columns payment_method=")))
 }
 
 /// Returns the invoice that `correction` replaces, as one that is no longer owed as it was.
@@ -125,7 +147,7 @@ fn build_corrected_item(correction: ImportItem, corrected_number: Option<String>
     );
     let number = corrected_number.unwrap_or_else(|| correction.number.clone());
     let status = ItemStatus::Closed(reason);
-    ImportItem { number, amount: Amount::ZERO, status, settlement: None, issue_date: None, ..correction }
+    ImportItem { number, amount: Amount::ZERO, total: None, status, settlement: None, issue_date: None, ..correction }
 }
 
 fn read_item(root: Node, syntax: &Syntax) -> Result<ImportItem, String> {
@@ -160,7 +182,8 @@ fn read_item(root: Node, syntax: &Syntax) -> Result<ImportItem, String> {
     })
 }
 
-/// Returns an item that has only the amounts, their currency and the status that they imply.
+/// Returns an item that has only the amounts, their currency and the status that they imply. It has a total only if a
+/// part is prepaid, because an e-invoice does not show what was paid after it was issued.
 fn read_amounts(settlement: Node, syntax: &Syntax) -> Result<ImportItem, String> {
     let totals = get_element(settlement, syntax.totals)?;
     let find_amount = |path| get_element(totals, path).ok().map(read_amount).transpose();
@@ -185,5 +208,7 @@ fn read_amounts(settlement: Node, syntax: &Syntax) -> Result<ImportItem, String>
         }
         None => (ItemStatus::Open, Some(SettlementKind::Payment)),
     };
-    Ok(ImportItem { amount, currency: Some(currency.to_uppercase()), status, settlement, ..ImportItem::default() })
+    let total = (prepaid > Amount::ZERO && amount > Amount::ZERO).then(|| (amount + prepaid).min(Amount::MAX));
+    let (currency, is_prepaid) = (Some(currency.to_uppercase()), total.is_some());
+    Ok(ImportItem { amount, total, is_prepaid, currency, status, settlement, ..ImportItem::default() })
 }

@@ -1,6 +1,7 @@
 //! Reads files of invoices and credit notes: CSV exports, e-invoices, and PDF files that embed one.
 
 mod amounts;
+mod bank_layout;
 mod csv;
 mod einvoice;
 mod headings;

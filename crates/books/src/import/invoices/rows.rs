@@ -2,7 +2,8 @@
 
 use sinbrook_protocol::Amount;
 
-use super::amounts::{AmountReader, RowAmounts};
+use super::amounts::{AmountReader, RowAmounts, list_converted_columns};
+use super::bank_layout::check_no_bank_statement;
 use super::headings::HeadingReader;
 use super::status::{find_text_ambiguity, read_status};
 use crate::import::cells::CellReader;
@@ -12,10 +13,12 @@ use crate::import::field::{Field, Layout};
 use crate::import::item::{ImportItem, ItemKind, ItemStatus, SettlementKind, SkippedItem};
 use crate::import::matching::MAX_JOB_DEPTH;
 use crate::import::vocabulary::{RowStatus, RowType, VOCABULARY, fold_word};
-use crate::table::{Row, TableError, is_blank};
+use crate::table::{Column, Row, TableError, is_blank};
 
 /// The prefixes of Odoo's default numbering.
 const ODOO_PREFIXES: [&str; 4] = ["inv", "rinv", "bill", "rbill"];
+/// The highest rate of tax that may separate a line's price from its amount.
+const MAX_TAX_PERCENT: i128 = 30;
 
 /// What one row turns out to be.
 pub(super) enum RowContent {
@@ -34,6 +37,8 @@ pub(super) enum RowContent {
 pub(super) enum AmountScope {
     Document,
     Line,
+    /// The document's, unless another row is like this one: its price with some tax could make up the whole amount.
+    DocumentOrLine,
     Unknown,
 }
 
@@ -41,6 +46,7 @@ pub(super) enum AmountScope {
 pub(super) struct RowReader<'a> {
     pub cells: CellReader<'a>,
     amounts: AmountReader,
+    converted_columns: Vec<[Column<'a>; 2]>,
     pub headings: HeadingReader,
     layout: Layout,
     /// The user has named the column of the type, or declared that there is none.
@@ -62,10 +68,14 @@ impl<'a> RowReader<'a> {
             ("number", cells.has_field(Field::Number)),
             ("amount", cells.has_field(amounts.get_main_field())),
         ])?;
+        check_no_bank_statement(&cells, mapping)?;
         amounts.classify_unread_columns(&mut cells, mapping, layout);
         let headings = HeadingReader::new(&cells);
         let is_kind_given = mapping.is_given(Field::Kind);
-        Ok(Self { cells, amounts, layout, is_kind_given, is_grouped, headings, groups: Vec::new() })
+        let mut converted_columns = list_converted_columns(&cells);
+        let given_columns = mapping.list_given_columns(cells.table);
+        converted_columns.retain(|pair| !pair.iter().any(|column| given_columns.contains(column)));
+        Ok(Self { cells, amounts, converted_columns, layout, is_kind_given, is_grouped, headings, groups: Vec::new() })
     }
 
     pub fn read_row(&mut self, row: &Row) -> Result<RowContent, TableError> {
@@ -211,6 +221,7 @@ impl<'a> RowReader<'a> {
             number: find_text(Field::Number).filter(|number| number != "/").unwrap_or_default(),
             amount: amounts.open.unwrap_or_default(),
             total: amounts.total,
+            has_open_amount: self.amounts.has_open_amount(),
             currency: self
                 .cells
                 .read_currency(row, self.amounts.get_main_field())
@@ -257,6 +268,7 @@ impl<'a> RowReader<'a> {
             (None, _) => Some("its open amount is empty".into()),
             (Some(Amount::ZERO), _) => None,
             _ if status == RowStatus::Unknown => Some(status_cause.into()),
+            _ if let Some(ambiguity) = self.find_currency_ambiguity(row) => Some(ambiguity),
             (Some(open), Some(total)) if open.abs() > total.abs() => {
                 Some(format!("its open amount {open} exceeds its total {total}"))
             }
@@ -278,6 +290,19 @@ impl<'a> RowReader<'a> {
         }
     }
 
+    /// Returns why the amounts of `row` may be converted from the currency in which it is owed.
+    fn find_currency_ambiguity(&self, row: &Row) -> Option<String> {
+        if let Some((first, second)) = self.cells.find_currency_conflict(row, &self.amounts.list_debt_fields()) {
+            return Some(format!("it has both {first} and {second}, so its amount may be converted"));
+        }
+        let read_amount =
+            |column: Column| self.cells.parse_amount(row, Field::Total, row.get_text(column)).ok().map(Amount::abs);
+        let differs =
+            |pair: &&[Column; 2]| matches!(pair.map(read_amount), [Some(first), Some(second)] if first != second);
+        let [first, second] = self.converted_columns.iter().find(differs)?;
+        Some(format!("its columns {:?} and {:?} differ, so it may be in another currency", first.name, second.name))
+    }
+
     /// Returns why `row`, which is no transaction, may lower or end the invoice `item` above it.
     pub fn find_continuation_ambiguity(&self, row: &Row, item: &ImportItem) -> Option<String> {
         let has_label = row.get_cells().take(1).any(|cell| !is_blank(cell))
@@ -296,16 +321,21 @@ impl<'a> RowReader<'a> {
 
     /// A line is proven by its quantity and price, and has no open amount of its own.
     pub fn get_amount_scope(&self, row: &Row, item: &ImportItem) -> AmountScope {
-        let quantity = self.cells.read_amount(row, Field::Quantity).ok().flatten().unwrap_or_default();
-        let mut prices = self
-            .cells
-            .list_columns(Field::Price)
-            .filter_map(|column| self.cells.parse_amount(row, Field::Price, row.get_text(column)).ok());
+        let read_amount = |field| self.cells.read_amount(row, field).ok().flatten();
+        let (quantity, tax) = (read_amount(Field::Quantity), read_amount(Field::Tax).unwrap_or_default());
+        let prices: Vec<_> = (self.cells.list_columns(Field::Price))
+            .filter_map(|column| self.cells.parse_amount(row, Field::Price, row.get_text(column)).ok())
+            .collect();
         let total = item.total.unwrap_or(item.amount);
         // The quantity is in hundredths too, and the product is rounded.
-        let is_product = prices.any(|price| {
-            (i128::from(quantity.0) * i128::from(price.0)).abs().abs_diff(i128::from(total.0).abs() * 100) < 100
+        let list_products =
+            |quantity: Amount| prices.iter().map(move |price| (i128::from(quantity.0) * i128::from(price.0)).abs());
+        let scale_amount = |amount: Amount| i128::from(amount.0).abs() * 100;
+        let is_product = list_products(quantity.unwrap_or_default()).any(|product| {
+            [product, product + scale_amount(tax)].iter().any(|sum| sum.abs_diff(scale_amount(total)) < 100)
         });
+        let may_be_product = list_products(quantity.unwrap_or(Amount(100)))
+            .any(|product| product * (100 + MAX_TAX_PERCENT) / 100 >= scale_amount(total));
         // Any two of these columns show that each line repeats the amounts of its document.
         let evidence =
             [self.amounts.has_open_amount(), self.cells.has_field(Field::Total), self.cells.has_field(Field::Price)];
@@ -314,8 +344,9 @@ impl<'a> RowReader<'a> {
             Layout::Xero if self.amounts.get_main_field() != Field::Amount => AmountScope::Document,
             _ if is_product && total == item.amount => AmountScope::Line,
             _ if is_product => AmountScope::Unknown,
-            _ if evidence.into_iter().filter(|is_present| *is_present).count() > 1 => AmountScope::Document,
-            _ => AmountScope::Unknown,
+            _ if evidence.into_iter().filter(|is_present| *is_present).count() < 2 => AmountScope::Unknown,
+            _ if may_be_product => AmountScope::DocumentOrLine,
+            _ => AmountScope::Document,
         }
     }
 

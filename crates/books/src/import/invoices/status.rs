@@ -48,7 +48,7 @@ pub(super) fn find_text_ambiguity(
     item: &ImportItem,
 ) -> Option<String> {
     if item.kind == ItemKind::CreditNote || item.amount < Amount::ZERO {
-        return None;
+        return find_payment_method_ambiguity(cells.find_text(row, Field::PaymentMethod)?);
     }
     let may_omit_payment = !amounts.shows_payments || item.total == Some(item.amount);
     let is_relevant = |column: &Column| {
@@ -62,6 +62,9 @@ pub(super) fn find_text_ambiguity(
         is_relevant_remark(text, amounts.shows_payments)
             || (has_terms && !grants_credit(text))
             || (!has_terms && may_omit_payment && (mentions_receipt(text) || has_dated_amount(text, item.amount)))
+            || (may_omit_payment
+                && VOCABULARY.words.remark_columns.contains(column.name)
+                && is_amount(text, item.amount))
             || VOCABULARY.words.purchase_titles.contains(text)
             || (!cells.has_field(Field::Kind) && is_other_type())
             || (!cells.has_field(Field::Status) && is_closed())
@@ -85,8 +88,29 @@ pub(super) fn is_relevant_remark(text: &str, has_settled_amounts: bool) -> bool 
     let words = &VOCABULARY.words;
     text.split(['.', ';', '\n']).any(|sentence| {
         let is_settled = !has_settled_amounts && words.settlement_phrases.has_phrase_of(sentence);
-        (is_settled || words.collection_phrases.has_phrase_of(sentence)) && !words.qualifiers.has_phrase_of(sentence)
+        (is_settled && !words.qualifiers.has_phrase_of(sentence))
+            || (words.collection_phrases.has_phrase_of(sentence) && !is_qualified(sentence))
     })
+}
+
+/// Returns whether the `text` of an e-invoice says that it is paid.
+pub(super) fn is_paid_remark(text: &str) -> bool {
+    let is_paid = |sentence| VOCABULARY.words.paid_phrases.has_phrase_of(sentence) && !is_qualified(sentence);
+    text.split(['.', ';']).any(is_paid)
+}
+
+/// Returns whether `sentence` is a negation, a condition or a choice. The future tense is none of those.
+fn is_qualified(sentence: &str) -> bool {
+    let words: Vec<_> = sentence.split_whitespace().collect();
+    let is_future =
+        |index: usize| index > 0 && VOCABULARY.words.future_phrases.contains(&words[index - 1..=index].concat());
+    (0..words.len()).any(|index| VOCABULARY.words.qualifiers.has_phrase_of(words[index]) && !is_future(index))
+}
+
+/// Returns whether `text` is an amount of up to `max_amount`, or may be one with another decimal separator.
+fn is_amount(text: &str, max_amount: Amount) -> bool {
+    let is_in_range = |amount: Amount| amount != Amount::ZERO && amount.abs() <= max_amount;
+    parse_decimal(text, None).map_or_else(|error| matches!(error, DecimalError::Ambiguous(_)), is_in_range)
 }
 
 /// Returns whether a clause of `text` has an amount or a date, and says that money was received or credited.
@@ -121,9 +145,7 @@ fn is_dated_amount(first: &[&str], second: &[&str], max_amount: Amount) -> bool 
         values.collect::<Vec<_>>().join(" ")
     });
     [[&first, &second], [&second, &first]].into_iter().any(|[amount, date]| {
-        let is_amount = parse_decimal(amount, None)
-            .map_or_else(|error| matches!(error, DecimalError::Ambiguous(_)), |amount| amount.abs() <= max_amount);
-        is_amount
+        is_amount(amount, max_amount)
             && is_informal_date(date)
             && (is_joined || (amount.contains(['.', ',', '$', '€', '£']) && !is_informal_date(amount)))
     })

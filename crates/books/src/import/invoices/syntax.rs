@@ -13,6 +13,8 @@ pub(super) struct Syntax {
     pub issue_date: &'static str,
     pub note: &'static str,
     pub test_indicator: &'static [&'static str],
+    /// The business process, relative to the root.
+    pub process: &'static str,
     /// The element to which `buyer` and `seller` are relative.
     pub agreement: &'static str,
     pub buyer: &'static str,
@@ -29,6 +31,8 @@ pub(super) struct Syntax {
     pub currency: &'static str,
     pub due_date: &'static [&'static str],
     pub payment_means: &'static str,
+    /// The free text of the terms and the means of payment.
+    pub payment_notes: &'static [&'static str],
     /// The reference of a direct debit mandate.
     pub mandate: &'static str,
     pub preceding_invoice: &'static str,
@@ -54,6 +58,7 @@ const UBL: Syntax = Syntax {
     issue_date: "IssueDate",
     note: "Note",
     test_indicator: &[],
+    process: "ProfileID",
     agreement: "",
     buyer: "AccountingCustomerParty/Party",
     seller: "AccountingSupplierParty/Party",
@@ -72,6 +77,7 @@ const UBL: Syntax = Syntax {
     currency: "DocumentCurrencyCode",
     due_date: &["DueDate", "PaymentMeans/PaymentDueDate"],
     payment_means: "PaymentMeans/PaymentMeansCode",
+    payment_notes: &["PaymentTerms/Note", "PaymentMeans/InstructionNote"],
     mandate: "PaymentMeans/PaymentMandate/ID",
     preceding_invoice: "BillingReference/InvoiceDocumentReference/ID",
     totals: "LegalMonetaryTotal",
@@ -90,6 +96,7 @@ const CII: Syntax = Syntax {
     issue_date: "IssueDateTime/DateTimeString",
     note: "IncludedNote/Content",
     test_indicator: &["ExchangedDocumentContext/TestIndicator/Indicator"],
+    process: "ExchangedDocumentContext/BusinessProcessSpecifiedDocumentContextParameter/ID",
     agreement: "SupplyChainTradeTransaction/ApplicableHeaderTradeAgreement",
     buyer: "BuyerTradeParty",
     seller: "SellerTradeParty",
@@ -109,6 +116,7 @@ const CII: Syntax = Syntax {
     currency: "InvoiceCurrencyCode",
     due_date: &["SpecifiedTradePaymentTerms/DueDateDateTime/DateTimeString"],
     payment_means: "SpecifiedTradeSettlementPaymentMeans/TypeCode",
+    payment_notes: &["SpecifiedTradePaymentTerms/Description", "SpecifiedTradeSettlementPaymentMeans/Information"],
     mandate: "SpecifiedTradePaymentTerms/DirectDebitMandateID",
     preceding_invoice: "InvoiceReferencedDocument/IssuerAssignedID",
     totals: "SpecifiedTradeSettlementHeaderMonetarySummation",

@@ -1,23 +1,30 @@
 //! The routes that stream a file.
 
+use std::io::Write;
+
 use axum::extract::State;
+use axum::http::{HeaderMap, Method};
 use axum::response::Response;
 use serde::Deserialize;
-use sinbrook_books::report::Period;
+use sinbrook_books::import::ExportedTimes;
 use sinbrook_books::report::cleared::{Interval, list_cleared};
 use sinbrook_books::report::journal::write_journal;
 use sinbrook_books::report::notices::{self, ExportOptions, get_first_provisional_date};
 use sinbrook_books::report::statement::{Evidence, Format, Statement, StatementFile, StatementKind, StatementScope};
-use sinbrook_protocol::{Node, Signer, TrustlineId};
+use sinbrook_books::report::{Period, ReportError, Snapshot};
+use sinbrook_protocol::{Signer, TrustlineId};
 use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::download::{Download, FileType, StaleQuery};
+use crate::api::auth::{Access, find_access};
 use crate::api::{ApiError, AppState, ErrorBody, Query};
 use crate::calendar::{read_wall_clock, to_timestamp};
+use crate::config::ConfigError;
 use crate::contacts::Contacts;
 use crate::signed_total::{FirmTotal, SignedTotal};
+use crate::store::Reader;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -91,10 +98,9 @@ async fn get_journal(
 ) -> Result<Response, ApiError> {
     let download =
         Download { title: "Journal".into(), file_type: FileType::JOURNAL, trustline_id: None, period, stale };
-    let export = download.stream_export(state.clone(), move |snapshot, ledger, _, output| {
-        write_journal(snapshot, ledger, period, output)
-    });
-    record_export(&state, None, period, export).await
+    download
+        .stream_export(state, move |snapshot, ledger, _, output| write_journal(snapshot, ledger, period, output))
+        .await
 }
 
 /// Get the debt that this firm cleared in a period, signed and without counterparties
@@ -118,6 +124,8 @@ async fn get_signed_total(
 }
 
 /// Get the notices of a period as payments against a clearing account, for an accounting system
+///
+/// After a `GET` with the full token, imports expect the accounting system to have these set-offs.
 #[utoipa::path(get, path = "/v1/notices/export", tag = "books",
     params(ExportOptions, TrustlineQuery, Period, StaleQuery), responses(
     (status = 200, body = String, content_type = "text/csv"),
@@ -125,6 +133,8 @@ async fn get_signed_total(
     (status = 503, description = "A trustline has not caught up since the restart", body = ErrorBody)))]
 async fn export_notices(
     State(state): State<AppState>,
+    method: Method,
+    headers: HeaderMap,
     Query(options): Query<ExportOptions>,
     Query(TrustlineQuery { trustline_id }): Query<TrustlineQuery>,
     Query(period): Query<Period>,
@@ -132,31 +142,24 @@ async fn export_notices(
 ) -> Result<Response, ApiError> {
     let title = format!("Set-offs for {:?}", options.layout);
     let download = Download { title, file_type: FileType::CSV, trustline_id, period, stale };
-    let export = download.stream_export(state.clone(), move |snapshot, ledger, link, output| {
-        notices::export_notices(snapshot, ledger, link, period, &options, read_wall_clock(), output)
-    });
-    record_export(&state, trustline_id, period, export).await
-}
-
-/// Starts `export`, and records that the accounting system can have its set-offs, so that imports expect them.
-async fn record_export(
-    state: &AppState,
-    trustline_id: Option<TrustlineId>,
-    period: Period,
-    export: impl Future<Output = Result<Response, ApiError>>,
-) -> Result<Response, ApiError> {
-    let time = period.get_bounds().1.min(read_wall_clock());
-    let response = export.await?;
-    let list_ids = |node: &Node| node.iter_links().map(|link| node.get_trustline(link).id).collect();
-    let ids: Vec<_> = state.engine.look_up(list_ids).await;
-    let record_time = move |contacts: &mut Contacts| {
-        for id in ids.into_iter().filter(|id| trustline_id.is_none_or(|selected| selected == *id)) {
-            let export_time = contacts.export_times.entry(id).or_default();
-            *export_time = time.max(*export_time);
-        }
-        Ok(response)
+    // An auditor's copy, or a request without a body, does not reach the accounting system.
+    let is_recorded = method == Method::GET && matches!(find_access(&state.config, &headers), Some(Access::Full));
+    let (contacts, runtime, now) = (state.contacts.clone(), tokio::runtime::Handle::current(), read_wall_clock());
+    let write_export = move |snapshot: &Snapshot, ledger: &Reader, link, output: &mut dyn Write| {
+        notices::export_notices(snapshot, ledger, link, period, &options, read_wall_clock(), output)?;
+        let ids = snapshot.trustlines.iter().map(|trustline| trustline.get_peer_reference().trustline_id);
+        let ids: Vec<_> = ids.filter(|id| is_recorded && trustline_id.is_none_or(|selected| selected == *id)).collect();
+        let (first_time, last_time) = period.get_bounds();
+        let record_period = move |contacts: &mut Contacts| {
+            for id in ids {
+                let times = contacts.export_times.entry(id).or_default();
+                *times = std::mem::take(times).merge_times(ExportedTimes::from_period(first_time, last_time.min(now)));
+            }
+            Ok(())
+        };
+        runtime.block_on(contacts.update(record_period)).map_err(|error: ConfigError| ReportError::Ledger(error.into()))
     };
-    state.contacts.update(record_time).await
+    download.stream_export(state, write_export).await
 }
 
 async fn stream_statement(

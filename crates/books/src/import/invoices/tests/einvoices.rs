@@ -26,8 +26,7 @@ fn takes_the_payable_amount_of_an_e_invoice() {
 fn derives_the_kind_of_an_e_invoice_from_type_and_sign() {
     let expected = ["CreditNote C-3 to Café Nord: 20.00 EUR 2027-01-11 2027-01-25 2027 / 17"];
     assert_content(UBL_CREDIT_NOTE, Layout::Ubl, &expected);
-    let expected = ["Invoice C-3 to Café Nord: 20.00 EUR 2027-01-11 2027-01-25"];
-    assert_content(&UBL_CREDIT_NOTE.replace(">20<", ">-20<"), Layout::Ubl, &expected);
+    assert_refusal(&UBL_CREDIT_NOTE.replace(">20<", ">-20<"), "credit note with a negative amount");
     let expected = ["CreditNote 2027 / 17 to Nord & Sons Ltd: 140.50 EUR 2027-01-04 2027-02-03"];
     assert_content(&UBL_INVOICE.replace(">140.50<", ">-140.50<"), Layout::Ubl, &expected);
     assert_content(&CII_INVOICE.replace(">380<", ">381<"), Layout::Cii, &expected);

@@ -1,4 +1,5 @@
 mod confirmation;
+mod contradictions;
 mod einvoices;
 mod layouts;
 mod statuses;

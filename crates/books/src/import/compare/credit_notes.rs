@@ -1,0 +1,164 @@
+//! Decides whether a new credit note lowers the debt: its invoice may not be posted, or may be posted net of it.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+
+use sinbrook_protocol::Amount;
+use sinbrook_protocol::ledger::DocumentKind;
+
+use super::comparison::Comparison;
+use super::report::ImportedItem;
+use crate::import::deductions::Deduction;
+use crate::import::item::{ImportItem, ItemKind, ItemStatus};
+use crate::import::notes::Note;
+use crate::import::outcome::{ImportState, RowError};
+use crate::import::preview::is_near_date;
+use crate::numbers::get_number_key;
+use crate::report::ReportError;
+
+/// The most invoices with which a credit note that names none is compared.
+const MAX_COMPARED_INVOICE_COUNT: usize = 100;
+
+/// What the files say about the invoices of a trustline, and the credit notes that they leave in doubt.
+#[derive(Default)]
+pub(super) struct CreditNoteEvidence {
+    /// By number key: what is open of each invoice whose row follows payments and credits.
+    open_amounts: HashMap<String, Amount>,
+    /// The number keys of the invoices that are not shown as paid.
+    unpaid_keys: HashSet<String>,
+    /// The numbers of those, by total.
+    unpaid_numbers: HashMap<Amount, Vec<String>>,
+    /// The trustline's deductions, once a credit note that names no invoice has needed them.
+    deductions: Option<Vec<Deduction>>,
+    /// The sum of the refused credit notes that may lower an invoice, by its number.
+    pub doubtful_amounts: BTreeMap<String, Amount>,
+}
+
+impl CreditNoteEvidence {
+    pub fn add_row(&mut self, row: &ImportedItem) {
+        let (item, key) = (&row.item, get_number_key(row.get_saved_number()));
+        if item.kind != ItemKind::Invoice {
+            return;
+        }
+        let is_reduced = !item.is_prepaid && item.total.is_some_and(|total| total != item.amount);
+        if item.settlement.is_some() && (item.has_open_amount || is_reduced) {
+            self.open_amounts.insert(key.clone(), item.amount);
+        }
+        if !item.is_paid() {
+            let total = item.total.unwrap_or(item.amount);
+            self.unpaid_keys.insert(key);
+            self.unpaid_numbers.entry(total).or_default().push(row.get_saved_number().into());
+        }
+    }
+
+    fn add_doubt(&mut self, invoice: Option<&String>, amount: Amount) {
+        let Some(invoice) = invoice else { return };
+        let sum = self.doubtful_amounts.entry(invoice.clone()).or_default();
+        *sum = Amount::sum_capped([*sum, amount]);
+    }
+}
+
+impl Comparison<'_> {
+    /// Returns whether the credit note of `row` is to be posted. Otherwise it sets the row's outcome.
+    pub(super) fn check_credit_note(
+        &mut self,
+        row: &mut ImportedItem,
+        evidence: &mut CreditNoteEvidence,
+    ) -> Result<bool, ReportError> {
+        let item = &row.item;
+        if let Some(invoice) = self.account.notes.including_invoices.get(&get_number_key(&item.number))
+            && !item.has_open_amount
+        {
+            let message = format!("invoice {invoice:?} was posted net of it");
+            row.outcome.set_state(ImportState::AlreadySaved, message);
+            return Ok(false);
+        }
+        let find_invoices = |number: &String| self.account.find_similar_documents(DocumentKind::Invoice, number);
+        let invoices = item.invoice.as_ref().map(find_invoices).transpose()?.unwrap_or_default();
+        if item.status != ItemStatus::Open {
+            evidence.add_doubt(invoices.first().map(|invoice| &invoice.number), item.amount);
+            return Ok(false);
+        }
+        if invoices.is_empty()
+            && let Some(cause) = self.find_unposted_invoice(item, evidence)?
+        {
+            let message = format!("{cause}; issue it by hand if it lowers the customer's other debt");
+            row.outcome.set_error(RowError::new("unclear", message));
+            return Ok(false);
+        }
+        // A file with open amounts shows a credit note as open only while it is applied to no invoice.
+        if item.has_open_amount {
+            return Ok(true);
+        }
+        let mut numbers: Vec<_> = invoices.into_iter().map(|invoice| invoice.number).collect();
+        if item.invoice.is_none() {
+            if evidence.deductions.is_none() {
+                evidence.deductions = Some(self.account.list_deductions()?);
+            }
+            let date = item.issue_date.unwrap_or(self.firm.view.today);
+            let deductions = evidence.deductions.iter().flatten().filter(|deduction| {
+                deduction.may_include(item.amount, item.issue_date) && is_near_date(deduction.date, date)
+            });
+            numbers
+                .extend(deductions.take(MAX_COMPARED_INVOICE_COUNT).map(|deduction| deduction.invoice.number.clone()));
+        }
+        let mut deductions = Vec::new();
+        for number in numbers {
+            deductions.extend(self.account.find_deduction(&number)?);
+        }
+        deductions.retain(|deduction| !deduction.is_prepaid && deduction.may_include(item.amount, item.issue_date));
+        match deductions.into_iter().min_by_key(|deduction| deduction.amount != Some(item.amount)) {
+            Some(deduction) => self.compare_with_deduction(row, &deduction, evidence),
+            None => Ok(true),
+        }
+    }
+
+    /// Returns why `credit_note` may reverse an invoice that the trustline does not have.
+    fn find_unposted_invoice(
+        &self,
+        credit_note: &ImportItem,
+        evidence: &CreditNoteEvidence,
+    ) -> Result<Option<String>, ReportError> {
+        if let Some(number) = &credit_note.invoice {
+            let is_doubtful = !credit_note.has_open_amount || evidence.unpaid_keys.contains(&get_number_key(number));
+            return Ok(is_doubtful.then(|| format!("it corrects invoice {number:?}, which is not on this trustline")));
+        }
+        for number in
+            evidence.unpaid_numbers.get(&credit_note.amount).into_iter().flatten().take(MAX_COMPARED_INVOICE_COUNT)
+        {
+            if self.account.find_similar_documents(DocumentKind::Invoice, number)?.is_empty() {
+                return Ok(Some("it may reverse an invoice of the same amount that is not posted".into()));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns whether the credit note of `row` is further credit than `deduction`, which may include it.
+    fn compare_with_deduction(
+        &mut self,
+        row: &mut ImportedItem,
+        deduction: &Deduction,
+        evidence: &mut CreditNoteEvidence,
+    ) -> Result<bool, ReportError> {
+        let (amount, invoice) = (row.item.amount, &deduction.invoice);
+        let open_amount = evidence.open_amounts.get(&get_number_key(&invoice.number)).copied();
+        let is_included = (deduction.amount == Some(amount) && row.item.invoice.is_some())
+            || (self.options.release && open_amount.is_some_and(|open_amount| open_amount >= invoice.remainder));
+        if is_included {
+            let note = Note::Includes(invoice.number.clone(), row.item.number.clone(), amount);
+            self.account.plan_note(&note, &mut self.findings.submissions)?;
+            row.outcome
+                .set_state(ImportState::AlreadySaved, format!("invoice {:?} was posted net of it", invoice.number));
+        } else if open_amount == Some(invoice.remainder - amount) {
+            return Ok(true);
+        } else {
+            let message = format!(
+                "it may be part of {}; import it together with the latest export of open amounts and --release, \
+                 or issue it by hand if it is further credit",
+                deduction.format_label()
+            );
+            row.outcome.set_error(RowError::new("unclear", message));
+            evidence.add_doubt(Some(&invoice.number), amount);
+        }
+        Ok(false)
+    }
+}

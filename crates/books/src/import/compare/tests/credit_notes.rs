@@ -1,0 +1,140 @@
+//! Credit that must lower the debt exactly once.
+
+use super::*;
+
+/// Returns a file of the bakery's credit note `rows` of number, amount, invoice and date, without open amounts.
+fn build_credit_notes(rows: &[&str]) -> String {
+    let rows: String = rows.iter().map(|row| format!("Bakery,credit_note,{row}\n")).collect();
+    format!("counterparty,kind,number,amount,invoice,issue_date\n{rows}")
+}
+
+/// Returns a mill that has imported an invoice of 1,000 of which 700 was open.
+fn create_mill_with_deduction() -> Mill {
+    let mut mill = Mill::new();
+    assert_eq!(mill.import_file(&build_export(&["1,1000,700"]), ""), ["1 new"]);
+    mill
+}
+
+#[test]
+fn deducts_no_credit_note_that_the_first_import_of_its_invoice_deducted() {
+    let mut mill = create_mill_with_deduction();
+    for _ in 0..2 {
+        assert_eq!(mill.import_file(&build_credit_notes(&["C-1,300,1,2026-12-20"]), ""), ["C-1 already_saved"]);
+        assert_eq!(mill.get_debts(), (700, 700));
+    }
+    // The first one has used up the deduction.
+    assert_eq!(mill.import_file(&build_credit_notes(&["C-2,300,1,2026-12-21"]), ""), ["C-2 new"]);
+    assert_eq!(mill.get_debts(), (400, 400));
+}
+
+#[test]
+fn posts_a_credit_note_that_is_later_than_the_deduction_or_unapplied() {
+    let mut mill = create_mill_with_deduction();
+    assert_eq!(mill.import_file(&build_credit_notes(&["C-1,300,1,2027-01-02"]), ""), ["C-1 new"]);
+    assert_eq!(mill.import_file(&build_export(&["C-2,-50,-50,,Sales credit note"]), ""), ["C-2 new"]);
+    assert_eq!(mill.get_debts(), (350, 350));
+}
+
+#[test]
+fn holds_a_credit_note_that_may_be_part_of_a_deduction_until_an_export_decides() {
+    let credit_note = build_credit_notes(&["C-1,100,1,2026-12-20"]);
+    for (row, expected_debts) in [("1,1000,700", (700, 700)), ("1,1000,600", (600, 600))] {
+        let mut mill = create_mill_with_deduction();
+        for _ in 0..2 {
+            assert_eq!(mill.import_file(&credit_note, ""), ["C-1 unclear", "1 held 100.00"]);
+            assert_eq!(mill.get_debts(), (700, 600));
+        }
+        mill.import_files(&[&credit_note, &build_export(&[row])], "release=true");
+        assert_eq!(mill.import_file(&credit_note, ""), ["C-1 already_saved"]);
+        assert_eq!(mill.get_debts(), expected_debts, "{row}");
+    }
+}
+
+#[test]
+fn deducts_a_credit_note_once_that_comes_with_its_reduced_invoice() {
+    for credit_note in ["C-1,100,1,", "C-1,300,1,", "C-1,300,,"] {
+        let mut mill = Mill::new();
+        for _ in 0..2 {
+            mill.import_files(&[&build_credit_notes(&[credit_note]), &build_export(&["1,1000,700"])], "");
+            assert_eq!(mill.get_debts().0, 700, "{credit_note}");
+        }
+    }
+}
+
+#[test]
+fn learns_the_deduction_of_an_invoice_that_was_saved_without_its_total() {
+    let mut mill = Mill::with_invoices("Bakery,1,700");
+    mill.import_file(&build_export(&["1,1000,700"]), "");
+    mill.import_file(&build_credit_notes(&["C-1,300,1,2026-12-20"]), "");
+    assert_eq!(mill.get_debts(), (700, 700));
+}
+
+#[test]
+fn holds_an_earlier_credit_note_of_an_invoice_whose_file_had_only_open_amounts() {
+    let mut mill = Mill::new();
+    mill.import_file("Customer,Number,Open Balance\nBakery,1,700", "");
+    assert_eq!(mill.import_file(&build_credit_notes(&["C-1,300,1,2026-12-20"]), "")[0], "C-1 unclear");
+    assert_eq!(mill.get_debts(), (700, 400));
+}
+
+#[test]
+fn counts_a_prepayment_once_that_an_e_invoice_deducts() {
+    let invoice = UBL_INVOICE.replace("Corner Bakery", "Mill").replace("Café Nord", "Bakery");
+    let mut mill = Mill::new();
+    mill.issue_document("P-1", build_payment(100, &[], None));
+    mill.import_file(&invoice, "");
+    assert_eq!(mill.get_debts(), (140, 140));
+}
+
+#[test]
+fn posts_no_credit_note_whose_invoice_is_not_posted() {
+    for (status, invoice) in
+        [("Cancelled", "2"), ("Draft", "2"), ("With lawyer", "2"), ("Paid", "2"), ("Cancelled", "")]
+    {
+        let mut mill = Mill::with_invoices("Bakery,1,900");
+        let text = format!(
+            "Customer,Number,Type,Total,Status,Original Invoice\n\
+             Bakery,2,Invoice,500,{status},\nBakery,C-1,Credit Note,-500,Sent,{invoice}"
+        );
+        assert!(mill.import_file(&text, "").contains(&"C-1 unclear".into()), "{status}");
+        assert_eq!(mill.get_debts(), (900, 900), "{status}");
+    }
+    let mut mill = Mill::with_invoices("Bakery,1,900");
+    assert_eq!(mill.import_file(&build_credit_notes(&["C-1,60,2,"]), ""), ["C-1 unclear"]);
+    let unapplied = "Customer,Number,Total,Amount Due,Original Invoice\nBakery,C-1,-60,-60,2";
+    assert_eq!(mill.import_file(unapplied, ""), ["C-1 new"]);
+}
+
+#[test]
+fn counts_a_credit_note_once_that_an_unexported_set_off_has_refunded() {
+    let mut mill = Mill::new();
+    mill.issue_document("C-1", build_credit_note(100, None));
+    mill.network.append_lift(1, 0, 1, 100);
+    for expected in ["2 new", "2 already_saved"] {
+        assert_eq!(mill.import_file(&build_export(&["2,250,150"]), ""), [expected]);
+        assert_eq!(mill.get_debts(), (250, 250));
+    }
+}
+
+#[test]
+fn posts_a_paid_invoice_that_an_overpayment_has_paid() {
+    for (rows, expected_result, expected_units) in [
+        (&["2,50,0,Paid"][..], "2 new", 0),
+        (&["2,30,0,Paid", "3,90,70"], "2 new", 70),
+        (&["2,30,0,Paid"], "2 unclear", -50),
+    ] {
+        let mut mill = Mill::with_invoices("Bakery,1,100");
+        mill.issue_document("P-1", build_payment(150, &["1"], None));
+        assert_eq!(mill.import_file(&build_export(rows), "")[0], expected_result, "{rows:?}");
+        mill.import_file(&build_export(rows), "");
+        assert_eq!(mill.get_debts(), (expected_units, expected_units.max(0)), "{rows:?}");
+    }
+}
+
+#[test]
+fn skips_a_paid_invoice_that_is_far_older_than_an_overpayment() {
+    let mut mill = Mill::with_invoices("Bakery,1,100");
+    mill.issue_document("P-1", build_payment(150, &["1"], None));
+    assert_eq!(mill.import_file("Customer,No,Date,Total,Amount Due\nBakery,0,2026-03-01,50,0", ""), [""; 0]);
+    assert_eq!(mill.get_debts(), (-50, 0));
+}

@@ -1,0 +1,79 @@
+//! What an import has deducted from an invoice before it posted it. That money must not lower the debt again.
+
+use jiff::civil::Date;
+use sinbrook_protocol::Amount;
+use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind};
+
+use super::preview::Account;
+use crate::report::ReportError;
+use crate::report::receivables::Receivable;
+
+/// The start of the number under which an [`Account`] shows a deduction as a payment. No log has that payment.
+pub const DEDUCTION_NUMBER_PREFIX: &str = "import deduction ";
+
+/// The payments and credits that the amount of an invoice on the trustline is net of.
+#[derive(Clone, Debug)]
+pub struct Deduction {
+    /// The invoice.
+    pub invoice: Receivable,
+    /// Their sum, less the credit notes that are known to be among them. `None` if the file had no total.
+    pub amount: Option<Amount>,
+    /// They are prepayments, and no credit notes.
+    pub is_prepaid: bool,
+    /// The day on which the invoice was posted. Later money is not among them.
+    pub date: Date,
+}
+
+impl Deduction {
+    /// Returns whether it may include `amount` that was paid or credited on `date`.
+    pub fn may_include(&self, amount: Amount, date: Option<Date>) -> bool {
+        self.amount.is_none_or(|deducted| amount <= deducted) && date.is_none_or(|date| date <= self.date)
+    }
+
+    /// Returns the payment that stands for it, if its amount is known.
+    pub(super) fn to_payment(&self) -> Option<Receivable> {
+        let number = format!("{DEDUCTION_NUMBER_PREFIX}{}", self.invoice.number);
+        let payment = Receivable::new(self.invoice.link, DocumentKind::Payment, number, self.amount?, None);
+        Some(Receivable { booking_date: Some(self.date), remainder: Amount::ZERO, ..payment })
+    }
+
+    pub(super) fn to_document(&self) -> Option<Document> {
+        let (Receivable { number, amount, .. }, invoices) = (self.to_payment()?, vec![self.invoice.number.clone()]);
+        Some(Document { number, body: DocumentBody::Payment { amount, invoices, announcement: None } })
+    }
+
+    /// Returns its description in a message.
+    pub fn format_label(&self) -> String {
+        let amount = self.amount.map_or("what".into(), |amount| format!("the {amount} that"));
+        format!("{amount} was deducted from invoice {:?} before its import on {}", self.invoice.number, self.date)
+    }
+}
+
+impl Account<'_> {
+    /// Returns the deduction of the invoice with exactly this `number`, if it may have one.
+    pub fn find_deduction(&self, number: &str) -> Result<Option<Deduction>, ReportError> {
+        let Some(notes) = self.notes.invoices.get(number) else { return Ok(None) };
+        let Some(invoice) = self.find_exact(DocumentKind::Invoice, number)? else { return Ok(None) };
+        let amount = notes.total.map(|total| total - invoice.amount - notes.credited_amount);
+        let date = invoice.booking_date.unwrap_or(self.today);
+        let deduction = Deduction { invoice, amount, is_prepaid: notes.is_prepaid, date };
+        Ok(amount.is_none_or(|amount| amount > Amount::ZERO).then_some(deduction))
+    }
+
+    /// Returns the deduction for which the document with `kind` and `number` stands.
+    pub(super) fn resolve_deduction(&self, kind: DocumentKind, number: &str) -> Result<Option<Deduction>, ReportError> {
+        let invoice = number.strip_prefix(DEDUCTION_NUMBER_PREFIX).filter(|_| kind == DocumentKind::Payment);
+        Ok(invoice.map(|invoice| self.find_deduction(invoice)).transpose()?.flatten())
+    }
+
+    /// Returns the deductions whose amounts are known, oldest first.
+    pub fn list_deductions(&self) -> Result<Vec<Deduction>, ReportError> {
+        let mut deductions = Vec::new();
+        for (number, _) in self.notes.invoices.iter().filter(|(_, notes)| notes.total.is_some()) {
+            deductions.extend(self.find_deduction(number)?);
+        }
+        deductions
+            .sort_by(|first, second| (first.date, &first.invoice.number).cmp(&(second.date, &second.invoice.number)));
+        Ok(deductions)
+    }
+}

@@ -1,0 +1,161 @@
+//! The holds of imports. Each is about one difference between a file and the node, and no other hold stands in for it.
+//!
+//! What they must cover follows from the log alone: their amount, less the later credits that name their invoice.
+
+use std::collections::BTreeSet;
+
+use sinbrook_protocol::Amount;
+use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind, HoldReason, ReleaseTarget};
+
+use super::outcome::{ImportState, Submission};
+use super::preview::{Account, IMPORT_NUMBER_PREFIX};
+use crate::report::ReportError;
+use crate::report::receivables::{AppliedCredit, HeldShare};
+
+/// The number of a hold quotes at most this much of the invoice's number, so that it stays valid.
+const MAX_QUOTED_NUMBER_BYTES: usize = 150;
+
+/// The holds on `invoice` whose numbers start with `stem`.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct HoldTarget {
+    invoice: String,
+    stem: String,
+}
+
+impl HoldTarget {
+    /// `original` is the invoice that the files list. It differs from `invoice` if that restores its debt.
+    pub fn new(invoice: &str, original: &str) -> Self {
+        let quoted_number = &original[..original.floor_char_boundary(MAX_QUOTED_NUMBER_BYTES)];
+        Self { invoice: invoice.into(), stem: format!("{IMPORT_NUMBER_PREFIX}{quoted_number} #") }
+    }
+
+    fn from_share(share: &HeldShare) -> Option<Self> {
+        let (start, _) = share.hold.rsplit_once(" #").filter(|_| !share.is_announced)?;
+        Some(Self::new(&share.invoice, start.strip_prefix(IMPORT_NUMBER_PREFIX)?))
+    }
+}
+
+impl Account<'_> {
+    /// Returns whether an import holds anything.
+    pub fn has_import_holds(&self) -> bool {
+        self.list_held_shares().any(|share| HoldTarget::from_share(share).is_some())
+    }
+
+    fn sum_import_holds(&self, target: &HoldTarget) -> Amount {
+        Amount::sum_capped(self.list_import_holds(target).iter().map(|share| share.amount))
+    }
+
+    /// Plans the documents after which imports hold `amount` for `target`, and returns the index of the last one. The
+    /// new hold precedes the releases. A peer of an earlier release may have no room for it, and then more stays held.
+    pub(super) fn plan_import_hold(
+        &mut self,
+        target: &HoldTarget,
+        amount: Amount,
+        submissions: &mut Vec<Submission>,
+    ) -> Result<Option<usize>, ReportError> {
+        let (mut shares, held_amount) = (self.list_import_holds(target), self.sum_import_holds(target));
+        let has_later_credits = !self.list_later_named_credits(target)?.is_empty();
+        if amount == held_amount && !has_later_credits {
+            return Ok(None);
+        }
+        let reason = HoldReason::get_derived(self.get_ledger_version());
+        let remainder = self.find_exact(DocumentKind::Invoice, &target.invoice)?.map(|invoice| invoice.remainder);
+        let own_amount = Amount::sum_capped(self.list_own_holds(&target.invoice).map(|share| share.amount));
+        let mut new_amount = amount;
+        let has_no_room = reason == HoldReason::Receivable && amount > remainder.unwrap_or_default() - own_amount;
+        // After a credit the holds are replaced, so that it does not lower the added part.
+        if has_no_room || (amount > held_amount && !has_later_credits) {
+            let mut excess = held_amount - amount;
+            new_amount = -excess;
+            shares.retain(|share| {
+                let is_released = share.amount <= excess;
+                excess -= if is_released { share.amount } else { Amount::ZERO };
+                is_released
+            });
+        }
+        let mut last_index = None;
+        if new_amount > Amount::ZERO {
+            let body = DocumentBody::Hold { amount: new_amount, reason, invoices: vec![target.invoice.clone()] };
+            let number = self.choose_hold_number(target, new_amount)?;
+            let index = self.plan_document(Document { number, body }, submissions)?;
+            if submissions[index].document.is_err() {
+                return Ok(Some(index));
+            }
+            last_index = Some(index);
+        }
+        for share in shares {
+            let release = Document { number: share.hold, body: DocumentBody::Release(ReleaseTarget::Hold) };
+            last_index.get_or_insert(self.plan_document(release, submissions)?);
+        }
+        Ok(last_index)
+    }
+
+    /// Lowers each hold of an import by the payments and credit notes that have named its invoice since. It waits
+    /// while one of them is queued, because that may still be refused or withdrawn.
+    pub fn reconcile_import_holds(&mut self, submissions: &mut Vec<Submission>) -> Result<(), ReportError> {
+        let targets: BTreeSet<_> = self.list_held_shares().filter_map(HoldTarget::from_share).collect();
+        for target in targets {
+            let amount = self.derive_held_amount(&target)?;
+            let is_saved =
+                |credit: &AppliedCredit| self.get_state(credit.kind, &credit.number) == ImportState::AlreadySaved;
+            if amount < self.sum_import_holds(&target) && self.list_later_named_credits(&target)?.iter().all(is_saved) {
+                self.plan_import_hold(&target, amount, submissions)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the credits that have named the invoice since it is held, unless the ledger has lowered the holds by them.
+    fn list_later_named_credits(&self, target: &HoldTarget) -> Result<Vec<AppliedCredit>, ReportError> {
+        let Some(first_sequence) = self.list_import_holds(target).iter().map(|share| share.hold_sequence).min() else {
+            return Ok(Vec::new());
+        };
+        let mut credits = Vec::new();
+        for credit in self.list_later_credits(&target.invoice, first_sequence)? {
+            let document = self.find_document(credit.kind, &credit.number)?;
+            let is_named = document.is_some_and(|document| document.get_named_invoices().contains(&target.invoice));
+            credits.extend((is_named && credit.paid_amount > credit.released_amount).then_some(credit));
+        }
+        Ok(credits)
+    }
+
+    /// Returns what imports hold for `target` once they are reconciled with the saved and the unsaved credits.
+    pub(super) fn derive_held_amount(&self, target: &HoldTarget) -> Result<Amount, ReportError> {
+        let (held_amount, credits) = (self.sum_import_holds(target), self.list_later_named_credits(target)?);
+        let paid_amount = match &credits[..] {
+            // A credit of exactly the part that was not held is other money.
+            [credit]
+                if credit.released_amount == Amount::ZERO
+                    && credit.remainder == self.sum_original_amounts(target)?
+                    && credit.paid_amount != credit.remainder =>
+            {
+                Amount::ZERO
+            }
+            _ => Amount::sum_capped(credits.iter().map(|credit| credit.paid_amount - credit.released_amount)),
+        };
+        Ok((held_amount - paid_amount).max(Amount::ZERO))
+    }
+
+    fn sum_original_amounts(&self, target: &HoldTarget) -> Result<Amount, ReportError> {
+        let mut amounts = Vec::new();
+        for share in self.list_import_holds(target) {
+            amounts.extend(self.find_document(DocumentKind::Hold, &share.hold)?.and_then(|hold| hold.get_amount()));
+        }
+        Ok(Amount::sum_capped(amounts))
+    }
+
+    fn list_import_holds(&self, target: &HoldTarget) -> Vec<HeldShare> {
+        self.list_own_holds(&target.invoice).filter(|share| share.hold.starts_with(&target.stem)).cloned().collect()
+    }
+
+    /// The amount keeps it apart from a hold that an old disk lacks.
+    fn choose_hold_number(&self, target: &HoldTarget, amount: Amount) -> Result<String, ReportError> {
+        for count in self.count_entries().. {
+            let number = format!("{}{count} {amount}", target.stem);
+            if self.find_document(DocumentKind::Hold, &number)?.is_none() {
+                return Ok(number);
+            }
+        }
+        unreachable!("a log has fewer holds than there are counts")
+    }
+}

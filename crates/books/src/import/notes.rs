@@ -1,0 +1,110 @@
+//! Facts about this firm's invoices that no other entry records.
+//!
+//! A note is an `Amend` without settings, whose number is the note's text. So it is in the log: it outlives every loss
+//! of this node's files that its invoice outlives, and peers of earlier releases accept it.
+
+use std::collections::HashMap;
+
+use jiff::civil::Date;
+use serde::{Deserialize, Serialize};
+use sinbrook_protocol::Amount;
+use sinbrook_protocol::ledger::{Document, DocumentBody};
+
+use crate::numbers::get_number_key;
+
+const NOTE_PREFIX: &str = "note ";
+
+/// Released logs contain the JSON form, so a variant never changes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Note {
+    /// An invoice and its total. An import has deducted payments or credits from that.
+    Total(String, Amount),
+    /// The same for an e-invoice, which deducts only what was prepaid.
+    PrepaidTotal(String, Amount),
+    /// Invoices that were posted with their open amounts, from a file without totals.
+    NoTotal(Vec<String>),
+    /// An invoice, and the number and amount of a credit note that its deduction includes.
+    Includes(String, String, Amount),
+    /// The invoice that restores the debt of a returned payment, an invoice that this had paid, and how much of it.
+    Restores(String, String, Amount),
+    /// The date and amount of a receipt in a list of transactions, and its ordinal among equal ones. An import has held
+    /// debt for it.
+    Receipt(Option<Date>, Amount, usize),
+}
+
+/// What the notes say about the amount with which an invoice was posted.
+#[derive(Clone, Debug, Default)]
+pub(super) struct InvoiceNotes {
+    /// `None` if its file had none.
+    pub total: Option<Amount>,
+    pub is_prepaid: bool,
+    /// The sum of the credit notes that its deduction includes.
+    pub credited_amount: Amount,
+}
+
+/// The notes of one trustline.
+#[derive(Default)]
+pub(super) struct NoteIndex {
+    /// By the number of the invoice.
+    pub invoices: HashMap<String, InvoiceNotes>,
+    /// The invoice whose deduction includes a credit note, by the number key of that.
+    pub including_invoices: HashMap<String, String>,
+    /// The original invoices and their amounts, by the number of the restoring invoice.
+    pub restored_parts: HashMap<String, Vec<(String, Amount)>>,
+    /// The numbers of the restoring invoices, by that of the original one.
+    pub restoring_invoices: HashMap<String, Vec<String>>,
+}
+
+impl Note {
+    pub fn to_document(&self) -> Document {
+        let text = serde_json::to_string(self).expect("a note has no map");
+        Document { number: format!("{NOTE_PREFIX}{text}"), body: DocumentBody::Amend(Vec::new()) }
+    }
+
+    /// Returns as few [`Note::NoTotal`] as can list `invoices`.
+    pub fn list_without_total(invoices: impl IntoIterator<Item = String>) -> Vec<Self> {
+        let mut lists: Vec<Vec<String>> = Vec::new();
+        for invoice in invoices {
+            let fits = |list: &&mut Vec<String>| {
+                Self::NoTotal([list, std::slice::from_ref(&invoice)].concat()).to_document().validate().is_ok()
+            };
+            match lists.last_mut().filter(fits) {
+                Some(list) => list.push(invoice),
+                None => lists.push(vec![invoice]),
+            }
+        }
+        lists.into_iter().map(Self::NoTotal).collect()
+    }
+}
+
+/// Returns the text of `document` if it is a note.
+pub fn find_note_text(document: &Document) -> Option<&str> {
+    document.number.strip_prefix(NOTE_PREFIX).filter(|_| document.body == DocumentBody::Amend(Vec::new()))
+}
+
+impl NoteIndex {
+    /// Adds this firm's next `document`, if it is a note.
+    pub fn add_document(&mut self, document: &Document) {
+        let Some(note) = find_note_text(document).and_then(|text| serde_json::from_str(text).ok()) else { return };
+        let is_prepaid = matches!(note, Note::PrepaidTotal(..));
+        match note {
+            Note::Total(invoice, total) | Note::PrepaidTotal(invoice, total) => {
+                let notes = self.invoices.entry(invoice).or_default();
+                (notes.total, notes.is_prepaid) = (Some(total), is_prepaid);
+            }
+            Note::NoTotal(invoices) => {
+                invoices.into_iter().for_each(|invoice| _ = self.invoices.entry(invoice).or_default())
+            }
+            Note::Includes(invoice, credit_note, amount) => {
+                self.invoices.entry(invoice.clone()).or_default().credited_amount += amount;
+                self.including_invoices.insert(get_number_key(&credit_note), invoice);
+            }
+            Note::Receipt(..) => {}
+            Note::Restores(restoring, original, amount) => {
+                self.restoring_invoices.entry(original.clone()).or_default().push(restoring.clone());
+                self.restored_parts.entry(restoring).or_default().push((original, amount));
+            }
+        }
+    }
+}
