@@ -87,8 +87,8 @@ pub struct AppState {
     pub(crate) books: Arc<Books>,
     /// Held from the plan of an import or a payment until the engine has its documents, so that the next sees them.
     import_lock: Arc<tokio::sync::Mutex<()>>,
-    /// Signals each commit of the transfers.
-    transfer_commits: Arc<tokio::sync::Notify>,
+    /// The trustlines whose transfers need a review after each change.
+    transfer_watch: Arc<transfers::TransferWatch>,
     /// The account codes and invitations.
     pub contacts: Arc<ContactBook>,
     /// The addresses and the connection state of every peer.
@@ -124,7 +124,7 @@ impl AppState {
                 endpoint.invitations.contacts.clone(),
             ),
             import_lock: Arc::default(),
-            transfer_commits: Arc::default(),
+            transfer_watch: Arc::default(),
             contacts: endpoint.invitations.contacts.clone(),
             peers: endpoint.peers.clone(),
             endpoint,
@@ -190,6 +190,7 @@ fn build_application(state: AppState, running: completion::RunningRequests) -> R
     merge_routes(PROTECTED_MODULES)
         .route_layer(axum::middleware::from_fn_with_state(state.limits.clone(), limits::limit_body))
         .route_layer(axum::middleware::from_fn_with_state(Default::default(), responses::limit_response))
+        .route_layer(axum::middleware::from_fn_with_state(state.clone(), transfers::review_after_request))
         .route_layer(axum::middleware::from_fn_with_state(running, completion::complete_request))
         .route_layer(token_layer)
         .merge(merge_routes(PUBLIC_MODULES))

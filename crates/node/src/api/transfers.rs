@@ -1,18 +1,22 @@
 //! The routes of bank statements and open transfers, and the step from a typed payment to its document.
 
+mod review;
+
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use axum::body::Bytes;
 use axum::extract::rejection::BytesRejection;
 use axum::extract::{DefaultBodyLimit, State};
 use axum::http::StatusCode;
 use axum::response::Response;
+use review::PlanReporter;
+pub(crate) use review::follow_transfers;
+pub(super) use review::{TransferWatch, review_after_request};
 use serde::{Deserialize, Serialize};
 use sinbrook_books::import::bank::parse_statement;
 use sinbrook_books::import::{Firm, FormatOptions, MAX_FILE_BYTES, Plan, RowOutcome, Submission};
 use sinbrook_books::report::ReportError;
-use sinbrook_protocol::ledger::{Document, DocumentKind};
+use sinbrook_protocol::ledger::Document;
 use sinbrook_protocol::node::DocumentState;
 use sinbrook_protocol::{Amount, LinkId, Node, TrustlineId};
 use tokio::sync::OwnedMutexGuard;
@@ -23,12 +27,9 @@ use utoipa_axum::routes;
 use super::imports::{PreviewQuery, Report, build_plan, confirm_layouts, parse_body, run_import};
 use super::{ApiError, AppState, ErrorBody, Json, Page, PageQuery, Path, Query, Receipt, SaveState, Search};
 use crate::transfers::{
-    BankReport, PaymentError, PaymentRequest, Planner, Resolution, Transfer, TransferState, TransferStore,
-    TransferStoreError, TypedPayment, import_statement, plan_payments, resolve_transfer, review_trustline,
+    BankReport, PaymentError, PaymentRequest, Planner, Resolution, Transfer, TransferStore, TransferStoreError,
+    TypedPayment, import_statement, plan_payments, resolve_transfer,
 };
-
-/// The shortest time between two comparisons of the unfinished transfers with the ledger.
-const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A bank transfer that needs a decision.
 #[derive(Serialize, ToSchema)]
@@ -39,9 +40,12 @@ struct OpenTransfer {
     peer_name: String,
     #[schema(value_type = String, format = Date)]
     value_date: jiff::civil::Date,
-    /// What the payer sent, before charges. It is negative for a debit.
+    /// What the payer sent, before charges, less what is recorded of it. It is negative for a debit.
     #[schema(value_type = String)]
     amount: Amount,
+    /// The currency of `amount`, if that is not this firm's.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    currency: Option<String>,
     /// The other party's name in the statement.
     counterparty: String,
     /// That party is the peer.
@@ -90,6 +94,10 @@ pub(super) struct PlannedDocuments {
 }
 
 impl PlannedDocuments {
+    pub fn is_empty(&self) -> bool {
+        self.documents.is_empty()
+    }
+
     /// Releases the lock, so it must be called in the engine's turn that submits the documents.
     pub fn into_submissions(self) -> impl Iterator<Item = Result<(LinkId, Document), ApiError>> {
         self.documents.into_iter().map(Ok)
@@ -154,7 +162,8 @@ fn describe_transfer(node: &Node, transfer: Transfer) -> OpenTransfer {
         trustline_id: transfer.trustline_id,
         peer_name: peer_name.unwrap_or_default(),
         value_date: transaction.value_date,
-        amount: transfer.amount,
+        amount: if transfer.is_foreign { transaction.amount } else { transfer.get_open_amount() },
+        currency: transaction.currency.filter(|_| transfer.is_foreign),
         counterparty: transaction.counterparty,
         is_from_peer: transfer.is_from_peer,
         reference: transaction.reference,
@@ -178,12 +187,15 @@ async fn post_resolution(
 ) -> Result<Receipt, ApiError> {
     let (result, planned) =
         run_plan(&state, None, false, move |planner| Ok(resolve_transfer(planner, &id, request.resolution))).await?;
-    result?;
     let receipts = state.submit_documents(|_| planned.into_submissions().collect()).await;
+    let message = match result? {
+        Amount::ZERO => "The transfer is resolved.".into(),
+        open_amount => format!("{open_amount} of the transfer exceeds that money, and stays open."),
+    };
     let mut receipts = receipts.into_iter().collect::<Result<Vec<_>, _>>()?.into_iter();
     Ok(receipts
         .find(|receipt| receipt.state == SaveState::Queued)
-        .unwrap_or(Receipt { message: Some("The transfer is resolved.".into()), ..DocumentState::Saved.into() }))
+        .unwrap_or(Receipt { message: Some(message), ..DocumentState::Saved.into() }))
 }
 
 /// Returns the document of each of `requests`, and the holds and releases that must follow them.
@@ -203,47 +215,10 @@ pub(super) async fn plan_typed_payments(
     .await
 }
 
-/// Returns the number of transfers in `transfer_state` of each trustline that has any.
-pub(super) async fn count_transfers(state: &AppState, transfer_state: TransferState) -> BTreeMap<TrustlineId, u32> {
+/// Returns the number of open transfers of each trustline that has any.
+pub(super) async fn count_open_transfers(state: &AppState) -> BTreeMap<TrustlineId, u32> {
     // An error is logged, and must not hide the other attention items.
-    read_store(state, move |store| store.count_unfinished(transfer_state)).await.into_iter().flatten().collect()
-}
-
-/// Opens an issued transfer again if a crash, a refusal or a withdrawal has lost its document, and holds again what a
-/// credit note has ended of an open transfer's hold. It sleeps while neither can happen.
-pub(crate) async fn follow_transfers(state: AppState) {
-    let (mut document_commits, mut held_amounts) = (state.engine.watch_document_commits(), BTreeSet::new());
-    loop {
-        let (issued, open) =
-            (count_transfers(&state, TransferState::Issued).await, count_transfers(&state, TransferState::Open).await);
-        let (has_issued, has_open) = (!issued.is_empty(), !open.is_empty());
-        let inspect_links = |node: &Node| {
-            let find_link = |id| node.find_link(id).filter(|link| node.get_trustline(*link).has_caught_up);
-            let has_no_queued_payment = |link: &LinkId| {
-                node.get_pending_documents(*link).all(|document| document.get_kind() != DocumentKind::Payment)
-            };
-            let read_held_amount = |link| {
-                let view = node.get_trustline(link);
-                (link, view.record.state.get_held_amount(view.side.get_opposite()))
-            };
-            let links: BTreeSet<_> = issued.into_keys().filter_map(find_link).filter(has_no_queued_payment).collect();
-            (links, open.into_keys().filter_map(find_link).map(read_held_amount).collect::<BTreeSet<_>>())
-        };
-        let (mut links, current_amounts) = state.engine.look_up(inspect_links).await;
-        links.extend(current_amounts.difference(&held_amounts).map(|(link, _)| *link));
-        held_amounts = current_amounts;
-        let (has_links, scope) = (!links.is_empty(), Some(links.clone()));
-        let review_all = |planner: &mut Planner| links.into_iter().try_for_each(|link| review_trustline(planner, link));
-        if has_links && let Ok(((), planned)) = run_plan(&state, scope, false, review_all).await {
-            state.submit_documents(|_| planned.into_submissions().collect()).await;
-        }
-        tokio::select! {
-            () = std::future::ready(()), if has_issued => {}
-            _ = document_commits.changed(), if has_open => {}
-            () = state.transfer_commits.notified() => {}
-        }
-        tokio::time::sleep(REVIEW_INTERVAL).await;
-    }
+    read_store(state, TransferStore::count_open).await.into_iter().flatten().collect()
 }
 
 async fn read_store<T: Default + Send + 'static>(
@@ -263,14 +238,15 @@ fn wrap_plan<T, F: FnOnce(&mut Planner) -> Result<T, ReportError>>(
     is_preview: bool,
     plan: F,
 ) -> impl FnOnce(&Firm) -> Result<Plan<T>, ReportError> + use<T, F> {
-    let (data_directory, commits) = (state.data_directory.clone(), state.transfer_commits.clone());
+    let (data_directory, reporter) = (state.data_directory.clone(), PlanReporter::new(state));
     move |firm| {
         let store = TransferStore::open(&data_directory)?;
-        let mut planner = Planner { firm, store: &store, submissions: Vec::new() };
-        let (report, submissions) = (plan(&mut planner)?, planner.submissions);
+        let mut planner = Planner::new(firm, &store);
+        let report = plan(&mut planner)?;
+        let Planner { submissions, trustlines, affected_trustlines, .. } = planner;
         if !is_preview {
             store.commit()?;
-            commits.notify_one();
+            reporter.report_plan(trustlines, affected_trustlines);
         }
         Ok(Plan { report, submissions })
     }

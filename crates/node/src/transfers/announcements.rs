@@ -2,14 +2,17 @@
 
 use std::collections::{BTreeMap, HashMap};
 
+use jiff::civil::Date;
 use sinbrook_books::import::Account;
-use sinbrook_books::import::bank::list_number_keys;
+use sinbrook_books::import::bank::list_clear_number_keys;
 use sinbrook_books::numbers::get_number_key;
 use sinbrook_books::report::ReportError;
 use sinbrook_protocol::Amount;
-use sinbrook_protocol::ledger::DocumentKind;
+use sinbrook_protocol::ledger::{DocumentKind, DocumentRecord};
 
+use super::comparison::{MAX_BANK_DELAY_DAYS, count_days};
 use super::record::Transfer;
+use crate::calendar::to_civil_date;
 
 #[derive(Default)]
 pub(super) struct Announcement {
@@ -19,6 +22,10 @@ pub(super) struct Announcement {
     /// What it still holds of `invoices`.
     pub held_amount: Amount,
     pub invoices: Vec<String>,
+    /// The payer has chosen `invoices`. Otherwise they are the oldest due.
+    pub names_invoices: bool,
+    /// The day on which it was saved.
+    date: Date,
 }
 
 #[derive(Default)]
@@ -32,9 +39,7 @@ pub(super) struct Announcements {
 impl Announcement {
     /// Returns the amount of `transfer`, with or without its charge, that is the announced or the held one.
     pub fn find_equal_amount(&self, transfer: &Transfer) -> Option<Amount> {
-        [transfer.amount, transfer.get_transaction().amount]
-            .into_iter()
-            .find(|amount| [self.amount, self.held_amount].contains(amount))
+        [self.amount, self.held_amount].into_iter().filter(|amount| transfer.has_open_amount(*amount)).max()
     }
 }
 
@@ -49,7 +54,11 @@ impl Announcements {
         }
         for (number, announcement) in &mut announcements.by_number {
             let record = account.find_peer_document(DocumentKind::Hold, number)?;
-            announcement.amount = record.and_then(|record| record.document.get_amount()).unwrap_or_default();
+            if let Some(DocumentRecord { document, booked_at, .. }) = record {
+                (announcement.amount, announcement.names_invoices) =
+                    (document.get_amount().unwrap_or_default(), !document.get_named_invoices().is_empty());
+                announcement.date = to_civil_date(booked_at.get_date());
+            }
             announcement.number.clone_from(number);
             announcement.invoices.sort();
             announcements.numbers_by_key.entry(get_number_key(number)).or_default().push(number.clone());
@@ -57,13 +66,19 @@ impl Announcements {
         Ok(announcements)
     }
 
-    /// Returns the announcement that `transfer` names, or whose invoices it names. It prefers one with its amount.
+    /// Returns the announcement that `transfer` names, or whose invoices it names unless it is much later. It prefers
+    /// one with its amount.
     pub fn find_named(&self, transfer: &Transfer) -> Option<&Announcement> {
         self.by_number.first_key_value()?;
-        let keys = list_number_keys(&transfer.get_transaction().reference);
+        let keys = list_clear_number_keys(&transfer.get_transaction().reference);
         let by_key = keys.iter().filter_map(|key| self.numbers_by_key.get(key));
         let by_invoice = transfer.invoices.iter().filter_map(|number| self.numbers_by_invoice.get(number));
-        by_key.chain(by_invoice).flatten().filter_map(|number| self.by_number.get(number)).min_by_key(|announcement| {
+        let find_announcement = |number| self.by_number.get(number);
+        let is_timely = |announcement: &&Announcement| {
+            count_days(transfer.get_transaction().booking_date, announcement.date) <= MAX_BANK_DELAY_DAYS
+        };
+        let by_invoice = by_invoice.flatten().filter_map(find_announcement).filter(is_timely);
+        by_key.flatten().filter_map(find_announcement).chain(by_invoice).min_by_key(|announcement| {
             let Announcement { number, .. } = announcement;
             (announcement.find_equal_amount(transfer).is_none(), !keys.contains(&get_number_key(number)), number)
         })

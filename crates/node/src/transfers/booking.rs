@@ -4,8 +4,8 @@ use sinbrook_books::report::ReportError;
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::MAX_NAMED_INVOICES;
 
-use super::comparison::{Payment, is_within_percent};
-use super::holds::build_hold;
+use super::comparison::{InvoiceSums, Payment, is_within_percent, share_invoice};
+use super::holds::build_deduction_hold;
 use super::record::Transfer;
 use super::register::Register;
 
@@ -32,16 +32,19 @@ pub(super) fn book_credit(
     let charge = payment.amount - transfer.get_transaction().amount;
     let mut message =
         (charge > Amount::ZERO).then(|| format!("the payer sent {}, of which banks kept {charge}", payment.amount));
-    let (open_amount, _) = register.sum_invoices(&payment.invoices)?;
-    let (remainder, hold_number) = (open_amount - payment.amount, format!("remainder {}", transfer.id));
+    let open_amount = register.sum_invoices(&payment.invoices)?.open_amount;
+    let remainder = open_amount - payment.amount;
     let may_be_deduction = payment.announcement.is_none()
         && remainder > Amount::ZERO
         && is_within_percent(open_amount, payment.amount, MAX_DEDUCTION_PERCENT);
-    let hold = may_be_deduction.then(|| build_hold(hold_number, remainder, &payment.invoices[0]));
+    let deduction = may_be_deduction.then(|| (payment.invoices[0].clone(), remainder));
     let submission_index = register.plan_document(register.build_document(payment), &[index])?;
     if let Err(rejection) = &register.planner.submissions[submission_index].document {
         register.change_transfer(index).message = format!("its payment was refused: {rejection}");
-    } else if let Some(hold) = hold {
+        return Ok(Some((submission_index, message)));
+    }
+    register.change_transfer(index).deduction = deduction;
+    if let Some(hold) = build_deduction_hold(&register.account, &register.get_transfers()[index]) {
         message = Some(format!(
             "the remaining {remainder} may be a charge or a discount, and is held as {:?} until it is paid, credited or released",
             hold.number
@@ -59,15 +62,19 @@ fn build_payment(
 ) -> Result<Result<Payment, String>, ReportError> {
     let transaction = transfer.get_transaction();
     let create_payment = |amount, invoices: &[String], announcement| Payment {
-        number: transfer.format_number(),
-        amount,
-        invoices: invoices.iter().take(MAX_NAMED_INVOICES).cloned().collect(),
         announcement,
-        date: transaction.value_date,
-        has_value_date: true,
+        ..Payment::from_transfer(transfer, amount, invoices)
     };
+    if !transfer.parts.is_empty() {
+        return Ok(Err(format!("{} of it is not recorded yet", transfer.get_open_amount())));
+    }
     if let Some(cause) = &transaction.ambiguity {
         return Ok(Err(cause.clone()));
+    }
+    if register.account.has_notice_number(transaction) {
+        return Ok(Err(
+            "it has the number of a set-off notice, so it may be no bank transfer but this node's export".into()
+        ));
     }
     if !transfer.is_from_peer {
         let (peer, payer) = (register.account.get_peer_name(), &transaction.counterparty);
@@ -77,7 +84,14 @@ fn build_payment(
     }
     if let Some(announcement) = register.announcements.find_named(transfer) {
         let (number, amount) = (&announcement.number, announcement.find_equal_amount(transfer));
-        return Ok((amount.map(|amount| create_payment(amount, &announcement.invoices, Some(number.clone()))))
+        let mut invoices = &announcement.invoices;
+        if share_invoice(&transfer.invoices, invoices) == Some(false) {
+            if announcement.names_invoices {
+                return Ok(Err(format!("it refers to announcement {number:?}, but names other invoices than that")));
+            }
+            invoices = &transfer.invoices;
+        }
+        return Ok((amount.map(|amount| create_payment(amount, invoices, Some(number.clone()))))
             .ok_or_else(|| format!("it refers to announcement {number:?}, which is for {}", announcement.amount)));
     }
     if transfer.invoices.is_empty() {
@@ -87,7 +101,7 @@ fn build_payment(
         return Ok(Err(format!("it names more than {MAX_NAMED_INVOICES} invoices")));
     }
     for (invoices, is_certain) in [(transfer.invoices.as_slice(), false), (certain_invoices, true)] {
-        let (open_amount, total) = register.sum_invoices(invoices)?;
+        let InvoiceSums { open_amount, total } = register.sum_invoices(invoices)?;
         let is_instalment = is_certain && invoices.len() == 1 && transaction.charge == Amount::ZERO;
         let is_proven = |amount: &Amount| {
             *amount == open_amount
@@ -98,7 +112,7 @@ fn build_payment(
             return Ok(Ok(create_payment(amount, invoices, None)));
         }
     }
-    let (open_amount, _) = register.sum_invoices(&transfer.invoices)?;
+    let open_amount = register.sum_invoices(&transfer.invoices)?.open_amount;
     let charge = (transaction.charge > Amount::ZERO).then(|| format!(", and has a charge of {}", transaction.charge));
     Ok(Err(format!(
         "it names the invoices {:?}, of which {open_amount} is open{}",

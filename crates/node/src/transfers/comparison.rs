@@ -3,18 +3,20 @@
 use std::collections::HashSet;
 
 use jiff::civil::Date;
+use serde::{Deserialize, Serialize};
 use sinbrook_books::import::IMPORT_NUMBER_PREFIX;
-use sinbrook_books::import::bank::{BankTransaction, is_iban};
+use sinbrook_books::numbers::get_number_key;
 use sinbrook_books::table::normalize_keyword;
 use sinbrook_protocol::Amount;
-use sinbrook_protocol::ledger::Document;
+use sinbrook_protocol::ledger::{Document, MAX_NAMED_INVOICES};
 
-use super::record::{BANK_NUMBER_PREFIX, StatementRow, Transfer};
+use super::record::{BANK_NUMBER_PREFIX, Transfer};
+use super::rows::get_day_distance;
 
 /// The most days between the dates that two statements give one transfer.
-const MAX_BANK_DELAY_DAYS: i64 = 5;
+pub(super) const MAX_BANK_DELAY_DAYS: i64 = 5;
 /// The most days between the arrival of money and the date of a typed payment that records it.
-const MAX_TYPING_DELAY_DAYS: i64 = 45;
+pub(super) const MAX_TYPING_DELAY_DAYS: i64 = 45;
 
 /// The result of a comparison.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -25,8 +27,15 @@ pub(super) enum Similarity {
 }
 use Similarity::{Different, Possible, Same};
 
+/// The sums of some invoices.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct InvoiceSums {
+    pub open_amount: Amount,
+    pub total: Amount,
+}
+
 /// A payment of the log or the outbox, or a typed one.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Payment {
     pub number: String,
     pub amount: Amount,
@@ -35,6 +44,17 @@ pub(super) struct Payment {
     /// The value date, or else the day on which it was recorded.
     pub date: Date,
     pub has_value_date: bool,
+    /// It was typed before the trustline had caught up.
+    pub is_unverified: bool,
+    /// The part of `amount` that records known transfers.
+    #[serde(skip)]
+    pub claimed_amount: Amount,
+    /// The account lacks it, but may get it with the catch-up.
+    #[serde(skip)]
+    pub is_missing: bool,
+    /// The date of a debit that may have returned it, and whether the owner has confirmed that.
+    #[serde(skip)]
+    pub return_date: Option<(Date, bool)>,
 }
 
 impl Payment {
@@ -46,7 +66,25 @@ impl Payment {
             announcement: document.get_announcement().map(Into::into),
             date,
             has_value_date: document.get_date().is_some(),
+            ..Self::default()
         }
+    }
+
+    /// Returns the payment of `amount` for `invoices` that has the number and the date of `transfer`.
+    pub fn from_transfer(transfer: &Transfer, amount: Amount, invoices: &[String]) -> Self {
+        Self {
+            number: transfer.format_number(),
+            amount,
+            invoices: invoices.iter().take(MAX_NAMED_INVOICES).cloned().collect(),
+            date: transfer.get_transaction().value_date,
+            has_value_date: true,
+            ..Self::default()
+        }
+    }
+
+    /// Returns it without the part that records known transfers, unless that is all of it.
+    pub fn to_unclaimed(&self) -> Option<Self> {
+        (self.amount > self.claimed_amount).then(|| Self { amount: self.amount - self.claimed_amount, ..self.clone() })
     }
 
     /// Returns its description in a message.
@@ -81,122 +119,110 @@ pub(super) fn is_similar_amount(first: Amount, second: Amount) -> bool {
     is_within_percent(first, second, 10)
 }
 
-/// Returns whether two lists have a common invoice, or `None` if one is empty.
+/// Returns whether two lists have a common invoice, or `None` if one is empty. Look-alike numbers count as one, because
+/// a text that says `1041` may mean that of either year.
 pub(super) fn share_invoice(first: &[String], second: &[String]) -> Option<bool> {
-    let is_shared = match first {
-        [number] => second.contains(number),
-        _ => !HashSet::<&String>::from_iter(first).is_disjoint(&HashSet::from_iter(second)),
-    };
-    (!first.is_empty() && !second.is_empty()).then_some(is_shared)
+    let list_keys = |numbers: &[String]| numbers.iter().map(|number| get_number_key(number)).collect::<HashSet<_>>();
+    (!first.is_empty() && !second.is_empty())
+        .then(|| first[0] == second[0] || !list_keys(first).is_disjoint(&list_keys(second)))
 }
 
-/// Compares `transfer` with one of an earlier file. `open_amount` is what is open of the invoices that `transfer` names.
-pub(super) fn compare_transfers(transfer: &Transfer, earlier: &Transfer, open_amount: Amount) -> Similarity {
-    let shares_invoice = share_invoice(&transfer.invoices, &earlier.invoices);
-    if shares_invoice == Some(false) {
-        return Different;
-    }
-    let is_paid = shares_invoice.is_some() && open_amount == Amount::ZERO && transfer.is_credit();
-    let results = earlier.rows.iter().map(|row| compare_rows(&transfer.rows[0], row, is_paid));
-    results
-        .reduce(|first, second| if first.min(second) == Different { Different } else { first.max(second) })
-        .unwrap_or(Different)
+/// Returns whether two or more consecutive `payments`, in the order of their dates, add up to `amount`.
+pub(super) fn has_run_with_sum<'a>(payments: impl Iterator<Item = &'a Payment>, amount: Amount) -> bool {
+    let mut parts: Vec<_> = payments.filter(|part| part.amount < amount).map(|part| (part.date, part.amount)).collect();
+    parts.sort();
+    let (mut sum, mut earlier_sums) = (Amount::ZERO, HashSet::from([Amount::ZERO.0]));
+    parts.into_iter().any(|(_, part)| {
+        sum += part;
+        earlier_sums.insert(sum.0);
+        earlier_sums.contains(&(sum - amount).0)
+    })
 }
 
-/// With `is_paid`, both rows name an invoice that needs no second transfer.
-fn compare_rows(row: &StatementRow, earlier_row: &StatementRow, is_paid: bool) -> Similarity {
-    let (first, second) = (&row.transaction, &earlier_row.transaction);
-    let has_equal_amount =
-        first.amount == second.amount || first.amount + first.charge == second.amount + second.charge;
-    let day_count = get_day_distance(first, second.value_date).min(get_day_distance(first, second.booking_date));
-    let is_same_source = row.source == earlier_row.source;
-    let may_differ_by_charge = !is_same_source && day_count == 0 && is_similar_amount(first.amount, second.amount);
-    if !(has_equal_amount || may_differ_by_charge) || day_count > MAX_BANK_DELAY_DAYS {
-        return Different;
-    }
-    let compare_field = |get_field: fn(&BankTransaction) -> &Option<String>| {
-        Some(get_field(first).as_ref()? == get_field(second).as_ref()?)
-    };
-    let has_equal_reference = compare_field(|transaction| &transaction.bank_reference);
-    let accounts = first.account.as_deref().zip(second.account.as_deref());
-    // A domestic account number is a part of its IBAN.
-    let has_other_account = accounts.is_some_and(|(first, second)| !first.contains(second) && !second.contains(first));
-    let are_accounts_comparable =
-        is_same_source || accounts.is_some_and(|(first, second)| is_iban(first) && is_iban(second));
-    let has_other_identifier =
-        [has_equal_reference, compare_field(|transaction| &transaction.other_account)].contains(&Some(false));
-    if (has_other_account && are_accounts_comparable) || (is_same_source && has_other_identifier) {
-        return Different;
-    }
-    let [first_parts, second_parts] = [first, second]
-        .map(|transaction| transaction.reference.split(", ").map(normalize_keyword).collect::<HashSet<_>>());
-    let has_equal_text = first_parts.is_subset(&second_parts)
-        || second_parts.is_subset(&first_parts)
-        || normalize_keyword(&first.reference) == normalize_keyword(&second.reference);
-    // An account that may be the payer's proves nothing, but may be this firm's second one.
-    let may_have_other_account = |first: &BankTransaction, second: &BankTransaction| {
-        let accounts = first.account.as_ref().zip(second.other_account.as_ref());
-        second.account.is_none() && accounts.is_some_and(|(account, other)| !account.contains(other))
-    };
-    let is_account_unclear = may_have_other_account(first, second) || may_have_other_account(second, first);
-    match () {
-        () if has_other_account || !has_equal_amount => Possible,
-        () if has_equal_reference == Some(true) && day_count == 0 && (has_equal_text || !is_same_source) => Same,
-        () if has_equal_reference == Some(true) => Possible,
-        () if is_same_source && (first.booking_date != second.booking_date || !has_equal_text) => Different,
-        () if is_same_source || day_count > 0 => Possible,
-        () if is_paid || (has_equal_text && has_equal_reference.is_none() && !is_account_unclear) => Same,
-        () => Possible,
-    }
+/// Returns whether `payment` is dated within `day_count` days of `transfer`. One without a value date may be later.
+fn is_within_days(transfer: &Transfer, payment: &Payment, day_count: i64) -> bool {
+    let delay_days = count_days(transfer.get_transaction().value_date, payment.date);
+    -day_count <= delay_days && (delay_days <= day_count || !payment.has_value_date)
 }
 
-fn get_day_distance(transaction: &BankTransaction, date: Date) -> i64 {
-    count_days(transaction.value_date, date).abs().min(count_days(transaction.booking_date, date).abs())
+/// Returns whether `payment` was typed, and neither its date nor its invoices tell it from `transfer`.
+pub(super) fn is_typed_for(transfer: &Transfer, payment: &Payment) -> bool {
+    !payment.is_from_statement()
+        && is_within_days(transfer, payment, MAX_TYPING_DELAY_DAYS)
+        && share_invoice(&transfer.invoices, &payment.invoices) != Some(false)
 }
 
-/// Compares `transfer` with the part of a payment that records no other transfer. `open_amount` is what is open of the
-/// invoices that `transfer` names, and `has_number` searches its text.
+/// Compares what is open of `transfer` with the part of a payment that records no other transfer. `sums` are those of
+/// the invoices that `transfer` names, and `has_number` searches its text.
 pub(super) fn compare_with_payment(
     transfer: &Transfer,
     payment: &Payment,
-    open_amount: Amount,
+    sums: InvoiceSums,
     has_number: &dyn Fn(&str) -> bool,
 ) -> Similarity {
-    let transaction = transfer.get_transaction();
-    let delay_days = count_days(transaction.value_date, payment.date);
-    let is_within_days =
-        |day_count: i64| -day_count <= delay_days && (delay_days <= day_count || !payment.has_value_date);
-    let shares_invoice = share_invoice(&transfer.invoices, &payment.invoices);
-    if !transfer.is_credit() || shares_invoice == Some(false) || !is_within_days(MAX_TYPING_DELAY_DAYS) {
+    let date = transfer.get_transaction().value_date;
+    let similarity = compare_content(transfer, payment, sums, has_number);
+    // A credit that follows the return of a payment replaces it.
+    match payment.return_date {
+        Some((return_date, true)) if return_date < date && payment.date != date => Different,
+        Some((return_date, _)) if return_date <= date => similarity.min(Possible),
+        _ => similarity,
+    }
+}
+
+fn compare_content(
+    transfer: &Transfer,
+    payment: &Payment,
+    InvoiceSums { open_amount, total }: InvoiceSums,
+    has_number: &dyn Fn(&str) -> bool,
+) -> Similarity {
+    if !transfer.is_credit() || !is_within_days(transfer, payment, MAX_TYPING_DELAY_DAYS) {
         return Different;
     }
-    let (shares_invoice, is_recent) = (shares_invoice.is_some(), is_within_days(MAX_BANK_DELAY_DAYS));
-    let is_equal = [transfer.amount, transaction.amount].contains(&payment.amount);
-    let is_similar = is_equal || is_similar_amount(transfer.amount, payment.amount);
+    let (transaction, amount) = (transfer.get_transaction(), transfer.get_open_amount());
+    let (delay_days, is_equal) =
+        (count_days(transaction.value_date, payment.date), transfer.has_open_amount(payment.amount));
     let has_equal_date = payment.has_value_date && get_day_distance(transaction, payment.date) == 0;
+    let has_bank_reference = || {
+        let reference = transaction.bank_reference.as_ref();
+        reference.is_some_and(|reference| reference.eq_ignore_ascii_case(&normalize_keyword(&payment.number)))
+    };
+    let shares_invoice = match share_invoice(&transfer.invoices, &payment.invoices) {
+        // The payer or the bookkeeper may have named the wrong invoice.
+        Some(false) if is_equal && !payment.is_from_statement() && (has_equal_date || has_bank_reference()) => {
+            return Possible;
+        }
+        Some(false) => return Different,
+        shares_invoice => shares_invoice.is_some(),
+    };
+    let is_recent = is_within_days(transfer, payment, MAX_BANK_DELAY_DAYS);
+    if transfer.is_foreign {
+        return if is_recent || shares_invoice { Possible } else { Different };
+    }
+    let is_similar = is_equal || is_similar_amount(amount, payment.amount);
     let is_paid = shares_invoice && open_amount == Amount::ZERO;
     if payment.is_from_statement() {
         let is_same = (delay_days == 0 && payment.is_from_earlier_release()) || (has_equal_date && is_paid);
-        return if is_equal && is_same {
-            Same
-        } else if is_similar && is_recent {
-            Possible
-        } else {
-            Different
+        return match () {
+            () if is_equal && is_same => Same,
+            // Another file may have shown a batch as one sum, or split it.
+            () if (is_similar && is_recent) || (has_equal_date && shares_invoice) => Possible,
+            () => Different,
         };
     }
     let is_named = || has_number(&payment.number) || payment.announcement.as_deref().is_some_and(has_number);
-    let has_bank_reference = (transaction.bank_reference.as_ref())
-        .is_some_and(|reference| reference.eq_ignore_ascii_case(&normalize_keyword(&payment.number)));
     let is_undated_or_recent = is_recent || !payment.has_value_date;
     if is_equal
-        && (has_equal_date || has_bank_reference || (is_paid && is_undated_or_recent) || (is_recent && is_named()))
+        && (has_equal_date || has_bank_reference() || (is_paid && is_undated_or_recent) || (is_recent && is_named()))
     {
         return Same;
     }
-    let is_sum = payment.number.starts_with(IMPORT_NUMBER_PREFIX) && delay_days >= 0;
-    let may_include_it = is_recent && payment.amount > transfer.amount && (is_sum || transfer.amount != open_amount);
-    let may_be_part = shares_invoice && transfer.amount > open_amount;
+    // A total is typed after its instalments, and has lowered their invoices.
+    let is_sum =
+        delay_days >= 0 && (shares_invoice || open_amount < total || payment.number.starts_with(IMPORT_NUMBER_PREFIX));
+    let may_include_it = payment.amount > amount && (is_sum || (is_recent && amount != open_amount));
+    let is_new_part = is_recent && delay_days >= 0 && payment.claimed_amount == Amount::ZERO && amount != open_amount;
+    let may_be_part = shares_invoice && (amount > open_amount || is_new_part);
     let may_differ_by_charge = is_similar && (shares_invoice || is_recent);
     if is_equal || may_differ_by_charge || may_include_it || may_be_part { Possible } else { Different }
 }
@@ -204,26 +230,50 @@ pub(super) fn compare_with_payment(
 /// Returns the one of `payments` that may record the same money as `typed`, alone or with others. Two payments that
 /// were typed in the same way are distinct, unless the second exceeds `open_amount`, which is open of its invoices.
 pub(super) fn find_duplicate<'a>(typed: &Payment, payments: &'a [Payment], open_amount: Amount) -> Option<&'a Payment> {
-    let is_related = |payment: &&Payment| {
-        let is_other_route = payment.is_from_statement()
+    let is_from_row = |payment: &Payment| payment.is_from_statement() || payment.claimed_amount > Amount::ZERO;
+    let is_other_route = |payment: &Payment| {
+        is_from_row(payment)
             || typed.is_from_statement()
-            || payment.announcement.is_some() != typed.announcement.is_some();
+            || payment.announcement.is_some() != typed.announcement.is_some()
+    };
+    // The date of a typed payment may be the day of typing.
+    let is_earlier = |payment: &Payment| {
+        (-MAX_BANK_DELAY_DAYS..=MAX_TYPING_DELAY_DAYS).contains(&count_days(payment.date, typed.date))
+    };
+    let is_near = |payment: &Payment| {
         let are_dated = payment.has_value_date && typed.has_value_date;
         let max_day_count = if are_dated { MAX_BANK_DELAY_DAYS } else { MAX_TYPING_DELAY_DAYS };
-        let is_near = count_days(payment.date, typed.date).abs() <= max_day_count;
-        (payment.announcement.is_none() || typed.announcement.is_none())
-            && match share_invoice(&typed.invoices, &payment.invoices) {
-                Some(true) if typed.amount > open_amount => is_other_route || payment.amount == typed.amount,
-                Some(false) => false,
-                _ => is_other_route && is_near,
-            }
+        count_days(payment.date, typed.date).abs() <= max_day_count
+            || (is_from_row(payment) && payment.amount == typed.amount && is_earlier(payment))
     };
-    let related: Vec<_> = payments.iter().filter(is_related).collect();
-    let (sharing, others): (Vec<&Payment>, Vec<_>) =
-        related.iter().partition(|payment| !typed.invoices.is_empty() && !payment.invoices.is_empty());
+    let (mut sharing, mut candidates, mut earlier_rows) = (Vec::new(), Vec::new(), Vec::new());
+    for payment in payments.iter().filter(|payment| payment.announcement.is_none() || typed.announcement.is_none()) {
+        let shares_invoice = share_invoice(&typed.invoices, &payment.invoices);
+        let is_related = is_other_route(payment) && is_near(payment);
+        let is_equal = payment.amount == typed.amount;
+        match shares_invoice {
+            Some(true) if typed.amount > open_amount && (is_other_route(payment) || is_equal) => sharing.push(payment),
+            Some(true) if is_related => sharing.push(payment),
+            Some(false) if is_from_row(payment) && is_equal && typed.has_value_date && payment.date == typed.date => {
+                candidates.push(payment)
+            }
+            None if is_related && is_similar_amount(typed.amount, payment.amount) => candidates.push(payment),
+            _ => {}
+        }
+        earlier_rows
+            .extend((shares_invoice != Some(false) && is_from_row(payment) && is_earlier(payment)).then_some(payment));
+    }
     let shared_amount = Amount::sum_capped(sharing.iter().map(|payment| payment.amount));
     let is_sum = typed.amount > open_amount || is_similar_amount(typed.amount, shared_amount);
-    let candidates = (sharing.into_iter().filter(|payment| is_sum || is_similar_amount(typed.amount, payment.amount)))
-        .chain(others.into_iter().filter(|payment| is_similar_amount(typed.amount, payment.amount)));
-    candidates.min_by_key(|payment| (payment.amount - typed.amount).abs())
+    let may_include_it = |payment: &Payment| is_from_row(payment) && payment.amount > typed.amount;
+    sharing.retain(|payment| is_sum || may_include_it(payment) || is_similar_amount(typed.amount, payment.amount));
+    earlier_rows.retain(|payment| payment.amount < typed.amount);
+    if !has_run_with_sum(earlier_rows.iter().copied(), typed.amount) {
+        earlier_rows.clear();
+    }
+    sharing
+        .into_iter()
+        .chain(candidates)
+        .chain(earlier_rows)
+        .min_by_key(|payment| (payment.amount - typed.amount).abs())
 }

@@ -1,139 +1,217 @@
 //! Keeps what the open transfers may have paid out of clearing.
 //!
-//! A payment ends the oldest holds on its invoices, whichever transfer caused them. So the holds of an invoice count
-//! together, and are compared with the sum of its open transfers after every change.
+//! The holds are derived. Those of an invoice count together, and are compared with the sum of its open transfers after
+//! every change. A hold is released only on the evidence of saved documents, so the held amount never dips.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 
-use sinbrook_books::import::{Account, Submission};
+use sinbrook_books::import::Account;
 use sinbrook_books::report::ReportError;
+use sinbrook_books::report::receivables::HeldShare;
 use sinbrook_protocol::Amount;
-use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind, HoldReason, MAX_NAMED_INVOICES, ReleaseTarget};
+use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind, HoldReason, ReleaseTarget};
 
-use super::record::{Transfer, TransferState};
+use super::record::{Transfer, TransferState, hash_text};
+use super::register::Register;
 
 const HOLD_NUMBER_PREFIX: &str = "unmatched transfer ";
 
 /// What an open transfer holds, and the index of the submission of its new hold.
 pub(super) type HeldAmount = (Amount, Option<usize>);
 
-/// What the open transfers need of one invoice.
+/// By the id of the transfer.
+type HeldAmounts = HashMap<String, HeldAmount>;
+
+/// What the open transfers need of one invoice, and what they have.
 #[derive(Default)]
-struct Demand<'a> {
+struct Demand {
     amount: Amount,
     remainder: Amount,
-    /// For each of them, the start of the numbers of its holds. A new hold takes that of the last one.
-    number_stems: Vec<String>,
-    last_id: &'a str,
+    /// For each of them, its index, the index of the invoice among its own, and its part of `amount`.
+    claims: Vec<(usize, usize, Amount)>,
+    /// The holds of this store's transfers.
+    shares: Vec<HeldShare>,
 }
 
-/// The open invoices without an own hold, which a credit that names none may pay.
-#[derive(Default)]
-pub(super) struct UnheldInvoices {
-    /// Their numbers by remainder, newest first.
-    numbers_by_remainder: HashMap<Amount, Vec<String>>,
-    /// The numbers of the oldest ones, each with the sum of the remainders up to it.
-    running_sums: Vec<(String, Amount)>,
+pub(super) fn is_transfer_hold(number: &str) -> bool {
+    number.starts_with(HOLD_NUMBER_PREFIX)
 }
 
-impl UnheldInvoices {
-    pub fn load(account: &Account) -> Result<Self, ReportError> {
-        let (mut invoices, mut unheld, mut sum) = (account.list_open_invoices()?, Self::default(), Amount::ZERO);
-        invoices.retain(|invoice| account.list_own_holds(&invoice.number).next().is_none());
-        for invoice in invoices.iter().take(MAX_NAMED_INVOICES) {
-            sum += invoice.remainder;
-            unheld.running_sums.push((invoice.number.clone(), sum));
-        }
-        for invoice in invoices.into_iter().rev() {
-            unheld.numbers_by_remainder.entry(invoice.remainder).or_default().push(invoice.number);
-        }
-        Ok(unheld)
-    }
-
-    /// Takes the oldest invoice with exactly `amount` open, or else returns the oldest ones that add up to it.
-    pub fn take_invoices(&mut self, amount: Amount) -> Vec<String> {
-        let count = self.running_sums.iter().position(|(_, sum)| *sum == amount).map_or(0, |index| index + 1);
-        match self.numbers_by_remainder.get_mut(&amount).and_then(Vec::pop) {
-            Some(number) => vec![number],
-            None => self.running_sums[..count].iter().map(|(number, _)| number.clone()).collect(),
-        }
-    }
+/// Returns whether the log or the outbox has a hold of a transfer, or a release of one.
+pub(super) fn has_transfer_holds(register: &Register) -> bool {
+    let planned = register.planner.submissions.iter().rev().take_while(|other| other.link == register.account.link);
+    let mut documents = register.list_queued().iter().chain(planned.flat_map(|planned| &planned.document));
+    register.account.list_held_shares().any(|share| !share.is_announced && is_transfer_hold(&share.hold))
+        || documents.any(|document| is_transfer_hold(&document.number))
 }
 
-pub(super) fn build_hold(number: String, amount: Amount, invoice: &str) -> Document {
-    Document {
-        number,
-        body: DocumentBody::Hold { amount, reason: HoldReason::Receivable, invoices: vec![invoice.into()] },
-    }
+/// Returns the id of the transfer after which the hold with `number` is named.
+fn parse_transfer_id(number: &str) -> Option<&str> {
+    number.strip_prefix(HOLD_NUMBER_PREFIX)?.split(' ').next()
 }
 
-/// Plans the holds and releases that `transfers` need, and returns what each holds by its id. A hold that the owner has
-/// released is issued again only for one of `paid_invoices`, on which a payment may just have ended it.
-pub(super) fn update_holds(
-    account: &mut Account,
-    transfers: &[Transfer],
-    paid_invoices: &HashSet<String>,
-    submissions: &mut Vec<Submission>,
-) -> Result<HashMap<String, HeldAmount>, ReportError> {
-    let (mut demands, mut held_amounts) = (BTreeMap::<&String, Demand>::new(), HashMap::<_, HeldAmount>::new());
-    for transfer in transfers.iter().filter(|transfer| transfer.state == TransferState::Open) {
-        let mut rest = transfer.amount;
-        for (index, invoice) in transfer.list_invoices().enumerate() {
-            let demand = demands.entry(invoice).or_default();
-            demand.remainder =
-                account.find_exact(DocumentKind::Invoice, invoice)?.map_or(Amount::ZERO, |invoice| invoice.remainder);
-            let amount = rest.min(demand.remainder - demand.amount);
-            if amount > Amount::ZERO {
-                (rest, demand.amount, demand.last_id) = (rest - amount, demand.amount + amount, transfer.id.as_str());
-                demand.number_stems.push(format!("{HOLD_NUMBER_PREFIX}{} {}", transfer.id, index + 1));
+/// Returns the start of the numbers of the holds of the transfer with `id` on `invoice`.
+fn format_stem(id: &str, invoice: &str) -> String {
+    format!("{HOLD_NUMBER_PREFIX}{id} {}", &hash_text(invoice)[..8])
+}
+
+fn build_hold(number: String, amount: Amount, invoice: &str, ledger_version: u16) -> Document {
+    let reason = HoldReason::get_derived(ledger_version);
+    Document { number, body: DocumentBody::Hold { amount, reason, invoices: vec![invoice.into()] } }
+}
+
+/// Returns the hold of the transfer with `id` on the new `invoice`.
+pub(super) fn build_first_hold(id: &str, amount: Amount, invoice: &str, ledger_version: u16) -> Document {
+    build_hold(format!("{}.1", format_stem(id, invoice)), amount, invoice, ledger_version)
+}
+
+/// Returns the hold of what the payment of `transfer` leaves of its invoice, if that may be a charge or a discount.
+pub(super) fn build_deduction_hold(account: &Account, transfer: &Transfer) -> Option<Document> {
+    let (invoice, amount) = transfer.deduction.as_ref()?;
+    Some(build_hold(format!("remainder {}", transfer.id), *amount, invoice, account.get_ledger_version()))
+}
+
+/// Plans the holds and releases that the transfers need, and returns what each open one holds by its id.
+pub(super) fn update_holds(register: &mut Register) -> Result<HeldAmounts, ReportError> {
+    let (demands, mut held_amounts) = collect_demands(register)?;
+    let can_release = can_release_holds(register);
+    for (invoice, mut demand) in demands {
+        let mut excess = Amount::sum_capped(demand.shares.iter().map(|share| share.amount)) - demand.amount;
+        demand.shares.sort_by_key(|share| (-share.amount, share.hold_sequence));
+        for share in demand.shares.iter().filter(|_| can_release) {
+            if share.amount <= excess {
+                excess -= share.amount;
+                plan_release(register, &share.hold)?;
             }
         }
-        held_amounts.insert(transfer.id.clone(), (transfer.amount - rest, None));
-    }
-    let mut shares: Vec<_> = account
-        .list_held_shares()
-        .filter(|share| !share.is_announced && share.hold.starts_with(HOLD_NUMBER_PREFIX))
-        .cloned()
-        .collect();
-    let mut excesses: HashMap<_, _> = demands.iter().map(|(invoice, demand)| (*invoice, -demand.amount)).collect();
-    shares.sort_by_key(|share| (-share.amount, share.hold_sequence));
-    shares.iter().for_each(|share| *excesses.entry(&share.invoice).or_default() += share.amount);
-    // A hold that is still needed in part stays whole, because a set-off could pass between its release and a new one.
-    for share in &shares {
-        if let Some(excess) = excesses.get_mut(&share.invoice).filter(|excess| share.amount <= **excess) {
-            *excess -= share.amount;
-            let release = Document { number: share.hold.clone(), body: DocumentBody::Release(ReleaseTarget::Hold) };
-            account.plan_document(release, submissions)?;
+        let holdable_amount = find_holdable_amount(&register.account, &invoice, demand.remainder);
+        if excess < Amount::ZERO {
+            plan_hold(register, &invoice, &demand, (-excess).min(holdable_amount), false, &mut held_amounts)?;
+        } else if excess > Amount::ZERO && can_release && demand.amount <= holdable_amount {
+            // The next review releases the larger holds, once this one is saved.
+            plan_hold(register, &invoice, &demand, demand.amount, true, &mut held_amounts)?;
         }
-    }
-    for (invoice, Demand { remainder, number_stems, last_id: id, .. }) in demands {
-        let amount =
-            (-excesses[invoice]).min(remainder - account.list_own_holds(invoice).map(|share| share.amount).sum());
-        if amount <= Amount::ZERO {
-            continue;
-        }
-        let Some(number) = choose_number(account, &number_stems, paid_invoices.contains(invoice))? else {
-            held_amounts.entry(id.into()).and_modify(|(held_amount, _)| *held_amount -= amount.min(*held_amount));
-            continue;
-        };
-        let submission_index = account.plan_document(build_hold(number, amount, invoice), submissions)?;
-        held_amounts.entry(id.into()).or_default().1 = Some(submission_index);
     }
     Ok(held_amounts)
 }
 
-/// Returns an unused number with the last of `stems`. It returns none if the owner has released a hold of `stems`,
-/// unless the last transfer is new or the invoice `is_paid` now.
-fn choose_number(account: &Account, stems: &[String], is_paid: bool) -> Result<Option<String>, ReportError> {
-    let (mut number, mut is_released, mut is_new) = (String::new(), false, true);
-    for stem in stems {
-        for count in 1.. {
-            (number, is_new) = (format!("{stem}.{count}"), count == 1);
-            if account.find_document(DocumentKind::Hold, &number)?.is_none() {
-                break;
+/// Returns the demand of each invoice that an open transfer lists or a transfer's hold covers, and the sum of the
+/// claims of each open transfer.
+fn collect_demands(register: &Register) -> Result<(BTreeMap<String, Demand>, HeldAmounts), ReportError> {
+    let (mut demands, mut held_amounts) = (BTreeMap::<String, Demand>::new(), HashMap::new());
+    for index in register.list_open_indexes() {
+        let transfer = &register.get_transfers()[index];
+        let mut rest = transfer.get_open_amount();
+        for (invoice_index, invoice) in transfer.list_invoices().enumerate() {
+            let demand = demands.entry(invoice.clone()).or_default();
+            demand.remainder = register.sum_invoices(std::slice::from_ref(invoice))?.open_amount;
+            let amount = rest.min(demand.remainder - demand.amount);
+            if amount > Amount::ZERO {
+                (rest, demand.amount) = (rest - amount, demand.amount + amount);
+                demand.claims.push((index, invoice_index, amount));
             }
-            is_released |= account.find_document(DocumentKind::Release, &number)?.is_some();
+        }
+        held_amounts.insert(transfer.id.clone(), (transfer.get_open_amount() - rest, None));
+    }
+    for share in register.account.list_held_shares().filter(|share| !share.is_announced) {
+        if let Some(id) = parse_transfer_id(&share.hold)
+            && is_accounted_for(register, id)?
+        {
+            demands.entry(share.invoice.clone()).or_default().shares.push(share.clone());
         }
     }
-    Ok((is_new || is_paid || !is_released).then_some(number))
+    Ok((demands, held_amounts))
+}
+
+/// Returns whether the register tells what the transfer with `id` must hold. It does not for a transfer that an old or a
+/// lost store lacks, nor for one whose payment on another trustline is not saved yet. Their holds stay as they are.
+fn is_accounted_for(register: &Register, id: &str) -> Result<bool, ReportError> {
+    Ok(match register.read_transfer(id)? {
+        Some(transfer) => transfer.former_trustline_id != Some(register.account.id),
+        None => register.has_transfer(id) || register.planner.store.has_known_id(id)?,
+    })
+}
+
+/// Returns whether the demands rest on saved documents alone. An unsaved one may still be lost.
+fn can_release_holds(register: &Register) -> bool {
+    let is_relevant = |document: &Document| match document.get_kind() {
+        DocumentKind::Payment | DocumentKind::CreditNote => true,
+        kind => kind == DocumentKind::Hold && is_transfer_hold(&document.number),
+    };
+    let has_issued_credit = |transfer: &Transfer| transfer.state == TransferState::Issued && transfer.is_credit();
+    register.has_caught_up()
+        && !register.has_planned_payment
+        && !register.list_queued().iter().any(is_relevant)
+        && !register.get_transfers().iter().any(has_issued_credit)
+}
+
+/// Returns the most that a new hold can cover of `invoice`, of which `remainder` is open.
+fn find_holdable_amount(account: &Account, invoice: &str, remainder: Amount) -> Amount {
+    match HoldReason::get_derived(account.get_ledger_version()) {
+        HoldReason::Receivable => remainder - account.list_own_holds(invoice).map(|share| share.amount).sum(),
+        _ => remainder,
+    }
+}
+
+fn plan_release(register: &mut Register, number: &str) -> Result<(), ReportError> {
+    if let Some(index) = parse_transfer_id(number).map(|id| register.find_transfer(id)).transpose()?.flatten() {
+        register.change_transfer(index).released_holds.push(number.into());
+    }
+    let release = Document { number: number.into(), body: DocumentBody::Release(ReleaseTarget::Hold) };
+    register.plan_document(release, &[]).map(drop)
+}
+
+/// Plans a hold of up to `amount` for the claims of `demand` whose holds the owner has not released. It is named after
+/// the newest of their transfers, so a store that knows this transfer knows them all.
+fn plan_hold(
+    register: &mut Register,
+    invoice: &str,
+    demand: &Demand,
+    amount: Amount,
+    is_replacement: bool,
+    held_amounts: &mut HeldAmounts,
+) -> Result<(), ReportError> {
+    let (mut amount, mut last_claim) = (amount, None);
+    for &(index, invoice_index, claimed_amount) in &demand.claims {
+        let transfer = &register.get_transfers()[index];
+        match choose_number(register, transfer, invoice, invoice_index)? {
+            Some(number) => last_claim = Some((transfer.id.clone(), number)),
+            None if is_replacement => return Ok(()),
+            None => {
+                held_amounts.entry(transfer.id.clone()).or_default().0 -= claimed_amount;
+                amount -= claimed_amount;
+            }
+        }
+    }
+    if let Some((id, number)) = last_claim.filter(|_| amount > Amount::ZERO) {
+        let hold = build_hold(number, amount, invoice, register.account.get_ledger_version());
+        held_amounts.entry(id).or_default().1 = Some(register.plan_document(hold, &[])?);
+    }
+    Ok(())
+}
+
+/// Returns an unused number for a hold of `transfer` on `invoice`, unless the owner has released such a hold. Release
+/// 0.3 numbered them by `invoice_index`.
+fn choose_number(
+    register: &Register,
+    transfer: &Transfer,
+    invoice: &str,
+    invoice_index: usize,
+) -> Result<Option<String>, ReportError> {
+    let mut number = String::new();
+    for stem in
+        [format!("{HOLD_NUMBER_PREFIX}{} {}", transfer.id, invoice_index + 1), format_stem(&transfer.id, invoice)]
+    {
+        for count in 1.. {
+            number = format!("{stem}.{count}");
+            let Some(hold) = register.account.find_document(DocumentKind::Hold, &number)? else { break };
+            if hold.get_named_invoices() == [invoice]
+                && !transfer.released_holds.contains(&number)
+                && register.account.find_document(DocumentKind::Release, &number)?.is_some()
+            {
+                return Ok(None);
+            }
+        }
+    }
+    Ok(Some(number))
 }

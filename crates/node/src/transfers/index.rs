@@ -3,6 +3,7 @@
 use std::collections::{BTreeSet, HashMap};
 
 use jiff::civil::Date;
+use sinbrook_books::numbers::get_number_key;
 use sinbrook_protocol::Amount;
 
 use super::comparison::Payment;
@@ -12,7 +13,7 @@ use super::record::{Counterpart, Transfer};
 const NEIGHBOR_COUNT: usize = 32;
 
 /// An index into the transfers or the payments of a trustline.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) enum Candidate {
     Transfer(usize),
     Payment(usize),
@@ -26,7 +27,7 @@ type Group = BTreeSet<(Amount, Date, Candidate)>;
 #[derive(Default)]
 pub(super) struct CandidateIndex {
     all: Group,
-    /// The empty number has the candidates that name no invoice.
+    /// By number key. The empty one has the candidates that name no invoice.
     by_invoice: HashMap<String, Group>,
 }
 
@@ -36,7 +37,8 @@ impl CandidateIndex {
         let entry = (amount, date, candidate);
         let update_group = |group: &mut Group| if is_present { group.insert(entry) } else { group.remove(&entry) };
         update_group(&mut self.all);
-        for number in invoices.iter().cloned().chain(invoices.is_empty().then(String::new)) {
+        for number in invoices.iter().map(|number| get_number_key(number)).chain(invoices.is_empty().then(String::new))
+        {
             update_group(self.by_invoice.entry(number).or_default());
         }
     }
@@ -44,9 +46,9 @@ impl CandidateIndex {
     /// Returns the candidates nearest to `amount` and `date` that do not name only other invoices. Those that share an
     /// invoice come first.
     pub fn list_neighbors(&self, (invoices, amount, date): IndexKey) -> Vec<Candidate> {
-        let numbers = invoices.iter().map(String::as_str).chain([""]);
+        let numbers = invoices.iter().map(|number| get_number_key(number)).chain([String::new()]);
         let groups =
-            numbers.filter_map(|number| self.by_invoice.get(number)).chain(invoices.is_empty().then_some(&self.all));
+            numbers.filter_map(|number| self.by_invoice.get(&number)).chain(invoices.is_empty().then_some(&self.all));
         let (start, mut candidates) = ((amount, date, Candidate::Transfer(0)), Vec::new());
         for group in groups {
             let (above, below) =
@@ -56,6 +58,19 @@ impl CandidateIndex {
             candidates.extend(entries.into_iter().map(|entry| entry.2));
         }
         candidates
+    }
+
+    /// Returns the candidates with exactly `amount` from `date` on and before it, whichever invoices they name.
+    pub fn list_equal_amounts(&self, (_, amount, date): IndexKey) -> impl Iterator<Item = Candidate> {
+        let start = (amount, date, Candidate::Transfer(0));
+        let (later, earlier) =
+            (self.all.range(start..).take(NEIGHBOR_COUNT), self.all.range(..start).rev().take(NEIGHBOR_COUNT));
+        later.chain(earlier).filter(move |entry| entry.0 == amount).map(|entry| entry.2)
+    }
+
+    /// Returns all candidates.
+    pub fn list_candidates(&self) -> impl Iterator<Item = Candidate> {
+        self.all.iter().map(|entry| entry.2)
     }
 }
 

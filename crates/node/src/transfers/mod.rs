@@ -2,22 +2,35 @@
 //!
 //! The log says what is booked. `transfers.sqlite` says which rows of statements are one transfer, which payment
 //! records it, and what the owner has decided. It is written before the documents are issued, and a transfer whose
-//! document is in neither the log nor the outbox is open again. `docs/bank-statements.md` is the manual.
+//! document is in neither the log nor the outbox is open again. Each amount of a row is recorded, open or dismissed, and
+//! the holds are derived from what is open.
+//!
+//! `docs/bank-statements.md` is the manual.
 
 mod announcements;
+mod awaited;
 mod booking;
 mod comparison;
+mod context;
+mod defaults;
 mod holds;
+mod identification;
 mod index;
+mod invoices;
+mod payments;
+mod questions;
 mod record;
 mod register;
 mod resolution;
 mod returns;
+mod rows;
 mod statement;
 mod store;
 mod typed;
+mod verification;
 
-pub(crate) use record::{Transfer, TransferState};
+pub(crate) use awaited::AwaitedInvoices;
+pub(crate) use record::Transfer;
 pub(crate) use register::Planner;
 pub(crate) use resolution::{Resolution, resolve_transfer, review_trustline};
 pub(crate) use statement::{BankReport, import_statement};

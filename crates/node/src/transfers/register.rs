@@ -1,16 +1,17 @@
 //! The transfers of one trustline, beside its account, during one request.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use jiff::civil::Date;
-use sinbrook_books::import::{Account, Firm, ImportState, Submission};
+use sinbrook_books::import::{Account, Firm, Submission};
 use sinbrook_books::report::ReportError;
 use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind};
-use sinbrook_protocol::{Amount, LinkId};
+use sinbrook_protocol::{Amount, LinkId, TrustlineId};
 
 use super::announcements::Announcements;
-use super::comparison::Payment;
-use super::holds::{HeldAmount, update_holds};
+use super::awaited::AwaitedInvoices;
+use super::comparison::{InvoiceSums, Payment};
+use super::holds::{HeldAmount, has_transfer_holds, update_holds};
+use super::invoices::assign_invoices;
 use super::record::{Transfer, TransferState};
 use super::store::TransferStore;
 use crate::calendar::to_protocol_date;
@@ -24,35 +25,71 @@ pub struct Planner<'a> {
     pub store: &'a TransferStore,
     /// The documents to issue once the store is committed.
     pub submissions: Vec<Submission>,
+    /// The trustlines that the plan has concerned. Those that need a review after each change have a value.
+    pub trustlines: BTreeMap<TrustlineId, Option<AwaitedInvoices>>,
+    /// The trustlines that need a review because of a change on another one.
+    pub affected_trustlines: Vec<TrustlineId>,
+}
+
+impl<'a> Planner<'a> {
+    pub fn new(firm: &'a Firm<'a>, store: &'a TransferStore) -> Self {
+        Self { firm, store, submissions: Vec::new(), trustlines: BTreeMap::new(), affected_trustlines: Vec::new() }
+    }
 }
 
 pub(super) struct Register<'p, 'a> {
     pub planner: &'p mut Planner<'a>,
     pub account: Account<'a>,
     pub announcements: Announcements,
+    /// The trustline has not caught up since a restore, so nothing on this node knows of its latest documents.
+    pub is_restored: bool,
+    /// The request issues a payment.
+    pub has_planned_payment: bool,
     /// The open and the issued transfers, and those that the request has needed.
     transfers: Vec<Transfer>,
     indexes: HashMap<String, usize>,
+    /// Those that differ from the store.
     changed_indexes: BTreeSet<usize>,
-    /// The invoices that the planned payments name.
-    paid_invoices: HashSet<String>,
 }
 
 impl<'p, 'a> Register<'p, 'a> {
+    /// Loads the unfinished transfers of `link`, and makes them agree with its log and its outbox.
     pub fn load(planner: &'p mut Planner<'a>, link: LinkId) -> Result<Self, ReportError> {
         let account = planner.firm.load_account(link)?;
         let (announcements, unfinished) = (Announcements::load(&account)?, planner.store.list_unfinished(account.id)?);
-        let (transfers, indexes, changed_indexes, paid_invoices) = Default::default();
-        let mut register = Self { planner, account, announcements, transfers, indexes, changed_indexes, paid_invoices };
+        let is_restored = planner.store.is_restored(account.id)?;
+        let (has_planned_payment, transfers, indexes, changed_indexes) = Default::default();
+        let mut register = Self {
+            planner,
+            account,
+            announcements,
+            is_restored,
+            has_planned_payment,
+            transfers,
+            indexes,
+            changed_indexes,
+        };
+        if is_restored && register.has_caught_up() {
+            register.planner.store.clear_restored(register.account.id)?;
+            register.is_restored = false;
+        }
         for transfer in unfinished {
             let index = register.add_transfer(transfer);
-            register.verify_document(index)?;
+            register.verify_documents(index)?;
         }
+        register.verify_pairings()?;
         Ok(register)
     }
 
     pub fn get_transfers(&self) -> &[Transfer] {
         &self.transfers
+    }
+
+    /// Returns the indexes of this trustline's open transfers.
+    pub fn list_open_indexes(&self) -> Vec<usize> {
+        let is_open =
+            |transfer: &Transfer| transfer.state == TransferState::Open && transfer.trustline_id == self.account.id;
+        (0..self.transfers.len()).filter(|index| is_open(&self.transfers[*index])).collect()
     }
 
     /// Returns the transfer at `index`, which is then written to the store.
@@ -62,56 +99,63 @@ impl<'p, 'a> Register<'p, 'a> {
     }
 
     /// Adds `transfer` unless the register has its id, and returns its index.
-    pub fn add_transfer(&mut self, transfer: Transfer) -> usize {
+    pub fn add_transfer(&mut self, mut transfer: Transfer) -> usize {
         *self.indexes.entry(transfer.id.clone()).or_insert_with(|| {
+            let currency = transfer.get_transaction().currency.as_deref();
+            if !transfer.is_foreign && transfer.is_credit() && self.planner.firm.check_currency(currency).is_err() {
+                transfer.is_foreign = true;
+                self.changed_indexes.insert(self.transfers.len());
+            }
             self.transfers.push(transfer);
             self.transfers.len() - 1
         })
     }
 
+    pub fn has_transfer(&self, id: &str) -> bool {
+        self.indexes.contains_key(id)
+    }
+
+    /// Returns the current form of the transfer with `id`, on any trustline, unless it is merged.
+    pub fn read_transfer(&self, id: &str) -> Result<Option<Transfer>, ReportError> {
+        Ok(match self.indexes.get(id) {
+            Some(index) => Some(self.transfers[*index].clone()).filter(|transfer| !transfer.rows.is_empty()),
+            None => self.planner.store.find_transfer(id)?,
+        })
+    }
+
     /// Returns the index of this trustline's transfer with `id`.
     pub fn find_transfer(&mut self, id: &str) -> Result<Option<usize>, ReportError> {
-        let stored = self.planner.store.find_transfer(id)?.filter(|transfer| transfer.trustline_id == self.account.id);
-        Ok(stored.map(|transfer| self.add_transfer(transfer)))
+        let transfer = self.read_transfer(id)?.filter(|transfer| transfer.trustline_id == self.account.id);
+        Ok(transfer.map(|transfer| self.add_transfer(transfer)))
     }
 
     /// Moves the rows of the transfer at `index` to the one at `target_index`, or discards them.
     pub fn merge_transfer(&mut self, index: usize, target_index: Option<usize>) {
         let transfer = self.change_transfer(index);
         transfer.state = TransferState::Dismissed;
-        let rows = std::mem::take(&mut transfer.rows);
-        if let Some(target_index) = target_index {
-            self.change_transfer(target_index).rows.extend(rows);
-        }
-    }
-
-    /// Makes the state of the transfer at `index` agree with the log and the outbox.
-    pub fn verify_document(&mut self, index: usize) -> Result<(), ReportError> {
-        let transfer = &self.transfers[index];
-        let kind = get_document_kind(transfer);
-        let Some(number) = &transfer.document else {
-            let number = transfer.format_number();
-            if transfer.state != TransferState::Dismissed && self.account.find_document(kind, &number)?.is_some() {
-                self.change_transfer(index).set_document(&number);
+        let (rows, parts) = (std::mem::take(&mut transfer.rows), std::mem::take(&mut transfer.parts));
+        let invoices: Vec<_> = transfer.list_invoices().cloned().collect();
+        let Some(target) = target_index.map(|index| self.change_transfer(index)) else { return };
+        target.rows.extend(rows);
+        if target.state == TransferState::Open {
+            if target.list_invoices().next().is_none() {
+                target.presumed_invoices = invoices;
             }
-            return Ok(());
-        };
-        if self.account.find_document(kind, number)?.is_some() {
-            if transfer.state == TransferState::Issued
-                && self.account.get_state(kind, number) == ImportState::AlreadySaved
-            {
-                self.change_transfer(index).state = TransferState::Booked;
+            for part in parts {
+                if part.amount < target.get_open_amount() && !target.parts.contains(&part) {
+                    target.parts.push(part);
+                }
             }
-        } else if self.has_caught_up() {
-            let message = format!("its document {number:?} was not saved");
-            self.change_transfer(index).document = None;
-            self.change_transfer(index).set_state(TransferState::Open, message);
         }
-        Ok(())
     }
 
     pub fn has_caught_up(&self) -> bool {
         self.planner.firm.check_caught_up(self.account.link).is_ok()
+    }
+
+    /// Returns the documents of the outbox.
+    pub fn list_queued(&self) -> &'a [Document] {
+        self.planner.firm.view.queued_documents.get(&self.account.link).map_or(&[], Vec::as_slice)
     }
 
     /// Returns whether the peer's node knows the entries that guess no announcement.
@@ -119,45 +163,18 @@ impl<'p, 'a> Register<'p, 'a> {
         self.account.get_ledger_version() >= TRANSFER_LEDGER_VERSION
     }
 
-    /// Returns the sum of the remainders of `invoices`, and that of their amounts.
-    pub fn sum_invoices(&self, invoices: &[String]) -> Result<(Amount, Amount), ReportError> {
+    pub fn sum_invoices(&self, invoices: &[String]) -> Result<InvoiceSums, ReportError> {
         let invoices =
             invoices.iter().filter_map(|number| self.account.find_exact(DocumentKind::Invoice, number).transpose());
         let (remainders, amounts): (Vec<_>, Vec<_>) = invoices
             .map(|invoice| invoice.map(|invoice| (invoice.remainder, invoice.amount)))
             .collect::<Result<_, _>>()?;
-        Ok((Amount::sum_capped(remainders), Amount::sum_capped(amounts)))
-    }
-
-    /// Returns the payments that may record money of `first_date` or later, each less the transfers that it records.
-    pub fn list_unclaimed_payments(&self, first_date: Date) -> Result<Vec<Payment>, ReportError> {
-        self.write_transfers(|transfer| transfer.document.is_some())?;
-        self.list_payments(first_date, |number| Ok(self.planner.store.sum_recorded_amounts(self.account.id, number)?))
-    }
-
-    /// Returns the payments that may record money of `first_date` or later, each less `get_deduction` of its number.
-    pub fn list_payments(
-        &self,
-        first_date: Date,
-        get_deduction: impl Fn(&str) -> Result<Amount, ReportError>,
-    ) -> Result<Vec<Payment>, ReportError> {
-        let mut payments = Vec::new();
-        for (saved, date) in self.account.list_payments(first_date, self.planner.firm.view.today)? {
-            let amount = saved.amount - get_deduction(&saved.number)?;
-            if amount > Amount::ZERO {
-                payments.push((saved, amount, date));
-            }
-        }
-        let documents = self.account.read_documents(payments.iter().map(|(saved, ..)| saved))?;
-        let payments = payments.into_iter().filter_map(|(saved, amount, date)| {
-            Some(Payment { amount, ..Payment::from_document(documents.get(&saved.number)?, date) })
-        });
-        Ok(payments.collect())
+        Ok(InvoiceSums { open_amount: Amount::sum_capped(remainders), total: Amount::sum_capped(amounts) })
     }
 
     /// Returns the document of `payment`, in the latest kind that the peer's node knows.
     pub fn build_document(&self, payment: Payment) -> Document {
-        let Payment { number, amount, invoices, announcement, date, has_value_date } = payment;
+        let Payment { number, amount, invoices, announcement, date, has_value_date, .. } = payment;
         let body = match has_value_date.then(|| to_protocol_date(date)) {
             value_date if self.has_transfer_entries() => {
                 DocumentBody::Transfer { amount, invoices, announcement, value_date }
@@ -172,23 +189,36 @@ impl<'p, 'a> Register<'p, 'a> {
     /// of its submission.
     pub fn plan_document(&mut self, document: Document, indexes: &[usize]) -> Result<usize, ReportError> {
         let submission_index = self.account.plan_document(document.clone(), &mut self.planner.submissions)?;
+        self.has_planned_payment |= document.get_kind() == DocumentKind::Payment;
         if self.planner.submissions[submission_index].document.is_ok() {
-            self.paid_invoices.extend(document.get_named_invoices().iter().cloned());
             document.get_announcement().and_then(|number| self.announcements.by_number.remove(number));
             indexes.iter().for_each(|index| self.change_transfer(*index).set_document(&document.number));
         }
         Ok(submission_index)
     }
 
-    fn write_transfers(&self, is_selected: fn(&&Transfer) -> bool) -> Result<(), ReportError> {
-        let mut transfers = self.changed_indexes.iter().map(|index| &self.transfers[*index]).filter(is_selected);
-        Ok(transfers.try_for_each(|transfer| self.planner.store.write_transfer(transfer))?)
+    /// Writes the changed transfers that `is_selected`, so that the store's queries find them.
+    pub fn write_transfers(&mut self, is_selected: fn(&Transfer) -> bool) -> Result<(), ReportError> {
+        let mut indexes = self.changed_indexes.extract_if(.., |index| is_selected(&self.transfers[*index]));
+        Ok(indexes.try_for_each(|index| self.planner.store.write_transfer(&self.transfers[index]))?)
     }
 
     /// Plans the holds and writes the changed transfers. Returns what each open transfer holds, by its id.
     pub fn save_changes(&mut self) -> Result<HashMap<String, HeldAmount>, ReportError> {
+        self.verify_pairings()?;
+        assign_invoices(self)?;
+        let held_amounts = update_holds(self)?;
         self.write_transfers(|_| true)?;
-        update_holds(&mut self.account, &self.transfers, &self.paid_invoices, &mut self.planner.submissions)
+        let needs_review = self.is_restored
+            || !self.has_caught_up()
+            || has_transfer_holds(self)
+            || self
+                .transfers
+                .iter()
+                .any(|transfer| matches!(transfer.state, TransferState::Open | TransferState::Issued));
+        let awaited_invoices = needs_review.then(|| AwaitedInvoices::collect(self, &held_amounts)).transpose()?;
+        self.planner.trustlines.insert(self.account.id, awaited_invoices);
+        Ok(held_amounts)
     }
 }
 

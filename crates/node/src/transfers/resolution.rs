@@ -1,22 +1,26 @@
 //! The owner's decisions about an open transfer, other than recording it as a payment.
 
+use std::collections::HashSet;
+
 use serde::{Deserialize, Serialize};
 use sinbrook_books::report::ReportError;
-use sinbrook_protocol::LinkId;
 use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind};
+use sinbrook_protocol::{Amount, LinkId};
 use utoipa::ToSchema;
 
 use super::comparison::is_similar_amount;
-use super::record::{Counterpart, TransferState};
+use super::identification::identify_transfers;
+use super::record::{Counterpart, NO_TRUSTLINE, Transfer, TransferState};
 use super::register::{Planner, Register};
 use super::typed::PaymentError;
+use super::verification::Progress;
 use crate::calendar::to_protocol_date;
 
 /// What an open transfer is.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Resolution {
-    /// It is the same money as the transfer or payment that its message names.
+    /// It is the same money as the transfer or payment that its message names. What exceeds that stays open.
     Duplicate,
     /// The credit was returned. If it is booked, an invoice restores the debt.
     Returned,
@@ -24,39 +28,97 @@ pub enum Resolution {
     Dismiss,
 }
 
-/// Compares the issued transfers of `link` with its log, and updates its holds.
+/// Compares the unfinished transfers of `link` with its log, and updates its holds.
 pub fn review_trustline(planner: &mut Planner, link: LinkId) -> Result<(), ReportError> {
     Register::load(planner, link)?.save_changes().map(drop)
 }
 
-/// Applies `resolution` to the open transfer with `id`.
-pub fn resolve_transfer(planner: &mut Planner, id: &str, resolution: Resolution) -> Result<(), PaymentError> {
+/// Applies `resolution` to the open transfer with `id`. Returns what stays open of it.
+pub fn resolve_transfer(planner: &mut Planner, id: &str, resolution: Resolution) -> Result<Amount, PaymentError> {
     let transfer = planner.store.find_transfer(id)?.ok_or_else(|| PaymentError::UnknownTransfer(id.into()))?;
     let link = planner.firm.find_link(transfer.trustline_id).ok_or(PaymentError::CatchingUp)?;
     let mut register = Register::load(planner, link)?;
     let index = register.add_transfer(transfer);
-    let transfer = register.get_transfers()[index].clone();
-    match (resolution, transfer.duplicate_of, transfer.reversal) {
-        _ if transfer.state != TransferState::Open => return Err(PaymentError::Resolved(id.into())),
-        (Resolution::Dismiss, ..) => {
-            register.change_transfer(index).set_state(TransferState::Dismissed, "it was dismissed")
-        }
-        (Resolution::Duplicate, Some(Counterpart::Payment(number)), _) => {
-            register.change_transfer(index).set_document(&number)
-        }
-        (Resolution::Duplicate, Some(Counterpart::Transfer(id)), _) => match register.find_transfer(&id)? {
-            Some(target_index) => merge_duplicate(&mut register, index, target_index)?,
-            None => register.change_transfer(index).set_state(TransferState::Dismissed, "it is a duplicate"),
-        },
-        (Resolution::Returned, _, Some(counterpart)) => resolve_return(&mut register, index, counterpart)?,
-        _ => return Err(PaymentError::Invalid(format!("transfer {id} is paired with no such transfer or payment"))),
-    }
-    Ok(register.save_changes().map(drop)?)
+    let result = apply_resolution(&mut register, index, resolution);
+    register.save_changes()?;
+    let transfer = &register.get_transfers()[index];
+    result.map(|()| if transfer.state == TransferState::Open { transfer.get_open_amount() } else { Amount::ZERO })
 }
 
-/// Merges the transfer at `index` into that at `target_index`, which takes over its return unless it has one.
+fn apply_resolution(register: &mut Register, index: usize, resolution: Resolution) -> Result<(), PaymentError> {
+    let transfer = register.get_transfers()[index].clone();
+    match (resolution, transfer.duplicate_of.clone(), transfer.reversal.clone()) {
+        _ if transfer.state != TransferState::Open => return Err(PaymentError::Resolved(transfer.id)),
+        (Resolution::Dismiss, ..) => {
+            check_saved(register, transfer.list_payments().map(|(number, _)| number))?;
+            register.change_transfer(index).set_state(TransferState::Dismissed, "it was dismissed");
+            if let Some(Counterpart::Transfer(id)) = &transfer.reversal
+                && let Some(credit_index) = register.find_transfer(id)?.filter(|_| !transfer.is_credit())
+                && register.get_transfers()[credit_index].state != TransferState::Open
+            {
+                register.verify_reversal(credit_index)?;
+            }
+        }
+        (Resolution::Duplicate, Some(Counterpart::Payment(number)), _) => link_duplicate(register, index, &number)?,
+        (Resolution::Duplicate, Some(Counterpart::Transfer(id)), _) => {
+            let target = register.read_transfer(&id)?.ok_or(PaymentError::UnknownTransfer(id))?;
+            let target_index = register.add_transfer(target);
+            merge_duplicate(register, index, target_index)?
+        }
+        (Resolution::Returned, _, Some(counterpart)) => resolve_return(register, index, counterpart)?,
+        _ => {
+            let message = format!("transfer {} is paired with no such transfer or payment", transfer.id);
+            return Err(PaymentError::Invalid(message));
+        }
+    }
+    if register.get_transfers()[index].state == TransferState::Open {
+        // A further payment or row may record the rest.
+        identify_transfers(register, vec![&mut { index }], &HashSet::new())?;
+    }
+    Ok(())
+}
+
+/// Fails unless the payments with `numbers` are saved. A final decision must not rest on one that may still be lost.
+fn check_saved<'a>(register: &Register, numbers: impl Iterator<Item = &'a String>) -> Result<(), PaymentError> {
+    for number in numbers {
+        if register.find_progress(DocumentKind::Payment, number)? != Progress::Saved {
+            return Err(PaymentError::Invalid(format!("payment {number:?} is not saved yet")));
+        }
+    }
+    Ok(())
+}
+
+/// Notes that the document with `number` records the transfer at `index`, as far as it records no other.
+pub(super) fn link_duplicate(register: &mut Register, index: usize, number: &str) -> Result<(), PaymentError> {
+    if register.get_transfers()[index].is_credit() {
+        let amount = register.find_unclaimed_amount(number)?.ok_or(PaymentError::CatchingUp)?;
+        register.change_transfer(index).add_payment(number, amount);
+    } else {
+        register.change_transfer(index).set_document(number);
+    }
+    Ok(())
+}
+
+/// Merges the transfer at `index` into that at `target_index`, which takes over its return unless it has one. If their
+/// amounts differ by more than a charge, the smaller one is a part of the larger.
 fn merge_duplicate(register: &mut Register, index: usize, target_index: usize) -> Result<(), ReportError> {
-    if let Some(Counterpart::Transfer(debit_id)) = register.get_transfers()[index].reversal.clone()
+    let (transfer, target) = (&register.get_transfers()[index], &register.get_transfers()[target_index]);
+    let is_comparable = transfer.is_credit() && !transfer.is_foreign && !target.is_foreign;
+    // Only another format may show a charge that this one lacks.
+    let has_equal_amount = transfer.get_transaction().amount == target.get_transaction().amount
+        || transfer.amount == target.amount
+        || (transfer.rows[0].source != target.rows[0].source && is_similar_amount(transfer.amount, target.amount));
+    if is_comparable && !has_equal_amount {
+        let (counterpart, label) = (Counterpart::Transfer(target.id.clone()), target.format_label());
+        let amount = transfer.get_open_amount().min(target.amount);
+        let transfer = register.change_transfer(index);
+        transfer.add_part(counterpart, amount, &label);
+        if transfer.get_open_amount() == Amount::ZERO {
+            transfer.set_state(TransferState::Dismissed, format!("it is the same money as {label}"));
+        }
+        return Ok(());
+    }
+    if let (Some(Counterpart::Transfer(debit_id)), true) = (transfer.reversal.clone(), transfer.is_credit())
         && let Some(debit_index) = register.find_transfer(&debit_id)?
     {
         let target = register.change_transfer(target_index);
@@ -71,9 +133,12 @@ fn merge_duplicate(register: &mut Register, index: usize, target_index: usize) -
 }
 
 fn resolve_return(register: &mut Register, index: usize, counterpart: Counterpart) -> Result<(), PaymentError> {
-    let (mut debit_index, mut credit_index, mut payment) = (index, None, None);
+    if register.is_restored {
+        return Err(PaymentError::CatchingUp);
+    }
+    let (mut debit_index, mut credit_index, mut claims) = (index, None, Vec::new());
     match counterpart {
-        Counterpart::Payment(number) => payment = Some(number),
+        Counterpart::Payment(number) => claims.push((number, register.get_transfers()[index].amount.abs())),
         Counterpart::Transfer(id) => {
             let other_index = register.find_transfer(&id)?.ok_or(PaymentError::UnknownTransfer(id))?;
             let is_credit = register.get_transfers()[index].is_credit();
@@ -83,31 +148,57 @@ fn resolve_return(register: &mut Register, index: usize, counterpart: Counterpar
     }
     let (debit, credit) =
         (&register.get_transfers()[debit_index], credit_index.map(|index| &register.get_transfers()[index]));
-    if let Some(credit) = credit
-        .filter(|credit| index == debit_index && credit.state == TransferState::Open && credit.duplicate_of.is_some())
-    {
-        return Err(PaymentError::Invalid(format!("resolve {} first: {}", credit.format_label(), credit.message)));
+    let is_undecided = |other: &&Transfer| {
+        other.id != register.get_transfers()[index].id
+            && other.state == TransferState::Open
+            && other.duplicate_of.is_some()
+    };
+    if let Some(other) = credit.into_iter().chain([debit]).find(is_undecided) {
+        return Err(PaymentError::Invalid(format!("resolve {} first: {}", other.format_label(), other.message)));
     }
-    let Some(number) = payment.or_else(|| credit?.document.clone()) else {
-        for index in credit_index.into_iter().chain([debit_index]) {
+    if let Some(number) = &debit.document {
+        return Err(PaymentError::Invalid(format!("invoice {number:?} has restored the debt already")));
+    }
+    claims
+        .extend(credit.into_iter().flat_map(Transfer::list_payments).map(|(number, amount)| (number.clone(), amount)));
+    check_saved(register, claims.iter().map(|(number, _)| number))?;
+    let mut amount = Amount::ZERO;
+    for (number, claimed_amount) in &claims {
+        let payment = register.account.find_exact(DocumentKind::Payment, number)?;
+        let paid_amount = payment.map_or(Amount::ZERO, |payment| payment.amount);
+        // The payment may record further transfers, which were not returned.
+        amount += match is_similar_amount(paid_amount, *claimed_amount) {
+            true => paid_amount,
+            false => paid_amount.min(*claimed_amount),
+        };
+    }
+    if amount > Amount::ZERO {
+        let issue_date = Some(to_protocol_date(debit.get_transaction().value_date));
+        let body = DocumentBody::Invoice { amount, issue_date, due_date: None };
+        let submission_index =
+            register.plan_document(Document { number: debit.format_number(), body }, &[debit_index])?;
+        if let Err(rejection) = &register.planner.submissions[submission_index].document {
+            return Err(PaymentError::Invalid(format!("the invoice that restores the debt is refused: {rejection}")));
+        }
+    }
+    for index in credit_index.into_iter().chain([debit_index]) {
+        if register.get_transfers()[index].state == TransferState::Open {
             register.change_transfer(index).set_state(TransferState::Dismissed, "the payment was returned");
         }
-        return Ok(());
-    };
-    let payment = register.account.find_exact(DocumentKind::Payment, &number)?;
-    let paid_amount = payment.ok_or_else(|| PaymentError::Invalid(format!("payment {number:?} is not saved")))?.amount;
-    // The payment may record further transfers, which were not returned.
-    let returned_amount = credit.unwrap_or(debit).amount.abs();
-    let amount =
-        if is_similar_amount(paid_amount, returned_amount) { paid_amount } else { paid_amount.min(returned_amount) };
-    let issue_date = Some(to_protocol_date(debit.get_transaction().value_date));
-    let invoice =
-        Document { number: debit.format_number(), body: DocumentBody::Invoice { amount, issue_date, due_date: None } };
-    let submission_index = register.plan_document(invoice, &[debit_index])?;
-    match &register.planner.submissions[submission_index].document {
-        Ok(_) => Ok(()),
-        Err(rejection) => {
-            Err(PaymentError::Invalid(format!("the invoice that restores the debt is refused: {rejection}")))
+    }
+    dismiss_other_listings(register, debit_index)
+}
+
+/// Dismisses the return at `index` on the other trustlines on which it is listed in full, because it fitted there too.
+fn dismiss_other_listings(register: &mut Register, index: usize) -> Result<(), PaymentError> {
+    let debit = register.get_transfers()[index].clone();
+    for mut other in register.planner.store.find_by_row(&debit.rows[0].key)? {
+        let is_undecided = matches!(other.state, TransferState::Open | TransferState::Outgoing);
+        if other.id != debit.id && is_undecided && other.amount + debit.amount < debit.get_transaction().amount {
+            other.set_state(TransferState::Dismissed, "it has returned a payment of another firm");
+            register.planner.store.write_transfer(&other)?;
+            register.planner.affected_trustlines.extend(Some(other.trustline_id).filter(|id| *id != NO_TRUSTLINE));
         }
     }
+    Ok(())
 }

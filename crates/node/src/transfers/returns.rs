@@ -1,19 +1,124 @@
 //! Pairs a debit with the credit that it may return, in whichever order their files arrive.
 
-use sinbrook_books::import::Account;
-use sinbrook_books::report::ReportError;
-use sinbrook_protocol::Amount;
-use sinbrook_protocol::ledger::DocumentKind;
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::ops::RangeInclusive;
 
-use super::comparison::{Payment, count_days, is_similar_amount, is_within_percent, share_invoice};
+use jiff::ToSpan;
+use jiff::civil::Date;
+use sinbrook_books::import::Account;
+use sinbrook_books::import::bank::{Attribution, BankStatement, BankTransaction, list_clear_number_keys};
+use sinbrook_books::report::ReportError;
+use sinbrook_books::table::normalize_keyword;
+use sinbrook_protocol::ledger::DocumentKind;
+use sinbrook_protocol::{Amount, LinkId};
+
+use super::comparison::{
+    MAX_BANK_DELAY_DAYS, Payment, count_days, is_similar_amount, is_within_percent, share_invoice,
+};
 use super::index::{Candidate, CandidateIndex};
-use super::record::{Counterpart, Transfer, TransferState};
-use super::register::Register;
+use super::record::{
+    Counterpart, NO_TRUSTLINE, RETURN_NUMBER_PREFIX, StatementRow, Transfer, TransferState, describe_content,
+};
+use super::register::{Planner, Register};
+use super::rows::get_day_distance;
 
 /// A payer can have a SEPA direct debit refunded for eight weeks.
 pub(super) const MAX_RETURN_DELAY_DAYS: i64 = 60;
 /// The largest charge of a return that only its amount connects with a credit.
-pub(super) const MAX_UNNAMED_CHARGE_PERCENT: i64 = 2;
+const MAX_UNNAMED_CHARGE_PERCENT: i64 = 2;
+/// The credits of its own file with which a debit is compared, which keeps the time of an import linear.
+const MAX_COMPARED_CREDITS: usize = 1000;
+pub(super) const UNPAIRED_RETURN_MESSAGE: &str =
+    "a payment was returned that no imported statement or recent payment shows";
+
+/// Returns the amounts of the credits that `debit` may return, judged by its amount alone.
+fn get_returned_amounts(debit: &BankTransaction) -> RangeInclusive<Amount> {
+    let amount = debit.amount.abs();
+    amount - Amount(amount.0 * MAX_UNNAMED_CHARGE_PERCENT / 100)..=amount
+}
+
+fn has_same_party(first: &BankTransaction, second: &BankTransaction) -> bool {
+    normalize_keyword(&first.counterparty) == normalize_keyword(&second.counterparty)
+}
+
+/// Gives a debit to the trustlines of the credits and the payments that it may return, if its own party and text lead
+/// to none, or if the owner has recorded that credit at another firm. Returns for each of `transactions` whether it is a
+/// return that only its amount connects with any, so that a later credit may fit it as well.
+pub(super) fn attribute_returns(
+    planner: &Planner,
+    transactions: &[BankTransaction],
+    attributions: &mut [Vec<(LinkId, Attribution)>],
+) -> Result<Vec<bool>, ReportError> {
+    let (mut credits, mut are_vague) = (BTreeMap::<_, Vec<_>>::new(), vec![false; transactions.len()]);
+    for (credit, parts) in transactions.iter().zip(&*attributions).filter(|(credit, _)| credit.amount > Amount::ZERO) {
+        credits.entry(credit.amount).or_default().extend(parts.first().map(|(link, _)| (*link, credit)));
+    }
+    let first_date = transactions.iter().map(|transaction| transaction.value_date).min().unwrap_or_default();
+    let moved = planner.store.list_moved(first_date.saturating_sub(MAX_RETURN_DELAY_DAYS.days()))?;
+    for (index, debit) in transactions.iter().enumerate().filter(|(_, debit)| debit.amount < Amount::ZERO) {
+        let parts = &mut attributions[index];
+        let ids: Vec<_> = parts.iter().map(|(link, _)| planner.firm.get_trustline_id(*link)).collect();
+        let is_returned = |credit: &&Transfer| {
+            let transaction = credit.get_transaction();
+            ids.iter().any(|id| credit.was_listed_on(*id))
+                && get_return_dates(debit).contains(&transaction.value_date)
+                && match debit.is_reversal {
+                    true => has_returned_amount(debit.amount.abs(), transaction.amount),
+                    false => get_returned_amounts(debit).contains(&transaction.amount),
+                }
+        };
+        let mut links: BTreeSet<_> =
+            moved.iter().filter(is_returned).filter_map(|credit| planner.firm.find_link(credit.trustline_id)).collect();
+        if !links.is_empty() {
+            // The payer may also have a credit of that amount that has stayed with it.
+            let (own_links, _) = find_returned_links(planner, debit, &credits)?;
+            parts.retain(|(link, _)| own_links.contains(link) && !links.contains(link));
+        } else if parts.is_empty() && debit.is_reversal {
+            (links, are_vague[index]) = find_returned_links(planner, debit, &credits)?;
+        }
+        parts.extend(
+            links.into_iter().map(|link| (link, Attribution { amount: debit.amount.abs(), ..Attribution::default() })),
+        );
+    }
+    Ok(are_vague)
+}
+
+/// Returns the dates of the credits that `debit` may return.
+fn get_return_dates(debit: &BankTransaction) -> RangeInclusive<Date> {
+    let date = debit.booking_date.max(debit.value_date);
+    date.saturating_sub(MAX_RETURN_DELAY_DAYS.days())..=date
+}
+
+/// Returns the trustlines of the credits and payments that fit `debit` best, and whether its text names none of them.
+/// `listed_credits` are those of its own file, by amount.
+fn find_returned_links(
+    planner: &Planner,
+    debit: &BankTransaction,
+    listed_credits: &BTreeMap<Amount, Vec<(LinkId, &BankTransaction)>>,
+) -> Result<(BTreeSet<LinkId>, bool), ReportError> {
+    let (amounts, dates) = (get_returned_amounts(debit), get_return_dates(debit));
+    let stored = planner.store.list_by_amount(amounts.clone(), dates.clone())?;
+    let stored = stored
+        .iter()
+        .filter_map(|credit| Some((planner.firm.find_link(credit.trustline_id)?, credit.get_transaction())));
+    let listed = listed_credits.range(amounts.clone()).rev().flat_map(|(_, credits)| credits.iter().copied());
+    let credits = listed.take(MAX_COMPARED_CREDITS).chain(stored).filter(|(_, credit)| {
+        dates.contains(&credit.value_date) && (debit.is_anonymous() || has_same_party(debit, credit))
+    });
+    let mut candidates: Vec<_> =
+        credits.map(|(link, credit)| (link, credit.amount, credit.reference.clone())).collect();
+    if debit.is_anonymous() {
+        candidates.extend(planner.firm.list_payments_by_amount(amounts, dates)?);
+    }
+    let mut keys = list_clear_number_keys(&debit.reference);
+    keys.retain(|key| key.contains(char::is_numeric));
+    let rate_candidate = |(link, amount, text): (LinkId, Amount, String)| {
+        ((!keys.is_disjoint(&list_clear_number_keys(&text)), amount == debit.amount.abs()), link)
+    };
+    let rated: Vec<_> = candidates.into_iter().map(rate_candidate).collect();
+    let best_rating = rated.iter().map(|(rating, _)| *rating).max().unwrap_or_default();
+    Ok((rated.into_iter().filter(|(rating, _)| *rating == best_rating).map(|(_, link)| link).collect(), !best_rating.0))
+}
 
 /// Returns whether `text` names an invoice of the peer or an announcement of this firm, as this firm's payments do.
 pub(super) fn names_payable(account: &Account, text: &str) -> Result<bool, ReportError> {
@@ -27,27 +132,220 @@ pub(super) fn names_payable(account: &Account, text: &str) -> Result<bool, Repor
     Ok(false)
 }
 
+/// Moves each cancelled credit that an earlier file showed as booked to the items of `statement`, as that file had it.
+pub(super) fn add_cancelled_credits(planner: &Planner, statement: &mut BankStatement) -> Result<(), ReportError> {
+    if statement.cancelled.is_empty() {
+        return Ok(());
+    }
+    // A file may list a failed attempt beside the successful one.
+    let mut contents: HashSet<_> = statement.items.iter().map(describe_content).collect();
+    let mut moved_rows = HashSet::new();
+    for cancelled in std::mem::take(&mut statement.cancelled) {
+        let (amount, date) = (cancelled.amount, cancelled.value_date);
+        let stored = planner.store.list_by_amount(amount..=amount + Amount(amount.0 / 10), date..=date)?;
+        let rows = stored.iter().filter(|credit| credit.document.is_some()).flat_map(|credit| &credit.rows);
+        let is_same = |booked: &&BankTransaction| {
+            (booked.amount, &booked.reference, &booked.bank_reference)
+                == (amount, &cancelled.reference, &cancelled.bank_reference)
+                && has_same_party(booked, &cancelled)
+        };
+        let booked = rows.map(|row| &row.transaction).find(is_same);
+        if let Some(booked) = booked.filter(|booked| contents.insert(describe_content(booked))) {
+            moved_rows.insert(cancelled.row);
+            statement.items.push(BankTransaction {
+                row: cancelled.row,
+                ambiguity: cancelled.ambiguity,
+                ..booked.clone()
+            });
+        }
+    }
+    statement.skipped.retain(|item| !moved_rows.contains(&item.row));
+    Ok(())
+}
+
+/// Returns the index of the transfer at `index`, or of an open debit if `transaction` doubts that this booked credit
+/// has stood.
+pub(super) fn open_changed_status(
+    register: &mut Register,
+    index: usize,
+    transaction: &BankTransaction,
+) -> Result<usize, ReportError> {
+    let credit = &register.get_transfers()[index];
+    let is_new_doubt = credit.document.is_some()
+        && credit.is_credit()
+        && credit.trustline_id == register.account.id
+        && credit.get_transaction().ambiguity.is_none();
+    let Some(cause) = transaction.ambiguity.as_ref().filter(|_| is_new_doubt) else { return Ok(index) };
+    let (row, credit_id, label) = (credit.rows[0].clone(), credit.id.clone(), credit.format_label());
+    let transaction =
+        BankTransaction { amount: -row.transaction.amount, charge: Amount::ZERO, is_reversal: true, ..row.transaction };
+    let row = StatementRow { key: format!("status {}", row.key), transaction, ..row };
+    let mut debit = Transfer { invoices: credit.invoices.clone(), ..Transfer::new(credit.trustline_id, row) };
+    let is_paired = credit.reversal.is_some();
+    if let Some(debit_index) = register.find_transfer(&debit.id)? {
+        return Ok(if register.get_transfers()[debit_index].state == TransferState::Open {
+            debit_index
+        } else {
+            index
+        });
+    }
+    if is_paired || register.planner.store.has_known_id(&debit.id)? {
+        return Ok(index);
+    }
+    debit.reversal = Some(Counterpart::Transfer(credit_id));
+    debit.message = format!("{label} is booked, but in a later file {cause}, so it may have been returned");
+    register.change_transfer(index).reversal = Some(Counterpart::Transfer(debit.id.clone()));
+    let debit_index = register.add_transfer(debit);
+    register.change_transfer(debit_index);
+    register.verify_documents(debit_index)?;
+    Ok(debit_index)
+}
+
+/// Notes in each of `payments` the date of a debit or a return invoice that may have undone it.
+pub(super) fn note_returns(register: &mut Register, payments: &mut [Payment]) -> Result<(), ReportError> {
+    let Some(first_date) = payments.iter().map(|payment| payment.date).min() else { return Ok(()) };
+    let first_date = first_date.saturating_sub(MAX_RETURN_DELAY_DAYS.days());
+    for debit in register.planner.store.list_booked_returns(register.account.id, first_date)? {
+        register.add_transfer(debit);
+    }
+    let (transfers, mut candidates, mut returns) = (register.get_transfers(), CandidateIndex::default(), Vec::new());
+    let indexes: HashMap<_, _> = payments.iter().map(|payment| &payment.number).zip(0..).collect();
+    for candidate in (0..payments.len()).map(Candidate::Payment) {
+        candidates.set_candidate(candidate, candidate.get_key(transfers, payments), true);
+    }
+    for (_, amount, date) in list_unclaimed_invoices(register)? {
+        returns.extend(candidates.list_equal_amounts((&[], amount, date)).map(|payment| (payment, date, false)));
+    }
+    let is_debit =
+        |debit: &&Transfer| !debit.rows.is_empty() && !debit.is_credit() && debit.state != TransferState::Dismissed;
+    for debit in transfers.iter().filter(is_debit) {
+        let date = debit.get_transaction().value_date;
+        match &debit.reversal {
+            Some(Counterpart::Payment(number)) => returns
+                .extend(indexes.get(number).map(|index| (Candidate::Payment(*index), date, debit.document.is_some()))),
+            Some(Counterpart::Transfer(_)) => {}
+            None => {
+                let mut neighbors = candidates.list_neighbors((&debit.invoices, debit.amount.abs(), date)).into_iter();
+                let payment = neighbors.find(|payment| may_return(debit, *payment, transfers, payments));
+                returns.extend(payment.map(|payment| (payment, date, false)));
+            }
+        }
+    }
+    for (candidate, date, is_confirmed) in returns {
+        if let Candidate::Payment(index) = candidate
+            && (is_confirmed || payments[index].return_date.is_none())
+            && (date >= payments[index].date || !payments[index].has_value_date)
+        {
+            payments[index].return_date = Some((date, is_confirmed));
+        }
+    }
+    Ok(())
+}
+
+/// Returns the number, the amount and the date of each return invoice that no stored debit has.
+fn list_unclaimed_invoices(register: &Register) -> Result<Vec<(String, Amount, Date)>, ReportError> {
+    let mut invoices = Vec::new();
+    for invoice in register.account.list_invoices_with_prefix(RETURN_NUMBER_PREFIX)? {
+        if register.planner.store.list_by_document(register.account.id, &invoice.number)?.is_empty() {
+            invoices.extend(invoice.issue_date.map(|date| (invoice.number, invoice.amount, date)));
+        }
+    }
+    Ok(invoices)
+}
+
+/// Compares the open debits with the return invoices that an old or a lost store does not know of.
+fn match_return_invoices(register: &mut Register) -> Result<(), ReportError> {
+    let mut debits = register.list_open_indexes();
+    debits.retain(|index| !register.get_transfers()[*index].is_credit());
+    if debits.is_empty() {
+        return Ok(());
+    }
+    register.write_transfers(|transfer| transfer.document.is_some())?;
+    for (number, amount, date) in list_unclaimed_invoices(register)? {
+        let is_similar = |index: &usize| {
+            let debit = &register.get_transfers()[*index];
+            debit.duplicate_of.is_none()
+                && get_day_distance(debit.get_transaction(), date) <= MAX_BANK_DELAY_DAYS
+                && has_returned_amount(debit.amount.abs(), amount)
+        };
+        for index in debits.iter().copied().filter(is_similar).collect::<Vec<_>>() {
+            let label = format!("the return for which invoice {number:?} has restored the debt");
+            register.change_transfer(index).set_duplicate(Counterpart::Payment(number.clone()), &label);
+        }
+    }
+    Ok(())
+}
+
+/// Lists each of `debits`, which have no trustline, also on this one if it fits one of `candidates`. Returns their
+/// indexes.
+fn adopt_returns(
+    register: &mut Register,
+    candidates: &CandidateIndex,
+    payments: &[Payment],
+    debits: Vec<Transfer>,
+) -> Result<Vec<usize>, ReportError> {
+    let mut indexes = Vec::new();
+    for debit in debits {
+        let (transfers, transaction) = (register.get_transfers(), debit.get_transaction());
+        let fits = |credit: Candidate| {
+            let is_party = match credit {
+                Candidate::Transfer(index) => has_same_party(transaction, transfers[index].get_transaction()),
+                Candidate::Payment(_) => false,
+            };
+            (is_party || transaction.is_anonymous())
+                && get_returned_amounts(transaction).contains(&credit.get_key(transfers, payments).1)
+                && may_return(&debit, credit, transfers, payments)
+        };
+        if candidates.list_neighbors((&[], debit.amount.abs(), transaction.value_date)).into_iter().any(fits) {
+            let copy = Transfer::new(register.account.id, debit.rows[0].clone());
+            if register.has_transfer(&copy.id) || register.planner.store.has_known_id(&copy.id)? {
+                continue;
+            }
+            let index = register.add_transfer(copy);
+            register.change_transfer(index).set_state(TransferState::Open, UNPAIRED_RETURN_MESSAGE);
+            indexes.push(index);
+        }
+    }
+    Ok(indexes)
+}
+
+/// Returns the returns from `first_date` on that belong to no trustline yet.
+pub(super) fn list_unassigned_returns(register: &Register, first_date: Date) -> Result<Vec<Transfer>, ReportError> {
+    let mut debits = register.planner.store.list_period(NO_TRUSTLINE, first_date..=first_date, Date::MAX)?;
+    debits.retain(|debit| debit.state == TransferState::Outgoing);
+    Ok(debits)
+}
+
 /// Opens each debit that may return a credit or one of `payments`, and keeps such a credit from being booked. An open
 /// debit changes to a credit whose amount is nearer to its own.
-pub(super) fn pair_returns(register: &mut Register, payments: &[Payment]) -> Result<(), ReportError> {
+pub(super) fn pair_returns(
+    register: &mut Register,
+    payments: &[Payment],
+    unassigned: Vec<Transfer>,
+) -> Result<(), ReportError> {
     let is_available = |index: &usize| {
         let transfer = &register.get_transfers()[*index];
         !transfer.rows.is_empty()
             && match transfer.is_credit() {
+                _ if transfer.trustline_id != register.account.id => false,
                 true => transfer.reversal.is_none(),
                 false => {
                     transfer.duplicate_of.is_none()
+                        && transfer.state != TransferState::Dismissed
                         && (transfer.reversal.is_none() || transfer.state == TransferState::Open)
                 }
             }
     };
     let indexes = (0..register.get_transfers().len()).filter(is_available);
-    let (credits, debits): (Vec<_>, Vec<_>) = indexes.partition(|index| register.get_transfers()[*index].is_credit());
+    let (credits, mut debits): (Vec<_>, Vec<_>) =
+        indexes.partition(|index| register.get_transfers()[*index].is_credit());
     let mut candidates = CandidateIndex::default();
-    let credits = credits.into_iter().map(Candidate::Transfer).chain((0..payments.len()).map(Candidate::Payment));
-    for candidate in credits.filter(|_| !debits.is_empty()) {
+    let unreturned = (0..payments.len()).filter(|index| !matches!(payments[*index].return_date, Some((_, true))));
+    let credits = credits.into_iter().map(Candidate::Transfer).chain(unreturned.map(Candidate::Payment));
+    for candidate in credits.filter(|_| !debits.is_empty() || !unassigned.is_empty()) {
         candidates.set_candidate(candidate, candidate.get_key(register.get_transfers(), payments), true);
     }
+    debits.extend(adopt_returns(register, &candidates, payments, unassigned)?);
     for debit_index in debits {
         let (earlier_index, earlier_amount) = find_paired_credit(register, debit_index)?;
         let (transfers, debit) = (register.get_transfers(), &register.get_transfers()[debit_index]);
@@ -64,9 +362,7 @@ pub(super) fn pair_returns(register: &mut Register, payments: &[Payment]) -> Res
         };
         candidates.set_candidate(credit, credit.get_key(transfers, payments), false);
         let (counterpart, label) = credit.describe_counterpart(transfers, payments);
-        // A camt message marks every return, so another debit is a refund at most, and the credit stands.
-        let is_refund = !debit.get_transaction().is_reversal && debit.rows[0].source.starts_with("Camt");
-        if let (Candidate::Transfer(index), false) = (credit, is_refund) {
+        if let Candidate::Transfer(index) = credit {
             let (id, message) = (debit.id.clone(), format!("it may have been returned by {}", debit.format_label()));
             let credit = register.change_transfer(index);
             (credit.reversal, credit.message) = (Some(Counterpart::Transfer(id)), message);
@@ -77,9 +373,11 @@ pub(super) fn pair_returns(register: &mut Register, payments: &[Payment]) -> Res
         }
         let debit = register.change_transfer(debit_index);
         debit.reversal = Some(counterpart);
-        debit.set_state(TransferState::Open, format!("{label} may have been returned by it"));
+        if debit.document.is_none() {
+            debit.set_state(TransferState::Open, format!("{label} may have been returned by it"));
+        }
     }
-    Ok(())
+    match_return_invoices(register)
 }
 
 /// Returns the index of the transfer with which the debit at `index` is paired, and the amount of that or of its payment.
@@ -95,18 +393,21 @@ fn find_paired_credit(register: &mut Register, index: usize) -> Result<(Option<u
     })
 }
 
+/// A bank may add a charge to a return, or deduct one.
+fn has_returned_amount(debited_amount: Amount, amount: Amount) -> bool {
+    is_similar_amount(debited_amount, amount) || (amount..=amount + amount).contains(&debited_amount)
+}
+
 fn may_return(debit: &Transfer, credit: Candidate, transfers: &[Transfer], payments: &[Payment]) -> bool {
     let (transaction, (invoices, amount, date)) = (debit.get_transaction(), credit.get_key(transfers, payments));
     let (is_same_party, is_dated) = match credit {
-        Candidate::Transfer(index) => {
-            (transfers[index].get_transaction().counterparty == transaction.counterparty, true)
-        }
+        Candidate::Transfer(index) => (has_same_party(transfers[index].get_transaction(), transaction), true),
         Candidate::Payment(index) => (false, payments[index].has_value_date),
     };
     let delay_days = count_days(date, transaction.value_date.max(transaction.booking_date));
     let (debited_amount, is_named) = (debit.amount.abs(), share_invoice(&debit.invoices, invoices) == Some(true));
     let has_plausible_amount = match transaction.is_reversal || is_named {
-        true => is_similar_amount(debited_amount, amount) || (amount..=amount + amount).contains(&debited_amount),
+        true => has_returned_amount(debited_amount, amount),
         false => debited_amount >= amount && is_within_percent(debited_amount, amount, MAX_UNNAMED_CHARGE_PERCENT),
     };
     (transaction.is_reversal || debit.is_from_peer || is_same_party || transaction.is_anonymous())

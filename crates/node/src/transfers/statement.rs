@@ -1,35 +1,32 @@
 //! Imports a bank statement: each row is a known transfer, another view of one, or a new one.
 
-use std::cell::LazyCell;
 use std::collections::{BTreeMap, HashMap, HashSet};
 
-use jiff::ToSpan;
 use serde::Serialize;
-use sinbrook_books::import::bank::{
-    Attribution, BankLayout, BankStatement, BankTransaction, attribute_transactions, list_number_keys,
-};
+use sinbrook_books::import::bank::{Attribution, BankLayout, BankStatement, BankTransaction, attribute_transactions};
 use sinbrook_books::import::{ColumnLayout, ImportState, RowOutcome, SkippedItem};
-use sinbrook_books::numbers::get_number_key;
 use sinbrook_books::report::ReportError;
 use sinbrook_books::table::normalize_keyword;
 use sinbrook_protocol::{Amount, LinkId};
 use utoipa::ToSchema;
 
 use super::booking::book_credit;
-use super::comparison::{Payment, Similarity, compare_transfers, compare_with_payment};
-use super::holds::{HeldAmount, UnheldInvoices};
-use super::index::{Candidate, CandidateIndex};
-use super::record::{Counterpart, StatementRow, Transfer, TransferState, describe_content, hash_text};
+use super::context::RowContext;
+use super::holds::HeldAmount;
+use super::identification::identify_transfers;
+use super::record::{Counterpart, NO_TRUSTLINE, StatementRow, Transfer, TransferState, describe_content, hash_text};
 use super::register::{Planner, Register, get_document_kind};
-use super::returns::{MAX_RETURN_DELAY_DAYS, MAX_UNNAMED_CHARGE_PERCENT, names_payable, pair_returns};
+use super::returns::{
+    UNPAIRED_RETURN_MESSAGE, add_cancelled_credits, attribute_returns, names_payable, open_changed_status,
+};
 
-/// Stored transfers are compared up to this far from a file's dates, because one file may have only booking dates.
-const DATE_MARGIN_DAYS: i64 = 14;
 const OUTGOING_MESSAGE: &str = "it is no incoming payment";
+const OWN_RETURN_MESSAGE: &str = "it returns a payment of this firm";
 
 /// A transaction that concerns a trustline, with its result.
 #[derive(Serialize, ToSchema)]
 pub struct MatchedTransaction {
+    /// If it concerns several trustlines, its `amount` is this one's share.
     #[serde(flatten)]
     transaction: BankTransaction,
     #[serde(flatten)]
@@ -40,6 +37,9 @@ pub struct MatchedTransaction {
     number: Option<String>,
     /// While it is open, the number by which a later import recognizes a payment as its own.
     suggested_number: Option<String>,
+    /// While it is open and in this firm's currency, what a payment can record of it.
+    #[schema(value_type = Option<String>)]
+    open_amount: Option<Amount>,
     /// The other party is the peer.
     is_from_peer: bool,
     /// The announcement that it confirms or refers to.
@@ -74,13 +74,23 @@ struct RowPart {
 type TrustlineRows = Vec<(usize, Transfer, Option<Attribution>)>;
 
 /// Records the transfers of `statement`, and plans their payments and holds.
-pub fn import_statement(planner: &mut Planner, statement: BankStatement) -> Result<BankReport, ReportError> {
-    let (rows_by_link, mut skipped) = group_rows(planner, &statement)?;
-    let mut items = Vec::new();
+pub fn import_statement(planner: &mut Planner, mut statement: BankStatement) -> Result<BankReport, ReportError> {
+    add_cancelled_credits(planner, &mut statement)?;
+    let content_hashes: Vec<_> = statement.items.iter().map(|item| hash_text(&describe_content(item))).collect();
+    let (rows_by_link, mut skipped) = group_rows(planner, &statement, &content_hashes)?;
+    let (file_contents, mut items) = (HashSet::from_iter(content_hashes.iter().map(String::as_str)), Vec::new());
     for (link, rows) in rows_by_link {
         let mut register = Register::load(planner, link)?;
         let mut parts = add_rows(&mut register, rows)?;
-        identify_transfers(&mut register, &mut parts)?;
+        identify_transfers(
+            &mut register,
+            parts.iter_mut().map(|part| &mut part.transfer_index).collect(),
+            &file_contents,
+        )?;
+        for part in &mut parts {
+            part.transfer_index =
+                open_changed_status(&mut register, part.transfer_index, &statement.items[part.row_index])?;
+        }
         book_credits(&mut register, &mut parts)?;
         let held_amounts = register.save_changes()?;
         for part in parts {
@@ -90,8 +100,7 @@ pub fn import_statement(planner: &mut Planner, statement: BankStatement) -> Resu
                 skipped.push(transaction.to_skipped(&transfer.message));
             } else {
                 let held_amount = held_amounts.get(&transfer.id).copied().unwrap_or_default();
-                items
-                    .push((part.row_index, describe_row(&register, transaction, transfer, part.outcome, held_amount)?));
+                items.push((part.row_index, describe_row(&register, transaction, transfer, part, held_amount)?));
             }
         }
     }
@@ -106,25 +115,51 @@ pub fn import_statement(planner: &mut Planner, statement: BankStatement) -> Resu
 fn group_rows(
     planner: &mut Planner,
     statement: &BankStatement,
+    content_hashes: &[String],
 ) -> Result<(BTreeMap<LinkId, TrustlineRows>, Vec<SkippedItem>), ReportError> {
     let header: String = statement.column_layout.columns.iter().map(|column| normalize_keyword(&column.name)).collect();
     let source =
         if statement.layout == BankLayout::Csv { hash_text(&header) } else { format!("{:?}", statement.layout) };
-    let mut attributions = attribute_transactions(planner.firm, &statement.items)?;
-    attribute_anonymous_returns(planner, &statement.items, &mut attributions)?;
+    let (file, mut attributions) =
+        (hash_text(&content_hashes.concat()), attribute_transactions(planner.firm, &statement.items)?);
+    let are_vague = attribute_returns(planner, &statement.items, &mut attributions)?;
+    let contexts = RowContext::list_contexts(&statement.items);
     let (mut rows_by_link, mut skipped, mut counts) = (BTreeMap::<_, TrustlineRows>::new(), Vec::new(), HashMap::new());
     for ((row_index, transaction), mut attributions) in statement.items.iter().enumerate().zip(attributions) {
-        let content_hash = hash_text(&describe_content(transaction));
-        let ordinal = *counts.entry(content_hash.clone()).and_modify(|count| *count += 1).or_insert(1);
-        let key = format!("{content_hash} {ordinal}");
+        let (ordinal, context) = (counts.entry(&content_hashes[row_index]).or_insert(0), contexts[row_index]);
+        let mut lookalike = None;
+        let (key, stored) = loop {
+            *ordinal += 1;
+            let key = format!("{} {ordinal}", content_hashes[row_index]);
+            let stored = planner.store.find_by_row(&key)?;
+            let is_other_row = |row: &StatementRow| {
+                row.key == key
+                    && row.source == source
+                    && row.context.zip(context).is_some_and(RowContext::is_contradiction)
+            };
+            match stored.iter().find(|transfer| transfer.rows.iter().any(is_other_row)) {
+                Some(transfer) => {
+                    lookalike = Some((Counterpart::Transfer(transfer.id.clone()), transfer.format_label()))
+                }
+                None => break (key, stored),
+            }
+        };
+        let build_row = || StatementRow {
+            key: key.clone(),
+            source: source.clone(),
+            file: file.clone(),
+            context,
+            transaction: transaction.clone(),
+        };
         let mut is_known = false;
-        for transfer in planner.store.find_by_row(&key)? {
+        for transfer in stored {
             let Some(link) = planner.firm.find_link(transfer.trustline_id) else { continue };
             let attribution = attributions.iter().find(|(other, _)| *other == link).map(|(_, part)| part.clone());
             if attribution.is_none()
                 && !attributions.is_empty()
                 && transfer.is_unpaired()
                 && transfer.invoices.is_empty()
+                && transfer.parts.is_empty()
             {
                 // An account code or an invoice that was added since shows that it belongs to another trustline.
                 planner.store.write_transfer(&Transfer { rows: Vec::new(), ..transfer })?;
@@ -134,47 +169,28 @@ fn group_rows(
                 rows_by_link.entry(link).or_default().push((row_index, transfer, attribution));
             }
         }
-        let is_own_return = transaction.is_reversal && transaction.amount > Amount::ZERO;
-        attributions.retain(|(_, attribution)| !(is_known || (is_own_return && attribution.invoices.is_empty())));
+        attributions.retain(|_| !is_known);
         if attributions.is_empty() && !is_known {
-            skipped.push(transaction.to_skipped(match transaction.amount > Amount::ZERO {
-                true if is_own_return => "it returns a payment of this firm",
-                true => "its payer has no trustline",
-                false => OUTGOING_MESSAGE,
+            skipped.push(transaction.to_skipped(match (transaction.amount > Amount::ZERO, transaction.is_reversal) {
+                (true, true) => OWN_RETURN_MESSAGE,
+                (true, false) => "its payer has no trustline",
+                (false, true) => "it returns no known credit, and is listed once one fits it",
+                (false, false) => OUTGOING_MESSAGE,
             }));
         }
+        if are_vague[row_index] && !is_known {
+            let transfer = Transfer::new(NO_TRUSTLINE, build_row());
+            planner.store.write_transfer(&Transfer { state: TransferState::Outgoing, ..transfer })?;
+        }
         for (link, attribution) in attributions {
-            let row = StatementRow { key: key.clone(), source: source.clone(), transaction: transaction.clone() };
-            let mut transfer = Transfer::new(planner.firm.get_trustline_id(link), row);
-            if ordinal > 1 && transaction.bank_reference.is_some() {
-                let first_id = Transfer::compute_id(transfer.trustline_id, &format!("{content_hash} 1"));
-                transfer.set_duplicate(Counterpart::Transfer(first_id), "an earlier row with the same bank reference");
+            let mut transfer = Transfer::new(planner.firm.get_trustline_id(link), build_row());
+            if let Some((counterpart, label)) = lookalike.clone() {
+                transfer.set_duplicate(counterpart, &format!("{label}, which an earlier file lists among other rows"));
             }
             rows_by_link.entry(link).or_default().push((row_index, transfer, Some(attribution)));
         }
     }
     Ok((rows_by_link, skipped))
-}
-
-/// Gives a marked return without a party or an invoice to the trustline that has a credit of about its amount.
-fn attribute_anonymous_returns(
-    planner: &Planner,
-    transactions: &[BankTransaction],
-    attributions: &mut [Vec<(LinkId, Attribution)>],
-) -> Result<(), ReportError> {
-    let credits = transactions.iter().zip(&*attributions);
-    let links: BTreeMap<_, _> = credits.filter_map(|(credit, parts)| Some((credit.amount, parts.first()?.0))).collect();
-    for (debit, parts) in transactions.iter().zip(attributions) {
-        if parts.is_empty() && debit.is_reversal && debit.amount < Amount::ZERO && debit.is_anonymous() {
-            let (amount, date) = (debit.amount.abs(), debit.booking_date);
-            let amounts = amount - Amount(amount.0 * MAX_UNNAMED_CHARGE_PERCENT / 100)..=amount;
-            let stored = planner.store.find_by_amount(amounts.clone(), date - MAX_RETURN_DELAY_DAYS.days()..=date)?;
-            let stored = stored.and_then(|credit| Some((credit.amount, planner.firm.find_link(credit.trustline_id)?)));
-            let nearest = links.range(amounts).next_back().map(|(amount, link)| (*amount, *link)).max(stored);
-            parts.extend(nearest.map(|(_, link)| (link, Attribution { amount, ..Attribution::default() })));
-        }
-    }
-    Ok(())
 }
 
 /// Adds the transfers of `rows` to `register`, oldest first, and notes in each open one what its text names.
@@ -185,166 +201,66 @@ fn add_rows(register: &mut Register, mut rows: TrustlineRows) -> Result<Vec<RowP
         let (transfer_index, mut outcome) = (register.add_transfer(transfer), register.account.build_outcome());
         let transfer = &register.get_transfers()[transfer_index];
         if let (Some(attribution), TransferState::Open) = (&attribution, transfer.state) {
-            let transaction = transfer.get_transaction();
-            let is_outgoing = !transfer.is_credit() && !transaction.is_reversal && transfer.is_unpaired();
-            let is_own_payment = is_outgoing && names_payable(&register.account, &transaction.reference)?;
+            let (transaction, is_only_row) = (transfer.get_transaction(), transfer.rows.len() == 1);
+            let is_marked = transfer.rows.iter().any(|row| row.transaction.is_reversal);
+            let is_outgoing = !transfer.is_credit() && !is_marked && transfer.is_unpaired();
+            let may_be_own_return =
+                transfer.is_credit() && is_marked && attribution.invoices.is_empty() && transfer.parts.is_empty();
+            let is_own_payment =
+                (is_outgoing || may_be_own_return) && names_payable(&register.account, &transaction.reference)?;
             let mut amount = if transfer.is_credit() { attribution.amount } else { -attribution.amount };
             if let (Err(error), true) =
                 (register.planner.firm.check_currency(transaction.currency.as_deref()), transfer.is_credit())
             {
-                (_, amount) = register.sum_invoices(&attribution.invoices)?;
+                amount = register.sum_invoices(&attribution.invoices)?.total;
                 outcome.error = Some(error);
             }
             let transfer = register.change_transfer(transfer_index);
-            (transfer.amount, transfer.is_from_peer) = (amount, attribution.is_from_peer);
-            transfer.invoices.clone_from(&attribution.invoices);
+            transfer.is_from_peer = attribution.is_from_peer;
+            // Another row of it may have a charge or an invoice that this one lacks.
+            if is_only_row && transfer.parts.is_empty() {
+                transfer.amount = amount;
+            }
+            if is_only_row || !attribution.invoices.is_empty() {
+                transfer.invoices.clone_from(&attribution.invoices);
+            }
             if is_outgoing {
                 transfer.set_state(TransferState::Outgoing, OUTGOING_MESSAGE);
             } else if !transfer.is_credit() && transfer.is_unpaired() {
-                transfer.message = "a payment was returned that no imported statement or recent payment shows".into();
+                transfer.message = UNPAIRED_RETURN_MESSAGE.into();
             }
             if is_own_payment {
+                if may_be_own_return {
+                    transfer.message = OWN_RETURN_MESSAGE.into();
+                }
                 register.merge_transfer(transfer_index, None);
             }
         }
         if !register.get_transfers()[transfer_index].rows.is_empty() {
-            register.verify_document(transfer_index)?;
+            register.verify_documents(transfer_index)?;
         }
         parts.push(RowPart { row_index, transfer_index, attribution, outcome });
     }
     Ok(parts)
 }
 
-/// Compares the undecided rows with earlier files and with the payments that record no known transfer. Two rows of one
-/// file are never the same money.
-fn identify_transfers(register: &mut Register, parts: &mut [RowPart]) -> Result<(), ReportError> {
-    let is_undecided = |register: &Register, part: &RowPart| {
-        let transfer = &register.get_transfers()[part.transfer_index];
-        transfer.is_unpaired() || (transfer.state == TransferState::Outgoing && transfer.duplicate_of.is_none())
-    };
-    let file_indexes: HashSet<_> = parts.iter().map(|part| part.transfer_index).collect();
-    let mut parts: Vec<_> = parts.iter_mut().filter(|part| is_undecided(register, part)).collect();
-    let dates = parts.iter().map(|part| register.get_transfers()[part.transfer_index].get_transaction().value_date);
-    let Some((first_date, last_date)) = dates.clone().min().zip(dates.max()) else { return Ok(()) };
-    let has_debit = parts.iter().any(|part| !register.get_transfers()[part.transfer_index].is_credit());
-    let start = first_date - if has_debit { MAX_RETURN_DELAY_DAYS } else { DATE_MARGIN_DAYS }.days();
-    let (credit_dates, last_debit_date) =
-        (start..=last_date + DATE_MARGIN_DAYS.days(), last_date + MAX_RETURN_DELAY_DAYS.days());
-    for transfer in register.planner.store.list_period(register.account.id, credit_dates, last_debit_date)? {
-        register.add_transfer(transfer);
-    }
-    let (payments, mut candidates) = (register.list_unclaimed_payments(first_date)?, CandidateIndex::default());
-    let transfers = (0..register.get_transfers().len()).filter(|index| !file_indexes.contains(index));
-    for candidate in transfers.map(Candidate::Transfer).chain((0..payments.len()).map(Candidate::Payment)) {
-        candidates.set_candidate(candidate, candidate.get_key(register.get_transfers(), &payments), true);
-    }
-    // Rows that the owner has merged share a transfer, which is compared once and may then move to another index.
-    let (mut unmatched_indexes, mut final_indexes) = (Vec::new(), HashMap::new());
-    for RowPart { transfer_index, .. } in &mut parts {
-        if let Some(&index) = final_indexes.get(transfer_index) {
-            *transfer_index = index;
-            continue;
-        }
-        let final_index = final_indexes.entry(*transfer_index).or_insert(*transfer_index);
-        let Some(duplicate) = find_candidate(register, *transfer_index, &payments, &candidates, Similarity::Same)?
-        else {
-            unmatched_indexes.push(*transfer_index);
-            continue;
-        };
-        candidates.set_candidate(duplicate, duplicate.get_key(register.get_transfers(), &payments), false);
-        match duplicate {
-            Candidate::Transfer(index) => {
-                // A debit that only the new row marks as a return needs a decision.
-                let Transfer { state, message, .. } = register.get_transfers()[*transfer_index].clone();
-                if register.get_transfers()[index].state == TransferState::Outgoing {
-                    register.change_transfer(index).set_state(state, message);
-                }
-                register.merge_transfer(std::mem::replace(transfer_index, index), Some(index));
-                *final_index = index;
-            }
-            Candidate::Payment(index) => {
-                register.change_transfer(*transfer_index).set_document(&payments[index].number)
-            }
-        }
-    }
-    for index in unmatched_indexes {
-        if let Some(duplicate) = find_candidate(register, index, &payments, &candidates, Similarity::Possible)? {
-            let (counterpart, label) = duplicate.describe_counterpart(register.get_transfers(), &payments);
-            let is_outgoing = |index: usize| register.get_transfers()[index].state == TransferState::Outgoing;
-            // An outgoing payment changes no debt, so it may be stored twice.
-            if !matches!(duplicate, Candidate::Transfer(other) if is_outgoing(index) && is_outgoing(other)) {
-                register.change_transfer(index).set_duplicate(counterpart, &label);
-            }
-        }
-    }
-    pair_returns(register, &payments)
-}
-
-/// Returns the nearest of `candidates` that has `similarity` to the transfer at `index`.
-fn find_candidate(
-    register: &Register,
-    index: usize,
-    payments: &[Payment],
-    candidates: &CandidateIndex,
-    similarity: Similarity,
-) -> Result<Option<Candidate>, ReportError> {
-    let (transfers, transfer) = (register.get_transfers(), &register.get_transfers()[index]);
-    let neighbors = candidates.list_neighbors(Candidate::Transfer(index).get_key(transfers, payments));
-    if neighbors.is_empty() {
-        return Ok(None);
-    }
-    let (open_amount, _) = register.sum_invoices(&transfer.invoices)?;
-    let keys = LazyCell::new(|| list_number_keys(&transfer.get_transaction().reference));
-    let has_number = |number: &str| keys.contains(&get_number_key(number));
-    Ok(neighbors.into_iter().find(|candidate| match *candidate {
-        Candidate::Transfer(index) => compare_transfers(transfer, &transfers[index], open_amount) == similarity,
-        Candidate::Payment(index) => {
-            compare_with_payment(transfer, &payments[index], open_amount, &has_number) == similarity
-        }
-    }))
-}
-
-/// Books the credits that prove what they pay, and finds the invoices that each other one holds.
+/// Books the credits that prove what they pay.
 fn book_credits(register: &mut Register, parts: &mut [RowPart]) -> Result<(), ReportError> {
     let staleness = register.planner.firm.check_caught_up(register.account.link).err();
-    let is_open_credit = |transfer: &Transfer| transfer.state == TransferState::Open && transfer.is_credit();
     for RowPart { transfer_index: index, attribution, outcome, .. } in &mut *parts {
         let transfer = &register.get_transfers()[*index];
-        let Some(attribution) = attribution.as_ref().filter(|_| is_open_credit(transfer) && transfer.is_unpaired())
-        else {
+        let Some(attribution) = attribution.as_ref().filter(|_| transfer.is_credit() && transfer.is_unpaired()) else {
             continue;
         };
-        outcome.error = outcome.error.take().or_else(|| staleness.clone());
+        let currency = transfer.get_transaction().currency.as_deref();
+        outcome.error =
+            register.planner.firm.check_currency(currency).err().or(outcome.error.take()).or_else(|| staleness.clone());
         if let Some(error) = &outcome.error {
             register.change_transfer(*index).message.clone_from(&error.message);
         } else if let Some((submission_index, message)) = book_credit(register, *index, &attribution.certain_invoices)?
         {
             (outcome.submission_index, outcome.message) = (Some(submission_index), message);
         }
-    }
-    let mut unheld_invoices = None;
-    for index in parts.iter().map(|part| part.transfer_index) {
-        let transfer = &register.get_transfers()[index];
-        if !is_open_credit(transfer) {
-            continue;
-        }
-        let announcement = register.announcements.find_named(transfer);
-        let presumed_invoices = match announcement {
-            _ if register.sum_invoices(&transfer.invoices)?.0 > Amount::ZERO => Vec::new(),
-            Some(announcement) => announcement.invoices.clone(),
-            None if !transfer.presumed_invoices.is_empty() || !transfer.is_unpaired() => {
-                transfer.presumed_invoices.clone()
-            }
-            None => {
-                if unheld_invoices.is_none() {
-                    unheld_invoices = Some(UnheldInvoices::load(&register.account)?);
-                }
-                unheld_invoices.get_or_insert_default().take_invoices(transfer.amount)
-            }
-        };
-        let announcement = announcement.map(|announcement| announcement.number.clone());
-        let transfer = register.change_transfer(index);
-        (transfer.announcement, transfer.presumed_invoices) = (announcement, presumed_invoices);
     }
     Ok(())
 }
@@ -353,7 +269,7 @@ fn describe_row(
     register: &Register,
     transaction: &BankTransaction,
     transfer: &Transfer,
-    mut outcome: RowOutcome,
+    RowPart { mut outcome, attribution, .. }: RowPart,
     (held_amount, hold_index): HeldAmount,
 ) -> Result<MatchedTransaction, ReportError> {
     let (mut announcement, mut invoices) = (transfer.announcement.clone(), transfer.list_invoices().cloned().collect());
@@ -362,14 +278,6 @@ fn describe_row(
         if let Some(document) = register.account.find_document(get_document_kind(transfer), number)? {
             (announcement, invoices) =
                 (document.get_announcement().map(Into::into), document.get_named_invoices().to_vec());
-        }
-        if let (Some(cause), None, true) =
-            (&transaction.ambiguity, &transfer.get_transaction().ambiguity, transfer.is_credit())
-        {
-            outcome.message = Some(format!(
-                "it is booked, but in this file {cause}; if it was returned, an invoice restores the debt"
-            ));
-            outcome.state = ImportState::Unmatched;
         }
     } else {
         outcome.state = if outcome.error.is_some() { ImportState::Refused } else { ImportState::Unmatched };
@@ -384,12 +292,19 @@ fn describe_row(
         };
         outcome.message = Some(format!("{origin}{}{advice}{}", transfer.message, holding.unwrap_or_default()));
     }
-    let (transaction, number) = (transaction.clone(), transfer.document.clone());
+    let (mut transaction, number) = (transaction.clone(), transfer.document.clone());
+    if !transfer.is_credit() {
+        transaction.amount = -transaction.amount.abs();
+    } else if let Some(share) = attribution.map(|part| part.amount).filter(|share| *share < transaction.amount) {
+        (transaction.amount, transaction.charge) = (share, Amount::ZERO);
+    }
+    let open_amount = (number.is_none() && !transfer.is_foreign).then(|| transfer.get_open_amount());
     let (suggested_number, is_from_peer) = (number.is_none().then(|| transfer.format_number()), transfer.is_from_peer);
     Ok(MatchedTransaction {
         transaction,
         outcome,
         suggested_number,
+        open_amount,
         is_from_peer,
         transfer: transfer.id.clone(),
         number,

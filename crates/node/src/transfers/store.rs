@@ -5,26 +5,40 @@ use std::path::Path;
 
 use jiff::civil::Date;
 use rusqlite::{Connection, Params, params};
+use serde::de::DeserializeOwned;
 use sinbrook_books::report::{ReportError, Search};
 use sinbrook_protocol::{Amount, TrustlineId};
 use sinbrook_sqlite::sql::{execute_statement, query_row, query_rows};
 
+use super::comparison::Payment;
 use super::record::{Transfer, TransferState};
 use crate::files::{FileError, create_private_file};
 
 /// The file is absent until the firm's first payment or statement.
 const FILE_NAME: &str = "transfers.sqlite";
-const FORMAT_VERSION: i32 = 1;
-const TABLE_NAMES: [&str; 2] = ["transfers", "transfer_rows"];
+const FORMAT_VERSION: i32 = 2;
+const TABLE_NAMES: [&str; 4] = ["transfers", "transfer_rows", "transfer_parts", "typed_payments"];
 
-/// A `record` is a [`Transfer`] in JSON, and a `state` below 2 is `Open` or `Issued`.
+/// Creates what is missing, so it also converts format 1, which has only the first two tables.
+///
+/// - `transfers`: a `record` is a [`Transfer`] in JSON, and a `state` below 2 is `Open` or `Issued`.
+/// - `moved_transfers` has each one that the owner has recorded on another trustline than the listed one.
+/// - `transfer_rows` outlives a transfer, so an id that only this table has is that of a merged one.
+/// - `transfer_parts` has each payment that records or has recorded a part of a transfer.
+/// - `typed_payments`: a `record` is a [`Payment`] in JSON, written before it is issued.
+/// - `restored_trustlines` have not caught up since a restore. Null stands for all.
 const TABLES: &str = "
     CREATE TABLE IF NOT EXISTS transfers (id TEXT PRIMARY KEY, trustline, value_date, amount, state, document, record);
     CREATE INDEX IF NOT EXISTS transfers_by_date ON transfers (trustline, value_date);
     CREATE INDEX IF NOT EXISTS transfers_by_amount ON transfers (amount, value_date);
     CREATE INDEX IF NOT EXISTS transfers_by_document ON transfers (trustline, document);
     CREATE INDEX IF NOT EXISTS unfinished_transfers ON transfers (trustline, state) WHERE state < 2;
-    CREATE TABLE IF NOT EXISTS transfer_rows (key TEXT, id TEXT, PRIMARY KEY (key, id)) WITHOUT ROWID;";
+    CREATE TABLE IF NOT EXISTS moved_transfers (id TEXT PRIMARY KEY) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS transfer_rows (key TEXT, id TEXT, PRIMARY KEY (key, id)) WITHOUT ROWID;
+    CREATE INDEX IF NOT EXISTS rows_by_transfer ON transfer_rows (id);
+    CREATE TABLE IF NOT EXISTS transfer_parts (payment TEXT, id TEXT, PRIMARY KEY (payment, id)) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS typed_payments (trustline, number TEXT, date, record, PRIMARY KEY (trustline, number));
+    CREATE TABLE IF NOT EXISTS restored_trustlines (trustline UNIQUE);";
 
 /// Why the transfers cannot be read or written.
 #[derive(Debug, thiserror::Error)]
@@ -72,11 +86,35 @@ impl TransferStore {
         Ok(self.0.execute_batch("COMMIT")?)
     }
 
-    /// Returns the number of transfers in `state`, which is `Open` or `Issued`, of each trustline that has any.
-    pub fn count_unfinished(&self, state: TransferState) -> Result<Vec<(TrustlineId, u32)>> {
+    /// Returns the number of open transfers of each trustline that has any.
+    pub fn count_open(&self) -> Result<Vec<(TrustlineId, u32)>> {
         let sql = "SELECT trustline, count(*) FROM transfers INDEXED BY unfinished_transfers
-                   WHERE state < 2 AND state = ? GROUP BY trustline";
-        Ok(query_rows(&self.0, sql, [state as i64], |row| Ok((TrustlineId(row.get(0)?), row.get(1)?)))?)
+                   WHERE state < 2 AND state = 0 GROUP BY trustline";
+        Ok(query_rows(&self.0, sql, [], |row| Ok((TrustlineId(row.get(0)?), row.get(1)?)))?)
+    }
+
+    /// Returns those of `ids`, the node's trustlines at its start, that have a transfer or come from a backup.
+    pub fn select_used_trustlines(&self, ids: Vec<TrustlineId>) -> Result<Vec<TrustlineId>> {
+        let is_restored = self.0.execute("DELETE FROM restored_trustlines WHERE trustline IS NULL", [])? > 0;
+        let mut used_ids = Vec::new();
+        for id in ids {
+            if is_restored {
+                execute_statement(&self.0, "INSERT OR IGNORE INTO restored_trustlines VALUES (?)", [id.0])?;
+            }
+            if self.is_restored(id)? || self.has_row("transfers WHERE trustline = ?", [id.0])? {
+                used_ids.push(id);
+            }
+        }
+        Ok(used_ids)
+    }
+
+    /// Returns whether `trustline` comes from a backup, and has not been seen to catch up since.
+    pub(super) fn is_restored(&self, trustline: TrustlineId) -> Result<bool> {
+        self.has_row("restored_trustlines WHERE ifnull(trustline, ?1) = ?1", [trustline.0])
+    }
+
+    pub(super) fn clear_restored(&self, trustline: TrustlineId) -> Result<()> {
+        Ok(execute_statement(&self.0, "DELETE FROM restored_trustlines WHERE trustline = ?", [trustline.0])?)
     }
 
     /// Returns up to `limit` open transfers whose record contains `search`, newest first, after `offset` of them.
@@ -87,10 +125,13 @@ impl TransferStore {
         offset: u32,
         limit: usize,
     ) -> Result<Vec<Transfer>> {
-        let filter =
-            "INDEXED BY unfinished_transfers WHERE state < 2 AND state = 0 AND trustline = ifnull(?, trustline)
-                      AND instr(lower(record), ?) ORDER BY value_date DESC, id LIMIT ? OFFSET ?";
-        self.query_transfers(filter, params![trustline.map(|id| id.0), search.as_str(), limit as i64, offset])
+        let sql = "SELECT record FROM transfers INDEXED BY unfinished_transfers
+                   WHERE state < 2 AND state = 0 AND trustline = ifnull(?, trustline) ORDER BY value_date DESC, id";
+        let mut statement = self.0.prepare_cached(sql)?;
+        // SQLite's `lower` changes only ASCII letters.
+        let records = statement.query_map([trustline.map(|id| id.0)], |row| row.get::<_, String>(0))?;
+        let records = records.filter(|record| !matches!(record, Ok(record) if !search.is_match([record])));
+        records.skip(offset as usize).take(limit).map(|record| Ok(serde_json::from_str(&record?)?)).collect()
     }
 
     pub(super) fn find_transfer(&self, id: &str) -> Result<Option<Transfer>> {
@@ -102,16 +143,28 @@ impl TransferStore {
         self.query_transfers("WHERE id IN (SELECT id FROM transfer_rows WHERE key = ?)", [key])
     }
 
-    /// Returns the largest credit with one of `amounts` and `dates`.
-    pub(super) fn find_by_amount(
+    /// Returns whether the store has or had the transfer with `id`.
+    pub(super) fn has_known_id(&self, id: &str) -> Result<bool> {
+        self.has_row("transfer_rows WHERE id = ?", [id])
+    }
+
+    /// Returns the transfer of `trustline` into which the one with `id` was merged.
+    pub(super) fn find_successor(&self, trustline: TrustlineId, id: &str) -> Result<Option<Transfer>> {
+        let filter =
+            "WHERE id IN (SELECT id FROM transfer_rows WHERE key IN (SELECT key FROM transfer_rows WHERE id = ?))
+                      AND +trustline = ?";
+        Ok(self.query_transfers(filter, params![id, trustline.0])?.pop())
+    }
+
+    /// Returns the largest credits with one of `amounts` and `dates`, on all trustlines.
+    pub(super) fn list_by_amount(
         &self,
         amounts: RangeInclusive<Amount>,
         dates: RangeInclusive<Date>,
-    ) -> Result<Option<Transfer>> {
-        let filter =
-            "WHERE amount BETWEEN ? AND ? AND value_date BETWEEN ? AND ? ORDER BY amount DESC, value_date DESC LIMIT 1";
+    ) -> Result<Vec<Transfer>> {
+        let filter = "WHERE amount BETWEEN ? AND ? AND value_date BETWEEN ? AND ? ORDER BY amount DESC, value_date DESC LIMIT 64";
         let bounds = params![amounts.start().0, amounts.end().0, dates.start().to_string(), dates.end().to_string()];
-        Ok(self.query_transfers(filter, bounds)?.pop())
+        self.query_transfers(filter, bounds)
     }
 
     pub(super) fn list_unfinished(&self, trustline: TrustlineId) -> Result<Vec<Transfer>> {
@@ -134,10 +187,39 @@ impl TransferStore {
         self.query_transfers(filter, params![trustline.0, start, debit_end, credit_end])
     }
 
-    /// Returns the sum of the transfers that the payment with `number` records.
-    pub(super) fn sum_recorded_amounts(&self, trustline: TrustlineId, number: &str) -> Result<Amount> {
-        let sql = "SELECT ifnull(sum(max(amount, 0)), 0) FROM transfers WHERE trustline = ? AND document = ?";
-        Ok(Amount(query_row(&self.0, sql, params![trustline.0, number], |row| row.get(0))?))
+    /// Returns the credits from `first_date` on that the owner has recorded on another trustline than the listed one.
+    pub(super) fn list_moved(&self, first_date: Date) -> Result<Vec<Transfer>> {
+        self.query_transfers("WHERE id IN moved_transfers AND +value_date >= ?", [first_date.to_string()])
+    }
+
+    /// Returns the debits from `first_date` on whose debt an invoice has restored.
+    pub(super) fn list_booked_returns(&self, trustline: TrustlineId, first_date: Date) -> Result<Vec<Transfer>> {
+        let filter = "WHERE trustline = ? AND value_date >= ? AND +amount < 0 AND +state = ?";
+        self.query_transfers(filter, params![trustline.0, first_date.to_string(), TransferState::Booked as i64])
+    }
+
+    /// Returns the transfers that the document with `number` records or has recorded, in full or in part.
+    pub(super) fn list_by_document(&self, trustline: TrustlineId, number: &str) -> Result<Vec<Transfer>> {
+        let filter = "WHERE id IN (SELECT id FROM transfers WHERE trustline = ?1 AND document = ?2
+                      UNION SELECT id FROM transfer_parts WHERE payment = ?2) AND +trustline = ?1";
+        self.query_transfers(filter, params![trustline.0, number])
+    }
+
+    pub(super) fn write_typed_payment(&self, trustline: TrustlineId, payment: &Payment) -> Result<()> {
+        let values = params![trustline.0, payment.number, payment.date.to_string(), serde_json::to_string(payment)?];
+        Ok(execute_statement(&self.0, "INSERT OR REPLACE INTO typed_payments VALUES (?, ?, ?, ?)", values)?)
+    }
+
+    pub(super) fn find_typed_payment(&self, trustline: TrustlineId, number: &str) -> Result<Option<Payment>> {
+        let source = "typed_payments WHERE trustline = ? AND number = ?";
+        Ok(self.query_records(source, params![trustline.0, number])?.pop())
+    }
+
+    pub(super) fn list_typed_payments(&self, trustline: TrustlineId, first_date: Date) -> Result<Vec<Payment>> {
+        self.query_records(
+            "typed_payments WHERE trustline = ? AND date >= ?",
+            params![trustline.0, first_date.to_string()],
+        )
     }
 
     /// Inserts or replaces `transfer`, or deletes it if it has no rows.
@@ -150,14 +232,43 @@ impl TransferStore {
         let sql = "INSERT INTO transfers VALUES (?, ?, ?, ?, ?, ?, ?)
                    ON CONFLICT DO UPDATE SET (trustline, amount, state, document, record) = (?2, ?4, ?5, ?6, ?7)";
         execute_statement(&self.0, sql, params![id, trustline_id.0, date, amount.0, *state as i64, document, record])?;
+        for (number, _) in transfer.list_payments().filter(|(number, _)| Some(*number) != document.as_ref()) {
+            execute_statement(&self.0, "INSERT OR IGNORE INTO transfer_parts VALUES (?, ?)", [number, id])?;
+        }
+        note_move(&self.0, transfer)?;
         let sql = "INSERT OR IGNORE INTO transfer_rows VALUES (?, ?)";
         Ok(rows.iter().try_for_each(|row| execute_statement(&self.0, sql, [&row.key, id]))?)
     }
 
     fn query_transfers(&self, filter: &str, parameters: impl Params) -> Result<Vec<Transfer>> {
-        let mut statement = self.0.prepare_cached(&format!("SELECT record FROM transfers {filter}"))?;
+        self.query_records(&format!("transfers {filter}"), parameters)
+    }
+
+    fn has_row(&self, source: &str, parameters: impl Params) -> Result<bool> {
+        Ok(query_row(&self.0, &format!("SELECT EXISTS (SELECT 1 FROM {source})"), parameters, |row| row.get(0))?)
+    }
+
+    fn query_records<T: DeserializeOwned>(&self, source: &str, parameters: impl Params) -> Result<Vec<T>> {
+        let mut statement = self.0.prepare_cached(&format!("SELECT record FROM {source}"))?;
         statement.query_and_then(parameters, |row| Ok(serde_json::from_str(&row.get::<_, String>(0)?)?))?.collect()
     }
+}
+
+fn note_move(connection: &Connection, transfer: &Transfer) -> Result<()> {
+    if !transfer.was_listed_on(transfer.trustline_id) {
+        execute_statement(connection, "INSERT OR IGNORE INTO moved_transfers VALUES (?)", [&transfer.id])?;
+    }
+    Ok(())
+}
+
+/// Runs `sql`, which adds transfers, and derives `moved_transfers` in the same transaction.
+fn run_conversion(connection: &Connection, sql: &str) -> Result<()> {
+    connection.execute_batch(&format!("BEGIN IMMEDIATE; {sql}"))?;
+    let mut statement = connection.prepare("SELECT record FROM transfers")?;
+    for record in statement.query_map([], |row| row.get::<_, String>(0))? {
+        note_move(connection, &serde_json::from_str(&record?)?)?;
+    }
+    Ok(connection.execute_batch("COMMIT")?)
 }
 
 fn open_connection(data_directory: &Path) -> Result<Connection> {
@@ -167,22 +278,24 @@ fn open_connection(data_directory: &Path) -> Result<Connection> {
     create_private_file(&path)?;
     let connection = Connection::open(path)?;
     connection.execute_batch("PRAGMA synchronous = FULL; PRAGMA cache_size = -16384")?;
+    connection.set_prepared_statement_cache_capacity(32);
     match connection.pragma_query_value(None, "user_version", |row| row.get(0))? {
-        0 => connection.execute_batch(&format!(
-            "PRAGMA journal_mode = WAL; BEGIN IMMEDIATE; {TABLES} PRAGMA user_version = {FORMAT_VERSION}; COMMIT"
-        ))?,
+        0 | 1 => {
+            connection.execute_batch("PRAGMA journal_mode = WAL")?;
+            run_conversion(&connection, &format!("{TABLES} PRAGMA user_version = {FORMAT_VERSION};"))?
+        }
         FORMAT_VERSION => {}
         version => return Err(TransferStoreError::NewerFormat(version)),
     }
     Ok(connection)
 }
 
-/// Runs the SQL that `format_sql` returns for each table, in one transaction with `backup_path` attached as `backup`.
-fn copy_tables(data_directory: &Path, backup_path: &Path, format_sql: fn(&str) -> String) -> Result<()> {
+/// Opens the store with `backup_path` attached as `backup`.
+fn attach_backup(data_directory: &Path, backup_path: &Path) -> Result<Connection> {
     let connection = open_connection(data_directory)?;
     connection.execute("ATTACH CAST(? AS TEXT) AS backup", [backup_path.as_os_str().as_encoded_bytes()])?;
-    let sql = TABLE_NAMES.map(format_sql).concat();
-    Ok(connection.execute_batch(&format!("PRAGMA backup.journal_mode = OFF; BEGIN; {sql} COMMIT"))?)
+    connection.execute_batch("PRAGMA backup.journal_mode = OFF")?;
+    Ok(connection)
 }
 
 /// Adds the transfers of `data_directory` to the database at `backup_path`.
@@ -190,17 +303,28 @@ pub fn back_up_transfers(data_directory: &Path, backup_path: &Path) -> Result<()
     if !TransferStore::has_file(data_directory) {
         return Ok(());
     }
-    copy_tables(data_directory, backup_path, |table| {
-        format!("CREATE TABLE backup.{table} AS SELECT * FROM main.{table};")
-    })
+    let sql = TABLE_NAMES.map(|table| format!("CREATE TABLE backup.{table} AS SELECT * FROM main.{table};"));
+    Ok(attach_backup(data_directory, backup_path)?.execute_batch(&format!("BEGIN; {} COMMIT", sql.concat()))?)
 }
 
-/// Moves the transfers of the copy of a backup at `backup_path` to `data_directory`. It replaces none that are there.
+/// Moves the transfers of the copy of a backup at `backup_path` to `data_directory`. Either store may be the older one,
+/// so a transfer that one of them has decided or merged stays so.
 pub fn restore_transfers(backup_path: &Path, data_directory: &Path) -> Result<()> {
-    if !Connection::open(backup_path)?.table_exists(None, TABLE_NAMES[0])? {
-        return Ok(());
+    let (backup, mut sql) =
+        (Connection::open(backup_path)?, "INSERT INTO restored_trustlines VALUES (NULL);".to_owned());
+    if backup.table_exists(None, TABLE_NAMES[0])? {
+        sql += "
+            DELETE FROM backup.transfers WHERE id IN (SELECT id FROM main.transfer_rows)
+                AND id NOT IN (SELECT id FROM main.transfers);
+            DELETE FROM main.transfers WHERE state = 0 AND id IN (SELECT id FROM backup.transfer_rows)
+                AND id NOT IN (SELECT id FROM backup.transfers WHERE state = 0);";
     }
-    copy_tables(data_directory, backup_path, |table| {
-        format!("INSERT OR IGNORE INTO main.{table} SELECT * FROM backup.{table}; DROP TABLE backup.{table};")
-    })
+    for table in TABLE_NAMES {
+        if backup.table_exists(None, table)? {
+            sql +=
+                &format!("INSERT OR IGNORE INTO main.{table} SELECT * FROM backup.{table}; DROP TABLE backup.{table};");
+        }
+    }
+    drop(backup);
+    run_conversion(&attach_backup(data_directory, backup_path)?, &sql)
 }

@@ -2,23 +2,25 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use jiff::ToSpan;
 use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
 use sinbrook_books::import::ImportState;
 use sinbrook_books::report::ReportError;
-use sinbrook_protocol::ledger::{
-    Document, DocumentBody, DocumentKind, DocumentRecord, HoldReason, MAX_NAMED_INVOICES, validate_invoice_numbers,
-};
+use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind, validate_invoice_numbers};
 use sinbrook_protocol::{Amount, LinkId, TrustlineId};
 use utoipa::ToSchema;
 
-use super::comparison::{Payment, Similarity, compare_with_payment, find_duplicate, is_similar_amount, share_invoice};
-use super::record::{Counterpart, Transfer, TransferState, hash_text};
+use super::comparison::{
+    MAX_TYPING_DELAY_DAYS, Payment, Similarity, compare_with_payment, is_similar_amount, share_invoice,
+};
+use super::defaults::{Draft, fill_defaults, find_announcement};
+use super::questions::{check_plausibility, find_recorded_payment};
+use super::record::{Counterpart, TransferState, hash_text};
 use super::register::{Planner, Register};
+use super::resolution::link_duplicate;
+use super::returns::{list_unassigned_returns, note_returns, pair_returns};
 use crate::calendar::to_civil_date;
-
-/// A payment of more than this multiple of its announcement or its invoices is probably mistyped.
-const MAX_OVERPAYMENT_FACTOR: i64 = 2;
 
 /// A bank payment that this firm has received.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -29,7 +31,7 @@ pub struct PaymentRequest {
     pub trustline_id: TrustlineId,
     /// A reference, such as that of the bank transfer.
     pub number: String,
-    /// The amount received. The default is that of the transfer, or what is not recorded yet of the announced one.
+    /// The amount received. The default is what is open of the transfer, or what is not recorded yet of the announced one.
     #[schema(value_type = Option<String>)]
     pub amount: Option<Amount>,
     /// The numbers of this firm's invoices that it pays first, at most 100. The default is those of the announcement
@@ -41,7 +43,8 @@ pub struct PaymentRequest {
     /// The date on which the bank credited it.
     #[schema(value_type = Option<String>, format = Date)]
     pub value_date: Option<Date>,
-    /// The id of the open transfer that it records. The default is one with the same amount, date and invoices.
+    /// The id of the open transfer that it records, in full or in part. The default is one with the same amount, and
+    /// the same date or invoices.
     pub transfer: Option<String>,
     /// The answer to `possible_duplicate` or `needs_confirmation`.
     pub decision: Option<PaymentDecision>,
@@ -108,17 +111,33 @@ pub fn plan_payments(
         let today = planner.firm.view.today;
         let mut register = Register::load(planner, link)?;
         let first_date = indexes.iter().filter_map(|index| requests[*index].value_date).min().unwrap_or(today);
-        let mut payments = register.list_payments(first_date, |_| Ok(Amount::ZERO))?;
+        let mut payments = register.list_payments(first_date)?;
         let submission_count = register.planner.submissions.len();
         indexes
             .into_iter()
             .for_each(|index| results[index] = plan_payment(&mut register, &requests[index], &mut payments));
         register.planner.submissions.truncate(submission_count);
+        if register.has_planned_payment {
+            pair_earlier_returns(&mut register, first_date, &payments)?;
+        }
         register.save_changes()?;
     }
     // These trustlines have lost a transfer to the one that the owner chose.
     former_links.into_iter().try_for_each(|link| Register::load(planner, link)?.save_changes().map(drop))?;
     Ok(results)
+}
+
+/// Pairs the returns that were imported before the payment that they return was typed.
+fn pair_earlier_returns(register: &mut Register, first_date: Date, payments: &[Payment]) -> Result<(), ReportError> {
+    let unassigned = list_unassigned_returns(register, first_date.saturating_sub(MAX_TYPING_DELAY_DAYS.days()))?;
+    if unassigned.is_empty()
+        && register.list_open_indexes().iter().all(|index| register.get_transfers()[*index].is_credit())
+    {
+        return Ok(());
+    }
+    let mut unclaimed: Vec<_> = payments.iter().filter_map(Payment::to_unclaimed).collect();
+    note_returns(register, &mut unclaimed)?;
+    pair_returns(register, &unclaimed, unassigned)
 }
 
 /// `payments` are the trustline's recent ones, and gain this one.
@@ -129,48 +148,108 @@ fn plan_payment(
 ) -> Result<TypedPayment, PaymentError> {
     validate_invoice_numbers(&request.invoices).map_err(|error| PaymentError::Invalid(error.to_string()))?;
     let number = choose_number(register, request)?;
-    if let Some(document) = register.account.find_document(DocumentKind::Payment, &number)? {
-        if !is_repeat(request, &document) {
-            let is_saved = register.account.get_state(DocumentKind::Payment, &number) == ImportState::AlreadySaved;
-            return Err(if is_saved || register.has_caught_up() {
-                PaymentError::Conflict
-            } else {
-                PaymentError::CatchingUp
-            });
-        }
-        if let Some(index) = request.transfer.as_ref().map(|id| register.find_transfer(id)).transpose()?.flatten()
-            && register.get_transfers()[index].state == TransferState::Open
-        {
-            register.change_transfer(index).set_document(&number);
-        }
+    if let Some(document) = find_original(register, request, &number)? {
+        link_repeat(register, request, &document)?;
         return Ok(TypedPayment { document, transfers: Vec::new() });
     }
-    let (payment, expected_amount, transfers) = fill_defaults(register, request, number, payments)?;
-    let document = register.build_document(payment.clone());
+    let draft = fill_defaults(register, request, number, payments)?;
+    let document = register.build_document(draft.payment.clone());
     document.validate().map_err(|error| PaymentError::Invalid(error.to_string()))?;
-    let is_refused = payment
-        .announcement
-        .as_ref()
-        .is_some_and(|number| payments.iter().any(|other| other.announcement.as_ref() == Some(number)));
+    // The ledger refuses a second payment of one announcement, and names the first.
+    let is_refused = draft.payment.announcement.as_ref().is_some_and(|number| {
+        !register.announcements.by_number.contains_key(number)
+            && payments.iter().any(|other| other.announcement.as_ref() == Some(number))
+    });
     if request.decision != Some(PaymentDecision::Record) && !is_refused {
-        if let Some(duplicate) = find_recorded_payment(register, &payment, &transfers, payments)? {
+        if let Some(duplicate) = find_recorded_payment(register, &draft, payments)? {
             return match request.decision {
-                Some(_) => plan_acknowledgement(register, payment.announcement, duplicate.number),
+                Some(_) => plan_acknowledgement(register, draft, duplicate, payments),
                 None => Err(PaymentError::PossibleDuplicate(duplicate.format_label())),
             };
         }
         if request.decision.is_some() {
             return Err(PaymentError::Invalid("no recorded payment can be the same money".into()));
         }
-        check_plausibility(register, &payment, expected_amount, &transfers)?;
+        check_plausibility(register, &draft)?;
     }
-    let labels = transfers.iter().map(Transfer::format_label).collect();
-    let submission_index = register.plan_document(document.clone(), &[])?;
-    if register.planner.submissions[submission_index].document.is_ok() {
-        link_transfers(register, &payment, transfers);
-        payments.push(payment);
+    // The ledger may accept it although the account does not, after other documents of its batch. Otherwise the next
+    // review undoes the links.
+    register.plan_document(document.clone(), &[])?;
+    let transfers = link_transfers(register, &draft)?;
+    let claimed_amount = if transfers.is_empty() { Amount::ZERO } else { draft.payment.amount };
+    let payment = Payment { claimed_amount, is_unverified: !register.has_caught_up(), ..draft.payment };
+    register.planner.store.write_typed_payment(register.account.id, &payment)?;
+    payments.push(payment);
+    Ok(TypedPayment { document, transfers })
+}
+
+/// Returns the payment that `request` repeats, under `number` or another spelling of it. Fails if `number` is that of
+/// another payment.
+fn find_original(
+    register: &Register,
+    request: &PaymentRequest,
+    number: &str,
+) -> Result<Option<Document>, PaymentError> {
+    if let Some(document) = register.account.find_document(DocumentKind::Payment, number)? {
+        let is_saved = register.account.get_state(DocumentKind::Payment, number) == ImportState::AlreadySaved;
+        return match is_repeat(request, &document) {
+            true => Ok(Some(document)),
+            false if is_saved || register.has_caught_up() => Err(PaymentError::Conflict),
+            false => Err(PaymentError::CatchingUp),
+        };
     }
-    Ok(TypedPayment { document, transfers: labels })
+    // A kill may have hidden it until the catch-up, or the ledger may have yet to accept it.
+    let mut transfers = register.get_transfers().iter().filter(|transfer| !transfer.rows.is_empty());
+    let is_linked = transfers.any(|transfer| transfer.list_payments().any(|(other, _)| other == number));
+    if is_linked || !register.has_caught_up() {
+        let typed = register.planner.store.find_typed_payment(register.account.id, number)?;
+        match typed.map(|payment| register.build_document(payment)).filter(|document| is_repeat(request, document)) {
+            Some(document) if is_linked || request.transfer.is_none() => return Ok(Some(document)),
+            _ if is_linked && register.has_caught_up() => return Err(PaymentError::Conflict),
+            _ if is_linked => return Err(PaymentError::CatchingUp),
+            _ => {}
+        }
+    }
+    if request.decision != Some(PaymentDecision::Record) {
+        for similar in register.account.find_similar_documents(DocumentKind::Payment, number)? {
+            let document = register.account.find_document(DocumentKind::Payment, &similar.number)?;
+            if let Some(document) = document.filter(|document| is_repeat(request, document)) {
+                return Ok(Some(document));
+            }
+        }
+    }
+    Ok(None)
+}
+
+/// Fails unless the repeated `document` records the transfer of `request`. It links the two if an old store has lost
+/// that link.
+fn link_repeat(register: &mut Register, request: &PaymentRequest, document: &Document) -> Result<(), PaymentError> {
+    let Some(transfer) = request.transfer.as_ref().map(|id| register.read_transfer(id)).transpose()?.flatten() else {
+        return Ok(());
+    };
+    if transfer.trustline_id == register.account.id
+        && transfer.list_payments().any(|(number, _)| *number == document.number)
+    {
+        return Ok(());
+    }
+    register.write_transfers(|_| true)?;
+    let (amount, transaction) = (document.get_amount().unwrap_or_default(), transfer.get_transaction());
+    let has_fitting_date = request.value_date.is_some()
+        || document
+            .get_date()
+            .is_none_or(|date| [transaction.value_date, transaction.booking_date].contains(&to_civil_date(date)));
+    if transfer.state != TransferState::Open
+        || !transfer.is_credit()
+        || !has_fitting_date
+        || (request.amount.is_none() && !transfer.has_open_amount(amount))
+        || register.find_unclaimed_amount(&document.number)? != Some(amount)
+    {
+        return Err(PaymentError::Conflict);
+    }
+    let index = register.add_transfer(transfer);
+    move_transfer(register, index);
+    register.change_transfer(index).add_payment(&document.number, amount);
+    Ok(())
 }
 
 /// The payer chooses the number of an announcement, which this firm may have given to another payment.
@@ -190,214 +269,90 @@ fn is_repeat(request: &PaymentRequest, document: &Document) -> bool {
         && request.value_date.is_none_or(|date| Some(date) == document.get_date().map(to_civil_date))
 }
 
-fn find_announcement(register: &Register, number: &str) -> Result<DocumentRecord, PaymentError> {
-    match register.account.find_peer_document(DocumentKind::Hold, number)? {
-        Some(record) if matches!(record.document.body, DocumentBody::Hold { reason: HoldReason::Payment, .. }) => {
-            Ok(record)
-        }
-        _ if !register.has_caught_up() => Err(PaymentError::CatchingUp),
-        _ => Err(PaymentError::Invalid(format!("the peer has announced no payment {number:?} on this trustline"))),
-    }
-}
-
-/// Returns the unannounced payments since `announcement` that may be parts of it.
-fn list_parts<'a>(
-    register: &Register,
-    announcement: &DocumentRecord,
-    payments: &'a [Payment],
-) -> Result<Vec<&'a Payment>, ReportError> {
-    let Some(open) = register.announcements.by_number.get(&announcement.document.number) else { return Ok(Vec::new()) };
-    let (invoices, mut parts) = ([announcement.document.get_named_invoices(), &open.invoices].concat(), Vec::new());
-    for payment in payments.iter().filter(|payment| payment.announcement.is_none()) {
-        if share_invoice(&payment.invoices, &invoices).unwrap_or(open.held_amount < open.amount)
-            && let Some(saved) = register.account.find_exact(DocumentKind::Payment, &payment.number)?
-            && saved.sequence.is_none_or(|sequence| sequence > announcement.sequence)
-        {
-            parts.push(payment);
-        }
-    }
-    Ok(parts)
-}
-
-/// Returns the payment of `request`, the amount of its announcement, and the open transfers that it records.
-fn fill_defaults(
-    register: &Register,
-    request: &PaymentRequest,
-    number: String,
-    payments: &[Payment],
-) -> Result<(Payment, Option<Amount>, Vec<Transfer>), PaymentError> {
-    let PaymentRequest { mut amount, mut invoices, announcement, value_date, .. } = request.clone();
-    let (mut transfers, mut announced_amount) = (Vec::new(), None);
-    if let Some(id) = &request.transfer {
-        let loaded = register.get_transfers().iter().find(|transfer| transfer.id == *id).cloned();
-        let transfer = loaded
-            .or(register.planner.store.find_transfer(id)?)
-            .ok_or_else(|| PaymentError::UnknownTransfer(id.clone()))?;
-        match transfer.state {
-            TransferState::Open if transfer.is_credit() => amount = amount.or(Some(transfer.amount)),
-            TransferState::Open => return Err(PaymentError::Invalid(format!("transfer {id} is a debit"))),
-            _ => return Err(PaymentError::Resolved(id.clone())),
-        }
-        transfers.push(transfer);
-    }
-    if let Some(number) = &announcement {
-        let record = find_announcement(register, number)?;
-        let total = *announced_amount.insert(record.document.get_amount().unwrap_or_default());
-        let held_amount = register.announcements.by_number.get(number).map_or(total, |open| open.held_amount);
-        let paid_amount = Amount::sum_capped(list_parts(register, &record, payments)?.iter().map(|part| part.amount));
-        amount.get_or_insert(held_amount.max(total - paid_amount));
-        if invoices.is_empty() {
-            invoices = record.document.get_named_invoices().to_vec();
-        }
-    }
-    let amount = amount
-        .ok_or_else(|| PaymentError::Invalid("a payment needs an amount, an announcement or a transfer".into()))?;
-    let (date, has_value_date) = (value_date.unwrap_or(register.planner.firm.view.today), value_date.is_some());
-    let mut payment = Payment { number, amount, invoices, announcement, date, has_value_date };
-    if transfers.is_empty() {
-        transfers = find_open_transfers(register, &payment);
-    }
-    if let Some(transfer) = transfers.last() {
-        if payment.invoices.is_empty() {
-            payment.invoices = transfer.list_invoices().take(MAX_NAMED_INVOICES).cloned().collect();
-        }
-        (payment.date, payment.has_value_date) = (value_date.unwrap_or(transfer.get_transaction().value_date), true);
-        // After an instalment, the rest of the announced money is still on its way.
-        let is_complete = |number: &String| {
-            let announcement = register.announcements.by_number.get(number);
-            announcement.is_some_and(|open| amount > open.held_amount || is_similar_amount(amount, open.held_amount))
-        };
-        payment.announcement = payment.announcement.or(transfer.announcement.clone().filter(is_complete));
-    }
-    Ok((payment, announced_amount, transfers))
-}
-
-/// Returns whether `transfer` is an open credit with the amount of `payment`, and with its date or invoices.
-fn has_equal_content(transfer: &Transfer, payment: &Payment) -> bool {
-    let transaction = transfer.get_transaction();
-    transfer.state == TransferState::Open
-        && [transfer.amount, transaction.amount].contains(&payment.amount)
-        && (!payment.has_value_date || [transaction.value_date, transaction.booking_date].contains(&payment.date))
-        && share_invoice(&transfer.invoices, &payment.invoices) != Some(false)
-}
-
-/// Returns the open transfer with the content of `payment`, or those that add up to its announcement.
-fn find_open_transfers(register: &Register, payment: &Payment) -> Vec<Transfer> {
-    let transfers = register.get_transfers().iter();
-    // Without a date, the payment may be the one that replaces a returned credit.
-    let equal = transfers
-        .clone()
-        .filter(|transfer| has_equal_content(transfer, payment) && (transfer.is_unpaired() || payment.has_value_date));
-    if let Some(transfer) = equal.min_by_key(|transfer| {
-        (!transfer.is_unpaired(), transfer.announcement != payment.announcement, transfer.invoices.is_empty())
-    }) {
-        return vec![transfer.clone()];
-    }
-    let parts = transfers.filter(|transfer| {
-        transfer.is_unpaired() && transfer.announcement.is_some() && transfer.announcement == payment.announcement
-    });
-    let is_complete = is_similar_amount(Amount::sum_capped(parts.clone().map(|part| part.amount)), payment.amount);
-    parts.filter(|_| is_complete).cloned().collect()
-}
-
-/// Returns the one of `payments` that may record the money of `payment`, which records `transfers`.
-fn find_recorded_payment(
-    register: &Register,
-    payment: &Payment,
-    transfers: &[Transfer],
-    payments: &[Payment],
-) -> Result<Option<Payment>, PaymentError> {
-    let (open_amount, _) = register.sum_invoices(&payment.invoices)?;
-    // The statement has shown that a transfer differs from the others, but not from later payments.
-    let unclaimed = if transfers.is_empty() { None } else { Some(register.list_unclaimed_payments(payment.date)?) };
-    let payments = unclaimed.as_deref().unwrap_or(payments);
-    let mut duplicate = find_duplicate(payment, payments, open_amount);
-    if let Some(number) = &payment.announcement {
-        let record = find_announcement(register, number)?;
-        let parts = list_parts(register, &record, payments)?;
-        let total = Amount::sum_capped(parts.iter().map(|part| part.amount)) + payment.amount;
-        duplicate = duplicate.or(parts.last().copied().filter(|_| Some(total) > record.document.get_amount()));
-    }
-    Ok(duplicate.cloned())
-}
-
-/// Fails if the owner must confirm `payment` for another cause than a recorded payment.
-fn check_plausibility(
-    register: &Register,
-    payment: &Payment,
-    announced_amount: Option<Amount>,
-    transfers: &[Transfer],
-) -> Result<(), PaymentError> {
-    let equal =
-        register.get_transfers().iter().filter(|other| transfers.is_empty() && has_equal_content(other, payment));
-    if let Some(transfer) = transfers.iter().chain(equal).find(|transfer| !transfer.is_unpaired()) {
-        return Err(PaymentError::NeedsConfirmation(format!(
-            "{} is unresolved: {}",
-            transfer.format_label(),
-            transfer.message
-        )));
-    }
-    let expected_amount = announced_amount.unwrap_or(register.sum_invoices(&payment.invoices)?.1);
-    let expected_amount = expected_amount.max(Amount::sum_capped(transfers.iter().map(|transfer| transfer.amount)));
-    if expected_amount > Amount::ZERO && payment.amount.0 > expected_amount.0 * MAX_OVERPAYMENT_FACTOR {
-        let message = format!("amount {} is far above the expected {expected_amount}", payment.amount);
-        return Err(PaymentError::NeedsConfirmation(message));
-    }
-    if payment.announcement.is_none() && !register.has_transfer_entries() {
-        let mut announcements = register.announcements.by_number.values();
-        let is_covered = |invoices: &[String]| share_invoice(invoices, &payment.invoices) != Some(false);
-        if let Some(open) = announcements.find(|open| {
-            open.number == payment.number || (open.held_amount == payment.amount && is_covered(&open.invoices))
-        }) {
-            let message = format!(
-                "the other firm's node has an older release, on which this payment also ends announcement {:?}",
-                open.number
-            );
-            return Err(PaymentError::NeedsConfirmation(message));
-        }
-    }
-    Ok(())
-}
-
-/// Ends `announcement`, whose money the payment with the number `payment` records. Without one it repeats that payment.
+/// Notes that `duplicate` records the money of `draft`, and ends its announcement. Without one it repeats `duplicate`.
 fn plan_acknowledgement(
     register: &mut Register,
-    announcement: Option<String>,
-    payment: String,
+    Draft { payment, transfer_indexes, .. }: Draft,
+    duplicate: Payment,
+    payments: &[Payment],
 ) -> Result<TypedPayment, PaymentError> {
-    let document = match announcement {
-        None => register.account.find_document(DocumentKind::Payment, &payment)?.ok_or(PaymentError::CatchingUp)?,
+    let original = register.account.find_document(DocumentKind::Payment, &duplicate.number)?;
+    let original = original.ok_or(PaymentError::CatchingUp)?;
+    let document = match payment.announcement {
+        None => original,
         Some(number) if !register.has_transfer_entries() => {
             return Err(PaymentError::Invalid(format!(
                 "the other firm's node has an older release, so that firm must release {number:?}"
             )));
         }
-        Some(announcement) => Document {
-            number: format!("acknowledgement {}", hash_text(&announcement)),
-            body: DocumentBody::Acknowledgement { announcement, payment },
-        },
+        Some(announcement) => {
+            let record = find_announcement(register, &announcement)?;
+            let is_related =
+                |other: &&Payment| share_invoice(&other.invoices, record.document.get_named_invoices()) != Some(false);
+            let recorded_amount = Amount::sum_capped(payments.iter().filter(is_related).map(|other| other.amount));
+            let recorded_amount = recorded_amount.max(duplicate.amount);
+            if recorded_amount < payment.amount && !is_similar_amount(recorded_amount, payment.amount) {
+                return Err(PaymentError::Invalid(format!(
+                    "only {recorded_amount} of the amount {} is recorded; confirm the announcement with the rest",
+                    payment.amount
+                )));
+            }
+            let number = format!("acknowledgement {}", hash_text(&announcement));
+            Document { number, body: DocumentBody::Acknowledgement { announcement, payment: duplicate.number.clone() } }
+        }
     };
+    for index in transfer_indexes {
+        register.write_transfers(|_| true)?;
+        if register.find_unclaimed_amount(&duplicate.number)? > Some(Amount::ZERO) {
+            move_transfer(register, index);
+            link_duplicate(register, index, &duplicate.number)?;
+        }
+    }
     register.plan_document(document.clone(), &[])?;
     Ok(TypedPayment { document, transfers: Vec::new() })
 }
 
-/// Notes that `payment` records `transfers`, and may record the other open transfers that resemble it.
-fn link_transfers(register: &mut Register, payment: &Payment, transfers: Vec<Transfer>) {
-    let (trustline_id, is_claimed) = (register.account.id, !transfers.is_empty());
-    for transfer in transfers {
-        let index = register.add_transfer(transfer);
-        register.change_transfer(index).trustline_id = trustline_id;
-        register.change_transfer(index).set_document(&payment.number);
+/// Gives the transfer at `index` to the register's trustline, on which the owner records it.
+fn move_transfer(register: &mut Register, index: usize) {
+    let trustline_id = register.account.id;
+    let transfer = register.change_transfer(index);
+    if transfer.trustline_id != trustline_id {
+        transfer.former_trustline_id = Some(std::mem::replace(&mut transfer.trustline_id, trustline_id));
     }
-    for index in (0..register.get_transfers().len()).filter(|_| !is_claimed) {
+}
+
+/// Notes what the payment of `draft` records of its transfers, and returns a description of each. A payment without any
+/// may record the open transfers that resemble it.
+fn link_transfers(register: &mut Register, draft: &Draft) -> Result<Vec<String>, ReportError> {
+    let (Draft { payment, transfer_indexes, row_limit, .. }, mut labels) = (draft, Vec::new());
+    let mut rest = payment.amount;
+    for &index in transfer_indexes {
+        move_transfer(register, index);
+        let transfer = register.change_transfer(index);
+        let open_amount = transfer.get_open_amount();
+        // The shares of a row that concerns several trustlines are only a guess.
+        if let Some(limit) = row_limit.filter(|_| !transfer.is_foreign) {
+            let share = open_amount.max(rest).min(limit.max(rest));
+            transfer.amount += share - open_amount;
+        }
+        transfer.add_payment(&payment.number, rest);
+        rest = (rest - open_amount).max(Amount::ZERO);
+        labels.push(match transfer.state {
+            TransferState::Open => {
+                format!("a part of {}, of which {} stays open", transfer.format_label(), transfer.get_open_amount())
+            }
+            _ => transfer.format_label(),
+        });
+    }
+    for index in register.list_open_indexes().into_iter().filter(|_| transfer_indexes.is_empty()) {
         let transfer = &register.get_transfers()[index];
-        if transfer.state == TransferState::Open
-            && (transfer.duplicate_of.is_none() || is_similar_amount(transfer.amount, payment.amount))
-            && compare_with_payment(transfer, payment, Amount::MAX, &|_| false) != Similarity::Different
+        if (transfer.duplicate_of.is_none() || is_similar_amount(transfer.get_open_amount(), payment.amount))
+            && compare_with_payment(transfer, payment, register.sum_invoices(&transfer.invoices)?, &|_| false)
+                != Similarity::Different
         {
-            register
-                .change_transfer(index)
-                .set_duplicate(Counterpart::Payment(payment.number.clone()), &payment.format_label());
+            let counterpart = Counterpart::Payment(payment.number.clone());
+            register.change_transfer(index).set_duplicate(counterpart, &payment.format_label());
         }
     }
+    Ok(labels)
 }

@@ -105,17 +105,18 @@ impl InvoiceFinder<'_> {
         invoices_by_link.extend(peers.first().filter(|_| invoices.is_empty()).map(|link| (*link, Vec::new())));
         invoices.into_iter().for_each(|named| invoices_by_link.entry(named.0.link).or_default().push(named));
         let is_split = invoices_by_link.len() > 1;
+        // Each trustline gets up to the sum of its invoices, and one of them also what these sums leave.
+        let excess = (amount - Amount::sum_capped(invoices_by_link.values().map(sum_invoices))).max(Amount::ZERO);
+        let excess_link =
+            peer.filter(|link| invoices_by_link.contains_key(link)).or(invoices_by_link.keys().next().copied());
         let build_attribution = |(link, invoices): (LinkId, NamedInvoices)| {
             let list_numbers = |minimum| {
                 let named = invoices.iter().filter(|(_, confidence)| *confidence >= minimum);
                 named.map(|(invoice, _)| invoice.number.clone()).collect()
             };
             let attribution = Attribution {
-                amount: if is_split || (transaction.ambiguity.is_some() && !invoices.is_empty()) {
-                    amount.min(sum_invoices(&invoices))
-                } else {
-                    amount
-                },
+                amount: amount
+                    .min(sum_invoices(&invoices) + if Some(link) == excess_link { excess } else { Amount::ZERO }),
                 invoices: list_numbers(Confidence::Low),
                 certain_invoices: list_numbers(Confidence::High),
                 is_from_peer: peer == Some(link) && !is_split,

@@ -88,7 +88,9 @@ fn read_entry(entry: Node, is_pending: bool) -> Result<Vec<BankTransaction>, Str
     let read_transaction = |(index, (detail, amount)): (usize, (Node, Amount))| {
         let position = summary.bank_reference.as_ref().map(|reference| format!("{reference}/{index}"));
         let bank_reference = find_identifier(detail, &["Refs/AcctSvcrRef"]).or(position);
-        let transaction = read_details(&[detail], &BankTransaction { amount, bank_reference, ..summary.clone() }, None);
+        let other_references = Vec::from_iter(summary.bank_reference.clone());
+        let summary = BankTransaction { amount, bank_reference, other_references, ..summary.clone() };
+        let transaction = read_details(&[detail], &summary, None);
         let charge = if excess == Amount::ZERO { read_charge(detail, &transaction)? } else { Amount::ZERO };
         Ok(BankTransaction { charge, ..transaction })
     };
@@ -122,12 +124,16 @@ fn read_details(details: &[Node], summary: &BankTransaction, entry_text: Option<
     let mut names: Vec<_> =
         details.iter().map(|detail| list_names(detail).into_iter().next().unwrap_or_default()).collect();
     names.dedup();
-    let find_detail_reference = || find_identifier(*details.first()?, &["Refs/AcctSvcrRef"]);
+    let detail_reference = details.first().and_then(|detail| find_identifier(*detail, &["Refs/AcctSvcrRef"]));
+    let bank_reference = summary.bank_reference.clone().or_else(|| detail_reference.clone());
+    let mut other_references: Vec<_> = summary.other_references.iter().cloned().chain(detail_reference).collect();
+    other_references.retain(|reference| Some(reference) != bank_reference.as_ref());
     BankTransaction {
         ambiguity: (names.len() > 1).then(|| "it is a batch of several payers without their amounts".into()),
         counterparty: names.join(", "),
         reference: texts.join(", "),
-        bank_reference: summary.bank_reference.clone().or_else(find_detail_reference),
+        bank_reference,
+        other_references,
         is_reversal,
         other_names: details.first().map(list_names).unwrap_or_default(),
         other_text,

@@ -179,6 +179,8 @@ fn read_transaction(
         ..BankTransaction::default()
     };
     if amount == Amount::ZERO || is_pending {
+        let mut dates = [Field::ValueDate, Field::BookingDate].into_iter().filter(|_| is_pending);
+        transaction.value_date = dates.find_map(|field| cells.read_date(row, field).ok()?).unwrap_or_default();
         return Ok(transaction);
     }
     let date_field = if find_text(Field::ValueDate).is_none() && cells.has_field(Field::BookingDate) {

@@ -4,6 +4,7 @@ mod attribution;
 mod camt;
 mod csv;
 mod direction;
+mod history;
 mod statement;
 #[cfg(test)]
 mod tests;
@@ -12,7 +13,7 @@ mod unknown_columns;
 
 pub use attribution::{Attribution, attribute_transactions};
 pub use statement::{BankLayout, BankStatement, BankTransaction, is_iban};
-pub use text::list_number_keys;
+pub use text::{list_clear_number_keys, list_number_keys};
 
 use super::error::ImportError;
 use super::format::{FormatOptions, decode_file, is_xml};

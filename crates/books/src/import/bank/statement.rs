@@ -11,6 +11,9 @@ use crate::import::layout::ColumnLayout;
 use crate::import::vocabulary::VOCABULARY;
 use crate::table::normalize_keyword;
 
+/// The statuses of an unbooked transaction that may follow its booking. The others precede it.
+const CANCELLED_STATUSES: [&str; 4] = ["cancelled", "declined", "failed", "rejected"];
+
 /// The format of a bank statement.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -55,6 +58,9 @@ pub struct BankTransaction {
     pub other_account: Option<String>,
     /// The bank's identifier of the transaction.
     pub bank_reference: Option<String>,
+    /// The identifier of its batch, or its own if `bank_reference` is that of its entry.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub other_references: Vec<String>,
     /// The digits of the running balance.
     pub balance: Option<String>,
     /// The file marks it as the reversal or return of an earlier transaction.
@@ -78,6 +84,9 @@ pub struct BankStatement {
     pub items: Vec<BankTransaction>,
     /// Pending transactions, balances and the like.
     pub skipped: Vec<SkippedItem>,
+    /// The credits among them whose status undoes a booking, with the cause as their `ambiguity`.
+    #[serde(skip)]
+    pub cancelled: Vec<BankTransaction>,
     /// How the columns of a CSV file are read.
     #[serde(flatten)]
     pub column_layout: ColumnLayout,
@@ -100,7 +109,13 @@ impl BankStatement {
             transaction.ambiguity = Some("it may be the return of a payment that this firm sent".into());
         }
         match pending_status.map(|status| format!("its status {status:?} is not that of a booked transaction")) {
-            Some(reason) => self.skipped.push(transaction.to_skipped(&reason)),
+            Some(reason) => {
+                self.skipped.push(transaction.to_skipped(&reason));
+                let status = normalize_keyword(pending_status.unwrap_or_default());
+                if transaction.amount > Amount::ZERO && CANCELLED_STATUSES.contains(&status.as_str()) {
+                    self.cancelled.push(BankTransaction { ambiguity: Some(reason), ..transaction });
+                }
+            }
             None => self.items.push(transaction),
         }
         check_document_count(self.items.len() + self.skipped.len())

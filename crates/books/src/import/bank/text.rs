@@ -34,6 +34,14 @@ pub fn list_number_keys(text: &str) -> HashSet<String> {
     keys
 }
 
+/// Returns those of the keys that are not more likely a count, a day or a year, unless they are the whole text.
+pub fn list_clear_number_keys(text: &str) -> HashSet<String> {
+    let mut keys = list_number_keys(text);
+    keys.retain(|key| rate_number(key, "", false) > Confidence::Low);
+    keys.extend(text.split(", ").map(get_number_key));
+    keys
+}
+
 /// Returns the results of `look_up` for the phrases of `text` that it knows.
 ///
 /// A phrase consists of whole words, so `1` is found neither in `INV-1` nor in a date, and the longest one wins.

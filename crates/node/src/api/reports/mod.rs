@@ -13,9 +13,8 @@ use sinbrook_protocol::Node;
 use sinbrook_protocol::node::PeerClearing;
 use utoipa_axum::router::OpenApiRouter;
 
-use crate::api::transfers::count_transfers;
+use crate::api::transfers::count_open_transfers;
 use crate::api::{ApiError, AppState};
-use crate::transfers::TransferState;
 
 pub(crate) fn build_router() -> OpenApiRouter<AppState> {
     lists::build_router().merge(changes::build_router()).merge(exports::build_router())
@@ -24,7 +23,7 @@ pub(crate) fn build_router() -> OpenApiRouter<AppState> {
 /// Returns the status of every link, indexed by link.
 async fn read_link_statuses(state: &AppState) -> Vec<LinkStatus> {
     let (books, contacts, peers) = (state.books.clone(), state.contacts.get(), state.peers.clone());
-    let transfer_counts = count_transfers(state, TransferState::Open).await;
+    let transfer_counts = count_open_transfers(state).await;
     let read_status = move |node: &Node, link| {
         let view = node.get_trustline(link);
         let connection = (!view.is_connected).then(|| peers.get_connection(view.record.peer_key));

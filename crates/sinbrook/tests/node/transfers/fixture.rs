@@ -1,8 +1,12 @@
 //! A mill whose customer, a bakery, pays by bank transfer.
 
+use std::fs;
+
+use rustix::process::Signal;
 use serde_json::{Value, json};
 use sinbrook_node::client::ClientError;
 use sinbrook_protocol::{Amount, TrustlineId};
+use tempfile::TempDir;
 
 use super::files::{Transaction, write_csv};
 use crate::support::{TestNode, open_trustline, wait_until};
@@ -72,9 +76,19 @@ impl Mill {
     pub fn announce_payment(&self, number: &str, amount: i64, invoice: &str) -> String {
         let fields = json!({"amount": amount.to_string(), "invoices": [invoice]});
         let result = self.issue_document(&self.bakery, "announcement", number, fields);
-        let count_entries = |node: &TestNode| node.get_trustline(self.trustline).unwrap().entry_count;
-        wait_until("the mill has the announcement", || count_entries(&self.bakery) <= count_entries(&self.node));
+        self.wait_for_bakery_entries();
         result
+    }
+
+    /// Posts the bakery's invoice `B-1` to the mill.
+    pub fn post_bill(&self, amount: i64) {
+        self.bakery.post_invoice(self.trustline, "B-1", &amount.to_string()).unwrap();
+        self.wait_for_bakery_entries();
+    }
+
+    fn wait_for_bakery_entries(&self) {
+        let count_entries = |node: &TestNode| node.get_trustline(self.trustline).unwrap().entry_count;
+        wait_until("the mill has the bakery's entries", || count_entries(&self.bakery) <= count_entries(&self.node));
     }
 
     pub fn type_payment(&self, number: &str, fields: Value) -> String {
@@ -87,6 +101,41 @@ impl Mill {
 
     pub fn list_transfers(&self) -> Vec<Value> {
         self.list_items("/v1/transfers")
+    }
+
+    /// Returns the units of the listed transfers, newest first.
+    pub fn list_open_amounts(&self) -> Vec<i64> {
+        self.list_transfers().iter().map(|transfer| parse_units(&transfer["amount"])).collect()
+    }
+
+    /// Stops the bakery's node, and waits until the mill has noticed that.
+    pub fn stop_bakery(&mut self) {
+        self.bakery.stop(Signal::TERM);
+        wait_until("the bakery is absent", || !self.node.get_trustline(self.trustline).unwrap().connected);
+    }
+
+    /// Kills the mill's node, and deletes its files whose name starts with `prefix`.
+    pub fn delete_files(&mut self, prefix: &str) {
+        self.node.stop(Signal::KILL);
+        for entry in fs::read_dir(&self.node.data_directory).unwrap().map(Result::unwrap) {
+            if entry.file_name().to_string_lossy().starts_with(prefix) {
+                fs::remove_file(entry.path()).unwrap();
+            }
+        }
+    }
+
+    /// Returns a directory with a backup of the mill.
+    pub fn write_backup(&self) -> TempDir {
+        let directory = tempfile::tempdir().unwrap();
+        self.node.run_json(&["backup", directory.path().join("backup").to_str().unwrap()]);
+        directory
+    }
+
+    /// Restarts the mill from the backup in `directory`, after deleting its files whose name starts with `prefix`.
+    pub fn restore_backup(&mut self, directory: &TempDir, prefix: &str) {
+        self.delete_files(prefix);
+        self.node.run_json(&["restore", directory.path().join("backup").to_str().unwrap()]);
+        self.node.start();
     }
 
     /// Records the listed `transfer` with its defaults.

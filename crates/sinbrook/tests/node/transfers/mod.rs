@@ -1,9 +1,13 @@
 //! Bank transfers: each is booked once, by whichever routes it arrives.
 
+mod conservation;
 mod disconnects;
+mod doubts;
 mod files;
 mod fixture;
+mod holds;
 mod property;
 mod recovery;
+mod returns;
 mod statements;
 mod typed;

@@ -1,7 +1,5 @@
 //! The transfers and the ledger are two stores, of which either may be older.
 
-use std::fs;
-
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -10,16 +8,6 @@ use super::fixture::Mill;
 use crate::support::wait_until;
 
 const ROWS: [(i64, i64, &str); 3] = [(1, 100, "INV-1041"), (1, 100, "INV-1041"), (2, 300, "thanks")];
-
-/// Kills the mill's node, and deletes its files whose name starts with `prefix`.
-fn delete_files(mill: &mut Mill, prefix: &str) {
-    mill.node.stop(Signal::KILL);
-    for entry in fs::read_dir(&mill.node.data_directory).unwrap().map(Result::unwrap) {
-        if entry.file_name().to_string_lossy().starts_with(prefix) {
-            fs::remove_file(entry.path()).unwrap();
-        }
-    }
-}
 
 #[test]
 fn backup_has_the_decisions_and_the_log_has_the_later_payments() {
@@ -31,7 +19,7 @@ fn backup_has_the_decisions_and_the_log_has_the_later_payments() {
     assert_eq!(mill.import_rows(&ROWS), "saved saved");
     assert_eq!(mill.type_payment("P-1", json!({"amount": "7"})), "new");
 
-    delete_files(&mut mill, "");
+    mill.delete_files("");
     mill.node.run_json(&["restore", &path]);
     mill.node.start();
     assert_eq!(mill.get_debts(), (1493, 1493));
@@ -45,7 +33,7 @@ fn transfer_whose_payment_never_reached_the_ledger_is_held_and_listed() {
     let mut mill = Mill::launch();
     mill.bakery.stop(Signal::TERM);
     assert_eq!(mill.import_rows(&ROWS[..2]), "queued queued");
-    delete_files(&mut mill, "ledger.sqlite");
+    mill.delete_files("ledger.sqlite");
     mill.node.start();
     mill.bakery.start();
     wait_until("the invoice is held", || mill.get_debts() == (1700, 1500));

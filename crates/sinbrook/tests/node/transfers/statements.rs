@@ -194,7 +194,7 @@ fn books_an_unmatched_credit_once_its_invoice_exists() {
 #[test]
 fn books_what_the_payer_sent_before_a_charge_and_after_a_set_off() {
     let mill = Mill::launch();
-    mill.bakery.post_invoice(mill.trustline, "B-1", "30").unwrap();
+    mill.post_bill(30);
     assert_eq!(mill.get_debts(), (1670, 1670));
     let transaction = [Transaction { charge: 12, ..Transaction::new(1, 488, "INV-1041") }];
     assert_eq!(mill.import_file(&write_camt(FIRST_ACCOUNT, &transaction)), "saved");
@@ -206,7 +206,7 @@ fn books_what_the_payer_sent_before_a_charge_and_after_a_set_off() {
 fn restores_the_debt_of_a_return_in_a_later_file_and_ignores_other_debits() {
     let mill = Mill::launch();
     assert_eq!(mill.import_rows(&[(1, 500, "INV-1041")]), "saved");
-    mill.bakery.post_invoice(mill.trustline, "B-1", "500").unwrap();
+    mill.post_bill(500);
     assert_eq!(mill.get_debts(), (700, 700));
     let rent = Transaction { party: "Landlord", ..Transaction::new(2, -500, "INV-1041") };
     assert_eq!(mill.import_file(&write_csv(&[rent, Transaction::new(2, -500, "B-1")])), "");

@@ -70,7 +70,12 @@ fn short_transfer_and_its_announcement_are_one_payment_in_either_order() {
         let mill = Mill::launch();
         mill.announce_payment("T-1", 500, "INV-1041");
         assert_eq!(mill.import_rows(&[(1, 485, "T-1")]), "unmatched");
-        assert_eq!(mill.type_payment("P-1", first.clone()), "new");
+        let mut first = first.clone();
+        if first["amount"] == "500" {
+            assert_eq!(mill.type_payment("P-1", first.clone()), "needs_confirmation");
+            first["decision"] = json!("record");
+        }
+        assert_eq!(mill.type_payment("P-1", first), "new");
         assert_ne!(mill.type_payment("P-2", second.clone()), "new");
         assert_eq!(mill.import_rows(&[(1, 485, "T-1")]), "already_saved");
         assert_eq!((mill.get_debts(), mill.list_transfers()), ((expected_debt, expected_debt), Vec::new()));

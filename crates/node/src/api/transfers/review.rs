@@ -1,0 +1,206 @@
+//! When the transfers and their holds are compared with the ledger: after each start, after each change of a trustline
+//! that has unfinished transfers, and before the answer to a request that has changed any.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+use std::time::Duration;
+
+use axum::extract::{Request, State};
+use axum::middleware::Next;
+use axum::response::Response;
+use sinbrook_protocol::ledger::{Document, DocumentKind};
+use sinbrook_protocol::{LinkId, Node, TrustlineId};
+use tokio::sync::Notify;
+
+use super::run_plan;
+use crate::api::{ApiError, AppState};
+use crate::transfers::{AwaitedInvoices, Planner, TransferStore, review_trustline};
+
+/// The shortest time between two reviews in the background.
+const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
+/// A saved payment may affect another trustline. It allows a smaller hold, which allows the release of the larger one.
+const MAX_REVIEWS_PER_REQUEST: usize = 3;
+
+tokio::task_local! {
+    /// Identifies the request that the task serves.
+    static REQUEST: Arc<()>;
+}
+
+/// The numbers of the saved and of the queued documents of a trustline.
+type Version = (u64, usize);
+
+#[derive(Default)]
+struct WatchedTrustline {
+    /// What the last review has seen, unless the transfers have changed since.
+    reviewed_version: Option<Version>,
+    awaited_invoices: AwaitedInvoices,
+    /// The requests that have changed its transfers, and that review it themselves.
+    requests: Vec<Weak<()>>,
+}
+
+/// The trustlines that have an unfinished transfer or a transfer's hold.
+#[derive(Default)]
+pub struct TransferWatch {
+    trustlines: Mutex<BTreeMap<TrustlineId, WatchedTrustline>>,
+    changes: Notify,
+}
+
+/// What a plan tells the watch once its transaction is committed.
+pub(super) struct PlanReporter {
+    watch: Arc<TransferWatch>,
+    request: Option<Weak<()>>,
+}
+
+impl TransferWatch {
+    fn lock_trustlines(&self) -> MutexGuard<'_, BTreeMap<TrustlineId, WatchedTrustline>> {
+        self.trustlines.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn list_trustlines(&self, is_selected: impl Fn(&WatchedTrustline) -> bool) -> Vec<(TrustlineId, Option<Version>)> {
+        let trustlines = self.lock_trustlines();
+        let selected = trustlines.iter().filter(|(_, watched)| is_selected(watched));
+        selected.map(|(id, watched)| (*id, watched.reviewed_version)).collect()
+    }
+
+    /// Returns the hold that must enter the outbox in the same turn as `document`, if that is a new invoice for which an
+    /// open credit waits.
+    #[expect(dead_code)]
+    pub fn find_following_hold(&self, node: &Node, link: LinkId, document: &Document) -> Option<Document> {
+        let (mut trustlines, view) = (self.lock_trustlines(), node.get_trustline(link));
+        let awaited_invoices = &mut trustlines.get_mut(&view.id)?.awaited_invoices;
+        let hold = awaited_invoices.take_hold(document, view.record.ledger_version)?;
+        let is_known = node.find_pending_document(link, DocumentKind::Invoice, &document.number).is_some()
+            || node.find_document(link, &document.get_key(view.side)).is_some();
+        (!is_known).then_some(hold)
+    }
+}
+
+impl PlanReporter {
+    /// Must be called in the task of the request, if there is one.
+    pub fn new(state: &AppState) -> Self {
+        Self { watch: state.transfer_watch.clone(), request: REQUEST.try_with(Arc::downgrade).ok() }
+    }
+
+    pub fn report_plan(
+        self,
+        trustlines: BTreeMap<TrustlineId, Option<AwaitedInvoices>>,
+        affected_ids: Vec<TrustlineId>,
+    ) {
+        let (mut watched_trustlines, mut changed_ids) = (self.watch.lock_trustlines(), affected_ids);
+        for (id, awaited_invoices) in trustlines {
+            let Some(awaited_invoices) = awaited_invoices else {
+                watched_trustlines.remove(&id);
+                continue;
+            };
+            watched_trustlines.entry(id).or_default().awaited_invoices = awaited_invoices;
+            changed_ids.extend(self.request.as_ref().map(|_| id));
+        }
+        for id in changed_ids {
+            let watched = watched_trustlines.entry(id).or_default();
+            watched.reviewed_version = None;
+            watched.requests.retain(|request| request.strong_count() > 0);
+            watched.requests.extend(self.request.clone());
+            self.watch.changes.notify_one();
+        }
+    }
+}
+
+/// Reviews the trustlines whose transfers a request has changed, once its own documents are answered.
+pub async fn review_after_request(State(state): State<AppState>, request: Request, next: Next) -> Response {
+    let (token, watch) = (Arc::new(()), &state.transfer_watch);
+    let response = REQUEST.scope(token.clone(), next.run(request)).await;
+    // Only a committed plan keeps a reference.
+    if Arc::weak_count(&token) == 0 {
+        return response;
+    }
+    let is_own =
+        |watched: &WatchedTrustline| watched.requests.iter().any(|other| other.as_ptr() == Arc::as_ptr(&token));
+    for _ in 0..MAX_REVIEWS_PER_REQUEST {
+        let trustlines = watch.list_trustlines(is_own).into_iter().map(|(id, _)| (id, None)).collect();
+        let has_issued = review_trustlines(&state, trustlines).await;
+        if !has_issued && watch.list_trustlines(is_own).iter().all(|(_, version)| version.is_some()) {
+            break;
+        }
+    }
+    drop(token);
+    watch.changes.notify_one();
+    response
+}
+
+/// Reviews the watched trustlines in the background. It sleeps while there is none.
+pub(crate) async fn follow_transfers(state: AppState) {
+    let (watch, mut commits) = (state.transfer_watch.clone(), state.engine.watch_commits());
+    for id in list_used_trustlines(&state).await.into_iter().flatten() {
+        watch.lock_trustlines().entry(id).or_default();
+    }
+    loop {
+        commits.mark_unchanged();
+        let trustlines =
+            watch.list_trustlines(|watched| watched.requests.iter().all(|other| other.strong_count() == 0));
+        // A catch-up that brings no entry causes no commit.
+        let is_unreviewed = trustlines.iter().any(|(_, version)| version.is_none());
+        review_trustlines(&state, trustlines).await;
+        tokio::time::sleep(REVIEW_INTERVAL).await;
+        let is_watching = !watch.lock_trustlines().is_empty();
+        tokio::select! {
+            () = std::future::ready(()), if is_unreviewed => {}
+            _ = commits.changed(), if is_watching => {}
+            () = watch.changes.notified() => {}
+        }
+    }
+}
+
+/// Returns the trustlines that may need a review after a start, and notes for each which invoices it awaits.
+async fn list_used_trustlines(state: &AppState) -> Result<Vec<TrustlineId>, ApiError> {
+    if !TransferStore::has_file(&state.data_directory) {
+        return Ok(Vec::new());
+    }
+    let ids = state.engine.look_up(|node| node.iter_links().map(|link| node.get_trustline(link).id).collect()).await;
+    let select_ids = |planner: &mut Planner| {
+        let mut used_ids = planner.store.select_used_trustlines(ids)?;
+        for (id, _) in planner.store.count_open()? {
+            planner.firm.find_link(id).map(|link| review_trustline(planner, link)).transpose()?;
+            used_ids.push(id);
+        }
+        Ok(used_ids)
+    };
+    // Its holds are not issued, because the logs may be old.
+    Ok(run_plan(state, None, false, select_ids).await?.0)
+}
+
+/// Reviews those of `trustlines` that have caught up and differ from the given version. Returns whether that has
+/// issued a document.
+async fn review_trustlines(state: &AppState, trustlines: Vec<(TrustlineId, Option<Version>)>) -> bool {
+    let find_changes = |node: &Node| -> Vec<_> {
+        let find_change = |(id, reviewed_version)| {
+            let (link, view) = node.find_link(id).map(|link| (link, node.get_trustline(link)))?;
+            let version = (view.record.state.head.entry_count, node.get_pending_documents(link).count());
+            (view.has_caught_up && reviewed_version != Some(version)).then_some((id, link, version))
+        };
+        trustlines.into_iter().filter_map(find_change).collect()
+    };
+    let changes = state.engine.look_up(find_changes).await;
+    let links: BTreeSet<_> = changes.iter().map(|(_, link, _)| *link).collect();
+    if links.is_empty() {
+        return false;
+    }
+    // A plan that is committed from now on resets the version again.
+    set_versions(state, changes.iter().map(|(id, _, version)| (*id, Some(*version))));
+    let scope = Some(links.clone());
+    let review_all = |planner: &mut Planner| links.into_iter().try_for_each(|link| review_trustline(planner, link));
+    match run_plan(state, scope, false, review_all).await {
+        Ok(((), planned)) if planned.is_empty() => false,
+        Ok(((), planned)) => !state.submit_documents(|_| planned.into_submissions().collect()).await.is_empty(),
+        Err(_) => {
+            set_versions(state, changes.iter().map(|(id, ..)| (*id, None)));
+            false
+        }
+    }
+}
+
+fn set_versions(state: &AppState, versions: impl Iterator<Item = (TrustlineId, Option<Version>)>) {
+    let mut trustlines = state.transfer_watch.lock_trustlines();
+    for (id, version) in versions {
+        trustlines.entry(id).and_modify(|watched| watched.reviewed_version = version);
+    }
+}

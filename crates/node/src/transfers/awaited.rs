@@ -1,0 +1,66 @@
+//! The invoices for which open credits wait. Such an invoice enters the outbox together with its hold, because it could
+//! be set off before the next review.
+
+use std::collections::HashMap;
+
+use sinbrook_books::import::bank::list_number_keys;
+use sinbrook_books::numbers::get_number_key;
+use sinbrook_books::report::ReportError;
+use sinbrook_protocol::Amount;
+use sinbrook_protocol::ledger::{Document, DocumentKind};
+
+use super::holds::{HeldAmount, build_first_hold};
+use super::register::Register;
+
+/// A shorter number in a text is more likely a count than the end of an invoice's number.
+const MIN_SHORT_NUMBER_BYTES: usize = 3;
+
+/// The ids and the open amounts of some credits.
+type Credits = Vec<(String, Amount)>;
+
+/// What the open credits of one trustline would hold of a new invoice.
+#[derive(Default)]
+pub struct AwaitedInvoices {
+    /// The credits that their named invoices do not cover, by each number key of their texts.
+    by_number_key: HashMap<String, Credits>,
+    /// The credits that hold nothing, by their open amount.
+    by_amount: HashMap<Amount, Credits>,
+}
+
+impl AwaitedInvoices {
+    pub(super) fn collect(
+        register: &Register,
+        held_amounts: &HashMap<String, HeldAmount>,
+    ) -> Result<Self, ReportError> {
+        let mut awaited = Self::default();
+        for transfer in register.list_open_indexes().into_iter().map(|index| &register.get_transfers()[index]) {
+            let amount = if transfer.is_foreign { Amount::MAX } else { transfer.get_open_amount() };
+            if !transfer.is_credit() || register.sum_invoices(&transfer.invoices)?.open_amount >= amount {
+                continue;
+            }
+            for key in transfer.rows.iter().flat_map(|row| list_number_keys(&row.transaction.reference)) {
+                awaited.by_number_key.entry(key).or_default().push((transfer.id.clone(), amount));
+            }
+            if transfer.is_unpaired() && held_amounts.get(&transfer.id).is_none_or(|held| held.0 == Amount::ZERO) {
+                awaited.by_amount.entry(amount).or_default().push((transfer.id.clone(), amount));
+            }
+        }
+        Ok(awaited)
+    }
+
+    /// Returns the hold that must follow the new `document`. The next review corrects one that is too large.
+    pub fn take_hold(&mut self, document: &Document, ledger_version: u16) -> Option<Document> {
+        let amount = document.get_amount().filter(|_| document.get_kind() == DocumentKind::Invoice)?;
+        let key = get_number_key(&document.number);
+        let last_part = key.rsplit(' ').next().filter(|part| part.len() >= MIN_SHORT_NUMBER_BYTES).unwrap_or(&key);
+        let named = [&key, last_part, &key.replace(' ', "")].map(|key| self.by_number_key.get(key));
+        let mut credits: Credits = named.into_iter().flatten().flatten().cloned().collect();
+        if credits.is_empty() {
+            credits.push(self.by_amount.get_mut(&amount)?.pop()?);
+        }
+        credits.sort();
+        credits.dedup();
+        let held_amount = Amount::sum_capped(credits.iter().map(|(_, amount)| *amount)).min(amount);
+        Some(build_first_hold(&credits[0].0, held_amount, &document.number, ledger_version))
+    }
+}

@@ -1,0 +1,183 @@
+//! Completes a typed payment from its announcement and its open transfers.
+
+use sinbrook_books::report::ReportError;
+use sinbrook_protocol::Amount;
+use sinbrook_protocol::ledger::{DocumentBody, DocumentKind, DocumentRecord, HoldReason, MAX_NAMED_INVOICES};
+
+use super::comparison::{MAX_TYPING_DELAY_DAYS, Payment, count_days, is_similar_amount, share_invoice};
+use super::record::{Transfer, TransferState};
+use super::register::Register;
+use super::typed::{PaymentError, PaymentRequest};
+
+/// A typed payment with its defaults.
+pub(super) struct Draft {
+    pub payment: Payment,
+    /// The amount of its announcement.
+    pub announced_amount: Option<Amount>,
+    /// The open transfers that it records.
+    pub transfer_indexes: Vec<usize>,
+    /// If its row concerns several trustlines, what no payment records of that row.
+    pub row_limit: Option<Amount>,
+}
+
+pub(super) fn find_announcement(register: &Register, number: &str) -> Result<DocumentRecord, PaymentError> {
+    match register.account.find_peer_document(DocumentKind::Hold, number)? {
+        Some(record) if matches!(record.document.body, DocumentBody::Hold { reason: HoldReason::Payment, .. }) => {
+            Ok(record)
+        }
+        _ if !register.has_caught_up() => Err(PaymentError::CatchingUp),
+        _ => Err(PaymentError::Invalid(format!("the peer has announced no payment {number:?} on this trustline"))),
+    }
+}
+
+/// Returns the unannounced payments since `announcement` that may be parts of it.
+pub(super) fn list_parts<'a>(
+    register: &Register,
+    announcement: &DocumentRecord,
+    payments: &'a [Payment],
+) -> Result<Vec<&'a Payment>, ReportError> {
+    let Some(open) = register.announcements.by_number.get(&announcement.document.number) else { return Ok(Vec::new()) };
+    let (invoices, mut parts) = ([announcement.document.get_named_invoices(), &open.invoices].concat(), Vec::new());
+    for payment in payments.iter().filter(|payment| payment.announcement.is_none()) {
+        if share_invoice(&payment.invoices, &invoices).unwrap_or(open.held_amount < open.amount)
+            && let Some(saved) = register.account.find_exact(DocumentKind::Payment, &payment.number)?
+            && saved.sequence.is_none_or(|sequence| sequence > announcement.sequence)
+        {
+            parts.push(payment);
+        }
+    }
+    Ok(parts)
+}
+
+/// Returns the payment of `request` under `number`. `payments` are the trustline's recent ones.
+pub(super) fn fill_defaults(
+    register: &mut Register,
+    request: &PaymentRequest,
+    number: String,
+    payments: &[Payment],
+) -> Result<Draft, PaymentError> {
+    let PaymentRequest { mut amount, mut invoices, announcement, value_date, .. } = request.clone();
+    let (mut transfer_indexes, mut announced_amount, mut row_limit) = (Vec::new(), None, None);
+    if let Some(id) = &request.transfer {
+        let transfer = find_open_credit(register, id)?;
+        row_limit = find_row_limit(register, &transfer)?;
+        if transfer.is_foreign && amount.is_none() {
+            let transaction = transfer.get_transaction();
+            return Err(PaymentError::Invalid(format!(
+                "transfer {id} is {} {}; give the amount that it pays in {}",
+                transaction.amount,
+                transaction.currency.as_deref().unwrap_or_default(),
+                register.planner.firm.view.currency
+            )));
+        }
+        let limit = row_limit.filter(|limit| *limit > Amount::ZERO).unwrap_or(Amount::MAX);
+        amount.get_or_insert(transfer.get_open_amount().min(limit));
+        transfer_indexes.push(register.add_transfer(transfer));
+    }
+    if let Some(number) = &announcement {
+        let record = find_announcement(register, number)?;
+        let total = *announced_amount.insert(record.document.get_amount().unwrap_or_default());
+        let held_amount = register.announcements.by_number.get(number).map_or(total, |open| open.held_amount);
+        let paid_amount = Amount::sum_capped(list_parts(register, &record, payments)?.iter().map(|part| part.amount));
+        amount.get_or_insert(held_amount.max(total - paid_amount));
+        if invoices.is_empty() {
+            invoices = record.document.get_named_invoices().to_vec();
+        }
+    }
+    let amount = amount
+        .ok_or_else(|| PaymentError::Invalid("a payment needs an amount, an announcement or a transfer".into()))?;
+    let (date, has_value_date) = (value_date.unwrap_or(register.planner.firm.view.today), value_date.is_some());
+    let mut payment = Payment { number, amount, invoices, announcement, date, has_value_date, ..Payment::default() };
+    if transfer_indexes.is_empty() {
+        transfer_indexes = find_open_transfers(register, &payment);
+        if let [index] = transfer_indexes[..] {
+            row_limit = find_row_limit(register, &register.get_transfers()[index].clone())?;
+        }
+    }
+    if let Some(transfer) = transfer_indexes.last().map(|index| &register.get_transfers()[*index]) {
+        (payment.date, payment.has_value_date) = (value_date.unwrap_or(transfer.get_transaction().value_date), true);
+        // On another trustline the same numbers are other documents.
+        if transfer.trustline_id == register.account.id {
+            if payment.invoices.is_empty() {
+                payment.invoices = transfer.list_invoices().take(MAX_NAMED_INVOICES).cloned().collect();
+            }
+            // After an instalment, the rest of the announced money is still on its way.
+            let is_complete = |number: &String| {
+                let announcement = register.announcements.by_number.get(number);
+                announcement
+                    .is_some_and(|open| amount > open.held_amount || is_similar_amount(amount, open.held_amount))
+            };
+            payment.announcement = payment.announcement.or(transfer.announcement.clone().filter(is_complete));
+        }
+    }
+    Ok(Draft { payment, announced_amount, transfer_indexes, row_limit })
+}
+
+fn find_open_credit(register: &Register, id: &str) -> Result<Transfer, PaymentError> {
+    let transfer = register.read_transfer(id)?.ok_or_else(|| PaymentError::UnknownTransfer(id.into()))?;
+    match transfer.state {
+        TransferState::Open if !transfer.is_credit() => Err(PaymentError::Invalid(format!("transfer {id} is a debit"))),
+        TransferState::Open if transfer.trustline_id != register.account.id && !transfer.parts.is_empty() => {
+            Err(PaymentError::Invalid(format!(
+                "a part of transfer {id} is recorded on another trustline; record the rest without it, and dismiss it"
+            )))
+        }
+        TransferState::Open => Ok(transfer),
+        _ => Err(PaymentError::Resolved(id.into())),
+    }
+}
+
+/// Returns what no payment records of the row of `transfer`, if other trustlines have a share of that row.
+fn find_row_limit(register: &mut Register, transfer: &Transfer) -> Result<Option<Amount>, ReportError> {
+    register.write_transfers(|_| true)?;
+    let (shares, transaction) =
+        (register.planner.store.find_by_row(&transfer.rows[0].key)?, transfer.get_transaction());
+    let recorded_amount = Amount::sum_capped(shares.iter().flat_map(Transfer::list_payments).map(|(_, amount)| amount));
+    let limit = (transaction.amount + transaction.charge - recorded_amount).max(Amount::ZERO);
+    Ok((shares.len() > 1 && !transfer.is_foreign).then_some(limit))
+}
+
+/// Returns whether `transfer` is a credit with the amount of `payment`, and has neither another date nor other invoices.
+pub(super) fn has_equal_content(transfer: &Transfer, payment: &Payment) -> bool {
+    let transaction = transfer.get_transaction();
+    transfer.has_open_amount(payment.amount)
+        && (!payment.has_value_date || [transaction.value_date, transaction.booking_date].contains(&payment.date))
+        && share_invoice(&transfer.invoices, &payment.invoices) != Some(false)
+}
+
+/// Returns whether more than the amount connects `payment` with `transfer`, or `payment` has nothing but its amount.
+fn has_evidence(transfer: &Transfer, payment: &Payment) -> bool {
+    let invoices: Vec<_> = transfer.list_invoices().cloned().collect();
+    let is_recent = count_days(transfer.get_transaction().value_date, payment.date) <= MAX_TYPING_DELAY_DAYS;
+    payment.has_value_date
+        || share_invoice(&invoices, &payment.invoices) == Some(true)
+        || (transfer.announcement.is_some() && transfer.announcement == payment.announcement)
+        || (payment.invoices.is_empty() && is_recent)
+}
+
+/// Returns the index of the open transfer with the content of `payment`, or of those that add up to its announcement.
+fn find_open_transfers(register: &Register, payment: &Payment) -> Vec<usize> {
+    let indexes = register.list_open_indexes();
+    let transfers = indexes.iter().map(|index| (*index, &register.get_transfers()[*index]));
+    // Without a date, the payment may be the one that replaces a returned credit.
+    let equal = transfers.clone().filter(|(_, transfer)| {
+        has_equal_content(transfer, payment)
+            && has_evidence(transfer, payment)
+            && (transfer.is_unpaired() || payment.has_value_date)
+    });
+    if let Some((index, _)) = equal.min_by_key(|(_, transfer)| {
+        (!transfer.is_unpaired(), transfer.announcement != payment.announcement, transfer.invoices.is_empty())
+    }) {
+        return vec![index];
+    }
+    let parts = transfers.filter(|(_, transfer)| {
+        transfer.is_unpaired()
+            && !transfer.is_foreign
+            && transfer.announcement.is_some()
+            && transfer.announcement == payment.announcement
+    });
+    let sum = Amount::sum_capped(parts.clone().map(|(_, part)| part.get_open_amount()));
+    let last_amount = parts.clone().next_back().map_or(Amount::ZERO, |(_, part)| part.get_open_amount());
+    let is_complete = is_similar_amount(sum, payment.amount) && payment.amount > sum - last_amount;
+    parts.filter(|_| is_complete).map(|(index, _)| index).collect()
+}

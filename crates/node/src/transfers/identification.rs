@@ -1,0 +1,247 @@
+//! Finds what may record the money of a row already: a row of an earlier file, or a payment that records no known
+//! transfer.
+
+use std::cell::LazyCell;
+use std::collections::{HashMap, HashSet};
+
+use jiff::ToSpan;
+use jiff::civil::Date;
+use sinbrook_books::import::bank::list_clear_number_keys;
+use sinbrook_books::numbers::get_number_key;
+use sinbrook_books::report::ReportError;
+use sinbrook_protocol::Amount;
+
+use super::comparison::{
+    MAX_BANK_DELAY_DAYS, Payment, Similarity, compare_with_payment, has_run_with_sum, is_typed_for, share_invoice,
+};
+use super::index::{Candidate, CandidateIndex};
+use super::record::{Counterpart, Transfer, TransferState};
+use super::register::Register;
+use super::returns::{MAX_RETURN_DELAY_DAYS, list_unassigned_returns, note_returns, pair_returns};
+use super::rows::{compare_accounts, compare_transfers, count_days_between};
+
+/// Stored transfers are compared up to this far from a file's dates, because one file may have only booking dates.
+const DATE_MARGIN_DAYS: i64 = 14;
+
+/// What the undecided rows are compared with.
+struct Candidates<'a> {
+    payments: Vec<Payment>,
+    index: CandidateIndex,
+    /// The content hashes of the rows of the file.
+    file_contents: &'a HashSet<&'a str>,
+}
+
+/// Compares the undecided ones among the transfers at `file_indexes`, which one file lists, and changes the index of
+/// each that is merged. Two rows of one file are the same money only if they have the same bank reference.
+pub(super) fn identify_transfers(
+    register: &mut Register,
+    mut file_indexes: Vec<&mut usize>,
+    file_contents: &HashSet<&str>,
+) -> Result<(), ReportError> {
+    let listed_indexes: Vec<_> = file_indexes.iter().map(|index| **index).collect();
+    let is_undecided = |transfer: &Transfer| {
+        let is_open = transfer.state == TransferState::Open && (transfer.is_credit() || transfer.reversal.is_none());
+        (is_open || transfer.state == TransferState::Outgoing) && transfer.duplicate_of.is_none()
+    };
+    file_indexes.retain(|index| is_undecided(&register.get_transfers()[**index]));
+    let undecided = file_indexes.iter().map(|index| &register.get_transfers()[**index]);
+    let (has_debit, dates) = (
+        undecided.clone().any(|transfer| !transfer.is_credit()),
+        undecided.map(|transfer| transfer.get_transaction().value_date),
+    );
+    let Some((first_date, last_date)) = dates.clone().min().zip(dates.max()) else { return Ok(()) };
+    let start = first_date - if has_debit { MAX_RETURN_DELAY_DAYS } else { DATE_MARGIN_DAYS }.days();
+    let (credit_dates, last_debit_date) =
+        (start..=last_date + DATE_MARGIN_DAYS.days(), last_date + MAX_RETURN_DELAY_DAYS.days());
+    let (store, id) = (register.planner.store, register.account.id);
+    let moved = store.list_moved(start)?.into_iter().filter(|credit| credit.was_listed_on(id));
+    for transfer in store.list_period(id, credit_dates, last_debit_date)?.into_iter().chain(moved) {
+        let index = register.add_transfer(transfer);
+        register.verify_reversal(index)?;
+    }
+    let mut payments = register.list_unclaimed_payments(start.min(first_date) + DATE_MARGIN_DAYS.days())?;
+    note_returns(register, &mut payments)?;
+    let mut candidates = Candidates { payments, index: CandidateIndex::default(), file_contents };
+    let (transfers, excluded) = (register.get_transfers(), HashSet::<&usize>::from_iter(&listed_indexes));
+    let others = (0..transfers.len()).filter(|index| !excluded.contains(index) && !transfers[*index].rows.is_empty());
+    for candidate in others.map(Candidate::Transfer).chain((0..candidates.payments.len()).map(Candidate::Payment)) {
+        candidates.index.set_candidate(candidate, candidate.get_key(transfers, &candidates.payments), true);
+    }
+    let unmatched_indexes = merge_known_rows(register, file_indexes, &mut candidates)?;
+    mark_repeated_references(register, &listed_indexes, &unmatched_indexes);
+    for &index in &unmatched_indexes {
+        if register.get_transfers()[index].duplicate_of.is_none()
+            && let Some(candidate) = find_candidate(register, index, &candidates, Similarity::Possible)?
+        {
+            mark_duplicate(register, index, candidate, &candidates.payments);
+        }
+    }
+    mark_sums(register, &unmatched_indexes, &candidates);
+    let is_unclaimed = HashSet::<Candidate>::from_iter(candidates.index.list_candidates());
+    let mut payment_indexes = (0..).map(Candidate::Payment);
+    candidates.payments.retain(|_| payment_indexes.next().is_some_and(|payment| is_unclaimed.contains(&payment)));
+    pair_returns(register, &candidates.payments, list_unassigned_returns(register, first_date)?)
+}
+
+/// Gives each row to the candidate that is the same money. Returns the indexes of the other transfers.
+fn merge_known_rows(
+    register: &mut Register,
+    file_indexes: Vec<&mut usize>,
+    candidates: &mut Candidates,
+) -> Result<Vec<usize>, ReportError> {
+    // Rows that the owner has merged share a transfer, which is compared once and may then move to another index.
+    let (mut unmatched_indexes, mut final_indexes) = (Vec::new(), HashMap::new());
+    for transfer_index in file_indexes {
+        if let Some(&index) = final_indexes.get(transfer_index) {
+            *transfer_index = index;
+            continue;
+        }
+        let final_index = final_indexes.entry(*transfer_index).or_insert(*transfer_index);
+        let duplicate = find_candidate(register, *transfer_index, candidates, Similarity::Same)?;
+        // Only the owner's decision hands its return over to another transfer.
+        let can_merge = register.get_transfers()[*transfer_index].reversal.is_none();
+        let Some(duplicate) = duplicate.filter(|duplicate| can_merge || matches!(duplicate, Candidate::Payment(_)))
+        else {
+            unmatched_indexes.push(*transfer_index);
+            continue;
+        };
+        let key = duplicate.get_key(register.get_transfers(), &candidates.payments);
+        candidates.index.set_candidate(duplicate, key, false);
+        match duplicate {
+            Candidate::Transfer(index) => {
+                // A debit that only the new row marks as a return needs a decision.
+                let Transfer { state, message, .. } = register.get_transfers()[*transfer_index].clone();
+                if register.get_transfers()[index].state == TransferState::Outgoing {
+                    register.change_transfer(index).set_state(state, message);
+                }
+                register.merge_transfer(std::mem::replace(transfer_index, index), Some(index));
+                *final_index = index;
+            }
+            Candidate::Payment(index) => {
+                register.change_transfer(*transfer_index).set_document(&candidates.payments[index].number)
+            }
+        }
+    }
+    Ok(unmatched_indexes)
+}
+
+/// Returns the nearest of `candidates` that has at least `similarity` to the transfer at `index`.
+fn find_candidate(
+    register: &Register,
+    index: usize,
+    Candidates { payments, index: candidates, file_contents }: &Candidates,
+    similarity: Similarity,
+) -> Result<Option<Candidate>, ReportError> {
+    let (transfers, transfer) = (register.get_transfers(), &register.get_transfers()[index]);
+    let key = (&transfer.invoices[..], transfer.get_open_amount(), transfer.get_transaction().value_date);
+    let mut neighbors = candidates.list_neighbors(key);
+    neighbors.extend(candidates.list_equal_amounts(key).filter(|_| similarity == Similarity::Possible));
+    let is_part = |counterpart: Counterpart| transfer.parts.iter().any(|part| part.counterpart == counterpart);
+    neighbors.retain(|candidate| match *candidate {
+        Candidate::Transfer(index) => {
+            let (other, own_id) = (&transfers[index], || Counterpart::Transfer(transfer.id.clone()));
+            // A bank that still prints the other row has not rewritten it.
+            let is_printed = other.rows.iter().any(|row| file_contents.contains(row.get_content_hash()));
+            !is_printed
+                && (similarity == Similarity::Same || other.duplicate_of != Some(own_id()))
+                && !is_part(Counterpart::Transfer(other.id.clone()))
+        }
+        Candidate::Payment(_) => true,
+    });
+    if neighbors.is_empty() {
+        return Ok(None);
+    }
+    let sums = register.sum_invoices(&transfer.invoices)?;
+    let keys = LazyCell::new(|| list_clear_number_keys(&transfer.get_transaction().reference));
+    let has_number = |number: &str| keys.contains(&get_number_key(number));
+    let found = neighbors.iter().copied().find(|candidate| match *candidate {
+        Candidate::Transfer(index) => compare_transfers(transfer, &transfers[index], sums) >= similarity,
+        Candidate::Payment(index) => compare_with_payment(transfer, &payments[index], sums, &has_number) >= similarity,
+    });
+    if found.is_some() || similarity == Similarity::Same || !transfer.is_credit() {
+        return Ok(found);
+    }
+    let mut seen = HashSet::new();
+    let typed =
+        neighbors.into_iter().filter(|candidate| seen.insert(*candidate)).filter_map(|candidate| match candidate {
+            Candidate::Payment(index) => {
+                Some(index).filter(|index| payments[*index].amount < key.1 && is_typed_for(transfer, &payments[*index]))
+            }
+            Candidate::Transfer(_) => None,
+        });
+    let typed: Vec<_> = typed.collect();
+    Ok(has_run_with_sum(typed.iter().map(|index| &payments[*index]), key.1).then(|| Candidate::Payment(typed[0])))
+}
+
+fn mark_duplicate(register: &mut Register, index: usize, candidate: Candidate, payments: &[Payment]) {
+    let (counterpart, label) = candidate.describe_counterpart(register.get_transfers(), payments);
+    let is_outgoing = |index: usize| register.get_transfers()[index].state == TransferState::Outgoing;
+    // An outgoing payment changes no debt, so it may be stored twice.
+    if !matches!(candidate, Candidate::Transfer(other) if is_outgoing(index) && is_outgoing(other)) {
+        register.change_transfer(index).set_duplicate(counterpart, &label);
+    }
+}
+
+/// Marks each unmatched row that has the bank reference and the amount of another row of its file.
+fn mark_repeated_references(register: &mut Register, listed_indexes: &[usize], unmatched_indexes: &[usize]) {
+    let is_unmatched = HashSet::<&usize>::from_iter(unmatched_indexes);
+    let decided_indexes = listed_indexes.iter().filter(|index| !is_unmatched.contains(index));
+    let (mut latest_indexes, mut repeats, transfers) = (HashMap::new(), Vec::new(), register.get_transfers());
+    for &index in decided_indexes.chain(unmatched_indexes).filter(|index| !transfers[**index].rows.is_empty()) {
+        let (transfer, transaction) = (&transfers[index], transfers[index].get_transaction());
+        let Some(reference) = &transaction.bank_reference else { continue };
+        // The transactions of a batch may all have its reference.
+        let key = (reference, &transaction.account, transaction.amount, &transfer.invoices);
+        let other_index = *latest_indexes.entry(key).or_insert(index);
+        let other = &transfers[other_index];
+        if count_days_between(transaction, other.get_transaction()) > MAX_BANK_DELAY_DAYS {
+            latest_indexes.insert(key, index);
+        } else if other_index != index
+            && is_unmatched.contains(&index)
+            && other.duplicate_of != Some(Counterpart::Transfer(transfer.id.clone()))
+        {
+            repeats.push((index, other_index));
+        }
+    }
+    repeats.into_iter().for_each(|(index, other)| mark_duplicate(register, index, Candidate::Transfer(other), &[]));
+}
+
+/// Marks the unmatched credits of a day that add up to what another file shows for that day, as when one of the files
+/// has only the sum of a batch.
+fn mark_sums(register: &mut Register, unmatched_indexes: &[usize], candidates: &Candidates) {
+    let transfers = register.get_transfers();
+    let earlier_indexes = candidates.index.list_candidates().filter_map(|candidate| match candidate {
+        Candidate::Transfer(index) => Some(index),
+        Candidate::Payment(_) => None,
+    });
+    let mut days = HashMap::<Date, [Vec<usize>; 2]>::new();
+    for (side, index) in
+        unmatched_indexes.iter().map(|index| (0, *index)).chain(earlier_indexes.map(|index| (1, index)))
+    {
+        let transfer = &transfers[index];
+        if transfer.is_credit() && !transfer.is_foreign && transfer.duplicate_of.is_none() {
+            days.entry(transfer.get_transaction().booking_date).or_default()[side].push(index);
+        }
+    }
+    let mut pairs = Vec::new();
+    for [new, earlier] in days.values() {
+        let sum_amounts = |indexes: &[usize]| Amount::sum_capped(indexes.iter().map(|index| transfers[*index].amount));
+        let find_total = |totals: &[usize], parts: &[usize]| {
+            let sum = (parts.len() > 1).then(|| sum_amounts(parts))?;
+            totals.iter().copied().find(|index| transfers[*index].amount == sum)
+        };
+        if let Some(total) = find_total(earlier, new) {
+            pairs.extend(new.iter().map(|index| (*index, total)));
+        } else if let Some(total) = find_total(new, earlier) {
+            pairs.extend(earlier.iter().map(|index| (total, *index)));
+        }
+    }
+    pairs.retain(|(index, other)| {
+        let (transfer, other) = (&transfers[*index], &transfers[*other]);
+        share_invoice(&transfer.invoices, &other.invoices) != Some(false)
+            && !transfer.is_listed_beside(other)
+            && !compare_accounts(&transfer.rows[0], &other.rows[0]).1
+    });
+    pairs.dedup_by_key(|(index, _)| *index);
+    pairs.into_iter().for_each(|(index, other)| mark_duplicate(register, index, Candidate::Transfer(other), &[]));
+}

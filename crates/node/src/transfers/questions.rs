@@ -1,0 +1,125 @@
+//! The doubts about a typed payment that only the owner can settle.
+
+use sinbrook_protocol::Amount;
+use sinbrook_protocol::ledger::DocumentKind;
+
+use super::comparison::{Payment, find_duplicate, is_similar_amount, share_invoice};
+use super::defaults::{Draft, find_announcement, has_equal_content, list_parts};
+use super::record::Transfer;
+use super::register::Register;
+use super::typed::PaymentError;
+use crate::calendar::to_civil_date;
+
+/// A payment of more than this multiple of its announcement or its invoices is probably mistyped.
+const MAX_OVERPAYMENT_FACTOR: i64 = 2;
+
+/// Returns the one of `payments` that may record the money of `draft`.
+pub(super) fn find_recorded_payment(
+    register: &mut Register,
+    Draft { payment, transfer_indexes, .. }: &Draft,
+    payments: &[Payment],
+) -> Result<Option<Payment>, PaymentError> {
+    // The statement has shown that a transfer differs from the others, but not from later payments.
+    let unclaimed =
+        (!transfer_indexes.is_empty()).then(|| register.list_unclaimed_payments(payment.date)).transpose()?;
+    let payments = unclaimed.as_deref().unwrap_or(payments);
+    let is_missing =
+        |other: &&Payment| other.is_missing && share_invoice(&other.invoices, &payment.invoices) == Some(true);
+    let missing_amount = Amount::sum_capped(payments.iter().filter(is_missing).map(|other| other.amount));
+    let open_amount = register.sum_invoices(&payment.invoices)?.open_amount - missing_amount;
+    let mut duplicate = find_duplicate(payment, payments, open_amount);
+    if let Some(number) = &payment.announcement {
+        let record = find_announcement(register, number)?;
+        let parts = list_parts(register, &record, payments)?;
+        let total = Amount::sum_capped(parts.iter().map(|part| part.amount)) + payment.amount;
+        duplicate = duplicate.or(parts.last().copied().filter(|_| Some(total) > record.document.get_amount()));
+    }
+    if duplicate.is_none() && transfer_indexes.is_empty() && payment.announcement.is_none() {
+        return find_look_alike(register, payment);
+    }
+    Ok(duplicate.cloned())
+}
+
+/// Returns a payment of about the amount of `payment` whose number differs from its own only in spelling.
+fn find_look_alike(register: &Register, payment: &Payment) -> Result<Option<Payment>, PaymentError> {
+    let mut similar = register.account.find_similar_documents(DocumentKind::Payment, &payment.number)?.into_iter();
+    let Some(other) = similar.find(|other| is_similar_amount(other.amount, payment.amount)) else { return Ok(None) };
+    let document = register.account.find_document(DocumentKind::Payment, &other.number)?;
+    Ok(document.map(|document| {
+        let date = document.get_date().map(to_civil_date).or(other.booking_date);
+        Payment::from_document(&document, date.unwrap_or(register.planner.firm.view.today))
+    }))
+}
+
+/// Fails if the owner must confirm `draft` for another cause than a recorded payment.
+pub(super) fn check_plausibility(register: &Register, draft: &Draft) -> Result<(), PaymentError> {
+    let Draft { payment, announced_amount, transfer_indexes, .. } = draft;
+    let transfers: Vec<_> = transfer_indexes.iter().map(|index| &register.get_transfers()[*index]).collect();
+    if let Some(message) = find_transfer_doubt(register, draft, &transfers)? {
+        return Err(PaymentError::NeedsConfirmation(message));
+    }
+    if register.is_restored {
+        let message = "this node was restored, and has not heard from the other firm's node since, so it does not know \
+                       whether this money is recorded already";
+        return Err(PaymentError::NeedsConfirmation(message.into()));
+    }
+    let expected_amount = announced_amount.unwrap_or(register.sum_invoices(&payment.invoices)?.total);
+    let expected_amount = expected_amount.max(Amount::sum_capped(transfers.iter().map(|transfer| transfer.amount)));
+    if expected_amount > Amount::ZERO && payment.amount.0 > expected_amount.0 * MAX_OVERPAYMENT_FACTOR {
+        let message = format!("amount {} is far above the expected {expected_amount}", payment.amount);
+        return Err(PaymentError::NeedsConfirmation(message));
+    }
+    if payment.announcement.is_none() && !register.has_transfer_entries() {
+        let mut announcements = register.announcements.by_number.values();
+        let is_covered = |invoices: &[String]| share_invoice(invoices, &payment.invoices) != Some(false);
+        if let Some(open) = announcements.find(|open| {
+            open.number == payment.number || (open.held_amount == payment.amount && is_covered(&open.invoices))
+        }) {
+            let message = format!(
+                "the other firm's node has an older release, on which this payment also ends announcement {:?}",
+                open.number
+            );
+            return Err(PaymentError::NeedsConfirmation(message));
+        }
+    }
+    Ok(())
+}
+
+/// Returns why `draft` may not record `transfers` as it is, or may record an open transfer that it does not name.
+fn find_transfer_doubt(
+    register: &Register,
+    Draft { payment, row_limit, .. }: &Draft,
+    transfers: &[&Transfer],
+) -> Result<Option<String>, PaymentError> {
+    let describe_unresolved =
+        |transfer: &Transfer| format!("{} is unresolved: {}", transfer.format_label(), transfer.message);
+    let Some(transfer) = transfers.last() else {
+        let mut open = register.list_open_indexes().into_iter().map(|index| &register.get_transfers()[index]);
+        return Ok(open.find(|other| has_equal_content(other, payment)).map(|other| match other.is_unpaired() {
+            true => format!("{} has the same amount; if it is this money, record that transfer", other.format_label()),
+            false => describe_unresolved(other),
+        }));
+    };
+    let (transaction, label, amount) = (transfer.get_transaction(), transfer.format_label(), payment.amount);
+    let open_amount = Amount::sum_capped(transfers.iter().map(|transfer| transfer.get_open_amount()));
+    let total = register.sum_invoices(&transfer.invoices)?.total;
+    Ok(match (transfers.iter().find(|transfer| !transfer.is_unpaired()), &transaction.ambiguity) {
+        (Some(paired), _) => Some(describe_unresolved(paired)),
+        // Neither is its value in this firm's currency, but a form may have offered them.
+        _ if transfer.is_foreign => [transaction.amount, transfer.amount].contains(&amount).then(|| {
+            let currency = transaction.currency.as_deref().unwrap_or_default();
+            format!("{label} is in {currency}, so check that it pays {amount} {}", register.planner.firm.view.currency)
+        }),
+        _ if amount > row_limit.unwrap_or(open_amount) => Some(format!(
+            "amount {amount} exceeds the {} that is not recorded of {label}",
+            row_limit.unwrap_or(open_amount)
+        )),
+        _ if row_limit.is_some() && amount > open_amount => {
+            Some(format!("{label} also concerns another firm, and this one's share seems to be {open_amount}"))
+        }
+        (_, Some(cause)) if total > Amount::ZERO && amount > total => {
+            Some(format!("amount {amount} exceeds the {total} of the invoices that {label} names, and {cause}"))
+        }
+        _ => None,
+    })
+}
