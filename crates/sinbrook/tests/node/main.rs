@@ -5,6 +5,7 @@ mod api;
 mod backup;
 mod books;
 mod closing_time;
+mod connections;
 mod control;
 mod currencies;
 mod data_directory;
