@@ -318,22 +318,22 @@ fn restore_refuses_a_backup_with_an_inverted_bit() {
     node.stop(Signal::TERM);
     let path = write_backup(&node, "backup");
     let bytes = fs::read(&path).unwrap();
-    let assert_refused = |content: &[u8], index: usize| {
+    let assert_refused = |content: &[u8], indexes: &[usize]| {
         reset_directory(&node, &[]);
         let mut damaged_content = content.to_vec();
-        damaged_content[index] ^= 4;
+        indexes.iter().for_each(|&index| damaged_content[index] ^= 4);
         fs::write(&path, damaged_content).unwrap();
-        assert!(node.run_failing(&["restore", &path]).contains("not an intact Sinbrook backup"), "byte {index}");
+        assert!(node.run_failing(&["restore", &path]).contains("not an intact Sinbrook backup"), "bytes {indexes:?}");
         assert_eq!(read_files(&node), []);
     };
-    (0..bytes.len()).rev().step_by(997).for_each(|index| assert_refused(&bytes, index));
+    (0..bytes.len()).rev().step_by(997).for_each(|index| assert_refused(&bytes, &[index]));
 
-    // An earlier release wrote no checksum. The first match of each amount is in use.
+    // An earlier release wrote no checksum. Only the logs and balances of its backups can be checked.
     let pages = &bytes[..bytes.len() - 32];
     for amounts in [&[123_456][..], &[246_912, -246_912]] {
         let encodings = Vec::from_iter(amounts.iter().map(|&cents| wire::encode(&Amount(cents))));
-        let index = pages.windows(3).position(|window| encodings.iter().any(|encoding| encoding == window));
-        assert_refused(pages, index.unwrap() + 2);
+        let is_amount = |&index: &usize| encodings.iter().any(|encoding| pages[..=index].ends_with(encoding));
+        assert_refused(pages, &Vec::from_iter((0..pages.len()).filter(is_amount)));
     }
     fs::write(&path, pages).unwrap();
     node.run_json(&["restore", &path]);
