@@ -67,6 +67,9 @@ pub enum RunError {
          replace-key --lost-key FIRST_KEY`"
     )]
     OtherOwner,
+    /// The node would book amounts of one currency on trustlines of this other one.
+    #[error("the trustlines have the currency {0}, which cannot change; set currency in config.toml back to it")]
+    OtherCurrency(String),
     /// The ledger cannot be opened.
     #[error(transparent)]
     Store(#[from] StoreError),
@@ -161,6 +164,12 @@ async fn serve_node(data_directory: &Path, directory_lock: File, options: RunOpt
     let (result_sender, engine_result) = oneshot::channel();
     thread::Builder::new().name("engine".into()).spawn(move || result_sender.send(engine.run()))?;
     let _boost = ThreadPriority::get_current().start_boost();
+
+    let currency = config.currency.clone();
+    handle.update(|node| node.set_currency(currency)).await;
+    if let Some(currency) = handle.look_up(Node::find_replaced_currency).await {
+        return Err(RunError::OtherCurrency(currency));
+    }
 
     let (now, written_off) = (handle.read_time(), contacts.get());
     handle.update(move |node| written_off.exclude_write_offs(node, now)).await;

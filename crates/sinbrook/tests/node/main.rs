@@ -1,6 +1,7 @@
 //! Tests of real node processes, through the command line and the HTTP API.
 
 mod acceptances;
+mod answers;
 mod api;
 mod backup;
 mod books;
