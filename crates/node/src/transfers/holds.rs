@@ -13,6 +13,7 @@ use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind, HoldReason
 
 use super::record::{Transfer, TransferState, hash_text};
 use super::register::Register;
+use super::verification::LOST_MESSAGE_END;
 
 const HOLD_NUMBER_PREFIX: &str = "unmatched transfer ";
 
@@ -191,22 +192,21 @@ fn plan_hold(
 }
 
 /// Returns an unused number for a hold of `transfer` on `invoice`, unless the owner has released such a hold. Release
-/// 0.3 numbered them by `invoice_index`.
+/// 0.3 numbered them by `invoice_index`, and itself released that of a transfer whose payment was then lost.
 fn choose_number(
     register: &Register,
     transfer: &Transfer,
     invoice: &str,
     invoice_index: usize,
 ) -> Result<Option<String>, ReportError> {
-    let mut number = String::new();
-    for stem in
-        [format!("{HOLD_NUMBER_PREFIX}{} {}", transfer.id, invoice_index + 1), format_stem(&transfer.id, invoice)]
-    {
+    let (mut number, own_stem) = (String::new(), format_stem(&transfer.id, invoice));
+    for stem in [format!("{HOLD_NUMBER_PREFIX}{} {}", transfer.id, invoice_index + 1), own_stem.clone()] {
         for count in 1.. {
             number = format!("{stem}.{count}");
             let Some(hold) = register.account.find_document(DocumentKind::Hold, &number)? else { break };
             if hold.get_named_invoices() == [invoice]
                 && !transfer.released_holds.contains(&number)
+                && (stem == own_stem || !transfer.message.ends_with(LOST_MESSAGE_END))
                 && register.account.find_document(DocumentKind::Release, &number)?.is_some()
             {
                 return Ok(None);

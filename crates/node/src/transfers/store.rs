@@ -290,21 +290,34 @@ fn open_connection(data_directory: &Path) -> Result<Connection> {
     Ok(connection)
 }
 
-/// Opens the store with `backup_path` attached as `backup`.
-fn attach_backup(data_directory: &Path, backup_path: &Path) -> Result<Connection> {
-    let connection = open_connection(data_directory)?;
+fn attach_backup(connection: Connection, backup_path: &Path) -> Result<Connection> {
     connection.execute("ATTACH CAST(? AS TEXT) AS backup", [backup_path.as_os_str().as_encoded_bytes()])?;
     connection.execute_batch("PRAGMA backup.journal_mode = OFF")?;
     Ok(connection)
 }
 
-/// Adds the transfers of `data_directory` to the database at `backup_path`.
+/// Returns the SQL of `format_sql` for each table of the store that the database of `connection` has.
+fn format_table_sql(connection: &Connection, format_sql: fn(&str) -> String) -> Result<String> {
+    let format_existing =
+        |table| Ok(if connection.table_exists(Some("main"), table)? { format_sql(table) } else { String::new() });
+    TABLE_NAMES.into_iter().map(format_existing).collect()
+}
+
+/// Adds the transfers of `data_directory` to the database at `backup_path`. It converts nothing, because the node may
+/// still run the previous release.
 pub fn back_up_transfers(data_directory: &Path, backup_path: &Path) -> Result<()> {
     if !TransferStore::has_file(data_directory) {
         return Ok(());
     }
-    let sql = TABLE_NAMES.map(|table| format!("CREATE TABLE backup.{table} AS SELECT * FROM main.{table};"));
-    Ok(attach_backup(data_directory, backup_path)?.execute_batch(&format!("BEGIN; {} COMMIT", sql.concat()))?)
+    let connection = attach_backup(Connection::open(data_directory.join(FILE_NAME))?, backup_path)?;
+    connection.execute_batch("BEGIN")?;
+    let version = connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
+    if version > FORMAT_VERSION {
+        return Err(TransferStoreError::NewerFormat(version));
+    }
+    let sql =
+        format_table_sql(&connection, |table| format!("CREATE TABLE backup.{table} AS SELECT * FROM main.{table};"))?;
+    Ok(connection.execute_batch(&format!("{sql} COMMIT"))?)
 }
 
 /// Moves the transfers of the copy of a backup at `backup_path` to `data_directory`. Either store may be the older one,
@@ -319,12 +332,9 @@ pub fn restore_transfers(backup_path: &Path, data_directory: &Path) -> Result<()
             DELETE FROM main.transfers WHERE state = 0 AND id IN (SELECT id FROM backup.transfer_rows)
                 AND id NOT IN (SELECT id FROM backup.transfers WHERE state = 0);";
     }
-    for table in TABLE_NAMES {
-        if backup.table_exists(None, table)? {
-            sql +=
-                &format!("INSERT OR IGNORE INTO main.{table} SELECT * FROM backup.{table}; DROP TABLE backup.{table};");
-        }
-    }
+    sql += &format_table_sql(&backup, |table| {
+        format!("INSERT OR IGNORE INTO main.{table} SELECT * FROM backup.{table}; DROP TABLE backup.{table};")
+    })?;
     drop(backup);
-    run_conversion(&attach_backup(data_directory, backup_path)?, &sql)
+    run_conversion(&attach_backup(open_connection(data_directory)?, backup_path)?, &sql)
 }

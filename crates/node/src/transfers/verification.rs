@@ -16,6 +16,8 @@ use super::register::{Register, get_document_kind};
 use super::rows::compare_transfers;
 use crate::calendar::to_civil_date;
 
+pub(super) const LOST_MESSAGE_END: &str = " was not saved";
+
 /// How far a document of this firm has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Progress {
@@ -106,7 +108,7 @@ impl Register<'_, '_> {
         transfer.parts.retain(|part| !is_lost(part));
         (transfer.state, transfer.deduction) = (TransferState::Open, None);
         if transfer.is_unpaired() {
-            transfer.message = format!("its document {:?} was not saved", lost_numbers[0]);
+            transfer.message = format!("its document {:?}{LOST_MESSAGE_END}", lost_numbers[0]);
         }
         if let Some(former_id) = transfer.former_trustline_id.take().filter(|_| transfer.parts.is_empty()) {
             transfer.trustline_id = former_id;

@@ -1,13 +1,9 @@
 //! The saved documents that a transaction is compared with, apart from the invoices that it names.
 
-use std::ops::RangeInclusive;
-
 use jiff::civil::Date;
 use rusqlite::params;
-use sinbrook_protocol::{Amount, LinkId};
 
 use super::statement::BankTransaction;
-use crate::calendar::to_protocol_date;
 use crate::import::firm::Firm;
 use crate::import::preview::Account;
 use crate::numbers::get_number_key;
@@ -17,27 +13,11 @@ use crate::report::receivables::Receivable;
 use crate::sql::query_rows;
 
 impl Firm<'_> {
-    /// Returns the trustline, the amount and the number of the saved payments with one of `amounts` that may record money
-    /// of one of `dates`.
-    pub fn list_payments_by_amount(
-        &self,
-        amounts: RangeInclusive<Amount>,
-        dates: RangeInclusive<Date>,
-    ) -> Result<Vec<(LinkId, Amount, String)>, ReportError> {
-        // A payment without a value date may have been typed after its return.
-        let sql = "SELECT id >> 40, amount, number FROM items INDEXED BY payments_by_time
-                   WHERE kind = 2 AND id >> 40 IN (SELECT value FROM json_each(?1)) AND booked_at >= ?2 AND direction = 0
-                   AND amount BETWEEN ?3 AND ?4 AND ifnull(issue_date, ?5) BETWEEN ?5 AND ?6
-                   ORDER BY amount DESC, booked_at DESC LIMIT 64";
-        let snapshot = self.receivables.snapshot;
-        let links =
-            serde_json::to_string(&Vec::from_iter(snapshot.trustlines.iter().map(|trustline| trustline.link.0)))?;
-        let [first_date, last_date] = [*dates.start(), *dates.end()].map(to_protocol_date);
-        let first_time = (dates.start().duration_since(Date::constant(1970, 1, 1)).as_micros()) as i64;
-        let parameters = params![links, first_time, amounts.start().0, amounts.end().0, first_date.0, last_date.0];
-        Ok(query_rows(&snapshot.connection, sql, parameters, |row| {
-            Ok((LinkId(row.get(0)?), Amount(row.get(1)?), row.get(2)?))
-        })?)
+    /// Returns the payments of all trustlines that were saved on `first_date` or later.
+    pub fn list_all_payments(&self, first_date: Date) -> Result<Vec<Receivable>, ReportError> {
+        let trustlines = self.receivables.snapshot.trustlines.iter();
+        let payments = trustlines.map(|trustline| self.receivables.list_payments(trustline.link, first_date));
+        Ok(payments.collect::<Result<Vec<_>, _>>()?.concat())
     }
 }
 

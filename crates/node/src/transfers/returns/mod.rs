@@ -1,33 +1,34 @@
 //! Pairs a debit with the credit that it may return, in whichever order their files arrive.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+mod attribution;
+mod statuses;
+
+use std::collections::HashMap;
 use std::ops::RangeInclusive;
 
+pub(super) use attribution::attribute_returns;
 use jiff::ToSpan;
 use jiff::civil::Date;
 use sinbrook_books::import::Account;
-use sinbrook_books::import::bank::{Attribution, BankStatement, BankTransaction, list_clear_number_keys};
+use sinbrook_books::import::bank::BankTransaction;
 use sinbrook_books::report::ReportError;
 use sinbrook_books::table::normalize_keyword;
+use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::DocumentKind;
-use sinbrook_protocol::{Amount, LinkId};
+pub(super) use statuses::{add_cancelled_credits, open_changed_status};
 
 use super::comparison::{
     MAX_BANK_DELAY_DAYS, Payment, count_days, is_similar_amount, is_within_percent, share_invoice,
 };
 use super::index::{Candidate, CandidateIndex};
-use super::record::{
-    Counterpart, NO_TRUSTLINE, RETURN_NUMBER_PREFIX, StatementRow, Transfer, TransferState, describe_content,
-};
-use super::register::{Planner, Register};
+use super::record::{Counterpart, NO_TRUSTLINE, RETURN_NUMBER_PREFIX, Transfer, TransferState};
+use super::register::Register;
 use super::rows::get_day_distance;
 
 /// A payer can have a SEPA direct debit refunded for eight weeks.
 pub(super) const MAX_RETURN_DELAY_DAYS: i64 = 60;
 /// The largest charge of a return that only its amount connects with a credit.
 const MAX_UNNAMED_CHARGE_PERCENT: i64 = 2;
-/// The credits of its own file with which a debit is compared, which keeps the time of an import linear.
-const MAX_COMPARED_CREDITS: usize = 1000;
 pub(super) const UNPAIRED_RETURN_MESSAGE: &str =
     "a payment was returned that no imported statement or recent payment shows";
 
@@ -41,85 +42,6 @@ fn has_same_party(first: &BankTransaction, second: &BankTransaction) -> bool {
     normalize_keyword(&first.counterparty) == normalize_keyword(&second.counterparty)
 }
 
-/// Gives a debit to the trustlines of the credits and the payments that it may return, if its own party and text lead
-/// to none, or if the owner has recorded that credit at another firm. Returns for each of `transactions` whether it is a
-/// return that only its amount connects with any, so that a later credit may fit it as well.
-pub(super) fn attribute_returns(
-    planner: &Planner,
-    transactions: &[BankTransaction],
-    attributions: &mut [Vec<(LinkId, Attribution)>],
-) -> Result<Vec<bool>, ReportError> {
-    let (mut credits, mut are_vague) = (BTreeMap::<_, Vec<_>>::new(), vec![false; transactions.len()]);
-    for (credit, parts) in transactions.iter().zip(&*attributions).filter(|(credit, _)| credit.amount > Amount::ZERO) {
-        credits.entry(credit.amount).or_default().extend(parts.first().map(|(link, _)| (*link, credit)));
-    }
-    let first_date = transactions.iter().map(|transaction| transaction.value_date).min().unwrap_or_default();
-    let moved = planner.store.list_moved(first_date.saturating_sub(MAX_RETURN_DELAY_DAYS.days()))?;
-    for (index, debit) in transactions.iter().enumerate().filter(|(_, debit)| debit.amount < Amount::ZERO) {
-        let parts = &mut attributions[index];
-        let ids: Vec<_> = parts.iter().map(|(link, _)| planner.firm.get_trustline_id(*link)).collect();
-        let is_returned = |credit: &&Transfer| {
-            let transaction = credit.get_transaction();
-            ids.iter().any(|id| credit.was_listed_on(*id))
-                && get_return_dates(debit).contains(&transaction.value_date)
-                && match debit.is_reversal {
-                    true => has_returned_amount(debit.amount.abs(), transaction.amount),
-                    false => get_returned_amounts(debit).contains(&transaction.amount),
-                }
-        };
-        let mut links: BTreeSet<_> =
-            moved.iter().filter(is_returned).filter_map(|credit| planner.firm.find_link(credit.trustline_id)).collect();
-        if !links.is_empty() {
-            // The payer may also have a credit of that amount that has stayed with it.
-            let (own_links, _) = find_returned_links(planner, debit, &credits)?;
-            parts.retain(|(link, _)| own_links.contains(link) && !links.contains(link));
-        } else if parts.is_empty() && debit.is_reversal {
-            (links, are_vague[index]) = find_returned_links(planner, debit, &credits)?;
-        }
-        parts.extend(
-            links.into_iter().map(|link| (link, Attribution { amount: debit.amount.abs(), ..Attribution::default() })),
-        );
-    }
-    Ok(are_vague)
-}
-
-/// Returns the dates of the credits that `debit` may return.
-fn get_return_dates(debit: &BankTransaction) -> RangeInclusive<Date> {
-    let date = debit.booking_date.max(debit.value_date);
-    date.saturating_sub(MAX_RETURN_DELAY_DAYS.days())..=date
-}
-
-/// Returns the trustlines of the credits and payments that fit `debit` best, and whether its text names none of them.
-/// `listed_credits` are those of its own file, by amount.
-fn find_returned_links(
-    planner: &Planner,
-    debit: &BankTransaction,
-    listed_credits: &BTreeMap<Amount, Vec<(LinkId, &BankTransaction)>>,
-) -> Result<(BTreeSet<LinkId>, bool), ReportError> {
-    let (amounts, dates) = (get_returned_amounts(debit), get_return_dates(debit));
-    let stored = planner.store.list_by_amount(amounts.clone(), dates.clone())?;
-    let stored = stored
-        .iter()
-        .filter_map(|credit| Some((planner.firm.find_link(credit.trustline_id)?, credit.get_transaction())));
-    let listed = listed_credits.range(amounts.clone()).rev().flat_map(|(_, credits)| credits.iter().copied());
-    let credits = listed.take(MAX_COMPARED_CREDITS).chain(stored).filter(|(_, credit)| {
-        dates.contains(&credit.value_date) && (debit.is_anonymous() || has_same_party(debit, credit))
-    });
-    let mut candidates: Vec<_> =
-        credits.map(|(link, credit)| (link, credit.amount, credit.reference.clone())).collect();
-    if debit.is_anonymous() {
-        candidates.extend(planner.firm.list_payments_by_amount(amounts, dates)?);
-    }
-    let mut keys = list_clear_number_keys(&debit.reference);
-    keys.retain(|key| key.contains(char::is_numeric));
-    let rate_candidate = |(link, amount, text): (LinkId, Amount, String)| {
-        ((!keys.is_disjoint(&list_clear_number_keys(&text)), amount == debit.amount.abs()), link)
-    };
-    let rated: Vec<_> = candidates.into_iter().map(rate_candidate).collect();
-    let best_rating = rated.iter().map(|(rating, _)| *rating).max().unwrap_or_default();
-    Ok((rated.into_iter().filter(|(rating, _)| *rating == best_rating).map(|(_, link)| link).collect(), !best_rating.0))
-}
-
 /// Returns whether `text` names an invoice of the peer or an announcement of this firm, as this firm's payments do.
 pub(super) fn names_payable(account: &Account, text: &str) -> Result<bool, ReportError> {
     for word in text.split([' ', ',', ';']).chain([text]).filter(|word| word.contains(char::is_numeric)) {
@@ -130,75 +52,6 @@ pub(super) fn names_payable(account: &Account, text: &str) -> Result<bool, Repor
         }
     }
     Ok(false)
-}
-
-/// Moves each cancelled credit that an earlier file showed as booked to the items of `statement`, as that file had it.
-pub(super) fn add_cancelled_credits(planner: &Planner, statement: &mut BankStatement) -> Result<(), ReportError> {
-    if statement.cancelled.is_empty() {
-        return Ok(());
-    }
-    // A file may list a failed attempt beside the successful one.
-    let mut contents: HashSet<_> = statement.items.iter().map(describe_content).collect();
-    let mut moved_rows = HashSet::new();
-    for cancelled in std::mem::take(&mut statement.cancelled) {
-        let (amount, date) = (cancelled.amount, cancelled.value_date);
-        let stored = planner.store.list_by_amount(amount..=amount + Amount(amount.0 / 10), date..=date)?;
-        let rows = stored.iter().filter(|credit| credit.document.is_some()).flat_map(|credit| &credit.rows);
-        let is_same = |booked: &&BankTransaction| {
-            (booked.amount, &booked.reference, &booked.bank_reference)
-                == (amount, &cancelled.reference, &cancelled.bank_reference)
-                && has_same_party(booked, &cancelled)
-        };
-        let booked = rows.map(|row| &row.transaction).find(is_same);
-        if let Some(booked) = booked.filter(|booked| contents.insert(describe_content(booked))) {
-            moved_rows.insert(cancelled.row);
-            statement.items.push(BankTransaction {
-                row: cancelled.row,
-                ambiguity: cancelled.ambiguity,
-                ..booked.clone()
-            });
-        }
-    }
-    statement.skipped.retain(|item| !moved_rows.contains(&item.row));
-    Ok(())
-}
-
-/// Returns the index of the transfer at `index`, or of an open debit if `transaction` doubts that this booked credit
-/// has stood.
-pub(super) fn open_changed_status(
-    register: &mut Register,
-    index: usize,
-    transaction: &BankTransaction,
-) -> Result<usize, ReportError> {
-    let credit = &register.get_transfers()[index];
-    let is_new_doubt = credit.document.is_some()
-        && credit.is_credit()
-        && credit.trustline_id == register.account.id
-        && credit.get_transaction().ambiguity.is_none();
-    let Some(cause) = transaction.ambiguity.as_ref().filter(|_| is_new_doubt) else { return Ok(index) };
-    let (row, credit_id, label) = (credit.rows[0].clone(), credit.id.clone(), credit.format_label());
-    let transaction =
-        BankTransaction { amount: -row.transaction.amount, charge: Amount::ZERO, is_reversal: true, ..row.transaction };
-    let row = StatementRow { key: format!("status {}", row.key), transaction, ..row };
-    let mut debit = Transfer { invoices: credit.invoices.clone(), ..Transfer::new(credit.trustline_id, row) };
-    let is_paired = credit.reversal.is_some();
-    if let Some(debit_index) = register.find_transfer(&debit.id)? {
-        return Ok(if register.get_transfers()[debit_index].state == TransferState::Open {
-            debit_index
-        } else {
-            index
-        });
-    }
-    if is_paired || register.planner.store.has_known_id(&debit.id)? {
-        return Ok(index);
-    }
-    debit.reversal = Some(Counterpart::Transfer(credit_id));
-    debit.message = format!("{label} is booked, but in a later file {cause}, so it may have been returned");
-    register.change_transfer(index).reversal = Some(Counterpart::Transfer(debit.id.clone()));
-    let debit_index = register.add_transfer(debit);
-    register.change_transfer(debit_index);
-    register.verify_documents(debit_index)?;
-    Ok(debit_index)
 }
 
 /// Notes in each of `payments` the date of a debit or a return invoice that may have undone it.
