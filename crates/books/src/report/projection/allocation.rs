@@ -2,8 +2,8 @@
 
 use rusqlite::{Connection, Result, params};
 use sinbrook_protocol::ledger::{
-    self, Applied, Document, DocumentBody, DocumentKey, DocumentRecord, Entry, History, HoldId, HoldReason, ItemEvent,
-    Operation, Position, Queue, Row, Side, TrustlineState,
+    self, Applied, Document, DocumentBody, DocumentKey, DocumentKind, DocumentRecord, Entry, History, HoldId,
+    HoldReason, ItemEvent, Operation, Position, Queue, Row, Side, TrustlineState,
 };
 use sinbrook_protocol::{Amount, LinkId};
 
@@ -191,6 +191,8 @@ impl Recorder<'_> {
             return Ok(());
         }
         invoice.credited_amount += settled_part;
+        let number = invoice.number.clone();
+        self.record_invoice_event(HistoryEventKind::Invoice, &number, self.id, settled_part)?;
         self.record_invoice_event(HistoryEventKind::CreditNote, &self.get_number(), self.get_id(sequence), settled_part)
     }
 
@@ -205,10 +207,27 @@ impl Recorder<'_> {
             // A bilateral set-off pays one invoice of each side.
             None if item.creditor == self.own_side => self.count_set_off(None, amount)?,
             Some(ItemKind::Lift) if source != Some(self.id) => self.count_set_off(None, Amount::ZERO)?,
-            Some(ItemKind::CreditNote) => self.load_item(item.id.sequence)?.credited_amount += amount,
+            Some(ItemKind::CreditNote) if self.is_corrected_by(item, source)? => {
+                self.load_item(item.id.sequence)?.credited_amount += amount;
+            }
             _ => {}
         }
         self.record_allocation(source.unwrap_or(EntryId::BILATERAL), item, amount)
+    }
+
+    /// Returns whether `credit_note` names `invoice` or none. What is left of it after another invoice merely pays this.
+    fn is_corrected_by(&mut self, invoice: &ledger::Item, credit_note: Option<EntryId>) -> Result<bool> {
+        let document = match (credit_note.filter(|id| *id != self.id), &self.entry.operation) {
+            (Some(id), _) => {
+                let number = self.load_item(id.get_sequence())?.number.clone();
+                let key = DocumentKey { issuer: invoice.creditor, kind: DocumentKind::CreditNote, number };
+                self.find_document(&key).map(|record| record.document)
+            }
+            (None, Operation::Document(document)) => Some(document.clone()),
+            (None, _) => None,
+        };
+        let number = &self.load_item(invoice.id.sequence)?.number;
+        Ok(document.is_none_or(|document| document.get_named_invoices().iter().all(|named| named == number)))
     }
 
     fn record_allocation(&self, source: EntryId, item: &ledger::Item, amount: Amount) -> Result<()> {
@@ -263,8 +282,8 @@ impl Recorder<'_> {
         execute_statement(self.connection, sql, row)
     }
 
-    /// Adds an event that leaves the remainder as it is to the history of `invoice`. `number` is that of the hold or
-    /// credit note, or of the approved invoice.
+    /// Adds an event that leaves the remainder as it is to the history of `invoice`, which may also be a credit note.
+    /// `number` is that of the hold or credit note, or of the approved or corrected invoice.
     fn record_invoice_event(
         &self,
         kind: HistoryEventKind,
