@@ -286,15 +286,20 @@ fn print_report(report: &Value, columns: &[&str]) -> io::Result<()> {
 /// Returns a line for each command that may settle the held part of `item`.
 fn list_settlement_commands(item: &Value) -> Vec<String> {
     let difference = &item["difference"];
-    if item["state"] != "held" || difference.is_null() {
+    if item["state"] != "held" || difference.is_null() || difference["remedy"] == "release" {
         return Vec::new();
     }
     let number = format_cell(item.get("saved_number").unwrap_or(&item["number"])).replace('\'', r"'\''");
     let (trustline, amount) = (format_cell(&item["trustline_id"]), format_cell(&difference["amount"]));
     let commands =
         [("payment", "confirm-payment", "REFERENCE --unannounced --amount"), ("credit_note", "credit-note", "NUMBER")];
+    let condition =
+        if difference["remedy"] == "document_unless_set_off" { "  # unless it is a booked set-off" } else { "" };
+    // An accounting program also shows an invoice as paid if a credit note was applied to it.
     (commands.into_iter())
-        .filter(|(kind, ..)| difference["kind"].is_null() || difference["kind"] == *kind)
-        .map(|(_, command, rest)| format!("  sinbrook {command} {trustline} {rest} {amount} --invoice='{number}'\n"))
+        .filter(|(kind, ..)| difference["kind"] != "credit_note" || *kind == "credit_note")
+        .map(|(_, command, rest)| {
+            format!("  sinbrook {command} {trustline} {rest} {amount} --invoice='{number}'{condition}\n")
+        })
         .collect()
 }

@@ -11,6 +11,7 @@ use super::dates::is_date;
 use super::error::{ImportError, MAX_LINE_COUNT};
 use super::field::Field;
 use super::format::FormatOptions;
+use super::layout::ColumnLayout;
 use super::vocabulary::{RowStatus, VOCABULARY, WordList, fold_word};
 use crate::table::{
     Column, DecimalError, Row, Table, TableError, is_blank, is_common_currency_code, is_currency, normalize_keyword,
@@ -103,6 +104,10 @@ impl<'a> ColumnMapping<'a> {
         if names().any(is_value) && names().filter(|name| !self.list_fields(name).is_empty()).count() < 2 {
             return Err(ImportError::NoHeader);
         }
+        if self.options.has_shared_columns {
+            let is_missing = |name| matches!(table.get_column(name), Err(TableError::MissingColumns(_)));
+            self.given_names.retain(|(_, name)| name.is_empty() || !is_missing(name));
+        }
         let mut confirmed_names = parse_pairs(layouts.get(&get_header_key(table.get_header())))?;
         let given_columns = self.list_given_columns(&table);
         confirmed_names.retain(|&(field, name)| {
@@ -170,6 +175,21 @@ impl<'a> ColumnMapping<'a> {
             assigned.extend(candidates.into_iter().map(|(_, column)| (field, column)));
         }
         Ok(assigned)
+    }
+}
+
+/// Fails if none of `layouts` has one of the columns that `options` names.
+pub fn check_shared_columns(options: &FormatOptions, layouts: &[&ColumnLayout]) -> Result<(), ImportError> {
+    let mut names = parse_pairs(options.columns.as_ref())?.into_iter().map(|(_, name)| name);
+    let has_column = |layout: &&ColumnLayout, name: &str| {
+        let position = name.trim_start_matches('#').parse::<usize>();
+        position.is_ok_and(|position| (1..=layout.columns.len()).contains(&position))
+            || layout.columns.iter().any(|column| normalize_keyword(&column.name) == normalize_keyword(name))
+    };
+    let has_table = layouts.iter().any(|layout| !layout.columns.is_empty());
+    match names.find(|name| has_table && !name.is_empty() && !layouts.iter().any(|layout| has_column(layout, name))) {
+        Some(name) => Err(ImportError::Option(format!("columns: no file has a column {name:?}"))),
+        None => Ok(()),
     }
 }
 

@@ -38,6 +38,9 @@ pub struct FormatOptions {
     /// What the node remembers.
     #[serde(skip)]
     pub confirmed_layouts: ConfirmedLayouts,
+    /// Several files share `columns`, so a name applies only to those that have it.
+    #[serde(skip)]
+    pub has_shared_columns: bool,
     /// The currency of the amounts that name none.
     #[serde(skip)]
     pub default_currency: Option<String>,

@@ -30,6 +30,7 @@ mod state_copy;
 mod vocabulary;
 mod xml;
 
+pub use columns::check_shared_columns;
 pub use compare::{CompareOptions, Difference, ImportReport, ImportedItem, compare_files};
 pub use dates::DateOrder;
 pub use deductions::{DEDUCTION_NUMBER_PREFIX, Deduction};

@@ -8,7 +8,7 @@ use sinbrook_protocol::ledger::{DocumentBody, DocumentKind};
 
 use super::comparison::{Comparison, IdentifiedRows, KnownInvoice};
 use super::credits::spread_amount;
-use super::report::{Difference, ImportedItem};
+use super::report::{Difference, ImportedItem, Remedy};
 use crate::calendar::to_protocol_date;
 use crate::import::holds::HoldTarget;
 use crate::import::item::{ImportItem, ItemStatus, SettlementKind};
@@ -91,8 +91,8 @@ impl Comparison<'_> {
             )?;
         }
         for mut invoice in invoices {
-            self.check_due_date(&mut invoice)?;
-            self.hold_difference(invoice)?;
+            let remedy = if self.check_due_date(&mut invoice)? { Remedy::Release } else { find_remedy(&invoice) };
+            self.hold_difference(invoice, remedy)?;
         }
         for note in receipt_notes {
             self.account.plan_note(&note, &mut self.findings.submissions)?;
@@ -102,9 +102,10 @@ impl Comparison<'_> {
     }
 
     /// Makes all of `invoice` a difference while the file has a later due date than the one by which it would be set off.
-    fn check_due_date(&self, invoice: &mut KnownInvoice) -> Result<(), ReportError> {
+    /// Returns whether it did.
+    fn check_due_date(&self, invoice: &mut KnownInvoice) -> Result<bool, ReportError> {
         let is_relevant = |date: &Date| *date > self.firm.view.today && self.account.waits_for_due_dates();
-        let Some(date) = invoice.row.item.due_date.filter(is_relevant) else { return Ok(()) };
+        let Some(date) = invoice.row.item.due_date.filter(is_relevant) else { return Ok(false) };
         let document = self.account.find_document(DocumentKind::Invoice, &invoice.saved.number)?;
         if let Some(DocumentBody::Invoice { issue_date, due_date, .. }) = document.map(|document| document.body)
             && due_date.or(issue_date) < Some(to_protocol_date(date))
@@ -113,11 +114,12 @@ impl Comparison<'_> {
             invoice.difference = invoice.saved.remainder;
             invoice.cause =
                 Some(format!("the file moves its due date to {date} (from then on, --release ends the hold)"));
+            return Ok(true);
         }
-        Ok(())
+        Ok(false)
     }
 
-    fn hold_difference(&mut self, invoice: KnownInvoice) -> Result<(), ReportError> {
+    fn hold_difference(&mut self, invoice: KnownInvoice, remedy: Remedy) -> Result<(), ReportError> {
         let KnownInvoice { row, saved, restored_parts, difference, cause, .. } = invoice;
         let amount = difference.min(saved.remainder);
         self.update_holds(row, &saved, &restored_parts, amount)?;
@@ -136,16 +138,17 @@ impl Comparison<'_> {
         if amount == Amount::ZERO {
             return Ok(());
         }
-        let kind = row.item.settlement.filter(|_| cause.is_none() && !row.is_refused());
+        // QuickBooks voids an invoice by setting its total to zero.
+        let is_void = row.item.has_open_amount && row.item.total == Some(Amount::ZERO);
+        let kind = if is_void { Some(SettlementKind::CreditNote) } else { row.item.settlement };
+        let kind = kind.filter(|_| cause.is_none() && !row.is_refused());
         let cause = cause.unwrap_or_else(|| match &row.item.status {
             ItemStatus::Open => format!("the file has {} open", row.item.amount),
             ItemStatus::Closed(reason) | ItemStatus::Unclear(reason) => reason.clone(),
         });
-        let message = format!(
-            "the node has {} open, but {cause}; {amount} is held until a payment or a credit note names the invoice",
-            saved.remainder
-        );
-        (row.difference, row.outcome.error) = (Some(Difference { amount, kind }), None);
+        let end = if remedy == Remedy::Release { "" } else { " until a payment or a credit note names the invoice" };
+        let message = format!("the node has {} open, but {cause}; {amount} is held{end}", saved.remainder);
+        (row.difference, row.outcome.error) = (Some(Difference { amount, kind, remedy }), None);
         row.outcome.set_state(ImportState::Held, message);
         Ok(())
     }
@@ -205,7 +208,7 @@ impl Comparison<'_> {
             row.outcome.submission_index =
                 self.account.plan_import_hold(&target, amount, &mut self.findings.submissions)?;
         }
-        row.difference = Some(Difference { amount, kind: Some(SettlementKind::CreditNote) });
+        row.difference = Some(Difference { amount, kind: Some(SettlementKind::CreditNote), remedy: Remedy::Document });
         row.outcome.set_state(ImportState::Held, format!("a refused credit note may lower it, so {amount} is held"));
         self.findings.unlisted_rows.extend((amount > Amount::ZERO).then_some(row));
         Ok(())
@@ -234,5 +237,16 @@ impl Comparison<'_> {
             invoice.reductions.retain(|reduction| reduction.amount > Amount::ZERO);
         }
         Ok(())
+    }
+}
+
+/// A difference beyond the gap between the two open amounts assumes that the file lacks a set-off of `invoice`.
+fn find_remedy(KnownInvoice { row, saved, reductions, difference, .. }: &KnownInvoice) -> Remedy {
+    let has_set_off = reductions.iter().any(|reduction| reduction.source.is_none());
+    let open_amount = if row.item.status == ItemStatus::Open { row.item.amount } else { Amount::ZERO };
+    if has_set_off && *difference > saved.remainder - open_amount {
+        Remedy::DocumentUnlessSetOff
+    } else {
+        Remedy::Document
     }
 }

@@ -34,6 +34,22 @@ pub struct Difference {
     pub amount: Amount,
     /// The document that would settle it. It is null if the file does not show the cause.
     pub kind: Option<SettlementKind>,
+    /// What ends its hold.
+    #[serde(default)]
+    pub remedy: Remedy,
+}
+
+/// What ends the hold of a difference.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Remedy {
+    /// A payment or a credit note of its amount.
+    #[default]
+    Document,
+    /// The same, unless it is a set-off that the accounting program has booked. A document would count that twice.
+    DocumentUnlessSetOff,
+    /// An import with `release`, from the new due date on. The amount is still owed.
+    Release,
 }
 
 /// A document of a file, with its result.

@@ -11,7 +11,7 @@ pub(super) use posting::{Report, build_plan, run_import};
 use serde::Deserialize;
 use sinbrook_books::import::{
     ColumnLayout, CompareOptions, ConfirmedLayouts, FormatOptions, ImportError, ImportReport, MAX_FILE_BYTES,
-    ParsedFile, check_document_count, compare_files, parse_file,
+    ParsedFile, check_document_count, check_shared_columns, compare_files, parse_file,
 };
 use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
@@ -93,7 +93,7 @@ async fn post_import(
 /// Import several files as one
 ///
 /// The body is the files, one after the other. They share the trustlines' limits, and `complete` applies to all of them
-/// together. The limits of size apply to their sum.
+/// together. A name in `columns` applies to the files that have it. The limits of size apply to their sum.
 #[utoipa::path(post, path = "/v1/imports/batch", tag = "documents",
     params(BatchQuery, PreviewQuery, FormatOptions, CompareOptions),
     request_body(content = String, content_type = "application/octet-stream"), responses(
@@ -157,6 +157,7 @@ pub(super) async fn parse_body<T: Send + 'static>(
 fn parse_files(mut bytes: &[u8], file_sizes: &str, format: &FormatOptions) -> Result<Vec<ParsedFile>, ApiError> {
     let size_error =
         ApiError::bad_request(format!("file_sizes is not a list of numbers that add up to {}", bytes.len()));
+    let format = &FormatOptions { has_shared_columns: file_sizes.contains(','), ..format.clone() };
     let (mut files, mut document_count) = (Vec::new(), 0);
     for (size, file_number) in file_sizes.split(',').zip(1..) {
         let file_bytes =
@@ -168,6 +169,9 @@ fn parse_files(mut bytes: &[u8], file_sizes: &str, format: &FormatOptions) -> Re
         document_count += file.count_documents().max(1);
         check_document_count(document_count)?;
         files.push(file);
+    }
+    if format.has_shared_columns {
+        check_shared_columns(format, &Vec::from_iter(files.iter().map(|file| &file.column_layout)))?;
     }
     if bytes.is_empty() { Ok(files) } else { Err(size_error) }
 }
