@@ -170,7 +170,7 @@ fn describe_preview(preview: &Value) -> anyhow::Result<String> {
         ""
     };
     Ok(format!(
-        "Invitation from {name}\n  Public key        {key}\n  You may owe them  {accepted_limit} {currency}\n  \
+        "Invitation from {name}\n  First key         {key} (it identifies the firm, even if replaced)\n  You may owe them  {accepted_limit} {currency}\n  \
          They may owe you  {granted_limit} {currency}\n{set_off}{warning}"
     ))
 }

@@ -289,13 +289,9 @@ impl ExportArguments {
         let is_replaceable = output.symlink_metadata().map_or(true, |metadata| metadata.is_file());
         ensure!(is_replaceable, "--output {} is not a regular file", output.display());
         let mut write_file = || -> io::Result<()> {
-            let output = std::path::absolute(output)?;
-            let output_directory = output.parent().unwrap_or(&output);
-            let mut file = tempfile::NamedTempFile::new_in(output_directory)?;
+            let mut file = tempfile::NamedTempFile::new_in(output.parent().unwrap_or(output))?;
             io::copy(&mut body, &mut file)?;
-            file.as_file().sync_all()?;
-            file.persist(&output)?;
-            std::fs::File::open(output_directory)?.sync_all()
+            Ok(file.persist(output).map(drop)?)
         };
         write_file().with_context(|| format!("cannot export to {}", output.display()))
     }

@@ -17,6 +17,7 @@ use super::imports::PreviewQuery;
 use super::invitations::issue_invitations;
 use super::terms::{LimitChange, SetOffChange, submit_changes};
 use super::{ApiError, AppState, Batch, Json, Path, Query, Receipt, RequestEffect, SaveState};
+use crate::calendar::read_wall_clock;
 use crate::contacts::{Contacts, IssuedInvitation, OmittedLimits, validate_label};
 use crate::invitation::Draft;
 use crate::profile::{build_change, list_pending_changes};
@@ -58,7 +59,9 @@ struct AccountResult {
     is_repeat: bool,
     /// The string to send to that firm.
     invitation: Option<String>,
-    /// The cause of a refusal.
+    /// The firm of the trustline that has the code.
+    peer_name: Option<String>,
+    /// The cause of a refusal, or a warning.
     message: Option<String>,
 }
 
@@ -68,6 +71,7 @@ struct RowEffect {
     /// The trustline or the open invitation had the limits before.
     is_repeat: bool,
     invitation: Option<String>,
+    warning: Option<String>,
 }
 
 pub(super) fn build_router() -> OpenApiRouter<AppState> {
@@ -103,39 +107,67 @@ async fn import_accounts(
     Query(PreviewQuery { dry_run }): Query<PreviewQuery>,
     RawBody(body): RawBody,
 ) -> Result<Json<Batch<AccountResult>>, ApiError> {
-    let rows = parse_limits(&body).map_err(ApiError::invalid)?;
-    rows.iter().try_for_each(|row| validate_label("account_code", &row.account_code)).map_err(ApiError::invalid)?;
     let contacts = state.contacts.get();
     // Codes of an earlier release may differ only in the case of an accented letter, so the exact spelling wins.
     let folded_codes = contacts.account_codes.iter().map(|(id, code)| (fold_case(code), *id));
     let ids: BTreeMap<_, _> =
         folded_codes.chain(contacts.account_codes.iter().map(|(id, code)| (code.clone(), *id))).collect();
-    let find_id = |row: &AccountLimits| ids.get(&row.account_code).or(ids.get(&fold_case(&row.account_code))).copied();
+    let find_code = |code: &str| ids.get(code).or(ids.get(&fold_case(code))).copied();
+    let find_id = |row: &AccountLimits| find_code(&row.account_code);
+    let predecessors = index_unused_invitations(&contacts);
+    let is_known_code = |code: &str| find_code(code).is_some() || predecessors.contains_key(&fold_case(code));
+    let rows = parse_limits(&body, &state.config.currency, &is_known_code).map_err(ApiError::invalid)?;
+    rows.iter().try_for_each(|row| validate_label("account_code", &row.account_code)).map_err(ApiError::invalid)?;
 
     let drafts = build_drafts(&contacts, rows.iter().filter(|row| find_id(row).is_none()));
     let mut invitations = invite_firms(&state, drafts, dry_run).await?.into_iter();
-    let changes = rows.iter().filter_map(|row| Some((find_id(row)?, row.clone()))).collect();
+    let changes: Vec<_> = rows.iter().filter_map(|row| Some((find_id(row)?, row.clone()))).collect();
+    let mut peers = describe_peers(&state, &changes).await;
     let mut receipts = change_limits(&state, changes, dry_run).await.into_iter();
 
     let build_result = |row: AccountLimits| {
         let effect = if find_id(&row).is_some() { receipts.next() } else { invitations.next() };
-        let (effect, message) = match effect.expect("each row has a result") {
-            Ok(effect) => (effect, None),
-            Err(error) => (
-                RowEffect { outcome: AccountOutcome::Refused, is_repeat: false, invitation: None },
-                Some(error.detail.message),
-            ),
-        };
-        let result = if dry_run && effect.is_repeat { AccountOutcome::Unchanged } else { effect.outcome };
-        AccountResult { limits: row, result, is_repeat: effect.is_repeat, invitation: effect.invitation, message }
+        let (peer_name, limit_warning) = peers.remove(&row.account_code).unzip();
+        let RowEffect { outcome, is_repeat, invitation, warning } =
+            effect.expect("each row has a result").unwrap_or_else(|error| RowEffect {
+                outcome: AccountOutcome::Refused,
+                is_repeat: false,
+                invitation: None,
+                warning: Some(error.detail.message),
+            });
+        let result = if dry_run && is_repeat { AccountOutcome::Unchanged } else { outcome };
+        let message = warning.or(limit_warning.flatten());
+        AccountResult { limits: row, result, is_repeat, invitation, peer_name, message }
     };
     Ok(Json(Batch { items: rows.into_iter().map(build_result).collect() }))
 }
 
+/// Returns, by the account code of each of `changes`, the peer's name and the warning about its lower limits.
+async fn describe_peers(
+    state: &AppState,
+    changes: &[(TrustlineId, AccountLimits)],
+) -> BTreeMap<String, (String, Option<String>)> {
+    let changes = changes.to_vec();
+    let describe_all = move |node: &Node| {
+        let describe_peer = |(id, row): (_, AccountLimits)| {
+            let link = node.find_link(id)?;
+            let warning = LimitChange::from(&row).describe_lower_limits(node, link);
+            Some((row.account_code, (node.get_trustline(link).get_peer_name().to_owned(), warning)))
+        };
+        changes.into_iter().filter_map(describe_peer).collect()
+    };
+    state.engine.look_up(describe_all).await
+}
+
+/// Returns the unused invitations by their folded account codes.
+fn index_unused_invitations(contacts: &Contacts) -> BTreeMap<String, &IssuedInvitation> {
+    let unused = contacts.invitations.values().filter(|issued| issued.accepted_by.is_none());
+    unused.filter_map(|issued| Some((issued.get_code_key()?, issued))).collect()
+}
+
 /// Returns the invitation of each row. An empty cell keeps the value of the code's unused invitation.
 fn build_drafts<'a>(contacts: &Contacts, rows: impl Iterator<Item = &'a AccountLimits>) -> Vec<Draft> {
-    let unused = contacts.invitations.values().filter(|issued| issued.accepted_by.is_none());
-    let predecessors: BTreeMap<_, _> = unused.filter_map(|issued| Some((issued.get_code_key()?, issued))).collect();
+    let predecessors = index_unused_invitations(contacts);
     let build_draft = |row: &AccountLimits| {
         let predecessor = predecessors.get(&fold_case(&row.account_code));
         let invitation = predecessor.map(|issued| &issued.invitation);
@@ -150,6 +182,7 @@ fn build_drafts<'a>(contacts: &Contacts, rows: impl Iterator<Item = &'a AccountL
             set_off: SetOffChange::from(row).apply(set_off.unwrap_or(contacts.default_set_off)),
             account_code: Some(row.account_code.clone()),
             label: row.name.clone().or_else(|| predecessor?.label.clone()),
+            request_id: None,
             peer_address: row.peer_address.clone().or_else(|| invitation?.peer_address.clone()),
             expires_at: None,
         }
@@ -168,9 +201,13 @@ async fn invite_firms(
     } else {
         (AccountOutcome::Invited, issue_invitations(state, drafts).await?)
     };
-    let build_effect = |IssuedInvitation { invitation, .. }| {
-        let is_repeat = contacts.invitations.contains_key(&invitation.get_id());
-        RowEffect { outcome, is_repeat, invitation: (!is_preview).then(|| invitation.to_string()) }
+    let (predecessors, now) = (index_unused_invitations(&contacts), read_wall_clock());
+    let build_effect = |issued: IssuedInvitation| {
+        let is_repeat = contacts.invitations.contains_key(&issued.invitation.get_id());
+        let predecessor = issued.get_code_key().and_then(|code| predecessors.get(&code));
+        let warning = (!is_repeat && predecessor.is_some_and(|predecessor| predecessor.is_open(now)))
+            .then(|| "This replaces the open invitation with this code, which then no longer works.".into());
+        RowEffect { outcome, is_repeat, invitation: (!is_preview).then(|| issued.invitation.to_string()), warning }
     };
     Ok(results.into_iter().map(|result| Ok(build_effect(result?))).collect())
 }
@@ -199,7 +236,7 @@ async fn change_limits(
         };
         changes.into_iter().map(build_document).collect()
     };
-    let build_effect = |outcome, is_repeat| RowEffect { outcome, is_repeat, invitation: None };
+    let build_effect = |outcome, is_repeat| RowEffect { outcome, is_repeat, invitation: None, warning: None };
     if is_preview {
         let documents = state.engine.look_up(build_documents).await.into_iter();
         return documents.map(|document| Ok(build_effect(AccountOutcome::WouldChange, document?.is_none()))).collect();

@@ -28,15 +28,20 @@ struct InvitationRequest {
     /// The most that this firm is willing to owe the invited firm. The default is zero.
     #[schema(value_type = Option<String>)]
     accepted_limit: Option<Amount>,
-    /// The sum of its invoices that is approved automatically per day. The default is `accepted_limit`.
+    /// The sum of its invoices that is approved automatically per day. The default is that of an existing trustline,
+    /// and else `accepted_limit`.
     #[schema(value_type = Option<String>)]
     daily_approval_limit: Option<Amount>,
     /// The set-off terms that both firms accept. An omitted field is that of `default_set_off`.
     set_off: Option<SetOffChange>,
-    /// The code that the trustline gets. The invitation replaces an unused one with the same code.
+    /// The code that the trustline gets. The invitation replaces an unused one with the same code. If that is open,
+    /// and has another `label` or lacks this request's `request_id`, the request is refused.
     account_code: Option<String>,
     /// A note of whom it is for, which the invited firm does not see.
     label: Option<String>,
+    /// A unique text of up to 200 bytes. A repeat with it returns the same invitation while that is unused, or replaces
+    /// it if the terms differ.
+    request_id: Option<String>,
     /// One of the invited firm's addresses, which this node dials. It is required if this node has no address.
     peer_address: Option<String>,
     /// The default is 14 days from now.
@@ -126,6 +131,7 @@ struct PreviewRequest {
 struct InvitationPreview {
     /// The name that the inviter gave. Only the way by which the invitation came vouches for it.
     peer_name: String,
+    /// The inviter's first key, which identifies it even if it has replaced that key.
     #[schema(value_type = String)]
     peer_key: PublicKey,
     currency: String,
@@ -135,6 +141,9 @@ struct InvitationPreview {
     /// The most that this firm could owe the inviter.
     #[schema(value_type = String)]
     accepted_limit: Amount,
+    /// This firm's setting on an existing trustline, which stays. Null means `accepted_limit`.
+    #[schema(value_type = Option<String>)]
+    daily_approval_limit: Option<Amount>,
     #[schema(value_type = String, format = DateTime)]
     expires_at: Timestamp,
     /// The terms that will apply: the strictest of the invitation, an existing trustline and this firm's default.
@@ -186,6 +195,7 @@ impl From<InvitationError> for ApiError {
             InvitationError::Refused(_) | InvitationError::Used => {
                 Self::new(StatusCode::GONE, "invitation_refused", error)
             }
+            InvitationError::CodeInUse { .. } => Self::new(StatusCode::CONFLICT, "conflict", error),
             InvitationError::Unreachable(_) => Self::new(StatusCode::UNPROCESSABLE_ENTITY, "unreachable", error),
             InvitationError::Contacts(cause) => cause.into(),
         }
@@ -216,12 +226,13 @@ pub(super) async fn issue_invitations(
 
 /// Make a single-use invitation
 #[utoipa::path(post, path = "/v1/invitations", tag = "invitations", request_body = InvitationRequest,
-    responses((status = 201, body = InvitationItem)))]
+    responses((status = 201, body = InvitationItem),
+    (status = 409, description = "An open invitation for another firm has the account code", body = super::ErrorBody)))]
 async fn create_invitation(
     State(state): State<AppState>,
     Json(request): Json<InvitationRequest>,
 ) -> Result<(StatusCode, Json<InvitationItem>), ApiError> {
-    let InvitationRequest { account_code, label, peer_address, daily_approval_limit, .. } = request;
+    let InvitationRequest { account_code, label, request_id, peer_address, daily_approval_limit, .. } = request;
     let terms = Terms {
         granted_limit: request.granted_limit.unwrap_or_default(),
         accepted_limit: request.accepted_limit.unwrap_or_default(),
@@ -235,6 +246,7 @@ async fn create_invitation(
         set_off,
         account_code,
         label,
+        request_id,
         peer_address,
         expires_at,
     };
@@ -318,6 +330,7 @@ async fn preview_invitation(
         currency: profile.currency,
         granted_limit: terms.granted_limit,
         accepted_limit: terms.accepted_limit,
+        daily_approval_limit: terms.daily_approval_limit,
         expires_at: to_timestamp(expires_at),
         set_off,
         set_off_clause: SET_OFF_CLAUSE,

@@ -70,10 +70,10 @@ impl LimitChange {
         }
     }
 
-    /// Returns the message for this change, once saved, if the peer's side keeps one of its limits lower.
-    fn describe_lower_limits(self, node: &Node, link: LinkId) -> Option<String> {
+    /// Returns a warning if the peer's side keeps one of the limits of this change lower.
+    pub fn describe_lower_limits(self, node: &Node, link: LinkId) -> Option<String> {
         let view = node.get_trustline(link);
-        let peer = view.record.state.parties[view.side.get_opposite()].terms;
+        let peer = Some(&view.record.state.parties[view.side.get_opposite()]).filter(|peer| peer.has_opened())?.terms;
         let limits = [
             ("its debt", self.granted_limit, peer.accepted_limit),
             ("this firm's debt", self.accepted_limit, peer.granted_limit),
@@ -81,7 +81,7 @@ impl LimitChange {
         let lower_limits = limits.into_iter().filter(|&(_, own_limit, peer_limit)| Some(peer_limit) < own_limit);
         let clauses = Vec::from_iter(lower_limits.map(|(debt, _, limit)| format!("{debt} is limited to {limit}")));
         let clauses = Some(clauses.join(", and ")).filter(|text| !text.is_empty())?;
-        Some(format!("Saved. The other firm must raise its side too. Until then, {clauses}."))
+        Some(format!("The other firm must raise its side too. Until then, {clauses}."))
     }
 
     /// Returns the document that makes this change on trustline `id`, or `None` if the saved terms already have it.
@@ -169,8 +169,9 @@ async fn put_limits(
 ) -> Result<Receipt, ApiError> {
     let mut receipt =
         submit_changes(&state, move |node| vec![change.build_document(node, state.links, id)]).await.remove(0)?;
-    if receipt.message.is_none() {
-        receipt.message = state.engine.read(move |node| change.describe_lower_limits(node, node.find_link(id)?)).await;
+    if let Some(warning) = state.engine.read(move |node| change.describe_lower_limits(node, node.find_link(id)?)).await
+    {
+        *receipt.message.get_or_insert("Saved.".into()) += &format!(" {warning}");
     }
     Ok(receipt)
 }

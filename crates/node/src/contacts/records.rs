@@ -18,6 +18,9 @@ pub struct IssuedInvitation {
     pub account_code: Option<String>,
     /// See [`Draft::label`].
     pub label: Option<String>,
+    /// See [`Draft::request_id`].
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub request_id: Option<String>,
     /// The firm that used it.
     pub accepted_by: Option<PublicKey>,
     /// The limits that an existing trustline keeps.
@@ -58,6 +61,14 @@ impl IssuedInvitation {
     /// Returns the account code in the form in which codes are compared.
     pub fn get_code_key(&self) -> Option<String> {
         self.account_code.as_deref().map(fold_case)
+    }
+
+    /// Returns whether it may be for another firm than `successor`, which has the same account code.
+    pub(crate) fn may_have_other_recipient(&self, successor: &Self) -> bool {
+        match (&successor.request_id, self.label.as_deref().zip(successor.label.as_deref())) {
+            (Some(_), _) => self.request_id != successor.request_id,
+            (None, labels) => labels.is_some_and(|(label, other)| fold_case(label) != fold_case(other)),
+        }
     }
 
     /// Returns whether it makes the same offer as `other`, whose relays and default expiry do not count.

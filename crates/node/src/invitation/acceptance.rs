@@ -48,7 +48,7 @@ impl Invitations {
     /// As the invited firm, returns the limits that mirror those of `invitation`.
     ///
     /// A zero may only mean that the inviter gave no limit, so an existing side keeps its own. If the inviter means
-    /// zero, its side enforces that.
+    /// zero, its side enforces that. An existing side also keeps its daily approval limit.
     pub async fn propose_terms(&self, invitation: &Invitation) -> Terms {
         let id = TrustlineId::from_keys(self.own_key, invitation.inviter_key);
         let read_terms = move |node: &Node| node.find_link(id).map(|link| read_own_terms(node, link));
@@ -57,7 +57,7 @@ impl Invitations {
         Terms {
             granted_limit: choose_limit(invitation.terms.accepted_limit, own.granted_limit),
             accepted_limit: choose_limit(invitation.terms.granted_limit, own.accepted_limit),
-            daily_approval_limit: None,
+            daily_approval_limit: own.daily_approval_limit,
         }
     }
 

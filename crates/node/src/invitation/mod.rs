@@ -48,6 +48,17 @@ pub enum InvitationError {
         "this firm has already accepted the invitation, so nothing changed; to reopen the trustline, ask for a new one"
     )]
     Used,
+    /// An open invitation with the account code may be for another firm.
+    #[error(
+        "account_code {account_code:?} belongs to an open invitation{}; revoke that first, or use another code",
+        label.as_ref().map(|label| format!(" for {label:?}")).unwrap_or_default()
+    )]
+    CodeInUse {
+        /// The code, as that invitation spells it.
+        account_code: String,
+        /// The label of that invitation.
+        label: Option<String>,
+    },
     /// Neither firm can dial the other.
     #[error("{0}")]
     Unreachable(String),
@@ -69,6 +80,8 @@ pub struct Draft {
     pub account_code: Option<String>,
     /// A note of whom it is for.
     pub label: Option<String>,
+    /// The client's identifier of its request, which a repeat has too.
+    pub request_id: Option<String>,
     /// See [`Invitation::peer_address`].
     pub peer_address: Option<String>,
     /// The default is 14 days from now.
@@ -92,7 +105,7 @@ pub struct Invitations {
 
 impl Invitations {
     /// Adds an invitation to `contacts` for each of `drafts`. One replaces an unused invitation with the same account
-    /// code, unless both make the same offer.
+    /// code or request id, unless both make the same offer. It is refused if that one may be for another firm.
     pub fn issue_all(
         &self,
         contacts: &mut Contacts,
@@ -113,8 +126,9 @@ impl Invitations {
             let has_default_expiry = draft.expires_at.is_none();
             let mut issued = self.build_invitation(draft, now, created_at)?;
             validate_issued(contacts, &issued, now).map_err(InvitationError::Invalid)?;
-            let predecessor =
-                issued.get_code_key().and_then(|code| contacts.invitations.remove(ids_by_code.get(&code)?));
+            let code_owner = issued.get_code_key().and_then(|code| contacts.invitations.get(ids_by_code.get(&code)?));
+            let predecessor_ids = list_predecessor_ids(contacts, code_owner, &issued, now)?;
+            let predecessors = Vec::from_iter(predecessor_ids.iter().filter_map(|id| contacts.invitations.remove(id)));
             let is_repeated = |predecessor: &IssuedInvitation| {
                 let relays = predecessor.invitation.get_relays();
                 let has_lost_relays = !relays.is_empty()
@@ -122,11 +136,14 @@ impl Invitations {
                     && !relays.iter().any(|relay| connected_relays.contains(relay));
                 predecessor.is_open(now) && predecessor.is_repeated_by(&issued, has_default_expiry) && !has_lost_relays
             };
-            if let Some(predecessor) = predecessor.filter(is_repeated) {
+            if let Some(predecessor) = predecessors.into_iter().find(is_repeated) {
                 // A repeat makes the offer again, so it follows the changes since.
                 let is_superseded = Some(predecessor.created_at) <= last_change;
                 let created_at = if is_superseded { created_at } else { predecessor.created_at };
-                issued = IssuedInvitation { created_at, omitted_limits: issued.omitted_limits, ..predecessor };
+                issued = match issued.request_id {
+                    Some(_) => IssuedInvitation { created_at, invitation: predecessor.invitation, ..issued },
+                    None => IssuedInvitation { created_at, omitted_limits: issued.omitted_limits, ..predecessor },
+                };
             }
             let id = issued.invitation.get_id();
             ids_by_code.extend(issued.get_code_key().map(|code| (code, id.clone())));
@@ -137,7 +154,7 @@ impl Invitations {
     }
 
     fn build_invitation(&self, draft: Draft, now: Time, created_at: Time) -> Result<IssuedInvitation, InvitationError> {
-        let Draft { terms, omitted_limits, set_off, account_code, label, peer_address, expires_at } = draft;
+        let Draft { terms, omitted_limits, set_off, account_code, label, request_id, peer_address, expires_at } = draft;
         let relays = self.peers.watch_own_announcement().borrow().relays.clone();
         if self.profile.address.is_none() && relays.is_empty() && peer_address.is_none() {
             return Err(InvitationError::Unreachable(
@@ -161,6 +178,7 @@ impl Invitations {
             created_at,
             account_code,
             label,
+            request_id,
             accepted_by: None,
             omitted_limits,
             is_change_pending: false,
@@ -238,11 +256,29 @@ struct Opening {
     omitted_limits: OmittedLimits,
 }
 
+/// Returns the ids of the unused invitations that `issued` replaces or repeats. `code_owner` has its account code.
+fn list_predecessor_ids(
+    contacts: &Contacts,
+    code_owner: Option<&IssuedInvitation>,
+    issued: &IssuedInvitation,
+    now: Time,
+) -> Result<Vec<String>, InvitationError> {
+    if let Some(owner) = code_owner.filter(|owner| owner.is_open(now) && owner.may_have_other_recipient(issued)) {
+        let account_code = owner.account_code.clone().unwrap_or_default();
+        return Err(InvitationError::CodeInUse { account_code, label: owner.label.clone() });
+    }
+    let is_same_request =
+        |other: &&IssuedInvitation| other.accepted_by.is_none() && other.request_id == issued.request_id;
+    let original = issued.request_id.as_ref().and_then(|_| contacts.invitations.values().find(is_same_request));
+    Ok(code_owner.into_iter().chain(original).map(|other| other.invitation.get_id()).collect())
+}
+
 fn validate_issued(contacts: &Contacts, issued: &IssuedInvitation, now: Time) -> Result<(), String> {
     if issued.invitation.expires_at <= now {
         return Err(format!("expires_at {} is in the past", to_timestamp(issued.invitation.expires_at)));
     }
     issued.label.iter().try_for_each(|label| validate_label("label", label))?;
+    issued.request_id.iter().try_for_each(|id| validate_label("request_id", id))?;
     issued.account_code.iter().try_for_each(|code| contacts.check_account_code(code, None))?;
     issued.invitation.validate()
 }
