@@ -15,6 +15,8 @@ const READ_TIMEOUT_MS = 20_000;
 const NO_ANSWER = "The node does not answer. Check that it is running.";
 const UNKNOWN_OUTCOME = `${NO_ANSWER} It may have received this; sending it again is harmless.`;
 
+const KEY_REPLACEMENT_KEY = "key_replacement";
+
 let isReadOnly = true;
 
 /** Returns the token of this browser tab, or null before sign-in. */
@@ -24,8 +26,19 @@ export function getToken() {
 
 /** @param {string | null} token */
 export function setToken(token) {
+  sessionStorage.removeItem(KEY_REPLACEMENT_KEY);
   if (token === null) sessionStorage.removeItem(TOKEN_KEY);
   else sessionStorage.setItem(TOKEN_KEY, token);
+}
+
+/** Notes that this tab asks for a new key. If the response is lost, the token stops working without a successor. */
+export function recordKeyReplacement() {
+  sessionStorage.setItem(KEY_REPLACEMENT_KEY, "true");
+}
+
+/** Returns whether this tab has asked for a new key, and has had no new token since. */
+export function hasKeyReplacement() {
+  return sessionStorage.getItem(KEY_REPLACEMENT_KEY) !== null;
 }
 
 /** Asks the node what the token allows. It throws if the node does not answer or refuses the token. */

@@ -2,10 +2,12 @@
 
 const TIME_FORMAT = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "short" });
 
+let ownCurrency = "";
 let moneyFormat = new Intl.NumberFormat();
 
 /** @param {string} currency An ISO 4217 code. Whole amounts of one without decimals are shown without them. */
 export function setCurrency(currency) {
+  ownCurrency = currency;
   const { maximumFractionDigits } = new Intl.NumberFormat(undefined, { style: "currency", currency }).resolvedOptions();
   const trailingZeroDisplay = maximumFractionDigits === 0 ? "stripIfInteger" : "auto";
   moneyFormat = new Intl.NumberFormat(undefined, { minimumFractionDigits: 2, trailingZeroDisplay });
@@ -24,6 +26,11 @@ export function formatCents(cents) {
 /** @param {string} amount A decimal with two places, as the API sends it. */
 export function formatAmount(amount) {
   return formatCents(parseCents(amount));
+}
+
+/** @param {string | null} [currency] A code or symbol. Returns what follows an amount, which is empty for the node's code. */
+export function formatCurrencySuffix(currency) {
+  return currency && currency !== ownCurrency ? ` ${currency}` : "";
 }
 
 /** @param {string} time RFC 3339. */

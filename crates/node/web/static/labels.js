@@ -1,6 +1,6 @@
 // The page's label for each field of the API. Forms and error messages both take them from here.
 
-import { formatKeyword } from "./format.js";
+import { formatAmount, formatKeyword } from "./format.js";
 
 /** @type {Record<string, string>} */
 const LABELS = {
@@ -33,6 +33,8 @@ const REWORDINGS = [
   [/(such as|as in) --/, "for example set --"],
   [/import (it )?again with --/, "choose --"],
   [/a credit_note/, "a credit note"],
+  [/import it as a bank statement/, "import it on the tab “Bank statement”"],
+  [/`sinbrook withdraw` deletes it/, "“Withdraw” under Documents deletes it"],
 ];
 
 /** The options of the command line that take a value. */
@@ -44,6 +46,18 @@ const TOKEN_PATTERN = /"(?:[^"\\]|\\.)*"|`[^`]*`|(?<=^| )--([a-z-]+)|\b([a-z]+(?
 /** @param {string} name A field or query parameter of the API. */
 export function getLabel(name) {
   return LABELS[name] ?? formatKeyword(name);
+}
+
+/** @param {unknown} value */
+function formatSetting(value) {
+  if (value === null) return "empty";
+  if (typeof value === "string") return /^\d+\.\d\d$/.test(value) ? formatAmount(value) : value;
+  return typeof value === "number" ? value : value ? "yes" : "no";
+}
+
+/** @param {object} settings The terms of a trustline by their names in the API. Returns a text for each. */
+export function describeSettings(settings) {
+  return Object.entries(settings).map(([name, value]) => `${getLabel(name)}: ${formatSetting(value)}`);
 }
 
 /**

@@ -1,6 +1,6 @@
 // Signs in, and shows the view that the URL fragment names.
 
-import { canWrite, getJson, getToken, hasErrorCode, loadAccess, setToken } from "./api.js";
+import { canWrite, getJson, getToken, hasErrorCode, hasKeyReplacement, loadAccess, setToken } from "./api.js";
 import { startClickGuard } from "./components/click-guard.js";
 import { createForm } from "./components/form.js";
 import { refreshRegions } from "./components/live-region.js";
@@ -16,6 +16,8 @@ import { createTrustlineView } from "./views/trustline.js";
 import { createTrustlinesView } from "./views/trustlines.js";
 
 const REFRESH_INTERVAL_MS = 3000;
+const KEY_REPLACED_MESSAGE =
+  "The node has replaced your key and your tokens. Sign in with the link that “sinbrook page” prints, and give the new key under Trustlines to each trading partner.";
 
 /** @type {{path: string, label: string, createView: (id?: string) => import("./dom.js").Child[], isWrite?: boolean}[]} */
 const SECTIONS = [
@@ -97,9 +99,15 @@ async function refreshPage() {
   } catch (error) {
     if (token !== getToken()) return;
     if (!hasErrorCode(error, "unauthorized")) return connectionError.replaceChildren(createErrorMessage(error));
+    const message = hasKeyReplacement() ? KEY_REPLACED_MESSAGE : "The node does not accept this token.";
     setToken(null);
-    showSignIn("The node does not accept this token.");
+    closeDialogs();
+    showSignIn(message);
   }
+}
+
+function closeDialogs() {
+  for (const dialog of document.querySelectorAll("dialog")) dialog.close();
 }
 
 function handleNavigation() {
@@ -108,7 +116,7 @@ function handleNavigation() {
     setToken(linkToken || null);
     history.replaceState(null, "", "#/");
   }
-  for (const dialog of document.querySelectorAll("dialog")) dialog.close();
+  closeDialogs();
   shownHash = null;
   main.replaceChildren();
   if (getToken() === null) showSignIn();

@@ -53,7 +53,7 @@ test("lets only the supplier release its hold on a receivable", async () => {
   await mill.clickButton("Release");
   await mill.waitForText("dl", "Can be set off now400.00");
   await mill.sendDocument("Dispute", { "Your reference": "D-1", Amount: "900", "Invoice numbers": "M-1" });
-  await mill.waitForText(".toast", "Dispute D-1 is recorded at both firms. It holds 400.00.");
+  await mill.waitForText(".toast", "Dispute D-1 is recorded at both firms. 400.00 is held.");
 });
 
 test("raises the own limit for a credit note that reverses the balance", async () => {
@@ -72,7 +72,7 @@ test("never reports a repeat as saved", async () => {
   await mill.sendDocument("Record payment", payment);
   await mill.waitForText(".toast:has(.saved)", "is recorded at both firms");
   await mill.sendDocument("Record payment", payment);
-  await mill.waitForText("dialog .error", /already recorded on \d+ \w+ 20\d\d.*nothing changed/);
+  await mill.waitForText("dialog .error", /Nothing changed.*already recorded on 20\d\d-\d\d-\d\d/);
   await mill.submitDialog({ "Bank reference": "STANDING ORDER 2" }, "Send");
   await mill.waitForText(".figure", /Owes you300\.00/);
 
@@ -128,7 +128,10 @@ test("marks a queued action at its record, and withdraws it", async () => {
   await bakery.clickButton("Release");
   await bakery.getRow(HOLDS, /D-1.*Release queued/).waitFor();
   await bakery.sendDocument("Announce payment", { "Bank reference": "T-1" }, bakery.getRow("Saved documents", "M-2"));
-  await bakery.waitForText(".toast:has(.queued)", /Announcement T-1 is not saved yet.*offline.*Do not send the money/);
+  await bakery.waitForText(
+    ".toast:has(.queued)",
+    /Announcement T-1.*not saved until.*connected.*Do not send the money/,
+  );
   await bakery.clickButton("Withdraw", bakery.getRow("Saved documents", /M-2.*Announcement queued/));
   await bakery.waitForText(".toast", /WithdrawnAnnouncement T-1/);
 

@@ -10,6 +10,8 @@ import { TestNode, WAIT_TIMEOUT_MS } from "./node.js";
 
 /** @import { Locator, Page } from "playwright-core" */
 
+export const TODAY = new Date().toISOString().slice(0, 10);
+
 const browser = await chromium.launch({
   executablePath: process.env.CHROMIUM ?? execFileSync("sh", ["-c", "command -v chromium"]).toString().trim(),
   args: ["--disable-gpu", "--disable-quic", "--disable-background-networking", "--disable-component-update"],
@@ -47,6 +49,21 @@ export async function startFirm(...nodeArguments) {
 export async function startPair(acceptanceFields) {
   const [mill, bakery] = await Promise.all([startFirm("Mill"), startFirm("Bakery")]);
   return { mill, bakery, id: await mill.node.openTrustline(bakery.node, { account_code: "B-1" }, acceptanceFields) };
+}
+
+/** Starts a bakery that owes a mill 1,000 for the invoice M-1. */
+export async function startWithInvoice() {
+  const pair = await startPair();
+  await pair.mill.node.issueDocument(pair.id, "invoice", "M-1", { amount: "1000" });
+  return pair;
+}
+
+/** @param {string} amount Starts the firms of `startWithInvoice`, and sets off this much of the invoice. */
+export async function startWithSetOff(amount) {
+  const pair = await startWithInvoice();
+  await pair.bakery.node.issueDocument(pair.id, "invoice", "B-1", { amount });
+  await pair.mill.node.issueDocument(pair.id, "approval", "B-1");
+  return pair;
 }
 
 export class Firm {
@@ -147,6 +164,35 @@ export class Firm {
     const button = this.page.getByRole("button", { name: "Choose" });
     const [chooser] = await Promise.all([this.page.waitForEvent("filechooser"), button.click()]);
     await chooser.setFiles(paths);
+  }
+
+  /** @type {(tabName: string, files: Record<string, string[]>) => Promise<void>} */
+  async previewFiles(tabName, files) {
+    await this.openSection("Import");
+    await this.selectTab(tabName);
+    await this.chooseFiles(files);
+  }
+
+  /** @param {string[]} rows The payer, the amount and the text of each of today's transactions. */
+  previewStatement(...rows) {
+    const lines = ["date,payer,amount,reference", ...rows.map((row) => `${TODAY},${row}`)];
+    return this.previewFiles("Bank statement", { "bank.csv": lines });
+  }
+
+  /** @param {string} invitation */
+  async pasteInvitation(invitation) {
+    await this.openSection("Trustlines");
+    await this.clickButton("Accept an invitation");
+    await this.submitDialog({ Invitation: invitation }, "Continue");
+  }
+
+  /** @param {string} path The next request for it reaches the node, and its response is lost. */
+  dropNextResponse(path) {
+    const dropResponse = async (/** @type {import("playwright-core").Route} */ route) => {
+      await route.fetch();
+      await route.abort();
+    };
+    return this.page.route((url) => url.pathname === path && url.search === "", dropResponse, { times: 1 });
   }
 
   /** @type {(buttonName: string, scope?: Locator) => Promise<{name: string, text: string}>} */

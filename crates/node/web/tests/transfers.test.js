@@ -2,32 +2,14 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { startPair } from "./firm.js";
+import { startWithInvoice } from "./firm.js";
 
 const TRANSFERS = "Bank transfers to decide";
-const TODAY = new Date().toISOString().slice(0, 10);
-
-/** Starts a bakery that owes a mill 1,000. */
-async function startWithInvoice() {
-  const pair = await startPair();
-  await pair.mill.node.issueDocument(pair.id, "invoice", "M-1", { amount: "1000" });
-  return pair;
-}
-
-/**
- * @param {import("./firm.js").Firm} mill
- * @param {string[]} rows The payer, the amount and the text of each transaction.
- */
-async function previewStatement(mill, ...rows) {
-  await mill.openSection("Import");
-  await mill.selectTab("Bank statement");
-  await mill.chooseFiles({ "bank.csv": ["date,payer,amount,reference", ...rows.map((row) => `${TODAY},${row}`)] });
-}
 
 test("records a short transfer as the payment of its announcement", async () => {
   const { mill, bakery, id } = await startWithInvoice();
   await bakery.node.issueDocument(id, "announcement", "T-1", { amount: "500" });
-  await previewStatement(mill, "Bakery,485,T-1");
+  await mill.previewStatement("Bakery,485,T-1");
   await mill.clickButton("Hold these invoices");
   await mill.sendDocument("Record payment", {}, mill.getRow("Result", /T-1.*Unmatched/));
   await mill.waitForText(".totals", "Already saved 1 row, 485.00");
@@ -38,7 +20,7 @@ test("records a short transfer as the payment of its announcement", async () => 
 test("asks before it confirms an announcement whose money was recorded from a preview", async () => {
   const { mill, bakery, id } = await startWithInvoice();
   await bakery.node.issueDocument(id, "announcement", "T-1", { amount: "500" });
-  await previewStatement(mill, "Bakery,485,T-1");
+  await mill.previewStatement("Bakery,485,T-1");
   await mill.sendDocument("Record payment", {}, mill.getRow("Preview", /T-1.*Unmatched/));
   await mill.waitForText(".totals", "Already saved 1 row, 485.00");
   await mill.showTrustline(bakery);
@@ -50,7 +32,7 @@ test("asks before it confirms an announcement whose money was recorded from a pr
   await mill.waitForText(".figure", /515\.00\s*0\.00 held/);
 });
 
-test("offers the announced amount after a credit note, and asks about ten times as much", async () => {
+test("accepts the announced amount after a credit note, and asks about ten times as much", async () => {
   const { mill, bakery, id } = await startWithInvoice();
   await mill.node.issueDocument(id, "invoice", "M-2", { amount: "220" });
   await bakery.node.issueDocument(id, "announcement", "T-1", { invoices: ["M-2"] });
@@ -61,14 +43,14 @@ test("offers the announced amount after a credit note, and asks about ten times 
   await mill.waitForText("dialog", /far above the expected 220\.00/);
   await mill.submitDialog({}, "Cancel");
   await mill.clickButton("Confirm receipt");
-  await mill.submitDialog({}, "Confirm");
+  await mill.submitDialog({ Amount: "220" }, "Confirm");
   await mill.waitForText(".figure", /980\.00\s*0\.00 held/);
 });
 
 test("pays the invoice that another payer names, and restores the debt after a return", async () => {
   const { mill, id } = await startWithInvoice();
   await mill.node.issueDocument(id, "invoice", "M-2", { amount: "200" });
-  await previewStatement(mill, "J. Baker,200,M-2", "J. Baker,-203,Reversal M-2");
+  await mill.previewStatement("J. Baker,200,M-2", "J. Baker,-203,Reversal M-2");
   await mill.clickButton("Hold these invoices");
   await mill.getCard("Result").waitFor();
   await mill.openSection("Home");

@@ -7,13 +7,6 @@ import { waitUntil } from "./node.js";
 
 const MARKUP = '<img src=x onerror="document.title=1">';
 
-/** @type {(firm: import("./firm.js").Firm, invitation: string) => Promise<void>} */
-async function pasteInvitation(firm, invitation) {
-  await firm.openSection("Trustlines");
-  await firm.clickButton("Accept an invitation");
-  await firm.submitDialog({ Invitation: invitation }, "Continue");
-}
-
 test("opens a trustline with the stated set-off terms, shows names as text, and refuses a used invitation", async () => {
   const [mill, bakery] = await Promise.all([startFirm(`Mill ${MARKUP}`), startFirm("Bakery")]);
   await mill.openSection("Trustlines");
@@ -24,7 +17,7 @@ test("opens a trustline with the stated set-off terms, shows names as text, and 
   await mill.waitForText("dialog button", "Copied");
   const invitation = await mill.page.evaluate(() => navigator.clipboard.readText());
 
-  await pasteInvitation(bakery, invitation);
+  await bakery.pasteInvitation(invitation);
   await bakery.waitForText("dialog h2", `Invitation from ${mill.node.name}`);
   await bakery.waitForText("dialog dl", "Not before 24 hours");
   await bakery.submitDialog({ "Approve per day": "1000" }, "Accept");
@@ -33,7 +26,7 @@ test("opens a trustline with the stated set-off terms, shows names as text, and 
   await bakery.waitForText("dl", /In forceNot before 24 hoursYours.*Consent recorded.*Theirs.*Consent recorded/);
   assert.equal(await bakery.page.locator("main img").count(), 0);
 
-  await pasteInvitation(bakery, invitation);
+  await bakery.pasteInvitation(invitation);
   await bakery.waitForText("dialog .error", "already accepted the invitation, so nothing changed");
 });
 

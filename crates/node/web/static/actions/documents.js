@@ -3,12 +3,12 @@
 import { hasErrorCode, sendJson } from "../api.js";
 import { createActionButton, createFormButton, createWriteButton, openFormDialog } from "../components/form.js";
 import { reportReceipt } from "../components/toast.js";
-import { formatDocument, formatFirm } from "../format.js";
+import { formatAmount, formatDocument, formatFirm } from "../format.js";
 
 /** @import { ListedHold, ListedInvoice } from "#api" */
 /** @import { Field } from "../components/fields.js" */
 /** What is known when a dialog opens. @typedef {Partial<ListedInvoice>} Subject */
-/** @typedef {{initialValues?: Record<string, Field["value"]>, transfer?: string, handleIssued?: () => unknown}} DialogOptions */
+/** @typedef {{initialValues?: Record<string, Field["value"]>, transfer?: string, confirmation?: string, handleIssued?: () => unknown}} DialogOptions */
 /** @typedef {{kind: string, number: string} & Record<string, unknown>} DocumentRequest */
 
 /**
@@ -70,7 +70,7 @@ const FORMS = {
   },
   credit_note: {
     title: "Credit note",
-    note: "It lowers what the other firm owes you. Without an invoice number it stays as credit.",
+    note: "It lowers what the other firm owes you. Without an invoice number it lowers the oldest due invoices, and any rest stays as credit.",
     listFields: ({ number }) => [
       { name: "number" },
       createAmountField(),
@@ -127,8 +127,12 @@ async function issueDocument(request, handleIssued) {
     queued: request.kind === "announcement" ? "Do not send the money until it is saved." : undefined,
     repeat: "amount" in request ? "If this is another one, give it its own number or reference." : undefined,
   };
+  const isDuplicate = request.decision === "duplicate";
+  const subject = isDuplicate
+    ? `The end of announcement ${request.number}, with no further payment,`
+    : formatDocument(request);
   const send = async (/** @type {boolean} */ raise_limit) => {
-    reportReceipt(formatDocument(request), await sendJson("POST", "/v1/documents", request, { raise_limit }), advice);
+    reportReceipt(subject, await sendJson("POST", "/v1/documents", request, { raise_limit }), advice);
     handleIssued?.();
   };
   try {
@@ -149,7 +153,7 @@ async function issueDocument(request, handleIssued) {
  * @param {Subject} subject
  * @param {DialogOptions} options
  */
-function openDocumentDialog(kind, subject, { initialValues = {}, transfer, handleIssued }) {
+function openDocumentDialog(kind, subject, { initialValues = {}, transfer, confirmation, handleIssued }) {
   const { title, note, fixedValues, listFields } = /** @type {DocumentForm} */ (FORMS[kind]);
   const { trustline_id } = subject;
   /** @type {Field[]} */
@@ -158,6 +162,7 @@ function openDocumentDialog(kind, subject, { initialValues = {}, transfer, handl
     ...trustlineFields,
     ...listFields(subject).map((field) => ({ ...field, value: initialValues[field.name] ?? field.value })),
   ];
+  if (confirmation) fields.push({ name: "confirmation", label: confirmation, type: "confirmation" });
   const content = {
     title: trustline_id ? `${title}: ${formatFirm(subject)}` : title,
     note,
@@ -196,14 +201,19 @@ export function createReleaseButton({ trustline_id, number }) {
   return createActionButton("Release", () => issueDocument({ kind: "release", trustline_id, number }));
 }
 
-/** @param {ListedHold} hold An announced payment. */
-export function createConfirmButton({ trustline_id, number, original_amount }) {
+/**
+ * After an instalment or a credit note only the bank statement tells what has arrived, so the amount gets no default.
+ * @param {ListedHold} hold An announced payment.
+ */
+export function createConfirmButton({ trustline_id, number, amount, original_amount }) {
+  const hint = `${formatAmount(original_amount)} was announced, and ${formatAmount(amount)} of it is still open. Leave out any part that you have recorded already.`;
+  const amountField = amount === original_amount ? createAmountField(amount) : { ...createAmountField(), hint };
   const request = { kind: "payment", trustline_id, number, announcement: number };
   const note = "Enter what has arrived in your bank account. It lowers the debt, and ends the hold.";
   const content = {
     title: `Confirm payment ${number}`,
     note,
-    fields: [createAmountField(original_amount), VALUE_DATE_FIELD],
+    fields: [amountField, VALUE_DATE_FIELD],
     submitLabel: "Confirm",
   };
   return createFormButton("Confirm receipt", content, (values) => issueDocument({ ...request, ...values }));

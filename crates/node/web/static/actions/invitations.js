@@ -21,6 +21,8 @@ import {
 /** @import { AcceptReceipt, Clearing, InvitationItem, InvitationPreview } from "#api" */
 /** @import { Field } from "../components/fields.js" */
 
+const APPROVAL_NOTE = "An existing trustline keeps its setting unless you enter another.";
+
 /** @param {string} text */
 export function createCopyButton(text) {
   const button = createTaskButton("Copy", async () => {
@@ -53,17 +55,20 @@ async function openInviteDialog() {
   const fields = [
     { name: "label", label: "Their name", hint: "Optional. Only you see it.", isOptional: true },
     ACCOUNT_CODE_FIELD,
-    ...listLimitFields({}),
+    ...listLimitFields({}, APPROVAL_NOTE),
     { name: "peer_address", hint: "Needed only if other firms cannot reach your node.", isOptional: true },
     ...listSetOffFields(default_set_off),
   ];
   const note = "The other firm sees your name and these terms before it accepts.";
   const details = createNote(set_off_clause);
+  // With it, sending the form again makes no second invitation. `crypto.randomUUID` needs a secure context.
+  const request_id = crypto.getRandomValues(new Uint32Array(4)).join("-");
   openFormDialog(
     { title: "Invite a firm", note, details, fields, submitLabel: "Create invitation" },
     async (values) => {
+      const request = { ...parseSetOffValues(values), request_id };
       /** @type {InvitationItem} */
-      const { invitation, label, account_code } = await sendJson("POST", "/v1/invitations", parseSetOffValues(values));
+      const { invitation, label, account_code } = await sendJson("POST", "/v1/invitations", request);
       showInvitation(String(invitation), label ?? account_code);
     },
   );
@@ -84,9 +89,9 @@ function openTermsDialog(invitation, preview) {
     : "";
   const content = {
     title: `Invitation from ${peer_name}`,
-    note: `It offers these limits in ${currency}, which you may lower. Its key is ${peer_key}.${replacement}`,
+    note: `It offers these limits in ${currency}, which you may lower. Its first key is ${peer_key}, which identifies it even if it has replaced that key.${replacement}`,
     details: createConsentFacts(preview.set_off, preview.set_off_clause),
-    fields: [...listLimitFields(preview), ACCOUNT_CODE_FIELD],
+    fields: [...listLimitFields(preview, APPROVAL_NOTE), ACCOUNT_CODE_FIELD],
     submitLabel: "Accept",
   };
   openFormDialog(content, async (values) => {

@@ -1,6 +1,6 @@
 // Dialogs for a stolen key.
 
-import { sendJson, sendRequest, setToken } from "../api.js";
+import { recordKeyReplacement, sendJson, sendRequest, setToken } from "../api.js";
 import { createFormButton } from "../components/form.js";
 import { formatFirm } from "../format.js";
 
@@ -47,6 +47,7 @@ export function createReplaceKeyButton({ signing_key }) {
     submitLabel: "Replace",
   };
   return createFormButton("Replace key", content, async () => {
+    recordKeyReplacement();
     /** @type {NewKey} */
     const { api_token } = await sendJson("POST", "/v1/key/replace", { replaced_key: signing_key });
     setToken(api_token);

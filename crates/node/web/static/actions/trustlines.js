@@ -13,16 +13,17 @@ import { getLabel } from "../labels.js";
 
 /**
  * @param {LimitChange} terms
+ * @param {string} [approvalNote] Is added to the hint of the daily approval limit.
  * @returns {Field[]}
  */
-export function listLimitFields({ granted_limit, accepted_limit, daily_approval_limit }) {
+export function listLimitFields({ granted_limit, accepted_limit, daily_approval_limit }, approvalNote = "") {
   return [
     { name: "granted_limit", type: "amount", value: granted_limit },
     { name: "accepted_limit", type: "amount", value: accepted_limit },
     {
       name: "daily_approval_limit",
       type: "amount",
-      hint: "Their invoices beyond it wait for you. Empty means the amount that you may owe.",
+      hint: `Their invoices beyond it wait for you. Empty means the amount that you may owe. ${approvalNote}`,
       value: daily_approval_limit,
       isOptional: true,
     },
@@ -94,7 +95,6 @@ function createTermsButton(id, { name, note, route }, listFields, buildRequest =
       /** @type {import("#api").Receipt} */
       const receipt = await sendJson("PUT", `/v1/trustlines/${id}/${route}`, buildRequest(changes));
       reportReceipt(`The change of ${name}`, receipt);
-      if (receipt.state === "saved" && receipt.message) showToast("warning", receipt.message);
     });
   });
 }
@@ -198,7 +198,7 @@ export function createWriteOffButton(trustline) {
   if (trustline.write_off) return createActionButton("Undo write-off", () => sendRequest("DELETE", path));
   const content = {
     title: `Write off ${formatFirm(trustline)}?`,
-    note: "For a firm that is gone for good. It stops new set-offs and warnings. Its debt leaves your receivables but stays in the balance. Only you see it, and you can undo it.",
+    note: "For a firm that is gone for good. It stops warnings, and new set-offs in loops. Until you close the trustline, invoices from that firm are still set off against its debt. That debt leaves your receivables but stays in the balance. Only you see it, and you can undo it.",
     fields: [{ name: "note", isOptional: true }],
     submitLabel: "Write off",
   };

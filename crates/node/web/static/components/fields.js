@@ -28,6 +28,8 @@ const INPUT_ATTRIBUTES = {
     title: "An amount of up to one trillion without thousands separators, such as 1240.50",
   },
   checkbox: { type: "checkbox", required: false },
+  // It must be ticked, and is not sent.
+  confirmation: { type: "checkbox" },
   date: { type: "date", min: "1900-01-01", max: "2999-12-31" },
   hours: { type: "number", min: 0, max: 65_535 },
   password: { type: "password" },
@@ -115,10 +117,12 @@ export function createFields(fields) {
  */
 export function readValues(form, fields) {
   const data = new FormData(form);
-  const pairs = fields.map(({ name, type }) => {
-    const text = String(type === "checkbox" ? data.has(name) : (data.get(name) ?? "")).trim();
-    return [name, type === "amount" ? text.replace(",", ".") : text];
-  });
+  const pairs = fields
+    .filter(({ type }) => type !== "confirmation")
+    .map(({ name, type }) => {
+      const text = String(type === "checkbox" ? data.has(name) : (data.get(name) ?? "")).trim();
+      return [name, type === "amount" ? text.replace(",", ".") : text];
+    });
   return Object.fromEntries(pairs.filter(([, text]) => text !== ""));
 }
 

@@ -2,7 +2,7 @@
 
 import { getJson } from "../api.js";
 import { createBox, createButton, createElement } from "../dom.js";
-import { formatAmount, formatFirm, formatKeyword } from "../format.js";
+import { formatAmount, formatCurrencySuffix, formatFirm, formatKeyword } from "../format.js";
 import { createOptions } from "./fields.js";
 import { createLiveRegion, refreshRegions } from "./live-region.js";
 
@@ -71,10 +71,14 @@ export function listFirmColumns(trustlineId) {
  * @template {string} Name
  * @param {string} title
  * @param {Name} name The property that has the amount.
- * @returns {Column<Partial<Record<Name, string | null>>>}
+ * @returns {Column<Partial<Record<Name | "currency", string | null>>>}
  */
 export function createAmountColumn(title, name) {
-  return { title, style: "number", render: ({ [name]: amount }) => amount && formatAmount(amount) };
+  return {
+    title,
+    style: "number",
+    render: ({ [name]: amount, currency }) => amount && formatAmount(amount) + formatCurrencySuffix(currency),
+  };
 }
 
 /**

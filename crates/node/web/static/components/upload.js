@@ -10,6 +10,7 @@ import { showToast } from "./toast.js";
  * @typedef {object} UploadActions
  * @property {(query?: Query) => unknown} showPreview Previews the files again, with `query` added to their options.
  * @property {() => Promise<void>} [post] Only a preview has it.
+ * @property {Query} [query] The options of a preview.
  */
 
 /**
@@ -65,7 +66,11 @@ export function createUploadCards({ title, note, isMultiple, fields, upload, ren
       );
     };
     const report = await upload(copies, { ...query, dry_run: true });
-    return createCard("Preview", createNote(PREVIEW_NOTE), ...render(report, { showPreview: extendPreview, post }));
+    return createCard(
+      "Preview",
+      createNote(PREVIEW_NOTE),
+      ...render(report, { showPreview: extendPreview, post, query }),
+    );
   };
   const showPreview = async (/** @type {Query} */ query = {}) => {
     if (chosenFiles.length === 0) return;

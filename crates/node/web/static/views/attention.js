@@ -75,7 +75,8 @@ function listRows([{ items: invoices }, { items: payments }, { items }]) {
       return createRow(invoice, invoice.status, message, listInvoiceButtons(invoice));
     }),
     ...payments.map((hold) => {
-      const message = `Bank payment ${hold.number} of ${formatAmount(hold.amount)} is on its way to you.`;
+      const rest = hold.amount === hold.original_amount ? "" : ` ${formatAmount(hold.amount)} of it is still open.`;
+      const message = `Bank payment ${hold.number} of ${formatAmount(hold.original_amount)} is announced.${rest}`;
       return createRow(hold, hold.reason, message, listHoldButtons(hold));
     }),
     ...otherItems.filter(({ kind }) => !URGENT_KINDS.includes(kind)).map(createItemRow),

@@ -9,10 +9,10 @@ import {
   createList,
   listFirmColumns,
 } from "../components/list.js";
-import { QUEUE_REASONS, showToast } from "../components/toast.js";
+import { showToast } from "../components/toast.js";
 import { createBadge, createCard } from "../dom.js";
-import { formatAmount, formatDocument, formatKeyword } from "../format.js";
-import { getLabel, translateMessage } from "../labels.js";
+import { formatDocument, formatKeyword } from "../format.js";
+import { describeSettings, translateMessage } from "../labels.js";
 
 /** @import { QueuedDocument, RefusedDocument } from "#api" */
 /** @import { Page, Query } from "../api.js" */
@@ -25,17 +25,18 @@ import { getLabel, translateMessage } from "../labels.js";
 /** The names of the documents whose numbers mean nothing to a user. @type {Record<string, string>} */
 const CHANGE_NAMES = { open: "Opening the trustline", limit: "Change of terms", close: "Closing the trustline" };
 
-/** @param {unknown} value */
-function formatSetting(value) {
-  if (value === null) return "empty";
-  if (typeof value === "string") return /^\d+\.\d\d$/.test(value) ? formatAmount(value) : value;
-  return typeof value === "number" ? value : value ? "yes" : "no";
-}
+/** @type {Record<import("#api").QueueReason, string>} */
+const QUEUE_REASONS = {
+  peer_offline: "The other firm is offline.",
+  peer_not_open: "The other firm has not opened the trustline yet.",
+  reservation: "It waits for a set-off that is under way.",
+  no_answer: "The other firm has not answered yet.",
+  restored: "It comes from a backup, and waits until you confirm the restore.",
+};
 
 /** @param {QueuedDocument | RefusedDocument} document */
 function describeDocument(document) {
-  const changes = Object.entries(document.changes).map(([name, value]) => `${getLabel(name)}: ${formatSetting(value)}`);
-  return [CHANGE_NAMES[document.kind] ?? formatDocument(document), ...changes].join(". ");
+  return [CHANGE_NAMES[document.kind] ?? formatDocument(document), ...describeSettings(document.changes)].join(". ");
 }
 
 /** @param {QueuedDocument} document */
@@ -44,7 +45,9 @@ function createWithdrawButton(document) {
     await sendRequest("DELETE", `/v1/trustlines/${document.trustline_id}/outbox/${document.id}`, {
       force: !document.can_withdraw,
     });
-    showToast("withdrawn", describeDocument(document));
+    if (document.can_withdraw) return showToast("withdrawn", describeDocument(document));
+    const warning = "has left the queue, but may still be saved. Check the trustline once the other firm is online.";
+    showToast("warning", `${describeDocument(document)} ${warning}`);
   };
   if (document.can_withdraw) return createActionButton("Withdraw", withdraw);
   const content = {

@@ -10,6 +10,7 @@ import {
   createList,
   listFirmColumns,
 } from "../components/list.js";
+import { showToast } from "../components/toast.js";
 import { createCard } from "../dom.js";
 import { translateMessage } from "../labels.js";
 
@@ -17,21 +18,36 @@ import { translateMessage } from "../labels.js";
 
 /** The label of each resolution, and its consequence. @type {Record<Resolution, [string, string]>} */
 const RESOLUTIONS = {
-  duplicate: ["Same money", "No second payment is recorded, and its hold ends."],
+  duplicate: [
+    "Same money",
+    "No second payment is recorded, and its hold ends. Any part that exceeds that money stays open.",
+  ],
   returned: ["Returned", "If the payment is recorded already, an invoice restores the debt."],
   dismiss: ["Dismiss", "It changes no debt, and its hold ends."],
 };
 
+/** @type {(id: string, resolution: Resolution) => Promise<void>} */
+async function resolveTransfer(id, resolution) {
+  /** @type {import("#api").Receipt} */
+  const { state, message } = await sendJson("POST", `/v1/transfers/${id}/resolution`, { resolution });
+  showToast(state, message ?? "The transfer is resolved.");
+}
+
 /** @param {OpenTransfer} transfer */
 function listTransferButtons({ id, trustline_id, peer_name, is_from_peer, resolutions, message, invoices, ...values }) {
   const subject = is_from_peer || invoices.length > 0 ? { trustline_id, peer_name } : {};
-  const initialValues = { ...values, invoices: invoices.join("\n") };
+  // An amount in another currency is no default for a payment.
+  const initialValues = {
+    ...values,
+    amount: values.currency ? undefined : values.amount,
+    invoices: invoices.join("\n"),
+  };
   return [
     !values.amount.startsWith("-") && createDocumentButton("payment", subject, { initialValues, transfer: id }),
     ...resolutions.map((resolution) => {
       const [title, consequence] = RESOLUTIONS[resolution];
       const content = { title, note: `${translateMessage(message)} ${consequence}`, submitLabel: "Confirm" };
-      return createFormButton(title, content, () => sendJson("POST", `/v1/transfers/${id}/resolution`, { resolution }));
+      return createFormButton(title, content, () => resolveTransfer(id, resolution));
     }),
   ];
 }

@@ -30,7 +30,6 @@ const CLEARING_LABELS = {
   clearing_off: "Off",
   outside_hours: "Outside your hours",
   peer_offline: "Waits for them",
-  other_currency: "Other currency",
   other_version: "Other version",
   peer_paused: "Paused by them",
   no_debt: "No debt",
@@ -117,6 +116,8 @@ function renderKey(keys) {
       createCopyButton(keys.signing_key),
       createReplaceKeyButton(keys),
     ),
+    isReplaced &&
+      createNote(`Your invitations show your first key, which still identifies your firm: ${keys.public_key}`),
   ];
 }
 

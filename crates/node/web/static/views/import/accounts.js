@@ -7,13 +7,19 @@ import { createForm } from "../../components/form.js";
 import { createAmountColumn } from "../../components/list.js";
 import { createUploadCards } from "../../components/upload.js";
 import { createButton } from "../../dom.js";
-import { formatCount } from "../../format.js";
-import { getLabel } from "../../labels.js";
+import { formatCount, formatFirm } from "../../format.js";
+import { describeSettings, getLabel } from "../../labels.js";
 import { renderResults } from "./results.js";
 
 /** @import { AccountResult } from "#api" */
 
 const STATE_ORDER = ["refused", "queued", "would_change", "saved", "would_invite", "invited", "unchanged"];
+
+/** @param {AccountResult} row */
+function describeOtherTerms({ set_off, after_due_date, delay_hours, peer_address }) {
+  const settings = Object.entries({ set_off_enabled: set_off, after_due_date, delay_hours, peer_address });
+  return describeSettings(Object.fromEntries(settings.filter(([, value]) => value !== null))).join(". ");
+}
 
 /** @type {import("../../components/upload.js").UploadOptions<{items: AccountResult[]}>["render"]} */
 function renderReport({ items }, { post }) {
@@ -27,13 +33,17 @@ function renderReport({ items }, { post }) {
     stateOrder: STATE_ORDER,
     columns: [
       { title: "Account code", render: ({ account_code }) => account_code },
-      { title: "Name", render: ({ name }) => name },
+      {
+        title: "Name",
+        render: ({ peer_name, name }) => (peer_name ? formatFirm({ peer_name, account_code: name }) : name),
+      },
       createAmountColumn(getLabel("granted_limit"), "granted_limit"),
       createAmountColumn(getLabel("accepted_limit"), "accepted_limit"),
       createAmountColumn(getLabel("daily_approval_limit"), "daily_approval_limit"),
+      { title: "Other terms", style: "prose", render: describeOtherTerms },
       { title: "Invitation", render: ({ invitation }) => invitation && createCopyButton(invitation) },
     ],
-    listSearchTexts: ({ account_code, name }) => [account_code, name],
+    listSearchTexts: ({ account_code, name, peer_name }) => [account_code, name, peer_name],
     actions: [
       invitationRows.length > 0 &&
         createButton(`Download ${formatCount(invitationRows.length, "invitation")}`, saveInvitations),

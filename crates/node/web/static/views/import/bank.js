@@ -2,13 +2,12 @@
 
 import { createDocumentButton } from "../../actions/documents.js";
 import { uploadFile } from "../../api.js";
-import { createForm } from "../../components/form.js";
 import { createAmountColumn } from "../../components/list.js";
 import { createUploadCards } from "../../components/upload.js";
 import { formatCount, parseCents } from "../../format.js";
-import { renderLayoutForm } from "./layout.js";
+import { createPostForm, renderLayoutForm } from "./layout.js";
 import { buildTableQuery, listTableFields } from "./options.js";
-import { convertSkippedItem, FIRM_COLUMN, renderResults } from "./results.js";
+import { convertSkippedItem, convertToPreview, FIRM_COLUMN, renderResults } from "./results.js";
 
 /** @import { BankReport, MatchedTransaction } from "#api" */
 /** @typedef {Partial<Omit<MatchedTransaction, "state" | "amount">> & {amount?: string | null, state: string}} Row */
@@ -36,9 +35,9 @@ const COLUMNS = [
  * @param {import("../../components/upload.js").UploadActions} actions
  */
 function createPaymentButton(row, { post, showPreview }) {
-  const { state, trustline_id, peer_name, transfer, suggested_number, amount, value_date, invoices } = row;
+  const { state, trustline_id, peer_name, transfer, suggested_number, amount, open_amount, value_date, invoices } = row;
   if (state !== "unmatched" || amount?.startsWith("-")) return false;
-  const initialValues = { number: suggested_number, amount, value_date, invoices: invoices?.join("\n") };
+  const initialValues = { number: suggested_number, amount: open_amount, value_date, invoices: invoices?.join("\n") };
   const subject =
     trustline_id && peer_name && (row.is_from_peer || invoices?.length) ? { trustline_id, peer_name } : {};
   const options = { initialValues, transfer: post ? undefined : transfer, handleIssued: () => showPreview() };
@@ -46,7 +45,8 @@ function createPaymentButton(row, { post, showPreview }) {
 }
 
 /** @type {import("../../components/upload.js").UploadOptions<BankReport>["render"]} */
-function renderReport(report, { post, showPreview }) {
+function renderReport(report, actions) {
+  const { post, showPreview } = actions;
   const [{ items, skipped }, layoutForm] = [report, renderLayoutForm([report], COLUMN_MEANINGS, showPreview)];
   if (layoutForm) return layoutForm;
   const newCount = items.filter(({ state }) => state === "new").length;
@@ -54,13 +54,13 @@ function renderReport(report, { post, showPreview }) {
   const unmatchedLabel = unmatched.some(({ invoices }) => invoices.length > 0) ? "Hold these invoices" : "Decide later";
   const label = newCount > 0 ? `Record ${formatCount(newCount, "payment")}` : unmatched.length > 0 && unmatchedLabel;
   return renderResults({
-    rows: /** @type {Row[]} */ ([...items, ...skipped.map(convertSkippedItem)]),
+    rows: /** @type {Row[]} */ ([...(post ? items.map(convertToPreview) : items), ...skipped.map(convertSkippedItem)]),
     stateOrder: STATE_ORDER,
     columns: COLUMNS,
     listSearchTexts: ({ counterparty, peer_name, reference }) => [counterparty, peer_name, reference],
     getCents: ({ amount }) => parseCents(amount ?? "0"),
-    createRowButton: (row) => createPaymentButton(row, { post, showPreview }),
-    actions: [post && label && createForm([], label, post)],
+    createRowButton: (row) => createPaymentButton(row, actions),
+    actions: [createPostForm(label, actions)],
   });
 }
 

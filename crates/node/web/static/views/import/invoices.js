@@ -2,15 +2,14 @@
 
 import { createDocumentButton } from "../../actions/documents.js";
 import { uploadFile } from "../../api.js";
-import { createForm } from "../../components/form.js";
 import { createAmountColumn } from "../../components/list.js";
 import { createUploadCards } from "../../components/upload.js";
 import { createBox, createButton, createNote } from "../../dom.js";
 import { formatAmount, formatCount, formatDocument, parseCents } from "../../format.js";
 import { getLabel, translateMessage } from "../../labels.js";
-import { renderLayoutForm } from "./layout.js";
+import { createPostForm, renderLayoutForm } from "./layout.js";
 import { buildTableQuery, listTableFields } from "./options.js";
-import { convertSkippedItem, FIRM_COLUMN, renderResults } from "./results.js";
+import { convertSkippedItem, convertToPreview, FIRM_COLUMN, renderResults } from "./results.js";
 
 /** @import { ImportedItem, ImportReport } from "#api" */
 /** @typedef {(ImportReport & {fileName: string})[]} Reports */
@@ -21,7 +20,8 @@ const FIELD_NAMES = (
   "status kind open_amount total paid_amount credited_amount paid_flag cancelled_flag paid_date issue_date due_date " +
   "currency account_code seller payee payment_method note"
 ).split(" ");
-const STATE_ORDER = ["refused", "held", "queued", "new", "saved", "already_saved", "skipped"];
+const SET_OFF_CONFIRMATION = "This amount is not a set-off that I have booked";
+const STATE_ORDER = ["refused", "would_hold", "held", "queued", "new", "saved", "already_saved", "skipped"];
 
 /** @type {import("../../components/list.js").Column<Row>[]} */
 const COLUMNS = [
@@ -64,15 +64,19 @@ function listRows(reports) {
  * @param {() => unknown} handleIssued
  */
 function createSettlementButtons({ difference, trustline_id, peer_name, number, saved_number }, handleIssued) {
-  if (!difference || !trustline_id || !peer_name) return false;
+  if (!difference || difference.remedy === "release" || !trustline_id || !peer_name) return false;
   const subject = { trustline_id, peer_name, number: saved_number ?? number };
-  const options = { initialValues: { amount: difference.amount }, handleIssued };
-  const kinds = difference.kind ? [difference.kind] : /** @type {const} */ (["payment", "credit_note"]);
+  const confirmation = difference.remedy === "document_unless_set_off" ? SET_OFF_CONFIRMATION : undefined;
+  const options = { initialValues: { amount: difference.amount }, confirmation, handleIssued };
+  // An accounting program also shows an invoice as paid if a credit note was applied to it.
+  const kinds =
+    difference.kind === "credit_note" ? [difference.kind] : /** @type {const} */ (["payment", "credit_note"]);
   return createBox("buttons", ...kinds.map((kind) => createDocumentButton(kind, subject, options)));
 }
 
 /** @type {Options["render"]} */
-function renderReports(reports, { post, showPreview }) {
+function renderReports(reports, actions) {
+  const { post, showPreview } = actions;
   const layoutForm = renderLayoutForm(reports, FIELD_NAMES, showPreview);
   if (layoutForm) return layoutForm;
   const rows = listRows(reports);
@@ -86,7 +90,7 @@ function renderReports(reports, { post, showPreview }) {
       warnings.map((warning) => createBox("warning-message", translateMessage(warning))),
     ),
     ...renderResults({
-      rows,
+      rows: post ? rows.map((row) => (row.difference || row.state === "new" ? convertToPreview(row) : row)) : rows,
       stateOrder: STATE_ORDER,
       columns: COLUMNS,
       listSearchTexts: ({ counterparty, peer_name, number }) => [counterparty, peer_name, number],
@@ -95,7 +99,7 @@ function renderReports(reports, { post, showPreview }) {
       createRowButton: (row) => createSettlementButtons(row, showPreview),
       actions: [
         canRelease && createButton(getLabel("release"), () => showPreview({ release: true })),
-        post && changeCount > 0 && createForm([], `Post ${formatCount(changeCount, "document")}`, post),
+        createPostForm(changeCount > 0 && `Post ${formatCount(changeCount, "document")}`, actions),
       ],
     }),
     ignoredColumns.length > 0 && createNote(`Columns that were not read: ${ignoredColumns.join(", ")}`),
@@ -111,6 +115,11 @@ export function createInvoiceImport() {
     isMultiple: true,
     fields: [
       { name: "complete", type: "checkbox", hint: "An open invoice that it lacks is then held too." },
+      {
+        name: "set_offs_booked",
+        type: "checkbox",
+        hint: "Your accounts have every set-off, for example from the notices.",
+      },
       { name: "yearly_numbers", type: "checkbox" },
       ...listTableFields(["counterparty", "number", "amount", "issue_date", "due_date"]),
       { name: "seller", hint: "Your firm's name in the files, if it differs.", isOptional: true },

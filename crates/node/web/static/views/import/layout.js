@@ -8,7 +8,7 @@ import { formatKeyword } from "../../format.js";
 
 const QUESTION =
   "Nothing can be posted until you say what these columns mean. Ignore one only if it never changes what is owed. " +
-  "Your answer is remembered for files with this header.";
+  "Once you confirm the preview, your answer is remembered for files with this header.";
 
 /**
  * Returns the form that replaces the preview while a column needs confirmation, and otherwise null.
@@ -42,4 +42,14 @@ export function renderLayoutForm(layouts, fieldNames, showPreview) {
     createNote(`Understood: ${[...new Set(readColumns)].join(", ")}`),
     form,
   ];
+}
+
+/**
+ * Returns the form that posts a preview, or a false value if that would change nothing.
+ * @param {string | false} label What posting does to the documents.
+ * @param {import("../../components/upload.js").UploadActions} actions
+ */
+export function createPostForm(label, { post, query }) {
+  const submitLabel = label || (Boolean(query?.confirm_layout) && "Remember columns");
+  return post && submitLabel && createForm([], submitLabel, post);
 }

@@ -2,7 +2,7 @@
 
 import { createArrayLoader, createButtonColumn, createList } from "../../components/list.js";
 import { createBadge, createBox } from "../../dom.js";
-import { formatCents, formatCount, formatFirm, formatKeyword } from "../../format.js";
+import { formatCents, formatCount, formatCurrencySuffix, formatFirm, formatKeyword } from "../../format.js";
 import { translateMessage } from "../../labels.js";
 
 /** Shows the file's own name or code for a firm beside the name of its trustline. */
@@ -19,7 +19,34 @@ export function convertSkippedItem(item) {
 }
 
 /**
- * @template {{state: string, message?: string | null, error?: {message: string} | null}} Row
+ * Returns the sum of `rows` in each of their currencies. The node gives no currency for a skipped row.
+ * @template {{state: string, currency?: string | null}} Row
+ * @param {Row[]} rows
+ * @param {(row: Row) => bigint} getCents
+ */
+function listTotals(rows, getCents) {
+  const countedRows = rows.filter(({ state }) => state !== "skipped");
+  return [...Map.groupBy(countedRows, ({ currency }) => formatCurrencySuffix(currency))].flatMap(
+    ([suffix, members]) => {
+      const cents = members.reduce((sum, row) => sum + getCents(row), 0n);
+      return cents === 0n ? [] : [formatCents(cents) + suffix];
+    },
+  );
+}
+
+/**
+ * Returns `row` as a preview shows it. The node words its result as if the file were posted.
+ * @template {{state: string, message?: string | null}} Row
+ * @param {Row} row
+ * @returns {Row}
+ */
+export function convertToPreview(row) {
+  const message = row.message?.replace(/\b(is|are) (?=(held|released)\b)/g, "would be ");
+  return { ...row, message, state: row.state === "held" ? "would_hold" : row.state };
+}
+
+/**
+ * @template {{state: string, currency?: string | null, message?: string | null, error?: {message: string} | null}} Row
  * @param {object} options
  * @param {Row[]} options.rows
  * @param {string[]} options.stateOrder The order in which the states are listed.
@@ -35,12 +62,12 @@ export function renderResults({ rows, stateOrder, columns, listSearchTexts, getC
   );
   const groups = [...Map.groupBy(sortedRows, ({ state }) => state)];
   const totals = groups.map(([state, members]) => {
-    const cents = getCents && members.reduce((sum, row) => sum + getCents(row), 0n);
+    const sums = getCents ? listTotals(members, getCents) : [];
     return createBox(
       "",
       createBadge(state),
       ` ${formatCount(members.length, "row")}`,
-      Boolean(cents) && `, ${formatCents(cents ?? 0n)}`,
+      sums.length > 0 && `, ${sums.join(" and ")}`,
     );
   });
   const list = createList({

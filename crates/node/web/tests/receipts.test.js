@@ -1,0 +1,86 @@
+// The page reports what the node has answered, and proposes no amount that may be wrong.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { startPair, startWithInvoice } from "./firm.js";
+
+const HOLDS = "Payments under way, disputes and holds";
+
+test("reports the repeat of a queued payment as a repeat", async () => {
+  const { mill, bakery, id } = await startWithInvoice();
+  await mill.showTrustline(bakery);
+  await bakery.node.stop();
+  await mill.waitForText(".badge", "Offline for");
+  const payment = { "Bank reference": "Rent", Amount: "50" };
+  await mill.sendDocument("Record payment", payment);
+  await mill.waitForText(".toast:has(.queued)", "Payment Rent");
+  await mill.sendDocument("Record payment", payment);
+  await mill.waitForText("dialog .error", /Nothing changed.*queued already.*its own number/);
+  assert.equal((await mill.node.getTrustline(id)).pending_count, 1);
+});
+
+test("names the open transfer that a typed payment records", async () => {
+  const { mill, bakery } = await startWithInvoice();
+  await mill.previewStatement("Bakery,75,Thanks");
+  await mill.clickButton("Decide later");
+  await mill.getCard("Result").waitFor();
+  await mill.showTrustline(bakery);
+  await mill.sendDocument("Record payment", { "Bank reference": "T-1", Amount: "75" });
+  await mill.waitForText(".toast:has(.saved)", /Payment T-1 is recorded at both firms\. It records .*75\.00/);
+});
+
+test("proposes the whole amount of an announcement for three invoices", async () => {
+  const { mill, bakery, id } = await startPair();
+  const amounts = { "M-1": "100", "M-2": "300", "M-3": "500" };
+  for (const [number, amount] of Object.entries(amounts))
+    await mill.node.issueDocument(id, "invoice", number, { amount });
+  await bakery.node.issueDocument(id, "announcement", "T-1", { invoices: Object.keys(amounts) });
+  await mill.clickButton("Confirm receipt");
+  assert.equal(await mill.page.getByLabel("Amount").inputValue(), "900.00");
+});
+
+for (const [kind, fields] of Object.entries({
+  payment: { invoices: ["M-1"], decision: "record" },
+  credit_note: { invoice: "M-1" },
+})) {
+  test(`proposes no amount for an announcement that a ${kind} has lowered`, async () => {
+    const { mill, bakery, id } = await startWithInvoice();
+    await bakery.node.issueDocument(id, "announcement", "T-1", { invoices: ["M-1"] });
+    await mill.node.issueDocument(id, kind, "P-1", { amount: "400", ...fields });
+    await mill.clickButton("Confirm receipt", mill.getRow("Needs attention", /T-1.*600\.00/));
+    assert.equal(await mill.page.getByLabel("Amount").inputValue(), "");
+    await mill.waitForText("dialog", /1,000\.00 was announced.*600\.00/);
+  });
+}
+
+test("reports no payment after the answer that it is the same money", async () => {
+  const { mill, bakery, id } = await startWithInvoice();
+  await bakery.node.issueDocument(id, "announcement", "T-1", { amount: "500" });
+  await mill.node.issueDocument(id, "payment", "P-1", { amount: "485", decision: "record" });
+  await mill.showTrustline(bakery);
+  await mill.clickButton("Confirm receipt");
+  await mill.submitDialog({}, "Confirm");
+  await mill.page.getByLabel("It is").selectOption("duplicate");
+  await mill.submitDialog({}, "Confirm");
+  await mill.getCard(HOLDS).waitFor({ state: "hidden" });
+  assert.match(await mill.page.locator(".toast").innerText(), /end of announcement T-1.*no further payment/s);
+});
+
+test("warns that a document may still be saved after a forced withdrawal", async () => {
+  const { mill, bakery, id } = await startPair();
+  await bakery.node.stop();
+  await mill.node.issueDocument(id, "invoice", "Q-1", { amount: "100" });
+  await mill.node.stop().then(() => mill.node.start());
+  await mill.openSection("Documents");
+  await mill.clickButton("Withdraw");
+  await mill.submitDialog({}, "Withdraw anyway");
+  assert.match(await mill.page.locator(".toast").innerText(), /^Warning.*Invoice Q-1.*may still be saved/s);
+});
+
+test("says that a write-off leaves bilateral set-offs", async () => {
+  const { mill, bakery } = await startWithInvoice();
+  await bakery.node.stop();
+  await mill.showTrustline(bakery);
+  await mill.clickButton("Write off");
+  assert.match(await mill.page.getByRole("dialog").innerText(), /in loops.*invoices.*are still set off/s);
+});
