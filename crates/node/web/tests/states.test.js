@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { startPair, startWithInvoice, startWithSetOff } from "./firm.js";
+import { startPair, startWithSetOff } from "./firm.js";
 
 test("shows only the invoice that a credit note names as credited, and both in its history", async () => {
   const { mill, bakery, id } = await startWithSetOff("1000");
