@@ -36,6 +36,10 @@ impl AbsenceWait {
         }
     }
 
+    pub fn is_link_awaited(&self, link: LinkId) -> bool {
+        self.awaited_links.contains_key(&link)
+    }
+
     /// A link that returns after a long absence shows that firms are starting, unless this node itself just has.
     pub fn handle_link_up(&mut self, now: Time, link: LinkId) {
         let uptime = now - *self.first_link_at.get_or_insert(now);

@@ -4,8 +4,8 @@
 //! [`Effects::emit_when_durable`].
 
 use crate::{
-    Amount, Document, DocumentKey, DocumentRecord, DocumentState, LedgerMessage, LiftId, LinkId, Operation, Outcome,
-    Position, Queue, Refusal, RequestId, Reservation, Row, RowChanges, Signer, StoredEntry, SubmitError,
+    Amount, DocumentKey, DocumentRecord, DocumentState, LedgerMessage, LiftId, LinkId, Operation, OutboxRecord,
+    Outcome, Position, Queue, Refusal, RequestId, Reservation, Row, RowChanges, Signer, StoredEntry, SubmitError,
 };
 
 /// One connection of a link. An effect for an earlier connection is dropped.
@@ -53,7 +53,7 @@ pub enum LedgerEffect {
     Synced(ConnectionId),
     /// The peer sees an entry before any later message from this node, so loop detection may act on it.
     Debts(ConnectionId, Debts, Option<(Reservation, ReservationStage)>),
-    /// The result of [`Replica::has_delayed_hold`](crate::Replica::has_delayed_hold) may have changed.
+    /// The result of [`Replica::has_delayed_hold`](crate::Replica::has_delayed_hold) or the currency may have changed.
     HoldsChanged(LinkId),
     /// Both ends have a `reserve` entry.
     Reserved(LinkId, Reservation),
@@ -79,14 +79,16 @@ pub trait Effects {
     fn write_entry(&mut self, link: LinkId, stored: StoredEntry);
     /// Deletes the entries of `link` after the first `entry_count`. `index_keys` are the keys of their documents.
     fn truncate_log(&mut self, link: LinkId, entry_count: u64, index_keys: Vec<DocumentKey>);
-    /// Inserts a document into the stored outbox. Later effects wait for it.
-    fn write_queued_document(&mut self, link: LinkId, position: u64, document: Document);
+    /// Inserts or replaces a document of the stored outbox. Later effects wait for it.
+    fn write_queued_document(&mut self, link: LinkId, position: u64, record: OutboxRecord);
     /// Deletes a document from the stored outbox with the next transaction. A crash may lose that without harm.
     fn delete_queued_document(&mut self, link: LinkId, position: u64);
     /// Keeps a refusal for the node's owner. Later effects wait for it.
     fn write_refusal(&mut self, refusal: Refusal);
     /// Looks up a document among all entries that were written, durable or not.
     fn find_document(&self, link: LinkId, key: &DocumentKey) -> Option<DocumentRecord>;
+    /// Does the same for [`Archive::list_spellings`](crate::Archive::list_spellings).
+    fn list_spellings(&self, link: LinkId, key: &DocumentKey) -> Vec<String>;
     /// Reads up to `limit` durable entries.
     fn read_entries(&self, link: LinkId, first_sequence: u64, limit: usize) -> Vec<StoredEntry>;
     /// Adds the changed rows of open items to the transaction that is about to start.

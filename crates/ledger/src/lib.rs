@@ -11,6 +11,7 @@ mod history;
 pub mod identity;
 mod items;
 mod message;
+pub mod numbers;
 mod party;
 mod replica;
 mod reservation;
@@ -43,6 +44,6 @@ pub use side::{Side, Sides};
 pub use state::{
     Applied, KeyReplacement, MAX_OPEN_RESERVATIONS, Rejection, Reservation, TrustlineRecordV2, TrustlineState,
 };
-pub use storage::{Archive, Refusal, StoredEntry, TrustlineRecord, UncoveredAnnouncement};
-pub use submission::{DocumentState, RequestId, SubmitError};
+pub use storage::{Archive, OutboxRecord, Refusal, StoredEntry, TrustlineRecord, UncoveredAnnouncement};
+pub use submission::{DocumentState, RequestId, Submission, SubmitError, SubmitOptions};
 pub use time::{Date, Time};

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::encoding::deserialize_bounded;
 use crate::replica::MAX_BATCH_ENTRIES;
-use crate::{Authenticator, Entry, Head, Operation, Rejection, Sides, Signature, SignedHead};
+use crate::{Authenticator, Entry, Head, Operation, Rejection, Sides, Signature, SignedHead, Time};
 
 /// One message of the log protocol.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -32,7 +32,8 @@ pub enum LedgerMessage {
     Synced {
         /// The head.
         head: Head,
-        /// The follower lacked entries that it had acknowledged, so its disk is an old one.
+        /// The follower lacked entries that it had acknowledged, so its disk is an old one. From ledger version 4 on,
+        /// the follower relies on [`LedgerMessage::RolledBack`], which no reset can lose.
         is_follower_rolled_back: bool,
     },
     /// The follower asks the sequencer to append an entry.
@@ -54,13 +55,18 @@ pub enum LedgerMessage {
     /// For each debtor, whether the follower's outbox has a hold on its debt. It needs ledger version 4, and is sent
     /// after each change, and ahead of [`LedgerMessage::Hello`] if there is one.
     WaitingHolds(Sides<bool>),
+    /// The follower lacks entries that it had acknowledged, the last of which has this booking time. It precedes those
+    /// entries, and needs ledger version 4.
+    RolledBack(Time),
 }
 
 impl LedgerMessage {
     /// Returns the name under which statistics count this message.
     pub fn get_kind(&self) -> &'static str {
         match self {
-            Self::Hello(_) | Self::Fetch { .. } | Self::Synced { .. } | Self::WaitingHolds(_) => "sync",
+            Self::Hello(_) | Self::Fetch { .. } | Self::Synced { .. } | Self::WaitingHolds(_) | Self::RolledBack(_) => {
+                "sync"
+            }
             Self::Entries { .. } => "entries",
             Self::Acknowledge(_) => "acknowledge",
             Self::Propose { .. } => "propose",

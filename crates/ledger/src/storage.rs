@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Amount, ClockProof, Digest, Document, DocumentKey, DocumentRecord, Entry, Head, LEDGER_VERSIONS, LinkId, Operation,
-    Position, PublicKey, Queue, Rejection, Row, Signature, SignedHead, Time, TrustlineState,
+    Position, PublicKey, Queue, Rejection, Row, Signature, SignedHead, Submission, Time, TrustlineState,
 };
 
 /// An entry as a store keeps it.
@@ -87,6 +87,24 @@ pub struct UncoveredAnnouncement {
     pub found_at: Time,
 }
 
+/// A queued document as a store keeps it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OutboxRecord {
+    /// The document and its options.
+    pub submission: Submission,
+    /// The document was pending while the log was up to date, or it comes from a backup. So it is older than every
+    /// entry that this disk lacks, whatever the clocks say.
+    pub precedes_missing_entries: bool,
+    /// A run that this disk has lost may have had it refused. It is not sent again.
+    pub is_outdated: bool,
+}
+
+impl From<Document> for OutboxRecord {
+    fn from(document: Document) -> Self {
+        Self { submission: document.into(), precedes_missing_entries: false, is_outdated: false }
+    }
+}
+
 /// A queued document that the trustline refused later.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Refusal {
@@ -106,11 +124,9 @@ pub struct Refusal {
 pub trait Archive: Send {
     /// Returns the document that is indexed under `key` on `link`.
     fn find_document(&self, link: LinkId, key: &DocumentKey) -> Option<DocumentRecord>;
-    /// Returns the lowest indexed number of the issuer and kind of `key` that is not below its number. Only the API's
-    /// search for other spellings needs it.
-    fn find_next_number(&self, _link: LinkId, _key: &DocumentKey) -> Option<String> {
-        None
-    }
+    /// Returns the numbers on `link` whose [`DocumentKey::get_spelling_key`] is `key`. It may include some that no
+    /// entry has.
+    fn list_spellings(&self, link: LinkId, key: &DocumentKey) -> Vec<String>;
     /// Returns up to `limit` consecutive entries of `link`, starting at `first_sequence`.
     fn read_entries(&self, link: LinkId, first_sequence: u64, limit: usize) -> Vec<StoredEntry>;
     /// Returns up to `limit` rows of `queue` on `link`, from position `from` on.

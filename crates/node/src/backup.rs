@@ -1,9 +1,11 @@
 //! Backups: one SQLite file with a copy of the ledger and, in an extra table, the other files of the data directory.
 
 use std::fs::File;
+use std::io::{self, Read, Seek, Write};
 use std::path::{Path, PathBuf};
 
 use rusqlite::Connection;
+use sinbrook_protocol::Digest;
 use tempfile::NamedTempFile;
 
 use crate::config::{CONFIG_FILE_NAME, Config, ConfigError, IDENTITY_FILE_NAME, PEER_LIST_FILE_NAME};
@@ -13,6 +15,12 @@ use crate::recovery::check_restore_finished;
 use crate::store::{self, StoreError};
 use crate::transfers::{TransferStoreError, back_up_transfers};
 use crate::transport::PeerList;
+
+/// The checksum follows the last page, where SQLite ignores it.
+const CHECKSUM_BYTES: usize = 32;
+const CHECKSUM_BLOCK_BYTES: u64 = 64 << 10;
+/// The size of an SQLite database is a multiple of this.
+const MIN_PAGE_BYTES: u64 = 512;
 
 /// Why a backup cannot be written or restored.
 #[derive(Debug, thiserror::Error)]
@@ -71,7 +79,38 @@ fn write_backup(data_directory: &Path, file: &NamedTempFile) -> Result<(), Backu
         let path = data_directory.join(name);
         add_file(name, read_text_file(&path)?)?;
     }
-    Ok(())
+    let append_checksum = |mut file: &File| {
+        let checksum = compute_checksum(file, file.metadata()?.len())?;
+        file.write_all(&checksum)?;
+        file.rewind()
+    };
+    Ok(append_checksum(file.as_file()).map_err(attach_path(file.path()))?)
+}
+
+/// Returns the checksum of the first `byte_count` bytes of `file`, and leaves its position after them.
+fn compute_checksum(mut file: &File, byte_count: u64) -> io::Result<[u8; CHECKSUM_BYTES]> {
+    file.rewind()?;
+    let (mut content, mut checksum) = (file.take(byte_count), Digest::compute(&[b"sinbrook backup 1"]));
+    let mut block = Vec::new();
+    while content.by_ref().take(CHECKSUM_BLOCK_BYTES).read_to_end(&mut block)? > 0 {
+        checksum = Digest::compute(&[&checksum.0, &block]);
+        block.clear();
+    }
+    Ok(checksum.0)
+}
+
+/// Verifies and removes the checksum of the copy of a backup in `file`. Returns false for a backup of a release before
+/// 0.4.0, which has none.
+pub(crate) fn remove_checksum(file: &NamedTempFile) -> Result<bool, BackupError> {
+    let (mut copy, attach_path) = (file.as_file(), attach_path(file.path()));
+    let byte_count = copy.metadata().map_err(&attach_path)?.len();
+    let page_bytes = byte_count - byte_count % MIN_PAGE_BYTES;
+    if page_bytes == byte_count {
+        return Ok(false);
+    }
+    let (expected, mut checksum) = (compute_checksum(copy, page_bytes).map_err(&attach_path)?, Vec::new());
+    copy.read_to_end(&mut checksum).and_then(|_| copy.set_len(page_bytes)).map_err(&attach_path)?;
+    if checksum == expected { Ok(true) } else { Err(BackupError::Damaged("it is truncated or altered".into())) }
 }
 
 /// A backup that gets its name only once it is complete.

@@ -82,11 +82,6 @@ impl Books {
         query(&snapshot).inspect_err(|error| self.projection.discard_if_damaged(error))
     }
 
-    /// Returns whether the books exist, and follow the ledger.
-    pub fn is_in_use(&self) -> bool {
-        self.background_start.is_completed()
-    }
-
     /// Records the length of each log.
     pub async fn save_entry_counts(self: &Arc<Self>) {
         let (books, counts) = (self.clone(), self.engine.read(EntryCounts::collect_counts).await);
@@ -166,6 +161,10 @@ impl LedgerReader for Reader {
 
     fn find_document(&self, link: LinkId, key: &DocumentKey) -> Result<Option<DocumentRecord>, ReportError> {
         Ok(self.find_entry(link, key)?.and_then(StoredEntry::into_document_record))
+    }
+
+    fn list_spellings(&self, link: LinkId, key: &DocumentKey) -> Result<Vec<String>, ReportError> {
+        Ok(self.read_spellings(link, key)?)
     }
 
     fn read_refusals(&self, before_id: Option<i64>, limit: usize) -> Result<Vec<(i64, Refusal)>, ReportError> {

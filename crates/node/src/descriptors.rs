@@ -13,6 +13,8 @@ use rustix::process::{Resource, getrlimit};
 
 /// The lowest limit with which a node starts. It leaves about 40 descriptors for peers.
 pub const MIN_FILE_LIMIT: u64 = 128;
+/// The most files that a query or a backup has open. As many stay free for the node's own writes.
+const FILES_PER_TASK: u64 = 8;
 /// The log reports the limit at most this often, and the limit counts as reached for as long after a refusal.
 const REPORT_INTERVAL: Duration = Duration::from_secs(60);
 
@@ -37,10 +39,19 @@ pub fn get_file_limit() -> u64 {
     getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }
 
+/// Returns the number of descriptors that no connection with a peer takes.
+fn get_reserve() -> u64 {
+    (get_file_limit() / 8).clamp(64, 512)
+}
+
+/// Returns how many queries and downloads can have their files open at once, which is at least 2.
+pub fn get_file_task_count() -> usize {
+    (get_reserve() * 3 / 8 / FILES_PER_TASK - 1) as usize
+}
+
 /// Fails with `EMFILE` if the number of `socket` is too high for its `kind`. The caller must then close it.
 pub fn check_descriptor(socket: &impl AsRawFd, kind: SocketKind) -> io::Result<()> {
-    let limit = get_file_limit();
-    let reserve = (limit / 8).clamp(64, 512);
+    let (limit, reserve) = (get_file_limit(), get_reserve());
     let reserved_count = match kind {
         SocketKind::Relayed => reserve + limit / 8,
         SocketKind::Peer => reserve,

@@ -67,6 +67,9 @@ pub enum RunError {
          replace-key --lost-key FIRST_KEY`"
     )]
     OtherOwner,
+    /// The node would book amounts of one currency on trustlines of this other one.
+    #[error("the trustlines have the currency {0}, which cannot change; set currency in config.toml back to it")]
+    OtherCurrency(String),
     /// The ledger cannot be opened.
     #[error(transparent)]
     Store(#[from] StoreError),
@@ -162,6 +165,12 @@ async fn serve_node(data_directory: &Path, directory_lock: File, options: RunOpt
     thread::Builder::new().name("engine".into()).spawn(move || result_sender.send(engine.run()))?;
     let _boost = ThreadPriority::get_current().start_boost();
 
+    let currency = config.currency.clone();
+    handle.update(|node| node.set_currency(currency)).await;
+    if let Some(currency) = handle.look_up(Node::find_replaced_currency).await {
+        return Err(RunError::OtherCurrency(currency));
+    }
+
     let (now, written_off) = (handle.read_time(), contacts.get());
     handle.update(move |node| written_off.exclude_write_offs(node, now)).await;
 
@@ -187,7 +196,11 @@ async fn serve_node(data_directory: &Path, directory_lock: File, options: RunOpt
     if let Some(listener) = peer_listener {
         tokio::spawn(endpoint.clone().accept_peers(listener));
     }
-    tokio::spawn(announce_profile(handle.clone(), config.get_profile(), identity.get_signing_key() != public_key));
+    // An empty log may be a lost one, which names another profile.
+    let has_empty_log =
+        |node: &Node| node.iter_links().any(|link| node.get_trustline(link).record.state.head.entry_count == 0);
+    let must_catch_up = identity.get_signing_key() != public_key || handle.look_up(has_empty_log).await;
+    tokio::spawn(announce_profile(handle.clone(), config.get_profile(), must_catch_up));
     tracing::info!(name = config.name, %public_key, api_url = config.get_api_url(), "the node is running");
     let state = AppState::new(handle.clone(), config, data_directory, identity, endpoint.clone(), recovery_end);
     let stop_or_restart = select(Box::pin(stop_signal), Box::pin(state.restart_signal.clone().notified_owned()));

@@ -23,7 +23,7 @@ pub fn build_change(node: &Node, link: LinkId, body: DocumentBody) -> Option<(Li
     };
     match list_pending_changes(node, link).last() {
         Some(pending) if pending.body == document.body => Some((link, pending.clone())),
-        None if trustline.has_caught_up && is_saved => None,
+        None if node.is_log_complete(link) && is_saved => None,
         _ => Some((link, document)),
     }
 }

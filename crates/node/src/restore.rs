@@ -10,7 +10,7 @@ use sinbrook_books::report::create_books;
 use sinbrook_protocol::{Identity, Signer};
 use tempfile::NamedTempFile;
 
-use crate::backup::{BackupError, persist_file};
+use crate::backup::{BackupError, persist_file, remove_checksum};
 use crate::config::{
     CONFIG_FILE_NAME, Config, IDENTITY_FILE_NAME, PEER_LIST_FILE_NAME, generate_token, parse_identity, set_tokens,
 };
@@ -46,6 +46,7 @@ pub fn restore_backup(path: &Path, data_directory: &Path) -> Result<Restoration,
     remove_temporary_files(data_directory);
     let mut ledger = NamedTempFile::new_in(data_directory).map_err(attach_path(data_directory))?;
     io::copy(&mut backup, &mut ledger).map_err(attach_path(path))?;
+    let has_checksum = remove_checksum(&ledger)?;
     let files = extract_files(ledger.path()).map_err(|error| match error {
         StoreError::NewerFormat(_) => error.into(),
         StoreError::NotLedger(_) => BackupError::Damaged("it has no ledger".into()),
@@ -53,7 +54,12 @@ pub fn restore_backup(path: &Path, data_directory: &Path) -> Result<Restoration,
     })?;
     let get_content = |name: &str| files.get(name).ok_or_else(|| BackupError::Damaged(format!("it has no {name}")));
     let key_text = get_content(IDENTITY_FILE_NAME)?;
-    let key_order = compare_keys(key_text, data_directory)?;
+    let identity = parse_identity(key_text).ok_or_else(|| BackupError::Damaged("its key is malformed".into()))?;
+    if !has_checksum {
+        let result = store::verify_logs(ledger.path(), identity.get_public_key());
+        result.map_err(|error| BackupError::Damaged(error.to_string()))?;
+    }
+    let key_order = compare_keys(&identity, data_directory)?;
     let config_text = get_content(CONFIG_FILE_NAME)?;
     let config: Config = toml::from_str(config_text).map_err(|error| BackupError::Damaged(error.to_string()))?;
     let backup_contacts = serde_json::from_str(get_content(CONTACTS_FILE_NAME)?);
@@ -114,9 +120,8 @@ enum KeyOrder {
     OwnIsNewer,
 }
 
-/// Compares `key_text`, the key file of a backup, with that of `data_directory`.
-fn compare_keys(key_text: &str, data_directory: &Path) -> Result<KeyOrder, BackupError> {
-    let identity = parse_identity(key_text).ok_or_else(|| BackupError::Damaged("its key is malformed".into()))?;
+/// Compares `identity`, the key of a backup, with that of `data_directory`.
+fn compare_keys(identity: &Identity, data_directory: &Path) -> Result<KeyOrder, BackupError> {
     let key_path = data_directory.join(IDENTITY_FILE_NAME);
     if !key_path.exists() {
         return Ok(KeyOrder::NoOwnKey);

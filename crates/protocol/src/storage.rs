@@ -5,8 +5,8 @@
 //! through an [`Archive`].
 
 use serde::{Deserialize, Serialize};
-pub use sinbrook_ledger::{Archive, Refusal, StoredEntry, TrustlineRecord};
-use sinbrook_ledger::{Document, LiftId, LinkId, RowChanges};
+pub use sinbrook_ledger::{Archive, OutboxRecord, Refusal, StoredEntry, TrustlineRecord};
+use sinbrook_ledger::{LiftId, LinkId, RowChanges};
 use sinbrook_lift::{LiftRecord, Split};
 
 /// One change of a store.
@@ -14,7 +14,8 @@ use sinbrook_lift::{LiftRecord, Split};
 pub enum Write {
     /// Inserts or replaces a trustline. It may follow the first entries of that trustline within a batch.
     Trustline(LinkId, Box<TrustlineRecord>),
-    /// Appends an entry, and indexes its document, if any, under [`Document::get_index_keys`].
+    /// Appends an entry, and indexes its document, if any, under each key of [`StoredEntry::get_index_items`] and for
+    /// [`Archive::list_spellings`].
     Entry(LinkId, Box<StoredEntry>),
     /// Deletes the entries whose sequence number is above `entry_count`, with their index keys.
     Truncate {
@@ -23,18 +24,19 @@ pub enum Write {
         /// The number of entries to keep.
         entry_count: u64,
     },
-    /// Inserts a document into the outbox, or deletes it if `document` is `None`.
+    /// Inserts or replaces a document of the outbox, or deletes it if `record` is `None`.
     Outbox {
         /// The trustline.
         link: LinkId,
         /// The key within the trustline's outbox. Documents leave in ascending order.
         position: u64,
         /// The document.
-        document: Option<Box<Document>>,
+        record: Option<Box<OutboxRecord>>,
     },
     /// Inserts or replaces an unfinished lift, or deletes it if the record is `None`.
     Lift(LiftId, Option<Box<LiftRecord>>),
-    /// Keeps a refusal for the node's owner. The core does not read it back.
+    /// Keeps a refusal for the node's owner. It directly follows the deletion of its document from the outbox. The core
+    /// does not read it back.
     Refusal(Box<Refusal>),
     /// Keeps a split for the node's owner, replacing one with the same `lift_id`. The core does not read it back.
     Split(Box<Split>),
@@ -57,7 +59,7 @@ pub struct StoredState {
     /// Every trustline, indexed by [`LinkId`].
     pub trustlines: Vec<TrustlineRecord>,
     /// Every outbox document with its trustline and position.
-    pub outbox: Vec<(LinkId, u64, Document)>,
+    pub outbox: Vec<(LinkId, u64, OutboxRecord)>,
     /// Every unfinished lift.
     pub lifts: Vec<(LiftId, LiftRecord)>,
 }

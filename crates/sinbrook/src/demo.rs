@@ -1,5 +1,7 @@
 //! `sinbrook demo`: a small network that clears its debt and stays up.
 
+use std::net::{Ipv4Addr, UdpSocket};
+
 use anyhow::{Context, ensure};
 use sinbrook_node::api::web::format_page_link;
 use sinbrook_testnet::generate::{GenerateOptions, Shape, generate_workload};
@@ -7,6 +9,9 @@ use sinbrook_testnet::network::{DEFAULT_BASE_PORT, Network, NetworkOptions, wait
 use sinbrook_testnet::run::{RunOptions, run_workload};
 
 use crate::testnet::block_on;
+
+/// A demo reserves this many TCP ports by binding the UDP port with the first of their numbers.
+const BLOCK_PORT_COUNT: usize = 64;
 
 const FIRST_WORDS: [&str; 20] = [
     "Alder", "Birch", "Cedar", "Delta", "Elm", "Fern", "Granite", "Harbour", "Ivy", "Juniper", "Kestrel", "Linden",
@@ -35,7 +40,8 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     workload.firms.iter_mut().enumerate().for_each(|(index, firm)| firm.id = build_name(index));
     let directory = tempfile::Builder::new().prefix("sinbrook-demo-").tempdir()?;
     workload.write(directory.path())?;
-    let network_options = NetworkOptions::new(directory.path(), arguments.base_port);
+    let (base_port, _reservation) = reserve_ports(arguments.base_port, 2 * arguments.firms);
+    let network_options = NetworkOptions::new(directory.path(), base_port);
     println!(
         "Starting {} firms, each with its own node, to clear {} invoices.",
         arguments.firms,
@@ -50,6 +56,20 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         }
         Ok(())
     })
+}
+
+/// Returns the start of the first `port_count` ports from `base_port` on that no other demo has reserved, and the sockets
+/// that reserve them. A test for a free port does not suffice, because each node binds its ports only later.
+fn reserve_ports(base_port: u16, port_count: usize) -> (u16, Vec<UdpSocket>) {
+    // One more block leaves room for the ports that other programs have.
+    let block_count = port_count.div_ceil(BLOCK_PORT_COUNT) + 1;
+    let list_blocks = |first_port| (first_port..=u16::MAX).step_by(BLOCK_PORT_COUNT);
+    let reserve_blocks = |first_port| {
+        let sockets =
+            list_blocks(first_port).take(block_count).map(|port| UdpSocket::bind((Ipv4Addr::LOCALHOST, port)));
+        Some((first_port, sockets.collect::<Result<_, _>>().ok()?))
+    };
+    list_blocks(base_port).find_map(reserve_blocks).unwrap_or((base_port, Vec::new()))
 }
 
 fn build_name(index: usize) -> String {
@@ -73,4 +93,15 @@ async fn print_page_links(network: &Network) -> anyhow::Result<()> {
     }
     println!("\nPress Ctrl-C to stop the nodes and delete their data.");
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn concurrent_demos_get_disjoint_ports() {
+        let [(first_port, _first), (second_port, _second)] = [(); 2].map(|()| reserve_ports(25_000, 400));
+        assert!(first_port.abs_diff(second_port) >= 400, "{first_port} and {second_port}");
+    }
 }

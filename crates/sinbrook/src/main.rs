@@ -13,6 +13,7 @@ mod init;
 mod invitations;
 mod keys;
 mod listing;
+mod log_writer;
 mod page;
 mod report;
 mod run;

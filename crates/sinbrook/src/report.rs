@@ -289,9 +289,13 @@ impl ExportArguments {
         let is_replaceable = output.symlink_metadata().map_or(true, |metadata| metadata.is_file());
         ensure!(is_replaceable, "--output {} is not a regular file", output.display());
         let mut write_file = || -> io::Result<()> {
-            let mut file = tempfile::NamedTempFile::new_in(output.parent().unwrap_or(output))?;
+            let output = std::path::absolute(output)?;
+            let output_directory = output.parent().unwrap_or(&output);
+            let mut file = tempfile::NamedTempFile::new_in(output_directory)?;
             io::copy(&mut body, &mut file)?;
-            Ok(file.persist(output).map(drop)?)
+            file.as_file().sync_all()?;
+            file.persist(&output)?;
+            std::fs::File::open(output_directory)?.sync_all()
         };
         write_file().with_context(|| format!("cannot export to {}", output.display()))
     }

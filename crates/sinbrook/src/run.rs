@@ -4,6 +4,8 @@ use std::path::PathBuf;
 
 use sinbrook_node::process::{RunOptions, run_node};
 
+use crate::log_writer::{LogWriter, is_log_writable};
+
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The directory that `sinbrook init` created
@@ -19,7 +21,11 @@ pub struct Arguments {
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     // An unwritable log must not stop the node.
-    let logger = tracing_subscriber::fmt().with_writer(std::io::stderr).log_internal_errors(false);
+    let logger = tracing_subscriber::fmt().with_writer(|| LogWriter).log_internal_errors(false);
     logger.with_target(false).with_max_level(arguments.log_level).init();
-    Ok(run_node(&arguments.data_directory, RunOptions { is_supervised: arguments.supervised })?)
+    let result = run_node(&arguments.data_directory, RunOptions { is_supervised: arguments.supervised });
+    if result.is_err() && !is_log_writable() {
+        std::process::exit(1);
+    }
+    Ok(result?)
 }

@@ -202,8 +202,8 @@ impl Collector<'_> {
             for (id, refusal) in refusals.iter().filter(|(_, refusal)| refusal.refused_at >= oldest_time) {
                 let Some(trustline) = trustlines.get(refusal.link.get_index()) else { continue };
                 // After a conflict the log has other content under the same key, from the start.
-                let saved = trustline.find_document(ledger, &refusal.document.get_key(trustline.side))?;
-                if saved.is_none() || refusal.rejection == Rejection::Conflict {
+                let is_saved = trustline.has_document(ledger, &refusal.document.get_key(trustline.side))?;
+                if !is_saved || refusal.rejection == Rejection::Conflict {
                     self.add_item(-id, describe_refusal(trustline, refusal));
                 }
             }

@@ -33,6 +33,11 @@ pub trait LedgerReader {
     /// Returns the document that is indexed under `key` on `link`. It is confirmed only if a record covers it.
     fn find_document(&self, link: LinkId, key: &DocumentKey) -> Result<Option<DocumentRecord>, ReportError>;
 
+    /// Returns the numbers on `link` whose [`DocumentKey::get_spelling_key`] is `key`, and possibly others.
+    fn list_spellings(&self, _link: LinkId, _key: &DocumentKey) -> Result<Vec<String>, ReportError> {
+        Ok(Vec::new())
+    }
+
     /// Returns up to `limit` refusals with their ids, newest first, that are older than the one with `before_id`.
     fn read_refusals(&self, before_id: Option<i64>, limit: usize) -> Result<Vec<(i64, Refusal)>, ReportError>;
 

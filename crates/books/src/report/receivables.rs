@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use jiff::civil::Date;
 use rusqlite::{Params, Row, params};
 use sinbrook_protocol::ledger::{Document, DocumentKind, TrustlineState};
-use sinbrook_protocol::{Amount, LinkId, Time, TrustlineId};
+use sinbrook_protocol::{Amount, LinkId, Time};
 
 use super::database::{EntryId, HistoryEventKind, ItemKind};
 use super::period::get_day_start;
@@ -13,7 +13,6 @@ use super::projection::read_state;
 use super::{LedgerReader, ReportError, Snapshot};
 use crate::calendar::{to_civil_date, to_protocol_date};
 use crate::import::IMPORT_NUMBER_PREFIX;
-use crate::numbers::{get_number_key, remove_year};
 use crate::sql::query_rows;
 
 const SELECT_RECEIVABLES: &str =
@@ -125,20 +124,6 @@ impl Receivables<'_> {
         // SQLite prepares a statement again for each value of a bare parameter in LIMIT.
         let filter = "number_key = ? AND id BETWEEN ? AND ? ORDER BY id DESC LIMIT +?";
         self.query_receivables(filter, params![number_key, first_id, last_id, limit])
-    }
-
-    /// Returns the saved spelling of `number` among the documents of `kind`, unless it has a year to tell it apart.
-    pub fn find_saved_number(
-        self,
-        id: TrustlineId,
-        kind: DocumentKind,
-        number: &str,
-    ) -> Result<Option<String>, ReportError> {
-        let Ok(link) = self.snapshot.find_link(Some(id)) else { return Ok(None) };
-        let documents = self.find_by_number(&get_number_key(number), link, u32::MAX)?.into_iter();
-        let numbers =
-            documents.filter(|saved| saved.kind == kind && remove_year(number) == number).map(|saved| saved.number);
-        Ok(numbers.min_by_key(|saved| saved != number))
     }
 
     /// Returns the number of invoices that have a remainder, on all trustlines.

@@ -120,6 +120,19 @@ impl Trustline {
         Ok(ledger.find_document(self.link, key)?.filter(|record| record.sequence <= self.record.state.head.entry_count))
     }
 
+    /// Returns whether the record covers a document with the identity of `key`, in any spelling.
+    pub(crate) fn has_document(&self, ledger: &dyn LedgerReader, key: &DocumentKey) -> Result<bool, ReportError> {
+        let spellings = key.get_spelling_key().map(|key| ledger.list_spellings(self.link, &key)).transpose()?;
+        for number in spellings.into_iter().flatten().chain([key.number.clone()]) {
+            if key.kind.get_identity(&number) == key.kind.get_identity(&key.number)
+                && self.find_document(ledger, &DocumentKey { number, ..*key })?.is_some()
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Passes the entries from `first_sequence` to the record's head to `visit`, in bounded memory.
     pub(super) fn visit_entries(
         &self,

@@ -27,6 +27,7 @@ pub use currency::{denotes_currency, find_currency, is_common_currency_code, is_
 pub use decimal::{DecimalError, DecimalSeparator, parse_decimal};
 use encoding_rs::{Encoding, UTF_8};
 use sinbrook_protocol::Amount;
+pub use sinbrook_protocol::ledger::numbers::fold_case;
 use unicode_normalization::UnicodeNormalization;
 
 const SEPARATORS: [u8; 4] = *b",;\t|";
@@ -77,14 +78,6 @@ pub fn normalize_keyword(text: &str) -> String {
             .collect();
     }
     text.nfkc().filter(|character| character.is_alphanumeric()).flat_map(char::to_lowercase).collect()
-}
-
-/// Returns the form in which account codes are compared: NFKC without letter case, so `MÜLLER` equals `müller`.
-pub fn fold_case(text: &str) -> String {
-    if text.is_ascii() {
-        return text.to_ascii_lowercase();
-    }
-    text.nfkc().flat_map(char::to_uppercase).flat_map(char::to_lowercase).collect()
 }
 
 /// Returns whether two texts have the same [`fold_case`].

@@ -28,7 +28,7 @@ enum Holder {
 /// One node's copy of the lease.
 #[derive(Debug, Default)]
 pub struct Lease {
-    start: Time,
+    pub start: Time,
     pub end: Time,
     holder: Holder,
     /// That of the last adopted heartbeat, and whether it has replaced a concurrent one.
@@ -41,15 +41,15 @@ pub struct Lease {
     last_notice_at: Time,
 }
 
-/// Returns the time in which a flood reaches the whole network.
-pub fn get_flood_time(context: &Context) -> Duration {
-    context.congestion.get_idle_time(FLOOD_HOPS.into()).max(MIN_FLOOD_TIME)
-}
-
 impl Lease {
     /// Returns whether the lease runs, and has lasted longer than a burst.
     pub fn is_steady(&self, now: Time) -> bool {
         (self.start + 2 * MIN_BATCH_PERIOD..self.end).contains(&now)
+    }
+
+    /// Returns whether the lease runs, and has not been released.
+    pub fn is_held(&self, now: Time) -> bool {
+        now < self.end && !matches!(self.holder, Holder::Released)
     }
 
     pub fn get_duration(&self) -> Duration {
@@ -59,7 +59,7 @@ impl Lease {
     /// Returns the time after its end within which the lease has ended at all nodes, and their planners have started.
     pub fn get_end_tolerance(&self, context: &Context) -> Duration {
         match self.holder {
-            Holder::Released => get_flood_time(context) * context.planner.get_step() as u32,
+            Holder::Released => context.get_flood_time() * context.planner.get_step() as u32,
             _ => self.get_duration().min(MAX_LEASE) / 8,
         }
     }
@@ -70,7 +70,7 @@ impl Lease {
         if self.end <= now {
             // A batch costs more in a larger network.
             let size_factor = 2 * context.planner.get_step() as u32 - 1;
-            let duration = get_flood_time(context) * size_factor * self.get_next_backoff_count(now).into();
+            let duration = context.get_flood_time() * size_factor * self.get_next_backoff_count(now).into();
             return Some(Heartbeat::new(context, now, now..now + duration, now));
         }
         let is_due = self.end - now < self.get_renewal_margin();
@@ -151,7 +151,7 @@ impl Lease {
             return None;
         }
         let min_end = self.opened_at + MIN_FLOOD_TIME * self.backoff_count.into();
-        self.end = self.end.min(min_end.max(context.now + get_flood_time(context)));
+        self.end = self.end.min(min_end.max(context.now + context.get_flood_time()));
         self.holder = Holder::Released;
         Some(BatchKind::Final { remaining_ms: remaining.as_millis() as u32 })
     }
@@ -160,7 +160,7 @@ impl Lease {
     pub fn poll_release(&mut self, context: &Context) -> bool {
         let Some(time) = self.get_release_time(context).filter(|&time| time <= context.now) else { return false };
         self.last_notice_at = context.now;
-        context.now - time < get_flood_time(context)
+        context.now - time < context.get_flood_time()
     }
 
     pub fn handle_link_change(&mut self, link: LinkId) {
@@ -201,7 +201,7 @@ impl Lease {
     pub fn get_release_time(&self, context: &Context) -> Option<Time> {
         let Holder::Local { notice_count: notice_count @ 1.., .. } = self.holder else { return None };
         let factor = (f64::from(QUIET_SAMPLE_COUNT) / f64::from(notice_count)).exp_m1();
-        let flood_time = get_flood_time(context);
+        let flood_time = context.get_flood_time();
         let quiet_time = (self.last_notice_at - self.issued_at).mul_f64(factor);
         let time = self.last_notice_at + quiet_time.max(flood_time * self.backoff_count.into());
         (time.max(context.now) + flood_time < self.end).then_some(time)

@@ -4,6 +4,7 @@
 //! better loop. So new debt waits under a [lease](lease), and enters the plan when that ends, or in a periodic batch if
 //! it does not. Floods carry durations and no clock times, so the nodes' clocks need not agree.
 
+mod idle_check;
 mod lease;
 mod overlay;
 mod remainder;
@@ -16,8 +17,10 @@ use sinbrook_ledger::{Amount, Debts, LinkId, Time};
 
 use crate::config::*;
 use crate::plan::Phase;
-use crate::{BatchKind, Context, DiscoveryMessage, Flush, Heartbeat, Magnitude, Notice};
-use lease::{Lease, get_flood_time};
+use crate::wait::WaitFlood;
+use crate::{ActiveFirms, BatchKind, Context, DiscoveryMessage, Flush, Heartbeat, Magnitude, Notice, Wait};
+use idle_check::{forward_idle_check, send_idle_checks};
+use lease::Lease;
 use overlay::Overlay;
 pub use remainder::Remainder;
 
@@ -26,6 +29,7 @@ pub use remainder::Remainder;
 pub struct BatchScheduler {
     overlay: Overlay,
     lease: Lease,
+    pub waits: WaitFlood,
     /// The start of the last batch, or of a later lease that followed an expired one.
     period_start: Time,
     /// The start of an announced periodic batch.
@@ -43,6 +47,8 @@ pub struct BatchScheduler {
     /// The time of each link's last document, and its change of the payable.
     last_documents: BTreeMap<LinkId, (Time, Amount)>,
     last_flush_at: Time,
+    /// The flushes that wait until the lease is [`MIN_FLUSH_LEASE_AGE`] old.
+    pending_flushes: BTreeMap<LinkId, Flush>,
 }
 
 /// Returns the longest interval of batches while trade continues. A batch costs more in a larger network.
@@ -56,13 +62,6 @@ fn send_flush(context: &mut Context, link: LinkId, flush: Flush) {
     context.send_message(link, DiscoveryMessage::Flush(flush));
 }
 
-/// Sends an idle check that has passed `hop_count` nodes to `link_count` random neighbours.
-fn send_idle_checks(context: &mut Context, hop_count: u8, link_count: usize) {
-    for link in context.planner.iter_links().sample(&mut context.random, link_count) {
-        context.send_message(link, DiscoveryMessage::IdleCheck { hop_count });
-    }
-}
-
 impl BatchScheduler {
     /// Takes the `debts` of `link` after a document, and passes them to the planner.
     pub fn handle_document(&mut self, context: &mut Context, link: LinkId, debts: Debts) {
@@ -71,6 +70,10 @@ impl BatchScheduler {
         self.deferred_links.extend(is_deferred.then_some(link));
         self.idle_check_at = Some(now + MAX_WAIT);
         context.remainder.handle_document(now, increase);
+        self.waits.handle_document(link, debts.receivable);
+        if increase > Amount::ZERO {
+            self.overlay.add_unverified_link(link);
+        }
         // Both ends get each document, and the debtor reports it.
         let is_reported = if now < self.lease.end { increase != Amount::ZERO } else { is_deferred };
         let available_credit = debts.available_credit.max(Amount::ZERO);
@@ -82,14 +85,40 @@ impl BatchScheduler {
             }
             self.handle_notice(context, Notice { hop_count: 0, is_near_limit });
         }
+        self.verify_link(context, link);
         // A flush can cost as many messages as a batch, so it needs two such invoices far sooner than any batch follows.
         if is_near_limit
             && now - last_time < MIN_BATCH_PERIOD / 4
             && last_increase > available_credit
-            && self.lease.is_steady(now)
+            && now < self.lease.end
         {
             let min_payable = Magnitude::from_amount(Amount(increase.0 / CREDIT_DIVISOR));
-            send_flush(context, link, Flush { min_payable, link_budget: FLUSH_LINK_BUDGET });
+            self.pending_flushes.insert(link, Flush { min_payable, link_budget: FLUSH_LINK_BUDGET });
+        }
+    }
+
+    fn get_flush_time(&self) -> Option<Time> {
+        (!self.pending_flushes.is_empty()).then_some(self.lease.start + MIN_FLUSH_LEASE_AGE)
+    }
+
+    /// Sends the heartbeat of a running lease on `link` if that is unverified.
+    fn verify_link(&mut self, context: &mut Context, link: LinkId) {
+        if self.lease.is_held(context.now) && self.overlay.unverified_links.remove(&link) {
+            self.send_heartbeat(context, link);
+        }
+    }
+
+    /// Adopts and forwards a `wait` that is new. In steady trade no lift waits.
+    pub fn handle_wait(&mut self, context: &mut Context, source: Option<LinkId>, wait: Wait) {
+        if !self.lease.is_steady(context.now) && self.waits.adopt_wait(context, wait) {
+            self.overlay.flood_message(context, source, &DiscoveryMessage::Wait(wait));
+        }
+    }
+
+    /// Floods a wait if this node has a reason for one.
+    pub fn renew_wait(&mut self, context: &mut Context) {
+        if let Some(wait) = self.waits.poll_wait(context, self.find_burst_batch_time(context.now)) {
+            self.handle_wait(context, None, wait);
         }
     }
 
@@ -119,8 +148,18 @@ impl BatchScheduler {
         }
     }
 
+    pub fn handle_link_up(&mut self, context: &mut Context, link: LinkId) {
+        self.handle_link_change(context.now, link);
+        self.waits.handle_link_up(context.now, link);
+        if self.overlay.has_flooded {
+            self.overlay.add_unverified_link(link);
+            self.verify_link(context, link);
+        }
+    }
+
     /// Takes a link that has come up or gone down.
     pub fn handle_link_change(&mut self, now: Time, link: LinkId) {
+        self.pending_flushes.remove(&link);
         self.overlay.handle_link_change(now, link);
         self.lease.handle_link_change(link);
     }
@@ -132,7 +171,7 @@ impl BatchScheduler {
     }
 
     pub fn handle_subscription(&mut self, context: &mut Context, link: LinkId) {
-        if self.overlay.add_link(link) {
+        if self.overlay.handle_subscription(context.now, link) {
             self.send_heartbeat(context, link);
         }
     }
@@ -143,9 +182,9 @@ impl BatchScheduler {
         }
     }
 
-    /// Forwards `flush` to the creditors, which share its budget. Outside steady trade the next batch is near anyway.
+    /// Forwards `flush` to the creditors, which share its budget. Without a lease, no debt is deferred.
     pub fn handle_flush(&mut self, context: &mut Context, flush: Flush) {
-        if context.now - self.last_flush_at < get_flood_time(context) || !self.lease.is_steady(context.now) {
+        if context.now - self.last_flush_at < context.get_flood_time() || self.lease.end <= context.now {
             return;
         }
         self.last_flush_at = context.now;
@@ -166,10 +205,13 @@ impl BatchScheduler {
             if has_expired {
                 self.period_start = context.now;
                 self.has_partial_plan =
-                    self.lease.is_steady(context.now) && context.now - self.admitted_at < get_flood_time(context);
+                    self.lease.is_steady(context.now) && context.now - self.admitted_at < context.get_flood_time();
+            }
+            if let Some(link) = source {
+                self.overlay.subscribe_link(context, link);
             }
             if let Some(message) = self.lease.build_heartbeat(context) {
-                self.overlay.flood_message(context, source, &message);
+                self.overlay.flood_heartbeat(context, source, &message);
             }
         } else if let Some(link) = source.filter(|_| self.lease.is_outdated(context.now, heartbeat.remaining_ms)) {
             self.send_heartbeat(context, link);
@@ -198,7 +240,7 @@ impl BatchScheduler {
                     && now - self.period_start >= MIN_BATCH_PERIOD / 2
                     && self.periodic_batch_at.is_none() =>
             {
-                self.periodic_batch_at = Some(now + get_flood_time(context));
+                self.periodic_batch_at = Some(now + context.get_flood_time());
             }
             BatchKind::Final { remaining_ms }
                 if let Some(own_kind) = self.lease.release_early(context, remaining_ms) =>
@@ -206,7 +248,7 @@ impl BatchScheduler {
                 kind = own_kind
             }
             BatchKind::Forced if context.remainder.period.start <= now => {
-                self.periodic_batch_at = (now < self.lease.end).then_some(now + get_flood_time(context));
+                self.periodic_batch_at = (now < self.lease.end).then_some(now + context.get_flood_time());
                 (context.remainder.period.start, self.idle_check_at) = (now + MAX_LEASE, None);
             }
             _ => return,
@@ -214,15 +256,9 @@ impl BatchScheduler {
         self.overlay.flood_message(context, source, &DiscoveryMessage::Batch(kind));
     }
 
-    /// Passes an idle check on unless this node has a recent document. One that has met only idle nodes shows that the
-    /// lease is held by few firms, or by false heartbeats.
-    pub fn handle_idle_check(&mut self, context: &mut Context, hop_count: u8) {
-        if !context.remainder.is_idle(context.now) || context.now < context.remainder.period.start {
-            return;
-        }
-        if u32::from(hop_count) < QUIET_SAMPLE_COUNT * context.planner.get_step() as u32 {
-            send_idle_checks(context, hop_count + 1, 1);
-        } else {
+    /// Passes an idle check on, or forces a batch if it is complete.
+    pub fn handle_idle_check(&mut self, context: &mut Context, hop_count: u8, active_firms: Option<ActiveFirms>) {
+        if context.remainder.period.start <= context.now && forward_idle_check(context, hop_count, active_firms) {
             self.handle_batch(context, None, BatchKind::Forced);
         }
     }
@@ -241,16 +277,23 @@ impl BatchScheduler {
             self.add_subscriptions(context);
         }
         if self.idle_check_at.take_if(|time| *time <= now).is_some() && now < self.lease.end {
-            send_idle_checks(context, 0, SUBSCRIPTION_COUNT);
+            send_idle_checks(context, 0, None, SUBSCRIPTION_COUNT);
         }
         if self.get_period_end(context).is_some_and(|time| time <= now) {
             self.handle_batch(context, None, BatchKind::Periodic);
         }
+        // A repair would admit the invoices of steady trade outside a batch.
+        self.repair_at.take_if(|_| self.lease.is_steady(now));
         if self.get_batch_time().is_some_and(|time| time <= now) {
             self.start_batch(context);
         } else if self.link_up_deadline.or(self.repair_at).is_some_and(|time| time <= now) {
             self.admitted_at = now;
             self.admit_deferred_debt(context);
+        }
+        if self.get_flush_time().is_some_and(|time| time <= now) {
+            for (link, flush) in std::mem::take(&mut self.pending_flushes) {
+                send_flush(context, link, flush);
+            }
         }
         // The plan lacks the other nodes' deferred debt until the next batch.
         if self.has_partial_plan {
@@ -260,7 +303,7 @@ impl BatchScheduler {
     }
 
     pub fn poll_timeout(&self, context: &Context) -> Option<Time> {
-        let has_work = self.needs_batch() || context.planner.has_stopped_excess();
+        let has_work = self.needs_batch() || context.planner.has_stopped_excess() || self.waits.needs_batch();
         [
             self.get_batch_time().filter(|_| has_work),
             self.get_period_end(context),
@@ -268,6 +311,8 @@ impl BatchScheduler {
             self.idle_check_at.filter(|&time| time < self.lease.end),
             self.link_up_deadline.or(self.repair_at),
             self.overlay.subscribe_at,
+            self.get_flush_time(),
+            self.waits.check_at,
         ]
         .into_iter()
         .flatten()
@@ -330,6 +375,8 @@ impl BatchScheduler {
             true if is_periodic && !is_forced => Phase::Periodic,
             true => Phase::Final,
         });
+        self.waits.handle_batch(context);
+        self.pending_flushes.clear();
         self.admit_deferred_debt(context);
     }
 
@@ -342,7 +389,7 @@ impl BatchScheduler {
 
     fn add_subscriptions(&mut self, context: &mut Context) {
         for link in self.overlay.add_subscriptions(context) {
-            self.handle_subscription(context, link);
+            self.send_heartbeat(context, link);
         }
     }
 }

@@ -12,6 +12,9 @@ pub const MAX_LEASE: Duration = Duration::from_secs(300);
 /// Trade has ended after this many mean intervals without a notice, which one random interval in a million exceeds. An
 /// idle check needs this many idle nodes for each unit of the planner's step.
 pub const QUIET_SAMPLE_COUNT: u32 = 14;
+/// An idle check passes this many active firms. In a huge network, only those with this many links let it pass.
+pub const MAX_ACTIVE_FIRM_COUNT: u32 = 4;
+pub const MIN_HUB_LINK_COUNT: usize = 64;
 /// The interval of batches while trade continues. A small network takes a quarter of it.
 pub const BATCH_PERIOD: Duration = Duration::from_secs(2000);
 /// The shortest such interval, which applies if this share of the invoices is near its limits.
@@ -21,5 +24,14 @@ pub const NEAR_LIMIT_SHARE: f64 = 0.1;
 pub const CREDIT_DIVISOR: i64 = 4;
 /// A flush follows at most this many payables.
 pub const FLUSH_LINK_BUDGET: u8 = 128;
+/// A flush waits until the lease is this old, because the batch of a shorter one frees the credit with a better plan.
+pub const MIN_FLUSH_LEASE_AGE: Duration = Duration::from_secs(5);
 /// A node waits this long for a link that has debt and is down.
 pub const ABSENCE_WAIT: Duration = Duration::from_secs(120);
+/// A link flaps after this many outages between which it was up for less than this time. It is then excluded for as long.
+pub const MIN_FLAP_COUNT: u32 = 4;
+pub const FLAP_INTERVAL: Duration = Duration::from_secs(60);
+/// A series of flooded waits ends after this time, which lets a link return late in its wait and be planned.
+pub const MAX_FLOODED_WAIT: Duration = Duration::from_secs(150);
+/// A flooded wait lasts for this many round trips of each link whose answer it awaits.
+pub const WAIT_ROUND_TRIP_COUNT: u32 = 4;

@@ -41,6 +41,11 @@ pub const MAX_HINT_COUNT: usize = 64;
 /// A route expires after this time, and after this many hop times for each edge of its loop.
 pub const MIN_ROUTE_LIFETIME: Duration = Duration::from_secs(30);
 pub const ROUTE_LIFETIME_HOPS: u32 = 8;
+/// A claim expires one share of this time later for each edge ahead of it, and at most by the second time for each.
+pub const CLAIM_EXPIRY_SPREAD: Duration = Duration::from_secs(20);
+pub const MAX_CLAIM_EXPIRY_STAGGER: Duration = Duration::from_millis(2500);
+/// A link whose lift fails again is suspended for at most twice as long as before, plus this time.
+pub const SUSPENSION_INCREMENT: Duration = Duration::from_secs(10);
 /// A link leaves the plan after this many lost walks without an answer of its debtor, or without a change of its plan.
 /// `journal/lost-walks.md` has the counts of honest networks.
 pub const MAX_UNANSWERED_WALK_COUNT: u8 = 2;

@@ -9,11 +9,19 @@ use super::Search;
 use crate::config::*;
 use crate::{Context, DiscoveryOutput, RouteId};
 
+/// The failed lifts of one link since its last commit.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Failures {
+    first_at: Time,
+    /// The wait that follows from them, and its end.
+    suspension: Duration,
+    retry_at: Time,
+}
+
 /// The receivables of one node on which the last lift has failed.
 #[derive(Debug, Default)]
 pub(super) struct Backoff {
-    /// By link: the first of the failures since the last commit, and the end of the wait that follows from them.
-    failures: BTreeMap<LinkId, (Time, Time)>,
+    failures: BTreeMap<LinkId, Failures>,
     retries: BTreeSet<(Time, LinkId)>,
     /// When each excluded link returns to the plan.
     exclusions: BTreeSet<(Time, LinkId)>,
@@ -40,7 +48,7 @@ impl Search {
     }
 
     /// Ends the epoch of `link`, which resets its plan at both ends, and starts the next one after `duration`.
-    pub(super) fn interrupt_epoch(&mut self, context: &mut Context, link: LinkId, duration: Duration) {
+    pub fn interrupt_epoch(&mut self, context: &mut Context, link: LinkId, duration: Duration) {
         if !self.is_link_excluded(link) {
             self.backoff.exclusions.insert((context.now + duration, link));
             context.outputs.push_back(DiscoveryOutput::RefreshEpoch(link));
@@ -51,13 +59,16 @@ impl Search {
         self.backoff.exclusions.iter().any(|&(_, excluded_link)| excluded_link == link)
     }
 
-    /// Keeps walks off `link` for as long as its lifts have been failing.
+    /// Keeps walks off `link` for as long as its lifts have been failing. Two failures far apart may be unrelated, so
+    /// the wait grows gradually.
     pub(super) fn suspend_link(&mut self, context: &Context, link: LinkId) {
         let now = context.now;
-        let recent_failures = self.resume_link(context, link).filter(|&(_, retry_at)| now - retry_at <= MAX_WAIT);
-        let first_failure_at = recent_failures.map_or(now, |(time, _)| time);
-        let retry_at = now + (now - first_failure_at).min(MAX_WAIT);
-        self.backoff.failures.insert(link, (first_failure_at, retry_at));
+        let recent_failures = self.resume_link(context, link).filter(|failures| now - failures.retry_at <= MAX_WAIT);
+        let (first_at, last_suspension) =
+            recent_failures.map_or((now, Duration::ZERO), |failures| (failures.first_at, failures.suspension));
+        let suspension = (now - first_at).min(2 * last_suspension + SUSPENSION_INCREMENT).min(MAX_WAIT);
+        let retry_at = now + suspension;
+        self.backoff.failures.insert(link, Failures { first_at, suspension, retry_at });
         if now < retry_at {
             self.backoff.retries.insert((retry_at, link));
             self.links.update_state(&context.planner, link, |state| state.is_suspended = true);
@@ -65,8 +76,8 @@ impl Search {
     }
 
     /// Forgets the failures of `link`, and returns them.
-    pub(super) fn resume_link(&mut self, context: &Context, link: LinkId) -> Option<(Time, Time)> {
-        let failures @ (_, retry_at) = self.backoff.failures.remove(&link)?;
+    pub(super) fn resume_link(&mut self, context: &Context, link: LinkId) -> Option<Failures> {
+        let failures @ Failures { retry_at, .. } = self.backoff.failures.remove(&link)?;
         self.backoff.retries.remove(&(retry_at, link));
         self.links.update_state(&context.planner, link, |state| state.is_suspended = false);
         Some(failures)

@@ -101,7 +101,7 @@ mod tests {
     impl Intermediary {
         fn new(is_debtor_reporting: bool) -> Self {
             let mut node =
-                Self { discovery: Discovery::new(1), now: Time::default() + 3600 * SECOND, is_debtor_reporting };
+                Self { discovery: Discovery::new(1, 1), now: Time::default() + 3600 * SECOND, is_debtor_reporting };
             node.discovery.set_link_count(2, 0);
             for (link, payable, receivable) in [(CREDITOR, DEBT, Amount::ZERO), (DEBTOR, Amount::ZERO, DEBT)] {
                 let debts = Debts { payable, receivable, available_credit: DEBT };

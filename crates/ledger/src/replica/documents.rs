@@ -3,44 +3,39 @@
 //! A document reaches the durable outbox only when it is answered as queued. Before that, a crash loses nothing that
 //! the client was told, and its retry is idempotent.
 
-use super::follower::Proposal;
 use super::outbox::PendingDocument;
-use super::{Clocks, Phase, Replica, WINDOW_ENTRIES};
+use super::{Clocks, Phase, Replica};
 use crate::{
-    Document, DocumentBody, DocumentKind, DocumentState, Effects, LedgerEffect, Operation, Refusal, Rejection,
-    RequestId, Side, StoredEntry, SubmitError,
+    Document, DocumentBody, DocumentKind, DocumentState, Effects, LedgerEffect, OutboxRecord, Refusal, Rejection,
+    ReleaseTarget, RequestId, StoredEntry, Submission, SubmitError,
 };
 
 const MAX_PENDING_DOCUMENTS: usize = 100_000;
 
 impl Replica {
     /// Restores a document of the stored outbox.
-    pub fn restore_document(&mut self, position: u64, document: Document) {
-        self.outbox.insert(document, Some(position));
+    pub fn restore_document(&mut self, position: u64, record: OutboxRecord) {
+        self.outbox.insert(record, Some(position));
     }
 
-    /// Takes a submission. Returns the document's outbox position, unless it is refused at once.
+    /// Takes a submission. Returns the document's outbox position, unless it is answered at once.
     pub fn submit_document(
         &mut self,
         request: RequestId,
-        document: Document,
+        submission: Submission,
         clocks: Clocks,
         effects: &mut dyn Effects,
     ) -> Option<u64> {
         self.outbox.advance_position(clocks.wall_time);
-        // A pending document that conflicts with the log must not refuse the content that is saved.
-        if let Some(position) = self.outbox.find_position(&document)
-            && let Some(result @ Err(_)) = self.find_saved_result(position, effects)
-        {
-            self.resolve_document(position, result, clocks, effects);
+        let invalid_result = submission.document.validate().err().map(Err);
+        if let Some(result) = invalid_result.or_else(|| self.find_saved_result(&submission, effects)) {
+            self.send_reply(request, result.map_err(SubmitError::from), effects);
+            return None;
         }
-        let position = match self.add_document(document) {
-            Ok(position) => position,
-            Err(error) => {
-                effects.emit(LedgerEffect::Reply(request, Err(error)));
-                return None;
-            }
-        };
+        let position = self
+            .add_document(submission, effects)
+            .map_err(|error| self.send_reply(request, Err(error), effects))
+            .ok()?;
         self.outbox.add_request(position, request, self.may_have_untracked_documents);
         if self.phase == Phase::Disconnected {
             self.queue_document(position, clocks, effects);
@@ -48,26 +43,37 @@ impl Replica {
         Some(position)
     }
 
-    fn add_document(&mut self, document: Document) -> Result<u64, SubmitError> {
-        document.validate()?;
-        // Other documents may have a fraction, because they must be able to settle one that the log already has.
-        if let DocumentBody::Invoice { amount, .. } = document.body
-            && amount.0 % self.get_minor_unit().0 != 0
-        {
-            return Err(Rejection::Invalid(format!("amount {amount} has decimals, which the currency lacks")).into());
+    fn add_document(&mut self, mut submission: Submission, effects: &mut dyn Effects) -> Result<u64, SubmitError> {
+        let list_matches = || self.outbox.list_matches(submission.document.get_kind(), &submission.document.number);
+        let repeated = list_matches().find(|(_, pending)| submission.is_repeat_of(pending.get_document()));
+        if let Some((position, _)) = repeated {
+            let raises_limit = submission.options.raises_limit;
+            self.update_record(position, effects, |record| record.submission.options.raises_limit |= raises_limit);
+            return Ok(position);
         }
-        match self.outbox.find_position(&document) {
-            Some(position) if self.outbox.get(position).is_some_and(|pending| pending.document == document) => {
-                Ok(position)
-            }
-            // The disk may be old, so this may be the content that is saved, and the pending document the conflict.
-            Some(_) if !self.has_caught_up => Err(SubmitError::CatchingUp),
-            Some(_) => Err(Rejection::Conflict.into()),
-            None if self.outbox.get_documents().len() >= MAX_PENDING_DOCUMENTS => {
-                Err(SubmitError::OutboxFull(MAX_PENDING_DOCUMENTS))
-            }
-            None => Ok(self.outbox.insert(document, None)),
+        if list_matches().any(|(_, pending)| pending.is_stored || pending.is_blocked) {
+            return Err(self.get_pending_conflict());
         }
+        if self.outbox.get_documents().len() >= MAX_PENDING_DOCUMENTS {
+            return Err(SubmitError::OutboxFull(MAX_PENDING_DOCUMENTS));
+        }
+        self.complete_document(&mut submission, effects).map_err(|rejection| {
+            let may_be_stale = !self.has_caught_up && !submission.document.get_named_invoices().is_empty();
+            if may_be_stale { SubmitError::Stale } else { rejection.into() }
+        })?;
+        let record = OutboxRecord { submission, precedes_missing_entries: self.is_log_complete(), is_outdated: false };
+        Ok(self.outbox.insert(record, None))
+    }
+
+    /// Returns the error for a number that a queued document has with other content. If the disk may be old, the new
+    /// content may be the one that is saved.
+    fn get_pending_conflict(&self) -> SubmitError {
+        if self.has_caught_up { Rejection::Conflict.into() } else { SubmitError::CatchingUp }
+    }
+
+    /// Returns whether each document of this node that the peer may have is in the confirmed log or in the outbox.
+    pub fn is_log_complete(&self) -> bool {
+        !self.may_have_untracked_documents
     }
 
     /// Returns whether a submission waits for the document at outbox `position`.
@@ -75,23 +81,51 @@ impl Replica {
         self.outbox.get(position).is_some_and(|pending| !pending.requests.is_empty())
     }
 
-    /// Answers the submissions of a document as queued, unless the confirmed log has its identity.
+    /// Answers the submissions of a document as queued, unless the confirmed log or an earlier document has its identity.
     pub fn queue_document(&mut self, position: u64, clocks: Clocks, effects: &mut dyn Effects) {
-        if let Some(result) = self.find_saved_result(position, effects) {
+        if let Some(result) = self.find_pending_result(position, effects) {
             return self.resolve_document(position, result, clocks, effects);
         }
-        self.store_document(position, effects);
-        let requests = self.outbox.get_mut(position).map(|pending| std::mem::take(&mut pending.requests));
-        for request in requests.into_iter().flatten() {
-            effects.emit_when_durable(LedgerEffect::Reply(request, Ok(DocumentState::Queued)));
+        let has_predecessor = self.outbox.find_predecessor(position).is_some();
+        let Some(pending) = self.outbox.get_mut(position) else { return };
+        let requests = std::mem::take(&mut pending.requests);
+        let result = if has_predecessor && !pending.is_stored {
+            self.outbox.remove(position);
+            Err(self.get_pending_conflict())
+        } else {
+            self.store_document(position, effects);
+            Ok(DocumentState::Queued)
+        };
+        requests.into_iter().for_each(|request| self.send_reply(request, result.clone(), effects));
+    }
+
+    /// Puts every pending document into the durable outbox, so that it can be reported as queued.
+    pub fn store_documents(&mut self, effects: &mut dyn Effects) {
+        Vec::from_iter(self.outbox.get_positions())
+            .into_iter()
+            .for_each(|position| self.store_document(position, effects));
+    }
+
+    pub(super) fn store_document(&mut self, position: u64, effects: &mut dyn Effects) {
+        if let Some(pending) = self.outbox.get_mut(position).filter(|pending| !pending.is_stored) {
+            pending.is_stored = true;
+            effects.write_queued_document(self.connection.link, position, pending.record.clone());
+            self.report_delayed_hold(position, effects);
         }
     }
 
-    fn store_document(&mut self, position: u64, effects: &mut dyn Effects) {
-        if let Some(pending) = self.outbox.get_mut(position).filter(|pending| !pending.is_stored) {
-            pending.is_stored = true;
-            effects.write_queued_document(self.connection.link, position, pending.document.clone());
-            self.report_delayed_hold(position, effects);
+    /// Applies `change`, which keeps the identity, to the document at `position` and to its stored copy.
+    pub(super) fn update_record(
+        &mut self,
+        position: u64,
+        effects: &mut dyn Effects,
+        change: impl FnOnce(&mut OutboxRecord),
+    ) {
+        let Some(pending) = self.outbox.get_mut(position) else { return };
+        let stored_record = pending.is_stored.then(|| pending.record.clone());
+        change(&mut pending.record);
+        if stored_record.is_some_and(|record| record != pending.record) {
+            effects.write_queued_document(self.connection.link, position, pending.record.clone());
         }
     }
 
@@ -107,40 +141,9 @@ impl Replica {
         }
     }
 
-    /// Puts a document of a dropped tail back into the durable outbox.
-    pub(super) fn return_document(&mut self, document: Document, effects: &mut dyn Effects) {
-        let position = self.outbox.find_position(&document).unwrap_or_else(|| self.outbox.insert(document, None));
-        self.store_document(position, effects);
-    }
-
     pub(super) fn requeue_documents(&mut self, clocks: Clocks, effects: &mut dyn Effects) {
         for position in self.outbox.reset() {
             self.queue_document(position, clocks, effects);
-        }
-    }
-
-    /// Returns whether [`Self::send_documents`] has work.
-    pub fn can_send_documents(&self) -> bool {
-        self.outbox.has_unsent()
-            && self.is_synced()
-            && !self.is_blocked()
-            && !self.is_blocked_by_peer
-            && self.tail.len() + self.proposals.len() < WINDOW_ENTRIES
-    }
-
-    /// Appends or proposes unsent documents, as far as the window allows.
-    pub fn send_documents(&mut self, clocks: Clocks, effects: &mut dyn Effects) {
-        while self.can_send_documents() {
-            let Some((position, document)) = self.outbox.pop_unsent() else { return };
-            let operation = Operation::Document(document);
-            let result = match self.side {
-                Side::Sequencer => self.append_own_entry(operation, clocks, effects),
-                Side::Follower => (self.check_peer_support(&operation))
-                    .map(|()| self.send_proposal(operation, Proposal::Document(position), effects)),
-            };
-            if let Err(rejection) = result {
-                self.handle_document_rejection(position, rejection, clocks, effects);
-            }
         }
     }
 
@@ -151,15 +154,33 @@ impl Replica {
         clocks: Clocks,
         effects: &mut dyn Effects,
     ) {
+        let Some(document) = self.outbox.get(position).map(PendingDocument::get_document) else { return };
         let has_peer_opened = self.record.state.parties[self.side.get_opposite()].has_opened();
-        let result = match rejection {
+        let rejection = match rejection {
             Rejection::Blocked => return self.block_document(position, effects),
             Rejection::NotOpen if !has_peer_opened => return self.block_document(position, effects),
-            // Only this node's own log proves that a document is saved.
-            Rejection::Duplicate => self.find_saved_result(position, effects).unwrap_or(Err(Rejection::Conflict)),
-            rejection => Err(rejection),
+            Rejection::Invalid(_) if self.names_passed_document(position, document) => {
+                return self.block_document(position, effects);
+            }
+            Rejection::Duplicate | Rejection::Conflict => get_conflict(document),
+            rejection => rejection,
         };
+        // Only this node's own log proves that a document is saved.
+        let result = self.find_pending_result(position, effects).unwrap_or(Err(rejection));
         self.resolve_document(position, result, clocks, effects);
+    }
+
+    /// Returns whether `document` at `position` names an earlier one that it may have passed, and so must wait for.
+    fn names_passed_document(&self, position: u64, document: &Document) -> bool {
+        let named = match &document.body {
+            DocumentBody::Release(ReleaseTarget::Hold) => Some((DocumentKind::Hold, &document.number)),
+            DocumentBody::Acknowledgement { payment, .. } => Some((DocumentKind::Payment, payment)),
+            DocumentBody::Hold { reason, .. } if reason.get_creditor(self.side) != self.side => return false,
+            _ => None,
+        };
+        let invoices = document.get_named_invoices().iter().map(|number| (DocumentKind::Invoice, number));
+        let mut matches = invoices.chain(named).flat_map(|(kind, number)| self.outbox.list_matches(kind, number));
+        matches.any(|(other_position, pending)| other_position < position && pending.was_blocked)
     }
 
     pub(super) fn handle_confirmed_document(
@@ -169,30 +190,53 @@ impl Replica {
         clocks: Clocks,
         effects: &mut dyn Effects,
     ) {
-        if document.get_kind() != DocumentKind::Invoice {
+        let (kind, is_own) = (document.get_kind(), stored.entry.get_author() == self.side);
+        if kind == DocumentKind::Invoice {
+            let (side, creditor) = (self.side, stored.entry.get_author());
+            self.outbox.unblock_selected(|blocked| match blocked.body {
+                DocumentBody::Invoice { .. } => creditor != side,
+                DocumentBody::Hold { reason, .. } => reason.get_creditor(side) == creditor,
+                _ => creditor == side,
+            });
+        } else {
             self.outbox.unblock_documents();
         }
-        if stored.entry.get_author() != self.side {
-            return;
+        if kind == DocumentKind::Open {
+            effects.emit(LedgerEffect::HoldsChanged(self.connection.link));
         }
-        let Some(position) = self.outbox.find_position(document) else { return };
-        let is_same = self.outbox.get(position).is_some_and(|pending| pending.document == *document);
         // This run appends nothing before it has caught up, so such an entry stems from an earlier request.
-        let state = if self.has_caught_up { DocumentState::Saved } else { DocumentState::AlreadySaved };
-        let result = if is_same { Ok(state) } else { Err(Rejection::Conflict) };
-        self.resolve_document(position, result, clocks, effects);
+        let mut state = if self.has_caught_up { DocumentState::Saved } else { DocumentState::AlreadySaved };
+        let matches = self.outbox.list_matches(kind, &document.number).filter(|_| is_own);
+        for (position, is_repeat) in Vec::from_iter(
+            matches.map(|(position, pending)| (position, pending.record.submission.is_repeat_of(document))),
+        ) {
+            let result = if is_repeat {
+                Ok(std::mem::replace(&mut state, DocumentState::AlreadySaved))
+            } else {
+                Err(Rejection::Conflict)
+            };
+            self.resolve_document(position, result, clocks, effects);
+        }
     }
 
-    /// Returns the result that the confirmed log dictates for a pending document.
-    pub(super) fn find_saved_result(
+    /// Returns the result that the confirmed log dictates for the document at `position`.
+    pub(super) fn find_pending_result(
         &self,
         position: u64,
         effects: &dyn Effects,
     ) -> Option<Result<DocumentState, Rejection>> {
-        let document = &self.outbox.get(position)?.document;
-        let record = effects.find_document(self.connection.link, &document.get_key(self.side))?;
-        let result =
-            if record.document == *document { Ok(DocumentState::AlreadySaved) } else { Err(Rejection::Conflict) };
+        self.find_saved_result(&self.outbox.get(position)?.record.submission, effects)
+    }
+
+    fn find_saved_result(
+        &self,
+        submission: &Submission,
+        effects: &dyn Effects,
+    ) -> Option<Result<DocumentState, Rejection>> {
+        let document = &submission.document;
+        let record = self.find_own_document(document, effects)?;
+        let is_repeat = submission.is_repeat_of(&record.document);
+        let result = if is_repeat { Ok(DocumentState::AlreadySaved) } else { Err(get_conflict(document)) };
         (record.sequence <= self.record.state.head.entry_count).then_some(result)
     }
 
@@ -209,16 +253,27 @@ impl Replica {
         if pending.is_stored {
             effects.delete_queued_document(link, position);
             if let Err(rejection) = &result {
-                let (document, rejection) = (pending.document, rejection.clone());
+                let (document, rejection) = (pending.record.submission.document, rejection.clone());
                 effects.write_refusal(Refusal { link, document, rejection, refused_at: clocks.wall_time });
             }
         }
-        // The sequencer's confirmed entries are usually durable already, and its reply then waits for no other write.
-        let is_durable = result.is_ok() && self.record.state.head.entry_count <= self.durable_head.entry_count;
         for (index, request) in pending.requests.into_iter().enumerate() {
             let result = result.clone().map(|state| if index == 0 { state } else { DocumentState::AlreadySaved });
-            let effect = LedgerEffect::Reply(request, result.map_err(SubmitError::from));
-            if is_durable { effects.emit(effect) } else { effects.emit_when_durable(effect) }
+            self.send_reply(request, result.map_err(SubmitError::from), effects);
         }
     }
+
+    /// The reply waits for the record too. Without that, a restarted sequencer would not know that the entry is confirmed.
+    fn send_reply(&self, request: RequestId, result: Result<DocumentState, SubmitError>, effects: &mut dyn Effects) {
+        if self.is_dirty {
+            effects.require_sync();
+        }
+        effects.emit_when_durable(LedgerEffect::Reply(request, result));
+    }
+}
+
+/// Returns the cause for `document` if the log has other content under its key. Under that of a release, this is the
+/// peer's payment that has ended the hold.
+fn get_conflict(document: &Document) -> Rejection {
+    if document.body == DocumentBody::Release(ReleaseTarget::Hold) { Rejection::NoEffect } else { Rejection::Conflict }
 }

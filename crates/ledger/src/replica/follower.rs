@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 
 use super::history::StoredHistory;
+use super::rollback::ROLLBACK_NOTICE_VERSION;
 use super::{Clocks, MAX_BATCH_ENTRIES, Phase, Replica, Violation, WINDOW_ENTRIES};
 use crate::{
-    Authenticator, Effects, Entry, Head, LedgerEffect, LedgerMessage, LiftId, Operation, Origin, Rejection,
+    Authenticator, Effects, Entry, Head, History, LedgerEffect, LedgerMessage, LiftId, Operation, Origin, Rejection,
     Reservation, Side, Signature, SignedHead, Signer, StoredEntry, Verdict, encoding,
 };
 
@@ -18,6 +19,8 @@ pub(super) enum Proposal {
     /// The document at this outbox position.
     Document(u64),
     Reserve(LiftId),
+    /// The limit that the next proposal needs, which its rejection also reports.
+    RaisedLimit,
 }
 
 impl Replica {
@@ -73,11 +76,14 @@ impl Replica {
         let original_state = self.record.state.clone();
         let mut batch_documents = BTreeMap::new();
         let mut accepted = Vec::with_capacity(entries.len());
+        let (mut next_position, mut lost_rejections) = (0, Vec::new());
         for entry in entries {
             let result = self.check_authenticity(&entry, clocks, effects).and_then(|()| {
                 let find_document =
                     |key: &_| batch_documents.get(key).cloned().or_else(|| effects.find_document(link, key));
-                Ok(self.record.state.apply(&entry, &mut StoredHistory::new(effects, link, find_document))?)
+                let mut history = StoredHistory::new(effects, link, find_document);
+                lost_rejections.extend(self.list_lost_rejections(&entry, &mut next_position, &mut history));
+                Ok(self.record.state.apply(&entry, &mut history)?)
             });
             let applied = result.inspect_err(|_| self.record.state = original_state.clone())?;
             let debts_effect = self.is_synced().then(|| self.build_debts_effect(&entry, applied));
@@ -98,7 +104,41 @@ impl Replica {
             self.handle_confirmed(&stored, applied, clocks, effects);
             effects.write_entry(link, stored);
         }
+        for (position, rejection) in lost_rejections {
+            self.handle_document_rejection(position, rejection, clocks, effects);
+        }
+        if !self.is_synced() && self.record.ledger_version < ROLLBACK_NOTICE_VERSION {
+            self.mark_paused_documents(effects);
+        }
         Ok(())
+    }
+
+    /// Returns the rejections that the previous connection lost, if `entry` is a proposal from that connection.
+    ///
+    /// The sequencer has answered the documents before it, from `next_position` on. Sent again, a rejected one would
+    /// follow `entry`, and could be saved out of order. The state before `entry` gives the cause.
+    fn list_lost_rejections(
+        &self,
+        entry: &Entry,
+        next_position: &mut u64,
+        history: &mut dyn History,
+    ) -> Vec<(u64, Rejection)> {
+        let (Origin::Follower { .. }, Operation::Document(document), false) =
+            (entry.origin, &entry.operation, self.is_synced())
+        else {
+            return Vec::new();
+        };
+        // Another document may only repeat an entry of long ago.
+        let proposed = (self.outbox.list_matches(document.get_kind(), &document.number))
+            .find(|(position, pending)| position >= next_position && pending.record.precedes_missing_entries);
+        let Some((position, _)) = proposed else { return Vec::new() };
+        let earlier = self.outbox.list_range(std::mem::replace(next_position, position + 1)..position);
+        earlier
+            .filter(|(_, pending)| pending.may_be_logged && !pending.is_paused && !pending.record.is_outdated)
+            .filter_map(|(position, pending)| {
+                Some((position, self.try_document(pending.get_document(), history).err()?))
+            })
+            .collect()
     }
 
     /// Checks that whatever `entry` attributes to this node carries its code.
@@ -179,6 +219,7 @@ impl Replica {
             Some(Proposal::Reserve(lift_id)) => {
                 effects.emit(LedgerEffect::ReserveRefused(self.connection.link, lift_id))
             }
+            Some(Proposal::RaisedLimit) => {}
             None => return Err(Violation(format!("the sequencer rejected nonce {nonce}, which is not pending"))),
         }
         Ok(())

@@ -1,7 +1,10 @@
 //! A replica's access to the stored part of its state.
 
 use super::Replica;
-use crate::{Amount, DocumentKey, DocumentRecord, Effects, History, HoldReason, LinkId, Position, Queue, Row};
+use crate::numbers::remove_year;
+use crate::{
+    Amount, Document, DocumentKey, DocumentRecord, Effects, History, HoldReason, LinkId, Position, Queue, Row,
+};
 
 /// The number of buffered rows at which they leave the trustline's record for the store's table. Below it a commit
 /// writes no page for them. `journal/open-items.md` has the measurements.
@@ -46,11 +49,28 @@ impl Replica {
     }
 
     /// Returns the most that a new hold of this node can cover of `invoices`.
-    pub fn get_holdable_amount(&self, reason: HoldReason, invoices: &[String], effects: &dyn Effects) -> Amount {
+    pub(super) fn get_holdable_amount(&self, reason: HoldReason, invoices: &[String], effects: &dyn Effects) -> Amount {
         self.get_latest_state().get_holdable_amount(self.side, reason, invoices, &mut self.get_history(effects))
     }
 
-    fn get_history(&self, effects: &dyn Effects) -> impl History {
+    /// Returns the entry of this node with the identity of `document`, confirmed or not, in any spelling of its number.
+    ///
+    /// An earlier release may have saved several. Then the exact spelling comes first, and next one with equal content.
+    /// A number that lacks the suffix for its year needs equal content.
+    pub fn find_own_document(&self, document: &Document, effects: &dyn Effects) -> Option<DocumentRecord> {
+        let (link, key) = (self.connection.link, document.get_key(self.side));
+        let Some(spelling_key) = key.get_spelling_key() else { return effects.find_document(link, &key) };
+        let spellings = effects.list_spellings(link, &spelling_key).into_iter();
+        let records = spellings.filter_map(|number| effects.find_document(link, &DocumentKey { number, ..key }));
+        let is_match = |saved: &Document| {
+            key.kind.get_identity(&saved.number) == key.kind.get_identity(&key.number)
+                || (remove_year(&key.number) == key.number && saved.body == document.body)
+        };
+        (records.filter(|record| is_match(&record.document)))
+            .max_by_key(|record| (record.document.number == key.number, record.document.body == document.body))
+    }
+
+    pub(super) fn get_history(&self, effects: &dyn Effects) -> impl History {
         let link = self.connection.link;
         StoredHistory::new(effects, link, move |key| effects.find_document(link, key))
     }

@@ -8,6 +8,7 @@
 
 mod append;
 mod clock;
+mod defaults;
 mod documents;
 mod follower;
 mod history;
@@ -15,6 +16,7 @@ mod keys;
 mod outbox;
 mod pending;
 mod rollback;
+mod sending;
 mod sequencer;
 mod waiting_holds;
 
@@ -23,14 +25,15 @@ use std::collections::{BTreeMap, VecDeque};
 use super::{Applied, Document, Entry, Head, Operation, Outcome, Rejection, Reserve, Side, SignedHead, TrustlineState};
 use crate::currency::get_minor_unit;
 use crate::{
-    Amount, ConnectionId, Debts, Effects, LedgerEffect, LedgerMessage, LinkId, PublicKey, ReservationStage, Sides,
-    Signature, StoredEntry, Time, TrustlineId, TrustlineRecord,
+    Amount, ConnectionId, Debts, Effects, LedgerEffect, LedgerMessage, LinkId, PublicKey, ReservationStage, Signature,
+    StoredEntry, Time, TrustlineId, TrustlineRecord,
 };
 pub use clock::ClockProof;
 use follower::Proposal;
 pub use keys::KeyPolicy;
 use outbox::Outbox;
 pub use pending::{PendingView, WaitReason, WithdrawError};
+use rollback::ROLLBACK_NOTICE_VERSION;
 use sequencer::TailEntry;
 use waiting_holds::HoldReport;
 
@@ -97,8 +100,8 @@ pub struct Replica {
     pub has_conflict: bool,
     /// On this connection, the peer has said that it refuses this node's documents.
     pub is_blocked_by_peer: bool,
-    /// The ends that were found to have an old disk since the trustline was last synced.
-    is_rolled_back: Sides<bool>,
+    /// The sequencer has found that the follower has an old disk since the trustline was last synced.
+    is_follower_rolled_back: bool,
     connection: ConnectionId,
     phase: Phase,
     key_policy: Option<Box<KeyPolicy>>,
@@ -112,6 +115,9 @@ pub struct Replica {
     proven_time: Time,
     /// The booking time of the last entry that was on the disk at the start of this run.
     loaded_booked_at: Time,
+    /// The booking time of the last confirmed entry of this run. A key replacement does not count, because the sequencer
+    /// appends it during a catch-up.
+    confirmed_booked_at: Time,
     /// The sequencer's unconfirmed entries, and the state after them if there are any.
     tail: VecDeque<TailEntry>,
     tail_state: Option<Box<TrustlineState>>,
@@ -136,7 +142,7 @@ impl Replica {
             has_caught_up: false,
             has_conflict: false,
             is_blocked_by_peer: false,
-            is_rolled_back: Sides::default(),
+            is_follower_rolled_back: false,
             connection: ConnectionId { link, generation: 0 },
             phase: Phase::Disconnected,
             key_policy: None,
@@ -145,6 +151,7 @@ impl Replica {
             may_have_untracked_documents: true,
             proven_time: Time::default(),
             loaded_booked_at: Time::default(),
+            confirmed_booked_at: Time::default(),
             tail: VecDeque::new(),
             tail_state: None,
             sent_count: 0,
@@ -200,7 +207,13 @@ impl Replica {
 
     /// Returns the smallest amount of the trustline's currency.
     pub fn get_minor_unit(&self) -> Amount {
-        get_minor_unit(&self.get_latest_state().parties[self.side].profile.currency)
+        get_minor_unit(self.get_currency().unwrap_or_default())
+    }
+
+    /// Returns the trustline's currency, once a side has opened.
+    pub fn get_currency(&self) -> Option<&str> {
+        let currencies = self.get_latest_state().parties.0.iter().map(|party| party.profile.currency.as_str());
+        currencies.max().filter(|currency| !currency.is_empty())
     }
 
     /// Starts a connection. The previous one must have ended.
@@ -276,8 +289,14 @@ impl Replica {
                 self.follow_entries(entries, signature, clocks, effects)
             }
             (Follower, Phase::CatchingUp, LedgerMessage::Synced { head, is_follower_rolled_back }) => {
-                self.is_rolled_back[Follower] = is_follower_rolled_back;
+                if is_follower_rolled_back && self.record.ledger_version < ROLLBACK_NOTICE_VERSION {
+                    self.mark_outdated_documents(self.confirmed_booked_at, clocks, effects);
+                }
                 self.handle_sequencer_head(head, effects)
+            }
+            (Follower, Phase::CatchingUp, LedgerMessage::RolledBack(booked_at)) => {
+                self.mark_outdated_documents(booked_at, clocks, effects);
+                Ok(())
             }
             (Follower, Phase::Synced, LedgerMessage::Reject { nonce, rejection }) => {
                 self.handle_rejection(nonce, rejection, clocks, effects)
@@ -291,15 +310,11 @@ impl Replica {
     /// Completes [`LedgerEffect::Synced`].
     pub fn finish_sync(&mut self, clocks: Clocks, effects: &mut dyn Effects) {
         (self.phase, self.has_caught_up, self.has_conflict) = (Phase::Synced, true, false);
-        let is_rolled_back = std::mem::take(&mut self.is_rolled_back);
         if self.side == Side::Sequencer {
-            let is_follower_rolled_back = is_rolled_back[Side::Follower];
+            let is_follower_rolled_back = std::mem::take(&mut self.is_follower_rolled_back);
             self.send_message(LedgerMessage::Synced { head: self.record.state.head, is_follower_rolled_back }, effects);
         }
-        if is_rolled_back[self.side] {
-            self.refuse_outdated_documents(clocks, effects);
-        }
-        self.check_paused_documents(clocks, effects);
+        self.check_restored_documents(clocks, effects);
         self.may_have_untracked_documents = false;
     }
 
@@ -397,6 +412,9 @@ impl Replica {
     fn handle_confirmed(&mut self, stored: &StoredEntry, applied: Applied, clocks: Clocks, effects: &mut dyn Effects) {
         self.is_dirty = true;
         let link = self.connection.link;
+        if !matches!(stored.entry.operation, Operation::ReplaceKey { .. }) {
+            self.confirmed_booked_at = stored.entry.booked_at;
+        }
         match (&stored.entry.operation, applied.reservation) {
             (Operation::Settle(settle), Some(reservation)) => {
                 effects.emit(LedgerEffect::Settled(link, reservation, stored.sequence, settle.outcome));
@@ -404,6 +422,7 @@ impl Replica {
             }
             (_, Some(reservation)) => effects.emit(LedgerEffect::Reserved(link, reservation)),
             (Operation::Document(document), _) => self.handle_confirmed_document(stored, document, clocks, effects),
+            (Operation::Mature, _) => self.outbox.unblock_documents(),
             _ => {}
         }
     }

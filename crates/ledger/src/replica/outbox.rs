@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::{Document, DocumentKind, RequestId, Time};
+use crate::{Document, DocumentKind, OutboxRecord, RequestId, Time};
 
 #[derive(Debug)]
 pub(super) struct PendingDocument {
-    pub document: Document,
+    pub record: OutboxRecord,
     /// The submissions that have no reply yet.
     pub requests: Vec<RequestId>,
     /// The document is in the durable outbox.
@@ -15,7 +15,7 @@ pub(super) struct PendingDocument {
     pub may_be_logged: bool,
     /// The sequencer has rejected it for now.
     pub is_blocked: bool,
-    /// It has been blocked at some time.
+    /// It has been blocked or paused at some time, so later documents may have passed it.
     pub was_blocked: bool,
     /// It comes from a backup, and is not sent until the owner confirms the restore.
     pub is_paused: bool,
@@ -24,19 +24,25 @@ pub(super) struct PendingDocument {
 }
 
 impl PendingDocument {
+    pub fn get_document(&self) -> &Document {
+        &self.record.submission.document
+    }
+
     /// Returns whether this is a hold that was not saved at once.
     pub fn is_delayed_hold(&self) -> bool {
-        self.document.get_kind() == DocumentKind::Hold && (self.is_stored || self.was_blocked)
+        self.get_document().get_kind() == DocumentKind::Hold && (self.is_stored || self.was_blocked)
     }
 }
 
 /// Pending documents by position. Each is unsent, blocked, or on its way into the log.
 ///
-/// A position is the time of the submission in microseconds, raised as far as needed to keep the order.
+/// A position is the time of the submission in microseconds, raised as far as needed to keep the order. Documents with
+/// one identity and different content wait for each other, because a refusal frees their number.
 #[derive(Debug, Default)]
 pub(super) struct Outbox {
     documents: BTreeMap<u64, PendingDocument>,
-    positions: BTreeMap<(DocumentKind, String), u64>,
+    /// The kind, the result of [`DocumentKind::get_identity`] and the position of each document.
+    identities: BTreeSet<(DocumentKind, String, u64)>,
     unsent: BTreeSet<u64>,
     blocked: Vec<u64>,
     next_position: u64,
@@ -46,14 +52,22 @@ pub(super) struct Outbox {
     unblock_count: u64,
 }
 
+fn build_identity(document: &Document, position: u64) -> (DocumentKind, String, u64) {
+    (document.get_kind(), document.get_kind().get_identity(&document.number), position)
+}
+
 impl Outbox {
     pub fn get_documents(&self) -> impl ExactSizeIterator<Item = &Document> {
-        self.documents.values().map(|pending| &pending.document)
+        self.documents.values().map(PendingDocument::get_document)
     }
 
     pub fn get_documents_of_kind(&self, kind: DocumentKind) -> impl Iterator<Item = &PendingDocument> {
-        let positions = self.positions.range((kind, String::new())..).take_while(move |((other, _), _)| *other == kind);
-        positions.map(|(_, position)| &self.documents[position])
+        self.list_positions_of_kind(kind).map(|position| &self.documents[&position])
+    }
+
+    pub fn list_positions_of_kind(&self, kind: DocumentKind) -> impl Iterator<Item = u64> {
+        let identities = self.identities.range((kind, String::new(), 0)..);
+        identities.take_while(move |(other, ..)| *other == kind).map(|&(.., position)| position)
     }
 
     pub fn get(&self, position: u64) -> Option<&PendingDocument> {
@@ -64,13 +78,27 @@ impl Outbox {
         self.documents.get_mut(&position)
     }
 
-    /// Returns the position of the pending document with the identity of `document`.
-    pub fn find_position(&self, document: &Document) -> Option<u64> {
-        self.find_number(document.get_kind(), &document.number)
+    /// Returns the pending documents with the identity of `kind` and `number`, and their positions, in order.
+    pub fn list_matches(
+        &self,
+        kind: DocumentKind,
+        number: &str,
+    ) -> impl Iterator<Item = (u64, &PendingDocument)> + use<'_> {
+        let identity = kind.get_identity(number);
+        let identities = self.identities.range((kind, identity.clone(), 0)..=(kind, identity, u64::MAX));
+        identities.map(|&(.., position)| (position, &self.documents[&position]))
     }
 
-    pub fn find_number(&self, kind: DocumentKind, number: &str) -> Option<u64> {
-        self.positions.get(&(kind, number.into())).copied()
+    /// Returns the first document with the identity of the one at `position`, unless it is that one.
+    pub fn find_predecessor(&self, position: u64) -> Option<&PendingDocument> {
+        let document = self.get(position)?.get_document();
+        let (first_position, first) = self.list_matches(document.get_kind(), &document.number).next()?;
+        (first_position < position).then_some(first)
+    }
+
+    /// Returns the documents at `positions`, with their positions.
+    pub fn list_range(&self, positions: std::ops::Range<u64>) -> impl Iterator<Item = (u64, &PendingDocument)> {
+        self.documents.range(positions).map(|(&position, pending)| (position, pending))
     }
 
     pub fn get_positions(&self) -> impl Iterator<Item = u64> {
@@ -88,10 +116,10 @@ impl Outbox {
     }
 
     /// Adds an unsent document, at the end or at the position where the disk has it. Returns its position.
-    pub fn insert(&mut self, document: Document, stored_position: Option<u64>) -> u64 {
+    pub fn insert(&mut self, record: OutboxRecord, stored_position: Option<u64>) -> u64 {
         let position = stored_position.unwrap_or(self.next_position);
         self.next_position = self.next_position.max(position + 1);
-        self.positions.insert((document.get_kind(), document.number.clone()), position);
+        self.identities.insert(build_identity(&record.submission.document, position));
         let is_stored = stored_position.is_some();
         if is_stored {
             self.restored_end = self.next_position;
@@ -99,7 +127,7 @@ impl Outbox {
         self.documents.insert(
             position,
             PendingDocument {
-                document,
+                record,
                 requests: Vec::new(),
                 is_stored,
                 may_be_logged: is_stored,
@@ -125,8 +153,12 @@ impl Outbox {
 
     pub fn remove(&mut self, position: u64) -> Option<PendingDocument> {
         let pending = self.documents.remove(&position)?;
-        self.positions.remove(&(pending.document.get_kind(), pending.document.number.clone()));
+        self.identities.remove(&build_identity(pending.get_document(), position));
         self.unsent.remove(&position);
+        if pending.was_blocked {
+            // The documents that name it have waited for it.
+            self.unblock_documents();
+        }
         if self.documents.is_empty() {
             // Emptied collections keep an allocation, which adds up over the trustlines of a hub.
             *self = Self { next_position: self.next_position, ..Self::default() };
@@ -137,6 +169,7 @@ impl Outbox {
     /// Pauses the documents below position `end`, and resumes the others.
     pub fn pause_documents(&mut self, end: u64) {
         for (&position, pending) in &mut self.documents {
+            pending.was_blocked |= position < end;
             if std::mem::replace(&mut pending.is_paused, position < end) {
                 self.unsent.insert(position);
             }
@@ -147,22 +180,30 @@ impl Outbox {
         !self.unsent.is_empty()
     }
 
-    /// Takes the first unsent document.
-    pub fn pop_unsent(&mut self) -> Option<(u64, Document)> {
-        while let Some(position) = self.unsent.pop_first() {
-            if let Some(pending) = self.documents.get_mut(&position).filter(|pending| !pending.is_paused) {
-                (pending.unblock_count, pending.may_be_logged, pending.is_blocked) = (self.unblock_count, true, false);
-                return Some((position, pending.document.clone()));
+    /// Returns the position of the first unsent document that is not paused.
+    pub fn find_unsent(&mut self) -> Option<u64> {
+        while let Some(&position) = self.unsent.first() {
+            if self.documents.get(&position).is_some_and(|pending| !pending.is_paused) {
+                return Some(position);
             }
+            self.unsent.pop_first();
         }
         None
+    }
+
+    /// Marks the document at `position` as sent.
+    pub fn mark_sent(&mut self, position: u64) {
+        self.unsent.remove(&position);
+        if let Some(pending) = self.documents.get_mut(&position) {
+            (pending.unblock_count, pending.may_be_logged, pending.is_blocked) = (self.unblock_count, true, false);
+        }
     }
 
     /// Blocks a document until [`Outbox::unblock_documents`], unless that was called since it was proposed.
     pub fn block_document(&mut self, position: u64) {
         let Some(pending) = self.documents.get_mut(&position) else { return };
         (pending.may_be_logged, pending.is_blocked, pending.was_blocked) = (false, true, true);
-        if pending.unblock_count == self.unblock_count {
+        if pending.unblock_count == self.unblock_count && !self.unsent.contains(&position) {
             self.blocked.push(position);
         } else {
             self.unsent.insert(position);
@@ -170,8 +211,16 @@ impl Outbox {
     }
 
     pub fn unblock_documents(&mut self) {
+        self.unblock_selected(|_| true);
+    }
+
+    /// Unblocks the documents that an entry may have made valid, according to `may_be_valid`.
+    pub fn unblock_selected(&mut self, may_be_valid: impl Fn(&Document) -> bool) {
         self.unblock_count += 1;
-        self.unsent.extend(self.blocked.drain(..));
+        let is_selected = |position: &mut u64| {
+            self.documents.get(position).is_none_or(|pending| may_be_valid(pending.get_document()))
+        };
+        self.unsent.extend(self.blocked.extract_if(.., is_selected));
     }
 
     /// Marks every document as unsent. Returns the positions of those with an unanswered submission.

@@ -51,9 +51,9 @@ impl Replica {
         self.outbox.get_positions().filter_map(|position| self.get_pending_view(position))
     }
 
-    /// Returns the document with that identity if it is not saved yet.
+    /// Returns the document with that identity, in any spelling, if it is not saved yet.
     pub fn find_pending_document(&self, kind: DocumentKind, number: &str) -> Option<PendingView<'_>> {
-        self.get_pending_view(self.outbox.find_number(kind, number)?)
+        self.get_pending_view(self.outbox.list_matches(kind, number).next()?.0)
     }
 
     /// Deletes a queued document that the peer cannot have. With `is_forced` it also deletes one that an absent peer may
@@ -95,6 +95,6 @@ impl Replica {
             WaitReason::Opening
         };
         let can_withdraw = !pending.may_be_logged && pending.requests.is_empty();
-        Some(PendingView { position, document: &pending.document, reason, can_withdraw })
+        Some(PendingView { position, document: pending.get_document(), reason, can_withdraw })
     }
 }

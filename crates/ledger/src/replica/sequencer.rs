@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use super::history::StoredHistory;
+use super::rollback::ROLLBACK_NOTICE_VERSION;
 use super::{Clocks, MAX_BATCH_ENTRIES, Phase, Replica, Violation, WINDOW_ENTRIES};
 use crate::{
     Applied, Authenticator, DocumentKey, DocumentRecord, Effects, Entry, LedgerEffect, LedgerMessage, LinkId,
@@ -180,7 +181,12 @@ impl Replica {
         if is_key_logged && target == confirmed && target.entry_count > 0 && self.record.peer_head != Some(signed) {
             (self.record.peer_head, self.is_dirty) = (Some(signed), true);
         }
-        self.is_rolled_back[self.side.get_opposite()] |= target.entry_count < confirmed.entry_count;
+        if target.entry_count < confirmed.entry_count {
+            self.is_follower_rolled_back = true;
+            if self.record.ledger_version >= ROLLBACK_NOTICE_VERSION {
+                self.send_message(LedgerMessage::RolledBack(self.record.state.booked_at), effects);
+            }
+        }
         self.phase = Phase::CatchingUp;
         (self.sent_count, self.acknowledged_count) = (target.entry_count, target.entry_count);
         self.append_key_replacements(clocks, effects)?;
@@ -204,12 +210,13 @@ impl Replica {
         clocks: Clocks,
         effects: &mut dyn Effects,
     ) -> Result<(), Violation> {
+        let mut last_booked_at = entries.last().map(|entry| entry.booked_at);
         for entry in entries {
             if self.tail.front().is_some_and(|own| own.stored.entry != entry) {
                 self.drop_tail(effects);
             }
             if self.tail.is_empty() {
-                self.is_rolled_back[self.side] = true;
+                last_booked_at.take().into_iter().for_each(|time| self.mark_outdated_documents(time, clocks, effects));
                 self.append_entry(entry, effects)?;
             }
             self.confirm_next_entry(clocks, effects);

@@ -33,12 +33,13 @@ impl PendingDocument {
             }
             _ => false,
         };
-        match &self.document.body {
+        match &self.get_document().body {
             DocumentBody::Hold { reason, .. } => reason.get_creditor(issuer) != debtor,
             _ if !self.is_stored && !self.was_blocked => false,
             DocumentBody::Amend(settings) => settings.iter().any(is_restriction),
             _ => {
-                issuer != debtor && matches!(self.document.get_kind(), DocumentKind::CreditNote | DocumentKind::Payment)
+                issuer != debtor
+                    && matches!(self.get_document().get_kind(), DocumentKind::CreditNote | DocumentKind::Payment)
             }
         }
     }

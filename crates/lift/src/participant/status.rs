@@ -68,7 +68,8 @@ impl Participant {
 
     /// Returns the link that an undecided lift waits for: one that is not synced, or else the downstream one.
     fn find_awaited_link(&self, lift: &Lift) -> Option<LinkId> {
-        let links = Direction::ALL.into_iter().rev().filter_map(|direction| lift.record.get_reserved_link(direction));
+        let edges = Direction::ALL.into_iter().rev().filter_map(|direction| lift.record.get_edge(direction));
+        let links = edges.filter(|edge| edge.is_open()).map(|edge| edge.link);
         links.min_by_key(|link| self.neighbours[link.get_index()].is_synced).filter(|_| lift.record.verdict.is_none())
     }
 }

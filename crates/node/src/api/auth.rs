@@ -44,7 +44,10 @@ pub(super) async fn check_token(
             let message = format!("the read-only token does not allow {}", request.method());
             Err(ApiError::new(StatusCode::FORBIDDEN, "read_only", message))
         }
-        Some(_) => Ok(next.run(request).await),
+        Some(_) => {
+            state.limits.check_tokens()?;
+            Ok(next.run(request).await)
+        }
     }
 }
 

@@ -26,12 +26,15 @@ pub(super) fn build_router() -> OpenApiRouter<AppState> {
 async fn download_backup(State(state): State<AppState>) -> Result<impl IntoResponse, ApiError> {
     let permit = state.limits.admit_download().await?;
     state.engine.flush().await;
+    let contacts = state.contacts.clone();
     let create_file = move || {
         let backup = create_temporary_backup(&state.data_directory, &state.data_directory);
         // This unlinks the file, so nothing is left behind when the download ends.
         backup.map(|backup| backup.into_file()).map_err(ApiError::internal)
     };
     let file = tokio::task::spawn_blocking(create_file).await.map_err(ApiError::internal)??;
+    // This waits for a key replacement in progress and then fails, because the file may have the new secrets.
+    contacts.run_exclusively(|_| Ok::<_, ApiError>(())).await?;
     let byte_count = file.metadata().map_err(ApiError::internal)?.len();
     let headers = [
         (header::CONTENT_TYPE, "application/octet-stream".into()),

@@ -19,6 +19,7 @@ pub enum ClearingState {
     WrittenOff,
     KeyBlocked,
     SetOffDisabled,
+    OtherCurrency,
     ClearingOff,
     OutsideHours,
     PeerOffline,
@@ -55,6 +56,7 @@ impl ClearingState {
             Self::WrittenOff => "The trustline is written off, so no loop uses it.",
             Self::KeyBlocked => "The other firm's key is blocked.",
             Self::SetOffDisabled => "The set-off terms allow no set-off.",
+            Self::OtherCurrency => "The trustline has another currency than this node, so no loop uses it.",
             Self::ClearingOff => "Clearing is off at this node.",
             Self::OutsideHours => "This node is outside its clearing hours.",
             Self::PeerOffline => "The other firm's node is offline or catching up.",
@@ -75,7 +77,10 @@ impl ClearingState {
 
     /// Returns whether no lift can use the trustline, whatever this node's switch and hours are.
     pub(super) fn is_excluded(self) -> bool {
-        matches!(self, Self::WrittenOff | Self::KeyBlocked | Self::OtherVersion | Self::PeerPaused)
+        matches!(
+            self,
+            Self::WrittenOff | Self::KeyBlocked | Self::OtherCurrency | Self::OtherVersion | Self::PeerPaused
+        )
     }
 }
 
@@ -113,6 +118,7 @@ pub fn find_state(node: &Node, link: LinkId, now: Time) -> (ClearingState, Optio
     let state = match node.get_peer_clearing(link) {
         _ if view.is_blocked => ClearingState::KeyBlocked,
         _ if !ledger.get_set_off_terms().is_enabled => ClearingState::SetOffDisabled,
+        _ if node.find_other_currency(link).is_some() => ClearingState::OtherCurrency,
         _ if !node.is_clearing_enabled() => ClearingState::ClearingOff,
         None => ClearingState::PeerOffline,
         Some(PeerClearing::OtherVersion) => ClearingState::OtherVersion,

@@ -1,23 +1,24 @@
 //! Issuing documents of every kind that a bookkeeper enters.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::ledger::{
-    Document, DocumentBody, DocumentKind, HoldReason, Rejection, ReleaseTarget, Side, TrustlineState,
+    Document, DocumentBody, HoldReason, Rejection, ReleaseTarget, Submission, SubmitOptions,
 };
 use sinbrook_protocol::node::{SubmitError, TrustlineView};
-use sinbrook_protocol::{Amount, LinkId, Node, TrustlineId};
+use sinbrook_protocol::{Amount, Node, TrustlineId};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::holds::HoldRequest;
 use super::invoices::InvoiceRequest;
-use super::numbers::{NumberMatcher, match_look_alike, trim_invoice_numbers};
-use super::terms::{LimitChange, submit_changes};
+use super::numbers::trim_invoice_numbers;
 use super::transfers::{PlannedDocuments, plan_typed_payments};
 use super::trustlines::ClosedBy;
-use super::{ApiError, AppState, Batch, BatchResult, Json, LinkFinder, Query, Receipt, UnparsedBatch};
+use super::{ApiError, AppState, Batch, BatchResult, Json, Query, Receipt, SaveState, UnparsedBatch};
 use crate::calendar::to_protocol_date;
 use crate::transfers::{PaymentRequest, TypedPayment};
 
@@ -91,35 +92,22 @@ impl DocumentRequest {
     /// `payments` has the planned result of each payment among the requests, in order.
     fn into_submission(
         self,
-        node: &Node,
-        links: LinkFinder,
-        numbers: &mut NumberMatcher,
         payments: &mut impl Iterator<Item = Result<TypedPayment, ApiError>>,
-    ) -> Result<(LinkId, Document), ApiError> {
-        let build_release =
-            |ReleaseRequest { trustline_id, number }, target| (trustline_id, number, DocumentBody::Release(target));
-        let (trustline_id, number, body) = match self {
-            Self::Invoice(invoice) => return invoice.into_submission(node, links, numbers),
-            Self::CreditNote(CreditNoteRequest { trustline_id, number, amount, invoice, issue_date }) => {
-                let issue_date = issue_date.map(to_protocol_date);
-                let number = numbers.match_number(
-                    node,
-                    links.find_body_link(node, trustline_id)?,
-                    DocumentKind::CreditNote,
-                    number,
-                );
-                (trustline_id, number, DocumentBody::CreditNote { amount, invoice, issue_date })
+    ) -> Result<Submission, ApiError> {
+        let build_release = |number, target| Document { number, body: DocumentBody::Release(target) };
+        let document = match self {
+            Self::Invoice(invoice) => invoice.into_document(),
+            Self::CreditNote(CreditNoteRequest { number, amount, invoice, issue_date, .. }) => {
+                let body = DocumentBody::CreditNote { amount, invoice, issue_date: issue_date.map(to_protocol_date) };
+                Document { number: number.trim().into(), body }
             }
-            Self::Payment(PaymentRequest { trustline_id, .. }) => {
-                let payment = payments.next().expect("each payment has a planned result");
-                return Ok((links.find_body_link(node, trustline_id)?, payment?.document));
-            }
-            Self::Announcement(hold) => return hold.into_submission(node, links, HoldReason::Payment),
-            Self::Dispute(hold) => return hold.into_submission(node, links, HoldReason::Dispute),
-            Self::Release(release) => build_release(release, ReleaseTarget::Hold),
-            Self::Approval(release) => build_release(release, ReleaseTarget::Invoice),
+            Self::Payment(_) => payments.next().expect("each payment has a planned result")?.document,
+            Self::Announcement(hold) => return hold.into_submission(HoldReason::Payment),
+            Self::Dispute(hold) => return hold.into_submission(HoldReason::Dispute),
+            Self::Release(release) => build_release(release.number, ReleaseTarget::Hold),
+            Self::Approval(release) => build_release(release.number, ReleaseTarget::Invoice),
         };
-        Ok((links.find_body_link(node, trustline_id)?, Document { number, body }))
+        Ok(document.into())
     }
 }
 
@@ -155,32 +143,47 @@ pub(super) fn explain_refusal(trustline: &TrustlineView<'_>, error: SubmitError)
 
 /// Issues `requests` in order on each trustline, and returns one result for each.
 ///
-/// With `raise_limit`, a document that would make this firm owe more than its `accepted_limit` raises that limit, and
-/// is issued again after the rest.
+/// With `raises_limit`, a document that would make this firm owe more than its `accepted_limit` raises that limit.
 async fn issue_documents(
     state: &AppState,
     mut requests: Vec<Result<DocumentRequest, ApiError>>,
-    raise_limit: bool,
-) -> Vec<Result<Receipt, ApiError>> {
+    raises_limit: bool,
+) -> Result<Vec<Result<Receipt, ApiError>>, ApiError> {
+    let mut credited_ids = BTreeSet::new();
     for request in requests.iter_mut().flatten() {
+        let is_credit = matches!(request, DocumentRequest::CreditNote(_) | DocumentRequest::Payment(_));
         let (id, numbers) = request.get_named_invoices();
         trim_invoice_numbers(state, id, numbers).await;
+        credited_ids.extend((raises_limit && is_credit).then_some(id));
     }
-    let retries = if raise_limit { requests.clone() } else { Vec::new() };
-    let mut receipts = submit_requests(state, requests).await;
-    for (receipt, request) in receipts.iter_mut().zip(retries) {
-        if let (Err(_), Ok(request)) = (&receipt, request) {
-            *receipt = submit_with_raised_limit(state, request).await;
-        }
+    let old_limits = read_accepted_limits(state, credited_ids.clone()).await;
+    let receipts = submit_requests(state, requests, raises_limit).await;
+    // An earlier invitation must not lower a limit that is raised, or that a queued document may raise.
+    let is_queued = receipts.iter().flatten().any(|receipt| receipt.state == SaveState::Queued);
+    let limits = read_accepted_limits(state, credited_ids).await.into_iter();
+    let changed_ids = limits.filter(|(id, limit)| is_queued || old_limits.get(id) != Some(limit)).map(|(id, _)| id);
+    state.endpoint.invitations.supersede_invitations(changed_ids.collect()).await?;
+    Ok(receipts)
+}
+
+/// Returns this firm's `accepted_limit` on each of the trustlines `ids` that exists.
+async fn read_accepted_limits(state: &AppState, ids: BTreeSet<TrustlineId>) -> BTreeMap<TrustlineId, Amount> {
+    if ids.is_empty() {
+        return BTreeMap::new();
     }
-    receipts
+    let read_limits = |node: &Node| {
+        let views = ids.into_iter().filter_map(|id| Some(node.get_trustline(node.find_link(id)?)));
+        views.map(|view| (view.id, view.record.state.parties[view.side].terms.accepted_limit)).collect()
+    };
+    state.engine.look_up(read_limits).await
 }
 
 async fn submit_requests(
     state: &AppState,
     requests: Vec<Result<DocumentRequest, ApiError>>,
+    raises_limit: bool,
 ) -> Vec<Result<Receipt, ApiError>> {
-    let ((payments, planned), links) = (plan_requests(state, &requests, false).await, state.links);
+    let ((payments, planned), links) = (plan_requests(state, &requests).await, state.links);
     let payment_indexes =
         (0..requests.len()).filter(|index| matches!(requests[*index], Ok(DocumentRequest::Payment(_))));
     let transfers: Vec<_> = payment_indexes
@@ -189,10 +192,16 @@ async fn submit_requests(
         .collect();
     let request_count = requests.len();
     let resolve_all = move |node: &Node| {
-        let (mut numbers, mut payments) = (NumberMatcher::default(), payments.into_iter());
-        let submissions =
-            requests.into_iter().map(|request| request?.into_submission(node, links, &mut numbers, &mut payments));
-        submissions.chain(planned.into_iter().flat_map(PlannedDocuments::into_submissions)).collect()
+        let mut payments = payments.into_iter();
+        let submissions = requests.into_iter().map(|request| {
+            let mut request = request?;
+            let link = links.find_body_link(node, request.get_named_invoices().0);
+            let submission = request.into_submission(&mut payments);
+            let (link, Submission { document, options }) = (link?, submission?);
+            Ok((link, Submission { document, options: SubmitOptions { raises_limit, ..options } }))
+        });
+        let planned = planned.into_iter().flat_map(PlannedDocuments::into_submissions);
+        submissions.chain(planned.map(|item| item.map(|(link, document)| (link, document.into())))).collect()
     };
     let mut receipts = state.submit_documents(resolve_all).await;
     receipts.truncate(request_count);
@@ -208,7 +217,6 @@ async fn submit_requests(
 async fn plan_requests(
     state: &AppState,
     requests: &[Result<DocumentRequest, ApiError>],
-    is_preview: bool,
 ) -> (Vec<Result<TypedPayment, ApiError>>, Option<PlannedDocuments>) {
     let get_payment =
         |request: &_| if let Ok(DocumentRequest::Payment(payment)) = request { Some(payment.clone()) } else { None };
@@ -217,44 +225,17 @@ async fn plan_requests(
     if payment_count == 0 {
         return (Vec::new(), None);
     }
-    match plan_typed_payments(state, payments, is_preview).await {
+    match plan_typed_payments(state, payments, false).await {
         Ok((payments, planned)) => (payments, Some(planned)),
         Err(error) => (vec![Err(error); payment_count], None),
     }
 }
 
-/// Starts with a new attempt, because the rest of the batch has changed the exposure since the first.
-async fn submit_with_raised_limit(state: &AppState, request: DocumentRequest) -> Result<Receipt, ApiError> {
-    let result = submit_requests(state, vec![Ok(request.clone())]).await.remove(0);
-    if !result.as_ref().is_err_and(|error| [OVER_OWN_LIMIT, "over_limit"].contains(&&*error.detail.code)) {
-        return result;
-    }
-    let (refused, links) = (request.clone(), state.links);
-    let payments = plan_requests(state, &[Ok(request.clone())], true).await.0;
-    let build_limit = move |node: &Node| {
-        let (link, document) =
-            refused.into_submission(node, links, &mut NumberMatcher::default(), &mut payments.into_iter())?;
-        let trustline = node.get_trustline(link);
-        let accepted_limit = find_required_limit(&trustline.record.state, trustline.side, &document);
-        LimitChange { accepted_limit, ..LimitChange::default() }.build_document(node, links, trustline.id)
-    };
-    submit_changes(state, move |node| vec![build_limit(node)]).await.remove(0)?;
-    submit_requests(state, vec![Ok(request)]).await.remove(0)
-}
-
-/// Returns the `accepted_limit` that `issuer` needs for `document`, if its current one is too low.
-///
-/// It uses this node's own log. The figures in a refusal may come from the peer, which must not choose the limit.
-fn find_required_limit(state: &TrustlineState, issuer: Side, document: &Document) -> Option<Amount> {
-    let is_credit = [DocumentKind::CreditNote, DocumentKind::Payment].contains(&document.get_kind());
-    let amount = document.get_amount().filter(|_| is_credit)?;
-    Some(state.get_debt(issuer) + amount).filter(|&debt| debt > state.parties[issuer].terms.accepted_limit)
-}
-
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 struct IssueQuery {
-    /// Raises this firm's `accepted_limit` if a credit note or an overpayment makes it owe more than that.
+    /// Raises this firm's `accepted_limit` if a credit note or an overpayment makes it owe more than that. For a
+    /// queued document, that happens when it is sent.
     #[serde(default)]
     raise_limit: bool,
 }
@@ -274,18 +255,9 @@ pub(super) fn build_router() -> OpenApiRouter<AppState> {
 async fn post_document(
     State(state): State<AppState>,
     Query(query): Query<IssueQuery>,
-    Json(mut request): Json<DocumentRequest>,
+    Json(request): Json<DocumentRequest>,
 ) -> Result<Receipt, ApiError> {
-    match &mut request {
-        DocumentRequest::Invoice(invoice) => {
-            match_look_alike(&state, invoice.trustline_id, DocumentKind::Invoice, &mut invoice.number).await?
-        }
-        DocumentRequest::CreditNote(note) => {
-            match_look_alike(&state, note.trustline_id, DocumentKind::CreditNote, &mut note.number).await?
-        }
-        _ => {}
-    }
-    issue_documents(&state, vec![Ok(request)], query.raise_limit).await.remove(0)
+    issue_documents(&state, vec![Ok(request)], query.raise_limit).await?.remove(0)
 }
 
 /// Issue up to 1,000 documents of any kinds
@@ -298,21 +270,5 @@ async fn post_documents(
     Query(query): Query<IssueQuery>,
     Json(batch): Json<UnparsedBatch>,
 ) -> Result<Json<Batch<BatchResult<Receipt>>>, ApiError> {
-    Ok(Json(issue_documents(&state, batch.parse_items()?, query.raise_limit).await.into_iter().collect()))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn requires_a_limit_only_for_the_debt_that_the_document_creates() {
-        let mut state = TrustlineState::new(TrustlineId([1; 16]));
-        state.parties[Side::Follower].terms.accepted_limit = Amount(500);
-        let find_limit = |body| find_required_limit(&state, Side::Follower, &Document { number: "1".into(), body });
-        let build_credit_note = |amount| DocumentBody::CreditNote { amount, invoice: None, issue_date: None };
-        assert_eq!(find_limit(build_credit_note(Amount(501))), Some(Amount(501)));
-        assert_eq!(find_limit(build_credit_note(Amount(500))), None);
-        assert_eq!(find_limit(DocumentBody::Invoice { amount: Amount(900), issue_date: None, due_date: None }), None);
-    }
+    Ok(Json(issue_documents(&state, batch.parse_items()?, query.raise_limit).await?.into_iter().collect()))
 }

@@ -82,7 +82,7 @@ impl From<SubmitError> for ApiError {
             SubmitError::Rejected(Rejection::NotOpen) => (StatusCode::UNPROCESSABLE_ENTITY, "not_open"),
             SubmitError::Rejected(_) => return Self::invalid(error),
             SubmitError::OutboxFull(_) => (StatusCode::SERVICE_UNAVAILABLE, "outbox_full"),
-            SubmitError::CatchingUp => (StatusCode::SERVICE_UNAVAILABLE, "catching_up"),
+            SubmitError::CatchingUp | SubmitError::Stale => (StatusCode::SERVICE_UNAVAILABLE, "catching_up"),
         };
         Self::new(status, code, error)
     }

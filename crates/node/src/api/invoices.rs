@@ -2,13 +2,12 @@
 
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
-use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind};
+use sinbrook_protocol::ledger::{Document, DocumentBody};
 use sinbrook_protocol::{Amount, LinkId, Node, TrustlineId};
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::numbers::NumberMatcher;
 use super::{ApiError, AppState, Batch, BatchResult, Json, LinkFinder, Receipt, UnparsedBatch};
 use crate::calendar::to_protocol_date;
 
@@ -19,7 +18,8 @@ pub struct InvoiceRequest {
     /// The trustline with the debtor.
     #[schema(value_type = String)]
     pub trustline_id: TrustlineId,
-    /// Identifies the invoice on this trustline, so a repeat is harmless.
+    /// Identifies the invoice on this trustline, so a repeat is harmless. Letter case, punctuation and leading zeros
+    /// do not count.
     pub number: String,
     /// The amount due.
     #[schema(value_type = String, example = "1240.50")]
@@ -35,16 +35,14 @@ pub struct InvoiceRequest {
 }
 
 impl InvoiceRequest {
-    pub(super) fn into_submission(
-        self,
-        node: &Node,
-        links: LinkFinder,
-        numbers: &mut NumberMatcher,
-    ) -> Result<(LinkId, Document), ApiError> {
+    pub(super) fn into_document(self) -> Document {
         let (issue_date, due_date) = (self.issue_date.map(to_protocol_date), self.due_date.map(to_protocol_date));
         let body = DocumentBody::Invoice { amount: self.amount, issue_date, due_date };
-        let link = links.find_body_link(node, self.trustline_id)?;
-        Ok((link, Document { number: numbers.match_number(node, link, DocumentKind::Invoice, self.number), body }))
+        Document { number: self.number.trim().into(), body }
+    }
+
+    fn into_submission(self, node: &Node, links: LinkFinder) -> Result<(LinkId, Document), ApiError> {
+        Ok((links.find_body_link(node, self.trustline_id)?, self.into_document()))
     }
 }
 
@@ -60,7 +58,7 @@ pub(super) fn build_router() -> OpenApiRouter<AppState> {
     (status = 409, description = "The number is used with other content", body = super::ErrorBody),
     (status = 422, description = "It is over the limit, or invalid", body = super::ErrorBody)))]
 async fn post_invoice(State(state): State<AppState>, Json(invoice): Json<InvoiceRequest>) -> Result<Receipt, ApiError> {
-    let build_submission = move |node: &Node| invoice.into_submission(node, state.links, &mut NumberMatcher::default());
+    let build_submission = move |node: &Node| invoice.into_submission(node, state.links);
     state.submit_documents(move |node| vec![build_submission(node)]).await.remove(0)
 }
 
@@ -74,9 +72,7 @@ async fn post_invoices(
     Json(batch): Json<UnparsedBatch>,
 ) -> Result<Json<Batch<BatchResult<Receipt>>>, ApiError> {
     let invoices = batch.parse_items::<InvoiceRequest>()?;
-    let resolve_all = move |node: &Node| {
-        let mut numbers = NumberMatcher::default();
-        invoices.into_iter().map(|invoice| invoice?.into_submission(node, state.links, &mut numbers)).collect()
-    };
+    let resolve_all =
+        move |node: &Node| invoices.into_iter().map(|invoice| invoice?.into_submission(node, state.links)).collect();
     Ok(Json(state.submit_documents(resolve_all).await.into_iter().collect()))
 }

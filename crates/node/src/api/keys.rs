@@ -10,7 +10,7 @@ use utoipa_axum::routes;
 
 use super::{ApiError, AppState, ErrorBody, Json, Path};
 use crate::config::{Config, load_identity};
-use crate::contacts::{Block, ContactWriter, validate_label};
+use crate::contacts::{Block, ContactWriter, Contacts, validate_label};
 use crate::own_key::{NewKey, ReplaceKeyError, replace_key_online};
 
 /// This firm's public keys.
@@ -85,7 +85,8 @@ async fn replace_own_key(
             || Config::load(data_directory).is_ok_and(|saved| saved.api_token != config.api_token)
             || load_identity(data_directory).is_ok_and(|saved| saved.get_signing_key() != replaced_key)
         {
-            // A request with the old token that is still in progress must not add an invitation.
+            // A request with the old token that is still in progress must not add an invitation, or get the new key.
+            state.limits.revoke_tokens();
             writer.close();
             state.restart_signal.notify_one();
         }
@@ -117,10 +118,16 @@ async fn block_peer(
 #[utoipa::path(delete, path = "/v1/trustlines/{id}/block", tag = "trustlines", params(("id" = String, Path)),
     responses((status = 204, description = "The key is accepted again, with the documents that it has queued")))]
 async fn unblock_peer(State(state): State<AppState>, Path(id): Path<TrustlineId>) -> Result<StatusCode, ApiError> {
-    let signing_key = read_signing_key(&state, id).await?;
+    // After the approval of a wrong key, the blocked one is still that of the log.
+    let read_keys = move |node: &Node| {
+        let view = node.get_trustline(state.links.find_link(node, id)?);
+        let logged_key = view.record.state.get_signing_key(view.side.get_opposite(), view.record.peer_key);
+        Ok::<_, ApiError>([view.peer_signing_key, logged_key])
+    };
+    let signing_keys = state.engine.look_up(read_keys).await?;
     let block = state
         .endpoint
-        .change_peer_keys(id, move |keys| keys.block.take_if(|block| block.signing_key == signing_key))
+        .change_peer_keys(id, move |keys| keys.block.take_if(|block| signing_keys.contains(&block.signing_key)))
         .await?;
     block.map(|_| StatusCode::NO_CONTENT).ok_or_else(|| ApiError::not_found("the other firm's key is not blocked"))
 }
@@ -137,7 +144,8 @@ async fn approve_peer_key(
 ) -> Result<Json<KeyApproval>, ApiError> {
     let KeyApproval { signing_key, peer_key } = approval;
     let own_keys = [state.identity.get_public_key(), state.identity.get_signing_key()];
-    if signing_key.decompress().is_none() || own_keys.contains(&signing_key) {
+    let is_replaced = state.identity.get_replaced_keys().iter().any(|key| key.get_signing_key() == signing_key);
+    if signing_key.decompress().is_none() || own_keys.contains(&signing_key) || is_replaced {
         return Err(ApiError::invalid(format!(
             "signing_key {signing_key} is no key of another firm; check its digits"
         )));
@@ -145,7 +153,13 @@ async fn approve_peer_key(
     if peer_key.is_some_and(|peer_key| TrustlineId::from_keys(own_keys[0], peer_key) != id) {
         return Err(ApiError::invalid(format!("peer_key does not belong to trustline {id}")));
     }
+    let contacts = state.contacts.get();
+    let is_blocked = contacts.peer_keys.get(&id).is_some_and(|keys| keys.get_policy().blocked_key == Some(signing_key));
     let check_key = move |node: &Node| {
+        if let Some(owner) = find_other_owner(node, &contacts, id, signing_key) {
+            let message = format!("signing_key {signing_key} is a key of another firm, that of trustline {owner}");
+            return Err(ApiError::invalid(message));
+        }
         if peer_key.is_some() && node.find_link(id).is_none() {
             return Ok(());
         }
@@ -158,8 +172,20 @@ async fn approve_peer_key(
         Ok(())
     };
     state.engine.look_up(check_key).await?;
+    if is_blocked {
+        let message = format!("signing_key {signing_key} is the blocked key; ask for the new one, or unblock it");
+        return Err(ApiError::invalid(message));
+    }
     state.endpoint.change_peer_keys(id, move |keys| keys.approved_key = Some(signing_key)).await?;
     Ok(Json(approval))
+}
+
+/// Returns a trustline other than `id` whose peer has or had `key`.
+fn find_other_owner(node: &Node, contacts: &Contacts, id: TrustlineId, key: PublicKey) -> Option<TrustlineId> {
+    let views = node.iter_links().map(|link| node.get_trustline(link));
+    let logged = views.filter(|view| view.record.peer_key == key || view.record.state.has_replacement_key(key));
+    let decided = contacts.peer_keys.iter().filter(|(_, keys)| keys.approved_key == Some(key));
+    logged.map(|view| view.id).chain(decided.map(|(id, _)| *id)).find(|&owner| owner != id)
 }
 
 async fn read_signing_key(state: &AppState, id: TrustlineId) -> Result<PublicKey, ApiError> {

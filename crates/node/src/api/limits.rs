@@ -1,6 +1,7 @@
 //! Bounds the memory, threads and time that clients can hold.
 
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
@@ -14,6 +15,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::ApiError;
+use crate::descriptors::get_file_task_count;
 
 /// The most that the bodies of all requests in progress may take beyond [`FREE_BODY_BYTES`] each.
 const SHARED_BODY_BYTES: usize = 96 << 20;
@@ -35,13 +37,29 @@ pub(super) struct Limits {
     body_bytes: Arc<Semaphore>,
     downloads: Arc<Semaphore>,
     blocking_tasks: Arc<Semaphore>,
+    /// The node has replaced its tokens, and is about to restart with the new ones.
+    are_tokens_replaced: Arc<AtomicBool>,
 }
 
 impl Limits {
     pub fn new() -> Self {
-        let [body_bytes, downloads, blocking_tasks] =
-            [SHARED_BODY_BYTES, MAX_DOWNLOADS, MAX_BLOCKING_TASKS].map(|count| Arc::new(Semaphore::new(count)));
-        Self { body_bytes, downloads, blocking_tasks }
+        let task_count = get_file_task_count() / 2;
+        let counts = [SHARED_BODY_BYTES, MAX_DOWNLOADS.min(task_count), MAX_BLOCKING_TASKS.min(task_count)];
+        let [body_bytes, downloads, blocking_tasks] = counts.map(|count| Arc::new(Semaphore::new(count)));
+        Self { body_bytes, downloads, blocking_tasks, are_tokens_replaced: Arc::default() }
+    }
+
+    /// Refuses all later requests, and those whose body is still arriving.
+    pub fn revoke_tokens(&self) {
+        self.are_tokens_replaced.store(true, Ordering::SeqCst);
+    }
+
+    /// Fails after [`Limits::revoke_tokens`].
+    pub fn check_tokens(&self) -> Result<(), ApiError> {
+        match self.are_tokens_replaced.load(Ordering::SeqCst) {
+            true => Err(ApiError::new(StatusCode::UNAUTHORIZED, "unauthorized", "the API tokens have been replaced")),
+            false => Ok(()),
+        }
     }
 
     /// Runs `task` on another thread, once it is its turn.
@@ -63,7 +81,7 @@ impl Limits {
         permit
             .ok()
             .and_then(Result::ok)
-            .ok_or_else(|| build_overload_error(&format!("{MAX_DOWNLOADS} other downloads are running")))
+            .ok_or_else(|| build_overload_error("the maximum of other downloads is running"))
     }
 }
 
@@ -88,6 +106,7 @@ impl BodyReader {
             let message = format!("the body stalled for {} s", STALL_TIMEOUT.as_secs());
             return Err(self.record_error(ApiError::new(StatusCode::REQUEST_TIMEOUT, "request_timeout", message)));
         };
+        self.limits.check_tokens().map_err(|error| self.record_error(error))?;
         let Some(chunk) = chunk.transpose().map_err(io::Error::other)? else { return Ok(None) };
         let extension = Duration::from_secs_f64(chunk.len() as f64 / MIN_BYTES_PER_SECOND);
         self.deadline = (self.deadline + extension).min(Instant::now() + STALL_TIMEOUT);

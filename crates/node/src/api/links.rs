@@ -17,13 +17,15 @@ pub(crate) struct LinkFinder {
 impl LinkFinder {
     /// Returns the link of the trustline that a URL names.
     pub fn find_link(self, node: &Node, id: TrustlineId) -> Result<LinkId, ApiError> {
-        node.find_link(id).ok_or_else(|| self.describe_unknown(id, StatusCode::NOT_FOUND, "not_found"))
+        let is_recovering = self.recovery_end.is_some_and(|end| SystemTime::now() < end);
+        node.find_link(id).ok_or_else(|| describe_unknown(id, is_recovering, StatusCode::NOT_FOUND, "not_found"))
     }
 
-    /// Returns the link of the trustline that a request body names.
+    /// Returns the link of the trustline that a request body names. A recovered node never refuses an unknown one for
+    /// good, because its peer may be away for any time, and have the document.
     pub fn find_body_link(self, node: &Node, id: TrustlineId) -> Result<LinkId, ApiError> {
         let status = StatusCode::UNPROCESSABLE_ENTITY;
-        node.find_link(id).ok_or_else(|| self.describe_unknown(id, status, "unknown_trustline"))
+        node.find_link(id).ok_or_else(|| describe_unknown(id, self.recovery_end.is_some(), status, "unknown_trustline"))
     }
 
     /// Returns the link of the trustline that a URL names, unless its log may still be that of an old disk.
@@ -35,12 +37,12 @@ impl LinkFinder {
         let message = format!("trustline {id} has not compared its log with the peer's since this node started");
         Err(ApiError::catching_up(message))
     }
+}
 
-    fn describe_unknown(self, id: TrustlineId, status: StatusCode, code: &str) -> ApiError {
-        if self.recovery_end.is_some_and(|end| SystemTime::now() < end) {
-            let message = format!("this node was recovered, and no peer has dialed it yet with trustline {id}");
-            return ApiError::catching_up(message);
-        }
-        ApiError::new(status, code, format!("there is no trustline {id}"))
+fn describe_unknown(id: TrustlineId, may_be_lost: bool, status: StatusCode, code: &str) -> ApiError {
+    if may_be_lost {
+        let message = format!("this node was recovered, and no peer has dialed it yet with trustline {id}");
+        return ApiError::catching_up(message);
     }
+    ApiError::new(status, code, format!("there is no trustline {id}"))
 }

@@ -254,13 +254,10 @@ pub(super) fn describe_refusals(
     unresolved.map(|(id, refusal)| (id, describe_refusal(node, contacts, id, refusal))).collect()
 }
 
-/// Returns whether the number of the refused document has been saved or queued again.
+/// Returns whether the number of the refused document has been saved. The store dismisses one that is queued again.
 fn is_resolved(node: &Node, Refusal { link, document, rejection, .. }: &Refusal) -> bool {
-    let key = document.get_key(node.get_trustline(*link).side);
     // After a conflict the log has other content under the same key, from the start.
-    *rejection != Rejection::Conflict
-        && (node.find_pending_document(*link, key.kind, &key.number).is_some()
-            || node.find_document(*link, &key).is_some())
+    *rejection != Rejection::Conflict && node.find_own_document(*link, document).is_some()
 }
 
 fn describe_refusal(node: &Node, contacts: &Contacts, id: i64, refusal: Refusal) -> RefusedDocument {

@@ -3,7 +3,7 @@
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
-use sinbrook_protocol::ledger::{Document, DocumentKey, DocumentKind, Rejection, WaitReason};
+use sinbrook_protocol::ledger::{self, Document, DocumentKind, Rejection, WaitReason};
 use sinbrook_protocol::node::{DocumentState, SubmitError};
 use sinbrook_protocol::{Amount, LinkId, Node};
 use tokio::sync::oneshot;
@@ -126,7 +126,7 @@ impl IntoResponse for Receipt {
 /// A document that was passed to the core.
 struct Submission {
     link: LinkId,
-    key: DocumentKey,
+    document: Document,
     /// The outbox had its identity already.
     was_pending: bool,
 }
@@ -142,7 +142,7 @@ impl Submission {
     }
 
     fn describe_queued(&self, node: &Node) -> Receipt {
-        let pending = node.find_pending_document(self.link, self.key.kind, &self.key.number);
+        let pending = node.find_pending_document(self.link, self.document.get_kind(), &self.document.number);
         let reason = pending.map_or(QueueReason::NoAnswer, |pending| pending.reason.into());
         let event = match reason {
             QueueReason::PeerOffline => "the other firm's node is connected",
@@ -161,16 +161,19 @@ impl Submission {
     }
 
     fn describe_saved(&self, node: &Node, mut receipt: Receipt) -> Result<Receipt, ApiError> {
-        let Self { link, key: key @ DocumentKey { kind, number, .. }, .. } = self;
-        receipt.held_amount = (*kind == DocumentKind::Hold).then(|| node.get_hold_amount(*link, number));
-        let Some(record) = node.find_document(*link, key).filter(|_| receipt.effect == RequestEffect::Repeat) else {
+        let Self { link, document, .. } = self;
+        let number = &document.number;
+        receipt.held_amount = (document.get_kind() == DocumentKind::Hold).then(|| node.get_hold_amount(*link, number));
+        let Some(record) = node.find_own_document(*link, document).filter(|_| receipt.effect == RequestEffect::Repeat)
+        else {
             return Ok(Receipt {
                 message: receipt.held_amount.map(|amount| format!("Saved: {amount} is held.")),
                 ..receipt
             });
         };
         let recorded_at = to_timestamp(record.booked_at);
-        let cause = format!("{number:?} was already recorded on {}", recorded_at.strftime("%F at %R UTC"));
+        let cause =
+            format!("{:?} was already recorded on {}", record.document.number, recorded_at.strftime("%F at %R UTC"));
         // A saved hold means that no set-off pays its invoices, so one that may have ended must not look saved.
         match receipt.held_amount {
             Some(Amount::ZERO) => Err(ApiError::new(
@@ -178,8 +181,12 @@ impl Submission {
                 "hold_ended",
                 format!("{cause} and has ended, so nothing changed and nothing is held; use a new number"),
             )),
-            Some(_) if !node.get_trustline(*link).has_caught_up => Err(ApiError::catching_up(format!(
-                "{cause}, and may have ended: the trustline has not caught up since this node started"
+            Some(_) if node.find_pending_document(*link, DocumentKind::Release, number).is_some() => {
+                let message = format!("{cause} and its release is queued, so nothing changed; use a new number");
+                Err(ApiError::new(StatusCode::CONFLICT, "hold_ended", message))
+            }
+            Some(_) if !node.is_log_complete(*link) => Err(ApiError::catching_up(format!(
+                "{cause}, and may have ended: the trustline has not caught up with the other firm's node"
             ))),
             _ => {
                 let message = Some(format!("Nothing changed: {cause}. A further document needs a new number."));
@@ -192,25 +199,27 @@ impl Submission {
 impl AppState {
     /// Issues the documents that `build` derives from the node, in order on each trustline and before anything else
     /// changes the node. Returns one result for each item of `build`.
-    pub(super) async fn submit_documents(
+    pub(super) async fn submit_documents<D: Into<ledger::Submission>>(
         &self,
-        build: impl FnOnce(&Node) -> Vec<Result<(LinkId, Document), ApiError>> + Send + 'static,
+        build: impl FnOnce(&Node) -> Vec<Result<(LinkId, D), ApiError>> + Send + 'static,
     ) -> Vec<Result<Receipt, ApiError>> {
         let (sender, submissions) = oneshot::channel::<Vec<_>>();
         let list_documents = move |node: &Node| {
             let mut documents = Vec::new();
-            let mut add_document = |(link, document): (LinkId, Document)| {
-                let key = document.get_key(node.get_trustline(link).side);
-                documents.push(Ok((link, document)));
-                Submission { link, was_pending: node.find_pending_document(link, key.kind, &key.number).is_some(), key }
+            let mut add_document = |(link, submission): (LinkId, D)| {
+                let submission = submission.into();
+                let document = submission.document.clone();
+                documents.push(Ok((link, submission)));
+                let was_pending = node.find_pending_document(link, document.get_kind(), &document.number).is_some();
+                Submission { link, document, was_pending }
             };
             sender.send(build(node).into_iter().map(|item| item.map(&mut add_document)).collect()).ok();
             documents
         };
-        let (results, timing) = self.engine.submit_with_timing::<SubmitError>(list_documents).await;
+        let (results, timing) = self.engine.submit_with_timing::<_, SubmitError>(list_documents).await;
         let submissions = submissions.await.unwrap_or_default();
         let is_plain = results.iter().all(|result| *result == Ok(DocumentState::Saved))
-            && submissions.iter().flatten().all(|submission| submission.key.kind != DocumentKind::Hold);
+            && submissions.iter().flatten().all(|submission| submission.document.get_kind() != DocumentKind::Hold);
         if is_plain {
             // The usual answer needs no further turn of the engine.
             return submissions

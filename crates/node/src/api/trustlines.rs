@@ -138,7 +138,7 @@ pub struct TrustlineSide {
     #[schema(value_type = String)]
     pub immature: Amount,
     /// The part of the firm's debt that a new lift may cancel. It is zero while the trustline's clearing state is
-    /// `written_off`, `key_blocked`, `peer_paused` or `other_version`.
+    /// `written_off`, `key_blocked`, `other_currency`, `peer_paused` or `other_version`.
     #[schema(value_type = String)]
     pub clearable: Amount,
     /// When the firm allows set-offs.

@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 
 use sinbrook_books::import::ExportedTimes;
+use sinbrook_protocol::TrustlineId;
 
 use super::{Contacts, PeerKeys};
 
@@ -47,7 +48,11 @@ impl Contacts {
         }
         merge_maps(&mut self.confirmed_layouts, confirmed_layouts, |own, _| own);
         merge_maps(&mut self.export_times, export_times, ExportedTimes::merge_times);
-        // A backup has only accepted invitations.
+        // A backup has only accepted invitations. Its ledger has their openings, unless the owner has withdrawn them.
+        for issued in invitations.values() {
+            let trustline = issued.accepted_by.map(|key| TrustlineId::from_keys(issued.invitation.inviter_key, key));
+            trustline.into_iter().for_each(|id| self.supersede_invitations(id, issued.created_at));
+        }
         self.invitations.extend(invitations);
         self.used_invitations.extend(used_invitations);
         merge_maps(&mut self.superseded_invitations, superseded_invitations, Ord::max);

@@ -8,6 +8,8 @@ use std::time::Duration;
 
 use sinbrook_protocol::Time;
 
+use crate::transport::CallQueue;
+
 /// A connection that lasts this long has outlived every timeout, which clears the record of its address.
 const PROVEN_AGE: Duration = Duration::from_secs(90);
 /// The penalty of a timeout, and the sum that demotes an address. Any other early end has a penalty of 1.
@@ -18,6 +20,9 @@ const MAX_DOUBLING_COUNT: u32 = 6;
 /// The interval between the direct dials of a relayed connection is its age divided by this.
 const DIRECT_RETRY_DIVISOR: u32 = 4;
 const MAX_DIRECT_RETRY_INTERVAL: Duration = Duration::from_secs(120);
+/// How many calls of one relay the node answers at once.
+const MAX_CALLS_OF_PEERS: usize = 64;
+const MAX_CALLS_OF_UNKNOWN_CALLERS: usize = 16;
 
 #[derive(Default)]
 struct Failures {
@@ -36,9 +41,18 @@ pub struct DialState {
     /// The end of the last connection, if that was a timeout.
     timed_out_at: Option<Time>,
     failures: BTreeMap<String, Failures>,
+    /// The calls that the peer makes as a relay, for unknown callers and for peers.
+    call_queues: Option<Box<[CallQueue; 2]>>,
 }
 
 impl DialState {
+    /// Returns the queue of the peer's calls for callers that are known or not. No other relay shares it, and unknown
+    /// callers cannot use up the share of peers.
+    pub fn get_call_queue(&mut self, is_known: bool) -> &CallQueue {
+        let create_queues = || Box::new([MAX_CALLS_OF_UNKNOWN_CALLERS, MAX_CALLS_OF_PEERS].map(CallQueue::new));
+        &self.call_queues.get_or_insert_with(create_queues)[usize::from(is_known)]
+    }
+
     /// Records the end of a connection that was `age` old. `dialed_address` is `None` for an inbound one.
     pub fn record_end(&mut self, now: Time, dialed_address: Option<String>, age: Duration, is_timeout: bool) {
         (self.tried_addresses, self.timed_out_at) = (Vec::new(), is_timeout.then_some(now));

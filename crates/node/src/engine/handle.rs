@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use mio::Waker;
-use sinbrook_protocol::ledger::{Document, KeyPolicy};
+use sinbrook_protocol::ledger::{Document, KeyPolicy, Submission};
 use sinbrook_protocol::node::{DocumentState, DuplicateProof, InstanceId, SubmitError};
 use sinbrook_protocol::{LinkId, Node, PublicKey, Time, TrustlineId};
 use tokio::sync::{oneshot, watch};
@@ -74,9 +74,9 @@ impl EngineHandle {
     }
 
     /// Does the same as [`EngineHandle::submit_with`], and also returns where a single document has waited.
-    pub async fn submit_with_timing<E: From<SubmitError> + Send + 'static>(
+    pub async fn submit_with_timing<D: Into<Submission>, E: From<SubmitError> + Send + 'static>(
         &self,
-        build: impl FnOnce(&Node) -> Vec<Result<(LinkId, Document), E>> + Send + 'static,
+        build: impl FnOnce(&Node) -> Vec<Result<(LinkId, D), E>> + Send + 'static,
     ) -> (Vec<Result<DocumentState, E>>, Option<Timing>) {
         let submitted_at = Instant::now();
         let _boost = self.priority.get().map(ThreadPriority::start_boost);

@@ -11,7 +11,7 @@ use sinbrook_protocol::{LinkId, PublicKey, Signer, Time, TrustlineId};
 
 use super::Engine;
 use crate::address::{AddressAnnouncement, parse_relayed_address};
-use crate::transport::{Connection, Control, DialRequest, DialTarget, DisconnectionCause, Packet};
+use crate::transport::{Connection, ConnectionPath, Control, DialRequest, DialTarget, DisconnectionCause, Packet};
 
 impl Engine {
     /// Adds the trustlines of the peer table that the ledger lacks.
@@ -59,11 +59,23 @@ impl Engine {
             return;
         }
         let relay_address = connection.path.get_relay_address().map(String::from);
+        let relayed_address = match &connection.path {
+            ConnectionPath::Dialed(address) if connection.is_relayed() => Some(address.clone()),
+            _ => None,
+        };
         match self.links.attach_connection(self.clock.read_time(), link, connection) {
             Ok(true) => {
                 let trustline = self.node.get_trustline(link);
                 tracing::debug!(trustline = %trustline.id, relay_address, "connected");
-                self.peers.set_connected(trustline.record.peer_key, relay_address);
+                let peer_key = trustline.record.peer_key;
+                self.peers.set_connected(peer_key, relay_address);
+                // The ledger keeps the relay that works in place of an earlier one, in case the list of peers is lost.
+                if let Some(address) = relayed_address
+                    && trustline.record.dial_address.as_ref().is_none_or(|old| *old != address && old.contains('@'))
+                {
+                    self.peers.add_peer(peer_key, Some(&address));
+                    self.node.add_trustline(peer_key, Some(address));
+                }
                 self.node.handle_connected(self.clock.read_time(), link, instance);
                 self.send_announcement(link);
             }
@@ -162,6 +174,9 @@ impl Engine {
     pub(super) fn send_announcement(&mut self, link: LinkId) {
         let own = self.peers.watch_own_announcement().borrow().clone();
         let is_relay = own.is_relay && !self.node.get_trustline(link).is_side_closed();
+        if let Some(links) = &mut self.unserved_links {
+            _ = if is_relay { links.remove(&link) } else { links.insert(link) };
+        }
         let announcement = AddressAnnouncement { is_relay, ..own };
         self.send_packet(link, &Packet::Control(Control::Announcement(announcement)));
     }

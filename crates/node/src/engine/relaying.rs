@@ -1,30 +1,11 @@
 //! The control messages between a relay and its partners.
 
-use std::sync::Arc;
+use std::collections::BTreeSet;
 
 use sinbrook_protocol::{LinkId, PublicKey};
-use tokio::sync::Semaphore;
 
 use super::Engine;
 use crate::transport::{Call, ConnectionPath, Control, DialRequest, ForwardError, Packet, RELAY_SHUTDOWN_VERSION};
-
-const MAX_CALLS_OF_PEERS: usize = 256;
-const MAX_CALLS_OF_UNKNOWN_CALLERS: usize = 16;
-
-/// Bounds the calls of relays that the node answers at once. Unknown callers cannot use up the share of peers.
-pub struct CallPermits {
-    peers: Arc<Semaphore>,
-    unknown_callers: Arc<Semaphore>,
-}
-
-impl Default for CallPermits {
-    fn default() -> Self {
-        Self {
-            peers: Semaphore::new(MAX_CALLS_OF_PEERS).into(),
-            unknown_callers: Semaphore::new(MAX_CALLS_OF_UNKNOWN_CALLERS).into(),
-        }
-    }
-}
 
 impl Engine {
     /// As a relay, sends `call` if `target_key` is a connected partner.
@@ -51,14 +32,22 @@ impl Engine {
         }
     }
 
-    /// As a partner, dials the relay of `link` for `call`, unless too many calls are in progress.
+    /// As a relay, tells the partner of `link` if this side has closed or reopened since the last announcement.
+    pub(super) fn announce_relay_change(&mut self, link: LinkId) {
+        let is_outdated =
+            |links: &_| BTreeSet::contains(links, &link) != self.node.get_trustline(link).is_side_closed();
+        if self.unserved_links.as_ref().is_some_and(is_outdated) {
+            self.send_announcement(link);
+        }
+    }
+
+    /// As a partner, dials the relay of `link` for `call`.
     pub(super) fn handle_call(&mut self, link: LinkId, call: Call) {
         let is_known = self.find_peer_link(call.caller_key).is_some() || self.node.is_approved_key(call.caller_key);
-        let permits = if is_known { &self.call_permits.peers } else { &self.call_permits.unknown_callers };
-        if let Ok(permit) = permits.clone().try_acquire_owned() {
-            let (relay_key, addresses) =
-                (self.node.get_trustline(link).record.peer_key, self.list_direct_addresses(link));
-            self.dial_requests.send(DialRequest::Callback { relay_key, addresses, call, permit }).ok();
+        let relay_key = self.node.get_trustline(link).record.peer_key;
+        if let Some(permits) = self.links.get_dial_state(link).get_call_queue(is_known).enter() {
+            let addresses = self.list_direct_addresses(link);
+            self.dial_requests.send(DialRequest::Callback { relay_key, addresses, call, is_known, permits }).ok();
         }
     }
 

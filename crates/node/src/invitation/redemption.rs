@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use sinbrook_protocol::{Digest, Node, PublicKey, TrustlineId};
+use sinbrook_protocol::{Digest, PublicKey, TrustlineId};
 
 use super::{
     InvitationError, Invitations, Opening, REVOKED_REFUSAL, SUPERSEDED_REFUSAL, assign_account_code, check_expiry,
@@ -11,22 +11,15 @@ use crate::config::ConfigError;
 use crate::contacts::{Contacts, IssuedInvitation, get_invitation_id};
 use crate::profile::find_own_set_off;
 
-/// This firm's side of a trustline, which may not exist.
-#[derive(Clone, Copy, Default)]
-struct OwnSide {
-    /// It has opened, or has a pending opening.
-    has_opened: bool,
-    is_closed: bool,
-}
-
 impl Invitations {
     /// As the inviter, binds the invitation with `proof` to `peer_key`, and opens this side.
     pub(crate) async fn redeem_invitation(&self, peer_key: PublicKey, proof: Digest) -> Result<(), InvitationError> {
-        let (trustline, side) = (TrustlineId::from_keys(self.own_key, peer_key), self.read_own_side(peer_key).await);
+        let (trustline, has_opened) =
+            (TrustlineId::from_keys(self.own_key, peer_key), self.has_side_opened(peer_key).await);
         // An unknown caller is refused before it costs a copy of the contacts.
-        let id = find_redeemable(&self.contacts.get(), peer_key, proof, side)?.invitation.get_id();
+        let id = find_redeemable(&self.contacts.get(), peer_key, proof, has_opened)?.invitation.get_id();
         let bind_invitation = move |contacts: &mut Contacts| {
-            let mut issued = find_redeemable(contacts, peer_key, proof, side)?.clone();
+            let mut issued = find_redeemable(contacts, peer_key, proof, has_opened)?.clone();
             if issued.accepted_by.replace(peer_key).is_none() {
                 let has_code = contacts.account_codes.contains_key(&trustline);
                 assign_account_code(contacts, trustline, issued.account_code.clone().filter(|_| !has_code));
@@ -34,13 +27,13 @@ impl Invitations {
                 contacts
                     .acceptances
                     .retain(|key, other| *key != peer_key || issued.created_at <= other.last_created_at);
-                issued.is_change_pending = side.has_opened;
+                issued.is_change_pending = has_opened;
                 contacts.invitations.insert(id, issued.clone());
             }
             Ok::<_, InvitationError>(issued)
         };
         let issued = self.contacts.update(bind_invitation).await?;
-        if side.has_opened && !issued.is_change_pending {
+        if has_opened && !issued.is_change_pending {
             return Ok(());
         }
         self.apply_invitation(issued, peer_key).await
@@ -55,7 +48,7 @@ impl Invitations {
                 continue;
             };
             let may_be_withdrawn = withdrawn_trustlines.contains(&TrustlineId::from_keys(self.own_key, peer_key));
-            if (issued.is_change_pending || !(may_be_withdrawn || self.read_own_side(peer_key).await.has_opened))
+            if (issued.is_change_pending || !(may_be_withdrawn || self.has_side_opened(peer_key).await))
                 && let Err(error) = self.apply_invitation(issued.clone(), peer_key).await
             {
                 tracing::warn!(%peer_key, "cannot open the trustline of an accepted invitation: {error}");
@@ -79,28 +72,27 @@ impl Invitations {
         Ok(())
     }
 
-    async fn read_own_side(&self, peer_key: PublicKey) -> OwnSide {
+    /// Returns whether this firm's side with `peer_key` has opened, or has a pending opening.
+    async fn has_side_opened(&self, peer_key: PublicKey) -> bool {
         let id = TrustlineId::from_keys(self.own_key, peer_key);
-        let read_side = move |node: &Node| {
-            let link = node.find_link(id)?;
-            let is_closed = node.get_trustline(link).is_side_closed();
-            Some(OwnSide { has_opened: find_own_set_off(node, link).is_some(), is_closed })
-        };
-        self.engine.look_up(read_side).await.unwrap_or_default()
+        self.engine
+            .look_up(move |node| node.find_link(id).and_then(|link| find_own_set_off(node, link)).is_some())
+            .await
     }
 }
 
-/// Returns the invitation with `proof` if it is open, or if `peer_key` has already used it.
+/// Returns the invitation with `proof` if it is open, or if `peer_key` has already used it. `has_opened` means that
+/// this firm has a side of a trustline with `peer_key`.
 fn find_redeemable(
     contacts: &Contacts,
     peer_key: PublicKey,
     proof: Digest,
-    side: OwnSide,
+    has_opened: bool,
 ) -> Result<&IssuedInvitation, InvitationError> {
     let issued = contacts.invitations.get(&get_invitation_id(proof));
-    // Format 1 did not record whether a closure came after the invitation.
+    // Format 1 did not record whether a closure or a change came after the invitation.
     let is_superseded = |issued: &IssuedInvitation| {
-        contacts.is_superseded(issued, peer_key) || (side.is_closed && issued.invitation.extension.is_none())
+        contacts.is_superseded(issued, peer_key) || (has_opened && issued.invitation.extension.is_none())
     };
     let cause = match issued
         .filter(|issued| issued.invitation.get_proof() == proof && issued.invitation.inviter_key != peer_key)

@@ -1,19 +1,24 @@
 //! Outbound connections: one task for each disconnected trustline that has an address, and one for each callback.
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use sinbrook_protocol::LinkId;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use sinbrook_protocol::ledger::Side;
+use sinbrook_protocol::{LinkId, PublicKey};
 use tokio::sync::Semaphore;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Endpoint;
 use super::connector::DialError;
+use super::relay::CALLBACK_TIMEOUT;
+use super::socket::{CONNECT_TIMEOUT, connect_tcp};
 use crate::address::parse_relayed_address;
 use crate::random::generate_random_bytes;
-use crate::transport::DialRequest;
+use crate::transport::{ConnectionState, DialRequest, DialTarget};
 
 /// Bounds the memory of a hub that dials all of its peers at once.
 const MAX_ACTIVE_ATTEMPTS: usize = 128;
@@ -33,7 +38,7 @@ const REPORTED_FAILURE_COUNT: u32 = 10;
 /// Serves the engine's requests until it stops.
 pub async fn run_dialer(mut requests: UnboundedReceiver<DialRequest>, endpoint: Arc<Endpoint>) {
     tokio::spawn(announce_changes(endpoint.clone()));
-    let attempt_permits = Arc::new(Semaphore::new(MAX_ACTIVE_ATTEMPTS));
+    let attempt_permits = Arc::new([(); 2].map(|()| Semaphore::new(MAX_ACTIVE_ATTEMPTS)));
     while let Some(request) = requests.recv().await {
         let (endpoint, attempt_permits) = (endpoint.clone(), attempt_permits.clone());
         match request {
@@ -42,13 +47,15 @@ pub async fn run_dialer(mut requests: UnboundedReceiver<DialRequest>, endpoint: 
                     // The sequencer goes first, which usually saves a second handshake.
                     sleep(add_jitter(MIN_RETRY_DELAY / if side == Side::Sequencer { 10 } else { 1 })).await;
                 }
-                dial_until_connected(link, &endpoint, &attempt_permits).await;
+                dial_until_connected(link, is_redial, &endpoint, &attempt_permits).await;
             }),
-            DialRequest::Callback { relay_key, addresses, call, permit } => tokio::spawn(async move {
-                if let Err(error) = endpoint.answer_call(relay_key, &addresses, call).await {
+            DialRequest::Callback { relay_key, addresses, call, is_known, permits } => tokio::spawn(async move {
+                let Ok(permit) = timeout(CALLBACK_TIMEOUT, permits.active.acquire()).await else { return };
+                if let Err(error) = Box::pin(endpoint.answer_call(relay_key, &addresses, call, is_known)).await {
                     tracing::debug!(%relay_key, "relayed inbound connection failed: {error}");
                 }
                 drop(permit);
+                drop(permits);
             }),
         };
     }
@@ -63,15 +70,32 @@ async fn announce_changes(endpoint: Arc<Endpoint>) {
     }
 }
 
-async fn dial_until_connected(link: LinkId, endpoint: &Endpoint, attempt_permits: &Semaphore) {
+/// A peer that has just been connected or has just answered takes the second of `attempt_permits`, so that it does not
+/// wait behind peers that may be silent. A silent one takes none until its host answers again.
+async fn dial_until_connected(link: LinkId, is_redial: bool, endpoint: &Endpoint, attempt_permits: &[Semaphore; 2]) {
     let (started_at, mut failure_count) = (Instant::now(), 0);
     let mut given_addresses = endpoint.peers.watch_given_addresses();
+    let (mut is_responsive, mut slow_target) = (is_redial, None::<DialTarget>);
     loop {
         endpoint.wait_until_reachable().await;
-        let permit = attempt_permits.acquire().await;
+        while let Some(target) = slow_target.take() {
+            let probe_start = Instant::now();
+            if !are_all_silent(&target.addresses).await {
+                break;
+            }
+            let delay = get_retry_delay(&target.addresses, started_at.elapsed());
+            timeout(delay.saturating_sub(probe_start.elapsed()), given_addresses.changed()).await.ok();
+            failure_count += 1;
+            report_failure(target.peer_key, failure_count, "no address answers");
+            endpoint.wait_until_reachable().await;
+            let Some(target) = endpoint.engine.get_dial_target(link).await else { return };
+            (is_responsive, slow_target) = (true, Some(target));
+        }
+        let permit = attempt_permits[usize::from(is_responsive)].acquire().await;
         let Some(target) = endpoint.engine.get_dial_target(link).await else { return };
         let (peer_key, retry_delay) = (target.peer_key, get_retry_delay(&target.addresses, started_at.elapsed()));
-        let mut attempt = Box::pin(endpoint.dial_link(link, target));
+        let attempt_start = Instant::now();
+        let mut attempt = Box::pin(endpoint.dial_link(link, target.clone()));
         let early_result = timeout(ACTIVE_ATTEMPT_TIME, &mut attempt).await;
         drop(permit);
         let result = match early_result {
@@ -79,6 +103,7 @@ async fn dial_until_connected(link: LinkId, endpoint: &Endpoint, attempt_permits
             Err(_) => (&mut attempt).await,
         };
         drop(attempt);
+        is_responsive = attempt_start.elapsed() < CONNECT_TIMEOUT;
         let Err(DialError { cause, detail }) = result else {
             // A connection that ends at once must not make this loop spin.
             sleep(add_jitter(MIN_RETRY_DELAY)).await;
@@ -86,11 +111,33 @@ async fn dial_until_connected(link: LinkId, endpoint: &Endpoint, attempt_permits
         };
         endpoint.peers.set_dial_failure(peer_key, cause);
         failure_count += 1;
-        match failure_count {
-            REPORTED_FAILURE_COUNT => tracing::warn!(%peer_key, "cannot connect to a peer, retrying: {detail}"),
-            _ => tracing::debug!(%peer_key, "cannot connect to a peer, retrying: {detail}"),
-        }
+        report_failure(peer_key, failure_count, &detail);
         timeout(retry_delay, given_addresses.changed()).await.ok();
+        // A relayed link tries its direct addresses only once.
+        let is_disconnected = endpoint.peers.get_connection(peer_key).state == ConnectionState::Disconnected;
+        slow_target = (!is_responsive && is_disconnected).then_some(target);
+    }
+}
+
+/// Returns whether no host of `addresses` accepts or refuses a connection in time.
+async fn are_all_silent(addresses: &[String]) -> bool {
+    let probe_address = async |address: &String| {
+        let host_and_port = parse_relayed_address(address).map_or(address.as_str(), |(_, relay)| relay);
+        connect_tcp(host_and_port).await.is_err_and(|error| error.kind() == io::ErrorKind::TimedOut)
+    };
+    let mut probes = FuturesUnordered::from_iter(addresses.iter().map(probe_address));
+    while let Some(is_silent) = probes.next().await {
+        if !is_silent {
+            return false;
+        }
+    }
+    true
+}
+
+fn report_failure(peer_key: PublicKey, failure_count: u32, detail: &str) {
+    match failure_count {
+        REPORTED_FAILURE_COUNT => tracing::warn!(%peer_key, "cannot connect to a peer, retrying: {detail}"),
+        _ => tracing::debug!(%peer_key, "cannot connect to a peer, retrying: {detail}"),
     }
 }
 

@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::ledger::{Side, SignedHead};
 use sinbrook_protocol::node::InstanceId;
-use sinbrook_protocol::{Digest, Identity, LinkId, PublicKey, Signer, wire};
+use sinbrook_protocol::{Digest, Identity, LinkId, Node, PublicKey, Signer, TrustlineId, wire};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
@@ -83,6 +83,7 @@ pub struct Endpoint {
     /// `None` unless this node relays for its partners.
     pub relay: Option<Relay>,
     own_key: PublicKey,
+    signing_key: PublicKey,
     pub(super) invitation_tasks: InvitationTasks,
     pub(super) introduction: Introduction,
     pub(super) connector: TlsConnector,
@@ -104,6 +105,7 @@ impl Endpoint {
             invitations,
             relay,
             own_key: identity.get_public_key(),
+            signing_key: identity.get_signing_key(),
             invitation_tasks: InvitationTasks::default(),
             introduction: Introduction::new(identity),
             relay_connector: Arc::new(relay_config).into(),
@@ -135,6 +137,7 @@ impl Endpoint {
                 detail: format!("the peer refused: {}", cause.escape_debug()),
             })?;
             let instance = self.read_instance_result(&mut stream).await?;
+            self.check_instance_runs(&stream, link, instance).await?;
             Ok(self.attach_stream(link, peer, instance, stream, ConnectionPath::Dialed(address.into())).await?)
         };
         let result = timeout(HANDSHAKE_TIMEOUT, handshake).await;
@@ -162,11 +165,18 @@ impl Endpoint {
             let _suspension = ThreadPriority::suspend_boost();
             socket::configure_stream(&stream)?;
             let mut stream = Stream::from(self.acceptor.accept(stream).await?);
+            if stream.get_ref().1.alpn_protocol() == Some(tls::FIRST_PROTOCOL) {
+                return self.refuse_first_protocol(&mut stream).await;
+            }
             let peer @ Peer { first_key: peer_key, .. } = self.identify_peer(&mut stream).await?;
             if caller_key.is_some_and(|key| key != peer.signing_key) {
                 return Err(io::Error::other("the caller has shown another key to the relay"));
             }
-            let (credential, instance) = match read_message(&mut stream).await? {
+            let request = read_message(&mut stream).await;
+            if request.is_err() && peer.status.may_connect() {
+                self.record_key_refusal(peer_key).await;
+            }
+            let (credential, instance) = match request? {
                 AdmissionRequest::Trustline { credential, instance } => (credential, instance),
                 AdmissionRequest::OwnAddress(instance) if peer_key == self.own_key && peer.status.may_connect() => {
                     return self.answer_own_dial(&mut stream, instance).await;
@@ -204,6 +214,28 @@ impl Endpoint {
             self.attach_stream(link, peer, instance, stream, path).await
         };
         timeout(HANDSHAKE_TIMEOUT, handshake).await?
+    }
+
+    /// Records that a node of release 0.1.0 has dialed on `stream`, and tells it to upgrade.
+    async fn refuse_first_protocol(&self, stream: &mut Stream) -> io::Result<()> {
+        let peer_key = tls::get_peer_key(stream.get_ref().1).map_err(io::Error::other)?;
+        self.peers.set_dial_failure(peer_key, DisconnectionCause::Incompatible);
+        // Unread input would turn the close into a reset, which could overtake the refusal.
+        read_message::<()>(stream).await.ok();
+        write_message(stream, &AdmissionResult::Err("it runs a later release, so this node must be upgraded".into()))
+            .await
+    }
+
+    /// Records why `peer_key` has left after the introductions, if its log does not name this node's key yet.
+    async fn record_key_refusal(&self, peer_key: PublicKey) {
+        let (own_key, signing_key) = (self.own_key, self.signing_key);
+        let is_unlogged = move |node: &Node| {
+            let view = node.find_link(TrustlineId::from_keys(own_key, peer_key)).map(|link| node.get_trustline(link));
+            view.is_some_and(|view| view.record.state.get_signing_key(view.side, own_key) != signing_key)
+        };
+        if self.engine.look_up(is_unlogged).await {
+            self.peers.set_dial_failure(peer_key, DisconnectionCause::KeyRefused);
+        }
     }
 
     async fn attach_stream(

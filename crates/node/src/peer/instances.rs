@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use sinbrook_protocol::node::{DuplicateProof, InstanceCheck, InstanceId};
 use sinbrook_protocol::{LinkId, Node};
+use tokio::io::Interest;
 use tokio::time::{sleep, timeout};
 
 use super::handshake::{HANDSHAKE_TIMEOUT, Stream, read_message, write_message};
@@ -14,6 +15,8 @@ use super::{AdmissionRequest, Endpoint};
 
 /// How often a handshake asks whether the connected instance has answered its challenge, or is gone.
 const CHALLENGE_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// How long the end of a stream may follow its last handshake message, if the process has exited before that arrived.
+const END_OF_STREAM_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The listener's instance, or the proof that the dialing process is a duplicate.
 type InstanceResult = Result<InstanceId, DuplicateProof>;
@@ -26,6 +29,7 @@ impl Endpoint {
         link: LinkId,
         candidate: InstanceId,
     ) -> io::Result<()> {
+        self.check_instance_runs(stream, link, candidate).await?;
         let result: InstanceResult = loop {
             match self.engine.call_node(move |node| (node.check_instance(link, candidate), node.get_instance())).await {
                 (InstanceCheck::Admitted, own_instance) => break Ok(own_instance),
@@ -35,6 +39,26 @@ impl Endpoint {
         };
         write_message(stream, &result).await?;
         result.map(drop).map_err(|_| io::Error::other("another process with the peer's key is connected"))
+    }
+
+    /// Fails if `stream` is a delayed handshake of a run of the peer that has ended. Its successor must not get a
+    /// challenge, which both ends would report as a duplicate.
+    pub(super) async fn check_instance_runs(
+        &self,
+        stream: &Stream,
+        link: LinkId,
+        candidate: InstanceId,
+    ) -> io::Result<()> {
+        if !self.engine.look_up(move |node| node.has_later_instance(link, candidate)).await {
+            return Ok(());
+        }
+        let wait_for_end = async {
+            while !stream.get_ref().0.ready(Interest::READABLE).await?.is_read_closed() {
+                sleep(CHALLENGE_POLL_INTERVAL).await;
+            }
+            Err(io::Error::other("the handshake is of an earlier run of the peer"))
+        };
+        timeout(END_OF_STREAM_TIMEOUT, wait_for_end).await.unwrap_or(Ok(()))
     }
 
     /// Returns the listener's instance. A valid refusal stops the engine.

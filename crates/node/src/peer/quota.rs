@@ -1,15 +1,20 @@
 //! The limits on what a relay carries.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use sinbrook_protocol::PublicKey;
 use tokio::time::Instant;
 
+use super::handshake::HANDSHAKE_TIMEOUT;
+
 /// Each session shows the relay one trustline, so this bounds its view of the graph.
 const MAX_SESSIONS: usize = 3000;
 /// One partner cannot take the whole relay.
 const MAX_SESSIONS_PER_PARTNER: usize = 500;
+/// How many sessions of callers without a trustline start within one [`HANDSHAKE_TIMEOUT`]. A partner ends such a
+/// session by then unless it admits the caller, so strangers cannot fill the relay.
+const MAX_UNKNOWN_CALLERS: usize = 1000;
 /// The rate of all sessions of one partner together, in both directions.
 const BYTES_PER_SECOND: f64 = (4 << 20) as f64;
 /// How far a partner may run ahead of that rate. A whole window of a log then passes without delay.
@@ -27,6 +32,8 @@ pub struct Quotas {
     session_count: usize,
     /// An entry outlives its sessions, so that a reconnection gains no new burst.
     partners: BTreeMap<PublicKey, Usage>,
+    /// When each recent session of a caller without a trustline started.
+    unknown_caller_times: VecDeque<Instant>,
 }
 
 impl Quotas {
@@ -53,6 +60,14 @@ impl Quotas {
             self.session_count += 1;
             self.partners.entry(partner_key).or_insert(Usage { session_count: 0, drained_at: now }).session_count += 1;
         }
+        has_capacity
+    }
+
+    /// Counts a caller that has no trustline with its target and returns true, unless there have been too many.
+    pub fn admit_unknown_caller(&mut self, now: Instant) -> bool {
+        while self.unknown_caller_times.pop_front_if(|time| *time + HANDSHAKE_TIMEOUT <= now).is_some() {}
+        let has_capacity = self.unknown_caller_times.len() < MAX_UNKNOWN_CALLERS;
+        self.unknown_caller_times.extend(has_capacity.then_some(now));
         has_capacity
     }
 
@@ -87,6 +102,14 @@ mod tests {
 
         quotas.end_session(keys[0]);
         assert_eq!([keys[1], keys[6], keys[6]].map(|key| quotas.start_session(key, now)), [false, true, false]);
+    }
+
+    #[test]
+    fn unknown_callers_take_at_most_a_third_of_the_sessions() {
+        let (mut quotas, now) = (Quotas::default(), Instant::now());
+        let mut count_admitted = |time| (0..MAX_SESSIONS).filter(|_| quotas.admit_unknown_caller(time)).count();
+        let times = [now, now + HANDSHAKE_TIMEOUT / 2, now + HANDSHAKE_TIMEOUT];
+        assert_eq!(times.map(&mut count_admitted), [1000, 0, 1000]);
     }
 
     #[test]

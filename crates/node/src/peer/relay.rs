@@ -29,12 +29,14 @@ use super::quota::Quotas;
 use super::{AdmissionRequest, Endpoint};
 use crate::contacts::Contacts;
 use crate::descriptors::{SocketKind, check_descriptor};
-use crate::transport::{Call, ConnectionPath, DisconnectionCause, ForwardError};
+use crate::transport::{Call, ConnectionPath, DisconnectionCause, ForwardError, MAX_WAITING_CALLS};
 
 /// How long a caller waits for the partner's callback.
 pub(super) const CALLBACK_TIMEOUT: Duration = Duration::from_secs(5);
-/// At this many waiting calls the oldest one ends, so that calls which a partner ignores cannot keep others out.
-const MAX_WAITING_CALLS: usize = 1024;
+/// Set in the id of each call, which tells the partner that the relay knows [`UNKNOWN_CALLER_FLAG`].
+const ACCEPTS_FLAG: u64 = 1 << 63;
+/// Set in the id of a callback if the caller has no trustline with the partner. An earlier release repeats the id.
+const UNKNOWN_CALLER_FLAG: u64 = 1 << 62;
 const COPY_BUFFER_BYTES: usize = 16 << 10;
 /// The longest drain. It exceeds the early window of a lift of 12 hops.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(15);
@@ -55,8 +57,13 @@ impl From<ForwardError> for DisconnectionCause {
     }
 }
 
-/// The socket on which a partner answers a call, and the key that it has proved.
-type Callback = (TcpStream, PublicKey);
+/// A partner's answer to a call.
+struct Callback {
+    socket: TcpStream,
+    /// The key that the partner has proved.
+    signing_key: PublicKey,
+    is_caller_unknown: bool,
+}
 
 #[derive(Default)]
 struct RelayState {
@@ -82,8 +89,11 @@ impl Relay {
 
     /// Passes the socket of `stream` to the call `call_id`, if that waits for `partner`.
     pub(super) fn accept_callback(&self, stream: Stream, partner: Peer, call_id: u64) {
-        if let Some(sender) = self.lock_state().waiting_calls.remove(&(call_id, partner.first_key)) {
-            sender.send((split_stream(stream).0, partner.signing_key)).ok();
+        if let Some(sender) =
+            self.lock_state().waiting_calls.remove(&(call_id & !UNKNOWN_CALLER_FLAG, partner.first_key))
+        {
+            let (socket, is_caller_unknown) = (split_stream(stream).0, call_id & UNKNOWN_CALLER_FLAG != 0);
+            sender.send(Callback { socket, signing_key: partner.signing_key, is_caller_unknown }).ok();
         }
     }
 
@@ -105,8 +115,9 @@ impl Relay {
         }
         let (sender, receiver) = oneshot::channel();
         state.next_call_id += 1;
-        state.waiting_calls.insert((state.next_call_id, target_key), sender);
-        Ok((state.next_call_id, receiver))
+        let id = state.next_call_id | ACCEPTS_FLAG;
+        state.waiting_calls.insert((id, target_key), sender);
+        Ok((id, receiver))
     }
 
     fn lock_state(&self) -> MutexGuard<'_, RelayState> {
@@ -176,7 +187,9 @@ impl Endpoint {
     ) -> io::Result<()> {
         let result = self.start_session(stream.get_ref().0, caller_key, target_key).await;
         write_message(&mut stream, &result.as_ref().map(drop)).await?;
-        let Ok((session, (mut target_socket, target_signing_key))) = result else { return Ok(()) };
+        let Ok((session, Callback { socket: mut target_socket, signing_key: target_signing_key, .. })) = result else {
+            return Ok(());
+        };
         let mut caller_socket = split_stream(*{ stream }).0;
         let ((caller_source, caller_sink), (target_source, target_sink)) =
             (caller_socket.split(), target_socket.split());
@@ -207,14 +220,16 @@ impl Endpoint {
             let result = timeout(CALLBACK_TIMEOUT, callback).await.map_err(|_| ForwardError::NoCallback)?;
             result.map_err(|_evicted| ForwardError::QuotaExceeded)
         };
-        let socket = wait_for_callback.await;
+        let callback = wait_for_callback.await;
         let mut state = relay.lock_state();
         state.waiting_calls.remove(&(id, target_key));
-        let socket = socket?;
-        if !state.quotas.start_session(target_key, Instant::now()) {
+        let (callback, now) = (callback?, Instant::now());
+        if (callback.is_caller_unknown && !state.quotas.admit_unknown_caller(now))
+            || !state.quotas.start_session(target_key, now)
+        {
             return Err(ForwardError::QuotaExceeded);
         }
-        Ok((Session { endpoint: self, relay, target_key }, socket))
+        Ok((Session { endpoint: self, relay, target_key }, callback))
     }
 
     /// As the partner, dials the relay `relay_key` at one of its `addresses`, and admits or refuses the caller.
@@ -223,9 +238,11 @@ impl Endpoint {
         relay_key: PublicKey,
         addresses: &[String],
         call: Call,
+        is_known: bool,
     ) -> Result<(), DialError> {
+        let call_id = if is_known || call.id & ACCEPTS_FLAG == 0 { call.id } else { call.id | UNKNOWN_CALLER_FLAG };
         let (mut stream, _, relay_address) = self.connect_any(addresses, relay_key).await?;
-        write_message(&mut stream, &AdmissionRequest::Callback { call_id: call.id }).await?;
+        write_message(&mut stream, &AdmissionRequest::Callback { call_id }).await?;
         let path = ConnectionPath::Callback { relay_key, relay_address: relay_address.into() };
         Ok(self.accept_peer(split_stream(stream).0, path, Some(call.caller_key)).await?)
     }

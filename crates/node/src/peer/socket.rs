@@ -1,18 +1,21 @@
 //! TCP options.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::time::Duration;
 
 use rustix::net::sockopt;
-use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::Semaphore;
 
 use crate::descriptors::{SocketKind, check_descriptor};
 
 /// The kernel lowers it to `net.core.somaxconn`.
 const LISTEN_BACKLOG: u32 = 16_384;
 /// Shorter than the kernel's later SYN retransmissions, so that a healed network is noticed soon.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// A slow name server leaves most of the runtime's 512 blocking threads to the API.
+const MAX_LOOKUPS: usize = 128;
 /// Keepalives end a relay's session whose two ends have lost power. The heartbeats of a working connection precede them.
 const KEEPALIVE_IDLE: Duration = Duration::from_secs(90);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(30);
@@ -38,10 +41,24 @@ pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(LISTEN_BACKLOG)
 }
 
+/// Returns the addresses of `host_and_port`. A lookup holds a thread until it ends, also if its caller has gone.
+async fn resolve_address(host_and_port: &str) -> io::Result<Vec<SocketAddr>> {
+    static LOOKUP_PERMITS: Semaphore = Semaphore::const_new(MAX_LOOKUPS);
+    if let Ok(address) = host_and_port.parse() {
+        return Ok(vec![address]);
+    }
+    let (permit, name) = (LOOKUP_PERMITS.acquire().await, host_and_port.to_owned());
+    let look_up_name = move || {
+        let _permit = permit;
+        name.to_socket_addrs().map(Vec::from_iter)
+    };
+    tokio::task::spawn_blocking(look_up_name).await?
+}
+
 /// Returns a configured connection to the first address of `host_and_port` that answers.
 pub async fn connect_tcp(host_and_port: &str) -> io::Result<TcpStream> {
     let mut result = Err(io::Error::other("the host name has no address"));
-    for address in lookup_host(host_and_port).await? {
+    for address in resolve_address(host_and_port).await? {
         let attempt = tokio::time::timeout(CONNECT_TIMEOUT, create_socket(address)?.connect(address));
         result = attempt.await.unwrap_or_else(|elapsed| Err(elapsed.into()));
         if let Ok(stream) = &result {

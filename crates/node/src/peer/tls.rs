@@ -21,6 +21,8 @@ use sinbrook_protocol::{Identity, PublicKey, Signature, Signer};
 const APPLICATION_PROTOCOL: &[u8] = b"sinbrook/2";
 /// The same after an exchange of introductions, which a firm with a replaced key needs.
 pub const INTRODUCTION_PROTOCOL: &[u8] = b"sinbrook/2+introduction";
+/// That of release 0.1.0. A listener selects it only to learn which peer needs an upgrade.
+pub const FIRST_PROTOCOL: &[u8] = b"sinbrook/1";
 /// The DER of an Ed25519 SubjectPublicKeyInfo up to the key (RFC 8410, section 4).
 const KEY_INFO_PREFIX: [u8; 12] = [0x30, 0x2a, 0x30, 0x05, 0x06, 0x03, 0x2b, 0x65, 0x70, 0x03, 0x21, 0x00];
 
@@ -50,6 +52,7 @@ pub fn build_configs(identity: &Identity) -> (ClientConfig, ServerConfig) {
         .with_client_cert_verifier(Arc::new(RawKeyVerifier))
         .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(key)));
     server.alpn_protocols.clone_from(&client.alpn_protocols);
+    server.alpn_protocols.push(FIRST_PROTOCOL.into());
     server.session_storage = Arc::new(NoServerSessionStorage {});
     server.send_tls13_tickets = 0;
     (client, server)

@@ -1,15 +1,16 @@
-//! What a recovery reads from a stopped node's ledger of any format, without changing it.
+//! What a recovery reads from a ledger of any format that no node has open.
 
 use std::path::Path;
 
-use rusqlite::Row;
-use sinbrook_protocol::ledger::Head;
-use sinbrook_protocol::storage::StoredEntry;
+use rusqlite::{Connection, Row};
+use sinbrook_protocol::ledger::{Head, Replay, Side, TrustlineState};
+use sinbrook_protocol::storage::{StoredEntry, TrustlineRecord};
 use sinbrook_protocol::{LinkId, PublicKey, TrustlineId};
 
 use super::StoreError;
 use super::reader::open_read_only;
-use super::schema::{decode_record, get_entry_key};
+use super::schema::{decode_record, get_entry_key, read_format};
+use super::transaction::recover_database;
 
 /// Returns whether the ledger in `data_directory` belongs to the firm with `first_key`, or `None` if it has no entry.
 ///
@@ -44,4 +45,40 @@ pub(crate) fn find_outbox_end(data_directory: &Path) -> Result<u64, StoreError> 
         Err(StoreError::Missing(_) | StoreError::NotLedger(_)) => Ok(0),
         Err(error) => Err(error),
     }
+}
+
+/// Checks the copy of a backup at `path`, of the firm with `first_key`: each log must lead to its stored hashes, balance
+/// and terms. It converts an earlier format, except format 1, whose conversion at the node's start computes the state.
+pub(crate) fn verify_logs(path: &Path, first_key: PublicKey) -> Result<(), StoreError> {
+    let connection = Connection::open(path)?;
+    let format_version = read_format(&connection, path)?;
+    if format_version == 1 {
+        return Ok(());
+    }
+    recover_database(&connection, format_version, &[])?;
+    let mut trustlines = connection.prepare("SELECT * FROM trustlines")?;
+    let mut entries = connection.prepare("SELECT record FROM entries WHERE key BETWEEN ? AND ? ORDER BY key")?;
+    let read_record =
+        |row: &Row<'_>| Ok::<(_, TrustlineRecord), StoreError>((LinkId(row.get(0)?), decode_record(row, 1)?));
+    for trustline in trustlines.query_and_then([], read_record)? {
+        let (link, TrustlineRecord { peer_key, state, .. }) = trustline?;
+        let build_error = || StoreError::Corrupt(format!("the log with {peer_key} does not lead to its stored state"));
+        let mut replay = Replay::new(TrustlineId::from_keys(first_key, peer_key));
+        let keys = [1, state.head.entry_count].map(|sequence| get_entry_key(link, sequence));
+        for stored in entries.query_and_then(keys, |row| decode_record::<StoredEntry>(row, 0))? {
+            let stored = stored?;
+            if replay.apply(&stored.entry).is_err() || replay.state.head != stored.get_head() {
+                return Err(build_error());
+            }
+        }
+        let summarize_state = |state: &TrustlineState| {
+            let sides =
+                Side::ALL.map(|side| (state.get_debt(side), state.parties[side].terms, state.parties[side].set_off));
+            (state.head, sides)
+        };
+        if summarize_state(&replay.state) != summarize_state(&state) {
+            return Err(build_error());
+        }
+    }
+    Ok(())
 }

@@ -1,28 +1,32 @@
 //! Converts a ledger of an earlier format, with its lift log.
 //!
-//! Entries, queued documents, refusals and splits keep their bytes. Format 1 lacks open invoices, so each trustline's
+//! Entries, refusals and splits keep their bytes. Format 1 lacks open invoices, so each trustline's
 //! state is computed again from its log, and must reach the stored head.
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::path::Path;
 
-use rusqlite::Connection;
 use rusqlite::types::FromSql;
+use rusqlite::{Connection, Row};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use sinbrook_protocol::identity::LiftId;
-use sinbrook_protocol::ledger::{Head, Replay, Side, SignedHead, TrustlineRecordV2};
+use sinbrook_protocol::ledger::{
+    Document, DocumentKey, DocumentKind, Head, Replay, Side, SignedHead, TrustlineRecordV2,
+};
 use sinbrook_protocol::lift::{LiftRecord, LiftRecordV1};
-use sinbrook_protocol::storage::{StoredEntry, TrustlineRecord, Write};
+use sinbrook_protocol::storage::{Refusal, StoredEntry, TrustlineRecord, Write};
 use sinbrook_protocol::{Amount, Date, LinkId, PublicKey, Time, TrustlineId};
 use sinbrook_sqlite::row_store::TABLE as ROW_TABLE;
 
 use super::StoreError;
 use super::log::{read_log, read_record};
 use super::reader::open_read_only;
-use super::schema::{FORMAT_VERSION, decode_record, get_entry_key, read_salt};
-use super::transaction::apply_writes;
+use super::schema::{
+    FORMAT_4_TABLES, FORMAT_VERSION, decode_record, encode_identity, get_entry_key, get_namespace, read_salt,
+};
+use super::transaction::{apply_writes, dismiss_refusals, insert_spelling};
 use crate::calendar::{read_wall_clock, to_timestamp};
 
 /// A write in the lift log, with trustline records `T` and lift records `L`. The variants without content never occur.
@@ -48,21 +52,49 @@ struct TrustlineRecordV1 {
 type PartyV1 = ((String, Option<String>, String), (Amount, Amount, Option<Amount>), bool, Amount, Date, Amount);
 type ReservationV1 = (u64, Time, Side, (LiftId, Amount, [u8; 3], [Time; 2], u64, u32));
 
-/// Applies the lift log `log_bytes` and converts the records of `format_version`, within the caller's transaction.
-pub(super) fn migrate_ledger(connection: &Connection, format_version: i32, log_bytes: &[u8]) -> Result<(), StoreError> {
+/// Adds the indexes and the outbox records of format 4 to any earlier format, within the caller's transaction.
+pub(super) fn migrate_tables(connection: &Connection) -> Result<(), StoreError> {
+    connection.execute_batch(FORMAT_4_TABLES)?;
+    for kind in [DocumentKind::Invoice, DocumentKind::CreditNote] {
+        for issuer in Side::ALL {
+            let mut statement = connection.prepare("SELECT link, number FROM documents WHERE namespace = ?")?;
+            let mut rows = statement.query([get_namespace(issuer, kind)])?;
+            while let Some(row) = rows.next()? {
+                insert_spelling(connection, LinkId(row.get(0)?), &DocumentKey { issuer, kind, number: row.get(1)? })?;
+            }
+        }
+    }
+    // A later refusal or a queued document with the same number has replaced a refusal.
+    for (id, Refusal { link, document, .. }) in read_table(connection, "refusals WHERE id > 0", |id: i64| id)? {
+        dismiss_refusals(connection, link, &document)?;
+        connection.execute("UPDATE refusals SET identity = ? WHERE id = ?", (encode_identity(link, &document), id))?;
+    }
+    let build_write = |row: &Row<'_>| {
+        let record = Some(Box::new(decode_record::<Document>(row, 2)?.into()));
+        Ok(Write::Outbox { link: LinkId(row.get(0)?), position: row.get::<_, i64>(1)? as u64, record })
+    };
+    let mut statement = connection.prepare("DELETE FROM outbox RETURNING *")?;
+    let writes: Vec<_> = statement.query_and_then([], build_write)?.collect::<Result<_, StoreError>>()?;
+    apply_writes(connection, writes)?;
+    Ok(connection.pragma_update(None, "user_version", FORMAT_VERSION)?)
+}
+
+/// Applies the lift log `log_bytes` and converts the records of format 1 or 2, within the caller's transaction.
+pub(super) fn migrate_records(
+    connection: &Connection,
+    format_version: i32,
+    log_bytes: &[u8],
+) -> Result<(), StoreError> {
     if format_version == 1 {
         connection.execute_batch(ROW_TABLE)?;
         for (link, record) in migrate_lifts::<TrustlineRecordV1, LiftRecordV1>(connection, log_bytes)? {
             migrate_trustline(connection, link, record)?;
         }
-    } else if format_version == 3 {
-        let records = migrate_lifts::<Box<TrustlineRecord>, LiftRecord>(connection, log_bytes)?.into_iter();
-        apply_writes(connection, records.map(|(link, record)| Write::Trustline(link, record)))?;
     } else {
         let records = migrate_lifts::<TrustlineRecordV2, LiftRecord>(connection, log_bytes)?.into_iter();
         apply_writes(connection, records.map(|(link, record)| Write::Trustline(link, Box::new(record.into()))))?;
     }
-    Ok(connection.pragma_update(None, "user_version", FORMAT_VERSION)?)
+    Ok(())
 }
 
 /// Refuses a ledger of format 1 in `data_directory` that has an open lift whose deadlines have not passed at `now`.

@@ -14,7 +14,7 @@ mod writer;
 
 use std::path::PathBuf;
 
-pub(crate) use inspection::{find_outbox_end, is_ledger_owner};
+pub(crate) use inspection::{find_outbox_end, is_ledger_owner, verify_logs};
 pub use migration::check_conversion;
 pub use reader::{Reader, copy_ledger};
 pub use schema::{FORMAT_VERSION, LEDGER_FILE_NAME};

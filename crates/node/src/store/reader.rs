@@ -222,6 +222,12 @@ impl Reader {
         Ok(self.query_records(sql, parameters)?.pop())
     }
 
+    /// See [`Archive::list_spellings`].
+    pub fn read_spellings(&self, link: LinkId, key: &DocumentKey) -> Result<Vec<String>, StoreError> {
+        let sql = "SELECT number FROM spellings WHERE link = ?1 AND namespace = ?2 AND key = ?3 UNION ALL SELECT ?3";
+        self.query_rows(sql, params![link.0, get_namespace(key.issuer, key.kind), key.number], |row| Ok(row.get(0)?))
+    }
+
     /// Returns the documents of `kind` among the first `entry_count` entries of `link`, in any order.
     pub fn find_documents(
         &self,
@@ -257,11 +263,8 @@ impl Archive for Reader {
         Some(stored.into_document_record().unwrap_or_else(|| stop_process(&build_error())))
     }
 
-    fn find_next_number(&self, link: LinkId, key: &DocumentKey) -> Option<String> {
-        let sql =
-            "SELECT number FROM documents WHERE link = ? AND namespace = ? AND number >= ? ORDER BY number LIMIT 1";
-        let parameters = params![link.0, get_namespace(key.issuer, key.kind), key.number];
-        self.query_rows(sql, parameters, |row| Ok(row.get(0)?)).unwrap_or_else(|error| stop_process(&error)).pop()
+    fn list_spellings(&self, link: LinkId, key: &DocumentKey) -> Vec<String> {
+        self.read_spellings(link, key).unwrap_or_else(|error| stop_process(&error))
     }
 
     fn read_rows(&self, link: LinkId, queue: Queue, from: Position, limit: usize) -> Vec<(Position, ItemRow)> {

@@ -5,7 +5,7 @@ use std::path::Path;
 use rusqlite::config::DbConfig;
 use rusqlite::{Connection, Row};
 use serde::de::DeserializeOwned;
-use sinbrook_protocol::ledger::{DocumentKind, Side};
+use sinbrook_protocol::ledger::{Document, DocumentKind, Side};
 use sinbrook_protocol::{LinkId, wire};
 use sinbrook_sqlite::row_store::TABLE as ROW_TABLE;
 
@@ -41,6 +41,14 @@ const TABLES: &str = "
     CREATE TABLE lift_log (salt BLOB NOT NULL);
     INSERT INTO lift_log VALUES (randomblob(16));";
 
+/// What format 4 has added. `spellings` omits a number that is its own key. `identity` is the result of
+/// [`encode_identity`], and null once the refusal is dismissed.
+pub(super) const FORMAT_4_TABLES: &str = "
+    CREATE TABLE spellings (link INTEGER, namespace INTEGER, key TEXT, number TEXT,
+        PRIMARY KEY (link, namespace, key, number)) WITHOUT ROWID;
+    ALTER TABLE refusals ADD COLUMN identity BLOB;
+    CREATE INDEX open_refusals ON refusals (identity) WHERE identity IS NOT NULL;";
+
 /// Makes the query plans of `connection` independent of the parameters, which no index of the ledger depends on. SQLite
 /// otherwise compiles a cached statement again whenever it has a bound limit, or compares a key with a bound 0 or 1.
 pub(super) fn disable_replanning(connection: &Connection) -> rusqlite::Result<()> {
@@ -55,7 +63,7 @@ pub(super) fn is_empty(connection: &Connection) -> rusqlite::Result<bool> {
 /// Creates the tables in one transaction.
 pub(super) fn create_tables(connection: &Connection) -> rusqlite::Result<()> {
     connection.execute_batch(&format!(
-        "BEGIN; {TABLES} {ROW_TABLE}
+        "BEGIN; {TABLES} {ROW_TABLE} {FORMAT_4_TABLES}
          PRAGMA application_id = {APPLICATION_ID}; PRAGMA user_version = {FORMAT_VERSION}; COMMIT;"
     ))
 }
@@ -98,6 +106,11 @@ pub(crate) fn get_entry_key(link: LinkId, sequence: u64) -> i64 {
 /// Returns the `namespace` column for the documents of one issuer and kind.
 pub(super) fn get_namespace(issuer: Side, kind: DocumentKind) -> i64 {
     kind as i64 * 2 + issuer as i64
+}
+
+/// Returns the `identity` column for this firm's `document` on `link`.
+pub(super) fn encode_identity(link: LinkId, document: &Document) -> Vec<u8> {
+    wire::encode(&(link, document.get_kind(), document.get_kind().get_identity(&document.number)))
 }
 
 /// Decodes the `record` column at `index`.

@@ -1,7 +1,7 @@
 //! Applies writes to the tables.
 
 use rusqlite::{Connection, params};
-use sinbrook_protocol::ledger::Operation;
+use sinbrook_protocol::ledger::{Document, DocumentKey, Operation};
 use sinbrook_protocol::storage::{StoredEntry, Write};
 use sinbrook_protocol::{LinkId, wire};
 use sinbrook_sqlite::row_store;
@@ -9,8 +9,8 @@ use sinbrook_sqlite::sql::execute_statement;
 
 use super::StoreError;
 use super::log::{Overlay, Salt};
-use super::migration::migrate_ledger;
-use super::schema::{FORMAT_VERSION, MAX_SEQUENCE, get_entry_key, get_namespace, read_salt};
+use super::migration::{migrate_records, migrate_tables};
+use super::schema::{FORMAT_VERSION, MAX_SEQUENCE, encode_identity, get_entry_key, get_namespace, read_salt};
 use crate::random::generate_random_bytes;
 
 /// Runs `change` in one transaction, which also replaces the salt. Returns the new salt.
@@ -35,7 +35,10 @@ pub(super) fn recover_database(
 ) -> Result<Salt, StoreError> {
     run_transaction(connection, || {
         if format_version < FORMAT_VERSION {
-            return migrate_ledger(connection, format_version, log_bytes);
+            migrate_tables(connection)?;
+        }
+        if format_version < 3 {
+            return migrate_records(connection, format_version, log_bytes);
         }
         let mut overlay = Overlay::new(read_salt(connection)?);
         overlay.read_records(log_bytes)?;
@@ -63,11 +66,16 @@ fn apply_write(connection: &Connection, write: &Write) -> rusqlite::Result<()> {
             let parameters = params![link.0, *entry_count as i64];
             execute_statement(connection, "DELETE FROM documents WHERE link = ? AND sequence > ?", parameters)
         }
-        Write::Outbox { link, position, document: Some(document) } => {
-            let parameters = params![link.0, *position as i64, wire::encode(document)];
-            execute_statement(connection, "REPLACE INTO outbox VALUES (?, ?, ?)", parameters)
+        Write::Outbox { link, position, record: Some(record) } => {
+            let parameters = params![link.0, *position as i64, wire::encode(record)];
+            let sql = "UPDATE outbox SET record = ?3 WHERE link = ?1 AND position = ?2";
+            if connection.prepare_cached(sql)?.execute(parameters)? > 0 {
+                return Ok(());
+            }
+            dismiss_refusals(connection, *link, &record.submission.document)?;
+            execute_statement(connection, "INSERT INTO outbox VALUES (?, ?, ?)", parameters)
         }
-        Write::Outbox { link, position, document: None } => execute_statement(
+        Write::Outbox { link, position, record: None } => execute_statement(
             connection,
             "DELETE FROM outbox WHERE link = ? AND position = ?",
             params![link.0, *position as i64],
@@ -78,11 +86,14 @@ fn apply_write(connection: &Connection, write: &Write) -> rusqlite::Result<()> {
         Write::Lift(lift_id, None) => execute_statement(connection, "DELETE FROM lifts WHERE lift_id = ?", [lift_id.0]),
         Write::Refusal(refusal) => {
             let sql = "INSERT INTO refusals VALUES
-                       (1 + ifnull(max((SELECT max(id) FROM refusals), -(SELECT min(id) FROM refusals)), 0), ?)";
-            execute_statement(connection, sql, [wire::encode(refusal)])
+                       (1 + ifnull(max((SELECT max(id) FROM refusals), -(SELECT min(id) FROM refusals)), 0), ?, ?)";
+            let identity = encode_identity(refusal.link, &refusal.document);
+            execute_statement(connection, sql, params![wire::encode(refusal), identity])
         }
         // The row stays under its negated id, so that the change feed keeps it and no later refusal reuses the id.
-        Write::DismissRefusal(id) => execute_statement(connection, "UPDATE refusals SET id = -id WHERE id = ?", [id]),
+        Write::DismissRefusal(id) => {
+            execute_statement(connection, "UPDATE refusals SET id = -id, identity = NULL WHERE id = ?", [id])
+        }
         Write::Split(split) => execute_statement(
             connection,
             "REPLACE INTO splits VALUES (?, ?)",
@@ -91,11 +102,25 @@ fn apply_write(connection: &Connection, write: &Write) -> rusqlite::Result<()> {
     }
 }
 
+/// Dismisses the refusals of the number of `document`, which is queued again.
+pub(super) fn dismiss_refusals(connection: &Connection, link: LinkId, document: &Document) -> rusqlite::Result<()> {
+    let sql = "UPDATE refusals SET id = -id, identity = NULL WHERE identity = ?";
+    execute_statement(connection, sql, [encode_identity(link, document)])
+}
+
+/// Indexes the number of `key` for [`Archive::list_spellings`](sinbrook_protocol::storage::Archive::list_spellings).
+pub(super) fn insert_spelling(connection: &Connection, link: LinkId, key: &DocumentKey) -> rusqlite::Result<()> {
+    let Some(spelling_key) = key.get_spelling_key().filter(|other| other != key) else { return Ok(()) };
+    let parameters = params![link.0, get_namespace(key.issuer, key.kind), spelling_key.number, key.number];
+    execute_statement(connection, "INSERT OR IGNORE INTO spellings VALUES (?, ?, ?, ?)", parameters)
+}
+
 fn insert_entry(connection: &Connection, link: LinkId, stored: &StoredEntry) -> rusqlite::Result<()> {
     let key = get_entry_key(link, stored.sequence);
     execute_statement(connection, "INSERT INTO entries VALUES (?, ?)", params![key, wire::encode(stored)])?;
     let Operation::Document(document) = &stored.entry.operation else { return Ok(()) };
     document.get_index_keys(stored.entry.get_author()).try_for_each(|key| {
+        insert_spelling(connection, link, &key)?;
         let parameters = params![link.0, get_namespace(key.issuer, key.kind), key.number, stored.sequence as i64];
         execute_statement(connection, "INSERT INTO documents VALUES (?, ?, ?, ?)", parameters)
     })

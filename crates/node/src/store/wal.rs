@@ -5,7 +5,8 @@
 //! closing a second descriptor of it releases none. That does not hold for the database and its `-shm` file.
 
 use std::fs::File;
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use super::LEDGER_FILE_NAME;
@@ -30,6 +31,21 @@ impl Wal {
     /// Recovery stops at the first invalid frame, so it ignores the zeros.
     pub(super) fn open_preallocated(data_directory: &Path) -> io::Result<Self> {
         preallocate_file(&get_path(data_directory), PREALLOCATED_BYTES).map(Self)
+    }
+
+    /// Writes the WAL of a previous run again, and syncs it. It must precede the first transaction.
+    ///
+    /// After a failed sync, Linux keeps the unwritten pages in its cache as if they were written. Recovery would stop at
+    /// them after a power loss, and so lose every later commit.
+    pub(super) fn rewrite(data_directory: &Path) -> io::Result<()> {
+        let Some(mut source) = open_if_present(&get_path(data_directory))? else { return Ok(()) };
+        let target = File::options().write(true).open(get_path(data_directory))?;
+        let (mut buffer, mut offset) = (ZEROS, 0);
+        while let byte_count @ 1.. = source.read(&mut buffer)? {
+            target.write_all_at(&buffer[..byte_count], offset)?;
+            offset += byte_count as u64;
+        }
+        target.sync_data()
     }
 
     /// Makes every finished commit durable.

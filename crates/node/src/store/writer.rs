@@ -14,6 +14,7 @@ use super::transaction::{apply_writes, recover_database, run_transaction};
 use super::wal::Wal;
 use super::{Reader, StoreError};
 use crate::files::create_private_file;
+use crate::withdrawals::{REFUSED_FILE_NAME, append_positions, load_positions};
 
 /// Small pages make a commit of three or four pages cover one or two filesystem blocks. With `synchronous = NORMAL`,
 /// SQLite syncs around checkpoints, and [`Wal::sync`] adds the sync per commit that `FULL` would make. The automatic
@@ -64,6 +65,7 @@ impl Store {
     /// Does the same as [`Store::open`] for a caller that has the `directory_lock`.
     pub(crate) fn open_locked(data_directory: &Path, directory_lock: File) -> Result<Self, StoreError> {
         let path = data_directory.join(LEDGER_FILE_NAME);
+        Wal::rewrite(data_directory)?;
         let connection = open_private_database(&path)?;
         // The WAL then exists in every copy of the files, so an older copy never meets a newer WAL.
         connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
@@ -96,7 +98,12 @@ impl Store {
 
     /// Reads what the core needs at start.
     pub fn load_stored_state(&self) -> Result<StoredState, StoreError> {
-        Reader::open(&self.data_directory)?.read_stored_state()
+        let mut state = Reader::open(&self.data_directory)?.read_stored_state()?;
+        let refused = BTreeSet::from_iter(load_positions::<u32>(&self.data_directory, REFUSED_FILE_NAME)?);
+        for (link, position, record) in &mut state.outbox {
+            record.is_outdated |= refused.contains(&(link.0, *position));
+        }
+        Ok(state)
     }
 
     /// Returns the core's read access to history.
@@ -107,11 +114,12 @@ impl Store {
     /// Writes `batch` as one transaction, and returns when it is durable. After an error the process must stop.
     pub fn commit(&mut self, batch: WriteBatch) -> Result<(), StoreError> {
         self.has_failed = true;
+        let refused = list_refused_positions(&batch.writes);
         if !self.log.append_batch(&batch)? {
             self.commit_to_database(batch.writes)?;
         }
         self.has_failed = false;
-        Ok(())
+        Ok(append_positions(&self.data_directory, REFUSED_FILE_NAME, &refused)?)
     }
 
     /// Moves the lift log's records into the database, in one durable transaction with `writes`.
@@ -169,6 +177,15 @@ impl Drop for Store {
             tracing::warn!("the final checkpoint failed, so the latest commits remain in the auxiliary files: {error}");
         }
     }
+}
+
+/// Returns the link and the outbox position of each document that `writes` refuse.
+fn list_refused_positions(writes: &[Write]) -> Vec<(u32, u64)> {
+    let find_position = |pair: &[Write]| match pair {
+        [Write::Outbox { link, position, record: None }, Write::Refusal(_)] => Some((link.0, *position)),
+        _ => None,
+    };
+    writes.windows(2).filter_map(find_position).collect()
 }
 
 /// Opens a database, which it creates so that only its owner can read it.

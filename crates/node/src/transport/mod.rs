@@ -9,7 +9,7 @@ mod table;
 
 pub(crate) use self::peer_list::PeerList;
 pub(crate) use connection::{Connection, ConnectionPath, LENGTH_BYTES, decode_length, encode_message};
-pub(crate) use dial::{DialRequest, DialTarget};
+pub(crate) use dial::{CallQueue, DialRequest, DialTarget, MAX_WAITING_CALLS};
 pub(crate) use packet::{Call, Control, ForwardError, Packet, RELAY_SHUTDOWN_VERSION, Selection};
 pub use status::{ConnectionState, ConnectionStatus, DisconnectionCause};
 pub use table::PeerTable;

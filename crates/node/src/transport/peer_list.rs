@@ -26,6 +26,9 @@ pub struct PeerRecord {
     pub given_address: Option<String>,
     /// The peer's last announcement.
     pub announcement: AddressAnnouncement,
+    /// The last addresses at which it has relayed before its current one, oldest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub former_addresses: Vec<String>,
     /// The start of the current outage.
     pub disconnected_at: Option<Time>,
 }

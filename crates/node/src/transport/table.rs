@@ -10,10 +10,13 @@ use tokio::sync::watch;
 
 use super::peer_list::{PeerList, PeerRecord};
 use super::{ConnectionState, ConnectionStatus, DisconnectionCause};
-use crate::address::{AddressAnnouncement, MAX_RELAYS, parse_relayed_address};
+use crate::address::{AddressAnnouncement, MAX_RELAYS, format_relayed_address, parse_relayed_address};
 use crate::calendar::{read_wall_clock, to_timestamp};
 use crate::config::Config;
 use crate::descriptors;
+
+/// A peer that is offline during more moves of its relay than this must dial by itself.
+const MAX_FORMER_ADDRESSES: usize = 8;
 
 /// The state of a peer in this run.
 enum PeerState {
@@ -25,6 +28,8 @@ struct Peers {
     list: PeerList,
     /// A peer without an entry has not been dialed yet.
     states: BTreeMap<PublicKey, PeerState>,
+    /// A former and the current address of each peer that relays and has moved.
+    moved_relays: Vec<(String, String)>,
 }
 
 /// The addresses and the connection state of every peer. The engine, the dialer and the API share it.
@@ -46,7 +51,11 @@ impl PeerTable {
         };
         let table = Self {
             own_key,
-            peers: Mutex::new(Peers { list: PeerList::load(data_directory), states: BTreeMap::new() }),
+            peers: Mutex::new(Peers {
+                list: PeerList::load(data_directory),
+                states: BTreeMap::new(),
+                moved_relays: Vec::new(),
+            }),
             own_announcement: watch::Sender::new(announcement),
             address_signal: watch::Sender::new(()),
         };
@@ -136,6 +145,11 @@ impl PeerTable {
                 addresses.push(address);
             }
         }
+        // Partners that reach each other only through a relay cannot tell each other of its new address.
+        let is_listed = |relay: &str| addresses.contains(&format_relayed_address(peer_key, relay));
+        let moves = peers.moved_relays.iter().filter(|(former, current)| is_listed(former) && !is_listed(current));
+        let moves = BTreeSet::from_iter(moves.map(|(_, current)| format_relayed_address(peer_key, current)));
+        addresses.extend(moves.into_iter().take(MAX_RELAYS));
         addresses.sort_by_key(|address| parse_relayed_address(address).is_some());
         addresses
     }
@@ -161,7 +175,14 @@ impl PeerTable {
 
     /// Records how `peer_key` can be reached.
     pub(crate) fn set_announcement(&self, peer_key: PublicKey, announcement: AddressAnnouncement) {
-        self.update_peer(peer_key, None, |record| record.announcement = announcement);
+        self.update_peer(peer_key, None, |record| {
+            let AddressAnnouncement { address, is_relay, .. } =
+                std::mem::replace(&mut record.announcement, announcement);
+            let former_address =
+                address.filter(|address| is_relay && record.announcement.address.as_ref() != Some(address));
+            record.former_addresses.extend(former_address);
+            record.former_addresses.drain(..record.former_addresses.len().saturating_sub(MAX_FORMER_ADDRESSES));
+        });
     }
 
     /// Records the `relays` in an invitation of `peer_key`, unless a connection has brought newer ones.
@@ -204,7 +225,13 @@ impl PeerTable {
     /// Chooses among the peers that relay: connected ones first, then those that peers already know. The trustline's
     /// identifier is a hash, so it spreads the remaining choice evenly over the relays.
     fn select_relays(&self) {
-        let peers = self.lock_peers();
+        let mut peers = self.lock_peers();
+        let relays = peers.list.get_records().values().filter(|record| record.announcement.is_relay);
+        let list_moves = |record: &PeerRecord| {
+            let pair_address = |former: &String| Some((former.clone(), record.announcement.address.clone()?));
+            Vec::from_iter(record.former_addresses.iter().filter_map(pair_address))
+        };
+        peers.moved_relays = relays.flat_map(list_moves).collect();
         self.own_announcement.send_if_modified(|own| {
             let rank_relay = |(peer_key, record): (&PublicKey, &PeerRecord)| {
                 let address = record.announcement.address.as_ref().filter(|_| record.announcement.is_relay)?;

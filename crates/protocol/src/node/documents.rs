@@ -1,7 +1,7 @@
 //! What the node's owner can ask about documents, and can take back.
 
 use sinbrook_ledger::{
-    Amount, DocumentKey, DocumentKind, DocumentRecord, Effects, HoldReason, LinkId, PendingView, TrustlineId,
+    Amount, Document, DocumentKey, DocumentKind, DocumentRecord, Effects, LinkId, PendingView, TrustlineId,
     WithdrawError,
 };
 
@@ -14,9 +14,19 @@ impl Node {
         self.effects.find_document(link, key)
     }
 
-    /// See [`Archive::find_next_number`](crate::storage::Archive::find_next_number).
-    pub fn find_next_number(&self, link: LinkId, key: &DocumentKey) -> Option<String> {
-        self.effects.archive.find_next_number(link, key)
+    /// See [`Replica::find_own_document`](sinbrook_ledger::Replica::find_own_document).
+    pub fn find_own_document(&self, link: LinkId, document: &Document) -> Option<DocumentRecord> {
+        self.links[link.get_index()].replica.find_own_document(document, &self.effects)
+    }
+
+    /// See [`Replica::is_log_complete`](sinbrook_ledger::Replica::is_log_complete).
+    pub fn is_log_complete(&self, link: LinkId) -> bool {
+        self.links[link.get_index()].replica.is_log_complete()
+    }
+
+    /// See [`Replica::store_documents`](sinbrook_ledger::Replica::store_documents).
+    pub fn store_documents(&mut self, link: LinkId) {
+        self.links[link.get_index()].replica.store_documents(&mut self.effects);
     }
 
     /// Returns the documents of `link` that are not saved yet, in order, with what they wait for.
@@ -32,11 +42,6 @@ impl Node {
     /// Returns what this node's hold with `number` still covers.
     pub fn get_hold_amount(&self, link: LinkId, number: &str) -> Amount {
         self.links[link.get_index()].replica.get_hold_amount(number, &self.effects)
-    }
-
-    /// Returns the most that a new hold of this node can cover of `invoices`.
-    pub fn get_holdable_amount(&self, link: LinkId, reason: HoldReason, invoices: &[String]) -> Amount {
-        self.links[link.get_index()].replica.get_holdable_amount(reason, invoices, &self.effects)
     }
 
     /// See [`Replica::withdraw_document`](sinbrook_ledger::Replica::withdraw_document).
@@ -55,7 +60,7 @@ impl Node {
     /// Calls [`Replica::pause_documents`](sinbrook_ledger::Replica::pause_documents) on every trustline.
     pub fn pause_documents(&mut self, end: u64) {
         for link in self.iter_links() {
-            self.links[link.get_index()].replica.pause_documents(end);
+            self.links[link.get_index()].replica.pause_documents(end, &mut self.effects);
             self.activate_link(link);
         }
     }

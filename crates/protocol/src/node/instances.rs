@@ -52,6 +52,11 @@ impl Node {
         self.instance
     }
 
+    /// Returns whether an instance of the peer of `link` that has started after `candidate` is connected.
+    pub fn has_later_instance(&self, link: LinkId, candidate: InstanceId) -> bool {
+        self.links[link.get_index()].connection.as_ref().is_some_and(|connection| candidate < connection.peer_instance)
+    }
+
     /// Decides whether `candidate`, an authenticated instance of the peer of `link`, may connect now.
     pub fn check_instance(&mut self, link: LinkId, candidate: InstanceId) -> InstanceCheck {
         let state = &mut self.links[link.get_index()];

@@ -36,6 +36,8 @@ impl Node {
     /// Stops clearing, and waits up to 10 s for the recent lifts to finish. An [`Output::Barrier`](super::Output) with
     /// `request` follows the last frames and writes, after which the driver exits.
     pub fn start_shutdown(&mut self, now: Time, request: RequestId) {
+        self.discovery.announce_shutdown();
+        self.drain_discovery(now);
         self.set_clearing(now, false);
         self.shutdown_request = Some(request);
         self.lifts.start_drain(now);
@@ -53,7 +55,7 @@ impl Node {
     ) {
         self.statistics.started_lift_count += 1;
         // A reservation takes one round trip a hop on average, which is twice what a message takes. It gets twice that.
-        let round_trip = self.links[route.link.get_index()].get_round_trip(now);
+        let round_trip = self.links[route.link.get_index()].get_round_trip();
         let hop_time = 2 * round_trip.min(Duration::from_secs(1)) + self.write_state.pacer.get_overload_hop_time(now);
         let min_reveal_timeout = (u32::from(hop_count) * hop_time).max(4 * claim_duration);
         self.lifts.start_lift(now, LiftRequest { route, upstream, amount, hop_count, min_reveal_timeout });

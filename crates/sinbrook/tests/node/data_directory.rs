@@ -1,13 +1,15 @@
 //! `init`, `restore` and `replace-key` beside other processes, on used directories, and with a fault at each write.
 
 use std::fs::{self, File};
+use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::path::PathBuf;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use sinbrook_node::config::{CONFIG_FILE_NAME, Config, IDENTITY_FILE_NAME, load_identity};
 use sinbrook_node::contacts::Contacts;
-use sinbrook_protocol::{Amount, PublicKey, Signer, TrustlineId};
+use sinbrook_protocol::{Amount, PublicKey, Signer, TrustlineId, wire};
 
 use crate::disk_faults::DiskFaults;
 use crate::invitations::create_invitation;
@@ -281,4 +283,70 @@ fn start_deletes_the_copy_of_an_interrupted_backup() {
     assert!(has_copy(&node));
     node.start();
     assert!(!has_copy(&node));
+}
+
+#[test]
+fn replaced_token_finishes_no_request() {
+    let node = TestNode::launch("Mill");
+    let authorization = format!("Authorization: Bearer {}\r\n", node.config.api_token);
+    let requests = [
+        format!("POST /v1/backup HTTP/1.1\r\n{authorization}\r\n"),
+        format!("PUT /v1/clearing HTTP/1.1\r\n{authorization}Content-Length: 17\r\n\r\n{{\"enabled\":false}}"),
+    ];
+    let start_request = |request: &String| {
+        let mut stream = TcpStream::connect(node.config.api_address).unwrap();
+        stream.write_all(&request.as_bytes()[..request.len() - 1]).unwrap();
+        stream
+    };
+    let streams = requests.each_ref().map(start_request);
+    node.run_json(&["replace-key", "--yes"]);
+    for (mut stream, request) in streams.into_iter().zip(&requests) {
+        let mut status_line = [0; 12];
+        let last_byte = &request.as_bytes()[request.len() - 1..];
+        let is_answered = stream.write_all(last_byte).and_then(|()| stream.read_exact(&mut status_line)).is_ok();
+        assert!(!is_answered || status_line.ends_with(b"401"), "{}", String::from_utf8_lossy(&status_line));
+    }
+}
+
+#[test]
+fn restore_refuses_a_backup_with_an_inverted_bit() {
+    let ([mut node, peer], trustline) = launch_pair();
+    for number in ["1", "2"] {
+        node.post_invoice(trustline, number, "1234.56").unwrap();
+    }
+    wait_for_agreement(&node, &peer, trustline);
+    node.stop(Signal::TERM);
+    let path = write_backup(&node, "backup");
+    let bytes = fs::read(&path).unwrap();
+    let assert_refused = |content: &[u8], indexes: &[usize]| {
+        reset_directory(&node, &[]);
+        let mut damaged_content = content.to_vec();
+        indexes.iter().for_each(|&index| damaged_content[index] ^= 4);
+        fs::write(&path, damaged_content).unwrap();
+        assert!(node.run_failing(&["restore", &path]).contains("not an intact Sinbrook backup"), "bytes {indexes:?}");
+        assert_eq!(read_files(&node), []);
+    };
+    (0..bytes.len()).rev().step_by(997).for_each(|index| assert_refused(&bytes, &[index]));
+
+    // An earlier release wrote no checksum. Only the logs and balances of its backups can be checked.
+    let pages = &bytes[..bytes.len() - 32];
+    for amounts in [&[123_456][..], &[246_912, -246_912]] {
+        let encodings = Vec::from_iter(amounts.iter().map(|&cents| wire::encode(&Amount(cents))));
+        let is_amount = |&index: &usize| encodings.iter().any(|encoding| pages[..=index].ends_with(encoding));
+        assert_refused(pages, &Vec::from_iter((0..pages.len()).filter(is_amount)));
+    }
+    fs::write(&path, pages).unwrap();
+    node.run_json(&["restore", &path]);
+}
+
+#[test]
+fn export_is_synced_before_it_replaces_a_file() {
+    let ([mut node, _peer], _) = launch_pair();
+    let (faults, output_directory) = (DiskFaults::install(&mut node), node.data_directory.with_file_name("exports"));
+    fs::create_dir(&output_directory).unwrap();
+    let path = output_directory.join("journal.csv");
+    let export = ["journal", "--output", path.to_str().unwrap()];
+    // The calls are one write, the sync of the file, the rename unless it bypasses the C library, and one more sync.
+    let results = [1, 2].map(|index| faults.inject_fault("fail", index, "/exports", || is_successful(&node, &export)));
+    assert_eq!(results, [(false, true); 2]);
 }

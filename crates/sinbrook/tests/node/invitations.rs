@@ -178,9 +178,13 @@ fn refuses_own_revoked_expired_and_foreign_currency_invitations() {
     mill.run_json(&["revoke", revoked["id"].as_str().unwrap()]);
     assert!(bakery.run_failing(&["accept", invitation, "--yes"]).contains("revoked"));
 
-    let expires_at = sinbrook_node::calendar::read_wall_clock().shift(2_000_000);
-    let request = json!({"expires_at": sinbrook_node::calendar::to_timestamp(expires_at)});
-    let expiring: Value = mill.client.post("/v1/invitations", &request).unwrap();
+    // A request that takes longer than the validity is refused, so each attempt has more time.
+    let create_expiring = |seconds: i64| {
+        let expires_at = sinbrook_node::calendar::read_wall_clock().shift(seconds * 1_000_000);
+        let request = json!({"expires_at": sinbrook_node::calendar::to_timestamp(expires_at)});
+        mill.client.post::<Value>("/v1/invitations", &request).ok()
+    };
+    let expiring = [2, 8, 32].into_iter().find_map(create_expiring).unwrap();
     wait_until("the invitation expires", || mill.run_json(&["invitations"])["items"][0]["state"] == "expired");
     let result = bakery.client.post::<Value>("/v1/invitations/accept", &json!({"invitation": expiring["invitation"]}));
     assert_eq!(get_error(result), (410, "invitation_refused".into()));

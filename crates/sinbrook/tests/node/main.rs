@@ -1,10 +1,12 @@
 //! Tests of real node processes, through the command line and the HTTP API.
 
 mod acceptances;
+mod answers;
 mod api;
 mod backup;
 mod books;
 mod closing_time;
+mod connections;
 mod control;
 mod currencies;
 mod data_directory;

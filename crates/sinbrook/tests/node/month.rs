@@ -2,12 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::time::Duration;
 
 use serde_json::{Value, json};
 use sinbrook_protocol::Amount;
 
 use crate::books::get_stdout;
-use crate::support::{TestNode, open_trustline, wait_for_agreement, wait_until};
+use crate::support::{TestNode, open_trustline, wait_for_agreement, wait_until, wait_with_timeout};
+
+const MAX_RUN_DURATION: Duration = Duration::from_secs(180);
 
 /// Returns the account code, the invoice number and the signed amount in a row of `sinbrook export`.
 type ParsePayment = for<'a> fn(&[&'a str]) -> Option<(&'a str, &'a str, Amount)>;
@@ -119,6 +122,9 @@ impl Accounts {
 
 /// The mill sells to the bakery and the deli, and buys from the farm and the deli. The farm buys from the bakery.
 fn run_month(layout: Layout) {
+    // The postings of one UTC day are merged, so a run must not span midnight.
+    let is_near_midnight = || 86_400 - jiff::Timestamp::now().as_second() % 86_400 < MAX_RUN_DURATION.as_secs() as i64;
+    wait_with_timeout("midnight has passed", 2 * MAX_RUN_DURATION, || !is_near_midnight());
     let [mill, bakery, deli, farm] = &["Mill", "Bakery", "Deli", "Farm"].map(TestNode::launch);
     let partners = [(bakery, "BAK01"), (deli, "DEL01"), (farm, "FAR01")].map(|(peer, account_code)| {
         let trustline = open_trustline(mill, peer);

@@ -39,7 +39,7 @@ pub fn wait_for_cause(node: &TestNode, trustline: TrustlineId, expected: Disconn
 }
 
 /// Restarts `node` on another address.
-fn change_address(node: &mut TestNode) {
+pub fn change_address(node: &mut TestNode) {
     node.stop(Signal::TERM);
     let config = TestNode::create("Unused").config.clone();
     (node.config.listen_address, node.config.advertised_address) = (config.listen_address, config.advertised_address);

@@ -57,9 +57,7 @@ fn get_answer(disk: &Disk, neighbour: &Neighbour, submission: &Submission) -> An
         _ if submission.was_saved => Answer::Saved,
         Reply::Answered(Err(_)) => Answer::Refused,
         Reply::Answered(Ok(DocumentState::Queued)) => {
-            match refusals
-                .any(|refusal| Some(refusal.link) == neighbour.link && refusal.document == submission.document)
-            {
+            match refusals.any(|refusal| Some(refusal.link) == neighbour.link && submission.is_for(&refusal.document)) {
                 // The client may have sent it again after the refusal.
                 true => Answer::Unknown,
                 false => Answer::Saved,

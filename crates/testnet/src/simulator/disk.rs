@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use sinbrook_protocol::identity::LiftId;
 use sinbrook_protocol::ledger::{Document, DocumentKey, DocumentRecord, Operation, Position, Queue, Row, RowTable};
 use sinbrook_protocol::lift::{LiftRecord, Split};
-use sinbrook_protocol::storage::{Archive, Refusal, StoredEntry, StoredState, TrustlineRecord, Write};
+use sinbrook_protocol::storage::{Archive, OutboxRecord, Refusal, StoredEntry, StoredState, TrustlineRecord, Write};
 use sinbrook_protocol::{LinkId, wire};
 
 /// The writes of one node that have been synced.
@@ -14,7 +14,8 @@ use sinbrook_protocol::{LinkId, wire};
 pub struct Disk {
     logs: Vec<Log>,
     document_sequences: HashMap<(LinkId, DocumentKey), u64>,
-    outbox: BTreeMap<(LinkId, u64), Document>,
+    spellings: HashMap<(LinkId, DocumentKey), Vec<String>>,
+    outbox: BTreeMap<(LinkId, u64), OutboxRecord>,
     lifts: BTreeMap<LiftId, LiftRecord>,
     refusals: Vec<Refusal>,
     splits: BTreeMap<LiftId, Split>,
@@ -54,7 +55,7 @@ impl Disk {
 
     /// Returns the documents in the outbox.
     pub fn get_outbox(&self) -> impl Iterator<Item = (LinkId, &Document)> {
-        self.outbox.iter().map(|(&(link, _), document)| (link, document))
+        self.outbox.iter().map(|(&(link, _), record)| (link, &record.submission.document))
     }
 
     /// Returns the number of unfinished lifts.
@@ -66,11 +67,7 @@ impl Disk {
         let load_record = |log: &Log| *log.record.clone().expect("a batch writes the record of each link that it uses");
         StoredState {
             trustlines: self.logs.iter().map(load_record).collect(),
-            outbox: self
-                .outbox
-                .iter()
-                .map(|(&(link, position), document)| (link, position, document.clone()))
-                .collect(),
+            outbox: self.outbox.iter().map(|(&(link, position), record)| (link, position, record.clone())).collect(),
             lifts: self.lifts.iter().map(|(lift_id, record)| (*lift_id, record.clone())).collect(),
         }
     }
@@ -84,10 +81,10 @@ impl Disk {
                 self.get_log_mut(link).entries.truncate(entry_count as usize);
                 self.document_sequences.retain(|(other, _), sequence| *other != link || *sequence <= entry_count);
             }
-            Write::Outbox { link, position, document: Some(document) } => {
-                self.outbox.insert((link, position), *document);
+            Write::Outbox { link, position, record: Some(record) } => {
+                self.outbox.insert((link, position), *record);
             }
-            Write::Outbox { link, position, document: None } => drop(self.outbox.remove(&(link, position))),
+            Write::Outbox { link, position, record: None } => drop(self.outbox.remove(&(link, position))),
             Write::Lift(lift_id, Some(record)) => drop(self.lifts.insert(lift_id, *record)),
             Write::Lift(lift_id, None) => drop(self.lifts.remove(&lift_id)),
             Write::Refusal(refusal) => self.refusals.push(*refusal),
@@ -101,6 +98,9 @@ impl Disk {
         assert_eq!(stored.sequence, entries.len() as u64 + 1, "an entry must be written at the end of its log");
         entries.push(wire::encode(stored).as_slice().into());
         if let Operation::Document(document) = &stored.entry.operation {
+            if let Some(key) = document.get_key(stored.entry.get_author()).get_spelling_key() {
+                self.spellings.entry((link, key)).or_default().push(document.number.clone());
+            }
             let keys = document.get_index_keys(stored.entry.get_author());
             self.document_sequences.extend(keys.map(|key| ((link, key), stored.sequence)));
         }
@@ -127,6 +127,10 @@ impl SharedDisk {
 impl Archive for SharedDisk {
     fn find_document(&self, link: LinkId, key: &DocumentKey) -> Option<DocumentRecord> {
         self.lock().find_document(link, key)
+    }
+
+    fn list_spellings(&self, link: LinkId, key: &DocumentKey) -> Vec<String> {
+        self.lock().spellings.get(&(link, key.clone())).cloned().unwrap_or_default()
     }
 
     fn read_entries(&self, link: LinkId, first_sequence: u64, limit: usize) -> Vec<StoredEntry> {

@@ -350,6 +350,10 @@ fn pings_during_a_sync_share_one_pong() {
 pub struct EmptyArchive;
 
 impl Archive for EmptyArchive {
+    fn list_spellings(&self, _: LinkId, _: &DocumentKey) -> Vec<String> {
+        Vec::new()
+    }
+
     fn find_document(&self, _: LinkId, _: &DocumentKey) -> Option<DocumentRecord> {
         None
     }

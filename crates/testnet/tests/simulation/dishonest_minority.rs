@@ -26,10 +26,10 @@ use crate::workloads::build_options;
 const ATTACK_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Changes an attacker's message, and returns whether it is sent.
-type Forgery = fn(&mut DiscoveryMessage, &mut Random) -> bool;
+pub type Forgery = fn(&mut DiscoveryMessage, &mut Random) -> bool;
 
 #[derive(Clone, Copy, PartialEq)]
-enum Scenario {
+pub enum Scenario {
     Backlog,
     /// The attackers also hold the lease by false heartbeats.
     BacklogUnderLease,
@@ -63,11 +63,18 @@ fn assert_attackers_do_not_stop_clearing(scenario: Scenario, forge: Forgery) {
 /// Asserts that the honest firms cancel 90% of the optimum of their own debts within 600 s of the last invoice, while the
 /// attackers apply `forge` to their messages in `direction`.
 fn assert_honest_firms_clear(scenario: Scenario, direction: Direction, forge: Forgery) {
+    let percent = measure_honest_score(read_variable("ATTACK_TEST_SEED", 1), scenario, direction, forge);
+    assert!(percent >= get_min_percent(), "{percent:.1}% after {REST_TIMEOUT:?}");
+}
+
+fn get_min_percent() -> f64 {
+    read_variable("ATTACK_TEST_PERCENT", 90) as f64
+}
+
+/// Returns that score for the workload of `seed` as soon as it suffices, or after 600 s.
+pub fn measure_honest_score(seed: u64, scenario: Scenario, direction: Direction, forge: Forgery) -> f64 {
     let firm_count = read_variable("ATTACK_TEST_FIRMS", 300) as u32;
-    let mut options = GenerateOptions {
-        seed: read_variable("ATTACK_TEST_SEED", 1),
-        ..build_options(Shape::Uniform, firm_count as usize)
-    };
+    let mut options = GenerateOptions { seed, ..build_options(Shape::Uniform, firm_count as usize) };
     if scenario == Scenario::Trade {
         (options.is_backlog_cleared, options.live_rate, options.live_seconds) =
             (true, Some(f64::from(firm_count) / 300.0), 600);
@@ -114,14 +121,14 @@ fn assert_honest_firms_clear(scenario: Scenario, direction: Direction, forge: Fo
     }
     let balances = list_honest_balances(&simulation);
     let (debt_before, optimum) = (compute_total_debt(&balances), workload.compute_optimum(&balances));
-    let min_percent = read_variable("ATTACK_TEST_PERCENT", 90) as f64;
     loop {
         let percent = compute_percent(debt_before - compute_total_debt(&list_honest_balances(&simulation)), optimum);
         let elapsed = simulation.get_time() - last_invoice_at;
-        if percent >= min_percent {
-            return println!("{}: {percent:.1}% after {} s", std::thread::current().name().unwrap(), elapsed.as_secs());
+        if percent >= get_min_percent() || elapsed + ATTACK_INTERVAL > REST_TIMEOUT {
+            let rest = compute_percent(workload.compute_optimum(&list_honest_balances(&simulation)), optimum);
+            println!("seed {seed}: {percent:.1}% of {optimum} after {} s, and {rest:.1}% are left", elapsed.as_secs());
+            return percent;
         }
-        assert!(elapsed + ATTACK_INTERVAL <= REST_TIMEOUT, "{percent:.1}% after {} s", elapsed.as_secs());
         run_attack(&mut simulation);
     }
 }

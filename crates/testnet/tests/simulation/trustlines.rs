@@ -11,7 +11,7 @@ use sinbrook_testnet::simulator::{CrashKind, FaultKind, Options, Reply, Simulati
 use crate::invariants::{REST_TIMEOUT, has_resolved_all};
 use crate::support::{LIMIT, QUEUED, SAVED, SECOND, SimulationExt, build_pair, is_refusal};
 
-const CENT: Amount = Amount(1);
+pub const CENT: Amount = Amount(1);
 
 /// Makes both firms send one invoice for each of `numbers`.
 fn send_invoices(simulation: &mut Simulation, numbers: Range<u32>) {
@@ -20,7 +20,7 @@ fn send_invoices(simulation: &mut Simulation, numbers: Range<u32>) {
     }
 }
 
-fn list_numbers(simulation: &Simulation, firm: u32) -> Vec<String> {
+pub fn list_numbers(simulation: &Simulation, firm: u32) -> Vec<String> {
     let (disk, link) = (simulation.get_disk(firm), simulation.get_link(firm, 1 - firm).unwrap());
     let get_number =
         |operation| if let Operation::Document(document) = operation { Some(document.number) } else { None };
@@ -28,7 +28,7 @@ fn list_numbers(simulation: &Simulation, firm: u32) -> Vec<String> {
 }
 
 /// Calls `interrupt` after each step that the firm takes once `prepare` has returned, each time in a new run.
-fn sweep_steps(prepare: impl Fn() -> (Simulation, u32), interrupt: impl Fn(&mut Simulation, u32)) {
+pub fn sweep_steps(prepare: impl Fn() -> (Simulation, u32), interrupt: impl Fn(&mut Simulation, u32)) {
     for step_count in 0.. {
         let (mut simulation, firm) = prepare();
         if !(0..step_count).all(|_| simulation.run_step([firm])) {
@@ -128,8 +128,9 @@ fn firms_on_one_machine_queue_for_its_disk() {
             Simulation::new(2, Options { firms_per_machine, sync_interval: SECOND, ..Options::default() });
         simulation.open_trustline([0, 1], [LIMIT; 2]);
         simulation.run_for(REST_TIMEOUT);
-        let start = simulation.get_time();
-        assert_eq!(simulation.post_document(0, 1, build_invoice("1", CENT)), SAVED);
+        // The follower's invoice needs one sync at each end.
+        let (start, follower) = (simulation.get_time(), u32::from(simulation.get_view(0, 1).side == Side::Sequencer));
+        assert_eq!(simulation.post_document(follower, 1 - follower, build_invoice("1", CENT)), SAVED);
         assert_eq!((simulation.get_time() - start).as_secs(), expected_seconds);
     }
 }

@@ -93,10 +93,13 @@ pub async fn run_import<R: Report>(
 }
 
 async fn read_node_view(state: &AppState, links: Option<BTreeSet<LinkId>>) -> NodeView {
+    let is_whole_node = links.is_none();
     let list_links = move |node: &Node| links.clone().unwrap_or_else(|| node.iter_links().collect()).into_iter();
     let list_queued = {
         let list_links = list_links.clone();
-        move |node: &Node| {
+        move |node: &mut Node| {
+            // The report of a file calls these documents queued, also those whose own request still waits.
+            list_links(node).filter(|_| is_whole_node).for_each(|link| node.store_documents(link));
             list_links(node).map(|link| (link, node.get_pending_documents(link).cloned().collect())).collect()
         }
     };
@@ -110,7 +113,7 @@ async fn read_node_view(state: &AppState, links: Option<BTreeSet<LinkId>>) -> No
             .cloned()
             .collect(),
         currency: state.config.currency.clone(),
-        queued_documents: state.engine.read(list_queued).await,
+        queued_documents: state.engine.update(list_queued).await,
         export_times: state.contacts.get().export_times.clone(),
         today: to_civil_date(read_wall_clock().get_date()),
     }

@@ -1,12 +1,13 @@
 //! What survives a power loss.
 //!
 //! This test binary defines `fsync` and `fdatasync`, so SQLite and the standard library call them in place of the C
-//! library's. They record what each sync makes durable: a file's content, or a directory's names.
+//! library's. They record what each sync makes durable: a file's content, or a directory's names. It also
+//! defines `pwrite64`, which shows the pages that a sync must write again after a failed one.
 
 #![expect(unsafe_code, reason = "replacing a function of the C library needs `no_mangle`")]
 
 use std::cell::RefCell;
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::ffi::{OsString, c_int};
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::os::unix::fs::MetadataExt;
@@ -25,7 +26,11 @@ struct Disk {
     directories: HashMap<u64, Vec<(OsString, u64)>>,
     /// An open file's inode is not reused.
     open_files: HashMap<u64, fs::File>,
+    /// The inodes and indexes of the pages that a failed sync has marked as clean without writing them.
+    unwritten_pages: BTreeSet<(u64, usize)>,
 }
+
+const PAGE_BYTES: usize = 4096;
 
 thread_local! {
     /// What this thread has synced while recording.
@@ -44,6 +49,16 @@ extern "C" fn fsync(descriptor: BorrowedFd<'_>) -> c_int {
     rustix::fs::fdatasync(descriptor).map_or(-1, |()| 0)
 }
 
+#[unsafe(no_mangle)]
+extern "C" fn pwrite64(descriptor: BorrowedFd<'_>, bytes: *const u8, byte_count: usize, offset: u64) -> isize {
+    let (inode, start) = (rustix::fs::fstat(descriptor).map_or(0, |status| status.st_ino), offset as usize);
+    let pages = (inode, start / PAGE_BYTES)..(inode, (start + byte_count).div_ceil(PAGE_BYTES));
+    DISK.with_borrow_mut(|disk| disk.as_mut().map(|disk| disk.unwritten_pages.retain(|page| !pages.contains(page))));
+    // SAFETY: the caller of `pwrite64` passes a buffer of `byte_count` bytes.
+    let bytes = unsafe { std::slice::from_raw_parts(bytes, byte_count) };
+    rustix::io::pwrite(descriptor, bytes, offset).map_or(-1, |count| count as isize)
+}
+
 impl Disk {
     fn record_sync(&mut self, path: &Path) {
         let inode = path.metadata().unwrap().ino();
@@ -53,7 +68,11 @@ impl Disk {
             self.directories
                 .insert(inode, files.map(|file| (file.file_name(), file.metadata().unwrap().ino())).collect());
         } else {
-            self.contents_by_inode.insert(inode, fs::read(path).unwrap());
+            let mut content = fs::read(path).unwrap();
+            for (_, index) in self.unwritten_pages.range((inode, 0)..(inode + 1, 0)) {
+                content.chunks_mut(PAGE_BYTES).nth(*index).into_iter().for_each(|page| page.fill(0));
+            }
+            self.contents_by_inode.insert(inode, content);
         }
     }
 }
@@ -100,6 +119,20 @@ fn commits_survive_across_checkpoints() {
             }
         }
     }
+}
+
+#[test]
+fn commit_survives_although_a_sync_of_the_previous_process_has_failed() {
+    let (directory, crash_image) = (start_recording(), tempdir().unwrap());
+    let mut store = Store::open(directory.path()).unwrap();
+    (1..=3).for_each(|sequence| commit_invoices(&mut store, LINK, sequence..=sequence, sequence));
+    copy_files(directory.path(), crash_image.path());
+    fs::File::open(crash_image.path().join(LEDGER_FILE_NAME)).unwrap().sync_all().unwrap();
+    let wal_inode = crash_image.path().join("ledger.sqlite-wal").metadata().unwrap().ino();
+    DISK.with_borrow_mut(|disk| disk.as_mut().unwrap().unwritten_pages.insert((wal_inode, 4)));
+    let mut store = Store::open(crash_image.path()).unwrap();
+    commit_invoices(&mut store, LINK, 4..=4, 4);
+    check_restart(simulate_power_loss(&crash_image).path(), 4);
 }
 
 #[test]

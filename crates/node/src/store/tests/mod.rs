@@ -118,17 +118,18 @@ fn failed_sync_does_not_apply_the_lift_log_over_a_later_commit() {
 #[test]
 fn outbox_and_refusals_survive_a_restart() {
     let directory = tempdir().unwrap();
-    let queue = |position| Write::Outbox { link: LINK, position, document: Some(Box::new(create_invoice(position))) };
+    let queue =
+        |position| Write::Outbox { link: LINK, position, record: Some(Box::new(create_invoice(position).into())) };
     let refuse = |number| {
         let document = create_invoice(number);
         Write::Refusal(Box::new(Refusal { link: LINK, document, rejection: Rejection::NotOpen, refused_at: Time(1) }))
     };
-    let dequeue = Write::Outbox { link: LINK, position: 7, document: None };
+    let dequeue = Write::Outbox { link: LINK, position: 7, record: None };
     let writes = vec![create_record(LINK, 0), queue(9), queue(7), queue(8), dequeue, refuse(1), refuse(2), refuse(3)];
     Store::open(directory.path()).unwrap().commit(WriteBatch { writes }).unwrap();
 
     let snapshot = Store::open(directory.path()).unwrap().load_stored_state().unwrap();
-    assert_eq!(snapshot.outbox, [(LINK, 8, create_invoice(8)), (LINK, 9, create_invoice(9))]);
+    assert_eq!(snapshot.outbox, [(LINK, 8, create_invoice(8).into()), (LINK, 9, create_invoice(9).into())]);
     let reader = Reader::open(directory.path()).unwrap();
     let (newest_id, newest) = reader.read_refusals(None, 1).unwrap().remove(0);
     assert_eq!(newest.document.number, "INV-3");

@@ -30,6 +30,7 @@ const CLEARING_LABELS = {
   clearing_off: "Off",
   outside_hours: "Outside your hours",
   peer_offline: "Waits for them",
+  other_currency: "Other currency",
   other_version: "Other version",
   peer_paused: "Paused by them",
   no_debt: "No debt",

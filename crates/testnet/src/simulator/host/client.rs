@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use sinbrook_protocol::Time;
-use sinbrook_protocol::ledger::Document;
+use sinbrook_protocol::ledger::{self, Document};
 use sinbrook_protocol::node::{DocumentState, RequestId, SubmitError};
 
 use super::Host;
@@ -29,6 +29,14 @@ pub struct Submission {
     /// Some answer said that it is saved.
     pub was_saved: bool,
     pub(in crate::simulator) slot: u32,
+}
+
+impl Submission {
+    /// Returns whether the node has made `document` of this submission. It chooses the kind of a payment's entry.
+    pub(in crate::simulator) fn is_for(&self, document: &Document) -> bool {
+        ledger::Submission::from(self.document.clone()).is_repeat_of(document)
+            && (self.document.get_kind(), &self.document.number) == (document.get_kind(), &document.number)
+    }
 }
 
 /// The last answer to a [`Submission`].
@@ -93,7 +101,7 @@ impl Host {
         let restored_outbox: Vec<Document> = self.disk.lock().get_outbox().map(|(_, queued)| queued.clone()).collect();
         for index in 0..self.submissions.len() {
             let submission = &mut self.submissions[index];
-            let is_queued_again = || restored_outbox.contains(&submission.document);
+            let is_queued_again = || restored_outbox.iter().any(|queued| submission.is_for(queued));
             match submission.reply {
                 Reply::Pending => {
                     submission.reply = Reply::Unsent;

@@ -55,6 +55,8 @@ pub(in crate::simulator) struct Neighbour {
     pub outages: Vec<Range<Time>>,
     /// The times in which this neighbour cannot be reached.
     pub absences: Vec<Range<Time>>,
+    /// What each packet to this neighbour takes beyond the delay of all links.
+    pub extra_delay: Duration,
     /// The longest head that this end has stored as durable at both ends.
     pub shown_head: Head,
     /// This firm's debt at `shown_head`.
@@ -102,6 +104,7 @@ impl Host {
             link: self.node.as_mut().map(|node| node.add_trustline(key, None)),
             outages: Vec::new(),
             absences: Vec::new(),
+            extra_delay: Duration::ZERO,
             shown_head: Head::from_trustline(trustline),
             shown_debt: Amount::ZERO,
             earlier_heads: Vec::new(),
@@ -319,8 +322,8 @@ impl Host {
 
     fn send_packet(&mut self, slot: u32, connection: ConnectionId, payload: Payload) {
         let delay = self.options.link_delay + self.draw_duration(self.options.link_jitter);
-        let last_arrival = &mut self.neighbours[slot as usize].last_arrival;
-        *last_arrival = (*last_arrival).max(self.busy_until + delay);
+        let Neighbour { last_arrival, extra_delay, .. } = &mut self.neighbours[slot as usize];
+        *last_arrival = (*last_arrival).max(self.busy_until + delay + *extra_delay);
         let arrival = *last_arrival;
         self.send_packet_at(slot, arrival, connection, payload);
     }

@@ -1,0 +1,79 @@
+//! The parts of a document that follow from the log: the defaults of a hold, the kind of a payment's entry, and the
+//! decimals that an invoice may have.
+
+use super::Replica;
+use crate::{Amount, DocumentBody, DocumentKey, DocumentKind, Effects, HoldReason, Rejection, Side, Submission};
+
+impl Replica {
+    /// Completes and checks `submission` against the latest state.
+    pub(super) fn complete_document(
+        &self,
+        submission: &mut Submission,
+        effects: &dyn Effects,
+    ) -> Result<(), Rejection> {
+        let Submission { document, options } = submission;
+        match &mut document.body {
+            // Other documents may have a fraction, because they must be able to settle one that the log already has.
+            DocumentBody::Invoice { amount, .. } if amount.0 % self.get_minor_unit().0 != 0 => {
+                return Err(Rejection::Invalid(format!("amount {amount} has decimals, which the currency lacks")));
+            }
+            DocumentBody::Hold { amount, reason, invoices } => {
+                if options.has_default_direction {
+                    *reason = self.choose_dispute_reason(invoices, effects);
+                }
+                if options.has_default_amount {
+                    *amount = self.find_default_amount(*reason, invoices, effects)?;
+                }
+            }
+            // These kinds also end an announcement that they do not name, so they are only for a peer that has no other.
+            DocumentBody::Payment { amount, invoices, announcement }
+            | DocumentBody::DatedPayment { amount, invoices, announcement, .. } => {
+                let (amount, invoices, announcement) = (*amount, invoices.clone(), announcement.clone());
+                let body = DocumentBody::Transfer { amount, invoices, announcement, value_date: document.get_date() };
+                if body.get_ledger_version() <= self.record.ledger_version {
+                    document.body = body;
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// A dispute is about the peer's invoices, unless this node's own match `invoices` better.
+    fn choose_dispute_reason(&self, invoices: &[String], effects: &dyn Effects) -> HoldReason {
+        let rate_match = |reason: HoldReason| {
+            let has_invoices = self.sum_invoices(reason.get_creditor(self.side), invoices, effects).is_ok();
+            (has_invoices, self.get_holdable_amount(reason, invoices, effects) > Amount::ZERO)
+        };
+        let is_receivable = rate_match(HoldReason::Receivable) > rate_match(HoldReason::Dispute);
+        if is_receivable { HoldReason::Receivable } else { HoldReason::Dispute }
+    }
+
+    /// A dispute asks for the invoices' full amounts, of which the trustline holds what is left when it is saved.
+    fn find_default_amount(
+        &self,
+        reason: HoldReason,
+        invoices: &[String],
+        effects: &dyn Effects,
+    ) -> Result<Amount, Rejection> {
+        if invoices.is_empty() {
+            return Err(Rejection::Invalid("give invoices, an amount or both".into()));
+        }
+        let total = self.sum_invoices(reason.get_creditor(self.side), invoices, effects)?;
+        let holdable_amount = self.get_holdable_amount(reason, invoices, effects);
+        let is_exact = reason == HoldReason::Payment && holdable_amount > Amount::ZERO;
+        Ok(if is_exact { holdable_amount } else { total.min(Amount::MAX) })
+    }
+
+    /// Returns the sum of the `invoices` of `creditor`, which are in the log or in this node's outbox.
+    fn sum_invoices(&self, creditor: Side, invoices: &[String], effects: &dyn Effects) -> Result<Amount, Rejection> {
+        let find_amount = |number: &String| {
+            let key = DocumentKey { issuer: creditor, kind: DocumentKind::Invoice, number: number.clone() };
+            let pending = self.find_pending_document(key.kind, number).map(|pending| pending.document);
+            (effects.find_document(self.connection.link, &key).and_then(|record| record.document.get_amount()))
+                .or_else(|| pending.filter(|invoice| invoice.get_key(self.side) == key)?.get_amount())
+                .ok_or_else(|| Rejection::Invalid(format!("invoice {number:?} is not on this trustline")))
+        };
+        invoices.iter().map(find_amount).sum()
+    }
+}

@@ -1,0 +1,163 @@
+//! Sends the outbox in order, and decides each document against the log that it joins.
+//!
+//! At its submission the log may be stale or empty, and lacks the documents before it. So a document's identity, its
+//! defaults, its kind of entry and the limit that it needs are final only here.
+
+use std::mem::discriminant;
+
+use super::follower::Proposal;
+use super::{Clocks, Replica, WINDOW_ENTRIES};
+use crate::{
+    Amount, Authenticator, Document, DocumentBody, DocumentKind, Effects, Entry, History, Operation, Origin, Rejection,
+    Setting, Side, Submission,
+};
+
+const SUPERSEDED_CAUSE: &str =
+    "it was queued in a restored backup, and a later change has replaced it; issue it again if it still applies";
+
+/// Returns the amount by which `document` raises the debt of its issuer.
+fn get_credit(document: &Document) -> Option<Amount> {
+    document.get_amount().filter(|_| [DocumentKind::CreditNote, DocumentKind::Payment].contains(&document.get_kind()))
+}
+
+/// Returns the fields of its issuer's side that `document` changes.
+fn list_changed_fields(document: &Document) -> Vec<std::mem::Discriminant<Setting>> {
+    let closure = (document.body == DocumentBody::Close).then_some(Setting::Open);
+    document.get_settings().iter().chain(&closure).map(discriminant).collect()
+}
+
+impl Replica {
+    /// Returns whether [`Self::send_documents`] may have work.
+    pub fn can_send_documents(&self) -> bool {
+        self.outbox.has_unsent()
+            && self.is_synced()
+            && !self.is_blocked()
+            && !self.is_blocked_by_peer
+            && self.tail.len() + self.proposals.len() < WINDOW_ENTRIES
+    }
+
+    /// Appends or proposes unsent documents, as far as the window allows and none waits for an answer.
+    pub fn send_documents(&mut self, clocks: Clocks, effects: &mut dyn Effects) {
+        while self.can_send_documents() {
+            let Some(position) = self.outbox.find_unsent() else { return };
+            let Some(submission) = self.outbox.get(position).map(|pending| pending.record.submission.clone()) else {
+                return;
+            };
+            let predecessor = self.outbox.find_predecessor(position);
+            let is_taken = predecessor.map(|earlier| earlier.is_blocked || earlier.is_paused);
+            if let Some(result) = self.find_pending_result(position, effects) {
+                self.resolve_document(position, result, clocks, effects);
+            } else if is_taken == Some(true) {
+                self.resolve_document(position, Err(Rejection::Conflict), clocks, effects);
+            } else if is_taken.is_some() || self.depends_on_proposals(&submission) {
+                return;
+            } else if let Err(rejection) = self.send_document(position, submission, clocks, effects) {
+                self.handle_document_rejection(position, rejection, clocks, effects);
+            }
+        }
+    }
+
+    /// Returns whether the follower needs the results of its unanswered documents to complete `submission`.
+    fn depends_on_proposals(&self, Submission { document, options }: &Submission) -> bool {
+        let find_document = |proposal: &Proposal| match proposal {
+            Proposal::Document(position) => Some(self.outbox.get(*position)?.get_document()),
+            Proposal::Reserve(_) | Proposal::RaisedLimit => None,
+        };
+        let list_proposed = || self.proposals.values().filter_map(find_document);
+        let state = &self.record.state;
+        let may_exceed_limit = |amount| {
+            let debt = state.get_debt(self.side) + Amount::sum_capped(list_proposed().filter_map(get_credit)) + amount;
+            debt > state.parties[self.side].terms.accepted_limit
+                || list_proposed().any(|proposed| !proposed.get_settings().is_empty())
+        };
+        list_proposed().next().is_some()
+            && (options.has_default_amount
+                || options.has_default_direction
+                || (document.get_kind() == DocumentKind::Invoice && self.get_currency().is_none())
+                || (options.raises_limit && get_credit(document).is_some_and(may_exceed_limit)))
+    }
+
+    fn send_document(
+        &mut self,
+        position: u64,
+        mut submission: Submission,
+        clocks: Clocks,
+        effects: &mut dyn Effects,
+    ) -> Result<(), Rejection> {
+        self.outbox.mark_sent(position);
+        self.complete_document(&mut submission, effects)?;
+        let (document, raises_limit) = (submission.document.clone(), submission.options.raises_limit);
+        self.update_record(position, effects, |record| {
+            (record.submission, record.precedes_missing_entries) = (submission, true);
+        });
+        self.refuse_superseded_changes(position, &document, clocks, effects);
+        if raises_limit && let Some(limit) = self.find_required_limit(&document, effects) {
+            let number = format!("raised limit {}", self.get_latest_state().head.entry_count);
+            let change = Document { number, body: DocumentBody::Amend(vec![Setting::AcceptedLimit(limit)]) };
+            self.send_operation(Operation::Document(change), Proposal::RaisedLimit, clocks, effects)?;
+        }
+        self.send_operation(Operation::Document(document), Proposal::Document(position), clocks, effects)
+    }
+
+    fn send_operation(
+        &mut self,
+        operation: Operation,
+        proposal: Proposal,
+        clocks: Clocks,
+        effects: &mut dyn Effects,
+    ) -> Result<(), Rejection> {
+        match self.side {
+            Side::Sequencer => self.append_own_entry(operation, clocks, effects),
+            Side::Follower => {
+                self.check_peer_support(&operation).map(|()| self.send_proposal(operation, proposal, effects))
+            }
+        }
+    }
+
+    /// Refuses the paused changes that would undo a part of `document`, which passes them from `position`.
+    fn refuse_superseded_changes(
+        &mut self,
+        position: u64,
+        document: &Document,
+        clocks: Clocks,
+        effects: &mut dyn Effects,
+    ) {
+        let fields = list_changed_fields(document);
+        if fields.is_empty() {
+            return;
+        }
+        let paused = self.outbox.list_range(0..position).filter(|(_, pending)| pending.is_paused);
+        let superseded = paused.filter(|(_, pending)| {
+            list_changed_fields(pending.get_document()).iter().any(|field| fields.contains(field))
+        });
+        for position in Vec::from_iter(superseded.map(|(position, _)| position)) {
+            self.resolve_document(position, Err(Rejection::Invalid(SUPERSEDED_CAUSE.into())), clocks, effects);
+        }
+    }
+
+    /// Returns the `accepted_limit` that this node needs for `document`, if the current one would refuse it.
+    ///
+    /// It uses this node's own log. The figures in a rejection may come from the peer, which must not choose the limit.
+    fn find_required_limit(&self, document: &Document, effects: &dyn Effects) -> Option<Amount> {
+        let state = self.get_latest_state();
+        let debt = state.get_debt(self.side) + get_credit(document)?;
+        let is_required = debt > state.parties[self.side].terms.accepted_limit
+            && matches!(self.try_document(document, &mut self.get_history(effects)), Err(Rejection::OverLimit { .. }));
+        is_required.then_some(debt)
+    }
+
+    /// Returns the result that this node's `document` would have as the next entry.
+    pub(super) fn try_document(&self, document: &Document, history: &mut dyn History) -> Result<(), Rejection> {
+        let mut state = self.get_latest_state().clone();
+        let origin = match self.side {
+            Side::Sequencer => Origin::Sequencer,
+            Side::Follower => Origin::Follower {
+                nonce: state.follower_nonce.saturating_add(1),
+                authenticator: Authenticator([0; 16]),
+            },
+        };
+        let (rules, operation) = (self.get_entry_rules(), Operation::Document(document.clone()));
+        let entry = Entry { booked_at: state.booked_at, origin, rules, operation };
+        state.apply(&entry, history).map(drop)
+    }
+}

@@ -1,0 +1,29 @@
+//! A lift cancels one amount on two edges of each node, so a node clears in one currency.
+
+use super::Node;
+use crate::{Amount, LinkId};
+
+impl Node {
+    /// Keeps the trustlines whose currency is not `currency` out of clearing. It must precede the first connection.
+    pub fn set_currency(&mut self, currency: String) {
+        self.currency = Some(currency);
+    }
+
+    /// Returns the currency of `link` if it differs from that of the node.
+    pub fn find_other_currency(&self, link: LinkId) -> Option<&str> {
+        let own_currency = self.currency.as_deref()?;
+        self.links[link.get_index()].replica.get_currency().filter(|currency| *currency != own_currency)
+    }
+
+    /// Returns the currency of a trustline that is open or has a balance, if no trustline has that of the node.
+    pub fn find_replaced_currency(&self) -> Option<String> {
+        if self.links.iter().any(|link| link.replica.get_currency() == self.currency.as_deref()) {
+            return None;
+        }
+        let is_in_use = |link: &LinkId| {
+            let view = self.get_trustline(*link);
+            view.record.state.is_open() || view.record.state.get_debt(view.side) != Amount::ZERO
+        };
+        self.iter_links().filter(is_in_use).find_map(|link| self.find_other_currency(link)).map(String::from)
+    }
+}

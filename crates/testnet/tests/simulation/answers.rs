@@ -1,0 +1,309 @@
+//! An answer to a document stays true after a kill, a reset or an old disk, and the outbox keeps its order.
+
+use std::time::Duration;
+
+use sinbrook_protocol::Amount;
+use sinbrook_protocol::ledger::{Document, DocumentBody, HoldReason, Rejection, ReleaseTarget, Setting, Side};
+use sinbrook_protocol::node::DocumentState;
+use sinbrook_protocol::wire::Message;
+use sinbrook_testnet::simulator::{CrashKind, FaultKind, Options, Reply, Simulation, build_invoice};
+
+use crate::invariants::REST_TIMEOUT;
+use crate::support::{DEBT, LIMIT, MINUTE, QUEUED, Ring, SAVED, SECOND, SimulationExt, build_pair, is_refusal};
+use crate::trustlines::{CENT, list_numbers, sweep_steps};
+
+const ALREADY_SAVED: Reply = Reply::Answered(Ok(DocumentState::AlreadySaved));
+
+fn build_document(number: &str, body: DocumentBody) -> Document {
+    Document { number: number.into(), body }
+}
+
+fn build_payment(number: &str, amount: Amount, invoices: &[&str]) -> Document {
+    let invoices = invoices.iter().map(ToString::to_string).collect();
+    build_document(number, DocumentBody::Transfer { amount, invoices, announcement: None, value_date: None })
+}
+
+fn build_hold(number: &str, amount: Amount, reason: HoldReason) -> Document {
+    build_document(number, DocumentBody::Hold { amount, reason, invoices: Vec::new() })
+}
+
+fn list_refused_numbers(simulation: &Simulation, firm: u32) -> Vec<String> {
+    simulation.get_disk(firm).get_refusals().iter().map(|refusal| refusal.document.number.clone()).collect()
+}
+
+/// Submits `documents` at one time, and returns a function that reads their replies.
+fn submit_batch<const N: usize>(
+    simulation: &mut Simulation,
+    firm: u32,
+    documents: [Document; N],
+) -> impl Fn(&Simulation) -> [Reply; N] + use<N> {
+    let indexes = documents.map(|document| simulation.submit(simulation.get_time(), firm, 1 - firm, document));
+    move |simulation| indexes.map(|index| simulation.get_submissions(firm)[index].reply.clone())
+}
+
+/// Restarts `firm` after a crash of `kind`, while its peer is down for a minute.
+fn restart_alone(simulation: &mut Simulation, firm: u32, kind: CrashKind) {
+    simulation.start_fault(FaultKind::Crash(1 - firm, CrashKind::Kill), MINUTE);
+    simulation.start_fault(FaultKind::Crash(firm, kind), SECOND);
+    simulation.run_for(2 * SECOND);
+}
+
+#[test]
+fn kill_just_after_each_answer_hides_nothing() {
+    let documents = [
+        build_invoice("1", DEBT),
+        build_hold("2", CENT, HoldReason::Receivable),
+        build_payment("3", CENT, &["1"]),
+        build_document("4", DocumentBody::Close),
+    ];
+    for (side, kind) in Side::ALL.into_iter().flat_map(|side| [(side, CrashKind::Kill), (side, CrashKind::PowerLoss)]) {
+        let (mut simulation, firm, peer) = build_pair(side);
+        for document in &documents {
+            assert_eq!(simulation.post_document(firm, peer, document.clone()), SAVED);
+            let shown_head = simulation.get_view(firm, peer).record.state.head;
+            restart_alone(&mut simulation, firm, kind);
+            assert_eq!(simulation.get_view(firm, peer).record.state.head, shown_head, "{side:?} {document:?}");
+            let index = simulation.get_submissions(firm).len() - 1;
+            simulation.repeat_submission(simulation.get_time(), firm, index);
+            simulation.run_for(SECOND);
+            assert_eq!(simulation.get_submissions(firm)[index].reply, ALREADY_SAVED);
+            simulation.assert_promises(&[]);
+        }
+        restart_alone(&mut simulation, firm, kind);
+        assert_eq!(simulation.post_document(firm, peer, build_payment("5", CENT, &[])), QUEUED);
+        simulation.start_fault(FaultKind::Crash(firm, kind), SECOND);
+        simulation.assert_promises(&[]);
+        assert_eq!(list_numbers(&simulation, peer)[2..], ["1", "2", "3", "4", "5"]);
+    }
+}
+
+/// Returns a firm that is about to restart with a disk whose queued invoice was refused and replaced since. Its clock
+/// is ahead by `clock_offset` while it queues that invoice.
+fn prepare_old_disk(side: Side, clock_offset: Duration) -> (Simulation, u32) {
+    let (mut simulation, firm, peer) = build_pair(side);
+    assert_eq!(simulation.post_document(firm, peer, build_invoice("first", LIMIT)), SAVED);
+    simulation.start_fault(FaultKind::Crash(peer, CrashKind::Kill), 10 * SECOND);
+    simulation.start_fault(FaultKind::WrongClock(firm, clock_offset.as_micros() as i64), 5 * SECOND);
+    simulation.run_for(SECOND);
+    assert_eq!(simulation.post_document(firm, peer, build_invoice("refused", CENT)), QUEUED);
+    let backup = simulation.take_backup(firm);
+    simulation.run_for(MINUTE);
+    assert_eq!(simulation.post_document(firm, peer, build_payment("paid", LIMIT, &[])), SAVED);
+    assert_eq!(simulation.post_document(firm, peer, build_invoice("replacement", CENT)), SAVED);
+    simulation.run_for(MINUTE + clock_offset);
+    simulation.start_fault(FaultKind::Crash(firm, CrashKind::OldDisk(backup)), SECOND);
+    (simulation, firm)
+}
+
+#[track_caller]
+fn assert_refused_once(simulation: &mut Simulation, firm: u32) {
+    simulation.run_for(MINUTE);
+    simulation.run_until_idle(REST_TIMEOUT);
+    assert_eq!(list_numbers(simulation, firm)[2..], ["first", "paid", "replacement"]);
+    assert_eq!(list_refused_numbers(simulation, firm), ["refused"]);
+    simulation.assert_promises(&[]);
+}
+
+#[test]
+fn refused_invoice_of_an_old_disk_stays_refused_whichever_step_of_the_catch_up_is_interrupted() {
+    let interruptions: [fn(u32) -> FaultKind; 3] = [
+        |firm| FaultKind::ResetConnection(firm, 1 - firm),
+        |firm| FaultKind::Crash(firm, CrashKind::PowerLoss),
+        |firm| FaultKind::Crash(1 - firm, CrashKind::Kill),
+    ];
+    for (side, build_fault) in Side::ALL.into_iter().flat_map(|side| interruptions.map(|build| (side, build))) {
+        let prepare = || {
+            let (mut simulation, firm) = prepare_old_disk(side, Duration::ZERO);
+            simulation.run_until(simulation.get_time() + SECOND + Duration::from_micros(1));
+            (simulation, firm)
+        };
+        sweep_steps(prepare, |simulation, firm| {
+            simulation.start_fault(build_fault(firm), SECOND);
+            assert_refused_once(simulation, firm);
+        });
+    }
+}
+
+#[test]
+fn refused_invoice_of_an_old_disk_stays_refused_after_a_small_step_of_the_clock() {
+    for side in Side::ALL {
+        let (mut simulation, firm) = prepare_old_disk(side, 10 * MINUTE);
+        assert_refused_once(&mut simulation, firm);
+    }
+}
+
+#[test]
+fn batch_keeps_its_order_whichever_step_is_interrupted() {
+    for side in Side::ALL {
+        let prepare = || {
+            let (mut simulation, firm, peer) = build_pair(side);
+            assert_eq!(simulation.post_document(firm, peer, build_invoice("A", LIMIT)), SAVED);
+            let _ = submit_batch(&mut simulation, firm, [build_invoice("B", DEBT), build_payment("P", LIMIT, &[])]);
+            (simulation, firm)
+        };
+        sweep_steps(prepare, |simulation, firm| {
+            simulation.start_fault(FaultKind::ResetConnection(firm, 1 - firm), SECOND);
+            simulation.assert_promises(&[]);
+            assert_eq!(list_numbers(simulation, firm)[2..], ["A", "P"]);
+        });
+    }
+}
+
+#[test]
+fn number_of_a_refused_batch_item_is_free_for_the_next() {
+    for side in Side::ALL {
+        let (mut simulation, firm, _) = build_pair(side);
+        let amounts = [LIMIT + CENT, CENT, DEBT, CENT];
+        let get_replies = submit_batch(&mut simulation, firm, amounts.map(|amount| build_invoice("1", amount)));
+        simulation.run_for(SECOND);
+        let [over_limit, later_replies @ ..] = get_replies(&simulation);
+        assert!(is_refusal(&over_limit));
+        assert_eq!(later_replies, [SAVED, Reply::Answered(Err(Rejection::Conflict.into())), ALREADY_SAVED]);
+    }
+}
+
+#[test]
+fn repeats_that_an_old_disk_queues_are_neither_saved_nor_refused() {
+    for side in Side::ALL {
+        let (mut simulation, firm, peer) = build_pair(side);
+        let backup = simulation.take_backup(firm);
+        for document in [build_invoice("INV-0417", DEBT), build_payment("P", CENT, &["INV-0417"])] {
+            assert_eq!(simulation.post_document(firm, peer, document), SAVED);
+        }
+        restart_alone(&mut simulation, firm, CrashKind::OldDisk(backup));
+        let old_payment = DocumentBody::Payment { amount: CENT, invoices: Vec::new(), announcement: None };
+        for document in [build_invoice("inv 417", DEBT), build_document("P", old_payment)] {
+            assert_eq!(simulation.post_document(firm, peer, document), QUEUED);
+        }
+        simulation.run_for(2 * MINUTE);
+        assert_eq!(list_numbers(&simulation, firm)[2..], ["INV-0417", "P"]);
+        assert_eq!(list_refused_numbers(&simulation, firm), [""; 0]);
+        assert_eq!(simulation.get_view(firm, peer).pending_count, 0);
+    }
+}
+
+#[test]
+fn queued_payment_of_an_earlier_kind_ends_no_announcement_that_it_does_not_name() {
+    for side in Side::ALL {
+        let (mut simulation, firm, peer) = build_pair(side);
+        for number in ["A", "B"] {
+            assert_eq!(simulation.post_document(firm, peer, build_invoice(number, CENT)), SAVED);
+        }
+        let announcement = DocumentBody::Hold { amount: CENT, reason: HoldReason::Payment, invoices: vec!["B".into()] };
+        assert_eq!(simulation.post_document(peer, firm, build_document("T", announcement)), SAVED);
+        restart_alone(&mut simulation, firm, CrashKind::Kill);
+        let payment = DocumentBody::Payment { amount: CENT, invoices: Vec::new(), announcement: None };
+        assert_eq!(simulation.post_document(firm, peer, build_document("cash", payment)), QUEUED);
+        simulation.run_for(2 * MINUTE);
+        let view = simulation.get_view(peer, firm);
+        assert_eq!([view.record.state.get_debt(view.side), view.record.state.get_held_amount(view.side)], [CENT; 2]);
+    }
+}
+
+#[test]
+fn paused_change_of_a_backup_does_not_override_a_later_one() {
+    for side in Side::ALL {
+        let (mut simulation, firm, peer) = build_pair(side);
+        let build_change = |number, setting| build_document(number, DocumentBody::Amend(vec![setting]));
+        simulation.start_fault(FaultKind::Crash(peer, CrashKind::Kill), MINUTE);
+        simulation.run_for(SECOND);
+        for change in [build_change("old", Setting::GrantedLimit(DEBT)), build_change("other", Setting::DelayHours(1))]
+        {
+            assert_eq!(simulation.post_document(firm, peer, change), QUEUED);
+        }
+        simulation.start_fault(FaultKind::Crash(firm, CrashKind::Kill), SECOND);
+        simulation.run_for(2 * SECOND);
+        simulation.update_node(firm, |node| node.pause_documents(u64::MAX));
+        simulation.run_for(2 * MINUTE);
+        assert_eq!(simulation.post_document(firm, peer, build_change("new", Setting::GrantedLimit(CENT))), SAVED);
+        simulation.update_node(firm, |node| node.pause_documents(0));
+        simulation.start_fault(FaultKind::ResetConnection(firm, peer), SECOND);
+        simulation.run_for(MINUTE);
+        assert_eq!(list_numbers(&simulation, firm)[2..], ["new", "other"]);
+        assert_eq!(list_refused_numbers(&simulation, firm), ["old"]);
+    }
+}
+
+#[test]
+fn document_of_a_dropped_tail_is_not_sent_without_its_owner() {
+    let (mut simulation, firm, peer) = build_pair(Side::Sequencer);
+    let first_backup = simulation.take_backup(firm);
+    simulation.withhold_messages(firm, |_, message| matches!(message, Message::Ledger(_)));
+    simulation.submit(simulation.get_time(), firm, peer, build_invoice("lost", CENT));
+    simulation.run_for(SECOND);
+    // This disk has the invoice only in its tail.
+    let second_backup = simulation.take_backup(firm);
+    simulation.run_for(2 * SECOND);
+    simulation.set_interceptor(firm, None);
+    simulation.start_fault(FaultKind::Crash(firm, CrashKind::OldDisk(first_backup)), SECOND);
+    assert_eq!(simulation.post_document(firm, peer, build_invoice("replacement", CENT)), SAVED);
+    simulation.start_fault(FaultKind::Crash(firm, CrashKind::OldDisk(second_backup)), SECOND);
+    simulation.assert_promises(&[]);
+    assert_eq!(list_numbers(&simulation, firm)[2..], ["replacement"]);
+    assert_eq!(list_refused_numbers(&simulation, firm), ["lost"]);
+}
+
+#[test]
+fn full_outbox_answers_the_repeat_of_a_saved_invoice() {
+    let (mut simulation, firm, peer) = build_pair(Side::Follower);
+    assert_eq!(simulation.post_document(firm, peer, build_invoice("saved", CENT)), SAVED);
+    simulation.start_fault(FaultKind::Crash(peer, CrashKind::Kill), 10 * MINUTE);
+    simulation.run_for(SECOND);
+    for number in 0..100_000 {
+        simulation.submit(simulation.get_time(), firm, peer, build_invoice(number, CENT));
+    }
+    simulation.run_for(SECOND);
+    assert_eq!(simulation.get_view(firm, peer).pending_count, 100_000);
+    assert_eq!(simulation.post_document(firm, peer, build_invoice("saved", CENT)), ALREADY_SAVED);
+}
+
+/// Returns a ring whose first edge stays reserved, with that edge's creditor and debtor.
+fn stall_first_edge(seed: u64) -> (Ring, u32, u32) {
+    let mut ring = Ring::start(4, Options { seed, ..Options::default() });
+    (0..2).for_each(|position| ring.drop_signals(position));
+    ring.run_until_reserved(0);
+    let (creditor, debtor) = (ring.get_firm(0), ring.get_firm(1));
+    (ring, creditor, debtor)
+}
+
+#[test]
+fn blocked_invoice_is_saved_once_a_counterclaim_makes_it_fit() {
+    for seed in 0..4 {
+        let (Ring { mut simulation, .. }, creditor, debtor) = stall_first_edge(seed);
+        assert_eq!(simulation.post_document(creditor, debtor, build_invoice("blocked", LIMIT - DEBT + CENT)), QUEUED);
+        assert_eq!(simulation.post_document(debtor, creditor, build_invoice("counterclaim", CENT)), SAVED);
+        simulation.run_for(SECOND);
+        assert_eq!(simulation.get_view(creditor, debtor).record.state.reservations.len(), 1);
+        assert_eq!(simulation.get_debt(debtor, creditor), LIMIT);
+    }
+}
+
+#[test]
+fn release_waits_for_its_blocked_hold() {
+    for seed in 0..4 {
+        let (mut ring, creditor, debtor) = stall_first_edge(seed);
+        let simulation = &mut ring.simulation;
+        assert_eq!(simulation.post_document(creditor, debtor, build_invoice("new", CENT)), SAVED);
+        let release = build_document("H", DocumentBody::Release(ReleaseTarget::Hold));
+        for document in [build_hold("H", DEBT + CENT, HoldReason::Dispute), release] {
+            assert_eq!(simulation.post_document(debtor, creditor, document), QUEUED);
+        }
+        ring.restore_signals();
+        ring.simulation.assert_promises(&[]);
+        let view = ring.simulation.get_view(debtor, creditor);
+        assert_eq!(view.record.state.get_held_amount(view.side), Amount::ZERO);
+    }
+}
+
+#[test]
+fn reservation_names_the_peer_that_has_not_answered_the_offer() {
+    for seed in 0..4 {
+        let mut ring = Ring::start(4, Options { seed, ..Options::default() });
+        let (firm, paused_firm) = (ring.get_firm(1), ring.get_firm(2));
+        ring.simulation.start_fault(FaultKind::Pause(paused_firm), MINUTE);
+        ring.run_until_received(1);
+        let simulation = &ring.simulation;
+        let reservations = simulation.get_node(firm).unwrap().list_reservations(simulation.get_time());
+        assert_eq!(Some(reservations[0].awaited_link), simulation.get_link(firm, paused_firm));
+    }
+}

@@ -1,0 +1,112 @@
+//! A lift is final, so a short loop must not start while a slow, silent or absent firm can still plan a longer one.
+
+use std::time::Duration;
+
+use sinbrook_protocol::Amount;
+use sinbrook_testnet::simulator::{CrashKind, FaultKind, Simulation};
+
+use crate::debt_graph::*;
+use crate::invariants::REST_TIMEOUT;
+use crate::support::{DEBT, MINUTE, SECOND, SimulationExt};
+
+const LOOPBACK: Duration = Duration::from_micros(200);
+const RING_LENGTH: u32 = 8;
+/// Closes a triangle that shares two edges with the ring.
+const SHORTCUT: Edge = (2, 0);
+/// The numbers of firms that only owe firm 2. They select the rules for small, medium and large networks.
+const LEAF_COUNTS: [u32; 3] = [0, 140, 400];
+
+/// Returns a ring with [`SHORTCUT`] and `leaf_count` leaves, in which only `last_edge` has no debt yet.
+fn build_ring_with_shortcut(seed: u64, leaf_count: u32, last_edge: Edge) -> Simulation {
+    let leaf_edges = list_hub_edges(RING_LENGTH..RING_LENGTH + leaf_count, 2);
+    let mut edges = [list_ring_edges(0..RING_LENGTH), vec![SHORTCUT], leaf_edges].concat();
+    let mut simulation = build_network(seed, LOOPBACK, &edges);
+    edges.retain(|&edge| edge != last_edge);
+    post_invoices(&mut simulation, &edges);
+    simulation.run_for(REST_TIMEOUT);
+    simulation
+}
+
+/// Asserts the scores if a firm of the long loop has a fault of some seconds just after the last invoice.
+#[track_caller]
+fn assert_fault_is_awaited(build_fault: fn(u32) -> FaultKind) {
+    let cases = LEAF_COUNTS.map(|leaf_count| [(leaf_count, 3, 5), (leaf_count, 5, 5), (leaf_count, 5, 60)]);
+    assert_scores(cases.as_flattened(), 3, |(leaf_count, firm, seconds), seed| {
+        let mut simulation = build_ring_with_shortcut(seed, leaf_count, (0, 1));
+        post_invoice(&mut simulation, (0, 1), DEBT);
+        simulation.start_fault(build_fault(firm), seconds * SECOND);
+        measure_score(&mut simulation)
+    });
+}
+
+#[test]
+fn lifts_wait_for_a_clean_restart() {
+    assert_fault_is_awaited(|firm| FaultKind::Crash(firm, CrashKind::Shutdown));
+}
+
+#[test]
+fn lifts_wait_for_a_killed_firm_that_is_no_neighbour() {
+    assert_fault_is_awaited(|firm| FaultKind::Crash(firm, CrashKind::Kill));
+}
+
+#[test]
+fn lifts_wait_for_a_paused_firm() {
+    assert_fault_is_awaited(FaultKind::Pause);
+}
+
+#[test]
+fn lifts_wait_for_a_firm_that_has_lost_power() {
+    assert_fault_is_awaited(|firm| FaultKind::Crash(firm, CrashKind::PowerLoss));
+}
+
+#[test]
+fn lifts_wait_for_a_debtor_that_is_paused_after_its_invoice() {
+    assert_scores(&[0, 140], 3, |leaf_count, seed| {
+        let mut simulation = build_ring_with_shortcut(seed, leaf_count, (0, 1));
+        // The payment takes the long loop's debt away, and the next invoice restores it.
+        post_invoice(&mut simulation, (6, 5), DEBT);
+        simulation.run_for(REST_TIMEOUT);
+        post_invoices(&mut simulation, &[(0, 1), (5, 6)]);
+        simulation.start_fault(FaultKind::Pause(5), 5 * SECOND);
+        measure_score(&mut simulation)
+    });
+}
+
+#[test]
+fn lifts_wait_for_a_firm_with_slow_links() {
+    let debts =
+        [((5, 6), 3), ((4, 5), 14), ((2, 3), 1), ((0, 1), 20), ((7, 0), 5), ((4, 2), 5), ((6, 7), 14), ((1, 2), 9)];
+    let last_edge = (3, 4);
+    let cases = [0, 140].map(|leaf_count| [(0, 150), (6, 150), (0, 500), (6, 900)].map(|case| (leaf_count, case)));
+    assert_scores(cases.as_flattened(), 3, |(leaf_count, (slow_firm, delay_ms)), seed| {
+        let leaf_edges = list_hub_edges(RING_LENGTH..RING_LENGTH + leaf_count, 2);
+        let edges = [&debts.map(|(edge, _)| edge)[..], &[last_edge], &leaf_edges].concat();
+        let mut simulation = build_network(seed, LOOPBACK, &edges);
+        for peer in simulation.get_peers(slow_firm) {
+            simulation.set_extra_delay([slow_firm, peer], Duration::from_millis(delay_ms));
+            simulation.start_fault(FaultKind::ResetConnection(slow_firm, peer), Duration::ZERO);
+        }
+        simulation.run_for(MINUTE);
+        post_invoices(&mut simulation, &leaf_edges);
+        debts.into_iter().for_each(|(edge, units)| post_invoice(&mut simulation, edge, Amount(units * DEBT.0)));
+        simulation.run_for(REST_TIMEOUT);
+        post_invoice(&mut simulation, last_edge, Amount(4 * DEBT.0));
+        measure_score(&mut simulation)
+    });
+}
+
+#[test]
+fn backlog_of_a_medium_network_keeps_its_long_loop() {
+    assert_scores(&[(120, 90), (40, 200), (300, 90)], 8, |(ring_length, supplier_count), seed| {
+        let mut debts = Vec::from_iter(list_ring_edges(0..ring_length).into_iter().map(|edge| (edge, 2)));
+        debts[ring_length as usize - 1].1 = 1;
+        debts.extend([((5, 3), 10), ((ring_length - 2, ring_length - 4), 10)]);
+        debts.extend((ring_length..ring_length + supplier_count).map(|supplier| ((0, supplier), 2)));
+        let edges = Vec::from_iter(debts.iter().map(|&(edge, _)| edge));
+        let mut simulation = build_network(seed, Duration::from_millis(10), &edges);
+        simulation.switch_clearing(false);
+        debts.into_iter().for_each(|(edge, units)| post_invoice(&mut simulation, edge, Amount(units * DEBT.0)));
+        simulation.switch_clearing(true);
+        measure_score(&mut simulation)
+    });
+}
