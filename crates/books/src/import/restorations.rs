@@ -2,8 +2,10 @@
 //!
 //! Those stay paid on the trustline, but the accounting program and the customer go on using their numbers.
 
+use std::collections::BTreeMap;
+
 use sinbrook_protocol::Amount;
-use sinbrook_protocol::ledger::DocumentKind;
+use sinbrook_protocol::ledger::{DocumentKind, MAX_NAMED_INVOICES};
 
 use super::notes::Note;
 use super::outcome::Submission;
@@ -12,31 +14,30 @@ use crate::report::ReportError;
 use crate::report::receivables::Receivable;
 
 impl Account<'_> {
-    /// Notes that the invoice `restoring`, which must follow in `submissions`, restores `amount` of what `payment` paid.
+    /// Notes what the invoice `restoring`, which must follow in `submissions`, restores. `payments` are the numbers of the
+    /// returned payments, each with the amount that is returned of it.
     pub fn plan_restoration(
         &mut self,
         restoring: &str,
-        payment: &str,
-        mut amount: Amount,
+        payments: &[(&str, Amount)],
         submissions: &mut Vec<Submission>,
     ) -> Result<(), ReportError> {
         if self.notes.restored_parts.contains_key(restoring) {
             return Ok(());
         }
-        let mut parts = Vec::<(String, Amount)>::new();
-        for (invoice, paid_amount) in self.list_paid_invoices(payment)? {
-            // A payment of restored debt may be returned too.
-            let originals = self.notes.restored_parts.get(&invoice).cloned();
-            let mut rest = paid_amount.min(amount);
-            for (original, original_amount) in originals.unwrap_or_else(|| vec![(invoice, paid_amount)]) {
-                let share = original_amount.min(rest);
-                (rest, amount) = (rest - share, amount - share);
-                match parts.iter_mut().find(|(other, _)| *other == original) {
-                    Some((_, sum)) => *sum += share,
-                    None => parts.extend((share > Amount::ZERO).then_some((original, share))),
+        let mut parts = BTreeMap::<String, Amount>::new();
+        for &(payment, mut amount) in payments {
+            for (invoice, mut paid_amount) in self.list_paid_invoices(payment)? {
+                // A payment of restored debt may be returned too.
+                let originals = self.notes.restored_parts.get(&invoice).cloned();
+                for (original, original_amount) in originals.unwrap_or_else(|| vec![(invoice, paid_amount)]) {
+                    let share = original_amount.min(paid_amount).min(amount);
+                    (paid_amount, amount) = (paid_amount - share, amount - share);
+                    *parts.entry(original).or_default() += share;
                 }
             }
         }
+        parts.retain(|_, share| *share > Amount::ZERO);
         for (original, share) in parts {
             self.plan_note(&Note::Restores(restoring.into(), original, share), submissions)?;
         }
@@ -63,23 +64,15 @@ impl Account<'_> {
         Ok(invoices)
     }
 
-    /// Returns the invoices that have the debt of `numbers` now: each one itself, and the open ones that restore it. One
-    /// that is paid in full gives way to those.
-    pub fn resolve_restored_invoices(&self, numbers: &[String]) -> Result<Vec<String>, ReportError> {
-        let mut resolved = Vec::new();
-        for number in numbers {
-            let mut parts = self.list_restored_parts(number)?;
-            parts.retain(|part| part.remainder > Amount::ZERO);
-            let is_open = |invoice: Receivable| invoice.remainder > Amount::ZERO;
-            if parts.is_empty() || self.find_exact(DocumentKind::Invoice, number)?.is_some_and(is_open) {
-                resolved.push(number.clone());
-            }
-            for Receivable { number, .. } in parts {
-                if !resolved.contains(&number) && !numbers.contains(&number) {
-                    resolved.push(number);
+    /// Appends the open invoices that restore debt of `numbers`, so that a payment that names those pays that debt.
+    pub fn add_restoring_invoices(&self, numbers: &mut Vec<String>) -> Result<(), ReportError> {
+        for index in 0..numbers.len() {
+            for Receivable { number, remainder, .. } in self.list_restored_parts(&numbers[index])? {
+                if remainder > Amount::ZERO && numbers.len() < MAX_NAMED_INVOICES && !numbers.contains(&number) {
+                    numbers.push(number);
                 }
             }
         }
-        Ok(resolved)
+        Ok(())
     }
 }

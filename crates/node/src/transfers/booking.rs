@@ -5,6 +5,7 @@ use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::MAX_NAMED_INVOICES;
 
 use super::comparison::{InvoiceSums, Payment, is_within_percent, share_invoice};
+use super::deductions::find_unknown_deduction;
 use super::holds::build_deduction_hold;
 use super::record::Transfer;
 use super::register::Register;
@@ -99,6 +100,11 @@ fn build_payment(
     }
     if transfer.invoices.len() > MAX_NAMED_INVOICES {
         return Ok(Err(format!("it names more than {MAX_NAMED_INVOICES} invoices")));
+    }
+    if let Some(cause) =
+        find_unknown_deduction(&register.account, &transfer.invoices, transfer.amount, transaction.value_date)?
+    {
+        return Ok(Err(format!("{cause}; dismiss it if it is, and otherwise record it")));
     }
     for (invoices, is_certain) in [(transfer.invoices.as_slice(), false), (certain_invoices, true)] {
         let InvoiceSums { open_amount, total } = register.sum_invoices(invoices)?;

@@ -10,6 +10,7 @@ use sinbrook_books::table::normalize_keyword;
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::{Document, MAX_NAMED_INVOICES};
 
+use super::deductions::{compare_with_deduction, may_be_deducted};
 use super::record::{BANK_NUMBER_PREFIX, Transfer};
 use super::rows::get_day_distance;
 
@@ -89,7 +90,13 @@ impl Payment {
 
     /// Returns its description in a message.
     pub fn format_label(&self) -> String {
-        format!("payment {:?} of {} on {}", self.number, self.amount, self.date)
+        let Self { number, amount, date, .. } = self;
+        match self.get_deducted_invoice() {
+            Some(invoice) => {
+                format!("the {amount} that was deducted from invoice {invoice:?} before its import on {date}")
+            }
+            None => format!("payment {number:?} of {amount} on {date}"),
+        }
     }
 
     fn is_from_statement(&self) -> bool {
@@ -176,6 +183,9 @@ fn compare_content(
     InvoiceSums { open_amount, total }: InvoiceSums,
     has_number: &dyn Fn(&str) -> bool,
 ) -> Similarity {
+    if transfer.is_credit() && payment.get_deducted_invoice().is_some() {
+        return compare_with_deduction(transfer, payment);
+    }
     if !transfer.is_credit() || !is_within_days(transfer, payment, MAX_TYPING_DELAY_DAYS) {
         return Different;
     }
@@ -248,6 +258,10 @@ pub(super) fn find_duplicate<'a>(typed: &Payment, payments: &'a [Payment], open_
     };
     let (mut sharing, mut candidates, mut earlier_rows) = (Vec::new(), Vec::new(), Vec::new());
     for payment in payments.iter().filter(|payment| payment.announcement.is_none() || typed.announcement.is_none()) {
+        if payment.get_deducted_invoice().is_some() {
+            candidates.extend(may_be_deducted(typed, payment).then_some(payment));
+            continue;
+        }
         let shares_invoice = share_invoice(&typed.invoices, &payment.invoices);
         let is_related = is_other_route(payment) && is_near(payment);
         let is_equal = payment.amount == typed.amount;

@@ -38,7 +38,9 @@ pub(super) fn list_parts<'a>(
 ) -> Result<Vec<&'a Payment>, ReportError> {
     let Some(open) = register.announcements.by_number.get(&announcement.document.number) else { return Ok(Vec::new()) };
     let (invoices, mut parts) = ([announcement.document.get_named_invoices(), &open.invoices].concat(), Vec::new());
-    for payment in payments.iter().filter(|payment| payment.announcement.is_none()) {
+    for payment in
+        payments.iter().filter(|payment| payment.announcement.is_none() && payment.get_deducted_invoice().is_none())
+    {
         if share_invoice(&payment.invoices, &invoices).unwrap_or(open.held_amount < open.amount)
             && let Some(saved) = register.account.find_exact(DocumentKind::Payment, &payment.number)?
             && saved.sequence.is_none_or(|sequence| sequence > announcement.sequence)
@@ -110,6 +112,7 @@ pub(super) fn fill_defaults(
             payment.announcement = payment.announcement.or(transfer.announcement.clone().filter(is_complete));
         }
     }
+    register.account.add_restoring_invoices(&mut payment.invoices)?;
     Ok(Draft { payment, announced_amount, transfer_indexes, row_limit })
 }
 

@@ -58,6 +58,11 @@ pub(super) fn assign_invoices(register: &mut Register) -> Result<(), ReportError
     let named = indexes.iter().flat_map(|index| register.get_transfers()[*index].invoices.clone());
     let (named_invoices, mut unheld_invoices) = (HashSet::<String>::from_iter(named), None);
     for &index in &indexes {
+        let mut invoices = register.get_transfers()[index].invoices.clone();
+        register.account.add_restoring_invoices(&mut invoices)?;
+        if invoices != register.get_transfers()[index].invoices {
+            register.change_transfer(index).invoices = invoices;
+        }
         let transfer = &register.get_transfers()[index];
         let announcement = register.announcements.find_named(transfer);
         let (amount, presumed) = (transfer.get_open_amount(), &transfer.presumed_invoices);

@@ -12,6 +12,7 @@ mod awaited;
 mod booking;
 mod comparison;
 mod context;
+mod deductions;
 mod defaults;
 mod holds;
 mod identification;

@@ -4,6 +4,7 @@ use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::DocumentKind;
 
 use super::comparison::{Payment, find_duplicate, is_similar_amount, share_invoice};
+use super::deductions::find_unknown_deduction;
 use super::defaults::{Draft, find_announcement, has_equal_content, list_parts};
 use super::record::Transfer;
 use super::register::Register;
@@ -62,6 +63,14 @@ pub(super) fn check_plausibility(register: &Register, draft: &Draft) -> Result<(
         let message = "this node was restored, and has not heard from the other firm's node since, so it does not know \
                        whether this money is recorded already";
         return Err(PaymentError::NeedsConfirmation(message.into()));
+    }
+    if payment.has_value_date
+        && transfers.is_empty()
+        && payment.announcement.is_none()
+        && let Some(message) =
+            find_unknown_deduction(&register.account, &payment.invoices, payment.amount, payment.date)?
+    {
+        return Err(PaymentError::NeedsConfirmation(message));
     }
     let expected_amount = announced_amount.unwrap_or(register.sum_invoices(&payment.invoices)?.total);
     let expected_amount = expected_amount.max(Amount::sum_capped(transfers.iter().map(|transfer| transfer.amount)));

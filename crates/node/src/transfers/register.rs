@@ -208,10 +208,14 @@ impl<'p, 'a> Register<'p, 'a> {
         self.verify_pairings()?;
         assign_invoices(self)?;
         let held_amounts = update_holds(self)?;
+        if self.has_caught_up() {
+            self.account.reconcile_import_holds(&mut self.planner.submissions)?;
+        }
         self.write_transfers(|_| true)?;
         let needs_review = self.is_restored
             || !self.has_caught_up()
             || has_transfer_holds(self)
+            || self.account.has_import_holds()
             || self
                 .transfers
                 .iter()

@@ -162,21 +162,21 @@ fn resolve_return(register: &mut Register, index: usize, counterpart: Counterpar
     claims
         .extend(credit.into_iter().flat_map(Transfer::list_payments).map(|(number, amount)| (number.clone(), amount)));
     check_saved(register, claims.iter().map(|(number, _)| number))?;
-    let mut amount = Amount::ZERO;
+    let mut returned_amounts = Vec::new();
     for (number, claimed_amount) in &claims {
         let payment = register.account.find_exact(DocumentKind::Payment, number)?;
         let paid_amount = payment.map_or(Amount::ZERO, |payment| payment.amount);
         // The payment may record further transfers, which were not returned.
-        amount += match is_similar_amount(paid_amount, *claimed_amount) {
-            true => paid_amount,
-            false => paid_amount.min(*claimed_amount),
-        };
+        let is_whole = is_similar_amount(paid_amount, *claimed_amount);
+        returned_amounts.push((number.as_str(), if is_whole { paid_amount } else { paid_amount.min(*claimed_amount) }));
     }
+    let amount = returned_amounts.iter().map(|(_, amount)| *amount).sum();
     if amount > Amount::ZERO {
         let issue_date = Some(to_protocol_date(debit.get_transaction().value_date));
         let body = DocumentBody::Invoice { amount, issue_date, due_date: None };
-        let submission_index =
-            register.plan_document(Document { number: debit.format_number(), body }, &[debit_index])?;
+        let number = debit.format_number();
+        register.account.plan_restoration(&number, &returned_amounts, &mut register.planner.submissions)?;
+        let submission_index = register.plan_document(Document { number, body }, &[debit_index])?;
         if let Err(rejection) = &register.planner.submissions[submission_index].document {
             return Err(PaymentError::Invalid(format!("the invoice that restores the debt is refused: {rejection}")));
         }

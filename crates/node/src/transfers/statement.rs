@@ -215,6 +215,10 @@ fn add_rows(register: &mut Register, mut rows: TrustlineRows) -> Result<Vec<RowP
                 amount = register.sum_invoices(&attribution.invoices)?.total;
                 outcome.error = Some(error);
             }
+            let mut invoices = attribution.invoices.clone();
+            if transfer.is_credit() {
+                register.account.add_restoring_invoices(&mut invoices)?;
+            }
             let transfer = register.change_transfer(transfer_index);
             transfer.is_from_peer = attribution.is_from_peer;
             // Another row of it may have a charge or an invoice that this one lacks.
@@ -222,7 +226,7 @@ fn add_rows(register: &mut Register, mut rows: TrustlineRows) -> Result<Vec<RowP
                 transfer.amount = amount;
             }
             if is_only_row || !attribution.invoices.is_empty() {
-                transfer.invoices.clone_from(&attribution.invoices);
+                transfer.invoices = invoices;
             }
             if is_outgoing {
                 transfer.set_state(TransferState::Outgoing, OUTGOING_MESSAGE);

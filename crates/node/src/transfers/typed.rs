@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use jiff::ToSpan;
 use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
-use sinbrook_books::import::ImportState;
+use sinbrook_books::import::{DEDUCTION_NUMBER_PREFIX, ImportState};
 use sinbrook_books::report::ReportError;
 use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind, validate_invoice_numbers};
 use sinbrook_protocol::{Amount, LinkId, TrustlineId};
@@ -16,7 +16,7 @@ use super::comparison::{
 };
 use super::defaults::{Draft, fill_defaults, find_announcement};
 use super::questions::{check_plausibility, find_recorded_payment};
-use super::record::{Counterpart, TransferState, hash_text};
+use super::record::{Counterpart, RETURN_NUMBER_PREFIX, TransferState, hash_text};
 use super::register::{Planner, Register};
 use super::resolution::link_duplicate;
 use super::returns::{list_unassigned_returns, note_returns, pair_returns};
@@ -147,6 +147,9 @@ fn plan_payment(
     payments: &mut Vec<Payment>,
 ) -> Result<TypedPayment, PaymentError> {
     validate_invoice_numbers(&request.invoices).map_err(|error| PaymentError::Invalid(error.to_string()))?;
+    if request.number.starts_with(DEDUCTION_NUMBER_PREFIX) {
+        return Err(PaymentError::Invalid(format!("number must not start with {DEDUCTION_NUMBER_PREFIX:?}")));
+    }
     let number = choose_number(register, request)?;
     if let Some(document) = find_original(register, request, &number)? {
         link_repeat(register, request, &document)?;
@@ -263,8 +266,11 @@ fn choose_number(register: &Register, request: &PaymentRequest) -> Result<String
 /// A repeat gets the defaults that the original got, whatever has happened since.
 fn is_repeat(request: &PaymentRequest, document: &Document) -> bool {
     let has_defaults = request.announcement.is_some() || request.transfer.is_some();
+    let added_invoices = document.get_named_invoices().strip_prefix(&request.invoices[..]);
+    let has_equal_invoices =
+        added_invoices.is_some_and(|added| added.iter().all(|number| number.starts_with(RETURN_NUMBER_PREFIX)));
     request.amount.map_or(has_defaults, |amount| Some(amount) == document.get_amount())
-        && (request.invoices.is_empty() || request.invoices == document.get_named_invoices())
+        && (request.invoices.is_empty() || has_equal_invoices)
         && request.announcement.as_deref().is_none_or(|number| Some(number) == document.get_announcement())
         && request.value_date.is_none_or(|date| Some(date) == document.get_date().map(to_civil_date))
 }
@@ -276,7 +282,11 @@ fn plan_acknowledgement(
     duplicate: Payment,
     payments: &[Payment],
 ) -> Result<TypedPayment, PaymentError> {
-    let original = register.account.find_document(DocumentKind::Payment, &duplicate.number)?;
+    // A deduction is no document of its own, but a part of its invoice.
+    let original = match duplicate.get_deducted_invoice() {
+        Some(invoice) => register.account.find_document(DocumentKind::Invoice, invoice)?,
+        None => register.account.find_document(DocumentKind::Payment, &duplicate.number)?,
+    };
     let original = original.ok_or(PaymentError::CatchingUp)?;
     let document = match payment.announcement {
         None => original,

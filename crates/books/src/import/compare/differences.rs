@@ -146,6 +146,10 @@ impl Comparison<'_> {
             ItemStatus::Open => format!("the file has {} open", row.item.amount),
             ItemStatus::Closed(reason) | ItemStatus::Unclear(reason) => reason.clone(),
         });
+        // The document that settles it must name the invoice that has the debt.
+        if let Some(part) = restored_parts.iter().find(|part| part.remainder == saved.remainder) {
+            row.saved_number = Some(part.number.clone());
+        }
         let end = if remedy == Remedy::Release { "" } else { " until a payment or a credit note names the invoice" };
         let message = format!("the node has {} open, but {cause}; {amount} is held{end}", saved.remainder);
         (row.difference, row.outcome.error) = (Some(Difference { amount, kind, remedy }), None);

@@ -9,7 +9,7 @@ use axum::extract::{Request, State};
 use axum::middleware::Next;
 use axum::response::Response;
 use sinbrook_protocol::ledger::{Document, DocumentKind};
-use sinbrook_protocol::{LinkId, Node, TrustlineId};
+use sinbrook_protocol::{Amount, LinkId, Node, TrustlineId};
 use tokio::sync::Notify;
 
 use super::run_plan;
@@ -38,7 +38,7 @@ struct WatchedTrustline {
     requests: Vec<Weak<()>>,
 }
 
-/// The trustlines that have an unfinished transfer or a transfer's hold.
+/// The trustlines that have an unfinished transfer, or a hold of a transfer or an import.
 #[derive(Default)]
 pub struct TransferWatch {
     trustlines: Mutex<BTreeMap<TrustlineId, WatchedTrustline>>,
@@ -127,11 +127,30 @@ pub async fn review_after_request(State(state): State<AppState>, request: Reques
     response
 }
 
+/// Watches each trustline on which an import may hold something, because later credits must lower those holds.
+pub async fn watch_import_holds(state: &AppState) {
+    let list_ids = |node: &Node| -> Vec<_> {
+        let may_have_hold = |link: &LinkId| {
+            let view = node.get_trustline(*link);
+            view.record.state.get_held_amount(view.side.get_opposite()) > Amount::ZERO
+                || node.get_pending_documents(*link).any(|document| document.get_kind() == DocumentKind::Hold)
+        };
+        node.iter_links().filter(may_have_hold).map(|link| node.get_trustline(link).id).collect()
+    };
+    for id in state.engine.look_up(list_ids).await {
+        state.transfer_watch.lock_trustlines().entry(id).or_default();
+        state.transfer_watch.changes.notify_one();
+    }
+}
+
 /// Reviews the watched trustlines in the background. It sleeps while there is none.
 pub(crate) async fn follow_transfers(state: AppState) {
     let (watch, mut commits) = (state.transfer_watch.clone(), state.engine.watch_commits());
     for id in list_used_trustlines(&state).await.into_iter().flatten() {
         watch.lock_trustlines().entry(id).or_default();
+    }
+    if state.books.is_in_use() {
+        watch_import_holds(&state).await;
     }
     loop {
         commits.mark_unchanged();

@@ -1,6 +1,7 @@
 //! Bank transfers: each is booked once, by whichever routes it arrives.
 
 mod conservation;
+mod deductions;
 mod disconnects;
 mod doubts;
 mod files;

@@ -214,6 +214,6 @@ fn restores_the_debt_of_a_return_in_a_later_file_and_ignores_other_debits() {
     let transfer = &mill.list_transfers()[0];
     assert_eq!(["returned"; 2].map(|resolution| mill.resolve_transfer(transfer, resolution)), ["new", "conflict"]);
     assert_eq!((mill.import_rows(&[(3, -503, "MD06")]).as_str(), mill.get_debts()), ("already_saved", (1200, 1200)));
-    assert_eq!((mill.import_rows(&[(9, 500, "INV-1041")]).as_str(), mill.get_debts()), ("unmatched", (1200, 700)));
-    assert_eq!((mill.record_transfer(&mill.list_transfers()[0], None).as_str(), mill.get_debts()), ("new", (700, 700)));
+    assert_eq!((mill.import_rows(&[(9, 500, "INV-1041")]).as_str(), mill.get_debts()), ("saved", (700, 700)));
+    assert!(mill.list_transfers().is_empty());
 }

@@ -3,6 +3,7 @@
 use sinbrook_protocol::ledger::Setting;
 
 use super::*;
+use crate::import::notes::Note;
 
 #[test]
 fn holds_nothing_if_the_file_has_the_documents_of_the_node_in_another_order() {
@@ -159,5 +160,21 @@ fn holds_an_invoice_whose_due_date_is_extended_if_set_offs_wait_for_that() {
         mill.import_file(&build_file("2026-12-20"), "");
         assert_eq!(mill.import_file(&build_file("2026-12-30"), ""), ["1 already_saved"]);
         assert_eq!(mill.import_file(&build_file("2099-03-31"), ""), [expected]);
+    }
+}
+
+#[test]
+fn compares_a_row_with_the_debt_that_a_return_restored() {
+    let mut mill = Mill::with_invoices("Bakery,1,1000\nBakery,2,200");
+    mill.issue_document("P-1", build_payment(100, &["1"], None));
+    mill.issue_document("P-2", build_payment(500, &["2", "1"], None));
+    for (original, units) in [("1", 300), ("2", 200)] {
+        let Document { number, body } = Note::Restores("R".into(), original.into(), Amount(units * 100)).to_document();
+        mill.issue_document(&number, body);
+    }
+    mill.issue_document("R", build_invoice(500, 0));
+    for (rows, expected_units) in [(&["1,1000,900", "2,200,200"][..], 1100), (&["1,1000,850"], 850), (&[], 0)] {
+        mill.import_file(&build_export(rows), "complete=true");
+        assert_eq!(mill.get_debts(), (1100, expected_units), "{rows:?}");
     }
 }

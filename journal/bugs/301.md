@@ -1,0 +1,20 @@
+# A deducted payment or credit note was deducted again
+
+**Status:** fixed for invoices whose total a file shows; without a total, earlier money needs a decision.
+
+**Found by:** clients, files (all models).
+
+**Symptom:** An invoice of 1,000 with 400 paid was posted as 600, and the statement's 400 lowered it to 200. So did a prepayment
+or a credit note.
+
+**Cause:** The node kept only the open amount.
+
+**Fix:** The import notes the total in the log ([import-notes.md](../import-notes.md)). The deduction then counts as a payment
+with which rows and typed payments are compared, and a credit note is compared with it too. Only an exact amount that precedes the
+import is taken for the same money. Other candidates are held and asked about.
+
+**Test:** `compare/tests/credit_notes.rs`, whose tests of deductions failed before the fix, and `transfers/deductions.rs`. The
+reproductions `part_payment_deducted_twice` and `applied_credit_note_deducted_twice` pass.
+
+**Cost:** One more entry for each partly paid invoice, or for about ten invoices of a file without totals. A payment of the last 5
+days before the import, or one of several that make up a deduction, needs a decision.

@@ -1,0 +1,30 @@
+# Where an import keeps what it knows
+
+An import posts what is open of an invoice. Four bugs came from forgetting the rest: what it had deducted
+([301](bugs/301.md)), which credit note was part of that, which invoice a return restores ([212](bugs/212.md)), and which
+receipt it had held debt for ([222](bugs/222.md)).
+
+| Option | Result |
+|---|---|
+| `contacts.json` or `transfers.sqlite` | A backup from before the import gets the invoice back from the peer, but not the fact. The payment is then deducted twice, with nothing to show it |
+| Post the total, and a credit note for the deduction | The whole total can be set off or exceed a limit before the credit note follows, and the real payment is then an overpayment |
+| A field of a new kind of invoice entry | Atomic, but no peer of 0.3.0 accepts it, and an invoice that is already saved can never get it |
+| An entry that changes nothing: an `Amend` without settings, whose number is JSON | Chosen. It precedes its invoice in the outbox, survives whatever the invoice survives, and every connected release accepts it |
+
+The peer can read the notes. They have only numbers and amounts of its own invoices and payments. A number has 200 bytes, so a
+partly paid invoice whose number has more than about 165 is refused.
+
+## Using a deduction
+
+`Account` shows a deduction as a payment of the day of the import. Rows, typed payments, returns and the rule that each amount is
+booked once then needed no second mechanism, only their own test of similarity. A separate check that dismissed a matching row was
+considered first. It would have had nothing to restore when that payment is returned.
+
+Equal amounts are weak evidence: 500 of 1,000 may be the first half or the second. So a row is the deduction without a question only
+if it is more than 5 days older than the import, by when an accounting program has it.
+
+## Holds
+
+Under ledger version 4 no credit lowers an import's hold. Its due amount follows from the log: what it holds, less what later
+credits that name the invoice have paid and the ledger has not taken from it. The first formula used the hold's original amount.
+It would have lowered a hold of release 0.3.0 a second time for a payment that had already ended its predecessor.
