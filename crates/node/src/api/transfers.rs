@@ -11,7 +11,7 @@ use axum::http::StatusCode;
 use axum::response::Response;
 use review::PlanReporter;
 pub(crate) use review::follow_transfers;
-pub(super) use review::{TransferWatch, review_after_request};
+pub(super) use review::{TransferWatch, review_after_request, watch_import_holds};
 use serde::{Deserialize, Serialize};
 use sinbrook_books::import::bank::parse_statement;
 use sinbrook_books::import::{Firm, FormatOptions, MAX_FILE_BYTES, Plan, RowOutcome, Submission};

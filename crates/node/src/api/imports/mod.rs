@@ -10,13 +10,15 @@ use axum::response::Response;
 pub(super) use posting::{Report, build_plan, run_import};
 use serde::Deserialize;
 use sinbrook_books::import::{
-    ColumnLayout, CompareOptions, ConfirmedLayouts, FormatOptions, ImportError, ImportReport, MAX_FILE_BYTES,
-    ParsedFile, check_document_count, check_shared_columns, compare_files, parse_file,
+    ColumnLayout, CompareOptions, ConfirmedLayouts, Firm, FormatOptions, ImportError, ImportReport, MAX_FILE_BYTES,
+    ParsedFile, Plan, check_document_count, check_shared_columns, compare_files, parse_file,
 };
+use sinbrook_books::report::ReportError;
 use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use super::transfers::watch_import_holds;
 use super::{ApiError, AppState, Batch, Json, Query};
 use crate::contacts::Contacts;
 
@@ -84,7 +86,7 @@ async fn post_import(
     removed.check_unused()?;
     let file = parse_body(&state, body, format, |bytes, format| Ok(parse_file(bytes, format)?)).await?;
     confirm_layouts(&state, &preview, vec![&file.column_layout]).await?;
-    run_import(&state, preview, move |firm| {
+    import_invoices(&state, preview, move |firm| {
         Ok(compare_files(firm, vec![file], &options)?.map_report(|mut reports| reports.remove(0)))
     })
     .await
@@ -111,10 +113,23 @@ async fn post_imports(
     removed.check_unused()?;
     let files = parse_body(&state, body, format, move |bytes, format| parse_files(bytes, &file_sizes, format)).await?;
     confirm_layouts(&state, &preview, files.iter().map(|file| &file.column_layout).collect()).await?;
-    run_import(&state, preview, move |firm| {
+    import_invoices(&state, preview, move |firm| {
         Ok(compare_files(firm, files, &options)?.map_report(|items| Batch { items }))
     })
     .await
+}
+
+async fn import_invoices<R: Report>(
+    state: &AppState,
+    preview: PreviewQuery,
+    plan: impl FnOnce(&Firm) -> Result<Plan<R>, ReportError> + Send + 'static,
+) -> Result<Response, ApiError> {
+    let is_posted = !preview.dry_run;
+    let response = run_import(state, preview, plan).await;
+    if is_posted {
+        watch_import_holds(state).await;
+    }
+    response
 }
 
 /// Fails if one of `layouts` needs confirmation, and otherwise remembers the confirmed ones. A preview does neither.
