@@ -33,6 +33,9 @@ pub enum Command {
         /// The invoice that it corrects
         #[arg(long, value_name = "NUMBER")]
         invoice: Option<String>,
+        /// Issue it although an import may have deducted it from that invoice
+        #[arg(long)]
+        yes: bool,
         #[command(flatten)]
         limit: RaiseLimit,
     },
@@ -156,8 +159,9 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Invoice { peer, document, due_date } => {
             issue_document(&peer, &document, json!({"kind": "invoice", "due_date": due_date}), keep_limit)
         }
-        Command::CreditNote { peer, document, invoice, limit } => {
-            issue_document(&peer, &document, json!({"kind": "credit_note", "invoice": invoice}), limit)
+        Command::CreditNote { peer, document, invoice, yes, limit } => {
+            let request = json!({"kind": "credit_note", "invoice": invoice, "decision": yes.then_some("record")});
+            issue_document(&peer, &document, request, limit)
         }
         Command::AnnouncePayment(hold) => {
             issue_document(&hold.peer, &hold, json!({"kind": "announcement"}), keep_limit)

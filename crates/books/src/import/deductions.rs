@@ -4,7 +4,9 @@ use jiff::civil::Date;
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind};
 
-use super::preview::Account;
+use super::holds::HoldTarget;
+use super::preview::{Account, is_near_date};
+use crate::numbers::get_number_key;
 use crate::report::ReportError;
 use crate::report::receivables::Receivable;
 
@@ -58,6 +60,40 @@ impl Account<'_> {
         let date = invoice.booking_date.unwrap_or(self.today);
         let deduction = Deduction { invoice, amount, is_prepaid: notes.is_prepaid, date };
         Ok(amount.is_none_or(|amount| amount > Amount::ZERO).then_some(deduction))
+    }
+
+    /// Returns the description of a deduction that may include the new credit note with these fields. One for which an
+    /// import holds its invoice is the answer to that hold.
+    pub fn find_including_deduction(
+        &self,
+        number: &str,
+        amount: Amount,
+        invoice: Option<&str>,
+        issue_date: Option<Date>,
+    ) -> Result<Option<String>, ReportError> {
+        if !self.find_similar_documents(DocumentKind::CreditNote, number)?.is_empty() {
+            return Ok(None);
+        }
+        if let Some(invoice) = self.notes.including_invoices.get(&get_number_key(number)) {
+            return Ok(Some(format!("the credit note of that number that was deducted from invoice {invoice:?}")));
+        }
+        let deductions = match invoice {
+            Some(invoice) => Vec::from_iter(self.find_deduction(invoice)?),
+            None => self.list_deductions()?,
+        };
+        for deduction in deductions.into_iter().filter(|deduction| !deduction.is_prepaid) {
+            let is_earlier = invoice.is_some() && issue_date.is_some_and(|date| date < deduction.date);
+            let is_equal =
+                deduction.amount == Some(amount) && is_near_date(deduction.date, issue_date.unwrap_or(self.today));
+            let target = HoldTarget::new(&deduction.invoice.number, &deduction.invoice.number);
+            if (is_earlier || is_equal)
+                && deduction.may_include(amount, issue_date)
+                && self.derive_held_amount(&target)? < amount
+            {
+                return Ok(Some(deduction.format_label()));
+            }
+        }
+        Ok(None)
     }
 
     /// Returns the deduction for which the document with `kind` and `number` stands.

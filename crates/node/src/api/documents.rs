@@ -16,11 +16,11 @@ use utoipa_axum::routes;
 use super::holds::HoldRequest;
 use super::invoices::InvoiceRequest;
 use super::numbers::trim_invoice_numbers;
-use super::transfers::{PlannedDocuments, plan_typed_payments};
+use super::transfers::{PlannedDocuments, check_credit_notes, plan_typed_payments, request_review};
 use super::trustlines::ClosedBy;
 use super::{ApiError, AppState, Batch, BatchResult, Json, Query, Receipt, SaveState, UnparsedBatch};
 use crate::calendar::to_protocol_date;
-use crate::transfers::{PaymentRequest, TypedPayment};
+use crate::transfers::{PaymentDecision, PaymentRequest, TypedPayment};
 
 /// The code of a refusal that this firm can end alone, by raising its `accepted_limit`.
 pub const OVER_OWN_LIMIT: &str = "over_own_limit";
@@ -62,6 +62,8 @@ pub struct CreditNoteRequest {
     /// The date on the credit note.
     #[schema(value_type = Option<String>, format = Date)]
     pub issue_date: Option<jiff::civil::Date>,
+    /// `record` answers `possible_duplicate`: it is further credit than an import has deducted from its invoice.
+    pub decision: Option<PaymentDecision>,
 }
 
 /// Names a hold to end.
@@ -149,15 +151,18 @@ async fn issue_documents(
     mut requests: Vec<Result<DocumentRequest, ApiError>>,
     raises_limit: bool,
 ) -> Result<Vec<Result<Receipt, ApiError>>, ApiError> {
-    let mut credited_ids = BTreeSet::new();
+    let (mut credited_ids, mut reviewed_ids) = (BTreeSet::new(), BTreeSet::new());
     for request in requests.iter_mut().flatten() {
         let is_credit = matches!(request, DocumentRequest::CreditNote(_) | DocumentRequest::Payment(_));
         let (id, numbers) = request.get_named_invoices();
         trim_invoice_numbers(state, id, numbers).await;
         credited_ids.extend((raises_limit && is_credit).then_some(id));
+        reviewed_ids.extend(is_credit.then_some(id));
     }
+    check_credit_notes(state, &mut requests).await?;
     let old_limits = read_accepted_limits(state, credited_ids.clone()).await;
     let receipts = submit_requests(state, requests, raises_limit).await;
+    request_review(state, Vec::from_iter(reviewed_ids));
     // An earlier invitation must not lower a limit that is raised, or that a queued document may raise.
     let is_queued = receipts.iter().flatten().any(|receipt| receipt.state == SaveState::Queued);
     let limits = read_accepted_limits(state, credited_ids).await.into_iter();
@@ -248,7 +253,7 @@ pub(super) fn build_router() -> OpenApiRouter<AppState> {
 #[utoipa::path(post, path = "/v1/documents", tag = "documents", params(IssueQuery), request_body = DocumentRequest,
     responses(
     (status = "2XX", description = "As for an invoice", body = Receipt),
-    (status = 409, description = "`conflict`, or for a payment `possible_duplicate` or `needs_confirmation`",
+    (status = 409, description = "`conflict`, or for a credit `possible_duplicate` or `needs_confirmation`",
         body = super::ErrorBody),
     (status = 422, description = "`over_limit`, `over_own_limit` if `raise_limit` alone would help, or invalid",
         body = super::ErrorBody)))]

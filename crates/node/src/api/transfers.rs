@@ -1,5 +1,6 @@
 //! The routes of bank statements and open transfers, and the step from a typed payment to its document.
 
+mod imported;
 mod review;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,9 +10,10 @@ use axum::extract::rejection::BytesRejection;
 use axum::extract::{DefaultBodyLimit, State};
 use axum::http::StatusCode;
 use axum::response::Response;
+pub(super) use imported::check_credit_notes;
 use review::PlanReporter;
 pub(crate) use review::follow_transfers;
-pub(super) use review::{TransferWatch, review_after_request, watch_import_holds};
+pub(super) use review::{TransferWatch, request_review, review_after_request, watch_import_holds};
 use serde::{Deserialize, Serialize};
 use sinbrook_books::import::bank::parse_statement;
 use sinbrook_books::import::{Firm, FormatOptions, MAX_FILE_BYTES, Plan, RowOutcome, Submission};

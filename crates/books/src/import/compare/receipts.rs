@@ -78,15 +78,18 @@ impl Comparison<'_> {
             }
         }
         let cause = describe_unapplied_amount(self.account.get_peer_name(), amount);
-        if !counts.is_empty() && !self.options.release {
+        if !self.options.release {
             let least_amount = amount.min(sum_capped(new_amounts));
             for invoice in known_invoices.iter_mut() {
                 let held_amount =
                     self.account.derive_held_amount(&HoldTarget::new(&invoice.saved.number, &invoice.saved.number))?;
-                if held_amount > invoice.difference {
-                    amount = (amount - (held_amount - invoice.difference)).max(least_amount);
-                    (invoice.difference, invoice.cause) =
-                        (held_amount, Some("this or an earlier file has receipts".into()));
+                // Missing credit stays where an earlier import holds it.
+                let share =
+                    (held_amount - invoice.difference).min(if counts.is_empty() { amount } else { Amount::MAX });
+                if share > Amount::ZERO {
+                    amount = (amount - share).max(least_amount);
+                    invoice.difference += share;
+                    invoice.cause = Some("this or an earlier file has unapplied payments or credits".into());
                 }
             }
         }

@@ -127,7 +127,7 @@ async fn import_invoices<R: Report>(
     let is_posted = !preview.dry_run;
     let response = run_import(state, preview, plan).await;
     if is_posted {
-        watch_import_holds(state).await;
+        watch_import_holds(state).await?;
     }
     response
 }

@@ -8,10 +8,12 @@ use std::time::Duration;
 use axum::extract::{Request, State};
 use axum::middleware::Next;
 use axum::response::Response;
+use sinbrook_books::import::IMPORT_NUMBER_PREFIX;
 use sinbrook_protocol::ledger::{Document, DocumentKind};
 use sinbrook_protocol::{Amount, LinkId, Node, TrustlineId};
 use tokio::sync::Notify;
 
+use super::imported::select_links;
 use super::run_plan;
 use crate::api::{ApiError, AppState};
 use crate::transfers::{AwaitedInvoices, Planner, TransferStore, review_trustline};
@@ -127,20 +129,30 @@ pub async fn review_after_request(State(state): State<AppState>, request: Reques
     response
 }
 
+/// Has those of the trustlines `ids` that are watched reviewed before the current request is answered.
+pub fn request_review(state: &AppState, mut ids: Vec<TrustlineId>) {
+    ids.retain(|id| state.transfer_watch.lock_trustlines().contains_key(id));
+    PlanReporter::new(state).report_plan(BTreeMap::new(), ids);
+}
+
 /// Watches each trustline on which an import may hold something, because later credits must lower those holds.
-pub async fn watch_import_holds(state: &AppState) {
-    let list_ids = |node: &Node| -> Vec<_> {
+pub async fn watch_import_holds(state: &AppState) -> Result<(), ApiError> {
+    let list_links = |node: &Node| -> BTreeMap<_, _> {
         let may_have_hold = |link: &LinkId| {
             let view = node.get_trustline(*link);
             view.record.state.get_held_amount(view.side.get_opposite()) > Amount::ZERO
                 || node.get_pending_documents(*link).any(|document| document.get_kind() == DocumentKind::Hold)
         };
-        node.iter_links().filter(may_have_hold).map(|link| node.get_trustline(link).id).collect()
+        node.iter_links().filter(may_have_hold).map(|link| (link, node.get_trustline(link).id)).collect()
     };
-    for id in state.engine.look_up(list_ids).await {
-        state.transfer_watch.lock_trustlines().entry(id).or_default();
+    let mut ids = state.engine.look_up(list_links).await;
+    ids.retain(|_, id| !state.transfer_watch.lock_trustlines().contains_key(id));
+    let is_import_hold = |document: &Document| document.number.starts_with(IMPORT_NUMBER_PREFIX);
+    for link in select_links(state, ids.keys().copied().collect(), DocumentKind::Hold, is_import_hold).await? {
+        state.transfer_watch.lock_trustlines().entry(ids[&link]).or_default();
         state.transfer_watch.changes.notify_one();
     }
+    Ok(())
 }
 
 /// Reviews the watched trustlines in the background. It sleeps while there is none.
@@ -149,9 +161,8 @@ pub(crate) async fn follow_transfers(state: AppState) {
     for id in list_used_trustlines(&state).await.into_iter().flatten() {
         watch.lock_trustlines().entry(id).or_default();
     }
-    if state.books.is_in_use() {
-        watch_import_holds(&state).await;
-    }
+    // The error is logged, and the next import tries again.
+    watch_import_holds(&state).await.ok();
     loop {
         commits.mark_unchanged();
         let trustlines =

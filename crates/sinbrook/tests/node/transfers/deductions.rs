@@ -87,6 +87,22 @@ fn asks_about_a_typed_payment_that_may_be_deducted() {
 }
 
 #[test]
+fn asks_about_a_typed_credit_note_that_may_be_deducted() {
+    let mill = Mill::launch_with_export("total,open_amount", "1000,700");
+    for (number, mut fields, expected) in [
+        ("C-1", json!({"amount": "300"}), "possible_duplicate"),
+        ("C-1", json!({"amount": "100", "issue_date": get_date(5)}), "possible_duplicate"),
+        ("C-2", json!({"amount": "50"}), "new"),
+        ("C-3", json!({"amount": "300", "decision": "record"}), "new"),
+        ("C-3", json!({"amount": "300"}), "repeat"),
+    ] {
+        fields["invoice"] = json!("INV-1041");
+        assert_eq!(mill.issue_document(&mill.node, "credit_note", number, fields), expected, "{number}");
+    }
+    assert_eq!(mill.get_debts(), (350, 350));
+}
+
+#[test]
 fn restores_the_debt_if_a_deducted_payment_is_returned() {
     let mill = Mill::launch_with_export("total,open_amount", "1000,600");
     mill.import_rows(&[(5, 400, "Invoice INV-1041"), (TODAY, -400, "Return INV-1041")]);
@@ -124,11 +140,11 @@ fn holds_and_pays_restored_debt_by_the_number_of_its_invoice() {
 fn lowers_the_hold_of_an_import_after_each_credit_that_names_its_invoice() {
     let mut mill = Mill::launch_with_export("total,open_amount", "1000,1000");
     assert_eq!(mill.import_export("total,open_amount", "1000,600", &[]), "held");
-    assert_eq!(mill.import_rows(&[(5, 100, "Invoice INV-1041")]), "saved");
-    assert_eq!(mill.get_debts(), (900, 600));
     let fields = json!({"amount": "50", "invoice": "INV-1041"});
     mill.issue_document(&mill.node, "credit_note", "C-1", fields.clone());
-    wait_until("the credit note has lowered the hold", || mill.get_debts() == (850, 600));
+    assert_eq!(mill.get_debts(), (950, 600));
+    assert_eq!(mill.import_rows(&[(5, 100, "Invoice INV-1041")]), "saved");
+    assert_eq!(mill.get_debts(), (850, 600));
     mill.bakery.stop(Signal::TERM);
     mill.issue_document(&mill.node, "credit_note", "C-2", fields);
     mill.node.stop(Signal::KILL);

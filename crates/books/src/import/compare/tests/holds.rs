@@ -178,3 +178,13 @@ fn compares_a_row_with_the_debt_that_a_return_restored() {
         assert_eq!(mill.get_debts(), (1100, expected_units), "{rows:?}");
     }
 }
+
+#[test]
+fn holds_no_further_invoice_on_a_repeat_after_new_credit_notes() {
+    let mut mill = Mill::with_invoices("Bakery,1,5\nBakery,2,5");
+    mill.append_lift(2);
+    for _ in 0..2 {
+        mill.import_file("Customer;Number;Total\nBakery;1;1\nBakery;C-1;-1\nBakery;C-2;-2", BOOKED);
+        assert_eq!(mill.get_debts(), (5, 3));
+    }
+}
