@@ -1,0 +1,12 @@
+# 204: A bilateral set-off passed a queued hold
+
+- **Status:** fixed.
+- **Found by:** the independent tests of the core and the page, by a model.
+- **Symptom:** An opposite invoice paid the invoice that a hold was queued for, behind a reservation or at an offline follower.
+- **Cause:** `cancel_free_claims` ran after every entry, and the sequencer knew nothing of the follower's outbox.
+- **Fix:** The follower reports its waiting holds. While either end has one, entries defer their set-offs, and a `mature` entry makes them
+  afterwards. Part of [ledger version 4](../ledger-version-4.md).
+- **Test:** The tests of `waiting_holds.rs` in the simulator. The reproductions `set_off_passes_queued_hold` and
+  `queued_hold_loses_to_invoice` pass.
+- **Cost:** Needs ledger version 4 at both ends, and format 4. Each entry is 2 bytes longer. Two messages for each hold of a follower, and
+  one entry if a set-off was deferred. A ping before an invoice that may cause a set-off on a silent connection.
