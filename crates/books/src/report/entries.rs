@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::identity::LiftId;
 use sinbrook_protocol::ledger::{
-    Document, DocumentBody, DocumentKind, HoldReason, Operation, Outcome, Reserve, ReserveV1, Side, Sides,
+    Document, DocumentBody, DocumentKind, EntryRules, HoldReason, Operation, Outcome, Reserve, ReserveV1, Side, Sides,
 };
 use sinbrook_protocol::storage::StoredEntry;
 use sinbrook_protocol::{Amount, Digest, PublicKey};
@@ -29,6 +29,9 @@ pub struct LogEntry {
     /// The key of the firm that made it, whose name is in `creditor`, `debtor` or `issuer`.
     #[schema(value_type = String)]
     pub issuer_key: PublicKey,
+    /// Present if a hold waited in an outbox, so that the set-offs after this entry were left to a later one.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub defers_set_offs: bool,
     /// The kind and its fields.
     #[serde(flatten)]
     pub content: EntryContent,
@@ -164,6 +167,7 @@ impl LogEntry {
             hash: stored.hash,
             booked_at: to_timestamp(stored.entry.booked_at),
             issuer_key,
+            defers_set_offs: stored.entry.rules == EntryRules::Version4 { is_set_off_deferred: true },
             content,
         }
     }
