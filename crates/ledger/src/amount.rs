@@ -22,7 +22,7 @@ impl Amount {
 
     /// Returns the absolute value.
     pub fn abs(self) -> Self {
-        Self(self.0.abs())
+        Self(self.0.saturating_abs())
     }
 
     /// Returns the sum of `amounts`, whose absolute value stays at most [`Amount::MAX`] after each addition.
@@ -102,36 +102,37 @@ impl<'de> Deserialize<'de> for Amount {
     }
 }
 
+// Limits bound each balance, but not a sum of documents. Such a sum saturates, so it never changes its sign.
 impl Add for Amount {
     type Output = Self;
     fn add(self, other: Self) -> Self {
-        Self(self.0 + other.0)
+        Self(self.0.saturating_add(other.0))
     }
 }
 
 impl Sub for Amount {
     type Output = Self;
     fn sub(self, other: Self) -> Self {
-        Self(self.0 - other.0)
+        Self(self.0.saturating_sub(other.0))
     }
 }
 
 impl Neg for Amount {
     type Output = Self;
     fn neg(self) -> Self {
-        Self(-self.0)
+        Self(self.0.saturating_neg())
     }
 }
 
 impl AddAssign for Amount {
     fn add_assign(&mut self, other: Self) {
-        self.0 += other.0;
+        *self = *self + other;
     }
 }
 
 impl SubAssign for Amount {
     fn sub_assign(&mut self, other: Self) {
-        self.0 -= other.0;
+        *self = *self - other;
     }
 }
 
@@ -144,6 +145,12 @@ impl Sum for Amount {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn sums_saturate() {
+        let total: Amount = std::iter::repeat_n(Amount::MAX, 100_000).sum();
+        assert_eq!((total, -total - total), (Amount(i64::MAX), Amount(i64::MIN)));
+    }
 
     #[test]
     fn parses_and_formats_decimals() {

@@ -3,8 +3,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Amount, ClockProof, Digest, Document, DocumentKey, DocumentRecord, Entry, Head, LEDGER_VERSIONS, LinkId, Operation,
-    Position, PublicKey, Queue, Rejection, Row, Signature, SignedHead, Submission, Time, TrustlineState,
+    Amount, BackdatedInvoices, ClockProof, Digest, Document, DocumentKey, DocumentRecord, Entry, Head, LEDGER_VERSIONS,
+    LinkId, Operation, Position, PublicKey, Queue, Rejection, Row, Signature, SignedHead, Submission, Time,
+    TrustlineState,
 };
 
 /// An entry as a store keeps it.
@@ -59,6 +60,8 @@ pub struct TrustlineRecord {
     pub clock_proof: Option<ClockProof>,
     /// What the conversion from storage format 1 found, for the node's owner.
     pub uncovered_announcements: Box<[UncoveredAnnouncement]>,
+    /// At the sequencer, the invoices whose delay has started too early, oldest first.
+    pub backdated_invoices: Vec<BackdatedInvoices>,
 }
 
 impl TrustlineRecord {
@@ -72,6 +75,32 @@ impl TrustlineRecord {
             ledger_version: *LEDGER_VERSIONS.start(),
             clock_proof: None,
             uncovered_announcements: Box::default(),
+            backdated_invoices: Vec::new(),
+        }
+    }
+}
+
+/// A [`TrustlineRecord`] as format 3 stored it.
+#[derive(Debug, Deserialize)]
+pub struct TrustlineRecordV3 {
+    peer_key: PublicKey,
+    dial_address: Option<String>,
+    state: TrustlineState,
+    peer_head: Option<SignedHead>,
+    ledger_version: u16,
+    clock_proof: Option<ClockProof>,
+    uncovered_announcements: Box<[UncoveredAnnouncement]>,
+}
+
+impl From<TrustlineRecordV3> for TrustlineRecord {
+    fn from(record: TrustlineRecordV3) -> Self {
+        Self {
+            dial_address: record.dial_address,
+            peer_head: record.peer_head,
+            ledger_version: record.ledger_version,
+            clock_proof: record.clock_proof,
+            uncovered_announcements: record.uncovered_announcements,
+            ..Self::new(record.peer_key, record.state)
         }
     }
 }

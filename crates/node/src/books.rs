@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::path::Path;
-use std::sync::{Arc, Once};
+use std::sync::{Arc, Mutex, Once};
 use std::time::Duration;
 
 use sinbrook_books::report::{LedgerReader, Projection, ReportError, Snapshot, Trustline};
@@ -34,6 +34,8 @@ pub(crate) struct Books {
     engine: EngineHandle,
     contacts: Arc<ContactBook>,
     pub entry_counts: EntryCounts,
+    /// Held from the snapshot of an export until its period is closed, so that the next export sees that closing.
+    pub closing_lock: Mutex<()>,
     background_start: Once,
 }
 
@@ -52,24 +54,28 @@ impl Books {
             engine,
             contacts,
             entry_counts: EntryCounts::load(data_directory),
+            closing_lock: Mutex::new(()),
             background_start: Once::new(),
         });
-        if books.projection.has_file() {
+        if books.projection.has_file() || books.entry_counts.has_initial_counts() {
             books.start_following();
         }
         books
     }
 
-    /// Runs `query` on books that have everything in `ledger`. It blocks.
+    /// Runs `query` on books that have everything in `ledger`, and again on new books if it finds damage. It blocks.
     pub fn run_query<T>(
         self: &Arc<Self>,
         ledger: &Reader,
-        query: impl FnOnce(&Snapshot) -> Result<T, ReportError>,
+        query: impl Fn(&Snapshot) -> Result<T, ReportError>,
     ) -> Result<T, ReportError> {
-        self.run_link_query(ledger, None, query)
+        match self.run_link_query(ledger, None, &query) {
+            Err(error) if error.needs_rebuild() => self.run_link_query(ledger, None, query),
+            result => result,
+        }
     }
 
-    /// Does the same for a `query` that reads only the receivables of `links`, unless that is `None`.
+    /// Runs a `query` once that reads only the receivables of `links`, unless that is `None`.
     pub fn run_link_query<T>(
         self: &Arc<Self>,
         ledger: &Reader,
@@ -77,9 +83,15 @@ impl Books {
         query: impl FnOnce(&Snapshot) -> Result<T, ReportError>,
     ) -> Result<T, ReportError> {
         self.start_following();
-        let mut snapshot = self.projection.catch_up(ledger, links)?;
-        Trustline::set_account_codes(&mut snapshot.trustlines, &self.contacts.get().account_codes);
+        let (mut snapshot, contacts) = (self.projection.catch_up(ledger, links)?, self.contacts.get());
+        Trustline::set_account_codes(&mut snapshot.trustlines, &contacts.account_codes);
+        snapshot.set_export_closings(&contacts.export_closings);
         query(&snapshot).inspect_err(|error| self.projection.discard_if_damaged(error))
+    }
+
+    /// See [`Projection::sync_commits`].
+    pub fn sync_commits(&self) -> std::io::Result<()> {
+        self.projection.sync_commits()
     }
 
     /// Records the length of each log.
@@ -94,7 +106,8 @@ impl Books {
         self.background_start.call_once(|| drop(tokio::spawn(self.clone().follow_commits())));
     }
 
-    /// Keeps the books close to the ledger, so that a read has little to apply. It sleeps while nothing is committed.
+    /// Keeps the entry counts and any books close to the ledger, so that a read has little to apply.
+    /// It sleeps while nothing is committed.
     async fn follow_commits(self: Arc<Self>) {
         let (mut commits, mut document_commits) = (self.engine.watch_commits(), self.engine.watch_document_commits());
         // The books may be behind from an earlier run.
@@ -107,7 +120,9 @@ impl Books {
             document_commits.mark_unchanged();
             let books = self.clone();
             let catch_up = move || books.projection.catch_up(&Reader::open(&books.data_directory)?, None).map(drop);
-            if let Ok(Err(error)) = tokio::task::spawn_blocking(catch_up).await {
+            if self.projection.has_file()
+                && let Ok(Err(error)) = tokio::task::spawn_blocking(catch_up).await
+            {
                 tracing::warn!("the books cannot catch up: {error}");
             }
             self.save_entry_counts().await;

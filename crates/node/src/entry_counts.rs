@@ -31,6 +31,11 @@ impl EntryCounts {
         Self { data_directory: Mutex::new(data_directory.into()), initial_counts }
     }
 
+    /// Returns whether an earlier run has recorded counts, which this run must keep up to date.
+    pub fn has_initial_counts(&self) -> bool {
+        !self.initial_counts.is_empty()
+    }
+
     /// Returns whether `trustline` has every entry that it had when it was last compared with the peer's log.
     pub fn has_known_entries(&self, trustline: &TrustlineView<'_>) -> bool {
         self.initial_counts.get(&trustline.id).is_some_and(|&count| count <= trustline.record.state.head.entry_count)

@@ -15,6 +15,7 @@ use rustix::process::{
     setrlimit,
 };
 use sinbrook_protocol::{Node, Signer};
+use sinbrook_sqlite::temporary_files::set_temporary_directory;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, oneshot};
@@ -104,6 +105,7 @@ pub fn run_node(data_directory: &Path, options: RunOptions) -> Result<(), RunErr
     };
     check_restore_finished(data_directory)?;
     remove_temporary_files(data_directory);
+    set_temporary_directory(data_directory)?;
     if Config::load(data_directory)?.clearing_hours.is_some() {
         crate::clearing::get_time_zone_name().map_err(io::Error::other)?;
     }

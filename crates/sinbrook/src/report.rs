@@ -172,7 +172,7 @@ pub struct AccountingArguments {
     /// For QuickBooks: what follows the vendor's name of a firm that is a customer too [default: (vendor)]
     #[arg(long, value_name = "TEXT")]
     vendor_suffix: Option<String>,
-    /// Export today's notices too, although later set-offs will change them
+    /// Export a period that has not ended, although later set-offs will be missing from it
     #[arg(long)]
     allow_provisional: bool,
 }

@@ -40,7 +40,9 @@ pub enum Command {
     Close(PeerArguments),
     /// Reopen this firm's side of a trustline, with the terms that it had
     Reopen(PeerArguments),
-    /// Note that a firm is gone for good. No new set-off uses its trustline, and it blocks no export
+    /// Note that a firm is gone for good. No new loop uses its trustline, and it blocks no export
+    ///
+    /// Until you `close` the trustline, invoices from that firm are still set off bilaterally.
     WriteOff {
         #[command(flatten)]
         peer: PeerArguments,
@@ -109,7 +111,8 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
                 client.delete(&path)?;
                 return peer.action.print_result(&json!({}), "The write-off is removed.");
             }
-            let text = "Written off at this node: no new set-off uses the trustline. Its balance stays as it is.";
+            let text = "Written off at this node: no new loop uses the trustline. Its balance stays as it is. \
+                        Until you close it, invoices from that firm are still set off bilaterally.";
             peer.action.print_result(&client.put(&path, &json!({"note": note}))?, text)
         }
         Command::Splits(list) => {

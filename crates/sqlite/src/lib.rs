@@ -1,4 +1,6 @@
 //! The SQLite code that the ledger's store and the books share.
 
+pub mod checksums;
 pub mod row_store;
 pub mod sql;
+pub mod temporary_files;

@@ -23,7 +23,7 @@ const OLD_RESERVATION_AGE: Duration = Duration::from_secs(30);
 /// How long a duplicate node stays in the list after it was last seen.
 const DUPLICATE_MAX_AGE: Duration = Duration::from_hours(24);
 
-/// A log that is further ahead of this node's clock needs attention.
+/// A log that is further ahead of this node's clock needs attention, and so does a peer's clock that differs by more.
 const MAX_CLOCK_ERROR: Duration = Duration::from_hours(24);
 
 const RESTORED_MESSAGE: &str = "This node was restored, so clearing is off and earlier queued documents wait. Repeat your \
@@ -87,7 +87,7 @@ pub enum AttentionKind {
     WrittenOffPeerOnline,
     /// The peer's node has another version of loop detection, so no new set-off uses the trustline.
     OtherVersion,
-    /// The clock of one of the two nodes is or was wrong by over a day, which delays set-offs.
+    /// The clock of one of the two nodes is or was wrong, which misdates entries or delays set-offs.
     WrongClock,
     /// The peer is not connected.
     PeerOffline,
@@ -158,10 +158,12 @@ pub fn list_attention(
         collector.add_upgrade_problems(ledger, trustline, status, oldest_time)?;
         Side::ALL.into_iter().for_each(|debtor| collector.add_debt(trustline, debtor));
         collector.add_reservations(trustlines, trustline, status, now);
-        // A write-off ends the warnings about that firm, but not those about this node's key or other debts.
-        use AttentionKind::{DeadlineNear, DuplicateNode, WrittenOffPeerOnline};
-        let is_hidden =
-            |kind| status.is_written_off && !matches!(kind, DuplicateNode | DeadlineNear | WrittenOffPeerOnline);
+        // A write-off ends the warnings about that firm's absence and debt, but not those about money or lost records.
+        use AttentionKind::*;
+        let is_hidden = |kind| {
+            let is_kept = matches!(kind, DuplicateNode | LogConflict | LostEntries | DeadlineNear | OpenTransfer);
+            status.is_written_off && !is_kept && kind != WrittenOffPeerOnline
+        };
         collector.rows.extract_if(row_count.., |(_, item)| is_hidden(item.kind)).for_each(drop);
     }
     collector.add_single_relays(trustlines, statuses);
@@ -302,6 +304,14 @@ impl Collector<'_> {
         let problem = match &status.violation {
             // Only a backdated reservation is a violation that leaves the trustline synced.
             Some(violation) if status.is_synced => format!("is out of clearing, because {violation}"),
+            _ if status.clock_difference > MAX_CLOCK_ERROR => format!(
+                "joins two nodes whose clocks differ by {} hours. Its new entries get the date of the slower one",
+                status.clock_difference.as_secs() / 3600
+            ),
+            _ if status.is_set_off_paused => {
+                "has invoices that were booked by a slow clock. Its set-offs wait until their delay has really passed"
+                    .into()
+            }
             _ if booked_at - now > MAX_CLOCK_ERROR => format!(
                 "has the future booking date {}. Until then, its daily approval limit is not renewed, and no invoice matures",
                 to_timestamp(booked_at).strftime("%F")

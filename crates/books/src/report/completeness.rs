@@ -4,18 +4,26 @@ use sinbrook_protocol::{LinkId, Time};
 
 use super::{LinkStatus, Period, ReportError, Snapshot};
 
-/// Refuses an export of `link`, or of all links, that may lack entries of `period`. Otherwise returns the number of
-/// trustlines for which only this node's own records, and not the peer, show that it lacks none.
-///
-/// `statuses` is indexed by link.
+/// What is known of the trustlines of an export that their peers have not confirmed.
+pub struct Completeness {
+    /// The number of trustlines for which the peer has not shown that the export lacks no entry.
+    pub stale_count: usize,
+    /// Those among them whose log may be that of an old disk.
+    pub outdated_links: Vec<LinkId>,
+    /// Why the export may lack entries that both ends have saved.
+    pub refusal: Option<ReportError>,
+}
+
+/// Checks an export of `period` on `link`, or on all links. `statuses` is indexed by link, and precedes `snapshot`.
 pub fn check_completeness(
     snapshot: &Snapshot,
     statuses: &[LinkStatus],
     link: Option<LinkId>,
     period: Period,
     now: Time,
-) -> Result<usize, ReportError> {
-    let last_time = period.get_bounds().1;
+) -> Completeness {
+    let (last_time, new_status) = (period.get_bounds().1, LinkStatus { is_stale: true, ..LinkStatus::default() });
+    let statuses = statuses.iter().chain(std::iter::repeat(&new_status));
     let unconfirmed = snapshot.trustlines.iter().zip(statuses).filter(|(trustline, status)| {
         // Booking times never decrease, so a log with a later entry has the whole period.
         status.is_stale
@@ -25,10 +33,13 @@ pub fn check_completeness(
     let has_ended = last_time < now;
     let mut blocking =
         unconfirmed.clone().filter(|(_, status)| !(status.is_written_off || has_ended && status.has_known_entries));
-    match blocking.next() {
-        Some((trustline, _)) => {
-            Err(ReportError::Stale { count: 1 + blocking.count(), peer_name: trustline.get_peer_label() })
-        }
-        None => Ok(unconfirmed.count()),
+    let outdated = unconfirmed.clone().filter(|(_, status)| !status.has_known_entries);
+    Completeness {
+        refusal: (blocking.next()).map(|(trustline, _)| ReportError::Stale {
+            count: 1 + blocking.count(),
+            peer_name: trustline.get_peer_label(),
+        }),
+        outdated_links: outdated.map(|(trustline, _)| trustline.link).collect(),
+        stale_count: unconfirmed.count(),
     }
 }

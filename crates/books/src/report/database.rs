@@ -16,13 +16,13 @@ const MAX_SEQUENCE: u64 = (1 << SEQUENCE_BITS) - 1;
 
 /// Books of any other version are rebuilt, and earlier ones keep `heads` and `changes`. Raise it with every change of the
 /// other tables or of the allocation rule.
-pub(super) const FORMAT_VERSION: i32 = 8;
+pub(super) const FORMAT_VERSION: i32 = 9;
 
 /// The integer literals are discriminants of [`ItemKind`].
 pub(super) const TABLES: &str = "
-    CREATE TABLE IF NOT EXISTS heads (link INTEGER PRIMARY KEY, is_sequencer, entry_count, hash);
+    CREATE TABLE heads (link INTEGER PRIMARY KEY, is_sequencer, entry_count, hash);
     CREATE TABLE states (link INTEGER PRIMARY KEY, state);
-    CREATE TABLE IF NOT EXISTS changes (position INTEGER PRIMARY KEY, entry_id, checksum);
+    CREATE TABLE changes (position INTEGER PRIMARY KEY, entry_id, checksum);
     CREATE TABLE items (id INTEGER PRIMARY KEY, booked_at, kind, direction, number TEXT, amount, issue_date, due_date,
         remainder, held_amount, is_unapproved, credited_amount, status, number_key TEXT);
     CREATE INDEX receivables_by_number_key ON items (number_key) WHERE number_key IS NOT NULL;
@@ -42,6 +42,7 @@ pub(super) const TABLES: &str = "
     CREATE TABLE notices (link INTEGER, date INTEGER, ordinal, first_id, last_id, receivable, payable, bilateral,
         PRIMARY KEY (link, date)) WITHOUT ROWID;
     CREATE INDEX notices_by_date ON notices (date);
+    CREATE TABLE aborted_edges (id INTEGER PRIMARY KEY, booked_at, direction, number TEXT, amount);
     CREATE TABLE cleared (minute INTEGER PRIMARY KEY, receivable, payable, bilateral);";
 
 /// The number of consecutive entries that one row of `number_blocks` covers.

@@ -16,10 +16,10 @@ pub enum ReportError {
     /// A parameter names an entry that is not an invoice or a credit.
     #[error("entry {0} of this trustline is not an invoice, credit note or payment")]
     UnknownDocument(u64),
-    /// An export for an accounting system would include a notice that can still change.
+    /// An export for an accounting system would include a day that has not ended.
     #[error(
-        "the notices of {0} can change until that day ends in UTC: end the period earlier, or set allow_provisional \
-         and book the later set-offs of that day by hand"
+        "{0} can get further set-offs until 00:10 UTC on the next day: end the period before it, or set \
+         allow_provisional and book the later set-offs of the period by hand"
     )]
     NotFinal(jiff::civil::Date),
     /// The feed no longer has the same entries before the cursor.
@@ -69,6 +69,16 @@ pub enum ReportError {
     /// CSV output cannot be written.
     #[error(transparent)]
     Csv(#[from] csv::Error),
+}
+
+impl ReportError {
+    /// Returns whether the books are damaged, or are not those of the ledger.
+    pub fn needs_rebuild(&self) -> bool {
+        match self {
+            Self::Database(error) => sinbrook_sqlite::checksums::is_damage(error),
+            error => matches!(error, Self::Diverged | Self::Rejected(_)),
+        }
+    }
 }
 
 /// The first error of the callbacks of one entry, which cannot return it. It voids the result of that entry.

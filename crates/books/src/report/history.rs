@@ -63,7 +63,8 @@ pub fn list_history(
 /// Returns the events that lowered the remainder of `item`. Consecutive set-offs of one day are one event.
 fn read_allocations(snapshot: &Snapshot, item: &Item) -> Result<Vec<HistoryEvent>, ReportError> {
     let (connection, link) = (&snapshot.connection, item.id.get_link());
-    let sql = "SELECT entry_id, booked_at, iif(item_id = ?1, source_id, item_id), amount FROM allocations
+    let sql =
+        "SELECT entry_id, booked_at, iif(item_id = ?1, source_id, item_id), amount, source_id = ?1 FROM allocations
                WHERE entry_id BETWEEN ?1 AND ?2 AND (item_id = ?1) != (source_id = ?1) ORDER BY entry_id";
     let mut query = connection.prepare_cached(sql)?;
     let mut rows = query.query([item.id.0, EntryId::get_range(Some(link)).1])?;
@@ -73,10 +74,13 @@ fn read_allocations(snapshot: &Snapshot, item: &Item) -> Result<Vec<HistoryEvent
     {
         let (booked_at, other_id, amount) = (Time(row.get(1)?), EntryId(row.get(2)?), Amount(row.get(3)?));
         let other = (other_id != EntryId::BILATERAL).then(|| Item::read(connection, other_id)).transpose()?;
-        let (kind, number) = match other.filter(|other| other.kind != ItemKind::Lift) {
-            Some(other) => (other.kind.into(), other.number),
-            None => {
-                let notice = NoticeRow::read(connection, link, booked_at.get_date())?;
+        let (kind, number) = match other {
+            Some(other) if other.kind != ItemKind::Lift => (other.kind.into(), other.number),
+            lift => {
+                // A credit that refunds the rest of a lift is on no notice, so the event names that of the lift.
+                let is_refund: bool = row.get(4)?;
+                let notice_time = lift.filter(|_| is_refund).map_or(booked_at, |lift| lift.booked_at);
+                let notice = NoticeRow::read(connection, link, notice_time.get_date())?;
                 (HistoryEventKind::SetOff, notice.format_number(snapshot))
             }
         };

@@ -3,10 +3,10 @@
 use std::fmt::Write as _;
 use std::io::Write;
 
-use rusqlite::Row;
-use sinbrook_protocol::{Amount, Date, LinkId, Time, lift};
+use rusqlite::{Row, params};
+use sinbrook_protocol::{Amount, Date, LinkId};
 
-use super::awaited::{AwaitedSetOff, list_awaited_set_offs};
+use super::closings::Closings;
 use super::database::{Direction, ItemKind};
 use super::notices::NoticeRow;
 use super::period::{MICROSECONDS_PER_DAY, Period};
@@ -21,20 +21,30 @@ const BANK_ACCOUNT: &str = "assets:bank";
 /// The two edges of a lift cancel on this account.
 const SET_OFF_ACCOUNT: &str = "assets:set-offs";
 
-/// The documents of a period, and the net amount that lifts cancelled on each trustline and day. The parameters are the
-/// first and the last time, the length of a day, and the first and the last date.
+/// The documents of a period, and the net amount that lifts cancelled on each trustline and day, with the booking date
+/// in place of an id. The parameters are the first and the last export date, and the length of a day.
 const POSTINGS: &str = "
-    SELECT booked_at / ?3, id >> 40, kind, direction, id, amount, number FROM items NOT INDEXED
-    WHERE booked_at BETWEEN ?1 AND ?2 AND kind < 3
+    WITH period_items AS NOT MATERIALIZED (
+        SELECT *, get_export_date(id, booked_at) AS date FROM items NOT INDEXED
+        WHERE booked_at / ?3 <= ?2 AND date BETWEEN ?1 AND ?2)
+    SELECT date, id >> 40, kind, direction, id, amount, number FROM period_items WHERE +kind < 3
     UNION ALL
-    SELECT date, link, 3, 0, 0, receivable - payable, '' FROM notices
-    WHERE date BETWEEN ?4 AND ?5 AND max(receivable, payable) > 0
+    SELECT date, id >> 40, 3, 0, booked_at / ?3, sum(iif(direction = 0, amount, -amount)), '' FROM period_items
+    WHERE kind = 3 GROUP BY 1, 2, 5
     ORDER BY 1, 2, 3, 4, 5";
 
-/// The second edges of the lifts that were booked on one trustline up to a time, and on the other after it.
-const LATER_EDGES: &str = "
-    SELECT id >> 40, number, iif(direction = 0, -amount, amount) FROM items WHERE kind = 3 AND booked_at > ?1
-    AND number IN (SELECT number FROM items WHERE kind = 3 AND booked_at <= ?1)";
+/// The link, the lift id and the change of the balance of each edge that was open at the end of export date `?1`, while
+/// the lift's other edge was committed. `?2` has the edges that are still open, in JSON.
+const AWAITED_EDGES: &str = "
+    SELECT link, number, iif(direction = 0, -amount, amount) AS change FROM (
+        SELECT id >> 40 AS link, number, direction, amount FROM items
+        WHERE kind = 3 AND get_export_date(id, booked_at) > ?1
+        UNION ALL SELECT id >> 40, number, direction, amount FROM aborted_edges WHERE get_export_date(id, booked_at) > ?1
+        UNION ALL SELECT value ->> 0, value ->> 1, value ->> 2, value ->> 3 FROM json_each(?2))
+    WHERE (number, change) IN (
+        SELECT number, sum(iif(direction = 0, amount, -amount)) FROM items
+        WHERE kind = 3 AND get_export_date(id, booked_at) <= ?1 GROUP BY number)
+    ORDER BY 1, 2, 3";
 
 /// What the postings of one transaction have in common.
 #[derive(Clone, Copy, PartialEq)]
@@ -46,24 +56,24 @@ struct TransactionKey {
 }
 
 /// Writes one transaction for each day, trustline and kind of document, with one posting for each document. All lifts
-/// of a day and trustline are one posting.
+/// of a day and trustline are one posting. The days are export dates under `closings`.
 pub fn write_journal(
     snapshot: &Snapshot,
     ledger: &dyn LedgerReader,
+    closings: &Closings,
     period: Period,
     output: &mut dyn Write,
 ) -> Result<(), ReportError> {
     let names = snapshot.trustlines.iter().map(|trustline| snapshot.read_first_peer_name(ledger, trustline.link));
     let names = names.map(|name| Ok(escape_text(&name?))).collect::<Result<Vec<_>, ReportError>>()?;
     write_declarations(snapshot, &names, period, output)?;
-    let ((first_time, last_time), [first_date, last_date]) = (period.get_bounds(), period.get_dates());
-    let accruals = Accruals { snapshot, names: &names, awaited: list_awaited_set_offs(ledger)? };
+    closings.define_sql_function(snapshot)?;
+    let ([first_date, last_date], accruals) = (period.get_dates(), Accruals { snapshot, names: &names });
     if period.from.is_some() {
-        accruals.write_transactions(first_time.shift(-1), first_date, true, output)?;
+        accruals.write_transactions(Date(first_date.0 - 1), first_date, true, output)?;
     }
     let mut query = snapshot.connection.prepare(POSTINGS)?;
-    let mut rows =
-        query.query([first_time.0, last_time.0, MICROSECONDS_PER_DAY, first_date.0.into(), last_date.0.into()])?;
+    let mut rows = query.query(params![first_date.0, last_date.0, MICROSECONDS_PER_DAY])?;
     let mut next_row = rows.next()?;
     while let Some(first_row) = next_row {
         let key = TransactionKey::from_row(first_row)?;
@@ -81,45 +91,41 @@ pub fn write_journal(
         }
         writeln!(output, "    {balancing_account}  {total} {commodity}")?;
     }
-    let booking_dates = snapshot.trustlines.iter().map(|trustline| trustline.record.state.booked_at.get_date());
-    let end_date = if period.to.is_some() { last_date } else { booking_dates.fold(first_date, Date::max) };
-    accruals.write_transactions(last_time, end_date, false, output)
+    let export_dates = snapshot.trustlines.iter().map(|Trustline { id, record, .. }| {
+        closings.get_trustline(*id).get_export_date(record.state.head.entry_count, record.state.booked_at.get_date())
+    });
+    let end_date = if period.to.is_some() { last_date } else { export_dates.fold(first_date, Date::max) };
+    accruals.write_transactions(last_date, end_date, false, output)
 }
 
 /// The missing halves of set-offs. A period accrues them at its end, and the next one reverses that at its start.
 struct Accruals<'a> {
     snapshot: &'a Snapshot,
     names: &'a [String],
-    awaited: Vec<AwaitedSetOff>,
 }
 
 impl Accruals<'_> {
-    /// Returns the link, the lift id and the change of the balance of each edge that was awaited at `time`.
-    fn list_edges(&self, time: Time) -> Result<Vec<(LinkId, String, Amount)>, ReportError> {
+    /// Returns the rows of [`AWAITED_EDGES`]. They follow from the snapshot alone, and no later entry changes them.
+    fn list_edges(&self, end_date: Date) -> Result<Vec<(LinkId, String, Amount)>, ReportError> {
+        let open_edges = Vec::from_iter(self.snapshot.trustlines.iter().flat_map(|trustline| {
+            trustline.record.state.reservations.iter().map(|open| {
+                let direction = trustline.get_direction(open.debtor.get_opposite());
+                (trustline.link.0, open.reserve.lift_id.to_string(), direction as u8, open.reserve.amount.0)
+            })
+        }));
         let decode_edge = |row: &Row<'_>| Ok((LinkId(row.get(0)?), row.get(1)?, Amount(row.get(2)?)));
-        let mut edges = query_rows(&self.snapshot.connection, LATER_EDGES, [time.0], decode_edge)?;
-        for AwaitedSetOff { lift_id, edge, .. } in self.awaited.iter().filter(|set_off| set_off.settled_at <= time) {
-            // The ledger may be ahead of the snapshot.
-            let trustline = self.snapshot.trustlines.get(edge.committed.link.get_index());
-            if trustline.is_some_and(|found| edge.committed.settle_sequence <= found.record.state.head.entry_count)
-                && edge.link.get_index() < self.names.len()
-            {
-                let change = if edge.direction == lift::Direction::Upstream { edge.amount } else { -edge.amount };
-                edges.push((edge.link, lift_id.to_string(), change));
-            }
-        }
-        edges.sort();
-        Ok(edges)
+        let parameters = params![end_date.0, serde_json::to_string(&open_edges)?];
+        Ok(query_rows(&self.snapshot.connection, AWAITED_EDGES, parameters, decode_edge)?)
     }
 
     fn write_transactions(
         &self,
-        time: Time,
+        end_date: Date,
         date: Date,
         is_reversal: bool,
         output: &mut dyn Write,
     ) -> Result<(), ReportError> {
-        for (link, lift_id, change) in self.list_edges(time)? {
+        for (link, lift_id, change) in self.list_edges(end_date)? {
             let (trustline, name) = (&self.snapshot.trustlines[link.get_index()], &self.names[link.get_index()]);
             let (account, commodity) = (format_account(trustline, name), format_commodity(trustline));
             let (subject, change) = if is_reversal { ("Reversal of set-off", -change) } else { ("Set-off", change) };
@@ -154,7 +160,9 @@ impl TransactionKey {
     /// Returns the change of the trustline's balance and the escaped number in a row of [`POSTINGS`].
     fn read_posting(self, snapshot: &Snapshot, row: &Row<'_>) -> rusqlite::Result<(Amount, String)> {
         let number = match self.kind {
-            ItemKind::Lift => NoticeRow::read(&snapshot.connection, self.link, self.date)?.format_number(snapshot),
+            ItemKind::Lift => {
+                NoticeRow::read(&snapshot.connection, self.link, Date(row.get(4)?))?.format_number(snapshot)
+            }
             _ => escape_text(row.get_ref(6)?.as_str()?),
         };
         let amount = Amount(row.get(5)?);

@@ -1,5 +1,7 @@
 //! What the running node knows about a trustline and the ledger does not.
 
+use std::time::Duration;
+
 use jiff::Timestamp;
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::Party;
@@ -11,7 +13,7 @@ use sinbrook_protocol::node::{Duplicate, TrustlineView};
 pub struct LinkStatus {
     /// The peer is not connected, although the trustline is in use: it is not both closed and settled.
     pub is_offline: bool,
-    /// The trustline is in use, and its log may still be that of an old disk.
+    /// The log may still lack entries: the trustline is in use, or may have been reopened since the state of an old disk.
     pub is_stale: bool,
     /// The current connection has found both logs equal.
     pub is_synced: bool,
@@ -31,6 +33,10 @@ pub struct LinkStatus {
     pub is_restored: bool,
     /// The connected peer has another version of loop detection.
     pub has_other_version: bool,
+    /// By how much the connected peer's wall clock differs from this node's.
+    pub clock_difference: Duration,
+    /// Set-offs wait for the delay of invoices that a slow clock has backdated.
+    pub is_set_off_paused: bool,
     /// The open reservations, oldest first.
     pub reservations: Vec<ReservationStatus>,
     /// The number of bank transfers that need a decision.
@@ -56,15 +62,17 @@ pub struct Absence {
     pub cause: String,
 }
 
-impl From<TrustlineView<'_>> for LinkStatus {
-    fn from(view: TrustlineView<'_>) -> Self {
+impl LinkStatus {
+    /// Returns the part of the status that follows from `view` and `has_known_entries`.
+    pub fn from_view(view: TrustlineView<'_>, has_known_entries: bool) -> Self {
         let TrustlineView { is_connected, has_caught_up, pending_count, record, .. } = view;
         // A log that a side has not opened yet may be that of an empty disk.
         let was_opened = record.state.parties.0.iter().all(Party::has_opened);
         let is_in_use = !was_opened || record.state.is_open() || record.state.get_debt(view.side) != Amount::ZERO;
         Self {
             is_offline: !is_connected && (is_in_use || pending_count > 0),
-            is_stale: !has_caught_up && (is_in_use || is_connected),
+            is_stale: !has_caught_up && (is_in_use || is_connected || !has_known_entries),
+            has_known_entries,
             pending_count,
             is_synced: view.is_synced,
             violation: view.violation.map(Into::into),

@@ -6,6 +6,7 @@
 pub mod attention;
 pub mod awaited;
 pub mod cleared;
+pub mod closings;
 mod completeness;
 mod cursor;
 mod database;
@@ -32,7 +33,7 @@ pub mod statement;
 #[cfg(test)]
 pub(crate) mod tests;
 
-pub use completeness::check_completeness;
+pub use completeness::{Completeness, check_completeness};
 pub use cursor::{Cursor, Page};
 pub use database::Direction;
 pub(crate) use error::DeferredError;

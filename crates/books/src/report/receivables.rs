@@ -215,13 +215,14 @@ impl Receivables<'_> {
     /// `first_date`, because a lift or a credit of the peer cancelled them.
     pub(crate) fn list_refunds(self, link: LinkId, first_date: Date) -> Result<Vec<Refund>, ReportError> {
         let sql = "SELECT iif(item.direction = 0, item.number, source.number), allocations.amount,
-                          allocations.booked_at, 3 IN (item.kind, source.kind)
+                          allocations.booked_at, 3 IN (item.kind, source.kind), entry_id
                    FROM allocations CROSS JOIN items AS item ON item.id = item_id
                    CROSS JOIN items AS source ON source.id = source_id
                    WHERE entry_id BETWEEN ? AND ? AND allocations.booked_at >= ? AND item.kind > 0
                    AND item.direction != source.direction AND iif(item.direction = 0, item.kind, source.kind) < 3";
         let decode_row = |row: &Row<'_>| {
             let (amount, booked_at) = (Amount(row.get(1)?), Time(row.get(2)?));
+            let booked_at = if row.get(3)? { self.get_export_time(EntryId(row.get(4)?), booked_at) } else { booked_at };
             Ok(Refund { credit: row.get(0)?, amount, booked_at, is_set_off: row.get(3)? })
         };
         let ((first_id, last_id), first_time) =
@@ -238,20 +239,24 @@ impl Receivables<'_> {
         )
     }
 
+    /// Returns the time under which the accounting program gets the set-off of entry `id`.
+    fn get_export_time(self, id: EntryId, booked_at: Time) -> Time {
+        self.snapshot.get_link_trustline(id.get_link()).export_closings.get_export_time(id.get_sequence(), booked_at)
+    }
+
     /// Returns everything that has paid the invoices in the entries `sequences` of `link`, oldest first.
     pub(crate) fn list_reductions(self, link: LinkId, sequences: &[u64]) -> Result<Vec<Reduction>, ReportError> {
-        let sql = "SELECT invoice.number, allocations.amount, allocations.booked_at, source.kind, source.number
+        let sql =
+            "SELECT invoice.number, allocations.amount, allocations.booked_at, source.kind, source.number, entry_id
                    FROM allocations CROSS JOIN items AS invoice ON invoice.id = item_id
                    LEFT JOIN items AS source ON source.id = source_id AND source.kind IN (1, 2)
                    WHERE entry_id BETWEEN ? AND ? AND +item_id IN (SELECT value FROM json_each(?)) ORDER BY entry_id";
         let ids: Vec<_> = sequences.iter().map(|sequence| EntryId::new(link, *sequence).0).collect();
         let decode_row = |row: &Row<'_>| {
-            Ok(Reduction {
-                invoice: row.get(0)?,
-                amount: Amount(row.get(1)?),
-                booked_at: Time(row.get(2)?),
-                source: row.get::<_, Option<ItemKind>>(3)?.map(to_document_kind).zip(row.get(4)?),
-            })
+            let source = row.get::<_, Option<ItemKind>>(3)?.map(to_document_kind).zip(row.get(4)?);
+            let (entry_id, booked_at) = (EntryId(row.get(5)?), Time(row.get(2)?));
+            let booked_at = if source.is_none() { self.get_export_time(entry_id, booked_at) } else { booked_at };
+            Ok(Reduction { invoice: row.get(0)?, amount: Amount(row.get(1)?), booked_at, source })
         };
         let parameters =
             (ids.iter().min().unwrap_or(&i64::MAX), EntryId::get_range(Some(link)).1, serde_json::to_string(&ids)?);

@@ -9,6 +9,7 @@ use sinbrook_protocol::storage::{StoredEntry, TrustlineRecord};
 use sinbrook_protocol::{LinkId, PublicKey, TrustlineId};
 use utoipa::ToSchema;
 
+use super::closings::TrustlineClosings;
 use super::database::{Direction, EntryId};
 use super::{LedgerReader, ReportError, Search};
 
@@ -22,6 +23,7 @@ pub struct Trustline {
     pub(crate) side: Side,
     pub(crate) record: TrustlineRecord,
     pub(crate) account_code: Option<String>,
+    pub(super) export_closings: TrustlineClosings,
 }
 
 /// The other firm of a listed item.
@@ -57,6 +59,7 @@ impl Trustline {
             side: Side::from_keys(own_key, record.peer_key),
             record,
             account_code: None,
+            export_closings: TrustlineClosings::default(),
         }
     }
 

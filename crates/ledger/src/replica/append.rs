@@ -2,7 +2,7 @@
 //! entries that no user issues.
 
 use super::{Clocks, Replica, WINDOW_ENTRIES};
-use crate::{Effects, Entry, Operation, Origin, RULES_VERSION, Rejection, Side, Time};
+use crate::{DocumentKind, Effects, Entry, Operation, Origin, RULES_VERSION, Rejection, Side, Time};
 
 /// The most open reservations of one creditor that a peer with ledger version 2 accepts.
 const MAX_VERSION_2_RESERVATIONS: usize = 64;
@@ -40,14 +40,21 @@ impl Replica {
         if self.needs_upgrade() {
             self.append_due_entry(clocks, effects);
         }
-        let entry = self.build_entry(origin, operation, clocks);
+        self.update_set_off_pause(clocks, effects);
+        let is_invoice =
+            matches!(&operation, Operation::Document(document) if document.get_kind() == DocumentKind::Invoice);
+        let entry @ Entry { booked_at, .. } = self.build_entry(origin, operation, clocks);
         let debtor = entry.get_author().get_opposite();
         if matches!(entry.operation, Operation::Reserve(_))
             && (self.has_waiting_hold(debtor) || self.exceeds_peer_quota(debtor))
         {
             return Err(Rejection::Blocked);
         }
-        self.append_entry(entry, effects)
+        self.append_entry(entry, effects)?;
+        if is_invoice {
+            self.record_backdating(booked_at, clocks);
+        }
+        Ok(())
     }
 
     /// Returns whether the peer's release would reject a further reservation of the debt of `debtor`.

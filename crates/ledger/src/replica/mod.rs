@@ -7,6 +7,7 @@
 //! lacks, and declares the trustline synced. Nothing is appended before that.
 
 mod append;
+mod backdating;
 mod clock;
 mod defaults;
 mod documents;
@@ -28,6 +29,7 @@ use crate::{
     Amount, ConnectionId, Debts, Effects, LedgerEffect, LedgerMessage, LinkId, PublicKey, ReservationStage, Signature,
     StoredEntry, Time, TrustlineId, TrustlineRecord,
 };
+pub use backdating::BackdatedInvoices;
 pub use clock::ClockProof;
 use follower::Proposal;
 pub use keys::KeyPolicy;
@@ -65,6 +67,8 @@ pub struct Clocks {
     pub wall_time: Time,
     /// The booking time for a new entry.
     pub booking_time: Time,
+    /// The later of the two ends' wall clocks.
+    pub later_time: Time,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -100,6 +104,8 @@ pub struct Replica {
     pub has_conflict: bool,
     /// On this connection, the peer has said that it refuses this node's documents.
     pub is_blocked_by_peer: bool,
+    /// At the sequencer, one of the [`BackdatedInvoices`] is mature by its booking time, but not yet by the clocks.
+    pub is_set_off_paused: bool,
     /// The sequencer has found that the follower has an old disk since the trustline was last synced.
     is_follower_rolled_back: bool,
     connection: ConnectionId,
@@ -142,6 +148,7 @@ impl Replica {
             has_caught_up: false,
             has_conflict: false,
             is_blocked_by_peer: false,
+            is_set_off_paused: false,
             is_follower_rolled_back: false,
             connection: ConnectionId { link, generation: 0 },
             phase: Phase::Disconnected,

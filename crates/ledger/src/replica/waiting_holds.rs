@@ -52,9 +52,11 @@ impl Replica {
     }
 
     /// Returns whether a hold on the debt of `debtor` is on its way into the log. A new reservation would keep it
-    /// waiting, and lift the debt that it is meant for.
+    /// waiting, and lift the debt that it is meant for. A pause of set-offs counts as such a hold.
     pub(super) fn has_waiting_hold(&self, debtor: Side) -> bool {
-        self.has_own_hold(debtor) || (self.side == Side::Sequencer && self.hold_report.follower_holds[debtor])
+        self.is_set_off_paused
+            || self.has_own_hold(debtor)
+            || (self.side == Side::Sequencer && self.hold_report.follower_holds[debtor])
     }
 
     /// Returns whether a hold of this node is blocked or queued. The node must then keep the trustline out of clearing,

@@ -1,18 +1,14 @@
 //! Downloading a backup.
 
-use axum::body::Body;
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
-use futures_util::StreamExt;
-use tokio_util::io::ReaderStream;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use super::reports::send_file;
 use super::{ApiError, AppState};
 use crate::backup::create_temporary_backup;
-
-const CHUNK_BYTES: usize = 256 << 10;
 
 pub(super) fn build_router() -> OpenApiRouter<AppState> {
     OpenApiRouter::new().routes(routes!(download_backup))
@@ -35,15 +31,6 @@ async fn download_backup(State(state): State<AppState>) -> Result<impl IntoRespo
     let file = tokio::task::spawn_blocking(create_file).await.map_err(ApiError::internal)??;
     // This waits for a key replacement in progress and then fails, because the file may have the new secrets.
     contacts.run_exclusively(|_| Ok::<_, ApiError>(())).await?;
-    let byte_count = file.metadata().map_err(ApiError::internal)?.len();
-    let headers = [
-        (header::CONTENT_TYPE, "application/octet-stream".into()),
-        (header::CONTENT_LENGTH, byte_count.to_string()),
-        (header::CACHE_CONTROL, "no-store".into()),
-    ];
-    let chunks = ReaderStream::with_capacity(tokio::fs::File::from_std(file), CHUNK_BYTES);
-    let hold_permit = move |_: &_| {
-        let _permit = &permit;
-    };
-    Ok((headers, Body::from_stream(chunks.inspect(hold_permit))))
+    let headers = [(header::CONTENT_TYPE, "application/octet-stream"), (header::CACHE_CONTROL, "no-store")];
+    Ok((headers, send_file(file, permit).map_err(ApiError::internal)?))
 }

@@ -124,6 +124,7 @@ pub fn find_state(node: &Node, link: LinkId, now: Time) -> (ClearingState, Optio
         Some(PeerClearing::OtherVersion) => ClearingState::OtherVersion,
         Some(PeerClearing::Off) => ClearingState::PeerPaused,
         _ if node.has_delayed_hold(link) => ClearingState::HoldQueued,
+        _ if node.is_set_off_paused(link) => ClearingState::NotDue,
         _ if !ledger.reservations.is_empty() => ClearingState::InProgress,
         _ if ledger.get_debt(debtor) == Amount::ZERO => ClearingState::NoDebt,
         _ if ledger.get_debt(debtor) <= ledger.get_held_amount(debtor) => ClearingState::Held,

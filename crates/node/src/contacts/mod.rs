@@ -15,6 +15,7 @@ use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
 use sinbrook_books::import::{ConfirmedLayouts, ExportedTimes};
+use sinbrook_books::report::closings::Closings;
 use sinbrook_books::table::is_equal_ignoring_case;
 use sinbrook_protocol::ledger::SetOffTerms;
 use sinbrook_protocol::{Node, PublicKey, Time, TrustlineId};
@@ -45,6 +46,12 @@ pub struct Contacts {
     /// The times whose set-offs were exported for the accounting system, by trustline.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub export_times: BTreeMap<TrustlineId, ExportedTimes>,
+    /// The periods that exports for the accounting system have closed.
+    #[serde(default, skip_serializing_if = "Closings::is_empty")]
+    pub export_closings: Closings,
+    /// The periods that journals have closed.
+    #[serde(default, skip_serializing_if = "Closings::is_empty")]
+    pub journal_closings: Closings,
     /// The invitations that this firm made, by id.
     pub invitations: BTreeMap<String, IssuedInvitation>,
     /// The invitations that this firm accepted, and whose inviter's answer has yet to arrive, by the inviter's key.

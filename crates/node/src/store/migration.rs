@@ -13,7 +13,7 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use sinbrook_protocol::identity::LiftId;
 use sinbrook_protocol::ledger::{
-    Document, DocumentKey, DocumentKind, Head, Replay, Side, SignedHead, TrustlineRecordV2,
+    Document, DocumentKey, DocumentKind, Head, Replay, Side, SignedHead, TrustlineRecordV2, TrustlineRecordV3,
 };
 use sinbrook_protocol::lift::{LiftRecord, LiftRecordV1};
 use sinbrook_protocol::storage::{Refusal, StoredEntry, TrustlineRecord, Write};
@@ -79,7 +79,7 @@ pub(super) fn migrate_tables(connection: &Connection) -> Result<(), StoreError> 
     Ok(connection.pragma_update(None, "user_version", FORMAT_VERSION)?)
 }
 
-/// Applies the lift log `log_bytes` and converts the records of format 1 or 2, within the caller's transaction.
+/// Applies the lift log `log_bytes` and converts the records of an earlier format, within the caller's transaction.
 pub(super) fn migrate_records(
     connection: &Connection,
     format_version: i32,
@@ -90,6 +90,9 @@ pub(super) fn migrate_records(
         for (link, record) in migrate_lifts::<TrustlineRecordV1, LiftRecordV1>(connection, log_bytes)? {
             migrate_trustline(connection, link, record)?;
         }
+    } else if format_version == 3 {
+        let records = migrate_lifts::<TrustlineRecordV3, LiftRecord>(connection, log_bytes)?.into_iter();
+        apply_writes(connection, records.map(|(link, record)| Write::Trustline(link, Box::new(record.into()))))?;
     } else {
         let records = migrate_lifts::<TrustlineRecordV2, LiftRecord>(connection, log_bytes)?.into_iter();
         apply_writes(connection, records.map(|(link, record)| Write::Trustline(link, Box::new(record.into()))))?;

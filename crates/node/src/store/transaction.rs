@@ -36,8 +36,6 @@ pub(super) fn recover_database(
     run_transaction(connection, || {
         if format_version < FORMAT_VERSION {
             migrate_tables(connection)?;
-        }
-        if format_version < 3 {
             return migrate_records(connection, format_version, log_bytes);
         }
         let mut overlay = Overlay::new(read_salt(connection)?);

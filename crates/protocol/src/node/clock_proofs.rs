@@ -1,4 +1,6 @@
-//! When the two ends of a trustline exchange a [`ClockProof`].
+//! The clocks of the two ends of a trustline, and when they exchange a [`ClockProof`].
+
+use std::time::Duration;
 
 use sinbrook_ledger::{ClockProof, LinkId, Side, Time};
 
@@ -6,6 +8,18 @@ use super::Node;
 use crate::wire::Message;
 
 impl Node {
+    /// Returns by how much the wall clock of the peer of `link` differs from this node's, or zero without a connection.
+    pub fn get_clock_difference(&self, now: Time, link: LinkId) -> Duration {
+        let (own_time, peer_time) =
+            (now.shift(self.wall_clock_offset), self.links[link.get_index()].get_peer_wall_time(now));
+        peer_time.map_or(Duration::ZERO, |peer_time| (peer_time - own_time).max(own_time - peer_time))
+    }
+
+    /// Returns whether the set-offs of `link` wait for the delay of invoices that a slow clock has backdated.
+    pub fn is_set_off_paused(&self, link: LinkId) -> bool {
+        self.links[link.get_index()].replica.is_set_off_paused
+    }
+
     /// As the follower of `link`, sends a proof unless the connection has carried a recent one.
     pub(super) fn renew_clock_proof(&mut self, now: Time, link: LinkId) {
         let state = &mut self.links[link.get_index()];

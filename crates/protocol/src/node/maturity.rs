@@ -20,8 +20,10 @@ impl Node {
             self.maturity_timers.remove(&(time, link));
         }
         state.replica.report_waiting_holds(&mut self.effects);
-        let Some(due_time) = state.replica.get_due_time() else { return };
         let clocks = state.get_clocks(now, self.wall_clock_offset);
+        let pause_end =
+            state.replica.update_set_off_pause(clocks, &mut self.effects).map(|pause| clocks.booking_time + pause);
+        let Some(due_time) = pause_end.or(state.replica.get_due_time()) else { return };
         let delay = if due_time > clocks.booking_time {
             (due_time - clocks.booking_time).min(MAX_TIMER_DELAY)
         } else if !state.replica.is_due_entry_deferred() {

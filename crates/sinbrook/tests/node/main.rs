@@ -14,6 +14,7 @@ mod departures;
 mod disk_faults;
 mod documents;
 mod draining;
+mod exports;
 mod format;
 mod import;
 mod import_effects;

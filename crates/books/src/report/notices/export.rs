@@ -8,15 +8,18 @@ use std::io::Write;
 
 use jiff::civil;
 use serde::Deserialize;
-use sinbrook_protocol::{Amount, LinkId, Time};
+use sinbrook_protocol::ledger::{DocumentKey, DocumentKind};
+use sinbrook_protocol::{Amount, Date, Time};
 use utoipa::{IntoParams, ToSchema};
 
-use super::content::read_settled_claims;
-use super::{NoticeRow, get_first_provisional_date, visit_notice_rows};
+use super::content::{NoticeLine, read_settled_claims};
+use super::parts::visit_notice_parts;
+use super::{NoticeRow, get_first_provisional_date};
 use crate::calendar::to_civil_date;
-use crate::numbers::remove_year;
+use crate::numbers::{append_year, remove_year};
+use crate::report::closings::{Closings, ExportScope};
 use crate::report::database::{Direction, MovementKind};
-use crate::report::{LedgerReader, Period, ReportError, Snapshot, escape_formula};
+use crate::report::{LedgerReader, ReportError, Snapshot, Trustline, escape_formula};
 
 /// The longest account reference and nominal code of Sage 50.
 const SAGE_CODE_LENGTH: usize = 8;
@@ -42,7 +45,7 @@ pub enum AccountingLayout {
 }
 
 /// The layout and the accounts of an export.
-#[derive(Deserialize, IntoParams)]
+#[derive(Clone, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct ExportOptions {
     /// The accounting system that imports the file.
@@ -57,9 +60,9 @@ pub struct ExportOptions {
     payable_account: Option<String>,
     /// For `quickbooks`, what follows the vendor's name of a firm that is a customer too. The default is `(vendor)`.
     vendor_suffix: Option<String>,
-    /// Export today's notices too, although later set-offs will change them.
+    /// Export a period that has not ended, although later set-offs will be missing from it.
     #[serde(default)]
-    allow_provisional: bool,
+    pub allow_provisional: bool,
 }
 
 /// One movement on the clearing account.
@@ -76,60 +79,81 @@ struct Payment<'a> {
     amount: Amount,
 }
 
-/// Writes the notices of `link`, or of all trustlines, in `period`.
+/// Writes the set-offs whose export dates under `closings` are in `scope`.
 pub fn export_notices(
     snapshot: &Snapshot,
     ledger: &dyn LedgerReader,
-    link: Option<LinkId>,
-    period: Period,
+    closings: &Closings,
+    &ExportScope { link, period, now, .. }: &ExportScope,
     options: &ExportOptions,
-    now: Time,
     output: &mut dyn Write,
 ) -> Result<(), ReportError> {
     options.check_accounts()?;
-    visit_notice_rows(snapshot, link, period.get_dates(), |row| options.check_notice(snapshot, &row, now))?;
+    if period.to.is_some() {
+        options.check_date(period.get_dates()[1], now)?;
+    }
     let mut writer = csv::WriterBuilder::new().terminator(csv::Terminator::CRLF).from_writer(output);
     writer.write_record(options.layout.get_header().split(','))?;
     let customer_links =
         if options.layout == AccountingLayout::QuickBooks { list_customer_links(snapshot)? } else { HashSet::new() };
-    visit_notice_rows(snapshot, link, period.get_dates(), |row| {
+    visit_notice_parts(snapshot, closings, link, period, |date, row| {
+        options.check_date(date, now)?;
+        options.check_account_code(&snapshot.trustlines[row.link.get_index()])?;
         let is_customer = customer_links.contains(&row.link.0);
-        visit_payments(snapshot, ledger, &row, |payment| options.write_payment(payment, is_customer, &mut writer))
+        visit_payments(snapshot, ledger, date, &row, |payment| options.write_payment(payment, is_customer, &mut writer))
     })?;
     Ok(writer.flush()?)
 }
 
-/// Returns the trustlines on which this firm has issued a document.
+/// Returns the trustlines on which this firm has issued an invoice.
 fn list_customer_links(snapshot: &Snapshot) -> rusqlite::Result<HashSet<u32>> {
-    let sql = "SELECT DISTINCT id >> 40 FROM items WHERE direction = 0 AND kind < 3";
+    let sql = "SELECT DISTINCT id >> 40 FROM items WHERE direction = 0 AND kind = 0";
     snapshot.connection.prepare(sql)?.query_map([], |row| row.get(0))?.collect()
+}
+
+/// Returns the number of `line` as its issuer's accounting system has it. An import appends the year
+/// of issue to a number that another year has used. Any other suffix is a part of the number.
+fn find_original_number<'a>(
+    ledger: &dyn LedgerReader,
+    trustline: &Trustline,
+    direction: Direction,
+    line: &'a NoticeLine,
+) -> Result<&'a str, ReportError> {
+    let number = remove_year(&line.number);
+    let Some(year) = line.issue_date.map(civil::Date::year).filter(|&year| line.number == append_year(number, year))
+    else {
+        return Ok(&line.number);
+    };
+    let kind = if line.kind == MovementKind::Invoice { DocumentKind::Invoice } else { DocumentKind::CreditNote };
+    let key = DocumentKey { issuer: trustline.get_creditor_side(direction), kind, number: number.into() };
+    let first_date = trustline.find_document(ledger, &key)?.and_then(|record| record.document.get_date());
+    Ok(if first_date.is_some_and(|date| to_civil_date(date).year() != year) { number } else { &line.number })
 }
 
 fn visit_payments(
     snapshot: &Snapshot,
     ledger: &dyn LedgerReader,
+    date: Date,
     notice: &NoticeRow,
     mut visit: impl FnMut(&Payment) -> csv::Result<()>,
 ) -> Result<(), ReportError> {
-    let counterparty = &match &snapshot.trustlines[notice.link.get_index()].account_code {
+    let trustline = &snapshot.trustlines[notice.link.get_index()];
+    let counterparty = &match &trustline.account_code {
         Some(account_code) => account_code.clone(),
         None => snapshot.read_first_peer_name(ledger, notice.link)?,
     };
-    let (date, notice_number) = (to_civil_date(notice.date), &notice.format_number(snapshot));
+    let (date, notice_number) = (to_civil_date(date), &notice.format_number(snapshot));
     let directions = [Direction::Receivable, Direction::Payable];
     for (claims, claim_direction) in read_settled_claims(snapshot, notice)?.iter().zip(directions) {
         let lines = claims.documents.iter().map(|line| {
-            let document_number = remove_year(&line.number);
             // A refund belongs to the account that had the credit.
-            let is_refund = line.kind != MovementKind::Invoice;
-            (
-                if is_refund { claim_direction.get_opposite() } else { claim_direction },
-                document_number,
-                line.amounts.applied,
-            )
+            let direction =
+                if line.kind == MovementKind::Invoice { claim_direction } else { claim_direction.get_opposite() };
+            Ok((direction, find_original_number(ledger, trustline, direction, line)?, line.amounts.applied))
         });
+        let lines = lines.collect::<Result<Vec<_>, ReportError>>()?;
         let on_account = (claims.unapplied != Amount::ZERO).then_some((claim_direction, "", claims.unapplied));
-        for (direction, document_number, amount) in lines.chain(on_account) {
+        for (direction, document_number, amount) in lines.into_iter().chain(on_account) {
             let amount = if claim_direction == Direction::Receivable { amount } else { -amount };
             visit(&Payment { date, notice_number, counterparty, direction, document_number, amount })?;
         }
@@ -161,16 +185,20 @@ impl ExportOptions {
         Ok(())
     }
 
-    fn check_notice(&self, snapshot: &Snapshot, notice: &NoticeRow, now: Time) -> Result<(), ReportError> {
-        let trustline = &snapshot.trustlines[notice.link.get_index()];
+    fn check_account_code(&self, trustline: &Trustline) -> Result<(), ReportError> {
         if self.lacks_sage_code(&trustline.account_code) {
             return Err(ReportError::Invalid(format!(
                 "the Sage layout needs an account_code of up to {SAGE_CODE_LENGTH} characters for {:?}",
                 trustline.get_peer_name()
             )));
         }
-        if notice.date >= get_first_provisional_date(now) && !self.allow_provisional {
-            return Err(ReportError::NotFinal(to_civil_date(notice.date)));
+        Ok(())
+    }
+
+    fn check_date(&self, date: Date, now: Time) -> Result<(), ReportError> {
+        let open_date = get_first_provisional_date(now);
+        if date >= open_date && !self.allow_provisional {
+            return Err(ReportError::NotFinal(to_civil_date(open_date)));
         }
         Ok(())
     }
@@ -217,11 +245,21 @@ impl ExportOptions {
             }
             AccountingLayout::Sage => {
                 let kind = get_sage_type(payment.direction, is_received);
-                let (date, details) = (&format_date("%d/%m/%Y"), &format!("{document:.SAGE_DETAILS_LENGTH$}"));
+                let (date, details) = (&format_date("%d/%m/%Y"), &shorten_sage_details(document));
                 let cells = [kind, counterparty, clearing_account, "0", date, notice, details, magnitude];
                 writer.write_record(cells.into_iter().chain([SAGE_TAX_CODE, "0.00"]))
             }
         }
+    }
+}
+
+/// Omits the middle of a long `number`. Its start alone could be the number of another invoice.
+fn shorten_sage_details(number: &str) -> String {
+    const HEAD_LENGTH: usize = (SAGE_DETAILS_LENGTH - "...".len()) / 2;
+    const TAIL_LENGTH: usize = SAGE_DETAILS_LENGTH - "...".len() - HEAD_LENGTH;
+    match number.chars().count() {
+        ..=SAGE_DETAILS_LENGTH => number.into(),
+        length => format!("{number:.HEAD_LENGTH$}...{}", String::from_iter(number.chars().skip(length - TAIL_LENGTH))),
     }
 }
 

@@ -5,6 +5,7 @@
 mod content;
 mod export;
 mod list;
+mod parts;
 
 use std::time::Duration;
 
@@ -23,6 +24,7 @@ use crate::sql::{query_row, query_rows};
 const FINALITY_DELAY: Duration = Duration::from_mins(10);
 
 /// A row of the table `notices`.
+#[derive(Clone, Copy)]
 pub(super) struct NoticeRow {
     pub link: LinkId,
     pub date: Date,

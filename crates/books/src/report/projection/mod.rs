@@ -2,6 +2,7 @@
 
 mod allocation;
 mod item_buffer;
+mod old_feed;
 
 use std::cmp::Ordering;
 use std::collections::BTreeSet;
@@ -11,10 +12,12 @@ use std::sync::{Mutex, PoisonError};
 use std::{fs, io};
 
 use rusqlite::{Connection, ErrorCode, OpenFlags, params};
-use sinbrook_protocol::ledger::{DocumentKey, Head, Operation, Side, TrustlineState};
+use sinbrook_protocol::ledger::{DocumentKey, Head, Operation, Outcome, Settle, Side, TrustlineState};
 use sinbrook_protocol::{Digest, LinkId, PublicKey, wire};
+use sinbrook_sqlite::checksums::{lacks_checksums, open_checked_database};
 
 pub(super) use self::allocation::BookedLog;
+use self::old_feed::OldFeed;
 use super::database::{EntryId, FORMAT_VERSION, TABLES};
 use super::{LedgerReader, ReportError, Snapshot, Trustline};
 use crate::row_store::{TABLE as ROW_TABLE, decode_column};
@@ -57,7 +60,7 @@ impl Projection {
         let (trustlines, is_complete) = (self.read_trustlines(ledger, links)?, links.is_none());
         // After an error the connection is dropped, which rolls its transaction back.
         *writer = Some(match self.apply_new_entries(writer.take(), ledger, &trustlines, is_complete) {
-            Err(error) if needs_rebuild(&error) => {
+            Err(error) if error.needs_rebuild() || is_contradiction(&error) => {
                 tracing::warn!("rebuilding the books: {error}");
                 self.remove_files()?;
                 self.apply_new_entries(None, ledger, &trustlines, is_complete)?
@@ -65,7 +68,7 @@ impl Projection {
             result => result?,
         });
         let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_NO_MUTEX;
-        let connection = Connection::open_with_flags(self.get_path(""), flags)?;
+        let connection = open_checked_database(&self.get_path(""), flags)?;
         // The first read fixes the snapshot, so it must happen under the lock.
         connection.execute_batch("BEGIN")?;
         read_version(&connection)?;
@@ -74,11 +77,17 @@ impl Projection {
 
     /// Deletes the books if `error` shows that they are damaged, so that the next read rebuilds them.
     pub fn discard_if_damaged(&self, error: &ReportError) {
-        if needs_rebuild(error) {
+        if error.needs_rebuild() {
+            tracing::warn!("rebuilding the books: {error}");
             let mut writer = self.writer.lock().unwrap_or_else(PoisonError::into_inner);
             *writer = None;
             self.remove_files().unwrap_or_else(|error| tracing::error!("cannot delete the damaged books: {error}"));
         }
+    }
+
+    /// Makes every earlier `catch_up` survive a power loss. SQLite has synced what is no longer in the WAL.
+    pub fn sync_commits(&self) -> io::Result<()> {
+        fs::File::open(self.get_path("-wal"))?.sync_data()
     }
 
     fn read_trustlines(
@@ -106,21 +115,38 @@ impl Projection {
         })
     }
 
+    /// Replaces books of an earlier version, but keeps their feed, so that its cursors stay valid.
     fn open_writer(&self) -> Result<Connection, ReportError> {
         // SQLite gives its auxiliary files the permissions of the database.
         create_books(&self.data_directory)?;
-        let connection = Connection::open(self.get_path(""))?;
+        let has_checksums = !lacks_checksums(&self.get_path(""))?;
+        let connection = if has_checksums { self.connect_writer()? } else { Connection::open(self.get_path(""))? };
+        let old_feed = match read_version(&connection)? {
+            FORMAT_VERSION if has_checksums => {
+                // This reads every page, so damage from before the start fails no later query.
+                connection.query_row("SELECT count(*) FROM dbstat", [], |_| Ok(()))?;
+                return Ok(connection);
+            }
+            0 => OldFeed::default(),
+            1..FORMAT_VERSION => OldFeed::read(&connection)?,
+            _ => return Err(ReportError::Diverged),
+        };
+        drop(connection);
+        self.remove_files()?;
+        create_books(&self.data_directory)?;
+        let connection = self.connect_writer()?;
+        create_tables(&connection)?;
+        old_feed.write_rows(&connection)?;
+        Ok(connection)
+    }
+
+    fn connect_writer(&self) -> rusqlite::Result<Connection> {
+        let connection = open_checked_database(&self.get_path(""), OpenFlags::default())?;
         // With NORMAL a commit does not sync. A power loss may undo the last ones, but cannot corrupt the file.
         connection.execute_batch(
             "PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL; PRAGMA journal_size_limit = 4194304;
              PRAGMA cache_size = -32768;",
         )?;
-        match read_version(&connection)? {
-            0 => create_tables(&connection)?,
-            FORMAT_VERSION => {}
-            1..FORMAT_VERSION => reset_derived_tables(&connection)?,
-            _ => return Err(ReportError::Diverged),
-        }
         Ok(connection)
     }
 
@@ -169,26 +195,15 @@ pub(super) fn create_tables(connection: &Connection) -> rusqlite::Result<()> {
     connection.execute_batch(&format!("BEGIN; {TABLES} {ROW_TABLE} PRAGMA user_version = {FORMAT_VERSION}; COMMIT"))
 }
 
-/// Empties books of an earlier version, except for the feed and its heads, so that the feed's cursors stay valid.
-fn reset_derived_tables(connection: &Connection) -> rusqlite::Result<()> {
-    let sql = "SELECT name FROM sqlite_schema WHERE type = 'table' AND name NOT IN ('changes', 'heads')";
-    for table in query_rows(connection, sql, [], |row| row.get::<_, String>(0))? {
-        connection.execute_batch(&format!("DROP TABLE {table}"))?;
-    }
-    create_tables(connection)
-}
-
 fn read_version(connection: &Connection) -> rusqlite::Result<i32> {
     connection.pragma_query_value(None, "user_version", |row| row.get(0))
 }
 
-fn needs_rebuild(error: &ReportError) -> bool {
-    match error {
-        ReportError::Database(error) => {
-            matches!(error.sqlite_error_code(), Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase))
-        }
-        error => matches!(error, ReportError::Diverged | ReportError::Rejected(_)),
-    }
+/// Returns whether `error`, of applying valid entries, shows that the tables contradict each other. Each page can be
+/// intact even so, if a write was lost or the WAL was cut short.
+fn is_contradiction(error: &ReportError) -> bool {
+    let ReportError::Database(error) = error else { return false };
+    matches!(error.sqlite_error_code(), None | Some(ErrorCode::ConstraintViolation | ErrorCode::Unknown))
 }
 
 /// Returns the head up to which the feed covers each of `trustlines`, which are all of the ledger's if `is_complete`.
@@ -237,7 +252,15 @@ fn apply_trustline(
             Operation::Document(document) if *key == document.get_key(stored.entry.get_author()) => Ok(None),
             _ => ledger.find_document(link, key),
         };
-        log.book_entry(&stored.entry, &find_document)?;
+        let reservation = log.book_entry(&stored.entry, &find_document)?.reservation;
+        if let Operation::Settle(Settle { lift_id, outcome: Outcome::Aborted, .. }) = &stored.entry.operation
+            && let Some(reservation) = reservation
+        {
+            let (id, amount) = (EntryId::new(link, stored.sequence), reservation.reserve.amount);
+            let direction = trustline.get_direction(reservation.debtor.get_opposite());
+            let row = params![id.0, stored.entry.booked_at.0, direction, lift_id.to_string(), amount.0];
+            execute_statement(connection, "INSERT INTO aborted_edges VALUES (?, ?, ?, ?, ?)", row)?;
+        }
         match stored.sequence.cmp(&feed_head.entry_count) {
             _ if log.state.head.hash != stored.hash => Err(ReportError::Diverged),
             Ordering::Equal if feed_head.hash != stored.hash => Err(ReportError::Diverged),

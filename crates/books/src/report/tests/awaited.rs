@@ -11,7 +11,8 @@ use super::fixture::*;
 use super::memory_ledger::MemoryLedger;
 use crate::report::attention::{AttentionFilter, list_attention};
 use crate::report::awaited::list_awaited_set_offs;
-use crate::report::{LedgerReader, LinkStatus, Trustline};
+use crate::report::journal::write_journal;
+use crate::report::{Absence, LedgerReader, LinkStatus, Period, Trustline};
 
 fn describe_attention(network: &Network, ledger: &MemoryLedger, status: LinkStatus) -> Vec<String> {
     let own_key = network.firms[0].identity.get_public_key();
@@ -65,6 +66,34 @@ fn set_offs_balance_in_the_journal_of_every_period() {
     }
 }
 
+/// Returns the sum of the postings of `journal` whose account starts with `assets:` and `account`.
+pub(super) fn sum_postings(journal: &str, account: &str) -> Amount {
+    let postings = journal.lines().filter(|line| line.starts_with(&format!("    assets:{account}")));
+    postings.map(|line| line.split_once(" EUR").unwrap().0.rsplit(' ').next().unwrap().parse::<Amount>().unwrap()).sum()
+}
+
+#[test]
+fn journal_accrues_an_edge_that_settles_after_its_snapshot() {
+    let mut network = create_half_settled_network();
+    let (snapshot, mut output) = (network.read_books(0).1, Vec::new());
+    network.append_entry(0, 2, build_settle(1, true)).unwrap();
+    write_journal(&snapshot, &network.build_ledger(0), &Default::default(), Period::default(), &mut output).unwrap();
+    assert_eq!(sum_postings(&String::from_utf8(output).unwrap(), "set-offs"), Amount::ZERO);
+}
+
+#[test]
+fn next_journal_reverses_the_accrual_of_an_aborted_edge() {
+    let mut network = create_half_settled_network();
+    network.advance_days(2);
+    let first_journal = network.write_journal(build_period(1, 1));
+    network.append_entry(0, 2, build_settle(1, false)).unwrap();
+    let journals = [(1, 1), (2, 2), (3, 3), (4, 4)].map(|(from, to)| network.write_journal(build_period(from, to)));
+    assert_eq!(journals[0], first_journal);
+    assert_eq!(journals.each_ref().map(|journal| sum_postings(journal, "set-offs").0), [0, 0, -3_000, 0]);
+    assert!(first_journal.contains("! Set-off awaiting Bakery"), "{first_journal}");
+    assert_eq!(sum_postings(&journals.concat(), "trustlines:Bakery"), network.get_debt(2, 0));
+}
+
 #[test]
 fn upgrade_problems_need_attention() {
     let mut network = Network::new(&["Mill", "Bakery"]);
@@ -80,10 +109,22 @@ fn upgrade_problems_need_attention() {
 }
 
 #[test]
+fn write_off_hides_no_open_transfer_and_no_damage_of_the_log() {
+    let network = Network::new(&["Mill", "Bakery"]);
+    let absent = LinkStatus { is_written_off: true, is_offline: true, ..LinkStatus::default() };
+    let absence = Some(Absence { since: jiff::Timestamp::UNIX_EPOCH, cause: "it is off".into() });
+    let status = LinkStatus { open_transfer_count: 1, has_log_conflict: true, lost_entry_count: 1, absence, ..absent };
+    let expected = ["log_conflict Bakery null", "lost_entries Bakery null", "open_transfer Bakery null"];
+    assert_eq!(describe_attention(&network, &network.build_ledger(0), status), expected);
+}
+
+#[test]
 fn wrong_clocks_need_attention() {
     let mut network = Network::new(&["Mill", "Bakery"]);
     let ledger = network.build_ledger(0);
     let status = LinkStatus { is_synced: true, violation: Some("backdated".into()), ..LinkStatus::default() };
+    assert_eq!(describe_attention(&network, &ledger, status), ["wrong_clock Bakery null"]);
+    let status = LinkStatus { clock_difference: Duration::from_hours(25), ..LinkStatus::default() };
     assert_eq!(describe_attention(&network, &ledger, status), ["wrong_clock Bakery null"]);
     network.advance_days(-2);
     assert_eq!(describe_attention(&network, &ledger, LinkStatus::default()), ["wrong_clock Bakery null"]);

@@ -2,6 +2,8 @@
 
 mod allocation;
 mod awaited;
+mod closings;
+mod damage;
 mod exports;
 pub(crate) mod fixture;
 #[cfg(feature = "hledger-tests")]
@@ -10,3 +12,4 @@ mod journal;
 mod lists;
 mod memory_ledger;
 mod notices;
+mod references;

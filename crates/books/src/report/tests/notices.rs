@@ -4,6 +4,7 @@ use jiff::civil::date;
 use serde_json::Value;
 use sinbrook_protocol::ledger::{DocumentBody, Setting};
 
+use super::closings::build_scope;
 use super::exports::{NAMES, create_network};
 use super::fixture::*;
 use crate::report::notices::{export_notices, list_notices};
@@ -32,10 +33,11 @@ fn describe_notices(network: &Network, period: Period) -> Vec<String> {
 
 /// Returns the rows of the first firm's export. Only its first trustline has an account code, and notice numbers are
 /// shortened to `A-1` on that trustline and to `B-1` on the second.
-fn export_rows(network: &Network, query: &str) -> Result<Vec<String>, ReportError> {
+pub(super) fn export_rows(network: &Network, query: &str) -> Result<Vec<String>, ReportError> {
     let ((ledger, mut snapshot), mut output) = (network.read_books(0), Vec::new());
     snapshot.trustlines[0].account_code = Some("BAK01".into());
-    export_notices(&snapshot, &ledger, None, parse_query(query), &parse_query(query), network.now, &mut output)?;
+    let scope = build_scope(network, query);
+    export_notices(&snapshot, &ledger, &Default::default(), &scope, &parse_query(query), &mut output)?;
     let format_prefix = |peer| format!("SO-{:.12}", network.get_trustline_id(peer).to_string());
     let text = String::from_utf8(output).unwrap().replace(&format_prefix(1), "A").replace(&format_prefix(2), "B");
     Ok(text.lines().map(Into::into).collect())
@@ -185,7 +187,10 @@ fn an_absent_peer_blocks_only_periods_that_may_lack_entries() {
     // Today is the 3rd, and the last entry with the farm is of the 2nd.
     let check_days = |status: LinkStatus| {
         let statuses = [LinkStatus::default(), status];
-        [1, 2, 3].map(|day| check_completeness(&snapshot, &statuses, None, build_period(1, day), network.now).ok())
+        [1, 2, 3].map(|day| {
+            let result = check_completeness(&snapshot, &statuses, None, build_period(1, day), network.now);
+            result.refusal.is_none().then_some(result.stale_count)
+        })
     };
     assert_eq!(check_days(absent.clone()), [Some(0), None, None]);
     assert_eq!(check_days(LinkStatus { has_known_entries: true, ..absent.clone() }), [Some(0), Some(1), None]);

@@ -43,7 +43,16 @@ async fn list_changes(
 ) -> Result<Json<FeedPage>, ApiError> {
     let (limit, [entry_page, refusal_page]) = (page.get_limit()?, page.split_cursor(CURSOR_SEPARATOR));
     let cursor = refusal_page.parse_cursor()?;
-    let Json(mut entries) = read_page(state.clone(), entry_page, None, feed::list_changes).await?;
+    let books = state.books.clone();
+    let Json(mut entries) = read_page(state.clone(), entry_page, None, move |snapshot, ledger, cursor, limit| {
+        let page = feed::list_changes(snapshot, ledger, cursor, limit)?;
+        // After a power loss the books would apply unsynced entries in another order, which expires a cursor.
+        if page.next_cursor != cursor.unwrap_or_default().to_string() {
+            books.sync_commits()?;
+        }
+        Ok(page)
+    })
+    .await?;
     let mut refusals = state.read_ledger(move |ledger| read_refusals(ledger, cursor, limit + 1)).await?;
     entries.page.has_more |= refusals.len() > limit;
     refusals.truncate(limit);

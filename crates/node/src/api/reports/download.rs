@@ -1,29 +1,30 @@
-//! Streams an export as a named file.
+//! Writes an export, and sends it as a named file.
 
-use std::io::{self, BufWriter, Write};
+use std::fs::File;
+use std::io::{BufWriter, IntoInnerError, Write};
+use std::sync::PoisonError;
+use std::time::SystemTime;
 
-use axum::body::Body;
 use axum::http::{HeaderName, header};
 use axum::response::{IntoResponse, Response};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Deserialize;
-use sinbrook_books::report::{Period, ReportError, Snapshot, check_completeness};
-use sinbrook_protocol::{LinkId, TrustlineId};
-use tokio::sync::{mpsc, oneshot};
+use sinbrook_books::report::closings::{Closings, ExportScope};
+use sinbrook_books::report::{Completeness, LinkStatus, Period, ReportError, Snapshot, check_completeness};
+use sinbrook_protocol::TrustlineId;
+use tokio::runtime::Handle;
+use tokio::sync::oneshot;
 use utoipa::IntoParams;
 
 use super::read_link_statuses;
+use super::spool::{CHUNK_BYTES, SpoolWriter, send_file};
 use crate::api::{ApiError, AppState};
 use crate::calendar::read_wall_clock;
+use crate::contacts::Contacts;
 use crate::store::Reader;
 
 /// The response header with the number of trustlines whose peer has not confirmed that an export is complete.
 pub const STALE_COUNT_HEADER: &str = "sinbrook-stale-trustline-count";
-
-const CHUNK_BYTES: usize = 64 << 10;
-
-/// The number of chunks by which an export may be ahead of its client.
-const QUEUED_CHUNK_COUNT: usize = 4;
 
 /// A statement has only inline styles, so a browser may refuse everything else.
 const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; style-src 'unsafe-inline'";
@@ -52,6 +53,26 @@ pub(super) struct Download {
     pub stale: StaleQuery,
 }
 
+/// Files of consecutive periods that must have each entry once.
+pub(super) struct Series {
+    pub select_closings: fn(&mut Contacts) -> &mut Closings,
+    /// The file is one of the series, and not only a view of it.
+    pub is_closing: bool,
+    /// See [`ExportScope::is_preview`].
+    pub is_preview: bool,
+}
+
+/// What an export reads.
+pub(super) struct ExportInput<'a> {
+    pub snapshot: &'a Snapshot,
+    pub ledger: &'a Reader,
+    pub scope: &'a ExportScope<'a>,
+    /// Those of its series.
+    pub closings: &'a Closings,
+}
+
+type Headers = [(HeaderName, String); 4];
+
 /// A file name's extension and its media type.
 pub(super) struct FileType(&'static str, &'static str);
 
@@ -62,62 +83,73 @@ impl FileType {
     pub const JOURNAL: Self = Self("journal", "text/plain; charset=utf-8");
 }
 
-/// Passes what is written to the response, and blocks while the client is behind.
-struct ChunkWriter(mpsc::Sender<Result<Vec<u8>, ReportError>>);
-
-impl Write for ChunkWriter {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.0.blocking_send(Ok(bytes.into())).map_err(|_| io::ErrorKind::BrokenPipe)?;
-        Ok(bytes.len())
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
-    }
-}
-
 impl Download {
-    /// Runs `export` on a blocking thread. An error before the first chunk is an error response. A later one aborts the
-    /// connection, so that the client cannot take a part for the whole.
-    pub async fn stream_export(
+    /// Runs `export` to its end before it responds. So every error is an error response, and a slow client holds no
+    /// snapshot of the books.
+    pub async fn send_export(
         self,
         state: AppState,
-        export: impl FnOnce(&Snapshot, &Reader, Option<LinkId>, &mut dyn Write) -> Result<(), ReportError> + Send + 'static,
+        series: Option<Series>,
+        export: impl Fn(&ExportInput, &mut dyn Write) -> Result<(), ReportError> + Send + 'static,
     ) -> Result<Response, ApiError> {
         self.period.validate()?;
         let permit = state.limits.admit_download().await?;
-        let statuses = if self.stale.allow_stale { Vec::new() } else { read_link_statuses(&state).await };
+        let statuses = read_link_statuses(&state).await;
         state.engine.flush().await;
-        let ((sender, mut chunks), (header_sender, headers)) = (mpsc::channel(QUEUED_CHUNK_COUNT), oneshot::channel());
+        let (sender, receiver) = oneshot::channel();
         tokio::task::spawn_blocking(move || {
-            let _permit = permit;
-            let mut output = BufWriter::with_capacity(CHUNK_BYTES, ChunkWriter(sender));
-            let result = Reader::open(&state.data_directory).map_err(ReportError::from).and_then(|ledger| {
-                state.books.run_query(&ledger, |snapshot| {
-                    let link = snapshot.find_link(self.trustline_id)?;
-                    let stale_count = check_completeness(snapshot, &statuses, link, self.period, read_wall_clock())?;
-                    let firm = match link.map(|link| snapshot.trustlines[link.get_index()].get_peer_reference()) {
-                        Some(peer) => format!("{} {}", peer.account_code.unwrap_or_default(), peer.peer_name),
-                        None => "all firms".into(),
-                    };
-                    header_sender.send(self.build_headers(&firm, stale_count)).ok();
-                    export(snapshot, &ledger, link, &mut output)?;
-                    Ok(output.flush()?)
-                })
-            });
-            if let Err(error) = result {
-                output.into_parts().0.0.blocking_send(Err(error)).ok();
-            }
+            let result = self.write_export(&state, series, &statuses, &sender, export);
+            sender.send(result.map(|(headers, file)| (headers, file, permit))).ok();
         });
-        let mut first_chunk = chunks.recv().await.transpose()?;
-        let body = futures_util::stream::poll_fn(move |context| match first_chunk.take() {
-            Some(chunk) => Some(Ok(chunk)).into(),
-            None => chunks.poll_recv(context),
-        });
-        Ok((headers.await.map_err(ApiError::internal)?, Body::from_stream(body)).into_response())
+        let (headers, file, permit) = receiver.await.map_err(ApiError::internal)??;
+        Ok((headers, send_file(file, permit).map_err(ApiError::internal)?).into_response())
     }
 
-    fn build_headers(&self, firm: &str, stale_count: usize) -> [(HeaderName, String); 4] {
+    fn write_export<T>(
+        &self,
+        state: &AppState,
+        series: Option<Series>,
+        statuses: &[LinkStatus],
+        result_sender: &oneshot::Sender<T>,
+        export: impl Fn(&ExportInput, &mut dyn Write) -> Result<(), ReportError>,
+    ) -> Result<(Headers, File), ApiError> {
+        let _guard = series.as_ref().map(|_| state.books.closing_lock.lock().unwrap_or_else(PoisonError::into_inner));
+        // The snapshot follows this reading, so it has all that was saved by then.
+        let (ledger, period, now) = (&Reader::open(&state.data_directory)?, self.period, read_wall_clock());
+        let is_recovering = state.links.recovery_end.is_some_and(|end| SystemTime::now() < end);
+        let is_preview = series.as_ref().is_some_and(|series| series.is_preview);
+        let (headers, file, closings) = state.books.run_query(ledger, |snapshot| {
+            let link = snapshot.find_link(self.trustline_id)?;
+            let Completeness { stale_count, ref outdated_links, refusal } =
+                check_completeness(snapshot, statuses, link, period, now);
+            refusal.filter(|_| !self.stale.allow_stale).map_or(Ok(()), Err)?;
+            let scope = &ExportScope { link, period, outdated_links, is_recovering, is_preview, now };
+            let mut closings = Closings::default();
+            if let Some(series) = &series {
+                closings = std::mem::take((series.select_closings)(&mut Contacts::clone(&state.contacts.get())));
+                closings.close_period(snapshot, ledger, scope)?;
+            }
+            let spool = SpoolWriter::create(&state.data_directory, result_sender)?;
+            let mut output = BufWriter::with_capacity(CHUNK_BYTES, spool);
+            export(&ExportInput { snapshot, ledger, scope, closings: &closings }, &mut output)?;
+            let firm = match link.map(|link| snapshot.trustlines[link.get_index()].get_peer_reference()) {
+                Some(peer) => format!("{} {}", peer.account_code.unwrap_or_default(), peer.peer_name),
+                None => "all firms".into(),
+            };
+            let file = output.into_inner().map_err(IntoInnerError::into_error)?.file;
+            Ok((self.build_headers(&firm, stale_count), file, closings))
+        })?;
+        if let Some(series) = series.filter(|series| series.is_closing) {
+            let save_closings = move |contacts: &mut Contacts| {
+                *(series.select_closings)(contacts) = closings;
+                Ok::<_, ApiError>(())
+            };
+            Handle::current().block_on(state.contacts.update(save_closings))?;
+        }
+        Ok((headers, file))
+    }
+
+    fn build_headers(&self, firm: &str, stale_count: usize) -> Headers {
         let FileType(extension, content_type) = self.file_type;
         // The peer chose its name, so only letters and digits of it are kept.
         let text = format!("{} {firm:.MAX_FIRM_LENGTH$} {}", self.title, self.period);

@@ -1,4 +1,4 @@
-//! The routes that stream a file.
+//! The routes that return a file.
 
 use std::io::Write;
 
@@ -11,20 +11,19 @@ use sinbrook_books::report::cleared::{Interval, list_cleared};
 use sinbrook_books::report::journal::write_journal;
 use sinbrook_books::report::notices::{self, ExportOptions, get_first_provisional_date};
 use sinbrook_books::report::statement::{Evidence, Format, Statement, StatementFile, StatementKind, StatementScope};
-use sinbrook_books::report::{Period, ReportError, Snapshot};
+use sinbrook_books::report::{Period, ReportError};
 use sinbrook_protocol::{Signer, TrustlineId};
 use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::download::{Download, FileType, StaleQuery};
+use super::download::{Download, ExportInput, FileType, Series, StaleQuery};
 use crate::api::auth::{Access, find_access};
 use crate::api::{ApiError, AppState, ErrorBody, Query};
 use crate::calendar::{read_wall_clock, to_timestamp};
 use crate::config::ConfigError;
 use crate::contacts::Contacts;
 use crate::signed_total::{FirmTotal, SignedTotal};
-use crate::store::Reader;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -88,19 +87,25 @@ async fn get_counterparty_statement(request: StatementRequest) -> Result<Respons
 }
 
 /// Get a period as an hledger journal
+///
+/// A `GET` with `to` closes the period: an entry of it that arrives later is in the next period's journal.
 #[utoipa::path(get, path = "/v1/journal", tag = "books", params(Period, StaleQuery), responses(
     (status = 200, body = String, content_type = "text/plain"),
     (status = 503, description = "A trustline has not caught up since the restart", body = ErrorBody)))]
 async fn get_journal(
     State(state): State<AppState>,
+    method: Method,
     Query(period): Query<Period>,
     Query(stale): Query<StaleQuery>,
 ) -> Result<Response, ApiError> {
     let download =
         Download { title: "Journal".into(), file_type: FileType::JOURNAL, trustline_id: None, period, stale };
-    download
-        .stream_export(state, move |snapshot, ledger, _, output| write_journal(snapshot, ledger, period, output))
-        .await
+    let is_closing = method == Method::GET && period.to.is_some();
+    let series = Series { select_closings: |contacts| &mut contacts.journal_closings, is_closing, is_preview: false };
+    let write_file = move |input: &ExportInput, output: &mut dyn Write| {
+        write_journal(input.snapshot, input.ledger, input.closings, period, output)
+    };
+    download.send_export(state, Some(series), write_file).await
 }
 
 /// Get the debt that this firm cleared in a period, signed and without counterparties
@@ -114,10 +119,11 @@ async fn get_signed_total(
 ) -> Result<Response, ApiError> {
     let (name, currency, identity) = (state.config.name.clone(), state.config.currency.clone(), state.identity.clone());
     Download { title: format!("{name:.45} cleared with"), file_type: FileType::JSON, trustline_id: None, period, stale }
-        .stream_export(state, move |snapshot, _, _, output| {
-            let cleared = list_cleared(snapshot, Interval::Month, period, None, 0)?.cleared;
+        .send_export(state, None, move |input, output| {
+            let cleared = list_cleared(input.snapshot, Interval::Month, period, None, 0)?.cleared;
             let (public_key, signed_at) = (identity.get_signing_key(), to_timestamp(read_wall_clock()));
-            let total = FirmTotal { name, public_key, currency, period, cleared, signed_at };
+            let total =
+                FirmTotal { name: name.clone(), public_key, currency: currency.clone(), period, cleared, signed_at };
             Ok(writeln!(output, "{}", serde_json::to_string_pretty(&total.sign_total(&identity))?)?)
         })
         .await
@@ -125,11 +131,12 @@ async fn get_signed_total(
 
 /// Get the notices of a period as payments against a clearing account, for an accounting system
 ///
-/// After a `GET` with the full token, imports expect the accounting system to have these set-offs.
+/// A `GET` closes the period: a set-off of it that arrives later is in the next period's export.
+/// After one with the full token, imports expect the accounting system to have these set-offs.
 #[utoipa::path(get, path = "/v1/notices/export", tag = "books",
     params(ExportOptions, TrustlineQuery, Period, StaleQuery), responses(
     (status = 200, body = String, content_type = "text/csv"),
-    (status = 409, description = "The period has a notice whose day has not ended", body = ErrorBody),
+    (status = 409, description = "The period has not ended", body = ErrorBody),
     (status = 503, description = "A trustline has not caught up since the restart", body = ErrorBody)))]
 async fn export_notices(
     State(state): State<AppState>,
@@ -145,8 +152,12 @@ async fn export_notices(
     // An auditor's copy, or a request without a body, does not reach the accounting system.
     let is_recorded = method == Method::GET && matches!(find_access(&state.config, &headers), Some(Access::Full));
     let (contacts, runtime, now) = (state.contacts.clone(), tokio::runtime::Handle::current(), read_wall_clock());
-    let write_export = move |snapshot: &Snapshot, ledger: &Reader, link, output: &mut dyn Write| {
-        notices::export_notices(snapshot, ledger, link, period, &options, read_wall_clock(), output)?;
+    let (is_closing, is_preview) = (method == Method::GET, options.allow_provisional);
+    let series = Series { select_closings: |contacts| &mut contacts.export_closings, is_closing, is_preview };
+    let write_export = move |&ExportInput { snapshot, ledger, scope, closings }: &ExportInput,
+                             output: &mut dyn Write| {
+        notices::export_notices(snapshot, ledger, closings, scope, &options, output)?;
+        output.flush()?;
         let ids = snapshot.trustlines.iter().map(|trustline| trustline.get_peer_reference().trustline_id);
         let ids: Vec<_> = ids.filter(|id| is_recorded && trustline_id.is_none_or(|selected| selected == *id)).collect();
         let (first_time, last_time) = period.get_bounds();
@@ -159,7 +170,7 @@ async fn export_notices(
         };
         runtime.block_on(contacts.update(record_period)).map_err(|error: ConfigError| ReportError::Ledger(error.into()))
     };
-    download.stream_export(state, write_export).await
+    download.send_export(state, Some(series), write_export).await
 }
 
 async fn stream_statement(
@@ -174,8 +185,8 @@ async fn stream_statement(
     let (profile, identity) = (state.config.get_profile(), state.identity.clone());
     let provisional_from = Some(get_first_provisional_date(read_wall_clock()));
     Download { title: kind.get_title().into(), file_type, trustline_id: query.trustline_id, period, stale }
-        .stream_export(state, move |snapshot, ledger, link, output| {
-            let scope = StatementScope { kind, link, period, provisional_from };
+        .send_export(state, None, move |&ExportInput { snapshot, ledger, scope, .. }, output| {
+            let scope = StatementScope { kind, link: scope.link, period, provisional_from };
             let statement =
                 Statement::prepare(snapshot, &profile, scope, |link| snapshot.read_firm_history(ledger, link))?;
             let evidence = has_evidence.then(|| Evidence::collect(&statement, ledger, &identity)).transpose()?;

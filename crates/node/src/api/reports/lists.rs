@@ -46,16 +46,16 @@ pub(super) async fn read_page<T: Send + 'static>(
     state: AppState,
     page: PageQuery,
     trustline_id: Option<TrustlineId>,
-    list: impl FnOnce(&Snapshot, &dyn LedgerReader, Option<Cursor>, usize) -> Result<T, ReportError> + Send + 'static,
+    list: impl Fn(&Snapshot, &dyn LedgerReader, Option<Cursor>, usize) -> Result<T, ReportError> + Send + 'static,
 ) -> Result<Json<CheckedPage<T>>, ApiError> {
     let (cursor, limit) = (page.parse_cursor()?, page.get_limit()?);
-    let contacts = state.contacts.get();
+    let (books, contacts) = (state.books.clone(), state.contacts.get());
     let count_stale_trustlines = move |node: &Node| {
         let views = node.iter_links().map(|link| node.get_trustline(link));
         let covered = views.filter(|view| !view.has_caught_up && trustline_id.is_none_or(|id| id == view.id));
         covered
             .filter(|view| !contacts.write_offs.contains_key(&view.id))
-            .map(LinkStatus::from)
+            .map(|view| LinkStatus::from_view(view, books.entry_counts.has_known_entries(&view)))
             .filter(|status| status.is_stale)
             .count()
     };

@@ -4,6 +4,7 @@ mod changes;
 mod download;
 mod exports;
 mod lists;
+mod spool;
 
 use axum::http::StatusCode;
 pub use download::STALE_COUNT_HEADER;
@@ -11,6 +12,7 @@ pub(super) use lists::read_attention;
 use sinbrook_books::report::{Absence, LinkStatus, ReportError};
 use sinbrook_protocol::Node;
 use sinbrook_protocol::node::PeerClearing;
+pub(super) use spool::send_file;
 use utoipa_axum::router::OpenApiRouter;
 
 use crate::api::transfers::count_open_transfers;
@@ -24,24 +26,25 @@ pub(crate) fn build_router() -> OpenApiRouter<AppState> {
 async fn read_link_statuses(state: &AppState) -> Vec<LinkStatus> {
     let (books, contacts, peers) = (state.books.clone(), state.contacts.get(), state.peers.clone());
     let transfer_counts = count_open_transfers(state).await;
+    let now = state.engine.read_time();
     let read_status = move |node: &Node, link| {
         let view = node.get_trustline(link);
         let connection = (!view.is_connected).then(|| peers.get_connection(view.record.peer_key));
         LinkStatus {
             absence: connection
                 .map(|status| Absence { since: status.since, cause: status.message.unwrap_or_default() }),
-            has_known_entries: books.entry_counts.has_known_entries(&view),
             lost_entry_count: books.entry_counts.count_lost_entries(&view),
             only_relay: peers.find_only_relay(view.record.peer_key),
             block_note: contacts.find_block(&view).and_then(|block| block.note.clone()),
             is_written_off: contacts.write_offs.contains_key(&view.id),
             is_restored: contacts.unconfirmed_restore.is_some(),
             has_other_version: node.get_peer_clearing(link) == Some(PeerClearing::OtherVersion),
+            clock_difference: node.get_clock_difference(now, link),
+            is_set_off_paused: node.is_set_off_paused(link),
             open_transfer_count: transfer_counts.get(&view.id).copied().unwrap_or(0),
-            ..view.into()
+            ..LinkStatus::from_view(view, books.entry_counts.has_known_entries(&view))
         }
     };
-    let now = state.engine.read_time();
     let read_statuses = move |node: &Node| {
         let mut statuses: Vec<_> = node.iter_links().map(|link| read_status(node, link)).collect();
         for reservation in node.list_reservations(now) {

@@ -1,0 +1,164 @@
+//! Entries that arrive after their day was exported. Firm 0 sells to firm 1 and buys from firm 2.
+
+use sinbrook_protocol::{Amount, LinkId};
+
+use super::awaited::sum_postings;
+use super::exports::NAMES;
+use super::fixture::*;
+use crate::calendar::to_civil_date;
+use crate::report::ReportError;
+use crate::report::closings::{Closings, ExportScope};
+use crate::report::journal::write_journal;
+use crate::report::notices::export_notices;
+use crate::report::receivables::Receivables;
+
+pub(super) fn build_scope(network: &Network, query: &str) -> ExportScope<'static> {
+    let (period, is_preview) = (parse_query(query), query.contains("allow_provisional"));
+    ExportScope { link: None, period, outdated_links: &[], is_recovering: false, is_preview, now: network.now }
+}
+
+/// Closes `scope`, and returns `date amount number` for each exported payment, and the journal.
+fn export_scope(network: &Network, closings: &mut Closings, scope: &ExportScope) -> (Vec<String>, String) {
+    let ((ledger, snapshot), mut rows, mut journal) = (network.read_books(0), Vec::new(), Vec::new());
+    closings.close_period(&snapshot, &ledger, scope).unwrap();
+    let options = parse_query("layout=xero&allow_provisional=true");
+    export_notices(&snapshot, &ledger, closings, scope, &options, &mut rows).unwrap();
+    write_journal(&snapshot, &ledger, closings, scope.period, &mut journal).unwrap();
+    let describe_row = |row: &str| {
+        let cells: Vec<_> = row.split(',').collect();
+        format!("{} {} {}", &cells[0][8..], cells[1], cells[4])
+    };
+    (String::from_utf8(rows).unwrap().lines().skip(1).map(describe_row).collect(), String::from_utf8(journal).unwrap())
+}
+
+/// Exports the days from `first_day` to `last_day` of January while the exporter's clock shows noon of `today`.
+fn export_days(
+    network: &Network,
+    closings: &mut Closings,
+    [first_day, last_day, today]: [i8; 3],
+) -> (Vec<String>, String) {
+    let now = build_period(today, today).get_bounds().0 + std::time::Duration::from_hours(12);
+    let scope = ExportScope { period: build_period(first_day, last_day), now, ..build_scope(network, "") };
+    export_scope(network, closings, &scope)
+}
+
+fn create_network() -> Network {
+    let mut network = Network::new(&NAMES);
+    network.issue_document(0, 1, "S1", build_invoice(100, 10));
+    network.issue_document(2, 0, "F1", build_invoice(100, 10));
+    network
+}
+
+#[test]
+fn late_entries_are_in_the_next_period_and_no_other() {
+    let (mut network, closings) = (create_network(), &mut Closings::default());
+    network.append_entry(2, 0, build_reserve(1, 30)).unwrap();
+    network.append_lift(0, 1, 1, 30);
+    let first = export_days(&network, closings, [1, 2, 3]);
+    assert_eq!(first.0, ["01 30.00 S1"]);
+
+    // These entries still have the booking date of the 1st.
+    network.append_entry(2, 0, build_settle(1, true)).unwrap();
+    network.issue_document(1, 0, "B1", build_invoice(25, 10));
+    let second = export_days(&network, closings, [3, 3, 4]);
+    assert_eq!(second.0, ["03 25.00 S1", "03 -25.00 B1", "03 -30.00 F1"]);
+    network.issue_document(1, 0, "B2", build_invoice(5, 10));
+    network.advance_days(4);
+    [(0, 1), (2, 0)].into_iter().for_each(|(creditor, debtor)| network.append_lift(creditor, debtor, 2, 7));
+    let third = export_days(&network, closings, [4, 5, 6]);
+    assert_eq!(third.0, ["04 5.00 S1", "04 -5.00 B2", "05 7.00 S1", "05 -7.00 F1"]);
+
+    let repeats = [[1, 2, 7], [3, 3, 7], [4, 5, 7]].map(|days| export_days(&network, closings, days));
+    assert_eq!(repeats, [first, second, third]);
+    let journals = repeats.map(|(_, journal)| journal);
+    assert_eq!(journals.each_ref().map(|journal| sum_postings(journal, "set-offs")), [Amount::ZERO; 3]);
+    let balances = ["trustlines:Bakery", "trustlines:Farm"].map(|account| sum_postings(&journals.concat(), account));
+    assert_eq!(balances, [network.get_debt(1, 0), network.get_debt(2, 0)]);
+}
+
+#[test]
+fn import_sees_a_late_set_off_under_its_export_date() {
+    let (mut network, closings) = (create_network(), &mut Closings::default());
+    network.append_lift(0, 1, 1, 30);
+    export_days(&network, closings, [1, 2, 3]);
+    network.append_lift(0, 1, 2, 5);
+    let (ledger, mut snapshot) = network.read_books(0);
+    snapshot.set_export_closings(closings);
+    let reductions = Receivables { snapshot: &snapshot, ledger: &ledger }.list_reductions(LinkId(0), &[3]).unwrap();
+    let days = Vec::from_iter(reductions.iter().map(|reduction| to_civil_date(reduction.booked_at.get_date()).day()));
+    assert_eq!(days, [1, 3]);
+}
+
+#[test]
+fn backdated_entries_of_a_new_trustline_are_in_the_next_period() {
+    let closings = &mut Closings::default();
+    export_days(&Network::new(&NAMES[..1]), closings, [1, 2, 3]);
+    let mut network = create_network();
+    network.append_lift(0, 1, 1, 30);
+    assert_eq!(export_days(&network, closings, [3, 3, 4]).0, ["03 30.00 S1"]);
+}
+
+#[test]
+fn later_entries_of_an_unfinished_day_are_in_its_repeat_or_in_the_next_period() {
+    for is_repeated in [false, true] {
+        let (mut network, closings) = (create_network(), &mut Closings::default());
+        export_days(&network, closings, [1, 1, 1]);
+        network.append_lift(0, 1, 1, 30);
+        if is_repeated {
+            assert_eq!(export_days(&network, closings, [1, 1, 2]).0, ["01 30.00 S1"]);
+        }
+        let next_rows = export_days(&network, closings, [2, 2, 3]).0;
+        let rows = [export_days(&network, closings, [1, 1, 3]).0, next_rows].concat();
+        assert_eq!(rows, [if is_repeated { "01 30.00 S1" } else { "02 30.00 S1" }]);
+    }
+}
+
+#[test]
+fn clock_that_was_ahead_does_not_close_the_following_periods() {
+    let (mut network, closings) = (create_network(), &mut Closings::default());
+    export_days(&network, closings, [1, 30, 31]);
+    network.append_lift(0, 1, 1, 30);
+    assert_eq!(export_days(&network, closings, [1, 1, 2]).0, ["01 30.00 S1"]);
+}
+
+#[test]
+fn export_of_an_old_ledger_closes_nothing() {
+    let (mut network, closings) = (create_network(), &mut Closings::default());
+    let now = network.now + std::time::Duration::from_hours(48);
+    let scope = ExportScope { outdated_links: &[LinkId(0)], now, ..build_scope(&network, "to=2027-01-01") };
+    export_scope(&network, closings, &scope);
+    network.append_lift(0, 1, 1, 30);
+    assert_eq!(export_days(&network, closings, [1, 1, 3]).0, ["01 30.00 S1"]);
+}
+
+#[test]
+fn closings_do_not_accumulate() {
+    let (mut network, closings) = (create_network(), &mut Closings::default());
+    let mut sizes = Vec::new();
+    for day in 1..=6 {
+        export_days(&network, closings, [day, day, day + 1]);
+        network.advance_days(1);
+        network.append_lift(0, 1, day as u8, 1);
+        sizes.push(serde_json::to_string(closings).unwrap().matches("entry_count").count());
+    }
+    assert_eq!(sizes, [3; 6]);
+}
+
+#[test]
+fn period_that_has_not_ended_is_refused_also_without_a_notice() {
+    let mut network = create_network();
+    network.advance_days(1);
+    let export_until = |day| super::notices::export_rows(&network, &format!("layout=xero&to=2027-01-{day:02}"));
+    // The day of the network has just begun, so the day before it is not final either.
+    assert!([1, 2, 31].map(export_until).iter().all(|result| matches!(result, Err(ReportError::NotFinal(_)))));
+}
+
+#[test]
+#[should_panic(expected = "bug 701")]
+fn late_entry_is_exported_after_a_restore_that_loses_the_closing() {
+    let (mut network, mut backup) = (create_network(), Closings::default());
+    let first_rows = export_days(&network, &mut backup.clone(), [1, 1, 2]).0;
+    network.append_lift(0, 1, 1, 30);
+    let rows = [first_rows, export_days(&network, &mut backup, [2, 2, 3]).0].concat();
+    assert!(rows.len() == 1, "bug 701: the exports have {rows:?}");
+}

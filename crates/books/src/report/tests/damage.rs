@@ -1,0 +1,87 @@
+//! Books whose file is damaged, or of an earlier release.
+
+use std::fs;
+use std::path::PathBuf;
+
+use rusqlite::Connection;
+use serde_json::{Value, json};
+use sinbrook_protocol::Signer;
+
+use super::exports::{NAMES, create_network};
+use super::fixture::*;
+use crate::report::feed::list_changes;
+use crate::report::lists::list_invoices;
+use crate::report::{Period, Projection};
+
+const PAGE_BYTES: usize = 4096;
+
+/// Closes the books of the first firm, and returns their path.
+fn close_books(network: &mut Network) -> PathBuf {
+    let firm = &mut network.firms[0];
+    firm.projection = Projection::new(firm.directory.path(), firm.identity.get_public_key());
+    firm.directory.path().join("ledger.sqlite-books")
+}
+
+/// Returns the invoices and the feed of the first firm. Like a node, it repeats a query once after damage.
+fn read_lists(network: &Network) -> Value {
+    let run_query = || {
+        let (ledger, snapshot) = network.read_books(0);
+        let invoices = list_invoices(&snapshot, &Default::default(), &Default::default(), None, 1_000);
+        let result = invoices.and_then(|page| Ok(json!([page, list_changes(&snapshot, &ledger, None, 1_000)?])));
+        result.inspect_err(|error| network.firms[0].projection.discard_if_damaged(error))
+    };
+    run_query().or_else(|_| run_query()).unwrap()
+}
+
+#[test]
+fn damage_of_any_page_changes_no_answer() {
+    let mut network = create_network(NAMES, "S1");
+    let expected = read_lists(&network);
+    let path = close_books(&mut network);
+    let intact_bytes = fs::read(&path).unwrap();
+    let corruptions: [fn(&mut Vec<u8>, usize); 4] = [
+        |bytes, end| bytes[end - 12] ^= 0x20,
+        |bytes, end| bytes[end - 512..end].fill(0),
+        |bytes, end| bytes.copy_within(PAGE_BYTES..2 * PAGE_BYTES, end - PAGE_BYTES),
+        |bytes, end| bytes.truncate(end - 100),
+    ];
+    for page_end in (PAGE_BYTES..=intact_bytes.len()).step_by(PAGE_BYTES) {
+        for (index, corrupt_bytes) in corruptions.iter().enumerate() {
+            let mut bytes = intact_bytes.clone();
+            corrupt_bytes(&mut bytes, page_end);
+            fs::write(close_books(&mut network), bytes).unwrap();
+            assert_eq!(read_lists(&network), expected, "corruption {index} before offset {page_end}");
+        }
+    }
+}
+
+#[test]
+fn books_that_another_program_has_changed_are_rebuilt() {
+    let mut network = create_network(NAMES, "S1");
+    let expected = network.write_journal(Period::default());
+    let sql = "UPDATE items SET amount = amount + 1; UPDATE heads SET entry_count = entry_count - 1";
+    Connection::open(close_books(&mut network)).unwrap().execute_batch(sql).unwrap();
+    assert_eq!(network.write_journal(Period::default()), expected);
+}
+
+#[test]
+fn feed_cursor_survives_a_restart_and_an_upgrade_from_books_without_checksums() {
+    let mut network = Network::new(&NAMES);
+    for (index, peer) in [2, 1, 2].into_iter().enumerate() {
+        network.issue_document(0, peer, &format!("S{index}"), build_invoice(1, 10));
+        network.read_books(0);
+    }
+    let expected = read_lists(&network);
+    let path = close_books(&mut network);
+    assert_eq!(read_lists(&network), expected);
+
+    let old_path = close_books(&mut network).with_extension("old");
+    let old_books = Connection::open(&old_path).unwrap();
+    old_books.execute("ATTACH ? AS books", [path.to_str().unwrap()]).unwrap();
+    let sql = "CREATE TABLE heads AS SELECT * FROM books.heads; CREATE TABLE changes AS SELECT * FROM books.changes;
+               CREATE TABLE items (id); DETACH books; PRAGMA user_version = 7; PRAGMA journal_mode = WAL";
+    old_books.execute_batch(sql).unwrap();
+    drop(old_books);
+    fs::rename(old_path, path).unwrap();
+    assert_eq!(read_lists(&network), expected);
+}

@@ -1,0 +1,89 @@
+//! Keeps a slow clock from shortening the delay of set-offs.
+//!
+//! The delay counts from an invoice's booking time, which follows the slower clock of the two ends. Once that clock is
+//! corrected, the log's rule would mature the invoice early. So the sequencer records how far such invoices were
+//! behind the later clock, and allows no set-off on the trustline while one of them is mature only by that error.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Clocks, Replica};
+use crate::{Effects, LedgerEffect, Time};
+
+/// Clocks that differ by up to this count as equal.
+const MAX_IGNORED_LAG: Duration = Duration::from_mins(15);
+/// The oldest records are merged beyond this number, which can only lengthen a pause.
+const MAX_RECORD_COUNT: usize = 16;
+
+/// Invoices that were booked while one end's clock was behind the other's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BackdatedInvoices {
+    /// The booking time of the first one.
+    first_booked_at: Time,
+    /// The later clock at the last one.
+    last_issued_at: Time,
+    /// The most that a booking time was behind that clock.
+    lag: Duration,
+}
+
+impl BackdatedInvoices {
+    fn merge_later(&mut self, later: Self) {
+        (self.last_issued_at, self.lag) = (self.last_issued_at.max(later.last_issued_at), self.lag.max(later.lag));
+    }
+}
+
+impl Replica {
+    fn get_delay(&self) -> Duration {
+        Duration::from_hours(self.get_latest_state().get_set_off_terms().delay_hours.into())
+    }
+
+    /// Records an invoice that the sequencer has appended at `booked_at`, if that is behind a clock.
+    pub(super) fn record_backdating(&mut self, booked_at: Time, clocks: Clocks) {
+        let lag = clocks.later_time - booked_at;
+        if lag <= MAX_IGNORED_LAG || self.get_delay().is_zero() {
+            return;
+        }
+        let invoice = BackdatedInvoices { first_booked_at: booked_at, last_issued_at: clocks.later_time, lag };
+        let records = &mut self.record.backdated_invoices;
+        match records.last_mut() {
+            Some(last) if booked_at <= last.last_issued_at && lag + MAX_IGNORED_LAG >= last.lag => {
+                last.merge_later(invoice)
+            }
+            _ => records.push(invoice),
+        }
+        if records.len() > MAX_RECORD_COUNT {
+            let second = records.remove(1);
+            records[0].merge_later(second);
+        }
+        self.is_dirty = true;
+    }
+
+    /// Starts or ends the pause of set-offs, and returns how long it still lasts.
+    pub fn update_set_off_pause(&mut self, clocks: Clocks, effects: &mut dyn Effects) -> Option<Duration> {
+        if self.record.backdated_invoices.is_empty() || !self.is_synced() {
+            return None;
+        }
+        let (delay, booking_time) = (self.get_delay(), clocks.booking_time.max(self.get_latest_state().booked_at));
+        let (mut records, mut pause) = (self.record.backdated_invoices.clone(), None);
+        records.retain_mut(|record| {
+            // While the lag lasts, booking times advance at the right rate.
+            if (clocks.later_time - booking_time) + MAX_IGNORED_LAG >= record.lag {
+                return booking_time < record.last_issued_at + delay;
+            }
+            // The later clock may have been the wrong one.
+            record.last_issued_at = record.last_issued_at.min(clocks.later_time);
+            let remaining_time = (record.last_issued_at + delay) - clocks.later_time;
+            if !remaining_time.is_zero() && booking_time >= record.first_booked_at + delay {
+                pause = pause.max(Some(remaining_time));
+            }
+            !remaining_time.is_zero()
+        });
+        self.is_dirty |= records != self.record.backdated_invoices;
+        self.record.backdated_invoices = records;
+        if std::mem::replace(&mut self.is_set_off_paused, pause.is_some()) != pause.is_some() {
+            effects.emit(LedgerEffect::HoldsChanged(self.connection.link));
+        }
+        pause
+    }
+}

@@ -1,0 +1,61 @@
+//! The unnamed file in the data directory that holds a download until its client has read it.
+
+use std::fs::File;
+use std::io::{self, Seek, Write};
+use std::path::Path;
+
+use axum::body::Body;
+use axum::http::header;
+use axum::response::{IntoResponse, Response};
+use futures_util::StreamExt;
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
+use tokio_util::io::ReaderStream;
+
+pub(super) const CHUNK_BYTES: usize = 256 << 10;
+
+/// A download of more than one chunk leaves this much of the disk to the ledger, whose failed write stops the node.
+const MIN_FREE_BYTES: u64 = 64 << 20;
+
+/// Writes such a file, until the request is dropped or the disk is nearly full.
+pub(super) struct SpoolWriter<'a, T> {
+    pub file: File,
+    byte_count: usize,
+    result_sender: &'a oneshot::Sender<T>,
+}
+
+impl<'a, T> SpoolWriter<'a, T> {
+    /// The request holds the receiver of `result_sender`.
+    pub fn create(data_directory: &Path, result_sender: &'a oneshot::Sender<T>) -> io::Result<Self> {
+        Ok(Self { file: tempfile::tempfile_in(data_directory)?, byte_count: 0, result_sender })
+    }
+}
+
+impl<T> Write for SpoolWriter<'_, T> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if self.result_sender.is_closed() {
+            return Err(io::ErrorKind::BrokenPipe.into());
+        }
+        let disk = rustix::fs::fstatvfs(&self.file)?;
+        if self.byte_count >= CHUNK_BYTES && disk.f_bavail.saturating_mul(disk.f_frsize) < MIN_FREE_BYTES {
+            let message = format!("the data directory has under {MIN_FREE_BYTES} free bytes; choose a shorter period");
+            return Err(io::Error::new(io::ErrorKind::StorageFull, message));
+        }
+        self.file.write(bytes).inspect(|byte_count| self.byte_count += byte_count)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// Returns a response with all of `file`, which holds `permit` until it ends. `Content-Length` lets a client detect a
+/// broken connection with any version of HTTP.
+pub(in crate::api) fn send_file(mut file: File, permit: OwnedSemaphorePermit) -> io::Result<Response> {
+    file.rewind()?;
+    let headers = [(header::CONTENT_LENGTH, file.metadata()?.len().to_string())];
+    let chunks = ReaderStream::with_capacity(tokio::fs::File::from_std(file), CHUNK_BYTES);
+    let hold_permit = move |_: &_| {
+        let _permit = &permit;
+    };
+    Ok((headers, Body::from_stream(chunks.inspect(hold_permit))).into_response())
+}

@@ -1,0 +1,127 @@
+//! Exports of running nodes that are restored, damaged or read slowly.
+
+use std::fs;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpStream;
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use sinbrook_protocol::TrustlineId;
+
+use crate::books::get_stdout;
+use crate::support::{TestNode, get_error, launch_pair, wait_for_agreement, wait_until};
+
+/// Sends an HTTP/1.0 request for `target`, and returns the response's header in lower case, and its unread body.
+fn start_download(node: &TestNode, target: &str) -> (String, BufReader<TcpStream>) {
+    let mut stream = TcpStream::connect(node.config.api_address).unwrap();
+    write!(stream, "GET {target} HTTP/1.0\r\nAuthorization: Bearer {}\r\n\r\n", node.config.api_token).unwrap();
+    let (mut reader, mut header) = (BufReader::new(stream), String::new());
+    while !header.ends_with("\r\n\r\n") {
+        assert_ne!(reader.read_line(&mut header).unwrap(), 0, "{header}");
+    }
+    (header.to_lowercase(), reader)
+}
+
+/// Posts `batch_count` thousands of invoices with long numbers.
+fn post_batches(node: &TestNode, trustline: TrustlineId, batch_count: usize) {
+    for batch in 0..batch_count {
+        let build_invoice =
+            |index| json!({"trustline_id": trustline, "number": format!("{batch}-{index:0190}"), "amount": "1"});
+        let items = Vec::from_iter((0..1_000).map(build_invoice));
+        node.client.post::<Value>("/v1/invoices/batch", &json!({"items": items})).unwrap();
+    }
+}
+
+#[test]
+fn entry_after_the_journal_of_its_day_is_in_the_next_journal_after_a_restart() {
+    let ([mut node, peer], trustline) = launch_pair();
+    let today = jiff::Timestamp::now().to_zoned_datetime(jiff::tz::TimeZone::UTC).date();
+    get_stdout(node.build_command(&["journal", "--to", &today.to_string()]));
+    node.stop(Signal::KILL);
+    node.start();
+    node.post_invoice(trustline, "INV-1", "10").unwrap();
+    wait_for_agreement(&node, &peer, trustline);
+    let journal = get_stdout(node.build_command(&["journal", "--from", &today.tomorrow().unwrap().to_string()]));
+    assert!(journal.contains("10.00 EUR  ; INV-1"), "{journal}");
+}
+
+#[test]
+fn trustline_that_the_backup_has_closed_is_stale_after_the_restore() {
+    let ([mut node, mut peer], _) = launch_pair();
+    node.run_json(&["close", &peer.config.name]);
+    let backup_path = node.data_directory.with_extension("backup");
+    get_stdout(node.build_command(&["backup", backup_path.to_str().unwrap()]));
+    peer.stop(Signal::TERM);
+    node.stop(Signal::TERM);
+    node.start();
+    assert!(start_download(&node, "/v1/journal").0.contains("sinbrook-stale-trustline-count: 0\r"));
+
+    node.stop(Signal::TERM);
+    fs::remove_dir_all(&node.data_directory).unwrap();
+    get_stdout(node.build_command(&["restore", backup_path.to_str().unwrap()]));
+    node.start();
+    assert_eq!(get_error(node.client.get::<Value>("/v1/journal", &[])), (503, "catching_up".into()));
+    assert_eq!(node.run_json(&["invoices"])["stale_trustline_count"], 1);
+    assert!(start_download(&node, "/v1/journal?allow_stale=true").0.contains("sinbrook-stale-trustline-count: 1\r"));
+}
+
+#[test]
+fn entry_counts_follow_a_ledger_without_books() {
+    let ([mut node, peer], trustline) = launch_pair();
+    node.stop(Signal::TERM);
+    for suffix in ["", "-wal", "-shm"] {
+        fs::remove_file(node.data_directory.join(format!("ledger.sqlite-books{suffix}"))).ok();
+    }
+    node.start();
+    node.post_invoice(trustline, "INV-1", "10").unwrap();
+    let expected = json!({trustline.to_string(): wait_for_agreement(&node, &peer, trustline).len()}).to_string();
+    let read_counts = || fs::read_to_string(node.data_directory.join("entry-counts.json")).unwrap();
+    wait_until("the invoice is counted", || read_counts() == expected);
+}
+
+#[test]
+fn first_answer_from_damaged_books_is_right() {
+    let ([mut node, peer], trustline) = launch_pair();
+    // The books must exceed their WAL, so that the first invoices are in the main file.
+    post_batches(&node, trustline, 12);
+    wait_for_agreement(&node, &peer, trustline);
+    node.run_json(&["invoices"]);
+    node.post_invoice(trustline, "last", "1").unwrap();
+    wait_for_agreement(&node, &peer, trustline);
+    let expected_lines = get_stdout(node.build_command(&["journal"])).lines().count();
+    node.stop(Signal::TERM);
+    let path = node.data_directory.join("ledger.sqlite-books");
+    let (mut bytes, number) = (fs::read(&path).unwrap(), format!("0-{:0190}", 500));
+    let offsets = Vec::from_iter((0..bytes.len()).filter(|&offset| bytes[offset..].starts_with(number.as_bytes())));
+    assert!(!offsets.is_empty());
+    offsets.into_iter().for_each(|offset| bytes[offset] = b'x');
+    fs::write(path, bytes).unwrap();
+    node.start();
+    wait_for_agreement(&node, &peer, trustline);
+    let journal = get_stdout(node.build_command(&["journal"]));
+    assert_eq!((journal.contains(&number), journal.lines().count()), (true, expected_lines));
+}
+
+#[test]
+fn unread_download_has_its_length_and_holds_no_snapshot() {
+    let ([node, peer], trustline) = launch_pair();
+    // The statement must exceed the socket buffers.
+    post_batches(&node, trustline, 12);
+    wait_for_agreement(&node, &peer, trustline);
+    let (header, mut body) = start_download(&node, &format!("/v1/statements/counterparty?trustline_id={trustline}"));
+    let descriptors = fs::read_dir(format!("/proc/{}/fd", node.get_pid().as_raw_nonzero())).unwrap();
+    let paths = descriptors.filter_map(|descriptor| fs::read_link(descriptor.ok()?.path()).ok());
+    let unnamed_paths = Vec::from_iter(paths.filter(|path| path.to_string_lossy().ends_with("(deleted)")));
+    assert!(matches!(&unnamed_paths[..], [path] if path.starts_with(&node.data_directory)), "{unnamed_paths:?}");
+    let byte_count = body.read_to_end(&mut Vec::new()).unwrap();
+    assert!(header.contains(&format!("content-length: {byte_count}\r")), "{header}");
+}
+
+#[test]
+fn write_off_says_that_bilateral_set_offs_continue() {
+    let ([node, peer], _) = launch_pair();
+    for argument in ["--help", &peer.config.name] {
+        let text = get_stdout(node.build_command(&["write-off", argument]));
+        assert!(text.contains("still set off bilaterally") && !text.contains("new set-off"), "{text}");
+    }
+}

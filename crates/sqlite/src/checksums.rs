@@ -1,0 +1,132 @@
+//! Databases whose pages have checksums. SQLite itself detects only damage that breaks the structure of a page.
+//!
+//! Such a database reserves the last bytes of each page, and is opened through a VFS that fills them on each write of
+//! the main file and checks them on each read. Any SQLite can read the file, but its writes count as damage.
+
+#![expect(unsafe_code, reason = "SQLite has only a C interface for a VFS")]
+
+use std::ffi::{CStr, c_int, c_void};
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::{Once, OnceLock};
+use std::{ptr, slice};
+
+use rusqlite::ffi::{self, sqlite3_file, sqlite3_io_methods, sqlite3_vfs};
+use rusqlite::{Connection, OpenFlags};
+
+const VFS_NAME: &CStr = c"sinbrook-checksums";
+const BASE_VFS_NAME: &CStr = c"unix";
+
+/// SQLite's default page size.
+const PAGE_BYTES: usize = 4096;
+const CHECKSUM_BYTES: usize = 4;
+const CONTENT_BYTES: usize = PAGE_BYTES - CHECKSUM_BYTES;
+
+/// SQLite reads this header before it takes a lock, and then again as a part of the first page.
+const HEADER_BYTES: usize = 100;
+/// The offset of the header field with the number of reserved bytes in each page.
+const RESERVED_SIZE_OFFSET: usize = 20;
+
+/// The base VFS uses one table of methods for all database files.
+static BASE_METHODS: OnceLock<sqlite3_io_methods> = OnceLock::new();
+static CHECKED_METHODS: OnceLock<sqlite3_io_methods> = OnceLock::new();
+
+/// Opens the database at `path`, which must be empty or [have checksums](lacks_checksums).
+pub fn open_checked_database(path: &Path, flags: OpenFlags) -> rusqlite::Result<Connection> {
+    static REGISTRATION: Once = Once::new();
+    REGISTRATION.call_once(register_vfs);
+    let connection = Connection::open_with_flags_and_vfs(path, flags, VFS_NAME)?;
+    let mut byte_count = CHECKSUM_BYTES as c_int;
+    // SAFETY: The connection is open, and this operation takes a pointer to an integer. It affects only an empty file.
+    unsafe {
+        let (operation, argument) = (ffi::SQLITE_FCNTL_RESERVE_BYTES, (&raw mut byte_count).cast());
+        ffi::sqlite3_file_control(connection.handle(), c"main".as_ptr(), operation, argument);
+    }
+    Ok(connection)
+}
+
+/// Returns whether the file at `path` has a header that reserves no space for checksums.
+pub fn lacks_checksums(path: &Path) -> io::Result<bool> {
+    let mut field = [CHECKSUM_BYTES as u8];
+    File::open(path)?.read_at(&mut field, RESERVED_SIZE_OFFSET as u64)?;
+    Ok(field != [CHECKSUM_BYTES as u8])
+}
+
+/// Returns whether `error` shows that a database file is unreadable, or differs from what was written.
+pub fn is_damage(error: &rusqlite::Error) -> bool {
+    error.sqlite_error().is_some_and(|error| {
+        matches!(error.code, ffi::ErrorCode::DatabaseCorrupt | ffi::ErrorCode::NotADatabase)
+            || matches!(error.extended_code.get(), ffi::SQLITE_IOERR_DATA | ffi::SQLITE_IOERR_READ)
+    })
+}
+
+/// The checksum covers `offset`, so a page at another position fails too.
+fn compute_checksum(offset: i64, content: &[u8]) -> [u8; CHECKSUM_BYTES] {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(&offset.to_le_bytes());
+    hasher.update(content);
+    hasher.finalize().to_le_bytes()
+}
+
+fn register_vfs() {
+    // SAFETY: The base VFS is built in. The copy is never freed, and keeps the `pAppData` that the base's methods read.
+    unsafe {
+        let base = *ffi::sqlite3_vfs_find(BASE_VFS_NAME.as_ptr());
+        let vfs = sqlite3_vfs { pNext: ptr::null_mut(), zName: VFS_NAME.as_ptr(), xOpen: Some(open_file), ..base };
+        ffi::sqlite3_vfs_register(Box::leak(Box::new(vfs)), 0);
+    }
+}
+
+unsafe extern "C" fn open_file(
+    _: *mut sqlite3_vfs,
+    name: ffi::sqlite3_filename,
+    file: *mut sqlite3_file,
+    flags: c_int,
+    output_flags: *mut c_int,
+) -> c_int {
+    // SAFETY: SQLite allocates `file` with the base's size. A successful `xOpen` sets `pMethods`.
+    unsafe {
+        let base = ffi::sqlite3_vfs_find(BASE_VFS_NAME.as_ptr());
+        let code = (*base).xOpen.map_or(ffi::SQLITE_MISUSE, |open| open(base, name, file, flags, output_flags));
+        if code == ffi::SQLITE_OK && flags & ffi::SQLITE_OPEN_MAIN_DB != 0 {
+            let base_methods = *BASE_METHODS.get_or_init(|| *(*file).pMethods);
+            // Version 2 has no memory mapping, which would bypass `xRead`.
+            let build_methods =
+                || sqlite3_io_methods { iVersion: 2, xRead: Some(read_page), xWrite: Some(write_page), ..base_methods };
+            (*file).pMethods = CHECKED_METHODS.get_or_init(build_methods);
+        }
+        code
+    }
+}
+
+/// Reads the header, a page, or a part of an overflow page.
+unsafe extern "C" fn read_page(file: *mut sqlite3_file, buffer: *mut c_void, length: c_int, offset: i64) -> c_int {
+    let Some(read) = BASE_METHODS.get().and_then(|methods| methods.xRead) else { return ffi::SQLITE_MISUSE };
+    let (mut page, start) = ([0; PAGE_BYTES], offset as usize % PAGE_BYTES);
+    let page_offset = offset - start as i64;
+    // SAFETY: `file` is an open file of the base VFS, and `page` has `PAGE_BYTES` bytes.
+    let code = unsafe { read(file, page.as_mut_ptr().cast(), PAGE_BYTES as c_int, page_offset) };
+    let Some(bytes) = page.get(start..start + length as usize) else { return ffi::SQLITE_IOERR_DATA };
+    // SAFETY: SQLite passes a `buffer` of `length` bytes.
+    unsafe { buffer.cast::<u8>().copy_from_nonoverlapping(bytes.as_ptr(), bytes.len()) };
+    let is_header = offset as usize + bytes.len() <= HEADER_BYTES;
+    let is_intact = is_header || page[CONTENT_BYTES..] == compute_checksum(page_offset, &page[..CONTENT_BYTES]);
+    if is_intact || !matches!(code, ffi::SQLITE_OK | ffi::SQLITE_IOERR_SHORT_READ) {
+        code
+    } else {
+        ffi::SQLITE_IOERR_DATA
+    }
+}
+
+unsafe extern "C" fn write_page(file: *mut sqlite3_file, buffer: *const c_void, length: c_int, offset: i64) -> c_int {
+    let Some(write) = BASE_METHODS.get().and_then(|methods| methods.xWrite) else { return ffi::SQLITE_MISUSE };
+    // SAFETY: SQLite passes a `buffer` of `length` bytes.
+    let bytes = unsafe { slice::from_raw_parts(buffer.cast::<u8>(), length as usize) };
+    let Ok(mut page) = <[u8; PAGE_BYTES]>::try_from(bytes) else { return ffi::SQLITE_IOERR_DATA };
+    let (content, checksum) = page.split_at_mut(CONTENT_BYTES);
+    checksum.copy_from_slice(&compute_checksum(offset, content));
+    // SAFETY: `file` is an open file of the base VFS, and `page` has `length` bytes.
+    unsafe { write(file, page.as_ptr().cast(), length, offset) }
+}

@@ -1,0 +1,79 @@
+//! A slow clock at either end shortens no delay of set-offs.
+
+use sinbrook_protocol::Amount;
+use sinbrook_protocol::ledger::{Document, DocumentBody, Setting, Side};
+use sinbrook_testnet::simulator::{CrashKind, FaultKind, Simulation, build_invoice};
+
+use crate::support::{DAY, DEBT, HOUR, MINUTE, SAVED, SECOND, SimulationExt, build_pair};
+
+/// Returns a pair with a delay of 48 hours, whose first firm has `side` and restarts with a clock that is off by
+/// `error_hours`.
+fn build_delayed_pair(side: Side, error_hours: i64) -> (Simulation, [u32; 2]) {
+    let (mut simulation, firm, peer) = build_pair(side);
+    let delay = Document { number: "delay".into(), body: DocumentBody::Amend(vec![Setting::DelayHours(48)]) };
+    assert_eq!(simulation.post_document(peer, firm, delay), SAVED);
+    simulation.run_for(4 * DAY);
+    step_clock(&mut simulation, firm, error_hours);
+    (simulation, [firm, peer])
+}
+
+fn step_clock(simulation: &mut Simulation, firm: u32, hour_count: i64) {
+    simulation.start_fault(FaultKind::ClockStep(firm, hour_count * HOUR.as_micros() as i64), SECOND);
+    simulation.start_fault(FaultKind::Crash(firm, CrashKind::PowerLoss), SECOND);
+    simulation.run_for(3 * MINUTE);
+}
+
+fn post_opposite_invoices(simulation: &mut Simulation, [firm, peer]: [u32; 2], number: &str) {
+    assert_eq!(simulation.post_document(firm, peer, build_invoice(number, DEBT)), SAVED);
+    assert_eq!(simulation.post_document(peer, firm, build_invoice(number, DEBT)), SAVED);
+}
+
+fn sum_open_claims(simulation: &Simulation, [firm, peer]: [u32; 2]) -> Amount {
+    simulation.get_view(firm, peer).record.state.get_claims(Side::Sequencer)
+}
+
+fn has_open_claims(simulation: &Simulation, pair: [u32; 2]) -> bool {
+    let state = &simulation.get_view(pair[0], pair[1]).record.state;
+    state.may_have_mutual_claims() || sum_open_claims(simulation, pair) > Amount::ZERO
+}
+
+#[test]
+fn delay_lasts_its_hours_after_a_clock_is_corrected() {
+    for (side, error_hours) in Side::ALL.into_iter().flat_map(|side| [-72, -20].map(|hours| (side, hours))) {
+        let (mut simulation, pair) = build_delayed_pair(side, error_hours);
+        post_opposite_invoices(&mut simulation, pair, "A");
+        step_clock(&mut simulation, pair[0], -error_hours);
+        step_clock(&mut simulation, pair[1], 0);
+        simulation.run_for(47 * HOUR);
+        // A credit would free its invoice by the booking time alone.
+        for (firm, peer) in [(pair[0], pair[1]), (pair[1], pair[0])] {
+            let body = DocumentBody::CreditNote { amount: Amount(1), invoice: Some("A".into()), issue_date: None };
+            assert_eq!(simulation.post_document(firm, peer, Document { number: "C".into(), body }), SAVED);
+        }
+        simulation.run_for(MINUTE);
+        assert!(has_open_claims(&simulation, pair), "{side:?} {error_hours}");
+        simulation.run_for(2 * HOUR);
+        assert!(!has_open_claims(&simulation, pair), "{side:?} {error_hours}");
+    }
+}
+
+#[test]
+fn clock_that_stays_slow_stops_no_set_off_in_steady_trade() {
+    for side in Side::ALL {
+        let (mut simulation, pair) = build_delayed_pair(side, -5);
+        for index in 0..60 {
+            post_opposite_invoices(&mut simulation, pair, &index.to_string());
+            simulation.run_for(HOUR + 2 * MINUTE);
+        }
+        assert_eq!(sum_open_claims(&simulation, pair), Amount(46 * DEBT.0), "{side:?}");
+    }
+}
+
+#[test]
+fn clock_that_was_far_ahead_pauses_set_offs_for_at_most_one_delay() {
+    let (mut simulation, pair) = build_delayed_pair(Side::Follower, 10_000);
+    post_opposite_invoices(&mut simulation, pair, "A");
+    step_clock(&mut simulation, pair[0], -10_000);
+    simulation.run_for(49 * HOUR);
+    assert_eq!(sum_open_claims(&simulation, pair), Amount::ZERO);
+}

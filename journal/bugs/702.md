@@ -1,0 +1,13 @@
+# 702: A restored trustline that the backup has closed is never stale
+
+**Status:** fixed. **Found by:** reports (a model).
+
+**Symptom:** After a restore, exports answered 200 without the entries that followed a reopening.
+
+**Cause:** `LinkStatus` exempted every closed and settled trustline, although that state may be the old disk's.
+
+**Fix:** It is exempt only if `entry-counts.json` confirms the length of its log. A trustline that appears during an export counts as stale too.
+
+**Test:** `trustline_that_the_backup_has_closed_is_stale_after_the_restore`, and the reproduction `closed_trustline_not_stale`.
+
+**Cost:** After a restore, a closed trustline whose peer is gone needs a write-off before exports go ahead.
