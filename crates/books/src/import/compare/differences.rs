@@ -175,7 +175,7 @@ impl Comparison<'_> {
             targets.iter().map(|target| account.derive_held_amount(target)).sum::<Result<Amount, _>>()
         };
         let held_amount = sum_holds(&self.account)?.min(invoice.remainder);
-        let is_listed = self.listed_numbers.contains(&(Some(self.account.link), get_number_key(&invoice.number)));
+        let is_listed = self.listed_numbers.contains(&(Some(self.account.link), get_number_key(&row.item.number)));
         if held_amount == difference || (held_amount > difference && (row.is_refused() || !is_listed)) {
             return Ok(());
         }

@@ -6,6 +6,7 @@ mod credit_notes;
 mod credits;
 mod differences;
 mod identity;
+mod prefixes;
 mod receipts;
 mod report;
 mod set_offs;

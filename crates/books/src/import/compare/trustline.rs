@@ -12,8 +12,7 @@ use crate::import::item::{ImportItem, ItemKind, ItemStatus};
 use crate::import::matching::is_same_firm;
 use crate::import::notes::Note;
 use crate::import::outcome::{ImportState, RowError};
-use crate::import::preview::get_last_digits;
-use crate::numbers::{convert_to_series, get_number_key};
+use crate::numbers::get_number_key;
 use crate::report::ReportError;
 use crate::report::receivables::Receivable;
 
@@ -150,7 +149,7 @@ impl Comparison<'_> {
         let listed_dates: HashSet<_> = rows.iter().map(|row| (get_key(&row.item), row.item.issue_date)).collect();
         let mut new_documents = HashMap::<_, Vec<Receivable>>::new();
         let (mut distinct_rows, mut indexes) = (BTreeMap::<_, (&mut ImportedItem, _)>::new(), HashMap::new());
-        let similar_documents = self.index_by_last_digits(&rows)?;
+        let mut prefix_index = self.load_prefix_index(&rows)?;
         // A row without a date may be the document of any year, so it is compared after those with one.
         let mut rows: Vec<_> = rows.into_iter().enumerate().collect();
         rows.sort_by_key(|(_, row)| row.item.issue_date.is_none());
@@ -160,8 +159,11 @@ impl Comparison<'_> {
             let is_distinct = |date| self.options.yearly_numbers || listed_dates.contains(&(key.clone(), Some(date)));
             let mut candidates = self.account.find_similar_documents(kind, &row.item.number)?;
             candidates.extend(new_documents.get(&key).into_iter().flatten().cloned());
-            let similar = similar_documents.get(&get_index_key(&row.item.number)).filter(|_| candidates.is_empty());
-            let candidates = similar.map_or(Ok(candidates), |similar| self.find_with_other_prefix(&row.item, similar));
+            let candidates = if candidates.is_empty() {
+                self.find_with_other_prefix(&row.item, &prefix_index)
+            } else {
+                Ok(candidates)
+            };
             let identity = candidates.and_then(|candidates| identify_item(&row.item, candidates, is_distinct));
             let Ok(identity) = identity.map_err(|error| row.outcome.set_error(error)) else { continue };
             let (DocumentMatch::Known(Receivable { number, .. }) | DocumentMatch::New(number)) = &identity;
@@ -174,54 +176,12 @@ impl Comparison<'_> {
             if let DocumentMatch::New(number) = &identity {
                 let document =
                     Receivable::new(self.account.link, kind, number.clone(), row.item.amount, row.item.issue_date);
+                prefix_index.add_document(document.clone());
                 new_documents.entry(key).or_default().push(document);
             }
             distinct_rows.insert(row_index, (row, identity));
         }
         Ok(distinct_rows.into_values().collect())
-    }
-
-    /// Returns the documents that equal `item` except for a prefix of the number, which some reports leave out.
-    /// `documents` are those with the same index key. It fails for one that a row without a total may show as partly paid.
-    fn find_with_other_prefix(&self, item: &ImportItem, documents: &[Receivable]) -> Result<Vec<Receivable>, RowError> {
-        let (key, mut candidates) = (get_number_key(&item.number), Vec::new());
-        for saved in documents.iter().filter(|saved| saved.kind == item.get_document_kind()) {
-            let saved_key = get_number_key(&saved.number);
-            let has_equal_date = saved.issue_date.zip(item.issue_date).map(|(first, second)| first == second);
-            if has_equal_date == Some(false)
-                || convert_to_series(&key, &saved_key).as_ref() != Some(&saved_key)
-                || self.listed_numbers.contains(&(Some(self.account.link), saved_key))
-            {
-                continue;
-            }
-            let noted_total = self.account.notes.invoices.get(&saved.number).and_then(|notes| notes.total);
-            let amounts = [item.total, Some(item.amount)];
-            if amounts.contains(&Some(saved.amount)) || (noted_total.is_some() && amounts.contains(&noted_total)) {
-                candidates.push(saved.clone());
-            } else if has_equal_date.is_some()
-                && item.has_open_amount
-                && item.total.is_none()
-                && item.amount < saved.amount
-            {
-                let message =
-                    format!("it may be what is open of {:?}; export its exact number or its total", saved.number);
-                return Err(RowError::new("ambiguous_number", message));
-            }
-        }
-        Ok(candidates)
-    }
-
-    /// Returns the trustline's documents that have the last digits of one of `rows`, by [`get_index_key`].
-    fn index_by_last_digits(
-        &self,
-        rows: &[&mut ImportedItem],
-    ) -> Result<HashMap<String, Vec<Receivable>>, ReportError> {
-        let suffixes = rows.iter().map(|row| get_last_digits(&get_number_key(&row.item.number)).to_owned()).collect();
-        let mut index = HashMap::<_, Vec<_>>::new();
-        for document in self.account.list_by_last_digits(&suffixes)? {
-            index.entry(get_index_key(&document.number)).or_default().push(document);
-        }
-        Ok(index)
     }
 
     fn add_known_row<'r>(
@@ -333,15 +293,6 @@ impl Comparison<'_> {
         self.plan_row(row)?;
         Ok(self.findings.submissions.pop_if(|submission| submission.document.is_err()).is_none())
     }
-}
-
-/// Returns the part of `number` that is taken to be no prefix: its last run of digits that is no year, and what follows.
-fn get_index_key(number: &str) -> String {
-    let key = get_number_key(number);
-    let is_year = |part: &str| part.parse().is_ok_and(|year: i16| (1990..2100).contains(&year));
-    let parts: Vec<_> = key.split(' ').collect();
-    let is_serial = |part: &&str| part.contains(|character: char| character.is_ascii_digit()) && !is_year(part);
-    parts[parts.iter().rposition(is_serial).unwrap_or(parts.len() - 1)..].join(" ")
 }
 
 /// Skips `repeat`, which is the same document as `first`. If the two differ, neither proves what is owed.

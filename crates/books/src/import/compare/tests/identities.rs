@@ -80,3 +80,22 @@ fn separates_a_reused_number_from_an_undated_invoice_by_its_booking_date() {
         assert_eq!(mill.import_file(&build_file(400, "2028-01-04"), ""), [expected]);
     }
 }
+
+#[test]
+fn posts_an_invoice_once_that_one_of_two_files_lists_without_its_prefix() {
+    let files =
+        ["INV-417", "417"].map(|number| format!("counterparty,number,amount,date\nBakery,{number},500,2026-12-04"));
+    let mut mill = Mill::new();
+    for _ in 0..2 {
+        assert_eq!(mill.import_files(&[&files[0], &files[1]], "")[1], "417 ambiguous_number");
+        assert_eq!(mill.get_debts(), (500, 500));
+    }
+}
+
+#[test]
+fn releases_the_hold_of_an_invoice_that_is_listed_without_its_prefix() {
+    let mut mill = Mill::with_invoices("Bakery,INV-417,500");
+    mill.import_file(&build_export(&["417,500,0"]), "");
+    mill.import_file(&build_export(&["417,500,500"]), "release=true");
+    assert_eq!(mill.get_debts(), (500, 500));
+}
