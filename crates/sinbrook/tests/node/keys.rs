@@ -208,3 +208,48 @@ fn replaced_keys_work_through_relays_and_in_new_invitations_and_signed_totals() 
     assert!(verify_agreement(&get_statement(&bakery, trustline)).contains(&mill_key));
     TotalSum::default().add_total(mill.client.get("/v1/cleared/signed-total", &[]).unwrap()).unwrap();
 }
+
+#[test]
+#[should_panic(expected = "bug 610")]
+fn restored_node_refuses_a_key_that_was_blocked_after_its_backup() {
+    let ([original, thief], trustline) = launch_pair();
+    let mut restored = copy_node(&original, &original.config.name);
+    original.run_json(&["block", &trustline.to_string()]);
+    original.config.save(&restored.data_directory).unwrap();
+    drop(original);
+    restored.reload_files();
+    restored.start();
+    wait_for_agreement(&restored, &thief, trustline);
+    thief.post_invoice(trustline, "false", "900.00").unwrap();
+    wait_for_agreement(&restored, &thief, trustline);
+    assert_eq!(
+        restored.get_trustline(trustline).unwrap().balance,
+        Amount::ZERO,
+        "bug 610: the blocked key saved an invoice"
+    );
+}
+
+#[test]
+#[should_panic(expected = "bug 611")]
+fn firm_with_a_lost_key_refuses_entries_that_its_partner_has_forged() {
+    let ([original, partner], trustline) = launch_pair();
+    original.post_invoice(trustline, "1", "900.00").unwrap();
+    wait_for_agreement(&original, &partner, trustline);
+    let first_key = original.public_key.to_string();
+    drop(original);
+    let recover_firm = || {
+        let mut node = TestNode::create("Mill");
+        partner.run_json(&["approve-key", &first_key, &replace_key(&mut node, &["--lost-key", &first_key])]);
+        node.start();
+        node.run_json(&["accept", &create_invitation(&partner, &["--accepted-limit", "1000"]), "--yes"]);
+        wait_for_agreement(&node, &partner, trustline);
+        node
+    };
+    // The partner runs the first of these nodes itself.
+    let forger = recover_firm();
+    forger.run_json(&["credit-note", &trustline.to_string(), "forged", "900"]);
+    wait_for_agreement(&forger, &partner, trustline);
+    drop(forger);
+    let balance = recover_firm().get_trustline(trustline).unwrap().balance;
+    assert_eq!(balance, Amount(90_000), "bug 611: the firm accepted a credit note that it never issued");
+}

@@ -126,3 +126,15 @@ fn concurrent_changes_of_the_contacts_share_a_thread() {
     std::thread::scope(|scope| (0..64).for_each(|_| drop(scope.spawn(create_invitations))));
     assert_serving(&node, trustline);
 }
+
+#[test]
+#[should_panic(expected = "bug 620")]
+fn neighbour_cannot_grow_the_log_without_moving_money() {
+    let ([node, peer], trustline) = launch_pair();
+    for limit in 1..=1_000 {
+        let change = json!({"granted_limit": limit.to_string()});
+        peer.client.put::<Value>(&format!("/v1/trustlines/{trustline}/limits"), &change).ok();
+    }
+    let entry_count = wait_for_agreement(&node, &peer, trustline).len();
+    assert!(entry_count < 1_000, "bug 620: the peer added {entry_count} entries without an amount");
+}
