@@ -1,8 +1,10 @@
-//! The parts of a document that follow from the log: the defaults of a hold, the kind of a payment's entry, and the
-//! decimals that an invoice may have.
+//! The parts of a document that follow from the log: the defaults of a hold, the kind of a payment's entry, the
+//! decimals that an invoice may have, and the set-off delay of an opening.
 
 use super::Replica;
-use crate::{Amount, DocumentBody, DocumentKey, DocumentKind, Effects, HoldReason, Rejection, Side, Submission};
+use crate::{
+    Amount, DocumentBody, DocumentKey, DocumentKind, Effects, HoldReason, Rejection, Setting, Side, Submission,
+};
 
 impl Replica {
     /// Completes and checks `submission` against the latest state.
@@ -32,6 +34,14 @@ impl Replica {
                 let body = DocumentBody::Transfer { amount, invoices, announcement, value_date: document.get_date() };
                 if body.get_ledger_version() <= self.record.ledger_version {
                     document.body = body;
+                }
+            }
+            // An opening only adds restrictions, but it may have been built before the log had returned from the peer.
+            DocumentBody::Amend(settings) if self.is_synced() && settings.contains(&Setting::Open) => {
+                for setting in settings {
+                    if let Setting::DelayHours(hours) = setting {
+                        *hours = self.get_latest_state().parties[self.side].set_off.delay_hours.max(*hours);
+                    }
                 }
             }
             _ => {}

@@ -110,25 +110,27 @@ type Change = Result<Option<(LinkId, Document)>, ApiError>;
 /// Derives changes from the current terms and issues them in one step, so that concurrent requests lose none.
 pub(super) async fn submit_changes(
     state: &AppState,
-    build_changes: impl FnOnce(&Node) -> Vec<Change> + Send + 'static,
+    build_changes: impl FnOnce(&Node) -> Vec<Change> + Clone + Send + 'static,
 ) -> Vec<Result<Receipt, ApiError>> {
+    // This comes first, so that no crash and no concurrent acceptance lets an earlier invitation undo a change.
+    let list_changes = build_changes.clone();
+    let list_changed_ids = move |node: &Node| -> Vec<_> {
+        let get_id = |change: Change| change.ok().flatten().map(|(link, _)| node.get_trustline(link).id);
+        list_changes(node).into_iter().map(get_id).collect()
+    };
+    let changed_ids = state.engine.look_up(list_changed_ids).await;
+    let supersede = state.endpoint.invitations.supersede_invitations(changed_ids.iter().flatten().copied().collect());
+    if let Err(error) = supersede.await {
+        return vec![Err(error.into()); changed_ids.len()];
+    }
     let (flag_sender, unchanged_flags) = oneshot::channel::<Vec<_>>();
-    let (id_sender, changed_ids) = oneshot::channel();
     let submit = state.submit_documents(move |node| {
         let changes = build_changes(node);
-        id_sender.send(changes.iter().flatten().flatten().map(|(link, _)| node.get_trustline(*link).id).collect()).ok();
         flag_sender.send(changes.iter().map(|change| matches!(change, Ok(None))).collect()).ok();
         changes.into_iter().filter_map(Result::transpose).collect()
     });
-    let invitations = state.endpoint.invitations.clone();
-    // In a task of its own, it also finishes if the client disconnects.
-    let supersede =
-        tokio::spawn(async move { invitations.supersede_invitations(changed_ids.await.unwrap_or_default()).await });
     let mut results = submit.await.into_iter();
     let unchanged_flags = unchanged_flags.await.unwrap_or_default();
-    if let Ok(Err(error)) = supersede.await {
-        return unchanged_flags.iter().map(|_| Err(ApiError::internal(&error))).collect();
-    }
     // An unchanged state counts as saved only once it is durable at this end.
     state.engine.read(|_| ()).await;
     let take_result = |is_unchanged: bool| {
@@ -142,7 +144,7 @@ pub(super) async fn submit_changes(
 async fn submit_change(
     state: AppState,
     id: TrustlineId,
-    build_document: impl FnOnce(&Node, LinkId) -> Option<(LinkId, Document)> + Send + 'static,
+    build_document: impl FnOnce(&Node, LinkId) -> Option<(LinkId, Document)> + Clone + Send + 'static,
 ) -> Result<Receipt, ApiError> {
     let build_changes = move |node: &Node| vec![state.links.find_link(node, id).map(|link| build_document(node, link))];
     submit_changes(&state, build_changes).await.remove(0)

@@ -90,7 +90,7 @@ pub struct Trustline {
     pub connection: ConnectionStatus,
     /// The connection has found both logs equal. Otherwise the other fields may be out of date.
     pub synced: bool,
-    /// The peer's last protocol violation since the trustline was last synced.
+    /// The peer's last protocol violation since the trustline was last synced. Null while its key is blocked.
     pub violation: Option<String>,
 }
 
@@ -218,7 +218,7 @@ impl Trustline {
             connected: view.is_connected,
             connection: app.peers.get_connection(view.record.peer_key),
             synced: view.is_synced,
-            violation: view.violation.map(Into::into),
+            violation: view.violation.filter(|_| !view.is_blocked).map(Into::into),
         }
     }
 }

@@ -105,12 +105,8 @@ impl Overlay {
         }
     }
 
-    /// Adds the records that the writer in `data_directory` has appended since the last call.
-    pub(super) fn read_new_records(&mut self, data_directory: &Path) -> Result<(), StoreError> {
-        open_if_present(&get_path(data_directory))?.iter().try_for_each(|file| self.read_file(file))
-    }
-
-    fn read_file(&mut self, mut file: &File) -> Result<(), StoreError> {
+    /// Adds the records that the writer has appended to `file` since the last call.
+    pub(super) fn read_file(&mut self, mut file: &File) -> Result<(), StoreError> {
         file.seek(SeekFrom::Start(self.length as u64))?;
         self.read_records(BufReader::new(file))
     }
@@ -166,6 +162,11 @@ fn read_content(input: &mut impl Read, salt: Salt, offset: usize) -> io::Result<
     let mut content = vec![0; length];
     input.read_exact(&mut content)?;
     Ok((compute_checksum(salt, offset, &content) == checksum).then_some(content))
+}
+
+/// Opens the log in `data_directory` for reading. The writer never replaces that file.
+pub(super) fn open_log(data_directory: &Path) -> io::Result<Option<File>> {
+    open_if_present(&get_path(data_directory))
 }
 
 /// Returns the bytes of the log in `data_directory`, which are none if it is absent.

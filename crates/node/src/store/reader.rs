@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
@@ -16,7 +17,7 @@ use sinbrook_protocol::{Amount, LinkId};
 use sinbrook_sqlite::row_store;
 
 use super::StoreError;
-use super::log::{Overlay, Salt, read_log, sync_log};
+use super::log::{Overlay, Salt, open_log, read_log, sync_log};
 use super::schema::{
     self, FORMAT_VERSION, LEDGER_FILE_NAME, MAX_SEQUENCE, decode_record, get_entry_key, get_namespace,
 };
@@ -30,6 +31,8 @@ use super::wal::Wal;
 pub struct Reader {
     connection: Connection,
     data_directory: PathBuf,
+    /// The lift log, unless it was absent at first. The engine's reads must not depend on a free descriptor.
+    log_file: Option<File>,
     /// The lift log as far as it has been read.
     overlay: RefCell<Overlay>,
     /// The salt and the length of the lift log at the last sync.
@@ -44,7 +47,8 @@ impl Reader {
             return Err(StoreError::OlderFormat(format_version));
         }
         let overlay = Overlay::new(schema::read_salt(&connection)?).into();
-        Ok(Self { connection, overlay, data_directory: data_directory.into(), synced_state: Cell::new(None) })
+        let log_file = open_log(data_directory)?;
+        Ok(Self { connection, log_file, overlay, data_directory: data_directory.into(), synced_state: Cell::new(None) })
     }
 
     /// Returns every trustline, indexed by [`LinkId`].
@@ -163,7 +167,10 @@ impl Reader {
     fn read_visible<T>(&self, query: impl FnOnce(&Overlay) -> Result<T, StoreError>) -> Result<T, StoreError> {
         let mut overlay = self.overlay.borrow_mut();
         self.drop_applied_records(&mut overlay)?;
-        overlay.read_new_records(&self.data_directory)?;
+        match &self.log_file {
+            Some(file) => overlay.read_file(file)?,
+            None => open_log(&self.data_directory)?.iter().try_for_each(|file| overlay.read_file(file))?,
+        }
         let _transaction = self.connection.unchecked_transaction()?;
         // If the writer has restarted the log meanwhile, the database now has all that the log had.
         self.drop_applied_records(&mut overlay)?;

@@ -182,3 +182,49 @@ fn offers_to_a_silent_address_take_few_sockets() {
     let descriptor_count = fs::read_dir(format!("/proc/{}/fd", mill.get_pid().as_raw_nonzero())).unwrap().count();
     assert!(descriptor_count < 320, "{descriptor_count}");
 }
+
+#[test]
+fn invitation_after_a_lost_disk_keeps_a_longer_delay() {
+    let (mill, mut bakery) = (TestNode::launch("Mill"), launch_without_listener("Bakery"));
+    send_acceptance(&bakery, &create_invitation(&mill, &["--delay-hours", "1"])).unwrap();
+    let trustline = check_trustline(&mill, &bakery);
+    bakery.run_json(&["set-off", "Mill", "--delay-hours", "720"]);
+    wait_for_agreement(&mill, &bakery, trustline);
+    bakery.stop(Signal::KILL);
+    crate::recovery::take_ledger(&bakery);
+    for name in ["peers.txt", CONTACTS_FILE_NAME] {
+        fs::remove_file(bakery.data_directory.join(name)).unwrap();
+    }
+    bakery.start();
+    send_acceptance(&bakery, &create_invitation(&mill, &["--delay-hours", "1"])).unwrap();
+    wait_for_agreement(&mill, &bakery, trustline);
+    assert_eq!(json!(bakery.get_trustline(trustline).unwrap())["set_off"]["delay_hours"], 720);
+}
+
+#[test]
+fn invitation_of_format_1_changes_no_open_side() {
+    let [mut mill, bakery] = ["Mill", "Bakery"].map(TestNode::launch);
+    open_trustline(&mill, &bakery);
+    create_invitation(&mill, &[]);
+    mill.stop(Signal::TERM);
+    let mut contacts = Contacts::load(&mill.data_directory).unwrap();
+    let mut issued = contacts.invitations.pop_first().unwrap().1;
+    issued.invitation.extension = None;
+    let invitation = issued.invitation.to_string();
+    contacts.invitations.insert(issued.invitation.get_id(), issued);
+    fs::write(mill.data_directory.join(CONTACTS_FILE_NAME), contacts.to_json()).unwrap();
+    mill.start();
+    assert!(bakery.run_failing(&["accept", &invitation, "--yes"]).contains("closed or changed after"));
+}
+
+#[test]
+fn limit_does_not_change_unless_the_older_invitations_are_superseded() {
+    let ([mut mill, bakery], trustline) = crate::support::launch_pair();
+    let faults = DiskFaults::install(&mut mill);
+    create_invitation(&mill, &[]);
+    mill.stop(Signal::TERM);
+    mill.start();
+    let lower_limit = || mill.run_failing(&["limit", &trustline.to_string(), "--granted-limit", "1"]);
+    assert!(faults.inject_fault("full", 0, CONTACTS_FILE_NAME, lower_limit).1);
+    assert_eq!(get_granted_limits([&mill, &bakery], trustline), [Amount(100_000_000); 2]);
+}

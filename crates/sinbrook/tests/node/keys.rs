@@ -34,7 +34,7 @@ pub fn replace_key(node: &mut TestNode, options: &[&str]) -> String {
 }
 
 /// Replaces the key of a running node, and waits for its restart.
-fn replace_running_key(node: &mut TestNode) -> String {
+pub fn replace_running_key(node: &mut TestNode) -> String {
     let key = replace_key(node, &[]);
     wait_until("the node has restarted", || node.client.get::<Value>("/v1/key", &[]).is_ok());
     key

@@ -138,3 +138,31 @@ fn neighbour_cannot_grow_the_log_without_moving_money() {
     let entry_count = wait_for_agreement(&node, &peer, trustline).len();
     assert!(entry_count < 1_000, "bug 620: the peer added {entry_count} entries without an amount");
 }
+
+#[test]
+fn backups_and_lists_succeed_at_the_lowest_file_limit() {
+    let ([mut node, _peer], trustline) = launch_pair();
+    node.post_invoice(trustline, "1", "1.00").unwrap();
+    // The restart of a key replacement divides the new limit.
+    prlimit(Some(node.get_pid()), Resource::Nofile, Rlimit { current: Some(128), maximum: Some(128) }).unwrap();
+    crate::keys::replace_running_key(&mut node);
+    let connect_client = || {
+        Some(send_partial_request(&node, "GET /v1/access", 0, 0))
+            .filter(|stream| read_status_codes(std::slice::from_ref(stream)) == [200])
+    };
+    let mut pool = Vec::from_iter(std::iter::from_fn(connect_client));
+    std::thread::scope(|scope| {
+        for (mut stream, target) in pool.drain(..8).zip(["POST /v1/backup", "GET /v1/invoices"].into_iter().cycle()) {
+            let request = format!("{target} HTTP/1.1\r\nAuthorization: Bearer {}\r\n", node.config.api_token);
+            scope.spawn(move || {
+                stream
+                    .write_all(format!("{request}\r\n{request}\r\n{request}Connection: close\r\n\r\n").as_bytes())
+                    .unwrap();
+                let mut responses = Vec::new();
+                stream.read_to_end(&mut responses).unwrap();
+                let responses = String::from_utf8_lossy(&responses);
+                assert!(responses.contains("HTTP/1.1 200") && !responses.contains("HTTP/1.1 500"), "{target}");
+            });
+        }
+    });
+}

@@ -305,3 +305,13 @@ fn newer_format_and_foreign_database_are_refused() {
     connection.pragma_update(None, "application_id", 0).unwrap();
     assert!(matches!(Store::open(directory.path()), Err(StoreError::NotLedger(_))));
 }
+
+#[test]
+fn reader_keeps_the_lift_log_open() {
+    let directory = tempdir().unwrap();
+    let mut store = Store::open(directory.path()).unwrap();
+    let archive = store.open_archive().unwrap();
+    fs::rename(directory.path().join("ledger.sqlite-log"), directory.path().join("moved")).unwrap();
+    commit_settle(&mut store, 1);
+    assert_eq!(get_sequences(archive.read_entries(LINK, 1, 10)), [1]);
+}
