@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use jiff::ToSpan;
 use jiff::civil::Date;
 use sinbrook_protocol::ledger::{
-    Document, DocumentKey, DocumentKind, DocumentRecord, HoldReason, ItemEvent, Operation, Rejection,
+    Document, DocumentKey, DocumentKind, DocumentRecord, HoldId, HoldReason, ItemEvent, Operation, Rejection,
 };
 use sinbrook_protocol::{Amount, LinkId, TrustlineId};
 
@@ -259,6 +259,32 @@ impl<'a> Account<'a> {
             (payment, date)
         };
         Ok(self.receivables.list_payments(self.link, first_date)?.into_iter().chain(unsaved).map(add_date).collect())
+    }
+
+    /// Returns why a hold was issued that `payment` would erase, as the rules before ledger version 4 do to holds that
+    /// are about other money. Its own announcement and this firm's holds whose number `is_derived` do not count.
+    pub fn find_erased_hold(
+        &self,
+        payment: &Document,
+        is_derived: fn(&str) -> bool,
+    ) -> Result<Option<HoldReason>, ReportError> {
+        let debtor = self.trustline.side.get_opposite();
+        if self.copy.can_defer_set_offs() || self.copy.state.get_held_amount(debtor) == Amount::ZERO {
+            return Ok(None);
+        }
+        let is_expected = |share: &HeldShare| match share.is_announced {
+            true => Some(share.hold.as_str()) == payment.get_announcement(),
+            false => is_derived(&share.hold),
+        };
+        let is_other = |hold: &HoldId| {
+            !self.list_held_shares().any(|share| share.hold_sequence == hold.sequence && is_expected(share))
+        };
+        Ok(self
+            .copy
+            .list_erased_holds(self.trustline.side, payment)?
+            .into_iter()
+            .find(is_other)
+            .map(|hold| hold.reason))
     }
 
     /// Adds `document` to `submissions`, and to this account unless the ledger would refuse it. Returns its index.

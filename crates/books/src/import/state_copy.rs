@@ -4,8 +4,8 @@ use std::collections::HashMap;
 
 use sinbrook_protocol::LinkId;
 use sinbrook_protocol::ledger::{
-    Authenticator, Document, DocumentKey, DocumentRecord, Entry, EntryRules, History, ItemEvent, Operation, Origin,
-    Position, Queue, Rejection, Row, RowTable, Side, TrustlineState,
+    Authenticator, Document, DocumentKey, DocumentRecord, Entry, EntryRules, History, HoldId, ItemEvent, Operation,
+    Origin, Position, Queue, Rejection, Row, RowTable, Side, TrustlineState,
 };
 
 use crate::calendar::read_wall_clock;
@@ -65,15 +65,7 @@ impl<'a> StateCopy<'a> {
         operation: Operation,
         observe_event: &mut dyn FnMut(ItemEvent),
     ) -> Result<Result<(), Rejection>, ReportError> {
-        let origin = match author {
-            Side::Sequencer => Origin::Sequencer,
-            Side::Follower => Origin::Follower {
-                nonce: self.state.follower_nonce.saturating_add(1),
-                authenticator: Authenticator([0; 16]),
-            },
-        };
-        let entry =
-            Entry { booked_at: self.state.booked_at.max(read_wall_clock()), origin, rules: self.rules, operation };
+        let entry = self.build_entry(author, operation);
         let result = self.state.apply(&entry, &mut ObservedStore(&self.store, observe_event));
         if self.state.get_item_changes().get_row_count() >= MAX_BUFFERED_ROWS {
             self.spill_rows()?;
@@ -82,6 +74,39 @@ impl<'a> StateCopy<'a> {
         Ok(result.map(|applied| {
             self.store.documents.extend(entry.get_index_items(self.state.head.entry_count, applied.is_held))
         }))
+    }
+
+    /// Returns the holds that `payment` of `author` would lower beyond what no longer fits in their invoices, or at all
+    /// if it refers to nothing. It changes nothing.
+    pub fn list_erased_holds(&self, author: Side, payment: &Document) -> Result<Vec<HoldId>, ReportError> {
+        let (mut lowered_shares, mut items) = (Vec::new(), HashMap::new());
+        let observe_event = &mut |event: ItemEvent| match event {
+            ItemEvent::Held { hold, invoice, .. } => lowered_shares.push((hold, invoice.sequence)),
+            ItemEvent::Paid { item, .. } | ItemEvent::Changed(item) => {
+                drop(items.insert(item.id.sequence, item.clone()))
+            }
+            _ => {}
+        };
+        let entry = self.build_entry(author, Operation::Document(payment.clone()));
+        self.state.clone().apply(&entry, &mut ObservedStore(&self.store, observe_event)).ok();
+        self.store.error.take_result()?;
+        let is_unnamed = payment.get_named_invoices().is_empty() && payment.get_announcement().is_none();
+        let is_erased = |(hold, sequence): &(HoldId, u64)| {
+            is_unnamed
+                || items.get(sequence).is_some_and(|item| item.sum_shares(|other| other == *hold) < item.remainder)
+        };
+        Ok(lowered_shares.into_iter().filter(is_erased).map(|(hold, _)| hold).collect())
+    }
+
+    fn build_entry(&self, author: Side, operation: Operation) -> Entry {
+        let origin = match author {
+            Side::Sequencer => Origin::Sequencer,
+            Side::Follower => Origin::Follower {
+                nonce: self.state.follower_nonce.saturating_add(1),
+                authenticator: Authenticator([0; 16]),
+            },
+        };
+        Entry { booked_at: self.state.booked_at.max(read_wall_clock()), origin, rules: self.rules, operation }
     }
 
     /// Returns a saved or an applied document.
@@ -135,5 +160,51 @@ impl History for ObservedStore<'_, '_> {
 
     fn record_event(&mut self, event: ItemEvent<'_>) {
         self.1(event);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sinbrook_protocol::Amount;
+    use sinbrook_protocol::ledger::DocumentBody;
+    use sinbrook_protocol::ledger::HoldReason::{Dispute, Payment, Receivable};
+
+    use super::*;
+    use crate::import::Firm;
+    use crate::import::fixture::{Mill, build_hold, build_invoice};
+
+    fn build_payment(units: i64, invoices: &[&str], announcement: Option<&str>) -> DocumentBody {
+        let (invoices, announcement) =
+            (invoices.iter().map(|&number| number.into()).collect(), announcement.map(Into::into));
+        DocumentBody::Transfer { amount: Amount(units * 100), invoices, announcement, value_date: None }
+    }
+
+    #[test]
+    fn finds_the_hold_that_a_payment_would_erase_under_the_rules_of_version_3() {
+        for (holds, payment, expected_reason) in [
+            (&[(300, Dispute), (700, Payment)][..], build_payment(700, &["A"], None), Some(Dispute)),
+            (&[(300, Dispute), (700, Payment)], build_payment(700, &["A"], Some("H700")), None),
+            (&[(300, Dispute), (700, Payment)], build_payment(1000, &["A"], None), None),
+            (&[(1000, Payment)], build_payment(800, &[], None), Some(Payment)),
+            (&[(200, Receivable), (800, Payment)], build_payment(800, &["A"], Some("H800")), Some(Receivable)),
+            (&[(100, Receivable)], build_payment(100, &["A"], None), None),
+        ] {
+            let mut mill = Mill::new();
+            mill.network.ledger_version = 3;
+            mill.issue_document("A", build_invoice(1000, 0));
+            for &(units, reason) in holds {
+                let (issuer, peer) = if reason == Receivable { (0, 1) } else { (1, 0) };
+                mill.network.issue_document(issuer, peer, &format!("H{units}"), build_hold(units, reason, &["A"]));
+            }
+            let (ledger, snapshot) = mill.network.read_books(0);
+            let firm = Firm::new(&mill.view, Receivables { snapshot: &snapshot, ledger: &ledger });
+            let (account, payment) =
+                (firm.load_account(LinkId(0)).unwrap(), Document { number: "P".into(), body: payment });
+            assert_eq!(
+                account.find_erased_hold(&payment, |number| number == "H100").unwrap(),
+                expected_reason,
+                "{payment:?}"
+            );
+        }
     }
 }

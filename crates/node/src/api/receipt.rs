@@ -204,6 +204,7 @@ impl AppState {
         build: impl FnOnce(&Node) -> Vec<Result<(LinkId, D), ApiError>> + Send + 'static,
     ) -> Vec<Result<Receipt, ApiError>> {
         let (sender, submissions) = oneshot::channel::<Vec<_>>();
+        let watch = self.transfer_watch.clone();
         let list_documents = move |node: &Node| {
             let mut documents = Vec::new();
             let mut add_document = |(link, submission): (LinkId, D)| {
@@ -213,7 +214,12 @@ impl AppState {
                 let was_pending = node.find_pending_document(link, document.get_kind(), &document.number).is_some();
                 Submission { link, document, was_pending }
             };
-            sender.send(build(node).into_iter().map(|item| item.map(&mut add_document)).collect()).ok();
+            let submissions: Vec<_> = build(node).into_iter().map(|item| item.map(&mut add_document)).collect();
+            let issued = submissions.iter().flatten().map(|submission| (submission.link, &submission.document));
+            documents.extend(
+                watch.list_following_holds(node, issued).into_iter().map(|(link, hold)| Ok((link, hold.into()))),
+            );
+            sender.send(submissions).ok();
             documents
         };
         let (results, timing) = self.engine.submit_with_timing::<_, SubmitError>(list_documents).await;

@@ -25,7 +25,7 @@ pub(super) struct Announcement {
     /// The payer has chosen `invoices`. Otherwise they are the oldest due.
     pub names_invoices: bool,
     /// The day on which it was saved.
-    date: Date,
+    pub date: Date,
 }
 
 #[derive(Default)]

@@ -48,15 +48,23 @@ impl AwaitedInvoices {
         Ok(awaited)
     }
 
-    /// Returns the hold that must follow the new `document`. The next review corrects one that is too large.
-    pub fn take_hold(&mut self, document: &Document, ledger_version: u16) -> Option<Document> {
+    /// Returns the hold that must follow `document` if that `is_new`. The next review corrects one that is too large.
+    pub fn take_hold(
+        &mut self,
+        document: &Document,
+        ledger_version: u16,
+        is_new: impl Fn() -> bool,
+    ) -> Option<Document> {
         let amount = document.get_amount().filter(|_| document.get_kind() == DocumentKind::Invoice)?;
         let key = get_number_key(&document.number);
         let last_part = key.rsplit(' ').next().filter(|part| part.len() >= MIN_SHORT_NUMBER_BYTES).unwrap_or(&key);
-        let named = [&key, last_part, &key.replace(' ', "")].map(|key| self.by_number_key.get(key));
+        let named = [&key, last_part].map(|key| self.by_number_key.get(key));
         let mut credits: Credits = named.into_iter().flatten().flatten().cloned().collect();
+        if (credits.is_empty() && self.by_amount.get(&amount).is_none_or(Vec::is_empty)) || !is_new() {
+            return None;
+        }
         if credits.is_empty() {
-            credits.push(self.by_amount.get_mut(&amount)?.pop()?);
+            credits.extend(self.by_amount.get_mut(&amount)?.pop());
         }
         credits.sort();
         credits.dedup();

@@ -7,6 +7,7 @@ use sinbrook_protocol::ledger::MAX_NAMED_INVOICES;
 use super::comparison::{InvoiceSums, Payment, is_within_percent, share_invoice};
 use super::deductions::find_unknown_deduction;
 use super::holds::build_deduction_hold;
+use super::questions::find_erasure;
 use super::record::Transfer;
 use super::register::Register;
 
@@ -30,6 +31,10 @@ pub(super) fn book_credit(
             return Ok(None);
         }
     };
+    if let Some(cause) = find_erasure(register, &payment)? {
+        register.change_transfer(index).message = cause;
+        return Ok(None);
+    }
     let charge = payment.amount - transfer.get_transaction().amount;
     let mut message =
         (charge > Amount::ZERO).then(|| format!("the payer sent {}, of which banks kept {charge}", payment.amount));

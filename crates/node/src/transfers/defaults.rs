@@ -41,7 +41,7 @@ pub(super) fn list_parts<'a>(
     for payment in
         payments.iter().filter(|payment| payment.announcement.is_none() && payment.get_deducted_invoice().is_none())
     {
-        if share_invoice(&payment.invoices, &invoices).unwrap_or(open.held_amount < open.amount)
+        if share_invoice(&payment.invoices, &invoices) != Some(false)
             && let Some(saved) = register.account.find_exact(DocumentKind::Payment, &payment.number)?
             && saved.sequence.is_none_or(|sequence| sequence > announcement.sequence)
         {

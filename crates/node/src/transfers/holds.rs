@@ -16,6 +16,7 @@ use super::register::Register;
 use super::verification::LOST_MESSAGE_END;
 
 const HOLD_NUMBER_PREFIX: &str = "unmatched transfer ";
+const DEDUCTION_HOLD_PREFIX: &str = "remainder ";
 
 /// What an open transfer holds, and the index of the submission of its new hold.
 pub(super) type HeldAmount = (Amount, Option<usize>);
@@ -36,6 +37,11 @@ struct Demand {
 
 pub(super) fn is_transfer_hold(number: &str) -> bool {
     number.starts_with(HOLD_NUMBER_PREFIX)
+}
+
+/// Returns whether the node has issued the hold with `number` for an open or a booked transfer.
+pub(super) fn is_derived_hold(number: &str) -> bool {
+    is_transfer_hold(number) || number.starts_with(DEDUCTION_HOLD_PREFIX)
 }
 
 /// Returns whether the log or the outbox has a hold of a transfer, or a release of one.
@@ -69,7 +75,7 @@ pub(super) fn build_first_hold(id: &str, amount: Amount, invoice: &str, ledger_v
 /// Returns the hold of what the payment of `transfer` leaves of its invoice, if that may be a charge or a discount.
 pub(super) fn build_deduction_hold(account: &Account, transfer: &Transfer) -> Option<Document> {
     let (invoice, amount) = transfer.deduction.as_ref()?;
-    Some(build_hold(format!("remainder {}", transfer.id), *amount, invoice, account.get_ledger_version()))
+    Some(build_hold(format!("{DEDUCTION_HOLD_PREFIX}{}", transfer.id), *amount, invoice, account.get_ledger_version()))
 }
 
 /// Plans the holds and releases that the transfers need, and returns what each open one holds by its id.

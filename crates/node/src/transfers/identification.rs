@@ -10,6 +10,7 @@ use sinbrook_books::import::bank::list_clear_number_keys;
 use sinbrook_books::numbers::get_number_key;
 use sinbrook_books::report::ReportError;
 use sinbrook_protocol::Amount;
+use sinbrook_protocol::ledger::DocumentKind;
 
 use super::comparison::{
     MAX_BANK_DELAY_DAYS, Payment, Similarity, compare_with_payment, has_run_with_sum, is_typed_for, share_invoice,
@@ -70,11 +71,14 @@ pub(super) fn identify_transfers(
     let unmatched_indexes = merge_known_rows(register, file_indexes, &mut candidates)?;
     mark_repeated_references(register, &listed_indexes, &unmatched_indexes);
     for &index in &unmatched_indexes {
-        if register.get_transfers()[index].duplicate_of.is_none()
-            && let Some(candidate) = find_candidate(register, index, &candidates, Similarity::Possible)?
-        {
-            mark_duplicate(register, index, candidate, &candidates.payments);
+        if register.get_transfers()[index].duplicate_of.is_some() {
+            continue;
         }
+        let candidate = match find_candidate(register, index, &candidates, Similarity::Possible)? {
+            None => find_unnamed_part(register, index, &candidates)?,
+            candidate => candidate,
+        };
+        candidate.into_iter().for_each(|candidate| mark_duplicate(register, index, candidate, &candidates.payments));
     }
     mark_sums(register, &unmatched_indexes, &candidates);
     let is_unclaimed = HashSet::<Candidate>::from_iter(candidates.index.list_candidates());
@@ -171,6 +175,37 @@ fn find_candidate(
         });
     let typed: Vec<_> = typed.collect();
     Ok(has_run_with_sum(typed.iter().map(|index| &payments[*index]), key.1).then(|| Candidate::Payment(typed[0])))
+}
+
+/// Returns a smaller typed payment without invoices that may be a part of the credit at `index`, because it has paid
+/// the credit's invoices or nothing, or has followed its announcement.
+fn find_unnamed_part(
+    register: &Register,
+    index: usize,
+    candidates: &Candidates,
+) -> Result<Option<Candidate>, ReportError> {
+    let transfer = &register.get_transfers()[index];
+    let amount = transfer.get_open_amount();
+    let mut parts = candidates.index.list_unnamed(amount).filter_map(|candidate| match candidate {
+        Candidate::Payment(index) => Some((candidate, &candidates.payments[index])),
+        Candidate::Transfer(_) => None,
+    });
+    let Some((part, payment)) =
+        parts.find(|(_, payment)| is_typed_for(transfer, payment)).filter(|_| transfer.is_credit())
+    else {
+        return Ok(None);
+    };
+    let sums = register.sum_invoices(&transfer.invoices)?;
+    let is_unapplied = register
+        .account
+        .find_exact(DocumentKind::Payment, &payment.number)?
+        .is_some_and(|saved| saved.remainder > Amount::ZERO);
+    let exceeds_announcement = register.announcements.find_named(transfer).is_some_and(|announcement| {
+        payment.date >= announcement.date.saturating_sub(MAX_BANK_DELAY_DAYS.days())
+            && amount + payment.amount > announcement.amount
+    });
+    let exceeds_invoices = sums.open_amount < sums.total && amount > sums.open_amount;
+    Ok((is_unapplied || exceeds_announcement || exceeds_invoices).then_some(part))
 }
 
 fn mark_duplicate(register: &mut Register, index: usize, candidate: Candidate, payments: &[Payment]) {

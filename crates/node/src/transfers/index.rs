@@ -68,6 +68,12 @@ impl CandidateIndex {
         later.chain(earlier).filter(move |entry| entry.0 == amount).map(|entry| entry.2)
     }
 
+    /// Returns the largest candidates below `amount` that name no invoice.
+    pub fn list_unnamed(&self, amount: Amount) -> impl Iterator<Item = Candidate> {
+        let (group, end) = (self.by_invoice.get("").into_iter(), (amount, Date::MIN, Candidate::Transfer(0)));
+        group.flat_map(move |group| group.range(..end).rev()).take(NEIGHBOR_COUNT).map(|entry| entry.2)
+    }
+
     /// Returns all candidates.
     pub fn list_candidates(&self) -> impl Iterator<Item = Candidate> {
         self.all.iter().map(|entry| entry.2)

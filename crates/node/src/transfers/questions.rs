@@ -1,11 +1,14 @@
 //! The doubts about a typed payment that only the owner can settle.
 
+use sinbrook_books::import::IMPORT_NUMBER_PREFIX;
+use sinbrook_books::report::ReportError;
 use sinbrook_protocol::Amount;
-use sinbrook_protocol::ledger::DocumentKind;
+use sinbrook_protocol::ledger::{DocumentKind, HoldReason};
 
 use super::comparison::{Payment, find_duplicate, is_similar_amount, share_invoice};
 use super::deductions::find_unknown_deduction;
 use super::defaults::{Draft, find_announcement, has_equal_content, list_parts};
+use super::holds::is_derived_hold;
 use super::record::Transfer;
 use super::register::Register;
 use super::typed::PaymentError;
@@ -16,13 +19,13 @@ const MAX_OVERPAYMENT_FACTOR: i64 = 2;
 
 /// Returns the one of `payments` that may record the money of `draft`.
 pub(super) fn find_recorded_payment(
-    register: &mut Register,
+    register: &Register,
     Draft { payment, transfer_indexes, .. }: &Draft,
     payments: &[Payment],
 ) -> Result<Option<Payment>, PaymentError> {
     // The statement has shown that a transfer differs from the others, but not from later payments.
-    let unclaimed =
-        (!transfer_indexes.is_empty()).then(|| register.list_unclaimed_payments(payment.date)).transpose()?;
+    let unclaimed: Option<Vec<_>> =
+        (!transfer_indexes.is_empty()).then(|| payments.iter().filter_map(Payment::to_unclaimed).collect());
     let payments = unclaimed.as_deref().unwrap_or(payments);
     let is_missing =
         |other: &&Payment| other.is_missing && share_invoice(&other.invoices, &payment.invoices) == Some(true);
@@ -91,7 +94,24 @@ pub(super) fn check_plausibility(register: &Register, draft: &Draft) -> Result<(
             return Err(PaymentError::NeedsConfirmation(message));
         }
     }
-    Ok(())
+    find_erasure(register, payment)?.map_or(Ok(()), |message| Err(PaymentError::NeedsConfirmation(message)))
+}
+
+/// Returns the question about `payment` if the entry rules of the peer's older release would let it erase a hold.
+pub(super) fn find_erasure(register: &Register, payment: &Payment) -> Result<Option<String>, ReportError> {
+    let is_derived = |number: &str| is_derived_hold(number) || number.starts_with(IMPORT_NUMBER_PREFIX);
+    let reason = register.account.find_erased_hold(&register.build_document(payment.clone()), is_derived)?;
+    Ok(reason.map(|reason| {
+        let hold = match reason {
+            HoldReason::Payment => "an announcement that it does not confirm",
+            HoldReason::Dispute => "that firm's dispute",
+            HoldReason::Receivable | HoldReason::Unreconciled => "this firm's own dispute",
+        };
+        format!(
+            "the other firm's node has an older release, on which this payment also lowers {hold}, so that amount must \
+             be held again afterwards"
+        )
+    }))
 }
 
 /// Returns why `draft` may not record `transfers` as it is, or may record an open transfer that it does not name.

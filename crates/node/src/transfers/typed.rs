@@ -7,16 +7,17 @@ use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
 use sinbrook_books::import::{DEDUCTION_NUMBER_PREFIX, ImportState};
 use sinbrook_books::report::ReportError;
+use sinbrook_protocol::ledger::numbers::remove_year;
 use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind, validate_invoice_numbers};
 use sinbrook_protocol::{Amount, LinkId, TrustlineId};
 use utoipa::ToSchema;
 
 use super::comparison::{
-    MAX_TYPING_DELAY_DAYS, Payment, Similarity, compare_with_payment, is_similar_amount, share_invoice,
+    InvoiceSums, MAX_TYPING_DELAY_DAYS, Payment, Similarity, compare_with_payment, is_similar_amount, share_invoice,
 };
 use super::defaults::{Draft, fill_defaults, find_announcement};
 use super::questions::{check_plausibility, find_recorded_payment};
-use super::record::{Counterpart, RETURN_NUMBER_PREFIX, TransferState, hash_text};
+use super::record::{Counterpart, RETURN_NUMBER_PREFIX, Transfer, TransferState, hash_text};
 use super::register::{Planner, Register};
 use super::resolution::link_duplicate;
 use super::returns::{list_unassigned_returns, note_returns, pair_returns};
@@ -110,7 +111,8 @@ pub fn plan_payments(
         former_links.remove(&link);
         let today = planner.firm.view.today;
         let mut register = Register::load(planner, link)?;
-        let first_date = indexes.iter().filter_map(|index| requests[*index].value_date).min().unwrap_or(today);
+        let dates = indexes.iter().map(|index| find_first_date(&register, &requests[*index]));
+        let first_date = dates.collect::<Result<Vec<_>, _>>()?.into_iter().flatten().min().unwrap_or(today);
         let mut payments = register.list_payments(first_date)?;
         let submission_count = register.planner.submissions.len();
         indexes
@@ -125,6 +127,18 @@ pub fn plan_payments(
     // These trustlines have lost a transfer to the one that the owner chose.
     former_links.into_iter().try_for_each(|link| Register::load(planner, link)?.save_changes().map(drop))?;
     Ok(results)
+}
+
+/// Returns the earliest value date that the payment of `request` may get, unless that is today.
+fn find_first_date(register: &Register, request: &PaymentRequest) -> Result<Option<Date>, ReportError> {
+    let named = request.transfer.as_ref().map(|id| register.read_transfer(id)).transpose()?.flatten();
+    let may_record = |transfer: &&Transfer| {
+        request.amount.is_some_and(|amount| transfer.has_open_amount(amount))
+            || (transfer.announcement.is_some() && transfer.announcement == request.announcement)
+    };
+    let open = register.list_open_indexes().into_iter().map(|index| &register.get_transfers()[index]);
+    let dates = open.filter(may_record).chain(&named).map(|transfer| transfer.get_transaction().value_date);
+    Ok(request.value_date.or_else(|| dates.min()))
 }
 
 /// Pairs the returns that were imported before the payment that they return was typed.
@@ -214,7 +228,10 @@ fn find_original(
         }
     }
     if request.decision != Some(PaymentDecision::Record) {
-        for similar in register.account.find_similar_documents(DocumentKind::Payment, number)? {
+        let similar = register.account.find_similar_documents(DocumentKind::Payment, number)?;
+        // A year in brackets tells two numbers apart.
+        let get_year = |number: &str| number[remove_year(number).len()..].to_owned();
+        for similar in similar.into_iter().filter(|similar| get_year(&similar.number) == get_year(number)) {
             let document = register.account.find_document(DocumentKind::Payment, &similar.number)?;
             if let Some(document) = document.filter(|document| is_repeat(request, document)) {
                 return Ok(Some(document));
@@ -356,9 +373,11 @@ fn link_transfers(register: &mut Register, draft: &Draft) -> Result<Vec<String>,
     }
     for index in register.list_open_indexes().into_iter().filter(|_| transfer_indexes.is_empty()) {
         let transfer = &register.get_transfers()[index];
+        let is_related = |sums| compare_with_payment(transfer, payment, sums, &|_| false) != Similarity::Different;
+        // Paid invoices allow the most, and need no query.
         if (transfer.duplicate_of.is_none() || is_similar_amount(transfer.get_open_amount(), payment.amount))
-            && compare_with_payment(transfer, payment, register.sum_invoices(&transfer.invoices)?, &|_| false)
-                != Similarity::Different
+            && is_related(InvoiceSums { open_amount: Amount::ZERO, total: Amount::MAX })
+            && is_related(register.sum_invoices(&transfer.invoices)?)
         {
             let counterpart = Counterpart::Payment(payment.number.clone());
             register.change_transfer(index).set_duplicate(counterpart, &payment.format_label());

@@ -124,8 +124,14 @@ async fn read_node_view(state: &AppState, links: Option<BTreeSet<LinkId>>) -> No
 async fn submit_documents(state: &AppState, documents: &[(LinkId, Document)]) -> Vec<JoinHandle<Vec<SubmitResult>>> {
     let mut tasks = Vec::new();
     for chunk in documents.chunks(CHUNK_DOCUMENT_COUNT).map(<[_]>::to_vec) {
-        let engine = state.engine.clone();
-        tasks.push(tokio::spawn(async move { engine.submit_all(chunk).await }));
+        let (engine, watch, document_count) = (state.engine.clone(), state.transfer_watch.clone(), chunk.len());
+        let add_holds = move |node: &Node| {
+            let holds = watch.list_following_holds(node, chunk.iter().map(|(link, document)| (*link, document)));
+            chunk.into_iter().chain(holds).map(Ok).collect()
+        };
+        tasks.push(tokio::spawn(async move {
+            engine.submit_with(add_holds).await.into_iter().take(document_count).collect()
+        }));
         // The task sends its chunk meanwhile, which keeps the order, and a busy engine slows the import down.
         state.engine.look_up(|_| ()).await;
         tokio::time::sleep(CHUNK_PAUSE).await;

@@ -64,16 +64,24 @@ impl TransferWatch {
         selected.map(|(id, watched)| (*id, watched.reviewed_version)).collect()
     }
 
-    /// Returns the hold that must enter the outbox in the same turn as `document`, if that is a new invoice for which an
-    /// open credit waits.
-    #[expect(dead_code)]
-    pub fn find_following_hold(&self, node: &Node, link: LinkId, document: &Document) -> Option<Document> {
-        let (mut trustlines, view) = (self.lock_trustlines(), node.get_trustline(link));
-        let awaited_invoices = &mut trustlines.get_mut(&view.id)?.awaited_invoices;
-        let hold = awaited_invoices.take_hold(document, view.record.ledger_version)?;
-        let is_known = node.find_pending_document(link, DocumentKind::Invoice, &document.number).is_some()
-            || node.find_document(link, &document.get_key(view.side)).is_some();
-        (!is_known).then_some(hold)
+    /// Returns the holds that must enter the outbox in the same turn as `documents`: one for each new invoice for which
+    /// an open credit waits.
+    pub fn list_following_holds<'d>(
+        &self,
+        node: &Node,
+        documents: impl Iterator<Item = (LinkId, &'d Document)>,
+    ) -> Vec<(LinkId, Document)> {
+        let mut trustlines = self.lock_trustlines();
+        let find_hold = |(link, document): (LinkId, &Document)| {
+            let view = node.get_trustline(link);
+            let awaited_invoices = &mut trustlines.get_mut(&view.id)?.awaited_invoices;
+            let is_new = || {
+                node.find_pending_document(link, DocumentKind::Invoice, &document.number).is_none()
+                    && node.find_own_document(link, document).is_none()
+            };
+            Some((link, awaited_invoices.take_hold(document, view.record.ledger_version, is_new)?))
+        };
+        documents.filter_map(find_hold).collect()
     }
 }
 

@@ -90,6 +90,13 @@ fn another_spelling_of_a_reference_is_a_repeat_or_a_question() {
 }
 
 #[test]
+fn year_in_brackets_makes_a_reference_no_repeat() {
+    let mill = Mill::launch();
+    let results = ["Rent (2026)", "Rent (2027)"].map(|number| mill.type_payment(number, json!({"amount": "40"})));
+    assert_eq!(results, ["new", "possible_duplicate"]);
+}
+
+#[test]
 fn payment_for_another_invoice_does_not_close_a_transfer_of_its_amount() {
     let mill = Mill::launch();
     mill.import_rows(&[(1, 300, "thanks")]);
@@ -229,4 +236,22 @@ fn search_of_the_transfers_ignores_the_case_of_any_letter() {
     let mill = Mill::launch();
     mill.import_rows(&[(1, 7, "MÜSLI"), (2, 8, "rent")]);
     assert_eq!(mill.node.client.list_all::<Value>("/v1/transfers", &[("search", "müsli")]).unwrap().len(), 1);
+}
+
+#[test]
+fn payment_without_invoices_may_be_a_part_of_an_announcement_or_a_row() {
+    for (is_announced, has_later_invoice) in [(true, false), (true, true), (false, false)] {
+        let mill = Mill::launch_with_invoices(&[("A-100", 1000)]);
+        is_announced.then(|| mill.announce_payment("T-1", 1000, "A-100"));
+        assert_eq!(mill.type_payment("P-1", json!({"amount": "400"})), "new");
+        has_later_invoice.then(|| mill.node.post_invoice(mill.trustline, "A-200", "700").unwrap());
+        if is_announced {
+            assert_eq!(mill.type_payment("T-1", json!({"announcement": "T-1"})), "possible_duplicate");
+        }
+        assert_eq!(mill.import_rows(&[(19, 1000, "A-100")]), "unmatched");
+        assert_eq!(mill.resolve_transfer(&mill.list_transfers()[0], "duplicate"), "new");
+        assert_eq!(mill.record_transfer(&mill.list_transfers()[0], None), "new");
+        let expected_debt = if has_later_invoice { 700 } else { 0 };
+        assert_eq!((mill.get_debts().0, mill.list_transfers()), (expected_debt, Vec::new()));
+    }
 }

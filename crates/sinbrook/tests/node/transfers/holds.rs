@@ -1,10 +1,10 @@
 //! The holds follow from the open transfers, whatever has happened in between.
 
 use rustix::process::Signal;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::files::get_date;
-use super::fixture::Mill;
+use super::fixture::{Mill, parse_units};
 use crate::support::wait_until;
 
 #[test]
@@ -107,4 +107,38 @@ fn credit_without_numbers_holds_an_invoice_of_its_amount_whatever_else_is_paid()
         "new"
     );
     assert_eq!(mill.get_debts(), (500, 0));
+}
+
+#[test]
+fn later_invoice_of_an_open_credit_is_not_set_off_on_its_way_into_the_log() {
+    for route in ["/v1/invoices", "/v1/documents", "/v1/imports"] {
+        let mill = Mill::launch_with_invoices(&[("INV-1", 10)]);
+        mill.post_bill(1010);
+        assert_eq!(mill.import_rows(&[(1, 250, "INV-1043")]), "unmatched");
+        let mut invoice = json!({"trustline_id": mill.trustline, "number": "INV-1043", "amount": "400"});
+        let body = match route {
+            "/v1/imports" => "counterparty,number,amount\nCorner Bakery,INV-1043,400".into(),
+            "/v1/documents" => {
+                invoice["kind"] = json!("invoice");
+                invoice.to_string()
+            }
+            _ => invoice.to_string(),
+        };
+        mill.node.client.post_bytes::<Value>(route, &[], body.as_bytes()).unwrap();
+        let get_remainder = || {
+            let invoices = mill.list_items("/v1/invoices");
+            parse_units(&invoices.iter().find(|invoice| invoice["number"] == "INV-1043").unwrap()["remainder"])
+        };
+        wait_until("the unpaid part is set off", || get_remainder() < 400);
+        assert_eq!(get_remainder(), 250, "{route}");
+    }
+}
+
+#[test]
+fn credit_note_does_not_lower_the_hold_of_an_open_credit() {
+    let mill = Mill::launch();
+    mill.import_rows(&[(1, 200, "INV-1041 INV-1042")]);
+    mill.node.run_json(&["credit-note", "Corner Bakery", "C-1", "50", "--invoice", "INV-1041"]);
+    let holds = mill.list_items("/v1/holds");
+    assert_eq!((holds.len(), mill.get_debts()), (1, (1650, 1450)));
 }

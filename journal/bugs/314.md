@@ -1,0 +1,19 @@
+# Documented limits of statements and imports that lost money
+
+## Bank statements
+
+- **Status:** partly fixed. Two equal rows in separate files are still one transfer if nothing else in the files contradicts an overlap.
+- **Found by:** the journal (a model); all were documented limits.
+- **Symptom:** two equal rows in separate CSV files counted as one. A changed status of a booked credit opened no transfer. An
+  unmarked camt debit did not stop its credit.
+- **Cause:** a row's identity was its content and its ordinal in its file. The other two were deliberate exceptions.
+- **Fix:** a reversed, cancelled or unknown status of a booked credit opens a return. Any paired debit stops its credit until it is
+  dismissed. A row without a reference or a balance remembers the other rows of its day, and an equal row is open if the two files
+  cannot be overlapping exports of one list.
+- **What stays open, and why no fix exists:** a second payment's file can equal the first file byte for byte, and a repeat of a file
+  must be harmless. A question for every row that two files share would end overlapping statements without a question. A column
+  with the bank's reference or the balance, or `--account`, tells the rows apart.
+- **Test:** in `tests/node/transfers`: `returns::changed_status_of_a_booked_credit_opens_a_return`,
+  `returns::unmarked_camt_debit_stops_its_credit_until_it_is_dismissed`, `doubts::equal_row_among_other_rows_of_its_day_is_a_question`,
+  which failed with 0.3.0. `doubts::second_payment_whose_file_equals_that_of_the_first_is_booked_or_held` is expected to fail.
+- **Cost:** a refund of about the amount of an unbooked credit keeps that credit open until the refund is dismissed.
