@@ -22,7 +22,8 @@ pub fn build_change(node: &Node, link: LinkId, body: DocumentBody) -> Option<(Li
         _ => document.get_settings().iter().all(|setting| party.has_setting(setting)),
     };
     match list_pending_changes(node, link).last() {
-        Some(pending) if pending.body == document.body => Some((link, pending.clone())),
+        // On an old disk, the log may have the pending change, and a later one that undoes it.
+        Some(pending) if node.is_log_complete(link) && pending.body == document.body => Some((link, pending.clone())),
         None if node.is_log_complete(link) && is_saved => None,
         _ => Some((link, document)),
     }

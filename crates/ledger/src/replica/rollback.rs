@@ -6,7 +6,7 @@
 //! Such a document is marked in the transaction that writes the first lost entry, so no reset or crash loses the mark.
 
 use super::{Clocks, Replica};
-use crate::{Document, Effects, OutboxRecord, Rejection, Time};
+use crate::{Document, Effects, Entry, Operation, OutboxRecord, Rejection, Time};
 
 /// The first ledger version with [`LedgerMessage::RolledBack`](crate::LedgerMessage::RolledBack).
 pub(super) const ROLLBACK_NOTICE_VERSION: u16 = 4;
@@ -31,7 +31,14 @@ impl Replica {
         let _not_queued = self.withdraw_document(position, true, effects);
     }
 
-    /// Puts a document of a dropped tail back into the outbox. The log has continued without it.
+    /// Returns whether `entry` has a paused document of this node.
+    pub(super) fn is_paused_entry(&self, entry: &Entry) -> bool {
+        let Operation::Document(document) = &entry.operation else { return false };
+        entry.get_author() == self.side
+            && self.outbox.list_matches(document.get_kind(), &document.number).any(|(_, pending)| pending.is_paused)
+    }
+
+    /// Puts a document of a dropped tail back into the outbox. Its user may have replaced it since.
     pub(super) fn return_document(&mut self, document: Document, effects: &mut dyn Effects) {
         if self.find_pending_document(document.get_kind(), &document.number).is_none() {
             let position = self.outbox.insert(OutboxRecord { is_outdated: true, ..document.into() }, None);

@@ -90,10 +90,11 @@ impl Replica {
         self.update_record(position, effects, |record| {
             (record.submission, record.precedes_missing_entries) = (submission, true);
         });
-        self.refuse_superseded_changes(position, &document, clocks, effects);
+        self.supersede_changes(position, &document, clocks, effects);
         if raises_limit && let Some(limit) = self.find_required_limit(&document, effects) {
             let number = format!("raised limit {}", self.get_latest_state().head.entry_count);
             let change = Document { number, body: DocumentBody::Amend(vec![Setting::AcceptedLimit(limit)]) };
+            self.supersede_changes(position, &change, clocks, effects);
             self.send_operation(Operation::Document(change), Proposal::RaisedLimit, clocks, effects)?;
         }
         self.send_operation(Operation::Document(document), Proposal::Document(position), clocks, effects)
@@ -114,24 +115,27 @@ impl Replica {
         }
     }
 
-    /// Refuses the paused changes that would undo a part of `document`, which passes them from `position`.
-    fn refuse_superseded_changes(
-        &mut self,
-        position: u64,
-        document: &Document,
-        clocks: Clocks,
-        effects: &mut dyn Effects,
-    ) {
+    /// Removes the fields of `document`, which is sent from `position`, from the paused changes that it passes. One that
+    /// has nothing else, or would become another kind, is refused.
+    fn supersede_changes(&mut self, position: u64, document: &Document, clocks: Clocks, effects: &mut dyn Effects) {
         let fields = list_changed_fields(document);
         if fields.is_empty() {
             return;
         }
-        let paused = self.outbox.list_range(0..position).filter(|(_, pending)| pending.is_paused);
-        let superseded = paused.filter(|(_, pending)| {
-            list_changed_fields(pending.get_document()).iter().any(|field| fields.contains(field))
+        let superseded = self.outbox.list_range(0..position).filter(|(_, pending)| {
+            pending.is_paused && list_changed_fields(pending.get_document()).iter().any(|field| fields.contains(field))
         });
-        for position in Vec::from_iter(superseded.map(|(position, _)| position)) {
-            self.resolve_document(position, Err(Rejection::Invalid(SUPERSEDED_CAUSE.into())), clocks, effects);
+        for (position, older) in
+            Vec::from_iter(superseded.map(|(position, older)| (position, older.get_document().clone())))
+        {
+            let mut settings = older.get_settings();
+            settings.retain(|setting| !fields.contains(&discriminant(setting)));
+            let rest = Document { number: older.number.clone(), body: DocumentBody::Amend(settings.clone()) };
+            if !settings.is_empty() && rest.get_kind() == older.get_kind() {
+                self.update_record(position, effects, |record| record.submission.document = rest);
+            } else {
+                self.resolve_document(position, Err(Rejection::Invalid(SUPERSEDED_CAUSE.into())), clocks, effects);
+            }
         }
     }
 

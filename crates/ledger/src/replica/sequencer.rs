@@ -175,6 +175,10 @@ impl Replica {
         if target.entry_count == confirmed.entry_count && target != confirmed {
             return Err(self.report_conflict(target.entry_count));
         }
+        // The follower lacks the whole tail, so a backup's document in it can wait for the owner like the others.
+        if target == confirmed && self.tail.iter().any(|entry| self.is_paused_entry(&entry.stored.entry)) {
+            self.drop_tail(effects);
+        }
         // The stored signature is the only proof that the follower accepted the log, so only a signature of that same
         // log, by the key that it names, replaces it.
         let is_key_logged = self.find_unlogged_key(self.side.get_opposite(), effects).is_none();
@@ -227,7 +231,7 @@ impl Replica {
     /// Drops a tail from an old disk that the follower never wrote. Its own documents return to the outbox.
     fn drop_tail(&mut self, effects: &mut dyn Effects) {
         let dropped = std::mem::take(&mut self.tail);
-        (self.tail_state, self.durable_head) = (None, self.record.state.head);
+        (self.tail_state, self.durable_head, self.is_dirty) = (None, self.record.state.head, true);
         let entry_count = self.record.state.head.entry_count;
         let index_keys = dropped.iter().flat_map(|entry| entry.stored.get_index_items()).map(|(key, _)| key);
         effects.truncate_log(self.connection.link, entry_count, index_keys.collect());

@@ -25,6 +25,7 @@ pub mod openapi;
 pub mod opening;
 mod outbox;
 mod page;
+mod parameters;
 mod receipt;
 mod reports;
 mod reservations;
@@ -192,6 +193,7 @@ fn build_application(state: AppState, running: completion::RunningRequests) -> R
         .route_layer(axum::middleware::from_fn_with_state(Default::default(), responses::limit_response))
         .route_layer(axum::middleware::from_fn_with_state(state.clone(), transfers::review_after_request))
         .route_layer(axum::middleware::from_fn_with_state(running, completion::complete_request))
+        .route_layer(axum::middleware::from_fn(parameters::check_parameters))
         .route_layer(token_layer)
         .merge(merge_routes(PUBLIC_MODULES))
         .fallback(async |uri: Uri| ApiError::not_found(format!("there is no route {}", uri.path())))

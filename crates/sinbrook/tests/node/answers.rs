@@ -8,6 +8,7 @@ use serde_json::{Value, json};
 use sinbrook_protocol::{Amount, TrustlineId};
 
 use crate::documents::Firms;
+use crate::format::{extract_archive, load_node, start_nodes};
 use crate::recovery::{has_attention_item, list_invoice_numbers, put_ledger, take_ledger};
 use crate::support::{TestNode, create_pair, get_error, launch_pair, open_trustline, wait_for_agreement, wait_until};
 
@@ -74,6 +75,95 @@ fn change_after_a_forced_withdrawal_is_issued_although_the_log_has_its_terms() {
     let id = list_field(&follower, "/v1/outbox", "id")[0].take();
     follower.client.delete(&format!("{path}/outbox/{}?force=true", id.as_str().unwrap())).unwrap();
     assert_eq!(follower.run_json(&["close", &peer_name])["state"], "queued");
+}
+
+/// Replaces the data directory of the running `node` by the backup at `path`.
+fn restore_backup(node: &mut TestNode, path: &str) {
+    node.stop(Signal::TERM);
+    fs::remove_dir_all(&node.data_directory).unwrap();
+    node.run_json(&["restore", path]);
+}
+
+fn write_backup(node: &TestNode) -> String {
+    let path = node.data_directory.with_extension("backup").to_str().unwrap().to_owned();
+    node.run_json(&["backup", &path]);
+    path
+}
+
+#[test]
+fn change_after_a_restore_is_no_repeat_of_the_one_that_the_backup_has_queued() {
+    let Firms { mill, bakery, trustline } = &mut Firms::launch();
+    stop_peer(mill, bakery);
+    mill.run_json(&["close", "Bakery"]);
+    let path = write_backup(mill);
+    bakery.start();
+    mill.run_json(&["reopen", "Bakery"]);
+    wait_for_agreement(mill, bakery, *trustline);
+    stop_peer(mill, bakery);
+    restore_backup(mill, &path);
+    mill.start();
+    mill.run_json(&["close", "Bakery"]);
+    bakery.start();
+    wait_until("the outbox is empty", || mill.get_status().pending_count == 0);
+    assert!(!mill.get_trustline(*trustline).unwrap().open);
+}
+
+#[test]
+fn dispute_before_the_catch_up_holds_the_invoice_that_the_whole_log_implies() {
+    let Firms { mill, bakery, trustline } = &mut Firms::launch();
+    mill.run_json(&["set-off", "Bakery", "--set-off", "off"]);
+    let path = write_backup(mill);
+    bakery.post_invoice(*trustline, "A", "5000").unwrap();
+    stop_peer(mill, bakery);
+    restore_backup(mill, &path);
+    mill.start();
+    assert_eq!(mill.run_json(&["dispute", "Bakery", "D", "--invoice", "A"])["state"], "queued");
+    bakery.start();
+    wait_for_agreement(mill, bakery, *trustline);
+    let view = mill.get_trustline(*trustline).unwrap();
+    assert_eq!([view.own.held, view.peer.held], [Amount(500_000), Amount::ZERO]);
+}
+
+#[test]
+fn queued_document_raises_its_limit_after_a_restart() {
+    let firms = &mut Firms::launch();
+    let Firms { mill, bakery, .. } = firms;
+    mill.run_json(&["limit", "Bakery", "--accepted-limit", "0"]);
+    stop_peer(mill, bakery);
+    assert_eq!(mill.run_json(&["credit-note", "Bakery", "C", "200", "--raise-limit"])["state"], "queued");
+    mill.stop(Signal::KILL);
+    mill.start();
+    bakery.start();
+    assert_eq!(firms.get_debt_and_hold(), ["-50.00", "0.00"]);
+}
+
+#[test]
+fn changing_request_with_an_unknown_query_parameter_is_refused() {
+    let firms @ Firms { mill, trustline, .. } = &Firms::launch();
+    let file = b"counterparty,number,amount\nBakery,INV-1,100.00\n";
+    let invoice = json!({"trustline_id": trustline, "number": "INV-1", "amount": "100"}).to_string();
+    for (path, name, body) in [("/v1/imports", "dry-run", &file[..]), ("/v1/invoices", "dry_run", invoice.as_bytes())] {
+        let result = mill.client.post_bytes::<Value>(path, &[(name, "true")], body);
+        assert_eq!(get_error(result), (400, "bad_request".into()));
+    }
+    assert_eq!(firms.get_debt_and_hold(), ["150.00", "0.00"]);
+}
+
+#[test]
+fn converted_ledger_knows_the_spellings_and_the_refusals_of_earlier_formats() {
+    for format_version in 1..=3 {
+        let archive = extract_archive(format_version);
+        let mut nodes = ["mill", "kiosk"].map(|name| load_node(&archive, name));
+        start_nodes(&mut nodes);
+        let [mill, kiosk] = &mut nodes;
+        let trustline = TrustlineId::from_keys(mill.public_key, kiosk.public_key);
+        wait_for_agreement(mill, kiosk, trustline);
+        assert_eq!(get_error(kiosk.post_invoice(trustline, "#a", "0.01")), (409, "conflict".into()));
+        kiosk.stop(Signal::KILL);
+        assert_eq!(list_field(mill, "/v1/refusals", "number"), json!(["refused"]));
+        assert_eq!(mill.post_invoice(trustline, "Refused", "1").unwrap(), "queued");
+        assert_eq!(list_field(mill, "/v1/refusals", "number"), json!([]));
+    }
 }
 
 #[test]
@@ -185,13 +275,10 @@ fn invoice_that_follows_a_restore_and_a_new_key_is_saved() {
         let (mut nodes, trustline) = launch_pair();
         nodes.rotate_left(side_index);
         let [node, peer] = &mut nodes;
-        let path = node.data_directory.with_extension("backup");
-        node.run_json(&["backup", path.to_str().unwrap()]);
+        let path = write_backup(node);
         node.post_invoice(trustline, "1", "5").unwrap();
         wait_for_agreement(node, peer, trustline);
-        node.stop(Signal::TERM);
-        fs::remove_dir_all(&node.data_directory).unwrap();
-        node.run_json(&["restore", path.to_str().unwrap()]);
+        restore_backup(node, &path);
         let new_key = node.run_json(&["replace-key", "--yes"])["signing_key"].take();
         node.reload_files();
         node.start();

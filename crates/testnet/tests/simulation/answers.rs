@@ -200,6 +200,21 @@ fn queued_payment_of_an_earlier_kind_ends_no_announcement_that_it_does_not_name(
     }
 }
 
+/// Restarts `firm` with its outbox paused, as after a restore, and waits for its peer, which is down.
+fn restart_paused(simulation: &mut Simulation, firm: u32) {
+    simulation.start_fault(FaultKind::Crash(firm, CrashKind::Kill), SECOND);
+    simulation.run_for(2 * SECOND);
+    simulation.update_node(firm, |node| node.pause_documents(u64::MAX));
+    simulation.run_for(2 * MINUTE);
+}
+
+fn confirm_restore(simulation: &mut Simulation, firm: u32) {
+    simulation.update_node(firm, |node| node.pause_documents(0));
+    // The simulator gives the node a turn only with an input.
+    simulation.switch_clearing(false);
+    simulation.run_for(MINUTE);
+}
+
 #[test]
 fn paused_change_of_a_backup_does_not_override_a_later_one() {
     for side in Side::ALL {
@@ -211,16 +226,56 @@ fn paused_change_of_a_backup_does_not_override_a_later_one() {
         {
             assert_eq!(simulation.post_document(firm, peer, change), QUEUED);
         }
-        simulation.start_fault(FaultKind::Crash(firm, CrashKind::Kill), SECOND);
-        simulation.run_for(2 * SECOND);
-        simulation.update_node(firm, |node| node.pause_documents(u64::MAX));
-        simulation.run_for(2 * MINUTE);
+        restart_paused(&mut simulation, firm);
         assert_eq!(simulation.post_document(firm, peer, build_change("new", Setting::GrantedLimit(CENT))), SAVED);
-        simulation.update_node(firm, |node| node.pause_documents(0));
-        simulation.start_fault(FaultKind::ResetConnection(firm, peer), SECOND);
-        simulation.run_for(MINUTE);
+        confirm_restore(&mut simulation, firm);
         assert_eq!(list_numbers(&simulation, firm)[2..], ["new", "other"]);
         assert_eq!(list_refused_numbers(&simulation, firm), ["old"]);
+    }
+}
+
+#[test]
+fn paused_change_keeps_the_settings_that_a_later_one_lacks() {
+    let (mut simulation, firm, peer) = build_pair(Side::Follower);
+    simulation.start_fault(FaultKind::Crash(peer, CrashKind::Kill), MINUTE);
+    simulation.run_for(SECOND);
+    let settings = vec![Setting::GrantedLimit(DEBT), Setting::DelayHours(1)];
+    assert_eq!(simulation.post_document(firm, peer, build_document("old", DocumentBody::Amend(settings))), QUEUED);
+    restart_paused(&mut simulation, firm);
+    let change = build_document("new", DocumentBody::Amend(vec![Setting::GrantedLimit(CENT)]));
+    assert_eq!(simulation.post_document(firm, peer, change), SAVED);
+    confirm_restore(&mut simulation, firm);
+    let party = &simulation.get_view(firm, peer).record.state.parties[Side::Follower];
+    assert_eq!((party.terms.granted_limit, party.set_off.delay_hours), (CENT, 1));
+}
+
+#[test]
+fn paused_document_in_the_tail_waits_unless_the_follower_has_it() {
+    for has_arrived in [false, true] {
+        let (mut simulation, firm, peer) = build_pair(Side::Sequencer);
+        let sender = if has_arrived { peer } else { firm };
+        simulation.withhold_messages(sender, |_, message| matches!(message, Message::Ledger(_)));
+        assert_eq!(simulation.post_document(firm, peer, build_invoice("1", CENT)), QUEUED);
+        simulation.set_interceptor(sender, None);
+        simulation.start_fault(FaultKind::Crash(peer, CrashKind::Kill), MINUTE);
+        restart_paused(&mut simulation, firm);
+        assert!(simulation.get_view(firm, peer).is_synced);
+        assert_eq!(simulation.get_debt(peer, firm) == CENT, has_arrived);
+        confirm_restore(&mut simulation, firm);
+        assert_eq!(simulation.assert_promises(&[]).invoice_count, 1);
+    }
+}
+
+#[test]
+fn documents_wait_with_their_invoice_for_the_opening_of_the_peer() {
+    for firm in [0, 1] {
+        let mut simulation = Simulation::new(2, Options { repeats_queued_documents: false, ..Options::default() });
+        simulation.open_trustline([0, 1], [LIMIT; 2]);
+        let hold = DocumentBody::Hold { amount: CENT, reason: HoldReason::Receivable, invoices: vec!["1".into()] };
+        let documents = [build_invoice("1", DEBT), build_payment("2", CENT, &["1"]), build_document("3", hold)];
+        let _ = submit_batch(&mut simulation, firm, documents);
+        simulation.assert_promises(&[]);
+        assert_eq!(list_numbers(&simulation, firm)[2..], ["1", "2", "3"]);
     }
 }
 
