@@ -1,0 +1,19 @@
+# A small step of the clock defeats the rule for an old outbox
+
+**Status:** fixed, except after the rollback of a whole directory
+
+**Found by:** journal (a model)
+
+**Symptom:** By reasoning, and then in the simulator: an invoice that was queued while the clock was 10 minutes ahead was saved
+after its refusal.
+
+**Cause:** The rule compared the time of the submission with the booking time of the last entry.
+
+**Fix:** A record says whether it was pending while the log was up to date, or comes from a backup. Either proves the order
+without a clock. `refused.txt`, beside the ledger, names each late refusal. Times decide only for a document that was queued
+before a catch-up, on a directory that was then rolled back whole (row 805). See [the design](../document-decisions.md).
+
+**Test:** simulation `answers::refused_invoice_of_an_old_disk_stays_refused_after_a_small_step_of_the_clock`, node
+`answers::old_ledger_does_not_send_a_refused_document_although_the_log_has_not_grown_before`. Both failed before the fix.
+
+**Cost:** Two further syncs for each transaction with a late refusal.
