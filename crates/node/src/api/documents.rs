@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
+use sinbrook_books::report::Direction;
 use sinbrook_protocol::ledger::{
     Document, DocumentBody, HoldReason, Rejection, ReleaseTarget, Submission, SubmitOptions,
 };
@@ -15,7 +16,7 @@ use utoipa_axum::routes;
 
 use super::holds::HoldRequest;
 use super::invoices::InvoiceRequest;
-use super::numbers::trim_invoice_numbers;
+use super::numbers::NamedInvoices;
 use super::transfers::{PlannedDocuments, check_credit_notes, plan_typed_payments, request_review};
 use super::trustlines::ClosedBy;
 use super::{ApiError, AppState, Batch, BatchResult, Json, Query, Receipt, SaveState, UnparsedBatch};
@@ -78,17 +79,19 @@ pub struct ReleaseRequest {
 }
 
 impl DocumentRequest {
-    /// Returns the trustline, and the numbers of the invoices that the request refers to.
-    fn get_named_invoices(&mut self) -> (TrustlineId, &mut [String]) {
-        match self {
-            Self::CreditNote(note) => (note.trustline_id, note.invoice.as_mut_slice()),
-            Self::Payment(payment) => (payment.trustline_id, &mut payment.invoices),
-            Self::Announcement(hold) | Self::Dispute(hold) => (hold.trustline_id, &mut hold.invoices),
-            Self::Approval(approval) => (approval.trustline_id, std::slice::from_mut(&mut approval.number)),
+    fn get_named_invoices(&mut self) -> NamedInvoices<'_> {
+        let (payable, receivable) = (Some(Direction::Payable), Some(Direction::Receivable));
+        let (trustline_id, direction, numbers): (_, _, &mut [String]) = match self {
+            Self::CreditNote(note) => (note.trustline_id, receivable, note.invoice.as_mut_slice()),
+            Self::Payment(payment) => (payment.trustline_id, receivable, &mut payment.invoices),
+            Self::Announcement(hold) => (hold.trustline_id, payable, &mut hold.invoices),
+            Self::Dispute(hold) => (hold.trustline_id, hold.direction, &mut hold.invoices),
+            Self::Approval(approval) => (approval.trustline_id, payable, std::slice::from_mut(&mut approval.number)),
             Self::Invoice(InvoiceRequest { trustline_id, .. }) | Self::Release(ReleaseRequest { trustline_id, .. }) => {
-                (*trustline_id, &mut [])
+                (*trustline_id, None, &mut [])
             }
-        }
+        };
+        NamedInvoices { trustline_id, direction, numbers }
     }
 
     /// `payments` has the planned result of each payment among the requests, in order.
@@ -151,11 +154,17 @@ async fn issue_documents(
     mut requests: Vec<Result<DocumentRequest, ApiError>>,
     raises_limit: bool,
 ) -> Result<Vec<Result<Receipt, ApiError>>, ApiError> {
+    if requests.iter_mut().flatten().any(|request| !request.get_named_invoices().numbers.is_empty()) {
+        let match_spellings = move |node: &Node| {
+            requests.iter_mut().flatten().for_each(|request| request.get_named_invoices().match_spellings(node));
+            requests
+        };
+        requests = state.engine.look_up(match_spellings).await;
+    }
     let (mut credited_ids, mut reviewed_ids) = (BTreeSet::new(), BTreeSet::new());
     for request in requests.iter_mut().flatten() {
         let is_credit = matches!(request, DocumentRequest::CreditNote(_) | DocumentRequest::Payment(_));
-        let (id, numbers) = request.get_named_invoices();
-        trim_invoice_numbers(state, id, numbers).await;
+        let id = request.get_named_invoices().trustline_id;
         credited_ids.extend((raises_limit && is_credit).then_some(id));
         reviewed_ids.extend(is_credit.then_some(id));
     }
@@ -200,7 +209,7 @@ async fn submit_requests(
         let mut payments = payments.into_iter();
         let submissions = requests.into_iter().map(|request| {
             let mut request = request?;
-            let link = links.find_body_link(node, request.get_named_invoices().0);
+            let link = links.find_body_link(node, request.get_named_invoices().trustline_id);
             let submission = request.into_submission(&mut payments);
             let (link, Submission { document, options }) = (link?, submission?);
             Ok((link, Submission { document, options: SubmitOptions { raises_limit, ..options } }))

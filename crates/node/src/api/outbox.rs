@@ -56,6 +56,8 @@ struct UnsavedDocument {
     direction: Option<Direction>,
     /// The numbers of the invoices that it names or approves.
     invoices: Vec<String>,
+    /// The number of the peer's announcement that a payment ends.
+    announcement: Option<String>,
     /// The terms that it sets.
     changes: SettingChanges,
 }
@@ -87,6 +89,7 @@ impl UnsavedDocument {
             amount: document.get_amount(),
             direction,
             invoices: document.get_named_invoices().iter().chain(approved).cloned().collect(),
+            announcement: document.get_announcement().map(Into::into),
             changes: document.get_settings().into_iter().collect(),
         }
     }

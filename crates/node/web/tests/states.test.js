@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { startPair, startWithSetOff } from "./firm.js";
+import { startPair, startWithInvoice, startWithSetOff } from "./firm.js";
 
 test("shows only the invoice that a credit note names as credited, and both in its history", async () => {
   const { mill, bakery, id } = await startWithSetOff("1000");
@@ -22,4 +22,36 @@ test("says that a credit note without an invoice pays the oldest due", async () 
   await mill.openSection("Documents");
   await mill.clickButton("Credit note");
   assert.match(await mill.page.getByRole("dialog").innerText(), /Without an invoice number.*oldest due/);
+});
+
+test("finds a named invoice under another spelling of its number", async () => {
+  const { mill, bakery } = await startWithInvoice();
+  await Promise.all([mill.showTrustline(bakery), bakery.showTrustline(mill)]);
+  await mill.sendDocument("Credit note", { Number: "C-1", Amount: "100", "Corrects invoice": "m-1" });
+  await mill.waitForText(".figure", /Owes you900\.00/);
+  await bakery.sendDocument("Dispute", { Amount: "50", "Invoice numbers": "m-01" });
+  await bakery.waitForText(".figure", "50.00 held");
+});
+
+test("drops a refusal once its number is saved in another spelling", async () => {
+  const { mill, bakery, id } = await startPair();
+  await mill.showTrustline(bakery);
+  await bakery.node.stop();
+  await mill.node.issueDocument(id, "invoice", "BIG-2", { amount: "6000" });
+  await bakery.node.start();
+  await mill.getRow("Refused documents", "BIG-2").waitFor();
+  await mill.sendDocument("New invoice", { Number: "big-2", Amount: "600" });
+  await mill.getRow("Saved documents", "big-2").waitFor();
+  await mill.getCard("Refused documents").waitFor({ state: "hidden" });
+});
+
+test("marks an announcement only for a queued payment that confirms it", async () => {
+  const { mill, bakery, id } = await startWithInvoice();
+  for (const number of ["T-1", "T-2"]) await bakery.node.issueDocument(id, "announcement", number, { amount: "300" });
+  await bakery.node.stop();
+  await mill.node.issueDocument(id, "payment", "T-2", { announcement: "T-1", decision: "record" });
+  await mill.openSection("Holds");
+  const rows = mill.getRow("Payments under way, disputes and holds", "T-");
+  await rows.first().waitFor();
+  assert.match((await rows.allTextContents()).join(), /T-2.*Confirm receipt,.*T-1.*Payment queued/);
 });

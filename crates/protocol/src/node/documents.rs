@@ -14,6 +14,15 @@ impl Node {
         self.effects.find_document(link, key)
     }
 
+    /// Returns the numbers in the log of `link` that have the identity of `key`.
+    pub fn list_spellings(&self, link: LinkId, key: &DocumentKey) -> Vec<String> {
+        let (identity, spelling_key) = (key.kind.get_identity(&key.number), key.get_spelling_key());
+        let numbers = spelling_key.map(|key| self.effects.list_spellings(link, &key)).unwrap_or_default();
+        let is_saved =
+            |number: &String| self.find_document(link, &DocumentKey { number: number.clone(), ..*key }).is_some();
+        numbers.into_iter().filter(|number| key.kind.get_identity(number) == identity && is_saved(number)).collect()
+    }
+
     /// See [`Replica::find_own_document`](sinbrook_ledger::Replica::find_own_document).
     pub fn find_own_document(&self, link: LinkId, document: &Document) -> Option<DocumentRecord> {
         self.links[link.get_index()].replica.find_own_document(document, &self.effects)

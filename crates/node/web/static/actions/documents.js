@@ -102,7 +102,7 @@ const FORMS = {
 };
 
 /**
- * Asks whether a payment that the node doubts is right.
+ * Asks whether a payment or credit note that the node doubts is right.
  * @param {Error & {code: string}} error
  * @param {(decision: string) => Promise<unknown>} answer
  * @param {boolean} isAnnounced
@@ -111,7 +111,7 @@ function openPaymentQuestion({ code, message }, answer, isAnnounced) {
   const choices = { "": "Choose…", duplicate: "The same money: only end the announcement", record: "Further money" };
   const fields = code === "possible_duplicate" && isAnnounced ? [{ name: "decision", label: "It is", choices }] : [];
   const submitLabel = fields.length > 0 ? "Confirm" : "Record anyway";
-  openFormDialog({ title: "Check this payment", note: message, fields, submitLabel }, ({ decision = "record" }) =>
+  openFormDialog({ title: "Check this document", note: message, fields, submitLabel }, ({ decision = "record" }) =>
     answer(decision),
   );
 }

@@ -12,7 +12,7 @@ import { createTransfersCard } from "./transfers.js";
 
 /** @type {(hold: ListedHold, document: QueuedDocument) => boolean} */
 function isHoldAffected({ number, is_own }, document) {
-  return document.number === number && document.kind === (is_own ? "release" : "payment");
+  return is_own ? document.kind === "release" && document.number === number : document.announcement === number;
 }
 
 export const loadHolds = createLoaderWithQueued("/v1/holds", isHoldAffected);

@@ -36,6 +36,7 @@ const QUEUE_REASONS = {
 
 /** @param {QueuedDocument | RefusedDocument} document */
 function describeDocument(document) {
+  if (document.announcement && !document.amount) return `End of announcement ${document.announcement}`;
   return [CHANGE_NAMES[document.kind] ?? formatDocument(document), ...describeSettings(document.changes)].join(". ");
 }
 
