@@ -102,8 +102,13 @@ pub enum AttentionKind {
 pub struct AttentionItem {
     /// What kind of problem it is.
     pub kind: AttentionKind,
-    #[serde(flatten)]
-    peer: PeerReference,
+    /// The trustline with the firm that it concerns. Null for an item about this node, if that has no trustline.
+    #[schema(value_type = Option<String>, required)]
+    trustline_id: Option<TrustlineId>,
+    /// That firm's current name, or empty.
+    peer_name: String,
+    /// Its code in this firm's accounting system.
+    account_code: Option<String>,
     /// The number of the refused document.
     number: Option<String>,
     #[schema(value_type = Option<String>)]
@@ -112,6 +117,17 @@ pub struct AttentionItem {
     since: Option<Timestamp>,
     /// What is wrong, in full sentences.
     message: String,
+}
+
+/// What concerns the whole node.
+#[derive(Clone, Copy, Default)]
+pub struct NodeStatus {
+    /// Its wall clock.
+    pub now: Time,
+    /// It was restored, and its owner has not confirmed that.
+    pub is_restored: bool,
+    /// When a second process with its key last dialed it.
+    pub duplicate_detected_at: Option<Time>,
 }
 
 /// Collects the items that pass the filter and follow the cursor, each with its sort key.
@@ -126,7 +142,7 @@ pub fn list_attention(
     ledger: &dyn LedgerReader,
     trustlines: &[Trustline],
     statuses: &[LinkStatus],
-    now: Time,
+    NodeStatus { now, is_restored, duplicate_detected_at }: NodeStatus,
     filter: &AttentionFilter,
     cursor: Option<Cursor>,
     limit: usize,
@@ -147,8 +163,14 @@ pub fn list_attention(
             collector.add_item(index, describe_overdue_set_off(trustline, set_off));
         }
     }
-    if let Some((trustline, LinkStatus { is_restored: true, .. })) = trustlines.first().zip(statuses.first()) {
-        collector.add_item(0, AttentionItem::new(AttentionKind::Restored, trustline, None, RESTORED_MESSAGE.into()));
+    if is_restored {
+        collector.add_item(0, AttentionItem::for_node(AttentionKind::Restored, trustlines, RESTORED_MESSAGE));
+    }
+    if let Some(time) = duplicate_detected_at.filter(|&time| now - time < DUPLICATE_MAX_AGE) {
+        let message =
+            "A second node with your key has dialed this one, and was told to stop. Run only one copy of this node.";
+        collector
+            .add_item(-1, AttentionItem::for_node(AttentionKind::DuplicateNode, trustlines, message).with_since(time));
     }
     for (trustline, status) in trustlines.iter().zip(statuses) {
         let row_count = collector.rows.len();
@@ -177,7 +199,7 @@ impl Collector<'_> {
         let key = Cursor(item.kind as i64, order);
         if Some(key) > self.cursor
             && self.filter.kind.is_none_or(|kind| kind == item.kind)
-            && self.filter.trustline_id.is_none_or(|id| id == item.peer.trustline_id)
+            && self.filter.trustline_id.is_none_or(|id| Some(id) == item.trustline_id)
             && self.filter.search.is_match([&item.message])
         {
             self.rows.push((key, item));
@@ -438,7 +460,35 @@ impl Collector<'_> {
 
 impl AttentionItem {
     fn new(kind: AttentionKind, trustline: &Trustline, amount: Option<Amount>, message: String) -> Self {
-        Self { kind, peer: trustline.get_peer_reference(), number: None, amount, since: None, message }
+        let PeerReference { trustline_id, peer_name, account_code } = trustline.get_peer_reference();
+        Self {
+            kind,
+            trustline_id: Some(trustline_id),
+            peer_name,
+            account_code,
+            number: None,
+            amount,
+            since: None,
+            message,
+        }
+    }
+
+    /// Returns an item about the whole node. It names the first of `trustlines`, because clients may expect one.
+    fn for_node(kind: AttentionKind, trustlines: &[Trustline], message: &str) -> Self {
+        let (peer_name, message) = (String::new(), message.into());
+        match trustlines.first() {
+            Some(trustline) => Self::new(kind, trustline, None, message),
+            None => Self {
+                kind,
+                trustline_id: None,
+                peer_name,
+                account_code: None,
+                number: None,
+                amount: None,
+                since: None,
+                message,
+            },
+        }
     }
 
     fn with_since(self, time: Time) -> Self {

@@ -29,8 +29,6 @@ pub struct LinkStatus {
     pub block_note: Option<String>,
     /// This firm has written the peer off.
     pub is_written_off: bool,
-    /// The node was restored, and its owner has not confirmed that.
-    pub is_restored: bool,
     /// The connected peer has another version of loop detection.
     pub has_other_version: bool,
     /// By how much the connected peer's wall clock differs from this node's.

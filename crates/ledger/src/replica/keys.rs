@@ -6,7 +6,9 @@
 //! With a blocked key, a trustline only settles its open reservations.
 
 use super::{Clocks, Replica, Violation};
-use crate::{Effects, Entry, Operation, Origin, PublicKey, Reservation, Side, SignedHead, Signer};
+use crate::{
+    Effects, Entry, Head, LedgerMessage, Operation, Origin, PublicKey, Reservation, Side, Signature, SignedHead, Signer,
+};
 
 /// What the owner has decided about the keys of one peer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -15,6 +17,21 @@ pub struct KeyPolicy {
     pub approved_key: Option<PublicKey>,
     /// The key that may add no entry.
     pub blocked_key: Option<PublicKey>,
+}
+
+/// How far a sequencer has followed the hashes of fetched entries whose signatures it cannot check.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct LogTrace {
+    head: Head,
+    /// The head that the follower has signed.
+    target: Head,
+}
+
+impl LogTrace {
+    /// Returns whether the follower's log is known to continue the sequencer's.
+    pub fn is_complete(&self) -> bool {
+        self.head == self.target
+    }
 }
 
 /// Returns whether `signing_key` can have replaced a key of `signer`. Under any other key, the peer could forge the
@@ -102,6 +119,44 @@ impl Replica {
         effects.get_signer().find_key_pair(self.get_logged_own_key(effects))
     }
 
+    /// As a sequencer that may lack keys, follows fetched `entries` to `target` without adopting them, and returns true,
+    /// from the first batch on whose `signature` does not match.
+    ///
+    /// A lost key may have made that signature, or the logs differ. Only the hash at `target` tells which. The follower
+    /// sends no entry twice on one connection, so the next one adopts them.
+    pub(super) fn trace_entries(
+        &mut self,
+        entries: &[Entry],
+        signature: &Signature,
+        target: Head,
+        effects: &mut dyn Effects,
+    ) -> Result<bool, Violation> {
+        self.trace.take_if(|trace| trace.target != target);
+        if !effects.get_signer().may_lack_keys() || entries.is_empty() || self.has_complete_trace() {
+            return Ok(false);
+        }
+        let start = self.trace.as_ref().map_or(self.record.state.head, |trace| trace.head);
+        let head = entries.iter().fold(start, |head, entry| head.chain_entry(entry));
+        if self.trace.is_none()
+            && self.verify_own_head(entries, &SignedHead { head, signature: *signature }, effects).is_ok()
+        {
+            return Ok(false);
+        }
+        self.trace = Some(Box::new(LogTrace { head, target }));
+        if head.entry_count < target.entry_count {
+            self.send_message(LedgerMessage::Fetch { first_sequence: head.entry_count + 1 }, effects);
+            Ok(true)
+        } else if head == target {
+            Err("a lost key has signed the log, so the sequencer fetches it again".into())
+        } else {
+            Err(self.report_conflict(self.record.state.head.entry_count))
+        }
+    }
+
+    fn has_complete_trace(&self) -> bool {
+        self.trace.as_ref().is_some_and(|trace| trace.is_complete())
+    }
+
     /// As the sequencer, checks its own signature of fetched `entries`. A follower that was catching up got them under
     /// a later key than the log names.
     pub(super) fn verify_own_head(
@@ -122,7 +177,7 @@ impl Replica {
         let introduced_keys = introduced_keys.filter(|&key| may_be_own_replacement(signer, key));
         let mut keys = signer.get_replaced_keys().iter().map(Signer::get_signing_key).chain(introduced_keys);
         // A firm that has lost its keys does not know which ones it had.
-        let is_lost = self.find_logged_key_pair(effects).is_none();
+        let is_lost = self.find_logged_key_pair(effects).is_none() || self.has_complete_trace();
         if is_lost || keys.any(|key| self.verify_head(key, signed, effects).is_ok()) { Ok(()) } else { result }
     }
 

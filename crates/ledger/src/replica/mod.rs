@@ -111,6 +111,7 @@ pub struct Replica {
     connection: ConnectionId,
     phase: Phase,
     key_policy: Option<Box<KeyPolicy>>,
+    trace: Option<Box<keys::LogTrace>>,
     /// The end of this node's durable log, including the tail.
     durable_head: Head,
     outbox: Outbox,
@@ -153,6 +154,7 @@ impl Replica {
             connection: ConnectionId { link, generation: 0 },
             phase: Phase::Disconnected,
             key_policy: None,
+            trace: None,
             durable_head: record.state.head,
             outbox: Outbox::default(),
             may_have_untracked_documents: true,
@@ -226,6 +228,7 @@ impl Replica {
     /// Starts a connection. The previous one must have ended.
     pub fn handle_connected(&mut self, effects: &mut dyn Effects) {
         self.phase = Phase::Connected;
+        self.trace.take_if(|trace| !trace.is_complete());
         if self.side == Side::Follower {
             effects.emit_when_durable(LedgerEffect::SendHello(self.connection));
         }
@@ -271,6 +274,9 @@ impl Replica {
                 self.handle_follower_head(head, clocks, effects)
             }
             (Sequencer, Phase::Fetching(target), LedgerMessage::Entries { first_sequence, entries, signature }) => {
+                if self.trace_entries(&entries, &signature, target.head, effects)? {
+                    return Ok(());
+                }
                 self.verify_batch(first_sequence, &entries, &signature, effects)?;
                 self.adopt_entries(entries, target, clocks, effects)
             }

@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::ledger::{Side, SignedHead};
 use sinbrook_protocol::node::InstanceId;
-use sinbrook_protocol::{Digest, Identity, LinkId, Node, PublicKey, Signer, TrustlineId, wire};
+use sinbrook_protocol::{Digest, Identity, LinkId, Node, PublicKey, Signer, Time, TrustlineId, wire};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
@@ -82,6 +82,8 @@ pub struct Endpoint {
     pub peers: Arc<PeerTable>,
     /// `None` unless this node relays for its partners.
     pub relay: Option<Relay>,
+    /// When a second process with this node's key last dialed it.
+    pub duplicate_detected_at: watch::Sender<Option<Time>>,
     own_key: PublicKey,
     signing_key: PublicKey,
     pub(super) invitation_tasks: InvitationTasks,
@@ -104,6 +106,7 @@ impl Endpoint {
             peers: invitations.peers.clone(),
             invitations,
             relay,
+            duplicate_detected_at: watch::Sender::new(None),
             own_key: identity.get_public_key(),
             signing_key: identity.get_signing_key(),
             invitation_tasks: InvitationTasks::default(),

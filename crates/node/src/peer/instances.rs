@@ -12,6 +12,7 @@ use tokio::time::{sleep, timeout};
 
 use super::handshake::{HANDSHAKE_TIMEOUT, Stream, read_message, write_message};
 use super::{AdmissionRequest, Endpoint};
+use crate::calendar::read_wall_clock;
 
 /// How often a handshake asks whether the connected instance has answered its challenge, or is gone.
 const CHALLENGE_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -87,6 +88,7 @@ impl Endpoint {
     pub(super) async fn answer_own_dial(&self, stream: &mut Stream, instance: InstanceId) -> io::Result<()> {
         let proof = self.engine.call_node(move |node| node.sign_duplicate_proof(instance)).await;
         if proof.is_some() {
+            self.duplicate_detected_at.send_replace(Some(read_wall_clock()));
             tracing::warn!("a second process with this node's key has started, and was told to stop");
         }
         write_message(stream, &proof.map_or(InstanceResult::Ok(instance), Err)).await

@@ -197,3 +197,21 @@ fn node_serves_and_stops_while_its_log_is_not_read() {
     wait_until("the node exits", || process.try_wait().unwrap().is_some());
     assert!(process.wait().unwrap().success());
 }
+
+#[test]
+fn original_lists_a_copy_that_has_dialed_it() {
+    let (mill, bakery) = (TestNode::launch("Mill"), launch_without_listener("Bakery"));
+    open_trustline(&mill, &bakery);
+    drop(bakery);
+    let mut copy = crate::keys::copy_node(&mill, "Mill");
+    copy.spawn();
+    assert_eq!(copy.wait_for_exit().code(), Some(1));
+    assert!(has_attention_item(&mill, "duplicate_node"));
+}
+
+#[test]
+fn restore_is_listed_without_a_trustline() {
+    let mut copy = crate::keys::copy_node(&TestNode::launch("Mill"), "Mill");
+    copy.start();
+    assert!(has_attention_item(&copy, "restored"));
+}

@@ -16,7 +16,7 @@ use crate::relays::{join_relay, launch_relay, wait_for_cause};
 use crate::support::{TestNode, get_error, launch_pair, wait_for_agreement, wait_until};
 
 /// Returns a stopped node on other addresses that is restored from a backup of `node`.
-fn copy_node(node: &TestNode, name: &str) -> TestNode {
+pub fn copy_node(node: &TestNode, name: &str) -> TestNode {
     let mut copy = TestNode::create(name);
     let path = copy.data_directory.with_file_name("backup");
     node.run_json(&["backup", path.to_str().unwrap()]);
@@ -252,4 +252,22 @@ fn firm_with_a_lost_key_refuses_entries_that_its_partner_has_forged() {
     drop(forger);
     let balance = recover_firm().get_trustline(trustline).unwrap().balance;
     assert_eq!(balance, Amount(90_000), "bug 611: the firm accepted a credit note that it never issued");
+}
+
+#[test]
+fn backup_from_before_a_replacement_continues_a_log_that_was_fetched_again() {
+    let ([mut sequencer, mut follower], trustline) = launch_pair();
+    let (id, mut restored) = (trustline.to_string(), copy_node(&sequencer, &sequencer.config.name));
+    let build_invoice = |index: u32| json!({"trustline_id": trustline, "number": index.to_string(), "amount": "1"});
+    let items = Vec::from_iter((0..600).map(build_invoice));
+    sequencer.client.post::<Value>("/v1/invoices/batch", &json!({"items": items})).unwrap();
+    follower.run_json(&["approve-key", &id, &replace_running_key(&mut sequencer)]);
+    exchange_invoices([&sequencer, &follower], trustline, "a");
+    restart_without_ledger(&mut follower);
+    let entries = wait_for_agreement(&sequencer, &follower, trustline);
+
+    drop(sequencer);
+    follower.run_json(&["approve-key", &id, &replace_key(&mut restored, &[])]);
+    restored.start();
+    assert!(wait_for_agreement(&restored, &follower, trustline).starts_with(&entries));
 }

@@ -9,7 +9,7 @@ use sinbrook_protocol::{Amount, LinkId, Signer};
 
 use super::fixture::*;
 use super::memory_ledger::MemoryLedger;
-use crate::report::attention::{AttentionFilter, list_attention};
+use crate::report::attention::{AttentionFilter, NodeStatus, list_attention};
 use crate::report::awaited::list_awaited_set_offs;
 use crate::report::journal::write_journal;
 use crate::report::{Absence, LedgerReader, LinkStatus, Period, Trustline};
@@ -19,7 +19,17 @@ fn describe_attention(network: &Network, ledger: &MemoryLedger, status: LinkStat
     let (trustlines, filter) =
         (Trustline::from_records(own_key, ledger.read_trustlines().unwrap()), AttentionFilter::default());
     let statuses = vec![status; trustlines.len()];
-    let list_page = |cursor| list_attention(ledger, &trustlines, &statuses, network.now, &filter, cursor, 1);
+    let list_page = |cursor| {
+        list_attention(
+            ledger,
+            &trustlines,
+            &statuses,
+            NodeStatus { now: network.now, ..NodeStatus::default() },
+            &filter,
+            cursor,
+            1,
+        )
+    };
     read_all(&["kind", "peer_name", "amount"], list_page)
 }
 

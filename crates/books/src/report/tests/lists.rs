@@ -11,7 +11,7 @@ use sinbrook_protocol::storage::Refusal;
 use sinbrook_protocol::{Amount, LinkId};
 
 use super::fixture::*;
-use crate::report::attention::list_attention;
+use crate::report::attention::{NodeStatus, list_attention};
 use crate::report::cleared::{Interval, list_cleared};
 use crate::report::database::EntryId;
 use crate::report::feed::list_changes;
@@ -318,7 +318,15 @@ fn lists_what_needs_attention() {
     ];
     let read_list = |query, fields| {
         read_all(fields, |cursor| {
-            list_attention(&ledger, &snapshot.trustlines, &statuses, now, &parse_query(query), cursor, 1)
+            list_attention(
+                &ledger,
+                &snapshot.trustlines,
+                &statuses,
+                NodeStatus { now, ..NodeStatus::default() },
+                &parse_query(query),
+                cursor,
+                1,
+            )
         })
     };
     let expected = [

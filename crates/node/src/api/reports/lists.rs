@@ -2,7 +2,7 @@
 
 use axum::extract::State;
 use serde::Serialize;
-use sinbrook_books::report::attention::{self, AttentionFilter, AttentionItem};
+use sinbrook_books::report::attention::{self, AttentionFilter, AttentionItem, NodeStatus};
 use sinbrook_books::report::cleared::{self, ClearedPage, ClearedQuery};
 use sinbrook_books::report::history::{self, HistoryEvent};
 use sinbrook_books::report::lists::{
@@ -180,11 +180,16 @@ pub async fn read_attention(
     limit: usize,
 ) -> Result<Page<AttentionItem>, ApiError> {
     let (own_key, statuses) = (state.identity.get_public_key(), read_link_statuses(state).await);
-    let (now, contacts) = (read_wall_clock(), state.contacts.get());
+    let (contacts, duplicate_detected_at) = (state.contacts.get(), *state.endpoint.duplicate_detected_at.borrow());
+    let node = NodeStatus {
+        now: read_wall_clock(),
+        is_restored: contacts.unconfirmed_restore.is_some(),
+        duplicate_detected_at,
+    };
     let query = move |ledger: &Reader| {
         let mut trustlines = Trustline::from_records(own_key, ledger.read_trustlines()?);
         Trustline::set_account_codes(&mut trustlines, &contacts.account_codes);
-        Ok(attention::list_attention(ledger, &trustlines, &statuses, now, &filter, cursor, limit)?)
+        Ok(attention::list_attention(ledger, &trustlines, &statuses, node, &filter, cursor, limit)?)
     };
     state.read_ledger(query).await
 }

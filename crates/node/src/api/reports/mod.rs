@@ -37,7 +37,6 @@ async fn read_link_statuses(state: &AppState) -> Vec<LinkStatus> {
             only_relay: peers.find_only_relay(view.record.peer_key),
             block_note: contacts.find_block(&view).and_then(|block| block.note.clone()),
             is_written_off: contacts.write_offs.contains_key(&view.id),
-            is_restored: contacts.unconfirmed_restore.is_some(),
             has_other_version: node.get_peer_clearing(link) == Some(PeerClearing::OtherVersion),
             clock_difference: node.get_clock_difference(now, link),
             is_set_off_paused: node.is_set_off_paused(link),

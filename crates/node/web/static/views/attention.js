@@ -20,13 +20,15 @@ const STEP_COUNT = 4;
 const URGENT_KINDS = ["duplicate_node", "log_conflict", "lost_entries", "restored", "deadline_near", "split_lift"];
 
 /**
- * @param {Parameters<typeof createTrustlineLink>[0]} record
+ * @param {Parameters<typeof createTrustlineLink>[0] | AttentionItem} record
  * @param {string} kind
  * @param {string} message
  * @param {import("../dom.js").Child[]} buttons
  */
 function createRow(record, kind, message, buttons) {
-  const heading = createBox("buttons", createBadge(kind), createTrustlineLink(record));
+  const { trustline_id } = record;
+  const links = trustline_id ? [createTrustlineLink({ ...record, trustline_id })] : [];
+  const heading = createBox("buttons", createBadge(kind), ...links);
   const attributes = { class: "attention", "data-record": JSON.stringify(record) };
   return createElement("div", attributes, heading, createBox("buttons", ...buttons), createNote(message));
 }
@@ -34,6 +36,7 @@ function createRow(record, kind, message, buttons) {
 /** @param {AttentionItem} item */
 function createItemButton({ kind, trustline_id }) {
   if (kind === "restored") return createRestoreButton();
+  if (!trustline_id) return false;
   if (kind === "over_limit") return createLimitsButton(trustline_id);
   if (kind === "split_lift") {
     const query = { limit: MAX_PAGE_SIZE };
