@@ -1,6 +1,6 @@
 # 225: A slow clock defeats the other firm's delay of set-offs
 
-**Status:** fixed if the sequencer has this release. **Found by:** the independent test of the core (a model).
+**Status:** fixed between nodes of this release; partly with a follower of 0.3.0. **Found by:** the independent test of the core (a model).
 
 **Symptom:** With `delay_hours` 48 and a follower that was 3 days slow, two invoices were set off as soon as the clock was corrected.
 
@@ -15,4 +15,5 @@ the `mature` entry is not enough, because a credit or an approval frees its invo
 `clock_that_was_far_ahead_pauses_set_offs_for_at_most_one_delay`, and the reproduction `slow_peer_clock_skips_delay`.
 
 **Cost:** A field in the trustline's record of format 4. The trustline's other invoices wait too, for up to the delay. Differences of up to 15 minutes are ignored.
-With a follower of 0.3.0, bilateral set-offs cannot be deferred, so a credit or an approval still frees its invoice early.
+With a follower of 0.3.0, bilateral set-offs cannot be deferred, so a credit or an approval still frees its invoice early:
+`credit_ends_no_delay_early_with_a_follower_of_ledger_version_3` is expected to fail. A sequencer of 0.3.0 keeps the whole bug.

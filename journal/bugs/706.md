@@ -10,7 +10,7 @@
 It was also suspected, and not reproduced, that gross sums can wrap in a release build. The operators of `Amount` now saturate.
 Overflow checks were rejected, because a file with large amounts would then stop the node.
 
-**Test:** `large_sort_writes_to_the_given_directory`, `sums_saturate`, and the
+**Test:** `large_export_writes_no_file_outside_the_data_directory`, `large_sort_writes_to_the_given_directory`, `sums_saturate`, and the
 reproduction `read_only_temporary_directory`.
 
 **Cost:** Large sorts use the disk of the data directory.

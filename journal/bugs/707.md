@@ -10,6 +10,8 @@
 **Fix:** The feed syncs the books before it returns a new cursor. The history names the notice of the lift that is refunded. The count is always made.
 
 **Test:** `history_of_a_refund_names_the_notice_of_the_earlier_lift`, which failed before, and `trustline_that_the_backup_has_closed_is_stale_after_the_restore`.
-Only the reproduction `feed_cursor_lost_at_power_loss` covers the sync.
+`failed_write_of_an_export_and_failed_sync_of_the_feed_are_errors` shows the sync, and the reproduction `feed_cursor_lost_at_power_loss` the power loss.
+The setup of the reproduction `history_of_refund` takes the first item of `/v1/documents` for the payment, but that is now the set-off on account. A copy that
+adds `kind=payment` to that request passes.
 
 **Cost:** One sync for each page of the feed that has entries.

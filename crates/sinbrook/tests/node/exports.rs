@@ -3,12 +3,14 @@
 use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
+use std::time::UNIX_EPOCH;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use sinbrook_protocol::TrustlineId;
 
 use crate::books::get_stdout;
+use crate::disk_faults::DiskFaults;
 use crate::support::{TestNode, get_error, launch_pair, wait_for_agreement, wait_until};
 
 /// Sends an HTTP/1.0 request for `target`, and returns the response's header in lower case, and its unread body.
@@ -115,6 +117,36 @@ fn unread_download_has_its_length_and_holds_no_snapshot() {
     assert!(matches!(&unnamed_paths[..], [path] if path.starts_with(&node.data_directory)), "{unnamed_paths:?}");
     let byte_count = body.read_to_end(&mut Vec::new()).unwrap();
     assert!(header.contains(&format!("content-length: {byte_count}\r")), "{header}");
+}
+
+#[test]
+fn large_export_writes_no_file_outside_the_data_directory() {
+    let ([mut node, peer], trustline) = launch_pair();
+    let directory = tempfile::tempdir().unwrap();
+    fs::File::open(&directory).unwrap().set_modified(UNIX_EPOCH).unwrap();
+    node.environment = ["SQLITE_TMPDIR", "TMPDIR"].map(|name| (name, directory.path().into())).into();
+    node.stop(Signal::TERM);
+    node.start();
+    // The journal must exceed the memory of SQLite's sorter.
+    post_batches(&node, trustline, 12);
+    wait_for_agreement(&node, &peer, trustline);
+    assert!(get_stdout(node.build_command(&["journal"])).lines().count() > 12_000);
+    assert_eq!(directory.path().metadata().unwrap().modified().unwrap(), UNIX_EPOCH);
+}
+
+#[test]
+fn failed_write_of_an_export_and_failed_sync_of_the_feed_are_errors() {
+    // The path of an unnamed file ends with "(deleted)". Once the books are up to date, only the feed touches their WAL.
+    for (path, pattern) in [("/v1/journal", "(deleted)"), ("/v1/changes", "books-wal")] {
+        let ([mut node, peer], trustline) = launch_pair();
+        let faults = DiskFaults::install(&mut node);
+        node.stop(Signal::TERM);
+        node.start();
+        wait_for_agreement(&node, &peer, trustline);
+        node.run_json(&["invoices"]);
+        let (header, is_injected) = faults.inject_fault("full", 0, pattern, || start_download(&node, path).0);
+        assert!(is_injected && header.starts_with("http/1.0 500"), "{path}: {header}");
+    }
 }
 
 #[test]

@@ -2,7 +2,8 @@
 
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::{Document, DocumentBody, Setting, Side};
-use sinbrook_testnet::simulator::{CrashKind, FaultKind, Simulation, build_invoice};
+use sinbrook_protocol::wire::{Frame, Message};
+use sinbrook_testnet::simulator::{CrashKind, Direction, FaultKind, Simulation, build_invoice};
 
 use crate::support::{DAY, DEBT, HOUR, MINUTE, SAVED, SECOND, SimulationExt, build_pair};
 
@@ -37,20 +38,29 @@ fn has_open_claims(simulation: &Simulation, pair: [u32; 2]) -> bool {
     state.may_have_mutual_claims() || sum_open_claims(simulation, pair) > Amount::ZERO
 }
 
+/// Posts the invoices "A", corrects the clock of the first firm, restarts both, and waits for 47 hours.
+fn correct_clock_after_invoices(simulation: &mut Simulation, pair: [u32; 2], error_hours: i64) {
+    post_opposite_invoices(simulation, pair, "A");
+    step_clock(simulation, pair[0], -error_hours);
+    step_clock(simulation, pair[1], 0);
+    simulation.run_for(47 * HOUR);
+}
+
+/// A credit frees its invoice by the booking time alone.
+fn credit_invoices(simulation: &mut Simulation, pair: [u32; 2]) {
+    for (firm, peer) in [(pair[0], pair[1]), (pair[1], pair[0])] {
+        let body = DocumentBody::CreditNote { amount: Amount(1), invoice: Some("A".into()), issue_date: None };
+        assert_eq!(simulation.post_document(firm, peer, Document { number: "C".into(), body }), SAVED);
+    }
+    simulation.run_for(MINUTE);
+}
+
 #[test]
 fn delay_lasts_its_hours_after_a_clock_is_corrected() {
     for (side, error_hours) in Side::ALL.into_iter().flat_map(|side| [-72, -20].map(|hours| (side, hours))) {
         let (mut simulation, pair) = build_delayed_pair(side, error_hours);
-        post_opposite_invoices(&mut simulation, pair, "A");
-        step_clock(&mut simulation, pair[0], -error_hours);
-        step_clock(&mut simulation, pair[1], 0);
-        simulation.run_for(47 * HOUR);
-        // A credit would free its invoice by the booking time alone.
-        for (firm, peer) in [(pair[0], pair[1]), (pair[1], pair[0])] {
-            let body = DocumentBody::CreditNote { amount: Amount(1), invoice: Some("A".into()), issue_date: None };
-            assert_eq!(simulation.post_document(firm, peer, Document { number: "C".into(), body }), SAVED);
-        }
-        simulation.run_for(MINUTE);
+        correct_clock_after_invoices(&mut simulation, pair, error_hours);
+        credit_invoices(&mut simulation, pair);
         assert!(has_open_claims(&simulation, pair), "{side:?} {error_hours}");
         simulation.run_for(2 * HOUR);
         assert!(!has_open_claims(&simulation, pair), "{side:?} {error_hours}");
@@ -76,4 +86,23 @@ fn clock_that_was_far_ahead_pauses_set_offs_for_at_most_one_delay() {
     step_clock(&mut simulation, pair[0], -10_000);
     simulation.run_for(49 * HOUR);
     assert_eq!(sum_open_claims(&simulation, pair), Amount::ZERO);
+}
+
+#[test]
+#[should_panic(expected = "bug 225")]
+fn credit_ends_no_delay_early_with_a_follower_of_ledger_version_3() {
+    let (mut simulation, pair) = build_delayed_pair(Side::Follower, -72);
+    let offer_version_3 = |_, _: Direction, _, frame: &mut Frame| {
+        for message in &mut frame.messages {
+            if let Message::Hello(versions) = message {
+                versions.ledger = 2..=3;
+            }
+        }
+    };
+    simulation.set_interceptor(pair[0], Some(Box::new(offer_version_3)));
+    step_clock(&mut simulation, pair[0], 0);
+    correct_clock_after_invoices(&mut simulation, pair, -72);
+    assert!(has_open_claims(&simulation, pair));
+    credit_invoices(&mut simulation, pair);
+    assert!(has_open_claims(&simulation, pair), "bug 225: the invoices are set off after 47 of 48 hours");
 }
