@@ -18,7 +18,7 @@ were ignored. The log could not tell them apart, because it kept only a row's va
   rules are in one file, and a doubtful pair is held for the owner. Their thresholds are estimates, not fitted to real statements.
 - **A lost payment is listed, not issued again.** The store cannot tell a crash from a withdrawal.
 - **The holds of an invoice count together.** One hold for each transfer does not work, because a payment ends the oldest hold on its invoice.
-  A hold that is partly needed stays whole: a bilateral set-off could pass between its release and its replacement.
+  See `transfer-conservation.md` for when they shrink.
 - **The creditor can end an announcement without a payment.** Otherwise an announcement that follows its statement could only be booked twice or
   wait for the payer. A payment of 0.01 could already end it, so this gives the creditor no new power.
 - **Two payments that are typed in the same way are distinct.** A question for each would break every standing order that an ERP posts.

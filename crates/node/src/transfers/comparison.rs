@@ -1,5 +1,6 @@
 //! Whether two records are the same money. Only evidence makes them the same, and any doubt goes to the owner.
 
+use std::cell::OnceCell;
 use std::collections::HashSet;
 
 use jiff::civil::Date;
@@ -56,6 +57,9 @@ pub(super) struct Payment {
     /// The date of a debit that may have returned it, and whether the owner has confirmed that.
     #[serde(skip)]
     pub return_date: Option<(Date, bool)>,
+    /// The number keys of `invoices`, once it is a recorded payment. Each typed payment of a batch needs them.
+    #[serde(skip)]
+    pub invoice_keys: OnceCell<Vec<String>>,
 }
 
 impl Payment {
@@ -126,10 +130,14 @@ pub(super) fn is_similar_amount(first: Amount, second: Amount) -> bool {
     is_within_percent(first, second, 10)
 }
 
+fn list_invoice_keys<T: FromIterator<String>>(numbers: &[String]) -> T {
+    numbers.iter().map(|number| get_number_key(number)).collect()
+}
+
 /// Returns whether two lists have a common invoice, or `None` if one is empty. Look-alike numbers count as one, because
 /// a text that says `1041` may mean that of either year.
 pub(super) fn share_invoice(first: &[String], second: &[String]) -> Option<bool> {
-    let list_keys = |numbers: &[String]| numbers.iter().map(|number| get_number_key(number)).collect::<HashSet<_>>();
+    let list_keys = list_invoice_keys::<HashSet<_>>;
     (!first.is_empty() && !second.is_empty())
         .then(|| first[0] == second[0] || !list_keys(first).is_disjoint(&list_keys(second)))
 }
@@ -256,14 +264,17 @@ pub(super) fn find_duplicate<'a>(typed: &Payment, payments: &'a [Payment], open_
         count_days(payment.date, typed.date).abs() <= max_day_count
             || (is_from_row(payment) && payment.amount == typed.amount && is_earlier(payment))
     };
+    let typed_keys: HashSet<_> = list_invoice_keys(&typed.invoices);
     let (mut sharing, mut candidates, mut earlier_rows) = (Vec::new(), Vec::new(), Vec::new());
     for payment in payments.iter().filter(|payment| payment.announcement.is_none() || typed.announcement.is_none()) {
         if payment.get_deducted_invoice().is_some() {
             candidates.extend(may_be_deducted(typed, payment).then_some(payment));
             continue;
         }
-        let shares_invoice = share_invoice(&typed.invoices, &payment.invoices);
-        let is_related = is_other_route(payment) && is_near(payment);
+        let keys = payment.invoice_keys.get_or_init(|| list_invoice_keys(&payment.invoices));
+        let shares_invoice =
+            (!keys.is_empty() && !typed_keys.is_empty()).then(|| keys.iter().any(|key| typed_keys.contains(key)));
+        let is_related = shares_invoice != Some(false) && is_other_route(payment) && is_near(payment);
         let is_equal = payment.amount == typed.amount;
         match shares_invoice {
             Some(true) if typed.amount > open_amount && (is_other_route(payment) || is_equal) => sharing.push(payment),
