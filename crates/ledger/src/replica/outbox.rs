@@ -27,11 +27,6 @@ impl PendingDocument {
     pub fn get_document(&self) -> &Document {
         &self.record.submission.document
     }
-
-    /// Returns whether this is a hold that was not saved at once.
-    pub fn is_delayed_hold(&self) -> bool {
-        self.get_document().get_kind() == DocumentKind::Hold && (self.is_stored || self.was_blocked)
-    }
 }
 
 /// Pending documents by position. Each is unsent, blocked, or on its way into the log.

@@ -6,7 +6,9 @@
 
 use super::outbox::PendingDocument;
 use super::{Phase, Replica};
-use crate::{DocumentBody, DocumentKind, Effects, EntryRules, LedgerMessage, SetOffTerms, Setting, Side, Sides};
+use crate::{
+    Amount, DocumentBody, DocumentKind, Effects, EntryRules, LedgerMessage, SetOffTerms, Setting, Side, Sides,
+};
 
 /// The kinds of the documents that can keep debt out of set-offs.
 const HOLDING_KINDS: [DocumentKind; 5] =
@@ -43,12 +45,20 @@ impl PendingDocument {
             }
         }
     }
+
+    /// Returns whether this is a hold that was not saved at once.
+    pub fn is_delayed_hold(&self) -> bool {
+        (self.is_stored || self.was_blocked) && Side::ALL.into_iter().any(|side| self.holds_debt(Side::Sequencer, side))
+    }
 }
 
 impl Replica {
+    fn list_possible_holds(&self) -> impl Iterator<Item = &PendingDocument> {
+        HOLDING_KINDS.into_iter().flat_map(|kind| self.outbox.get_documents_of_kind(kind))
+    }
+
     fn has_own_hold(&self, debtor: Side) -> bool {
-        let mut documents = HOLDING_KINDS.into_iter().flat_map(|kind| self.outbox.get_documents_of_kind(kind));
-        documents.any(|pending| pending.holds_debt(self.side, debtor))
+        self.list_possible_holds().any(|pending| pending.holds_debt(self.side, debtor))
     }
 
     /// Returns whether a hold on the debt of `debtor` is on its way into the log. A new reservation would keep it
@@ -62,12 +72,21 @@ impl Replica {
     /// Returns whether a hold of this node is blocked or queued. The node must then keep the trustline out of clearing,
     /// because loop detection does not know of the hold.
     pub fn has_delayed_hold(&self) -> bool {
-        self.outbox.get_documents_of_kind(DocumentKind::Hold).any(PendingDocument::is_delayed_hold)
+        self.list_possible_holds().any(PendingDocument::is_delayed_hold)
     }
 
     /// Returns whether the sequencer's next entry must not cause a set-off.
     pub(super) fn is_set_off_deferred(&self) -> bool {
         Side::ALL.into_iter().any(|debtor| self.has_waiting_hold(debtor))
+    }
+
+    /// Returns whether this is the sequencer, and its next entry may set off debt that the follower could have reported
+    /// a hold for. Every bilateral set-off needs a claim of the follower.
+    pub fn depends_on_hold_report(&self) -> bool {
+        let state = self.get_latest_state();
+        self.side == Side::Sequencer
+            && self.get_entry_rules() != EntryRules::Version3
+            && (state.get_claims(Side::Follower) > Amount::ZERO || state.may_have_mutual_claims())
     }
 
     /// Returns the rules for the sequencer's next entry.

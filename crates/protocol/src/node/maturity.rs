@@ -27,6 +27,9 @@ impl Node {
         let delay = if due_time > clocks.booking_time {
             (due_time - clocks.booking_time).min(MAX_TIMER_DELAY)
         } else if !state.replica.is_due_entry_deferred() {
+            if state.needs_hold_report(now) {
+                return self.send_ping(link);
+            }
             // Its acknowledgement activates the link again.
             return state.replica.append_due_entry(clocks, &mut self.effects);
         } else if state.replica.can_send_documents() {

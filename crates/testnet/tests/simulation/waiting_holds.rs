@@ -130,3 +130,43 @@ fn hold_that_waits_for_a_reservation_gets_the_rest_of_its_invoice_unless_it_is_w
     }
     assert!(Side::ALL.iter().all(|side| sides.contains(side)));
 }
+
+#[test]
+fn hold_that_is_queued_behind_a_cut_link_precedes_the_set_off_of_a_sequencer_that_has_not_noticed_the_cut() {
+    let (mut simulation, creditor, debtor) = build_pair(Side::Follower);
+    assert_eq!(simulation.post_document(creditor, debtor, build_invoice("A", DEBT)), SAVED);
+    simulation.run_for(5 * SECOND);
+    simulation.start_fault(FaultKind::CutLink(creditor, debtor), 5 * MINUTE);
+    queue_hold(&mut simulation, [creditor, debtor], HoldReason::Receivable, "A", DEBT);
+    assert!(simulation.get_view(debtor, creditor).is_synced);
+    assert_eq!(simulation.post_document(debtor, creditor, build_invoice("X", DEBT)), QUEUED);
+    simulation.assert_promises(&[]);
+    assert_eq!(get_state(&simulation, [creditor, debtor]), (DEBT, false));
+}
+
+#[test]
+fn waiting_payment_keeps_new_lifts_from_its_debt() {
+    const NEW_DEBT: Amount = Amount(2_000);
+    for seed in 0..4 {
+        let mut ring = Ring::start(4, Options { seed, ..Options::default() });
+        let (creditor, debtor, spare) = (ring.get_firm(0), ring.get_firm(1), 4);
+        ring.withhold_signals(0, &[1]);
+        ring.withhold_signals(1, &[0]);
+        ring.run_until_reserved(0);
+        let simulation = &mut ring.simulation;
+        let limit = DocumentBody::Amend(vec![Setting::AcceptedLimit(Amount::ZERO)]);
+        assert_eq!(simulation.post_document(creditor, debtor, Document { number: "L".into(), body: limit }), SAVED);
+        assert_eq!(simulation.post_document(creditor, debtor, build_invoice("new", NEW_DEBT)), SAVED);
+        let (amount, invoices) = (DEBT + NEW_DEBT, Vec::new());
+        let body = DocumentBody::Transfer { amount, invoices, announcement: None, value_date: None };
+        assert_eq!(simulation.post_document(creditor, debtor, Document { number: "P".into(), body }), QUEUED);
+        for (firm, peer) in [(debtor, spare), (spare, creditor)] {
+            simulation.open_trustline([firm, peer], [DEBT; 2]);
+            simulation.submit(simulation.get_time(), firm, peer, build_invoice("new", NEW_DEBT));
+        }
+        simulation.run_for(10 * MINUTE);
+        assert_eq!(simulation.get_debt(spare, debtor), NEW_DEBT, "seed {seed}");
+        let mut runs = [creditor, debtor, spare].into_iter().flat_map(|firm| simulation.get_statistics(firm));
+        assert!(runs.all(|run| run.aborted_lift_count == 0), "seed {seed}");
+    }
+}
