@@ -208,8 +208,18 @@ async fn serve_node(data_directory: &Path, directory_lock: File, options: RunOpt
     let stop_or_restart = select(Box::pin(stop_signal), Box::pin(state.restart_signal.clone().notified_owned()));
     tokio::spawn(follow_transfers(state.clone()));
     tokio::spawn(async move {
-        serve_api(api_listener, state.clone(), stop_or_restart.map(drop)).await;
+        // The lifts drain beside the requests, so that the two timeouts do not add up.
+        let (stop_sender, stop_notice) = oneshot::channel();
+        let engine = handle.clone();
+        let drain = tokio::spawn(async move {
+            stop_or_restart.await;
+            stop_sender.send(()).ok();
+            engine.drain_lifts().await;
+        });
+        serve_api(api_listener, state.clone(), stop_notice.map(drop)).await;
+        tracing::debug!("the API has stopped");
         endpoint.drain_relay().await;
+        drain.await.ok();
         state.books.save_entry_counts().await;
         handle.shut_down().await;
     });

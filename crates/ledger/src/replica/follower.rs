@@ -38,7 +38,8 @@ impl Replica {
             while batch.pop_if(|stored| stored.sequencer_signature.is_none()).is_some() {}
             if let Some(signature) = batch.last().and_then(|stored| stored.sequencer_signature) {
                 self.sent_count = first_sequence + batch.len() as u64 - 1;
-                let entries = batch.into_iter().map(|stored| stored.entry).collect();
+                let entries = Vec::from_iter(batch.into_iter().map(|stored| stored.entry));
+                self.check_peer_release(&entries)?;
                 self.send_message(LedgerMessage::Entries { first_sequence, entries, signature }, effects);
                 return Ok(());
             }

@@ -23,7 +23,10 @@ mod waiting_holds;
 
 use std::collections::{BTreeMap, VecDeque};
 
-use super::{Applied, Document, Entry, Head, Operation, Outcome, Rejection, Reserve, Side, SignedHead, TrustlineState};
+use super::{
+    Applied, Document, Entry, EntryRules, Head, Operation, Outcome, Rejection, Reserve, Side, SignedHead,
+    TrustlineState,
+};
 use crate::currency::get_minor_unit;
 use crate::{
     Amount, ConnectionId, Debts, Effects, LedgerEffect, LedgerMessage, LinkId, PublicKey, ReservationStage, Signature,
@@ -47,6 +50,11 @@ const WINDOW_ENTRIES: usize = 1024;
 /// A peer broke the protocol, or its log differs. The text is for the node's owner.
 #[derive(Debug)]
 pub struct Violation(pub String);
+
+impl Violation {
+    /// Ends the connection with a peer that has returned to a release which cannot read the log.
+    pub const OLDER_RELEASE: &str = "the log has entries of a later release, so the older node must be upgraded";
+}
 
 impl From<&str> for Violation {
     fn from(text: &str) -> Self {
@@ -251,6 +259,16 @@ impl Replica {
         )))
     }
 
+    /// Fails if the peer's release cannot decode one of `entries`, which the log already has.
+    fn check_peer_release(&self, entries: &[Entry]) -> Result<(), Violation> {
+        let has_only_old_rules = EntryRules::from_ledger_version(self.record.ledger_version) == EntryRules::Version3;
+        let is_unknown = |entry: &Entry| {
+            self.check_peer_support(&entry.operation).is_err()
+                || (has_only_old_rules && entry.rules != EntryRules::Version3)
+        };
+        if entries.iter().any(is_unknown) { Err(Violation::OLDER_RELEASE.into()) } else { Ok(()) }
+    }
+
     /// Ends the connection, and answers the waiting submissions as queued.
     pub fn handle_disconnected(&mut self, clocks: Clocks, effects: &mut dyn Effects) {
         self.connection.generation = self.connection.generation.wrapping_add(1);
@@ -340,7 +358,8 @@ impl Replica {
     /// Tells the peer of the durable head, which this node has signed.
     pub fn announce_head(&mut self, signed: SignedHead, effects: &mut dyn Effects) {
         match self.side {
-            Side::Sequencer => self.send_entries(Some(signed), effects),
+            // A new entry is one that the peer can decode. The next acknowledgement reports an earlier one.
+            Side::Sequencer => _ = self.send_entries(Some(signed), effects),
             Side::Follower => self.send_message(LedgerMessage::Acknowledge(signed), effects),
         }
     }

@@ -126,7 +126,11 @@ impl Replica {
 
     /// Sends the durable entries that the follower lacks, as far as the window allows. A batch that ends at the head
     /// of `signed` uses that signature.
-    pub(super) fn send_entries(&mut self, signed: Option<SignedHead>, effects: &mut dyn Effects) {
+    pub(super) fn send_entries(
+        &mut self,
+        signed: Option<SignedHead>,
+        effects: &mut dyn Effects,
+    ) -> Result<(), Violation> {
         let last_count = self.durable_head.entry_count.min(self.acknowledged_count + WINDOW_ENTRIES as u64);
         while self.sent_count < last_count {
             let first_sequence = self.sent_count + 1;
@@ -137,13 +141,15 @@ impl Replica {
                 }
                 None => effects.read_entries(self.connection.link, first_sequence, limit),
             };
-            let Some(head) = batch.last().map(StoredEntry::get_head) else { return };
+            let Some(head) = batch.last().map(StoredEntry::get_head) else { break };
+            let entries = Vec::from_iter(batch.into_iter().map(|stored| stored.entry));
+            self.check_peer_release(&entries)?;
             self.sent_count = head.entry_count;
-            let entries = batch.into_iter().map(|stored| stored.entry).collect();
             let SignedHead { signature, .. } =
                 signed.filter(|signed| signed.head == head).unwrap_or_else(|| self.sign_head(head, effects));
             self.send_message(LedgerMessage::Entries { first_sequence, entries, signature }, effects);
         }
+        Ok(())
     }
 
     pub(super) fn handle_follower_head(
@@ -194,16 +200,16 @@ impl Replica {
         self.phase = Phase::CatchingUp;
         (self.sent_count, self.acknowledged_count) = (target.entry_count, target.entry_count);
         self.append_key_replacements(clocks, effects)?;
-        self.continue_catching_up(effects);
-        Ok(())
+        self.continue_catching_up(effects)
     }
 
-    fn continue_catching_up(&mut self, effects: &mut dyn Effects) {
-        self.send_entries(None, effects);
+    fn continue_catching_up(&mut self, effects: &mut dyn Effects) -> Result<(), Violation> {
+        self.send_entries(None, effects)?;
         if self.phase == Phase::CatchingUp && self.acknowledged_count == self.get_latest_state().head.entry_count {
             self.phase = Phase::Finishing;
             effects.emit_when_durable(LedgerEffect::Synced(self.connection));
         }
+        Ok(())
     }
 
     /// Confirms fetched entries, which carry this node's own signature. The follower wrote them, so they are final.
@@ -263,8 +269,7 @@ impl Replica {
             (self.record.peer_head, self.is_dirty) = (Some(signed), true);
             (0..new_count).for_each(|_| self.confirm_next_entry(clocks, effects));
         }
-        self.continue_catching_up(effects);
-        Ok(())
+        self.continue_catching_up(effects)
     }
 
     fn confirm_next_entry(&mut self, clocks: Clocks, effects: &mut dyn Effects) {

@@ -100,9 +100,12 @@ impl EngineHandle {
         (wait_for_reply(checks).await.into_iter().map(|check| check.and_then(|()| take_result())).collect(), timing)
     }
 
-    /// Switches clearing for this run.
+    /// Switches clearing for this run, unless the node is about to stop.
     pub async fn set_clearing(&self, is_enabled: bool) {
-        self.call_engine(move |engine| engine.node.set_clearing(engine.clock.read_time(), is_enabled)).await;
+        self.call_engine(move |engine| {
+            engine.node.set_clearing(engine.clock.read_time(), is_enabled && !engine.is_draining)
+        })
+        .await;
     }
 
     /// Returns a receiver that changes after each commit.
@@ -184,13 +187,20 @@ impl EngineHandle {
         self.send_command(move |engine| engine.links.set_isolated(is_isolated));
     }
 
-    /// Lets the recent lifts finish, stores everything, and makes the engine stop.
-    pub(crate) async fn shut_down(&self) {
+    /// Ends clearing for this run, and returns once the recent lifts have finished.
+    pub(crate) async fn drain_lifts(&self) {
         let (sender, barrier) = oneshot::channel();
         self.send_command(|engine| {
+            tracing::debug!("clearing has ended");
+            engine.is_draining = true;
             engine.node.start_shutdown(engine.clock.read_time(), engine.requests.add_barrier(sender));
         });
         wait_for_reply(barrier).await;
+    }
+
+    /// Stores everything, and makes the engine stop.
+    pub(crate) async fn shut_down(&self) {
+        self.flush().await;
         self.send_command(|engine| engine.is_stopping = true);
     }
 

@@ -4,8 +4,8 @@ use std::fmt::Display;
 use std::io;
 use std::time::Instant;
 
-use sinbrook_protocol::ledger::KeyPolicy;
-use sinbrook_protocol::node::{InstanceCheck, InstanceId};
+use sinbrook_protocol::ledger::{KeyPolicy, Violation};
+use sinbrook_protocol::node::{InstanceCheck, InstanceId, TrustlineView};
 use sinbrook_protocol::storage::TrustlineRecord;
 use sinbrook_protocol::{LinkId, PublicKey, Signer, Time, TrustlineId};
 
@@ -103,7 +103,8 @@ impl Engine {
     pub(super) fn close_link(&mut self, link: LinkId, cause: &dyn Display, is_timeout: bool) {
         let trustline = self.node.get_trustline(link);
         tracing::debug!(trustline = %trustline.id, "disconnected: {cause}");
-        self.peers.set_disconnected(trustline.record.peer_key, DisconnectionCause::Connecting);
+        self.peers
+            .set_disconnected(trustline.record.peer_key, choose_cause(&trustline, DisconnectionCause::Connecting));
         self.links.detach_connection(self.clock.read_time(), link, is_timeout);
         self.request_dial(link, true);
     }
@@ -153,9 +154,15 @@ impl Engine {
                 let mut addresses = self.peers.list_addresses(&trustline);
                 self.links.get_dial_state(link).sort_addresses(&mut addresses);
                 if addresses.is_empty() {
-                    self.peers.set_disconnected(trustline.record.peer_key, DisconnectionCause::NoAddress);
+                    self.peers.set_disconnected(
+                        trustline.record.peer_key,
+                        choose_cause(&trustline, DisconnectionCause::NoAddress),
+                    );
                 } else if !self.links.get_dial_state(link).is_dialing {
-                    self.peers.set_disconnected(trustline.record.peer_key, DisconnectionCause::Connecting);
+                    self.peers.set_disconnected(
+                        trustline.record.peer_key,
+                        choose_cause(&trustline, DisconnectionCause::Connecting),
+                    );
                 }
                 addresses
             }
@@ -210,4 +217,9 @@ impl Engine {
     pub(super) fn find_peer_link(&self, peer_key: PublicKey) -> Option<LinkId> {
         self.node.find_link(TrustlineId::from_keys(self.signer.get_public_key(), peer_key))
     }
+}
+
+/// Returns `default`, unless the last connection of `trustline` has shown that the peer's release cannot read the log.
+fn choose_cause(trustline: &TrustlineView<'_>, default: DisconnectionCause) -> DisconnectionCause {
+    if trustline.violation == Some(Violation::OLDER_RELEASE) { DisconnectionCause::Incompatible } else { default }
 }

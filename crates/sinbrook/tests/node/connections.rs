@@ -215,3 +215,18 @@ fn restore_is_listed_without_a_trustline() {
     copy.start();
     assert!(has_attention_item(&copy, "restored"));
 }
+
+#[test]
+fn stop_signal_ends_clearing_before_the_requests() {
+    let mut node = TestNode::launch("Mill");
+    let mut stream = TcpStream::connect(node.config.api_address).unwrap();
+    let headers =
+        format!("Authorization: Bearer {}\r\nContent-Length: 9\r\nExpect: 100-continue", node.config.api_token);
+    std::io::Write::write_all(&mut stream, format!("POST /v1/invoices HTTP/1.1\r\n{headers}\r\n\r\n").as_bytes())
+        .unwrap();
+    stream.read_exact(&mut [0; 12]).unwrap();
+    assert!(node.stop(Signal::TERM).success());
+    let [clearing_end, api_end] =
+        ["clearing has ended", "the API has stopped"].map(|line| node.read_log().find(line).unwrap());
+    assert!(clearing_end < api_end);
+}
