@@ -1,6 +1,6 @@
 # A lift cancels SEK against EUR
 
-**Status:** fixed
+**Status:** fixed for set-offs and documents; open for totals
 
 **Found by:** core (a model)
 
@@ -8,11 +8,12 @@
 
 **Cause:** Nothing compared a trustline's currency with the node's.
 
-**Fix:** A trustline in another currency stays out of clearing, with the state `other_currency`. A node does not start if its
-trustlines in use have another currency and none has its own, because an import would book the wrong one.
+**Fix:** A trustline in another currency stays out of clearing, with the state `other_currency`, and takes no invoice, credit note
+or payment. A node does not start if its trustlines in use have another currency and none has its own.
 
 **Test:** node `answers::node_does_not_start_with_another_currency_than_that_of_its_trustlines` failed before the fix.
-`trustline_in_another_currency_stays_out_of_clearing` covers a lost ledger.
+`trustline_in_another_currency_takes_no_amount_and_stays_out_of_clearing` covers a lost ledger.
+`totals_omit_a_trustline_in_another_currency` is expected to fail.
 
-**Cost:** A node that already has trustlines in two currencies starts and clears only one. Its totals still add both, and its
-imports still check only the node's currency.
+**Cost:** A node that already has trustlines in two currencies starts, and books and clears only the one in `config.toml`. Its
+totals still add both.

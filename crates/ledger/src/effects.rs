@@ -67,6 +67,8 @@ pub enum LedgerEffect {
 pub trait Effects {
     /// Returns the node's private key operations.
     fn get_signer(&self) -> &dyn Signer;
+    /// Returns the currency of the amounts that the node's users give, if it is set.
+    fn get_currency(&self) -> Option<&str>;
     /// Emits `effect` at once.
     fn emit(&mut self, effect: LedgerEffect);
     /// Emits `effect` once every write that effects wait for is durable.

@@ -1,5 +1,5 @@
 //! The parts of a document that follow from the log: the defaults of a hold, the kind of a payment's entry, the
-//! decimals that an invoice may have, and the set-off delay of an opening.
+//! currency and decimals of its amount, and the set-off delay of an opening.
 
 use super::Replica;
 use crate::{
@@ -14,6 +14,10 @@ impl Replica {
         effects: &dyn Effects,
     ) -> Result<(), Rejection> {
         let Submission { document, options } = submission;
+        let is_booking = document.get_amount().is_some() && document.get_kind() != DocumentKind::Hold;
+        if is_booking && let Some(currency) = self.find_other_currency(effects) {
+            return Err(Rejection::Invalid(format!("the trustline's currency {currency} differs from this node's")));
+        }
         match &mut document.body {
             // Other documents may have a fraction, because they must be able to settle one that the log already has.
             DocumentBody::Invoice { amount, .. } if amount.0 % self.get_minor_unit().0 != 0 => {
@@ -47,6 +51,12 @@ impl Replica {
             _ => {}
         }
         Ok(())
+    }
+
+    /// Returns the trustline's currency if it differs from that of the node.
+    pub fn find_other_currency(&self, effects: &dyn Effects) -> Option<&str> {
+        let own_currency = effects.get_currency()?;
+        self.get_currency().filter(|currency| *currency != own_currency)
     }
 
     /// A dispute is about the peer's invoices, unless this node's own match `invoices` better.

@@ -58,7 +58,8 @@ impl Replica {
             return Err(SubmitError::OutboxFull(MAX_PENDING_DOCUMENTS));
         }
         self.complete_document(&mut submission, effects).map_err(|rejection| {
-            let may_be_stale = !self.has_caught_up && !submission.document.get_named_invoices().is_empty();
+            let has_invoices = !submission.document.get_named_invoices().is_empty();
+            let may_be_stale = !self.has_caught_up && submission.options.has_default_amount && has_invoices;
             if may_be_stale { SubmitError::Stale } else { rejection.into() }
         })?;
         let record = OutboxRecord { submission, precedes_missing_entries: self.is_log_complete(), is_outdated: false };

@@ -4,20 +4,20 @@ use super::Node;
 use crate::{Amount, LinkId};
 
 impl Node {
-    /// Keeps the trustlines whose currency is not `currency` out of clearing. It must precede the first connection.
+    /// Keeps the trustlines whose currency is not `currency` out of clearing, and refuses amounts on them. It
+    /// must precede the first connection.
     pub fn set_currency(&mut self, currency: String) {
-        self.currency = Some(currency);
+        self.effects.currency = Some(currency);
     }
 
     /// Returns the currency of `link` if it differs from that of the node.
     pub fn find_other_currency(&self, link: LinkId) -> Option<&str> {
-        let own_currency = self.currency.as_deref()?;
-        self.links[link.get_index()].replica.get_currency().filter(|currency| *currency != own_currency)
+        self.links[link.get_index()].replica.find_other_currency(&self.effects)
     }
 
     /// Returns the currency of a trustline that is open or has a balance, if no trustline has that of the node.
     pub fn find_replaced_currency(&self) -> Option<String> {
-        if self.links.iter().any(|link| link.replica.get_currency() == self.currency.as_deref()) {
+        if self.links.iter().any(|link| link.replica.get_currency() == self.effects.currency.as_deref()) {
             return None;
         }
         let is_in_use = |link: &LinkId| {

@@ -371,14 +371,15 @@ fn lost_ledger_lists_no_refusal_of_a_saved_opening() {
     assert_eq!(list_field(&mill, "/v1/refusals", "kind"), json!([]));
 }
 
-#[test]
-fn trustline_in_another_currency_stays_out_of_clearing() {
+/// Returns a loop of three nodes in EUR with a debt of 1,000 on each trustline, of which the first is in SEK.
+fn launch_mixed_loop() -> ([TestNode; 3], Vec<TrustlineId>) {
     let mut nodes = ["Mill", "Bakery", "Farm"].map(TestNode::create);
     for node in &mut nodes[..2] {
         save_currency(node, "SEK");
     }
     nodes.iter_mut().for_each(TestNode::start);
     let mut trustlines = vec![open_trustline(&nodes[0], &nodes[1])];
+    nodes[0].post_invoice(trustlines[0], "1", "1000").unwrap();
     // Without its ledger, a node learns the trustline's currency only after its start.
     for index in 0..2 {
         nodes[index].stop(Signal::TERM);
@@ -388,9 +389,23 @@ fn trustline_in_another_currency_stays_out_of_clearing() {
         wait_for_agreement(&nodes[0], &nodes[1], trustlines[0]);
     }
     trustlines.extend([1, 2].map(|index| open_trustline(&nodes[index], &nodes[(index + 1) % 3])));
-    for index in 0..3 {
+    for index in 1..3 {
         nodes[index].post_invoice(trustlines[index], "1", "1000").unwrap();
     }
+    (nodes, trustlines)
+}
+
+#[test]
+#[should_panic(expected = "bug 109")]
+fn totals_omit_a_trustline_in_another_currency() {
+    let receivable = launch_mixed_loop().0[0].get_status().totals.receivable;
+    assert!(receivable == Amount::ZERO, "bug 109: the total in EUR has {receivable} SEK");
+}
+
+#[test]
+fn trustline_in_another_currency_takes_no_amount_and_stays_out_of_clearing() {
+    let (nodes, trustlines) = launch_mixed_loop();
+    assert_eq!(get_error(nodes[0].post_invoice(trustlines[0], "2", "1")), (422, "invalid".into()));
     let get_state =
         |index: usize| json!(nodes[index].get_trustline(trustlines[index]).unwrap())["clearing"]["state"].take();
     wait_until("the search has ended", || [1, 2].map(get_state) == ["no_cycle"; 2]);
