@@ -11,7 +11,7 @@ trustline while one of them is mature only by the error. Entries keep their form
 Two designs lost. Restarting the delay at each correction stops all set-offs of a device that boots with an old clock every day. Delaying only
 the `mature` entry is not enough, because a credit or an approval frees its invoice too.
 
-**Test:** `delay_lasts_its_hours_after_a_clock_is_corrected`, `clock_that_stays_slow_stops_no_set_off_in_steady_trade`,
+**Test:** `delay_lasts_its_hours_after_a_clock_is_corrected`, which fails without the fix; `clock_that_stays_slow_stops_no_set_off_in_steady_trade`,
 `clock_that_was_far_ahead_pauses_set_offs_for_at_most_one_delay`, and the reproduction `slow_peer_clock_skips_delay`.
 
 **Cost:** A field in the trustline's record of format 4. The trustline's other invoices wait too, for up to the delay. Differences of up to 15 minutes are ignored.

@@ -8,6 +8,6 @@
 
 **Fix:** It is exempt only if `entry-counts.json` confirms the length of its log. A trustline that appears during an export counts as stale too.
 
-**Test:** `trustline_that_the_backup_has_closed_is_stale_after_the_restore`, and the reproduction `closed_trustline_not_stale`.
+**Test:** `trustline_that_the_backup_has_closed_is_stale_after_the_restore`, which fails without the fix, and the reproduction `closed_trustline_not_stale`.
 
 **Cost:** After a restore, a closed trustline whose peer is gone needs a write-off before exports go ahead.

@@ -8,6 +8,6 @@
 
 **Fix:** The task also runs if an earlier run has recorded counts.
 
-**Test:** `entry_counts_follow_a_ledger_without_books`, and the reproduction `stale_entry_counts_pass_export`.
+**Test:** `entry_counts_follow_a_ledger_without_books`, which fails without the fix, and the reproduction `stale_entry_counts_pass_export`.
 
 **Cost:** A restarted node without books writes that file up to once a second while it saves documents.

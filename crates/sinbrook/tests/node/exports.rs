@@ -3,7 +3,6 @@
 use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
-use std::time::UNIX_EPOCH;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -122,16 +121,16 @@ fn unread_download_has_its_length_and_holds_no_snapshot() {
 #[test]
 fn large_export_writes_no_file_outside_the_data_directory() {
     let ([mut node, peer], trustline) = launch_pair();
-    let directory = tempfile::tempdir().unwrap();
-    fs::File::open(&directory).unwrap().set_modified(UNIX_EPOCH).unwrap();
-    node.environment = ["SQLITE_TMPDIR", "TMPDIR"].map(|name| (name, directory.path().into())).into();
+    let (directory, faults) = (tempfile::tempdir().unwrap(), DiskFaults::install(&mut node));
+    node.environment.extend(["SQLITE_TMPDIR", "TMPDIR"].map(|name| (name, directory.path().into())));
     node.stop(Signal::TERM);
     node.start();
     // The journal must exceed the memory of SQLite's sorter.
     post_batches(&node, trustline, 12);
     wait_for_agreement(&node, &peer, trustline);
-    assert!(get_stdout(node.build_command(&["journal"])).lines().count() > 12_000);
-    assert_eq!(directory.path().metadata().unwrap().modified().unwrap(), UNIX_EPOCH);
+    let read_header = || start_download(&node, "/v1/journal").0;
+    let (header, is_injected) = faults.inject_fault("full", 0, directory.path().to_str().unwrap(), read_header);
+    assert!(!is_injected && header.starts_with("http/1.0 200"), "{header}");
 }
 
 #[test]
