@@ -12,14 +12,16 @@ use super::error::ImportError;
 use super::field::Field;
 use super::format::FormatOptions;
 use crate::table::{
-    Column, DecimalError, DecimalSeparator, Row, Table, TableError, denotes_currency, find_currency, is_blank,
-    is_currency, parse_decimal,
+    Column, DecimalError, DecimalSeparator, Row, Table, TableError, denotes_currency, find_currency, has_two_decimals,
+    is_blank, is_currency, parse_decimal,
 };
 
 /// How to read the cells of one file.
 pub(super) struct CellReader<'a> {
     pub table: &'a Table<'a>,
     pub columns: Vec<(Field, Column<'a>)>,
+    /// The columns whose values do not fit their names.
+    pub implausible_columns: Vec<Column<'a>>,
     pub date_order: Option<DateOrder>,
     decimal_separator: Option<DecimalSeparator>,
     /// The currency of a row that names none.
@@ -30,7 +32,14 @@ impl<'a> CellReader<'a> {
     pub fn new(table: &'a Table, mapping: &ColumnMapping<'a>) -> Result<Self, TableError> {
         let (columns, options) = (mapping.assign_columns(table)?, mapping.options);
         let default_currency = options.default_currency.as_deref();
-        let mut reader = Self { table, columns, date_order: None, decimal_separator: None, default_currency };
+        let mut reader = Self {
+            table,
+            columns,
+            implausible_columns: Vec::new(),
+            date_order: None,
+            decimal_separator: None,
+            default_currency,
+        };
         reader.infer_spelling(options);
         Ok(reader)
     }
@@ -60,6 +69,38 @@ impl<'a> CellReader<'a> {
 
     pub fn read_transaction_rows(&self) -> impl Iterator<Item = Row> {
         self.table.read_rows().map_while(Result::ok).filter(|row| self.is_transaction(row))
+    }
+
+    /// Fails if `row` ends the file without a line break, and lacks cells or decimals that all rows above it have.
+    pub fn check_row_is_whole(&self, row: &Row) -> Result<(), TableError> {
+        if !row.is_unterminated {
+            return Ok(());
+        }
+        let (header, cell_count) = (self.table.get_header(), row.get_cells().count());
+        let list_rows_above = || self.read_transaction_rows().filter(|other| other.number < row.number).peekable();
+        let lacks_cells = header.get_cells().skip(cell_count).any(|name| !name.is_empty())
+            && list_rows_above().all(|other| other.get_cells().count() > cell_count);
+        let lacks_decimals = header.list_columns().nth(cell_count - 1).is_some_and(|column| {
+            let mut rows = list_rows_above();
+            self.find_field(column).is_some_and(Field::is_amount)
+                && !has_two_decimals(row.get_text(column))
+                && rows.peek().is_some()
+                && rows.all(|other| has_two_decimals(other.get_text(column)))
+        });
+        if !(lacks_cells || lacks_decimals) {
+            return Ok(());
+        }
+        Err(row.create_error(format_args!(
+            "the file may be cut off, because it ends without a line break and this row lacks {}; \
+             export it again, or add the line break if the row is complete",
+            if lacks_cells { "cells" } else { "the decimals of the other rows" }
+        )))
+    }
+
+    /// Takes its field from `column`, which then needs confirmation.
+    pub fn unassign_column(&mut self, column: Column<'a>) {
+        self.columns.retain(|(_, used)| *used != column);
+        self.implausible_columns.push(column);
     }
 
     /// Fails unless each of `requirements`, a field's name and whether the file has it, is met.
@@ -132,12 +173,12 @@ impl<'a> CellReader<'a> {
         })
     }
 
-    /// Returns two currencies that `row` gives to the amounts of `fields`, if they cannot be the same.
-    pub fn find_currency_conflict(&self, row: &Row, fields: &[Field]) -> Option<(String, String)> {
+    /// Returns a clause that names two currencies that `row` gives to the amounts of `fields`, if they cannot be the same.
+    pub fn find_currency_conflict(&self, row: &Row, fields: &[Field]) -> Option<String> {
         let mut sources = fields.iter().flat_map(|field| self.list_currencies(row, *field));
         let code = sources.clone().find(is_code)?.to_uppercase();
         let other = sources.find(|other| (is_code(other) || is_currency(other)) && !denotes_currency(other, &code))?;
-        Some((code.clone().min(other.into()), code.max(other.into())))
+        Some(format!("it has both {} and {}, so its amount may be converted", other.min(&code), other.max(&code)))
     }
 
     fn list_currencies<'r>(&'r self, row: &'r Row, field: Field) -> impl Iterator<Item = &'r str> + Clone {

@@ -255,11 +255,25 @@ fn find_value_types<'t>(table: &Table, columns: impl Iterator<Item = Column<'t>>
     types
 }
 
+/// Parses a Boolean as databases and spreadsheets store it. `1.00` is rather an amount.
+pub(super) fn parse_numeric_flag(text: &str) -> Option<bool> {
+    match text.strip_suffix(".0").or_else(|| text.strip_suffix(",0")).unwrap_or(text) {
+        "0" => Some(false),
+        "1" | "-1" => Some(true),
+        _ => None,
+    }
+}
+
 fn classify_value(text: &str) -> ValueType {
     match text {
         _ if is_blank(text) => ValueType::Empty,
-        "0" => ValueType::Zero,
-        "1" => ValueType::One,
+        _ if let Some(is_set) = parse_numeric_flag(text) => {
+            if is_set {
+                ValueType::One
+            } else {
+                ValueType::Zero
+            }
+        }
         _ if is_date(text) => ValueType::Date,
         _ if !matches!(parse_decimal(text, None), Err(DecimalError::Invalid(_))) => ValueType::Amount,
         _ if VOCABULARY.get_status(text) != RowStatus::Unknown => ValueType::Text,

@@ -65,10 +65,11 @@ impl ColumnLayout {
         let (mut layout, is_confirmed) = (Self::default(), mapping.options.confirm_layout);
         for (column, (example, has_own_value)) in header.list_columns().zip(samples) {
             let fields = mapping.list_fields(column.name);
-            let is_superseded = fields.iter().any(|field| mapping.is_given(*field))
-                || (!fields.is_empty()
-                    && fields.iter().all(|field| field.is_descriptive())
-                    && !VOCABULARY.words.other_parties.contains(column.name));
+            let is_second_description = !fields.is_empty()
+                && fields.iter().all(|field| field.is_descriptive())
+                && !VOCABULARY.words.other_parties.contains(column.name);
+            let is_superseded = (is_second_description || fields.iter().any(|field| mapping.is_given(*field)))
+                && !cells.implausible_columns.contains(&column);
             let is_row_index = layout.columns.is_empty() && column.name.is_empty() && ["0", "1"].contains(&&*example);
             let mut field =
                 cells.find_field(column).or((is_superseded || is_row_index || !has_own_value).then_some(Field::Ignore));

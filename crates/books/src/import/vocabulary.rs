@@ -1,5 +1,6 @@
 //! The column names and keywords of `vocabulary.toml`.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, HashMap};
 use std::sync::LazyLock;
 
@@ -10,6 +11,7 @@ use super::field::{Field, Layout};
 
 /// The most words of a phrase that [`WordList::has_phrase_of`] finds.
 const MAX_PHRASE_WORD_COUNT: usize = 2;
+const HTML_TAGS: &str = "a b i u p s br em td th tr li h1 h2 h3 big div sub sup code font mark span label small strong";
 
 /// Parsed by the first import, so that other nodes spend no memory on it.
 pub(super) static VOCABULARY: LazyLock<Vocabulary> =
@@ -47,6 +49,12 @@ pub(super) struct Words {
     pub credit: WordList,
     pub booked: WordList,
     pub pending: WordList,
+    pub unbooked: WordList,
+    pub unbooked_types: WordList,
+    pub neutral_types: WordList,
+    pub exclusions: WordList,
+    pub batches: WordList,
+    pub gross: WordList,
     pub transactions: WordList,
     pub returns: WordList,
     pub return_columns: WordList,
@@ -62,6 +70,12 @@ pub(super) struct Words {
     pub tax_rates: WordList,
     pub legal_forms: WordList,
     pub number_prefixes: WordList,
+    pub generic_numbers: WordList,
+    pub references: WordList,
+    pub transaction_numbers: WordList,
+    pub party_numbers: WordList,
+    pub order_numbers: WordList,
+    pub amount_stems: WordList,
     pub other_prefixes: WordList,
     pub other_parties: WordList,
     pub factor_names: WordList,
@@ -127,11 +141,17 @@ impl WordList {
 
     /// Returns whether an entry of the list equals consecutive whole words of `text`.
     pub fn has_phrase_of(&self, text: &str) -> bool {
+        let text = remove_markup(text);
         let words = text.split(|character: char| character.is_whitespace() || character.is_ascii_punctuation());
         let words: Vec<_> = words.filter(|word| !word.is_empty()).map(fold_word).collect();
         (1..=MAX_PHRASE_WORD_COUNT)
             .flat_map(|count| words.windows(count))
             .any(|phrase| self.0.contains_key(&phrase.concat()))
+    }
+
+    /// Returns whether `folded_word`, which may be a compound, contains an entry of the list.
+    pub fn has_part_of(&self, folded_word: &str) -> bool {
+        self.0.keys().any(|entry| folded_word.contains(entry))
     }
 
     /// Returns the index of `folded_word`, which is a result of [`fold_word`].
@@ -168,9 +188,35 @@ fn find_key<'a, Key>(lists: &'a BTreeMap<Key, WordList>, text: &str) -> Option<&
     lists.iter().find(|(_, list)| list.0.contains_key(&word)).map(|(key, _)| key)
 }
 
+/// Replaces the HTML tags, `&nbsp;` and terminal colour codes of `text` with spaces. `<PENDING>` is no tag.
+pub(super) fn remove_markup(text: &str) -> Cow<'_, str> {
+    if !text.contains(['<', '&', '\x1b']) {
+        return text.into();
+    }
+    let text = text.replace("&nbsp;", " ");
+    let mut parts = text.split_inclusive(['<', '\x1b']);
+    let mut plain_text = parts.next().unwrap_or_default().to_owned();
+    for part in parts {
+        let name = part.trim_start_matches('/').split([' ', '/', '>']).next().unwrap_or_default();
+        let rest = match plain_text.ends_with('<') {
+            true => part.split_once('>').filter(|_| HTML_TAGS.split(' ').any(|tag| tag.eq_ignore_ascii_case(name))),
+            false => {
+                part.split_once(|character: char| character.is_ascii_alphabetic()).filter(|_| part.starts_with('['))
+            }
+        };
+        if rest.is_some() {
+            plain_text.pop();
+            plain_text.push(' ');
+        }
+        plain_text.push_str(rest.map_or(part, |(_, rest)| rest));
+    }
+    plain_text.into()
+}
+
 /// Returns the lowercase letters and digits of `text`, without accents. `Tax %` and `Customer #` stay distinct from
 /// `Tax` and `Customer`, but `#Amount` does not.
 pub(super) fn fold_word(text: &str) -> String {
+    let text = &*remove_markup(text);
     let text = text.strip_prefix('#').filter(|rest| rest.starts_with(char::is_alphabetic)).unwrap_or(text);
     let mut word = String::with_capacity(text.len());
     let add_character = |character: char| match character {

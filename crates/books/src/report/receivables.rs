@@ -15,6 +15,8 @@ use crate::calendar::{to_civil_date, to_protocol_date};
 use crate::import::IMPORT_NUMBER_PREFIX;
 use crate::sql::query_rows;
 
+const LAST_DIGITS_FILTER: &str =
+    "substr(number_key, length(rtrim(number_key, '0123456789')) + 1) IN (SELECT value FROM json_each(?))";
 const SELECT_RECEIVABLES: &str =
     "SELECT id, booked_at, kind, number, amount, issue_date, remainder, credited_amount FROM items WHERE direction = 0";
 
@@ -144,12 +146,10 @@ impl Receivables<'_> {
         self.query_receivables(filter, [link.0])
     }
 
-    /// Returns the four most frequent prefixes, such as `inv `, of the number keys of the latest 1,000 open invoices.
-    pub(crate) fn list_series_prefixes(self) -> Result<Vec<String>, ReportError> {
-        let sql = "SELECT prefix FROM (SELECT rtrim(number_key, '0123456789') AS prefix FROM items
-                   WHERE kind < 3 AND status = 0 AND direction = 0 ORDER BY booked_at DESC LIMIT 1000)
-                   WHERE prefix != '' GROUP BY prefix ORDER BY count(*) DESC LIMIT 4";
-        Ok(query_rows(&self.snapshot.connection, sql, [], |row| row.get(0))?)
+    /// Returns the open invoices of all trustlines whose number keys end with exactly one of the digit `suffixes`.
+    pub(crate) fn list_open_by_last_digits(self, suffixes: &HashSet<String>) -> Result<Vec<Receivable>, ReportError> {
+        let filter = format!("kind < 3 AND status = 0 AND +kind = 0 AND remainder > 0 AND {LAST_DIGITS_FILTER}");
+        self.query_receivables(&filter, [serde_json::to_string(suffixes)?])
     }
 
     /// Returns the invoices and credit notes of `link` whose number keys end with exactly one of the digit `suffixes`.
@@ -158,9 +158,7 @@ impl Receivables<'_> {
         link: LinkId,
         suffixes: &HashSet<String>,
     ) -> Result<Vec<Receivable>, ReportError> {
-        let filter =
-            "+kind < 2 AND id BETWEEN ? AND ? AND substr(number_key, length(rtrim(number_key, '0123456789')) + 1)
-                      IN (SELECT value FROM json_each(?))";
+        let filter = &format!("+kind < 2 AND id BETWEEN ? AND ? AND {LAST_DIGITS_FILTER}");
         let (first_id, last_id) = EntryId::get_range(Some(link));
         self.query_receivables(filter, params![first_id, last_id, serde_json::to_string(suffixes)?])
     }

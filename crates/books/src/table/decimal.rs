@@ -54,6 +54,11 @@ pub fn parse_decimal(text: &str, separator: Option<DecimalSeparator>) -> Result<
     Ok(canonical.ok_or_else(|| ParseAmountError::Syntax(text.into()))?.parse()?)
 }
 
+/// Returns whether `text` ends with a separator and two digits, as an amount in a fixed format does.
+pub(crate) fn has_two_decimals(text: &str) -> bool {
+    matches!(text.as_bytes(), [.., b'.' | b',', b'0'..=b'9', b'0'..=b'9'])
+}
+
 /// Returns `text` in the form `-1240.5`, or `None` if it is no number with this `separator`.
 fn remove_formatting(text: &str, separator: DecimalSeparator) -> Option<String> {
     let (decimal_mark, group_mark) = match separator {

@@ -24,6 +24,7 @@ use std::fmt::Display;
 use std::io::Read;
 
 pub use currency::{denotes_currency, find_currency, is_common_currency_code, is_currency};
+pub(crate) use decimal::has_two_decimals;
 pub use decimal::{DecimalError, DecimalSeparator, parse_decimal};
 use encoding_rs::{Encoding, UTF_8};
 use sinbrook_protocol::Amount;
@@ -114,6 +115,8 @@ impl Column<'_> {
 pub struct Row {
     /// The line of the file on which it starts, from 1.
     pub number: u64,
+    /// It is the last row, and no line break follows it.
+    pub is_unterminated: bool,
     cells: csv::StringRecord,
 }
 
@@ -182,6 +185,8 @@ impl<'a> Table<'a> {
 
     /// Takes as the header the first row, under any separator, with the highest `score`, if there is any row.
     pub fn find<Score: Ord>(text: Cow<'a, str>, score: impl Fn(&Row) -> Score) -> Option<Self> {
+        // Each of several concatenated files may start with a byte order mark.
+        let text = if text.contains('\u{feff}') { text.replace('\u{feff}', "").into() } else { text };
         let candidates = SEPARATORS.into_iter().flat_map(|separator| {
             let rows = split_rows(&text, separator).take(HEADER_SEARCH_ROW_COUNT).map_while(Result::ok);
             let rows = rows.filter(|row| row.cells.len() + row.cells.as_slice().len() <= MAX_HEADER_BYTES);
@@ -245,7 +250,11 @@ impl<'a> Table<'a> {
             self.header.get_cells().enumerate().filter(|(_, name)| !name.is_empty() || self.separator != b',');
         let column_count = named_columns.last().map_or(0, |(index, _)| index + 1);
         let rows = split_rows(&self.text, self.separator);
-        let is_data = |row: &Row| row.number > self.header.number && row.cells != self.header.cells;
+        let is_header = |row: &Row| {
+            self.header.list_columns().all(|column| is_equal_ignoring_case(row.get_text(column), column.name))
+                && row.get_cells().skip(self.header.cells.len()).all(str::is_empty)
+        };
+        let is_data = move |row: &Row| row.number > self.header.number && !is_header(row);
         rows.filter(move |row| row.as_ref().map_or(true, is_data)).map(move |row| {
             let row = row?;
             if row.get_cells().skip(column_count).any(|cell| !cell.is_empty()) {
@@ -279,11 +288,12 @@ fn split_rows(text: &str, separator: u8) -> impl Iterator<Item = Result<Row, Tab
         let line_breaks =
             text.as_bytes().get(start.byte() as usize..)?.iter().take_while(|byte| b"\r\n".contains(byte));
         let number = (start.line() + line_breaks.filter(|&&byte| byte == b'\n').count() as u64).max(start.record() + 1);
+        let is_unterminated = records.reader().position().byte() > text.len() as u64 && !text.ends_with(['\r', '\n']);
         let cause = match record {
             _ if is_over_limit => format!("it has more than {MAX_ROW_BYTES} bytes, or a quote is not closed"),
             Some(Ok(cells)) if cells.as_slice().ends_with(END_MARKER) => "a quote is not closed".into(),
             // Valid UTF-8 in memory cannot make the reader fail.
-            record => return Some(Ok(Row { number, cells: record?.ok()? })),
+            record => return Some(Ok(Row { number, is_unterminated, cells: record?.ok()? })),
         };
         Some(Err(TableError::Row { row_number: number, cause }))
     };

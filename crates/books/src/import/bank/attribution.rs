@@ -5,8 +5,9 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use sinbrook_protocol::ledger::DocumentKind;
 use sinbrook_protocol::{Amount, LinkId};
 
+use super::payers::{Payer, PayerIndex};
 use super::statement::BankTransaction;
-use super::text::{Confidence, find_numbers};
+use super::text::{Confidence, find_numbers, list_number_keys, names_other_invoice};
 use crate::import::firm::Firm;
 use crate::numbers::get_number_key;
 use crate::report::ReportError;
@@ -35,8 +36,8 @@ struct InvoiceFinder<'a> {
     firm: &'a Firm<'a>,
     /// By number key.
     queued_invoices: HashMap<String, Vec<Receivable>>,
-    /// The prefixes of the number keys of the latest open invoices.
-    series_prefixes: Vec<String>,
+    /// The open invoices whose last digits an unknown payer names, each list by ascending remainder.
+    invoices_by_last_digits: HashMap<String, Vec<Receivable>>,
     /// The open invoices of one trustline, by the last part of their number and by the number without punctuation.
     aliases: Option<(LinkId, HashMap<String, Vec<Receivable>>)>,
 }
@@ -46,8 +47,8 @@ pub fn attribute_transactions(
     firm: &Firm,
     transactions: &[BankTransaction],
 ) -> Result<Vec<Vec<(LinkId, Attribution)>>, ReportError> {
-    let series_prefixes = firm.receivables.list_series_prefixes()?;
-    let mut finder = InvoiceFinder { firm, series_prefixes, queued_invoices: HashMap::new(), aliases: None };
+    let (queued_invoices, invoices_by_last_digits) = Default::default();
+    let mut finder = InvoiceFinder { firm, queued_invoices, invoices_by_last_digits, aliases: None };
     for (link, documents) in &firm.view.queued_documents {
         for document in documents.iter().filter(|document| document.get_kind() == DocumentKind::Invoice) {
             let (number, amount) = (document.number.clone(), document.get_amount().unwrap_or_default());
@@ -55,41 +56,53 @@ pub fn attribute_transactions(
             invoices.push(Receivable::new(*link, DocumentKind::Invoice, number, amount, None));
         }
     }
-    let mut peers: Vec<_> = transactions.iter().map(|transaction| find_peers(firm, transaction)).zip(0..).collect();
+    let payer_index = PayerIndex::new(firm);
+    let mut payers: Vec<_> =
+        transactions.iter().map(|transaction| payer_index.find_payer(transaction)).zip(0..).collect();
+    let unknown_payers = payers.iter().filter(|(payer, _)| payer.get_link().is_none());
+    finder.load_by_last_digits(unknown_payers.map(|(_, index)| &transactions[*index]))?;
     // In this order the aliases of each trustline are built once.
-    peers.sort_unstable();
+    payers.sort_unstable();
     let mut attributions = vec![Vec::new(); transactions.len()];
-    for (links, index) in peers {
-        attributions[index] = finder.attribute_transaction(&transactions[index], &links)?;
+    for (payer, index) in payers {
+        attributions[index] = finder.attribute_transaction(&transactions[index], &payer)?;
     }
     Ok(attributions)
 }
 
-/// Returns the trustlines whose peer may be the other party. A bank may append an address to a name, or join its lines.
-fn find_peers(firm: &Firm, transaction: &BankTransaction) -> Vec<LinkId> {
-    let BankTransaction { counterparty, other_names, reference, .. } = transaction;
-    let mut matches =
-        [counterparty].into_iter().chain(other_names).map(|name| firm.counterparties.find_links(name, &[]));
-    if let Some(links) = matches.find(|links| !links.is_empty()) {
-        return links.into_iter().collect();
-    }
-    let text = if counterparty.is_empty() { reference } else { counterparty };
-    let mut spaced_text = String::new();
-    for character in text.chars() {
-        spaced_text.extend((character.is_uppercase() && spaced_text.ends_with(char::is_lowercase)).then_some(' '));
-        spaced_text.push(if "/:+,;*-".contains(character) { ' ' } else { character });
-    }
-    [text, &spaced_text].into_iter().find_map(|text| firm.counterparties.find_link_in_text(text)).into_iter().collect()
-}
-
 impl InvoiceFinder<'_> {
+    /// Loads the open invoices that the credits among `transactions` may name without their prefix.
+    fn load_by_last_digits<'t>(
+        &mut self,
+        transactions: impl Iterator<Item = &'t BankTransaction>,
+    ) -> Result<(), ReportError> {
+        let credits = transactions.filter(|transaction| transaction.amount > Amount::ZERO);
+        let keys =
+            credits.flat_map(|credit| [&credit.reference, &credit.other_text]).flat_map(|text| list_number_keys(text));
+        let suffixes: HashSet<_> = keys.filter(|key| key.bytes().all(|byte| byte.is_ascii_digit())).collect();
+        if suffixes.is_empty() {
+            return Ok(());
+        }
+        let queued_invoices = self.queued_invoices.values().flatten().cloned();
+        for invoice in self.firm.receivables.list_open_by_last_digits(&suffixes)?.into_iter().chain(queued_invoices) {
+            if let Some((_, digits)) = get_number_key(&invoice.number).rsplit_once(' ') {
+                self.invoices_by_last_digits.entry(digits.into()).or_default().push(invoice);
+            }
+        }
+        self.invoices_by_last_digits.retain(|digits, _| suffixes.contains(digits));
+        self.invoices_by_last_digits
+            .values_mut()
+            .for_each(|invoices| invoices.sort_by_key(|invoice| invoice.remainder));
+        Ok(())
+    }
+
     fn attribute_transaction(
         &mut self,
         transaction: &BankTransaction,
-        peers: &[LinkId],
+        payer: &Payer,
     ) -> Result<Vec<(LinkId, Attribution)>, ReportError> {
         let amount = (transaction.amount.abs() + transaction.charge).min(Amount::MAX);
-        let peer = peers.first().copied().filter(|_| peers.len() == 1);
+        let peer = payer.get_link();
         let mut invoices = self.find_named_invoices(&transaction.reference, peer, transaction)?;
         if invoices.is_empty() && transaction.amount > Amount::ZERO {
             invoices = self.find_named_invoices(&transaction.other_text, peer, transaction)?;
@@ -100,9 +113,13 @@ impl InvoiceFinder<'_> {
                         || (*confidence == Confidence::High && invoice.number.contains(char::is_alphabetic)))
             });
         }
+        // The amount may belong to an invoice that the node lacks, so it proves no instalment of another one.
+        if names_other_invoice(&transaction.reference, invoices.iter().map(|(invoice, _)| &*invoice.number)) {
+            invoices.iter_mut().for_each(|(_, confidence)| *confidence = Confidence::Medium.min(*confidence));
+        }
         let (mut invoices_by_link, mut numbers) = (BTreeMap::<_, NamedInvoices>::new(), HashSet::new());
         invoices.retain(|(invoice, _)| numbers.insert((invoice.link, invoice.number.clone())));
-        invoices_by_link.extend(peers.first().filter(|_| invoices.is_empty()).map(|link| (*link, Vec::new())));
+        invoices_by_link.extend(payer.links.first().filter(|_| invoices.is_empty()).map(|link| (*link, Vec::new())));
         invoices.into_iter().for_each(|named| invoices_by_link.entry(named.0.link).or_default().push(named));
         let is_split = invoices_by_link.len() > 1;
         // Each trustline gets up to the sum of its invoices, and one of them also what these sums leave.
@@ -161,15 +178,19 @@ impl InvoiceFinder<'_> {
     /// Returns the open invoices of any trustline that `text` names without their prefix, clearly or with their `amount`.
     fn find_in_series(&self, text: &str, amount: Amount) -> Result<NamedInvoices, ReportError> {
         let found = find_numbers(text, |phrase| {
-            let key = get_number_key(phrase);
-            let prefixes = self.series_prefixes.iter().filter(|_| key.bytes().all(|byte| byte.is_ascii_digit()));
-            let invoices = prefixes.map(|prefix| self.find_invoices(&format!("{prefix}{key}"), None));
-            Ok::<_, ReportError>(invoices.collect::<Result<Vec<_>, _>>()?.concat())
+            let invoices = self.invoices_by_last_digits.get(&get_number_key(phrase)).map_or(&[][..], Vec::as_slice);
+            let equal_invoices = &invoices[invoices.partition_point(|invoice| invoice.remainder < amount)..];
+            let has_equal = equal_invoices.first().is_some_and(|invoice| invoice.remainder == amount);
+            let candidates =
+                if has_equal { equal_invoices } else { invoices }.iter().take(MAX_CANDIDATE_COUNT as usize);
+            Ok::<_, ReportError>(
+                candidates.filter(|invoice| !has_equal || invoice.remainder == amount).cloned().collect(),
+            )
         })?;
-        let plausible = found.into_iter().filter(|(invoice, confidence)| match confidence {
+        let plausible = found.into_iter().filter(|(invoice, confidence): &(Receivable, _)| match confidence {
             Confidence::Low => false,
             Confidence::Medium => invoice.remainder == amount,
-            Confidence::High => invoice.remainder > Amount::ZERO,
+            Confidence::High => true,
         });
         Ok(plausible.map(|(invoice, _)| (invoice, Confidence::Medium)).collect())
     }

@@ -21,6 +21,8 @@ const AMOUNT_PATHS: [&str; 4] = ["Amt", "AmtDtls/TxAmt/Amt", "AmtDtls/CntrValAmt
 /// The bank transaction sub-families of returns, cancellations, and unpaid direct debits, cheques, cards and drafts.
 const RETURN_CODES: [&str; 12] =
     ["RRTN", "RPCR", "ARET", "AREV", "UPDD", "RCDD", "PRDD", "UPCQ", "XPCQ", "CQRV", "UPCT", "UDFT"];
+/// A difference of up to this amount, or 5%, may be the charge of a bank that the entry does not list.
+const MAX_IMPLIED_CHARGE: Amount = Amount(10_000);
 
 pub(super) fn parse_camt(text: &str) -> Result<BankStatement, ImportError> {
     let document = parse_document(text).map_err(ImportError::Camt)?;
@@ -32,6 +34,7 @@ pub(super) fn parse_camt(text: &str) -> Result<BankStatement, ImportError> {
     let (mut statement, mut numbers) = (BankStatement { layout, ..BankStatement::default() }, 1..);
     for report in find_elements(root, path) {
         let account = find_identifier(report, &["Acct/Id/IBAN", "Acct/Id/Othr/Id"]);
+        let account_currency = find_text(report, &["Acct/Ccy"]).map(|code| code.chars().take(3).collect());
         for (entry, number) in find_elements(report, "Ntry").into_iter().zip(&mut numbers) {
             let create_error = |cause| ImportError::Camt(format!("entry {number}: {cause}"));
             let status = find_text(entry, &["Sts", "Sts/Cd", "Sts/Prtry"]);
@@ -41,6 +44,7 @@ pub(super) fn parse_camt(text: &str) -> Result<BankStatement, ImportError> {
                 if status != "BOOK" {
                     transaction.ambiguity = Some("its status is not BOOK".into());
                 }
+                transaction.currency = transaction.currency.or_else(|| account_currency.clone());
                 statement
                     .add_transaction(BankTransaction { account: account.clone(), ..transaction }, pending_status)?;
             }
@@ -71,11 +75,14 @@ fn read_entry(entry: Node, is_pending: bool) -> Result<Vec<BankTransaction>, Str
     let lacks_details = matches!(amounts.as_deref(), Some([amount]) if is_credit && *amount < summary.amount);
     let Some(amounts) = amounts.filter(|amounts| amounts.len() > 1) else {
         let mut transaction = read_details(&details, &summary, find_text(entry, &["AddtlNtryInf"]));
-        for parent in details.iter().chain([&entry]) {
-            transaction.charge = transaction.charge.max(read_charge(*parent, &summary)?);
-        }
+        set_charge(&mut transaction, &Vec::from_iter(details.iter().copied().chain([entry])))?;
+        let counts = list_texts(entry, &["NtryDtls/Btch/NbOfTxs"]);
+        let count = counts.iter().filter_map(|count| count.parse().ok()).fold(0, usize::saturating_add);
         if lacks_details {
             transaction.ambiguity = Some("its details explain only a part of its amount".into());
+        } else if count > details.len().max(1) {
+            let cause = format!("it is a batch of {count} transactions, and has the details of {}", details.len());
+            transaction.ambiguity = Some(cause);
         }
         return Ok(vec![transaction]);
     };
@@ -90,9 +97,11 @@ fn read_entry(entry: Node, is_pending: bool) -> Result<Vec<BankTransaction>, Str
         let bank_reference = find_identifier(detail, &["Refs/AcctSvcrRef"]).or(position);
         let other_references = Vec::from_iter(summary.bank_reference.clone());
         let summary = BankTransaction { amount, bank_reference, other_references, ..summary.clone() };
-        let transaction = read_details(&[detail], &summary, None);
-        let charge = if excess == Amount::ZERO { read_charge(detail, &transaction)? } else { Amount::ZERO };
-        Ok(BankTransaction { charge, ..transaction })
+        let mut transaction = read_details(&[detail], &summary, None);
+        if excess == Amount::ZERO {
+            set_charge(&mut transaction, &[detail])?;
+        }
+        Ok(transaction)
     };
     details.into_iter().zip(amounts).enumerate().map(read_transaction).collect()
 }
@@ -149,6 +158,24 @@ fn is_reversal(parent: Node) -> bool {
 
 fn find_identifier(parent: Node, paths: &[&str]) -> Option<String> {
     normalize_identifier(&find_text(parent, paths)?)
+}
+
+/// Sets the charge of `transaction` from the elements `parents` that describe it. It has none if the payer instructed
+/// the booked amount, because the bank then debits its charge separately.
+fn set_charge(transaction: &mut BankTransaction, parents: &[Node]) -> Result<(), String> {
+    let (mut charge, mut stated_charge) = (Amount::ZERO, Amount::ZERO);
+    for parent in parents {
+        if read_amounts(*parent, &["AmtDtls/InstdAmt/Amt"], transaction, true)?.contains(&transaction.amount) {
+            return Ok(());
+        }
+        charge = charge.max(read_charge(*parent, transaction)?);
+        stated_charge = stated_charge.max(sum_charges(*parent, transaction)?);
+    }
+    transaction.charge = charge;
+    if charge - stated_charge > MAX_IMPLIED_CHARGE.max(Amount(transaction.amount.0 / 20)) {
+        transaction.ambiguity = Some(format!("its details exceed its amount by {charge}, which no charge explains"));
+    }
+    Ok(())
 }
 
 /// Returns what the payer of `transaction` sent beyond its amount, unless the payer has to bear that charge.

@@ -5,9 +5,14 @@ use std::borrow::Cow;
 use jiff::civil::Date;
 use sinbrook_protocol::Amount;
 
-use super::direction::{DirectionEvidence, find_sign_column, read_signed_amount};
+use super::balances::BalanceEvidence;
+use super::batches::{BatchParts, mark_itemized_credits};
+use super::direction::{DirectionReader, Movement, find_sign_column};
 use super::statement::{BankStatement, BankTransaction, normalize_identifier};
-use super::unknown_columns::{assign_by_values, ignore_descriptive_columns, mentions_field};
+use super::status::{find_status_ambiguity, is_status_heading, update_pending_heading};
+use super::unknown_columns::{
+    MAX_DESCRIPTIVE_COLUMN_COUNT, assign_by_values, ignore_descriptive_columns, mentions_field,
+};
 use crate::import::cells::CellReader;
 use crate::import::columns::{ColumnMapping, find_heading_currency};
 use crate::import::dates::is_date;
@@ -36,23 +41,31 @@ pub(super) fn parse_csv(text: Cow<str>, options: &FormatOptions) -> Result<BankS
         let sign_column = find_sign_column(&cells);
         cells.columns.extend(sign_column.map(|column| (Field::Sign, column)));
     }
-    let direction = DirectionEvidence::from_cells(&cells);
-    ignore_descriptive_columns(&mut cells, &mapping, matches!(direction, DirectionEvidence::Credits));
+    let balances = BalanceEvidence::from_cells(&cells);
+    let direction = DirectionReader::new(&cells, &balances);
+    ignore_descriptive_columns(&mut cells, &mapping, direction.is_signed());
     let mut statement = BankStatement { column_layout: ColumnLayout::new(&cells, &mapping), ..Default::default() };
-    let unread_columns = cells.list_unassigned_columns().chain(cells.list_columns(Field::Ignore));
+    let mut unread_columns: Vec<_> = cells.list_unassigned_columns().chain(cells.list_columns(Field::Ignore)).collect();
     let is_name =
         |column: &Column| !mapping.is_given(Field::Counterparty) && mentions_field(column, &[Field::Counterparty]);
-    let name_columns: Vec<_> = unread_columns.filter(is_name).take(MAX_OTHER_NAME_COUNT).collect();
-    let title_currency = table.read_title_rows().find_map(|row| find_heading_currency(&row.join_cells()));
-    let mut pending_heading = table.read_title_rows().last().and_then(|row| update_pending_heading(None, &row));
-    let (mut rows, words) = (table.read_rows().peekable(), &VOCABULARY.words);
+    let name_columns: Vec<_> = unread_columns.iter().copied().filter(is_name).take(MAX_OTHER_NAME_COUNT).collect();
+    unread_columns.truncate(MAX_DESCRIPTIVE_COLUMN_COUNT);
+    let includes_charges = balances.deducts_charges || has_gross_amounts(&cells, &unread_columns);
+    let given_columns = mapping.list_given_columns(&table);
+    unread_columns.retain(|column| !given_columns.contains(column));
+    let mut heading_currency = table.read_title_rows().find_map(|row| find_heading_currency(&row.join_cells()));
+    let mut pending_heading = table.read_title_rows().fold(None, |heading, row| update_pending_heading(heading, &row));
+    let (mut rows, words, mut are_dated) = (table.read_rows().peekable(), &VOCABULARY.words, Vec::new());
     while let Some(row) = rows.next().transpose()? {
         let mut statuses = cells.list_texts(&row, &[Field::Status, Field::ValueDate, Field::BookingDate, Field::Kind]);
         let pending_status = statuses.find(|text| words.pending.contains(text));
         let previous_date = statement.items.last().map(|previous| previous.value_date);
-        let mut transaction = read_transaction(&cells, &row, pending_status.is_some(), previous_date)?;
+        let mut transaction = read_transaction(&cells, &direction, &row, pending_status.is_some(), previous_date)?;
         if transaction.amount == Amount::ZERO {
             pending_heading = update_pending_heading(pending_heading, &row);
+            if !cells.is_transaction(&row) {
+                heading_currency = find_heading_currency(&row.join_cells()).or(heading_currency);
+            }
             if let Some(previous) = statement.items.last_mut() {
                 previous.other_text += &format!(" {} {}", transaction.reference, transaction.other_text);
             }
@@ -60,40 +73,55 @@ pub(super) fn parse_csv(text: Cow<str>, options: &FormatOptions) -> Result<BankS
             check_document_count(statement.skipped.len())?;
             continue;
         }
+        cells.check_row_is_whole(&row)?;
+        let mut parts = BatchParts::default();
         let section_ambiguity =
             pending_heading.as_ref().map(|heading| format!("below the heading {heading:?} it may not be booked"));
         while let Some(Ok(next)) = rows.next_if(|next| next.as_ref().is_ok_and(|next| has_only_text(&cells, next))) {
             if is_status_heading(&next.join_cells()) {
                 pending_heading = update_pending_heading(pending_heading, &next);
             }
+            parts.add_row(&next);
             transaction.reference += &format!(", {}", join_cells(&cells, &next, &TEXT_FIELDS));
         }
         let kind = cells.find_text(&row, Field::Kind).unwrap_or_default();
         transaction.is_reversal |= words.returns.has_phrase_of(&format!("{kind} {}", transaction.reference));
-        transaction.ambiguity = direction.find_ambiguity(&cells, &row).or(transaction.ambiguity).or(section_ambiguity);
-        transaction.currency = transaction.currency.or_else(|| title_currency.clone());
+        let is_unchanged = balances.unchanged_rows.contains(&row.number);
+        transaction.ambiguity = (transaction.ambiguity.take())
+            .or_else(|| find_status_ambiguity(&cells, &row, &unread_columns))
+            .or(section_ambiguity)
+            .or_else(|| parts.find_ambiguity(&cells, &row, &transaction, &unread_columns))
+            .or_else(|| is_unchanged.then(|| "it leaves the balance unchanged, and may have moved no money".into()));
+        transaction.currency = transaction.currency.or_else(|| heading_currency.clone());
+        if includes_charges {
+            transaction.charge = Amount::ZERO;
+        }
         transaction.other_names = name_columns.iter().map(|column| row.get_text(*column).into()).collect();
         statement.add_transaction(transaction, pending_status)?;
+        are_dated.resize(statement.items.len(), cells.is_transaction(&row));
     }
+    mark_itemized_credits(&mut statement.items, &are_dated);
+    // A footer gives its currency to the rows above it.
+    let unlabelled_items = statement.items.iter_mut().filter(|item| item.currency.is_none());
+    unlabelled_items.for_each(|item| item.currency.clone_from(&heading_currency));
     statement.set_default_account(&find_title_account(&table).unwrap_or_default());
     Ok(statement)
 }
 
-/// Returns the heading, such as `Pending transactions`, that applies below `row` if `heading` applies above it.
-fn update_pending_heading(heading: Option<String>, row: &Row) -> Option<String> {
-    let text = row.join_cells();
-    let is_heading =
-        !text.contains(char::is_numeric) && (row.get_cells().next() != Some("") || is_status_heading(&text));
-    if is_heading { Some(text).filter(|text| VOCABULARY.words.pending.has_phrase_of(text)) } else { heading }
-}
-
-/// Returns whether `text` is a heading in any column, as `Pending` and `Posted transactions` are. `Processing fee` may
-/// continue the text of a transaction.
-fn is_status_heading(text: &str) -> bool {
-    let words = &VOCABULARY.words;
-    [&words.pending, &words.booked]
-        .iter()
-        .any(|list| list.contains(text) || (list.has_phrase_of(text) && words.transactions.has_phrase_of(text)))
+/// Returns whether the amounts include the charges, as their name or a column of net amounts shows.
+fn has_gross_amounts(cells: &CellReader, unread_columns: &[Column]) -> bool {
+    let has_net_amount = |row: Row| {
+        let read_amount =
+            |field| cells.read_amount(&row, field).ok().flatten().filter(|amount| *amount != Amount::ZERO);
+        let amounts = read_amount(Field::Credit).or_else(|| read_amount(Field::Amount)).zip(read_amount(Field::Charge));
+        amounts.is_some_and(|(amount, charge)| {
+            let mut texts = unread_columns.iter().map(|column| row.get_text(*column));
+            texts.any(|text| cells.parse_amount(&row, Field::Amount, text) == Ok(amount - charge.abs()))
+        })
+    };
+    cells.has_field(Field::Charge)
+        && (VOCABULARY.words.gross.has_phrase_of(cells.get_name(Field::Amount))
+            || cells.read_transaction_rows().any(has_net_amount))
 }
 
 /// Returns whether `row` continues the text of the row above it.
@@ -117,22 +145,6 @@ fn join_other_cells(cells: &CellReader, row: &Row) -> String {
     columns.map(|column| row.get_text(column)).collect::<Vec<_>>().join(" ")
 }
 
-/// Returns why `row`, which has no pending status, may not be booked.
-fn find_status_ambiguity(cells: &CellReader, row: &Row) -> Option<String> {
-    let words = &VOCABULARY.words;
-    let find_label =
-        |text| str::split(text, |character: char| !character.is_alphanumeric()).find(|word| !word.is_empty());
-    let labels = cells.list_texts(row, &[Field::Reference]).filter_map(find_label);
-    let mut statuses =
-        cells.list_texts(row, &[Field::Status]).chain(labels.filter(|label| words.pending.contains(label)));
-    let lacks_booking = cells.has_field(Field::BookingDate)
-        && cells.list_texts(row, &[Field::BookingDate, Field::Status]).next().is_none();
-    match statuses.find(|status| !words.booked.contains(status)) {
-        Some(status) => Some(format!("its status {status:?} may not mean that it is booked")),
-        None => lacks_booking.then(|| "it has no booking date, and may not be booked".into()),
-    }
-}
-
 /// Returns the account of a title row such as `IBAN;DE02 1203` or `Account: 1203`.
 fn find_title_account(table: &Table) -> Option<String> {
     table.read_title_rows().find_map(|row| {
@@ -148,6 +160,7 @@ fn find_title_account(table: &Table) -> Option<String> {
 /// the first row of a day. It is ambiguous, because others leave a pending row undated.
 fn read_transaction(
     cells: &CellReader,
+    direction: &DirectionReader,
     row: &Row,
     is_pending: bool,
     previous_date: Option<Date>,
@@ -157,7 +170,9 @@ fn read_transaction(
     let has_date = [Field::ValueDate, Field::BookingDate].into_iter().filter_map(find_text).any(is_date);
     let lacks_text = reference.is_empty() && find_text(Field::Counterparty).is_none();
     let is_footer = !has_date && (lacks_text || row.get_cells().any(|cell| VOCABULARY.is_total_label(cell)));
-    let (field, amount) = if is_footer { (Field::Amount, Amount::ZERO) } else { read_signed_amount(cells, row)? };
+    let movement = if is_footer { Movement::default() } else { direction.read_movement(cells, row)? };
+    let (field, amount) = (movement.field.unwrap_or(Field::Amount), movement.amount);
+    let currency_conflict = cells.find_currency_conflict(row, &[field]);
     // A file with one column for the other party may call it the payee in both directions.
     let payee = find_text(Field::Payee).filter(|_| amount < Amount::ZERO || !cells.has_field(Field::Counterparty));
     let [account, other_account, bank_reference, balance] =
@@ -173,8 +188,8 @@ fn read_transaction(
         other_account,
         bank_reference,
         balance: balance.map(|digits| digits.trim_end_matches('0').into()),
-        is_reversal: field == Field::Credit && amount < Amount::ZERO,
-        ambiguity: find_status_ambiguity(cells, row),
+        is_reversal: movement.is_reversal,
+        ambiguity: movement.ambiguity.or(currency_conflict),
         other_text: join_other_cells(cells, row),
         ..BankTransaction::default()
     };
@@ -190,7 +205,7 @@ fn read_transaction(
     };
     let own_date = cells.read_date(row, date_field)?;
     if own_date.is_none() {
-        transaction.ambiguity = Some("it has no date of its own, and may not be booked".into());
+        transaction.ambiguity.get_or_insert_with(|| "it has no date of its own, and may not be booked".into());
     }
     let value_date = own_date.or(previous_date).ok_or_else(|| cells.create_error(row, date_field, "it is empty"))?;
     let booking_date = cells.read_date(row, Field::BookingDate).ok().flatten().unwrap_or(value_date);

@@ -2,16 +2,23 @@
 
 use sinbrook_protocol::Amount;
 
+use super::balances::BalanceEvidence;
+use super::unknown_columns::MAX_DESCRIPTIVE_COLUMN_COUNT;
 use crate::import::cells::CellReader;
 use crate::import::field::Field;
 use crate::import::vocabulary::VOCABULARY;
 use crate::table::{Column, Row, TableError};
 
+/// Inside a type, a shorter word may be an abbreviation, as in `S/O`.
+const MIN_DIRECTION_WORD_LENGTH: usize = 4;
+
 /// What a file proves about its positive amounts.
-#[derive(Clone, Copy)]
-pub(super) enum DirectionEvidence {
+#[derive(Clone, Copy, PartialEq)]
+enum DirectionEvidence {
     /// They are credits: it has signs, or its balance rises by each.
     Credits,
+    /// It has signs, but its balance changes in the opposite direction.
+    InvertedBalance,
     /// Its balance falls by one of them.
     FallingBalance,
     /// They have no sign, and several types.
@@ -20,47 +27,156 @@ pub(super) enum DirectionEvidence {
     None,
 }
 
-impl DirectionEvidence {
-    pub fn from_cells(cells: &CellReader) -> Self {
-        if cells.has_field(Field::Sign) || cells.has_field(Field::Credit) || has_debit(cells) {
-            return Self::Credits;
-        }
-        let read_step = |row: Row| {
-            let date = [Field::BookingDate, Field::ValueDate]
-                .into_iter()
-                .find_map(|field| cells.read_date(&row, field).ok()?);
-            Some((date, cells.read_amount(&row, Field::Balance).ok()??, read_signed_amount(cells, &row).ok()?.1))
-        };
-        let mut steps: Vec<_> = cells.read_transaction_rows().filter_map(read_step).collect();
-        if steps.first() > steps.last() {
-            steps.reverse();
-        }
-        let changes = || steps.array_windows().map(|[previous, step]| (step.1 - previous.1, previous.2, step.2));
-        let mut kinds = cells.read_transaction_rows().map(|row| cells.find_text(&row, Field::Kind).map(String::from));
-        if steps.len() > 1 && changes().all(|(change, _, amount)| change == amount) {
-            Self::Credits
-        } else if changes()
-            .any(|(change, previous, amount)| change != amount && [previous, amount].contains(&change.abs()))
-        {
-            Self::FallingBalance
-        } else if kinds.next().is_some_and(|first| kinds.any(|kind| kind != first)) {
-            Self::SeveralTypes
-        } else {
-            Self::None
+/// Where a row states its direction.
+#[derive(Clone, Copy, PartialEq)]
+enum LabelSource {
+    /// In the column of signs, or beside the amount.
+    Sign,
+    /// In a whole cell of another column.
+    Cell,
+    /// In a word of its type.
+    Word,
+}
+
+/// An amount as the file spells it, and the direction that its row states.
+struct WrittenAmount<'r> {
+    field: Field,
+    amount: Amount,
+    /// The text, whether it means a credit, and its source.
+    label: Option<(&'r str, bool, LabelSource)>,
+}
+
+/// The number of rows with each combination of a sign and a stated direction.
+#[derive(Clone, Copy, Default)]
+struct SignCounts {
+    positive_credits: usize,
+    negative_credits: usize,
+    positive_debits: usize,
+    negative_debits: usize,
+}
+
+impl SignCounts {
+    fn add_row(&mut self, amount: Amount, is_credit: bool) {
+        match (amount.0.signum(), is_credit) {
+            (1, true) => self.positive_credits += 1,
+            (-1, true) => self.negative_credits += 1,
+            (1, false) => self.positive_debits += 1,
+            (-1, false) => self.negative_debits += 1,
+            _ => {}
         }
     }
 
-    /// Returns why a positive amount in `row` may be a debit.
-    pub fn find_ambiguity(self, cells: &CellReader, row: &Row) -> Option<String> {
+    fn has_unsigned_debits(self) -> bool {
+        self.positive_debits > self.negative_debits
+    }
+}
+
+/// What one row has moved.
+#[derive(Default)]
+pub(super) struct Movement {
+    /// The field that the amount comes from.
+    pub field: Option<Field>,
+    /// It is positive if the account received it, or may have.
+    pub amount: Amount,
+    pub is_reversal: bool,
+    /// Why a positive amount may be a debit.
+    pub ambiguity: Option<String>,
+}
+
+/// Reads the direction of each row from its sign, its labels and the rest of its file.
+pub(super) struct DirectionReader<'a> {
+    evidence: DirectionEvidence,
+    counts: SignCounts,
+    /// An unknown column that says `debit` or `credit` of most rows, as `Balance Impact` does.
+    indicator_column: Option<Column<'a>>,
+}
+
+impl<'a> DirectionReader<'a> {
+    pub fn new(cells: &CellReader<'a>, balances: &BalanceEvidence) -> Self {
+        let indicator_column = find_indicator_column(cells);
+        let (mut counts, mut debit_count, mut contradiction_count) = (SignCounts::default(), 0, 0);
+        for row in cells.read_transaction_rows() {
+            let Ok(written) = read_written_amount(cells, &row, indicator_column) else { continue };
+            let is_debit = written.get_signed_amount() < Amount::ZERO;
+            debit_count += usize::from(is_debit);
+            if let Some((_, is_credit, _)) = written.label {
+                counts.add_row(written.amount, is_credit);
+                contradiction_count += usize::from(!is_credit && written.amount > Amount::ZERO && !is_debit);
+            }
+        }
+        // A corrected fee may be the only negative row of a file whose debits have no sign.
+        let has_signs =
+            cells.has_field(Field::Sign) || cells.has_field(Field::Credit) || debit_count > contradiction_count;
+        let mut kinds = cells.read_transaction_rows().map(|row| cells.find_text(&row, Field::Kind).map(String::from));
+        let evidence = match () {
+            () if has_signs && balances.is_inverted => DirectionEvidence::InvertedBalance,
+            () if has_signs || balances.follows_amounts => DirectionEvidence::Credits,
+            () if balances.has_fall => DirectionEvidence::FallingBalance,
+            () if kinds.next().is_some_and(|first| kinds.any(|kind| kind != first)) => DirectionEvidence::SeveralTypes,
+            () => DirectionEvidence::None,
+        };
+        Self { evidence, counts, indicator_column }
+    }
+
+    /// Returns whether the file shows the direction of its amounts.
+    pub fn is_signed(&self) -> bool {
+        matches!(self.evidence, DirectionEvidence::Credits | DirectionEvidence::InvertedBalance)
+    }
+
+    /// A row whose sign and label disagree is an ambiguous credit, unless the other rows explain that.
+    pub fn read_movement(&self, cells: &CellReader, row: &Row) -> Result<Movement, TableError> {
+        let written = read_written_amount(cells, row, self.indicator_column)?;
+        let (amount, counts) = (written.get_signed_amount(), self.counts);
+        let mut is_reversal = written.field == Field::Credit && amount < Amount::ZERO;
+        let is_contradicted = match written.label {
+            Some((_, false, source)) if written.amount > Amount::ZERO => {
+                source != LabelSource::Sign || !counts.has_unsigned_debits()
+            }
+            Some((_, true, LabelSource::Word)) if amount < Amount::ZERO => {
+                counts.positive_credits == 0 && counts.positive_debits > 0
+            }
+            Some((_, true, _)) if amount < Amount::ZERO && written.field == Field::Amount => {
+                let mut texts = cells.list_texts(row, &[Field::Reference]);
+                is_reversal =
+                    counts.positive_credits > 0 || texts.any(|text| VOCABULARY.words.returns.has_phrase_of(text));
+                !is_reversal
+            }
+            _ => false,
+        };
+        let contradiction = match written.label {
+            _ if self.evidence == DirectionEvidence::InvertedBalance => {
+                Some("the balance changes against the signs of the amounts, so its direction is unknown".into())
+            }
+            Some((text, ..)) if is_contradicted => {
+                Some(format!("{text:?} contradicts the sign of {}, so its direction is unknown", written.amount))
+            }
+            _ => None,
+        };
+        Ok(Movement {
+            field: Some(written.field),
+            amount: if contradiction.is_some() { amount.abs() } else { amount },
+            is_reversal: is_reversal && contradiction.is_none(),
+            ambiguity: self.find_ambiguity(cells, row).or(contradiction),
+        })
+    }
+
+    /// Returns why a positive amount in `row` may be a debit, or no movement.
+    fn find_ambiguity(&self, cells: &CellReader, row: &Row) -> Option<String> {
+        if let Some(column) = self.indicator_column.filter(|column| parse_is_credit(row.get_text(*column)).is_none()) {
+            return Some(format!("{:?} in column {:?} is not debit or credit", row.get_text(column), column.name));
+        }
         let kind = cells.find_text(row, Field::Kind).unwrap_or_default();
         let has_only_payee = cells.has_field(Field::Counterparty)
             && cells.find_text(row, Field::Counterparty).is_none()
             && cells.find_text(row, Field::Payee).is_some_and(|payee| !payee.contains(char::is_numeric));
-        let lacks_credit_type = matches!(self, Self::SeveralTypes) && !VOCABULARY.words.credit.has_phrase_of(kind);
+        let lacks_credit_type =
+            self.evidence == DirectionEvidence::SeveralTypes && !VOCABULARY.words.credit.has_phrase_of(kind);
         let debit_words = [&VOCABULARY.words.debit, &VOCABULARY.bank_columns[&Field::Debit]];
-        match self {
-            Self::Credits => None,
-            Self::FallingBalance => Some("the amounts have no sign, but the balance falls by one of them".into()),
+        match self.evidence {
+            DirectionEvidence::Credits | DirectionEvidence::InvertedBalance => None,
+            DirectionEvidence::FallingBalance => {
+                Some("the amounts have no sign, but the balance falls by one of them".into())
+            }
             _ if has_only_payee
                 || cells
                     .list_texts(row, &[Field::Reference])
@@ -74,28 +190,48 @@ impl DirectionEvidence {
     }
 }
 
-fn is_debit(cells: &CellReader, row: &Row) -> bool {
-    read_signed_amount(cells, row).is_ok_and(|(_, amount)| amount < Amount::ZERO)
-}
-
-fn has_debit(cells: &CellReader) -> bool {
-    cells.read_transaction_rows().any(|row| is_debit(cells, &row))
-}
-
-/// Returns the column that says `debit` or `credit` of every transaction, whatever its name, unless it contradicts the
-/// signs of the amounts.
-pub(super) fn find_sign_column<'a>(cells: &CellReader<'a>) -> Option<Column<'a>> {
-    let mut columns: Vec<_> = cells.list_unassigned_columns().chain(cells.list_columns(Field::Kind)).collect();
-    let is_signed = has_debit(cells);
-    for row in cells.read_transaction_rows() {
-        let is_consistent = |is_credit| !is_signed || is_credit != is_debit(cells, &row);
-        columns.retain(|column| parse_is_credit(row.get_text(*column)).is_some_and(is_consistent));
+impl WrittenAmount<'_> {
+    fn get_signed_amount(&self) -> Amount {
+        if matches!(self.label, Some((_, false, LabelSource::Sign))) { -self.amount.abs() } else { self.amount }
     }
-    // By itself, `C` may also stand for `cargo`, which is a debit.
-    columns.into_iter().find(|column| {
-        VOCABULARY.bank_columns[&Field::Sign].has_phrase_of(column.name)
-            || cells.read_transaction_rows().any(|row| row.get_text(*column) != "C")
-    })
+}
+
+/// Returns the column that says `debit` or `credit` of every transaction, whatever its name, if the amounts agree with it
+/// or mostly have no sign.
+pub(super) fn find_sign_column<'a>(cells: &CellReader<'a>) -> Option<Column<'a>> {
+    let columns = cells.list_unassigned_columns().chain(cells.list_columns(Field::Kind));
+    let mut columns: Vec<_> = columns.map(|column| (column, SignCounts::default())).collect();
+    for row in cells.read_transaction_rows() {
+        let amount = read_signed_amount(cells, &row).unwrap_or_default();
+        columns.retain_mut(|(column, counts)| {
+            parse_is_credit(row.get_text(*column)).map(|is_credit| counts.add_row(amount, is_credit)).is_some()
+        });
+    }
+    let has_any = |column: Column, is_match: fn(&str) -> bool| {
+        cells.read_transaction_rows().any(|row| is_match(row.get_text(column)))
+    };
+    let is_sign_column = |&(column, counts): &(Column, SignCounts)| {
+        let is_consistent =
+            counts.negative_credits == 0 && (counts.negative_debits == 0 || counts.positive_debits == 0);
+        let is_unsigned = counts.has_unsigned_debits() && counts.positive_credits + counts.negative_credits > 0;
+        // By itself, `C` may also stand for `cargo`, which is a debit.
+        (is_consistent || (is_unsigned && has_any(column, |text| text.len() > 1)))
+            && (VOCABULARY.bank_columns[&Field::Sign].has_phrase_of(column.name) || has_any(column, |text| text != "C"))
+    };
+    columns.into_iter().find(is_sign_column).map(|(column, _)| column)
+}
+
+fn find_indicator_column<'a>(cells: &CellReader<'a>) -> Option<Column<'a>> {
+    let columns = cells.list_unassigned_columns().take(MAX_DESCRIPTIVE_COLUMN_COUNT);
+    let columns = columns.filter(|column| !VOCABULARY.words.bank_details.has_phrase_of(column.name));
+    let (mut columns, mut row_count) = (Vec::from_iter(columns.map(|column| (column, 0))), 0);
+    for row in cells.read_transaction_rows().take(if columns.is_empty() { 0 } else { usize::MAX }) {
+        row_count += 1;
+        for (column, count) in &mut columns {
+            *count += usize::from(parse_word(row.get_text(*column)).is_some());
+        }
+    }
+    columns.into_iter().find(|(_, count)| *count > 0 && 2 * count >= row_count).map(|(column, _)| column)
 }
 
 fn parse_is_credit(text: &str) -> Option<bool> {
@@ -103,23 +239,56 @@ fn parse_is_credit(text: &str) -> Option<bool> {
     (is_credit || text == "-" || VOCABULARY.words.debit.contains(text)).then_some(is_credit)
 }
 
-/// Returns the amount, which is positive if the account received it, and the field that it comes from.
-pub(super) fn read_signed_amount(cells: &CellReader, row: &Row) -> Result<(Field, Amount), TableError> {
+/// Outside the column of signs, a single character may be any code.
+fn parse_word(text: &str) -> Option<bool> {
+    Some(text).filter(|text| text.len() > 1).and_then(parse_is_credit)
+}
+
+/// Returns whether a `kind` such as `Outgoing transfer` or `Money in` is a credit.
+fn parse_type(kind: &str) -> Option<bool> {
+    let words: Vec<_> = kind.split(|character: char| !character.is_alphanumeric()).collect();
+    let is_direction_word =
+        |word: &&&str| word.len() >= MIN_DIRECTION_WORD_LENGTH || (kind.contains(' ') && words.last() == Some(*word));
+    let mut directions = words.iter().filter(is_direction_word).filter_map(|word| parse_word(word));
+    let is_credit = directions.next().filter(|_| !VOCABULARY.words.neutral_types.has_phrase_of(kind))?;
+    directions.all(|other| other == is_credit).then_some(is_credit)
+}
+
+/// Returns the amount by its sign or its sign column, which is positive if the account received it.
+pub(super) fn read_signed_amount(cells: &CellReader, row: &Row) -> Result<Amount, TableError> {
+    Ok(read_written_amount(cells, row, None)?.get_signed_amount())
+}
+
+fn read_written_amount<'r>(
+    cells: &CellReader,
+    row: &'r Row,
+    indicator_column: Option<Column>,
+) -> Result<WrittenAmount<'r>, TableError> {
     let debit = cells.read_amount(row, Field::Debit)?.filter(|debit| *debit != Amount::ZERO);
-    match (cells.read_amount(row, Field::Credit)?, debit) {
-        (credit, Some(debit)) => return Ok((Field::Debit, credit.unwrap_or_default() - debit.abs())),
-        (Some(credit), None) => return Ok((Field::Credit, credit)),
-        (None, None) => {}
-    }
-    let Some(text) = cells.find_text(row, Field::Amount) else { return Ok((Field::Amount, Amount::ZERO)) };
-    let (number, suffix) = text.split_at(text.trim_end_matches(char::is_alphabetic).len());
-    let (amount, sign) = match parse_is_credit(suffix) {
-        Some(_) => (cells.parse_amount(row, Field::Amount, number)?, suffix),
-        None => {
-            let sign = cells.list_columns(Field::Sign).next().map_or("+", |column| row.get_text(column));
-            (cells.read_amount(row, Field::Amount)?.unwrap_or_default(), sign)
-        }
+    let (field, amount, sign) = match (cells.read_amount(row, Field::Credit)?, debit) {
+        (credit, Some(debit)) => (Field::Debit, credit.unwrap_or_default() - debit.abs(), None),
+        (Some(credit), None) => (Field::Credit, credit, None),
+        (None, None) => match cells.find_text(row, Field::Amount) {
+            None => (Field::Amount, Amount::ZERO, None),
+            Some(text) => match text.split_at(text.trim_end_matches(char::is_alphabetic).len()) {
+                (number, suffix) if parse_is_credit(suffix).is_some() => {
+                    (Field::Amount, cells.parse_amount(row, Field::Amount, number)?, Some(suffix))
+                }
+                _ => {
+                    let sign = cells.list_columns(Field::Sign).next().map(|column| row.get_text(column));
+                    (Field::Amount, cells.read_amount(row, Field::Amount)?.unwrap_or_default(), sign)
+                }
+            },
+        },
     };
-    let create_error = || cells.create_error(row, Field::Sign, format_args!("{sign:?} is not debit or credit"));
-    Ok((Field::Amount, if parse_is_credit(sign).ok_or_else(create_error)? { amount } else { -amount.abs() }))
+    let label = if let Some(sign) = sign {
+        let create_error = || cells.create_error(row, Field::Sign, format_args!("{sign:?} is not debit or credit"));
+        Some((sign, parse_is_credit(sign).ok_or_else(create_error)?, LabelSource::Sign))
+    } else {
+        let kind = cells.find_text(row, Field::Kind);
+        let mut texts = indicator_column.map(|column| row.get_text(column)).into_iter().chain(kind);
+        (texts.find_map(|text| Some((text, parse_word(text)?, LabelSource::Cell))))
+            .or_else(|| Some((kind?, parse_type(kind?)?, LabelSource::Word)))
+    };
+    Ok(WrittenAmount { field, amount, label })
 }

@@ -1,11 +1,17 @@
 //! Reads bank statements, and finds the trustlines and invoices that their transactions name.
 
 mod attribution;
+mod balances;
+mod batches;
 mod camt;
 mod csv;
 mod direction;
+#[cfg(test)]
+mod evidence_tests;
 mod history;
+mod payers;
 mod statement;
+mod status;
 #[cfg(test)]
 mod tests;
 mod text;

@@ -3,13 +3,17 @@
 use std::collections::HashSet;
 use std::convert::Infallible;
 
-use crate::import::vocabulary::VOCABULARY;
+use crate::import::dates::is_informal_date;
+use crate::import::vocabulary::{VOCABULARY, WordList, fold_word};
 use crate::numbers::get_number_key;
+use crate::table::has_two_decimals;
 
 /// The most words that one number has, as in `INV 2027 / 17`.
 const MAX_NUMBER_WORD_COUNT: usize = 4;
 /// A longer word is not searched for numbers that a bank has joined to other text. SEPA texts have 140 characters.
 const MAX_JOINED_WORD_BYTES: usize = 140;
+/// The longest label, such as `account number`, that is looked for before a number.
+const MAX_LABEL_BYTES: usize = 16;
 /// The labels with which German banks join the parts of a SEPA text.
 const SEPA_TAGS: [&str; 6] = ["EREF+", "KREF+", "MREF+", "CRED+", "SVWZ+", "ABWA+"];
 
@@ -56,15 +60,24 @@ pub(super) fn find_numbers<T, E>(
         let (previous, rest) = (words[..index].last().copied().unwrap_or(","), &words[index..]);
         let counts = (1..=rest.len().min(MAX_NUMBER_WORD_COUNT)).rev();
         let phrases = counts.map(|count| (count, previous, rest[..count].join(" ")));
-        for (count, label, phrase) in phrases.chain(split_label(word).map(|(label, number)| (1, label, number.into())))
-        {
+        let is_bare = !word.contains(char::is_alphabetic);
+        if is_bare && has_label(&words[..index], &VOCABULARY.words.party_numbers) {
+            index += 1;
+            continue;
+        }
+        let is_order = is_bare && has_label(&words[..index], &VOCABULARY.words.order_numbers);
+        let max_confidence = if is_order { Confidence::Medium } else { Confidence::High };
+        let grouped_number = join_digit_groups(rest).map(|(count, number)| (count, previous, number));
+        let labelled_number = split_label(word).map(|(label, number)| (1, label, number.into()));
+        for (count, label, phrase) in grouped_number.into_iter().chain(phrases).chain(labelled_number) {
             let number = phrase.trim_end_matches([',', ';']);
             let is_date = is_year(number) && VOCABULARY.find_month(label).is_some();
             let is_prose = count > 1 && !number.contains(char::is_numeric);
             let found = if is_date || is_prose || number.contains([',', ';']) { Vec::new() } else { look_up(number)? };
             if !found.is_empty() {
                 let is_alone = label.ends_with([',', ';']) && (number != phrase || count == rest.len());
-                results.extend(found.into_iter().map(|item| (item, rate_number(number, label, is_alone))));
+                let confidence = rate_number(number, label, is_alone).min(max_confidence);
+                results.extend(found.into_iter().map(|item| (item, confidence)));
                 index += count;
                 continue 'words;
             }
@@ -78,6 +91,60 @@ pub(super) fn find_numbers<T, E>(
         index += 1;
     }
     Ok(results)
+}
+
+/// Returns whether `text` names an invoice besides those with `numbers`: by a label, or by a number of their series.
+pub(super) fn names_other_invoice<'a>(text: &str, numbers: impl Iterator<Item = &'a str>) -> bool {
+    let keys: Vec<_> = numbers.map(get_number_key).collect();
+    let known_parts: HashSet<_> = keys.iter().flat_map(|key| key.split(' ')).collect();
+    let prefixes: HashSet<_> = keys.iter().filter_map(|key| Some(key.rsplit_once(' ')?.0)).collect();
+    let (words, lists) = (Vec::from_iter(split_words(text)), &VOCABULARY.words);
+    let is_other_invoice = |index: usize| {
+        let word = words[index].trim_end_matches([',', ';']);
+        let key = get_number_key(word);
+        let (prefix, digits) = key.rsplit_once(' ').unwrap_or(("", &key));
+        let mut labels = words[..index].iter().rev().take(2).filter(|label| !lists.generic_numbers.contains(label));
+        let is_labelled = labels
+            .next()
+            .is_some_and(|label| lists.number_prefixes.contains(label) && !lists.references.contains(label));
+        digits.bytes().all(|byte| byte.is_ascii_digit())
+            && !known_parts.contains(digits)
+            && !known_parts.contains(key.replace(' ', "").as_str())
+            && (is_labelled || (prefixes.contains(prefix) && prefix.contains(char::is_alphabetic)))
+            && rate_number(word, "", false) > Confidence::Low
+            && !is_informal_date(word)
+            && !has_two_decimals(word)
+    };
+    !keys.is_empty() && (0..words.len()).any(|index| words[index].contains(char::is_numeric) && is_other_invoice(index))
+}
+
+/// Returns whether `words` end with one of `labels`, which a word such as `no` may follow.
+fn has_label(words: &[&str], labels: &WordList) -> bool {
+    (1..=words.len().min(2)).any(|count| {
+        let phrase = fold_word(&words[words.len() - count..].concat());
+        let is_label = |(start, end): (&str, &str)| {
+            labels.find_index(start).is_some()
+                && (end.is_empty() || VOCABULARY.words.generic_numbers.find_index(end).is_some())
+        };
+        !words[words.len() - 1].ends_with([',', ';'])
+            && (0..=phrase.len().min(MAX_LABEL_BYTES)).filter_map(|index| phrase.split_at_checked(index)).any(is_label)
+    })
+}
+
+/// Returns how many of `words` are a number with a thousands separator, such as `1,041`, and that number without it.
+fn join_digit_groups(words: &[&str]) -> Option<(usize, String)> {
+    let (count, start, end) = match *words {
+        // No space follows that comma.
+        [first, second, ..] if first.ends_with(',') && first.as_bytes().as_ptr_range().end == second.as_ptr() => {
+            (2, &first[..first.len() - 1], second)
+        }
+        _ => words.first()?.split_once(['.', '\'']).map(|(start, end)| (1, start, end))?,
+    };
+    let is_digit = |character: char| character.is_ascii_digit();
+    let (start_count, end_digits) =
+        (start.len() - start.trim_end_matches(is_digit).len(), end.trim_end_matches([',', ';', '.']));
+    ((1..=3).contains(&start_count) && end_digits.len() == 3 && end_digits.chars().all(is_digit))
+        .then(|| (count, format!("{start}{end}")))
 }
 
 fn rate_number(number: &str, label: &str, is_alone: bool) -> Confidence {

@@ -11,7 +11,7 @@ use crate::table::{Column, is_currency, parse_decimal};
 /// A number with fewer digits may be an amount or a code.
 const MIN_IDENTIFIER_DIGITS: usize = 7;
 /// Each of them is looked at for every row.
-const MAX_DESCRIPTIVE_COLUMN_COUNT: usize = 100;
+pub(super) const MAX_DESCRIPTIVE_COLUMN_COUNT: usize = 100;
 /// The number of rows that show what a column has.
 const SAMPLE_ROW_COUNT: usize = 5;
 

@@ -2,6 +2,7 @@
 
 use sinbrook_protocol::Amount;
 
+use super::plausibility::may_have_tax_rates;
 use crate::import::cells::CellReader;
 use crate::import::columns::ColumnMapping;
 use crate::import::error::ImportError;
@@ -76,6 +77,16 @@ impl AmountReader {
                      set --columns \"tax={tax_name}\" to add it, or --columns tax= if it is included"
                 ))
             }
+            Some(Field::NetAmount)
+                if layout != Layout::Sage
+                    && !mapping.is_given(Field::Tax)
+                    && may_have_tax_rates(cells, Field::NetAmount) =>
+            {
+                Some(format!(
+                    "column {tax_name:?} may have tax rates; export the total or the tax amounts, \
+                     or set --columns \"tax={tax_name}\" if these are amounts"
+                ))
+            }
             _ => None,
         };
         if let Some(ambiguity) = ambiguity {
@@ -110,8 +121,9 @@ impl AmountReader {
         let has_breakdown = [Field::NetAmount, Field::Tax, Field::Price].iter().any(|field| cells.has_field(*field));
         let is_debt_known = self.has_open_amount() || (has_total && has_breakdown);
         // An aging period that has the whole amount leaves no doubt about the debt, but such a discount does.
+        let given_columns = mapping.list_given_columns(cells.table);
         let has_unclear_part = |row: Row| {
-            cells.list_columns(Field::PartialAmount).any(|column| {
+            cells.list_columns(Field::PartialAmount).filter(|column| !given_columns.contains(column)).any(|column| {
                 let text = row.get_text(column);
                 let is_whole = Some(text) == cells.find_text(&row, self.get_main_field());
                 has_nonzero_digit(text) && (!is_whole || VOCABULARY.words.adjustments.contains(column.name))
@@ -120,11 +132,11 @@ impl AmountReader {
         let has_unclear_parts = !is_debt_known
             && cells.has_field(Field::PartialAmount)
             && cells.read_transaction_rows().any(has_unclear_part);
-        let relevant_columns =
-            if mapping.is_given(Field::Ignore) { Vec::new() } else { self.list_relevant_columns(cells) };
-        cells.columns.retain(|&(field, column)| match field {
+        let relevant_columns = self.list_relevant_columns(cells);
+        let is_accounted_for = |&(field, column): &(Field, Column)| match field {
+            _ if given_columns.contains(&column) => true,
             Field::Ignore => !relevant_columns.contains(&column),
-            _ if mapping.is_given(field) || mapping.is_given(self.get_main_field()) => true,
+            _ if mapping.is_given(self.get_main_field()) => true,
             // Without a tax, it may be net of a discount or a payment.
             Field::NetAmount => self.get_main_field() != Field::Amount,
             // Beside its open balance, QuickBooks has a running one.
@@ -132,7 +144,10 @@ impl AmountReader {
             Field::Amount => is_debt_known || !has_total,
             Field::PartialAmount => !has_unclear_parts,
             _ => true,
-        });
+        };
+        let removed = cells.columns.extract_if(.., |assignment| !is_accounted_for(assignment));
+        let removed = removed.filter(|(field, _)| field.is_repeatable());
+        cells.implausible_columns.extend(removed.map(|(_, column)| column));
     }
 
     /// Returns the columns that the vocabulary lists as harmless, but that have a status, or a rate which the amount lacks.

@@ -1,7 +1,7 @@
 //! Reads a CSV file of invoices: its layout, its groups, and the documents that take several rows.
 
 use std::borrow::Cow;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::hash::BuildHasher;
 
 use sinbrook_protocol::Amount;
@@ -16,7 +16,7 @@ use crate::import::item::{ImportItem, ItemKind, ItemStatus, ParsedFile};
 use crate::import::layout::ColumnLayout;
 use crate::import::vocabulary::{VOCABULARY, WordList, fold_word};
 use crate::numbers::get_number_key;
-use crate::table::{Row, TableError, fold_case};
+use crate::table::{Column, Row, TableError, fold_case};
 
 /// The rows that share a kind, a counterparty and a number.
 struct DocumentRows {
@@ -24,8 +24,7 @@ struct DocumentRows {
     item: ImportItem,
     /// That of the first row.
     scope: AmountScope,
-    /// The hash of the first row's cells.
-    row_hash: u64,
+    last_row_number: u64,
     /// The sum of all rows' totals.
     total_sum: i128,
     /// The first row that differs from `item`.
@@ -34,8 +33,12 @@ struct DocumentRows {
 
 /// Collects the rows of each document.
 #[derive(Default)]
-struct RowMerger {
+struct RowMerger<'a> {
     file: ParsedFile,
+    /// That of Sage's transaction numbers, of which each line has its own.
+    transaction_column: Option<Column<'a>>,
+    /// The hash of each row's cells, or of its transaction number and total, together with its document's index.
+    row_hashes: HashSet<u64>,
     documents: Vec<DocumentRows>,
     /// The sum of the open amounts of all rows so far.
     amount_sum: i128,
@@ -50,14 +53,23 @@ pub(super) fn parse_csv(text: Cow<str>, mut mapping: ColumnMapping) -> Result<Pa
     let mut reader = RowReader::new(cells, layout, &mapping)?;
     let file =
         ParsedFile { layout, column_layout: ColumnLayout::new(&reader.cells, &mapping), ..ParsedFile::default() };
-    let mut merger = RowMerger { file, ..RowMerger::default() };
+    let is_transaction_column =
+        |column: &Column| layout == Layout::Sage && VOCABULARY.words.transaction_numbers.contains(column.name);
+    let transaction_column = table.get_header().list_columns().find(is_transaction_column);
+    let mut merger = RowMerger { file, transaction_column, ..RowMerger::default() };
     for row in table.read_rows() {
         let row = row?;
         let content = reader.read_row(&row)?;
-        if let (RowContent::Skipped(_) | RowContent::Filler, Some(last)) = (&content, merger.documents.last_mut())
-            && let Some(ambiguity) = reader.find_continuation_ambiguity(&row, &last.item)
+        if let (RowContent::Skipped(_) | RowContent::UnnumberedLine | RowContent::Filler, Some(last)) =
+            (&content, merger.documents.last_mut())
         {
-            last.item.status = ItemStatus::Unclear(ambiguity);
+            let is_line = matches!(content, RowContent::UnnumberedLine) && last.item.status == ItemStatus::Open;
+            let line_ambiguity = is_line.then(|| {
+                format!("row {} below it has no number, and may be a further line; repeat the number there", row.number)
+            });
+            if let Some(ambiguity) = reader.find_continuation_ambiguity(&row, &last.item).or(line_ambiguity) {
+                last.item.status = ItemStatus::Unclear(ambiguity);
+            }
         }
         match content {
             RowContent::Document(item) if item.number.is_empty() => merger.file.items.push(item.normalize_sign()),
@@ -67,6 +79,10 @@ pub(super) fn parse_csv(text: Cow<str>, mut mapping: ColumnMapping) -> Result<Pa
                 merger.file.payments.push(item);
             }
             RowContent::Skipped(reason) => merger.file.skipped.push(reader.build_skipped_item(&row, reason)),
+            RowContent::UnnumberedLine => merger
+                .file
+                .skipped
+                .push(reader.build_skipped_item(&row, "it has neither counterparty nor number".into())),
             RowContent::Filler => {}
         }
         check_document_count(merger.documents.len() + merger.file.count_documents())?;
@@ -102,7 +118,7 @@ fn apply_known_layout(cells: &mut CellReader, mapping: &ColumnMapping) -> Layout
     known.layout
 }
 
-impl RowMerger {
+impl RowMerger<'_> {
     fn add_row(&mut self, scope: AmountScope, item: ImportItem, row: &Row) -> Result<(), TableError> {
         // A spreadsheet's total row may also sum up the numbers.
         if i128::from(item.amount.0) == self.amount_sum && VOCABULARY.words.total.contains(&item.counterparty) {
@@ -114,17 +130,28 @@ impl RowMerger {
         let key = (item.kind, counterparty, get_number_key(&item.number), item.issue_date.map(|date| date.year()));
         let index = *self.indexes.entry(key).or_insert(self.documents.len());
         let total = i128::from(item.total.unwrap_or(item.amount).0);
-        let row_hash = self.indexes.hasher().hash_one(row.get_cells().collect::<Vec<_>>());
+        let transaction = self.transaction_column.map(|column| row.get_text(column)).filter(|text| !text.is_empty());
+        let cells = transaction.map_or_else(|| row.get_cells().collect(), |number| vec![number]);
+        let is_known = !self.row_hashes.insert(self.indexes.hasher().hash_one((index, total, cells)));
         let Some(document) = self.documents.get_mut(index) else {
-            self.documents.push(DocumentRows { item, scope, row_hash, total_sum: total, conflicting_row: None });
+            self.documents.push(DocumentRows {
+                item,
+                scope,
+                last_row_number: row.number,
+                total_sum: total,
+                conflicting_row: None,
+            });
             return Ok(());
         };
         document.total_sum += total;
         let first = &mut document.item;
         let has_equal_terms = (first.issue_date, first.due_date, &first.currency, &first.invoice, &first.payee)
             == (item.issue_date, item.due_date, &item.currency, &item.invoice, &item.payee);
-        let is_repeat = row_hash == document.row_hash && self.file.layout != Layout::Sage;
-        let is_line = [document.scope, scope] == [AmountScope::Line; 2] && !is_repeat;
+        // Without their transaction numbers, consecutive splits in Sage may be equal.
+        let is_consecutive = std::mem::replace(&mut document.last_row_number, row.number) + 1 == row.number;
+        let is_repeat = is_known && !(self.file.layout == Layout::Sage && transaction.is_none() && is_consecutive);
+        let has_line_scope = [document.scope, scope] == [AmountScope::Line; 2];
+        let is_line = has_line_scope && !is_repeat;
         let may_be_line = scope == AmountScope::Unknown
             || (scope == AmountScope::DocumentOrLine && document.scope != AmountScope::Document);
         if self.file.layout == Layout::Quickbooks && first.amount != item.amount && !is_line {
@@ -143,7 +170,7 @@ impl RowMerger {
             if first.amount.abs().max(first.total.unwrap_or_default().abs()) > Amount::MAX {
                 return Err(row.create_error(format_args!("the lines add up to more than {}", Amount::MAX)));
             }
-        } else if !has_equal_terms || first.amount != item.amount {
+        } else if !has_equal_terms || (first.amount != item.amount && !has_line_scope) {
             document.conflicting_row.get_or_insert(row.number);
         } else if scope == AmountScope::Line || (may_be_line && !is_repeat) {
             let reason =

@@ -32,7 +32,8 @@ impl HeadingReader {
             if VOCABULARY.words.other_titles.has_phrase_of(&title)
                 && !(reader.has_kind_column
                     || title.contains('&')
-                    || VOCABULARY.words.conjunctions.has_phrase_of(&title))
+                    || VOCABULARY.words.conjunctions.has_phrase_of(&title)
+                    || VOCABULARY.words.exclusions.has_phrase_of(&title))
             {
                 reader.section_heading = Some(title.clone());
             }

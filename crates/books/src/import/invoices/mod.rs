@@ -6,11 +6,13 @@ mod csv;
 mod einvoice;
 mod headings;
 pub(super) mod pdf;
+mod plausibility;
 mod rows;
 mod status;
 mod syntax;
 #[cfg(test)]
 mod tests;
+mod totals;
 
 use super::columns::ColumnMapping;
 use super::error::{ImportError, check_document_count};

@@ -5,7 +5,9 @@ use sinbrook_protocol::Amount;
 use super::amounts::{AmountReader, RowAmounts, list_converted_columns};
 use super::bank_layout::check_no_bank_statement;
 use super::headings::HeadingReader;
+use super::plausibility::unassign_implausible_columns;
 use super::status::{find_text_ambiguity, read_status};
+use super::totals::TotalTracker;
 use crate::import::cells::CellReader;
 use crate::import::columns::ColumnMapping;
 use crate::import::error::ImportError;
@@ -28,6 +30,8 @@ pub(super) enum RowContent {
     Payment(ImportItem),
     /// Something that the user is told was left out, with the reason.
     Skipped(String),
+    /// An amount without a number that is no total, and may be a further line of the document above it.
+    UnnumberedLine,
     /// A heading, a footer or a continuation row.
     Filler,
 }
@@ -48,6 +52,7 @@ pub(super) struct RowReader<'a> {
     amounts: AmountReader,
     converted_columns: Vec<[Column<'a>; 2]>,
     pub headings: HeadingReader,
+    totals: TotalTracker,
     layout: Layout,
     /// The user has named the column of the type, or declared that there is none.
     is_kind_given: bool,
@@ -62,6 +67,7 @@ impl<'a> RowReader<'a> {
         let has_counterparty = cells.has_field(Field::Counterparty) || cells.has_field(Field::AccountCode);
         let has_unnamed_column = cells.table.get_header().get_cells().any(str::is_empty);
         let is_grouped = layout == Layout::Quickbooks && !has_counterparty && has_unnamed_column;
+        unassign_implausible_columns(&mut cells, mapping, layout);
         let amounts = AmountReader::new(&cells, mapping, layout)?;
         cells.require_fields(&[
             ("counterparty", has_counterparty || is_grouped),
@@ -75,14 +81,21 @@ impl<'a> RowReader<'a> {
         let mut converted_columns = list_converted_columns(&cells);
         let given_columns = mapping.list_given_columns(cells.table);
         converted_columns.retain(|pair| !pair.iter().any(|column| given_columns.contains(column)));
-        Ok(Self { cells, amounts, converted_columns, layout, is_kind_given, is_grouped, headings, groups: Vec::new() })
+        let (totals, groups) = Default::default();
+        Ok(Self { cells, amounts, converted_columns, layout, is_kind_given, is_grouped, headings, totals, groups })
     }
 
     pub fn read_row(&mut self, row: &Row) -> Result<RowContent, TableError> {
-        if let Some(content) = self.read_structure(row) {
-            return Ok(content);
+        let amount = self.cells.read_amount(row, self.amounts.get_main_field()).ok().flatten().unwrap_or_default();
+        match self.read_structure(row) {
+            Some(RowContent::Skipped(_)) if self.totals.read_unnumbered_row(&self.cells, row, amount) => {
+                return Ok(RowContent::UnnumberedLine);
+            }
+            Some(content) => return Ok(content),
+            None => self.cells.check_row_is_whole(row)?,
         }
         let row_type = self.read_type(row);
+        self.totals.add_transaction(amount, row_type.clone().ok());
         let (status, cause) = read_status(&self.cells, &self.amounts, row);
         // Only Odoo's numbering implies a type that is skipped.
         let type_name = self.cells.find_text(row, Field::Kind).unwrap_or("Vendor Bill");
@@ -292,8 +305,8 @@ impl<'a> RowReader<'a> {
 
     /// Returns why the amounts of `row` may be converted from the currency in which it is owed.
     fn find_currency_ambiguity(&self, row: &Row) -> Option<String> {
-        if let Some((first, second)) = self.cells.find_currency_conflict(row, &self.amounts.list_debt_fields()) {
-            return Some(format!("it has both {first} and {second}, so its amount may be converted"));
+        if let Some(conflict) = self.cells.find_currency_conflict(row, &self.amounts.list_debt_fields()) {
+            return Some(conflict);
         }
         let read_amount =
             |column: Column| self.cells.parse_amount(row, Field::Total, row.get_text(column)).ok().map(Amount::abs);

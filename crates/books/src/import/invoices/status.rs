@@ -4,6 +4,7 @@ use sinbrook_protocol::Amount;
 
 use super::amounts::AmountReader;
 use crate::import::cells::CellReader;
+use crate::import::columns::parse_numeric_flag;
 use crate::import::dates::is_informal_date;
 use crate::import::field::Field;
 use crate::import::item::{ImportItem, ItemKind};
@@ -162,12 +163,12 @@ pub(super) fn find_payment_method_ambiguity(method: &str) -> Option<String> {
 }
 
 fn read_flag(text: &str, if_set: RowStatus, if_unset: RowStatus) -> RowStatus {
-    if VOCABULARY.words.yes.contains(text) {
-        if_set
-    } else if VOCABULARY.words.no.contains(text) {
-        if_unset
-    } else {
-        VOCABULARY.get_status(text)
+    match parse_numeric_flag(text) {
+        Some(true) => if_set,
+        Some(false) => if_unset,
+        None if VOCABULARY.words.yes.contains(text) => if_set,
+        None if VOCABULARY.words.no.contains(text) => if_unset,
+        None => VOCABULARY.get_status(text),
     }
 }
 

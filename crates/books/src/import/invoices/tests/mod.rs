@@ -2,6 +2,7 @@ mod confirmation;
 mod contradictions;
 mod einvoices;
 mod layouts;
+mod plausibility;
 mod statuses;
 
 use super::*;
