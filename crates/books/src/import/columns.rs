@@ -20,6 +20,8 @@ use crate::table::{
 
 /// Each of them is looked at for every row.
 const MAX_KNOWN_COLUMN_COUNT: usize = 300;
+/// Each kind of file needs this many columns.
+const MIN_HEADER_NAME_COUNT: usize = 3;
 /// Abbreviations that have the form of a currency code, as in `Total VAT`.
 const NON_CURRENCY_CODES: [&str; 14] =
     ["VAT", "TAX", "GST", "TTC", "TVA", "IVA", "BTW", "UST", "NET", "DUE", "LCY", "FCY", "UTC", "YTD"];
@@ -87,11 +89,12 @@ impl<'a> ColumnMapping<'a> {
     /// It adds what the option leaves open of that layout.
     pub fn find_table<'t>(&mut self, text: Cow<'t, str>) -> Result<Table<'t>, ImportError> {
         let layouts = &self.options.confirmed_layouts;
+        let count_names = |row: &Row| row.get_cells().filter(|name| !name.is_empty()).count();
         let score_header = |row: &Row| {
             let known_count = row.get_cells().filter(|name| !self.list_fields(name).is_empty()).count();
             let given_names = self.given_names.iter().filter(|(_, name)| name.contains(char::is_alphabetic));
             let given_count = given_names.filter(|(_, name)| row.has_column(name)).count();
-            (layouts.contains_key(&get_header_key(row)), known_count + given_count, row.get_cells().count())
+            (layouts.contains_key(&get_header_key(row)), known_count + given_count, count_names(row))
         };
         let count_bytes = |byte| memchr::memchr_iter(byte, text.as_bytes()).count();
         if count_bytes(b'\n').max(count_bytes(b'\r')) > MAX_LINE_COUNT {
@@ -104,6 +107,7 @@ impl<'a> ColumnMapping<'a> {
         if names().any(is_value) && names().filter(|name| !self.list_fields(name).is_empty()).count() < 2 {
             return Err(ImportError::NoHeader);
         }
+        self.check_titles(&table)?;
         if self.options.has_shared_columns {
             let is_missing = |name| matches!(table.get_column(name), Err(TableError::MissingColumns(_)));
             self.given_names.retain(|(_, name)| name.is_empty() || !is_missing(name));
@@ -117,6 +121,26 @@ impl<'a> ColumnMapping<'a> {
         });
         self.given_names.extend(confirmed_names);
         Ok(table)
+    }
+
+    /// Fails if the rows above the header are a table of the same kind, as in concatenated files whose columns differ.
+    fn check_titles(&self, table: &Table) -> Result<(), TableError> {
+        let header = table.get_header();
+        let is_header = |row: &Row| {
+            let shared_names: Vec<_> = row.get_cells().filter(|name| header.has_column(name)).collect();
+            let mut fields = shared_names.iter().flat_map(|name| self.list_fields(name));
+            shared_names.len() >= MIN_HEADER_NAME_COUNT
+                && fields.any(|field| field.is_amount() && field != Field::Balance)
+        };
+        let mut rows = table.read_title_rows();
+        match rows.find(is_header) {
+            Some(row) if rows.any(|row| row.get_cells().any(|text| parse_decimal(text, None).is_ok())) => Err(header
+                .create_error(format_args!(
+                    "it is a second header, with other columns than row {}; import each table as a file of its own",
+                    row.number
+                ))),
+            _ => Ok(()),
+        }
     }
 
     /// Returns the fields that have the column name `name`.

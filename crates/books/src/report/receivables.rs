@@ -7,7 +7,7 @@ use rusqlite::{Params, Row, params};
 use sinbrook_protocol::ledger::{Document, DocumentKind, TrustlineState};
 use sinbrook_protocol::{Amount, LinkId, Time};
 
-use super::database::{EntryId, HistoryEventKind, ItemKind};
+use super::database::{EntryId, HistoryEventKind, InvoiceStatus, ItemKind};
 use super::period::get_day_start;
 use super::projection::read_state;
 use super::{LedgerReader, ReportError, Snapshot};
@@ -148,7 +148,9 @@ impl Receivables<'_> {
 
     /// Returns the open invoices of all trustlines whose number keys end with exactly one of the digit `suffixes`.
     pub(crate) fn list_open_by_last_digits(self, suffixes: &HashSet<String>) -> Result<Vec<Receivable>, ReportError> {
-        let filter = format!("kind < 3 AND status = 0 AND +kind = 0 AND remainder > 0 AND {LAST_DIGITS_FILTER}");
+        use InvoiceStatus::*;
+        let statuses = [Open, PartlyPaid, Held, AwaitingApproval].map(|status| (status as i64).to_string()).join(", ");
+        let filter = format!("kind < 3 AND status IN ({statuses}) AND {LAST_DIGITS_FILTER}");
         self.query_receivables(&filter, [serde_json::to_string(suffixes)?])
     }
 

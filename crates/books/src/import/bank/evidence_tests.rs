@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::import::Firm;
-use crate::import::fixture::{Mill, build_invoice};
+use crate::import::fixture::{Mill, build_invoice, build_payment};
 use crate::report::receivables::Receivables;
 use crate::report::tests::fixture::Network;
 
@@ -181,7 +181,11 @@ fn reads_a_currency_from_a_section_or_a_footer_and_doubts_a_second_one() {
 fn describe_attributions(peer_name: &str, numbers: &[&str], payer: &str, amount: i64, text: &str) -> Vec<String> {
     let mut mill = Mill::new();
     mill.network = Network::new(&["Mill", peer_name]);
-    numbers.iter().for_each(|number| _ = mill.network.issue_document(0, 1, number, build_invoice(300, 0)));
+    numbers.iter().for_each(|number| {
+        _ = mill.network.issue_document(0, 1, number, build_invoice(300 + i64::from(Some(number) == numbers.last()), 0))
+    });
+    // The last invoice is partly paid.
+    mill.network.issue_document(0, 1, "P", build_payment(1, &[numbers[numbers.len() - 1]], None));
     let (ledger, snapshot) = mill.network.read_books(0);
     let firm = Firm::new(&mill.view, Receivables { snapshot: &snapshot, ledger: &ledger });
     let items = parse_items(&format!("Date;Name;Amount;Text\n2027-01-05;{payer};{amount};{text}\n"));

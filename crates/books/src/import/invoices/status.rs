@@ -89,7 +89,11 @@ pub(super) fn is_relevant_remark(text: &str, has_settled_amounts: bool) -> bool 
     let words = &VOCABULARY.words;
     text.split(['.', ';', '\n']).any(|sentence| {
         let is_settled = !has_settled_amounts && words.settlement_phrases.has_phrase_of(sentence);
-        (is_settled && !words.qualifiers.has_phrase_of(sentence))
+        // In `Deleted SI`, the last word is Sage's type, and not the French condition.
+        let parts = sentence.trim_end().rsplit_once(' ');
+        let statement =
+            parts.filter(|(_, last)| VOCABULARY.find_type(last).is_some()).map_or(sentence, |(start, _)| start);
+        (is_settled && !words.qualifiers.has_phrase_of(statement))
             || (words.collection_phrases.has_phrase_of(sentence) && !is_qualified(sentence))
     })
 }

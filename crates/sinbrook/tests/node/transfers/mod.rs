@@ -7,6 +7,7 @@ mod doubts;
 mod files;
 mod fixture;
 mod holds;
+mod memory;
 mod property;
 mod recovery;
 mod returns;

@@ -156,6 +156,12 @@ fn refuses_a_file_that_ends_inside_a_row() {
 }
 
 #[test]
+fn refuses_concatenated_files_whose_columns_differ() {
+    let text = "counterparty,number,amount\nNord,1,100\ncounterparty,number,amount,note\nNord,2,200,Rye\n";
+    assert_stop(text, "row 3: it is a second header");
+}
+
+#[test]
 fn reads_concatenated_files_with_byte_order_marks() {
     for header in ["counterparty,number,amount", "\"counterparty\",\"number\",\"amount\""] {
         assert_amounts(&format!("\u{feff}{header}\nNord,1,100\n\u{feff}{header}\nNord,2,200\n"), "1=100.00 2=200.00");
