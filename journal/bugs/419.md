@@ -8,7 +8,7 @@
 
 **Cause:** Any number made such a column an amount.
 
-**Fix:** A column without a word for an amount needs confirmation if it has only whole numbers up to 366 without two decimals,
+**Fix:** A column without a word for an amount needs confirmation if it has only date serials or whole numbers up to 366 without two decimals,
 none is its row's unpaid total, and its name may be a due date's or its value is constant.
 
 **Test:** `takes_no_count_of_days_for_an_amount`; the reproduction `due_days_read_as_amount`.

@@ -25,6 +25,8 @@ use crate::table::{Column, Row, Table, TableError, is_blank};
 
 /// The most further columns in which the other party's name is looked for.
 const MAX_OTHER_NAME_COUNT: usize = 8;
+/// A longer row below the header is a notice, which may mention any currency.
+const MAX_HEADING_WORD_COUNT: usize = 7;
 const TEXT_FIELDS: [Field; 4] = [Field::Counterparty, Field::Payee, Field::Reference, Field::Kind];
 
 pub(super) fn parse_csv(text: Cow<str>, options: &FormatOptions) -> Result<BankStatement, ImportError> {
@@ -63,8 +65,9 @@ pub(super) fn parse_csv(text: Cow<str>, options: &FormatOptions) -> Result<BankS
         let mut transaction = read_transaction(&cells, &direction, &row, pending_status.is_some(), previous_date)?;
         if transaction.amount == Amount::ZERO {
             pending_heading = update_pending_heading(pending_heading, &row);
-            if !cells.is_transaction(&row) {
-                heading_currency = find_heading_currency(&row.join_cells()).or(heading_currency);
+            let heading = row.join_cells();
+            if !cells.is_transaction(&row) && heading.split_whitespace().count() <= MAX_HEADING_WORD_COUNT {
+                heading_currency = find_heading_currency(&heading).or(heading_currency);
             }
             if let Some(previous) = statement.items.last_mut() {
                 previous.other_text += &format!(" {} {}", transaction.reference, transaction.other_text);

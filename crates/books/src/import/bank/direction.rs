@@ -150,6 +150,12 @@ impl<'a> DirectionReader<'a> {
             Some((text, ..)) if is_contradicted => {
                 Some(format!("{text:?} contradicts the sign of {}, so its direction is unknown", written.amount))
             }
+            _ if written.field == Field::Credit && amount > Amount::ZERO => {
+                let other_amount =
+                    cells.read_amount(row, Field::Amount).ok().flatten().filter(|other| *other == -amount);
+                other_amount
+                    .map(|other| format!("it is a credit, but has the amount {other}, so its direction is unknown"))
+            }
             _ => None,
         };
         Ok(Movement {

@@ -44,6 +44,7 @@ fn keeps_a_credit_open_if_its_sign_and_its_type_disagree() {
         ("Amount,Type", &["-300,Credit", "80,Debit"][..], "300? -80"),
         ("Amount,Type", &["-300,Credit"], "300?"),
         ("Amount,D/C", &["-300,C", "80,D"], "300? -80"),
+        ("Amount,Credit", &["-300,300", "80,80"], "300? 80"),
         ("Amount", &["-300 Cr", "80 Dr"], "300? -80"),
         ("Amount,Type", &["-300,Incoming transfer", "80,Outgoing transfer"], "300? 80?"),
         ("Amount,Type", &["80,Credit", "-300,Credit", "-5,Debit"], "80 -300! -5"),
@@ -134,11 +135,14 @@ fn books_no_row_that_may_have_moved_no_money() {
         ("\u{1b}[1;33mPENDING\u{1b}[0m A-1", "5?"),
         ("<PENDING> A-1", "5?"),
         ("A-1 (pending)", "5?"),
+        ("A-1 <b>pending</b>", "5?"),
+        ("Pays the pending invoice A-1", "5"),
         ("A-1 - not yet booked", "5?"),
         ("A-1 food processing", "5"),
     ] {
         assert_amounts(&format!("Date,Name,Text,Amount\n2027-01-05,Deli,{text},5\n"), expected);
     }
+    assert_amounts("Date,Name,Text,Amount\n2027-01-05,PENDING Deli,A,5\n2027-01-05,Processing Ltd,B,7\n", "5? 7");
     // Some banks repeat the day's last balance in each of its rows.
     assert_amounts(
         "Date,Text,Amount,Balance\n2027-01-04,A,-5,100\n2027-01-05,B,7,107\n2027-01-06,C,2,112\n2027-01-06,D,3,112\n",
@@ -169,6 +173,7 @@ fn reads_a_currency_from_a_section_or_a_footer_and_doubts_a_second_one() {
     let list_currencies = |text: &str| Vec::from_iter(parse_items(text).into_iter().filter_map(|item| item.currency));
     let statement = write_statement("Amount", &["5"]);
     assert_eq!(list_currencies(&format!("{statement}All amounts in CHF\n")), ["CHF"]);
+    assert!(list_currencies(&format!("{statement}Deposits are protected up to GBP 85000 per account\n")).is_empty());
     let sections = format!("Account 1 (EUR)\n{statement}Account 2 (USD)\n{statement}");
     assert_eq!(list_currencies(&sections), ["EUR", "USD"]);
     assert_amounts(&write_statement("Amount (EUR),Currency", &["5,USD", "7,EUR"]), "5? 7");
@@ -181,11 +186,13 @@ fn reads_a_currency_from_a_section_or_a_footer_and_doubts_a_second_one() {
 fn describe_attributions(peer_name: &str, numbers: &[&str], payer: &str, amount: i64, text: &str) -> Vec<String> {
     let mut mill = Mill::new();
     mill.network = Network::new(&["Mill", peer_name]);
-    numbers.iter().for_each(|number| {
-        _ = mill.network.issue_document(0, 1, number, build_invoice(300 + i64::from(Some(number) == numbers.last()), 0))
-    });
     // The last invoice is partly paid.
-    mill.network.issue_document(0, 1, "P", build_payment(1, &[numbers[numbers.len() - 1]], None));
+    let (last_number, other_numbers) = numbers.split_last().unwrap();
+    for number in other_numbers {
+        mill.network.issue_document(0, 1, number, build_invoice(300, 0));
+    }
+    mill.network.issue_document(0, 1, last_number, build_invoice(301, 0));
+    mill.network.issue_document(0, 1, "P", build_payment(1, &[last_number], None));
     let (ledger, snapshot) = mill.network.read_books(0);
     let firm = Firm::new(&mill.view, Receivables { snapshot: &snapshot, ledger: &ledger });
     let items = parse_items(&format!("Date;Name;Amount;Text\n2027-01-05;{payer};{amount};{text}\n"));

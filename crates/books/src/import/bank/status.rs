@@ -44,17 +44,22 @@ pub(super) fn find_status_ambiguity(cells: &CellReader, row: &Row, unread_column
     let status = (cells.list_texts(row, &[Field::Status]).find(|status| !words.booked.contains(status)))
         .or_else(|| cells.list_texts(row, &[Field::Kind]).find(has_unbooked_type))
         .or_else(|| unread_texts.find(|text| is_unbooked(text) || words.unbooked_types.contains(text)));
-    // A label starts a text, or stands apart in it.
-    let find_label = |text| {
+    // A label starts or ends a text, or stands apart in it. A name may start with a word such as `Processing`.
+    let find_label = |text, is_name: bool| {
         let text = remove_markup(text);
-        let first_word = text.split(|character: char| !character.is_alphanumeric()).find(|word| !word.is_empty());
+        let split_words = || text.split(|character: char| !character.is_alphanumeric()).filter(|word| !word.is_empty());
         let parts = text.split(['(', ')', '[', ']', '<', '>', '*', '|', ':']).flat_map(|part| part.split(" - "));
-        first_word.into_iter().chain(parts).find(|label| is_unbooked(label)).map(|label| label.trim().to_owned())
+        let mut outer_words = split_words().next().into_iter().chain(split_words().next_back());
+        let mut labels = split_words().next().filter(|_| !is_name).into_iter().chain(parts);
+        let label =
+            labels.find(|label| is_unbooked(label)).or_else(|| outer_words.find(|word| words.unbooked.contains(word)));
+        label.map(|label| label.trim().to_owned())
     };
-    let mut texts = cells.list_texts(row, &[Field::Reference, Field::Kind]);
+    let texts = cells.list_texts(row, &[Field::Reference, Field::Kind]).map(|text| (text, false));
+    let mut texts = texts.chain(cells.find_text(row, Field::Counterparty).map(|name| (name, true)));
     let lacks_booking = cells.has_field(Field::BookingDate)
         && cells.list_texts(row, &[Field::BookingDate, Field::Status]).next().is_none();
-    match status.map(String::from).or_else(|| texts.find_map(find_label)) {
+    match status.map(String::from).or_else(|| texts.find_map(|(text, is_name)| find_label(text, is_name))) {
         Some(status) => Some(format!("its status {status:?} may not mean that it is booked")),
         None => lacks_booking.then(|| "it has no booking date, and may not be booked".into()),
     }

@@ -1,11 +1,13 @@
 //! Finds the columns of a file of invoices whose values do not fit the meaning of their names.
 
+use std::ops::Range;
+
 use sinbrook_protocol::Amount;
 
 use crate::import::cells::CellReader;
 use crate::import::columns::{ColumnMapping, split_header};
 use crate::import::field::{Field, Layout};
-use crate::import::vocabulary::{VOCABULARY, fold_word};
+use crate::import::vocabulary::{RowType, VOCABULARY, fold_word};
 use crate::table::{Column, Row, find_currency, has_two_decimals};
 
 const UNIT: i64 = 100;
@@ -14,6 +16,8 @@ const MAX_FLAG: i64 = 2 * UNIT;
 /// A flag is taken for an amount if it is at least this share of its total.
 const MIN_PAID_PERCENT: i64 = 5;
 const MAX_DAY_COUNT: i64 = 366 * UNIT;
+/// The numbers by which a spreadsheet stores the dates from 2020 to 2050.
+const DATE_SERIALS: Range<i64> = 43_831 * UNIT..54_789 * UNIT;
 /// The highest rate of tax, in hundredths of a percent.
 const MAX_TAX_RATE: i64 = 30 * UNIT;
 /// The common rates that are no multiple of a half percent, in the same unit.
@@ -64,7 +68,7 @@ fn may_be_count(cells: &CellReader, mapping: &ColumnMapping, column: Column) -> 
         let paid = cells.list_columns(Field::PaidAmount).all(|other| other != column).then_some(Field::PaidAmount);
         let paid = paid.and_then(|field| cells.read_amount(&row, field).ok()?).unwrap_or_default();
         are_flags &= value <= MAX_FLAG && 100 * value < MIN_PAID_PERCENT * total;
-        are_days &= value <= MAX_DAY_COUNT && !has_two_decimals(text);
+        are_days &= (value <= MAX_DAY_COUNT || DATE_SERIALS.contains(&value)) && !has_two_decimals(text);
         if !(are_flags || are_days)
             || value % UNIT != 0
             || value == total - paid.0.abs()
@@ -74,7 +78,11 @@ fn may_be_count(cells: &CellReader, mapping: &ColumnMapping, column: Column) -> 
         }
     }
     let has_value = first.is_some_and(|(value, _)| value != 0 || !is_constant);
-    let is_period = mapping.list_fields(column.name).contains(&Field::DueDate) || (is_constant && has_other_total);
+    // Several invoices may have had equal payments, but `Payment` may also be their terms.
+    let may_be_terms = cells.find_field(column) == Some(Field::OpenAmount)
+        || VOCABULARY.find_type(column.name) == Some(RowType::Payment);
+    let is_period =
+        mapping.list_fields(column.name).contains(&Field::DueDate) || (may_be_terms && is_constant && has_other_total);
     has_value && (are_flags || (are_days && is_period))
 }
 

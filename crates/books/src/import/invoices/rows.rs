@@ -95,8 +95,8 @@ impl<'a> RowReader<'a> {
             None => self.cells.check_row_is_whole(row)?,
         }
         let row_type = self.read_type(row);
-        self.totals.add_transaction(amount, row_type.clone().ok());
         let (status, cause) = read_status(&self.cells, &self.amounts, row);
+        self.totals.add_transaction(amount, row_type.clone().ok(), status >= RowStatus::Paid);
         // Only Odoo's numbering implies a type that is skipped.
         let type_name = self.cells.find_text(row, Field::Kind).unwrap_or("Vendor Bill");
         let skip_type = || Ok(RowContent::Skipped(format!("its type is {type_name:?}")));

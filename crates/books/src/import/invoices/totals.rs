@@ -8,10 +8,10 @@ use crate::import::field::Field;
 use crate::import::vocabulary::{RowType, VOCABULARY};
 use crate::table::{Row, is_blank};
 
-/// The sum of some rows as they are written, and with their credits subtracted.
+/// The sum of some rows as they are written, with their credits subtracted, and without the closed ones.
 #[derive(Default)]
 struct RowSum {
-    sums: [i128; 2],
+    sums: [i128; 3],
     row_count: u128,
 }
 
@@ -33,9 +33,10 @@ pub(super) struct TotalTracker {
 }
 
 impl TotalTracker {
-    pub fn add_transaction(&mut self, amount: Amount, row_type: Option<RowType>) {
+    pub fn add_transaction(&mut self, amount: Amount, row_type: Option<RowType>, is_closed: bool) {
         let is_credit = matches!(row_type, Some(RowType::CreditNote | RowType::Payment));
-        let amounts = [amount, if is_credit { -amount.abs() } else { amount }];
+        let signed_amount = if is_credit { -amount.abs() } else { amount };
+        let amounts = [amount, signed_amount, if is_closed { Amount::ZERO } else { signed_amount }];
         for RowSum { sums, row_count } in [&mut self.file, &mut self.group] {
             sums.iter_mut().zip(amounts).for_each(|(sum, amount)| *sum += i128::from(amount.0));
             *row_count += 1;
@@ -46,7 +47,11 @@ impl TotalTracker {
     /// Returns whether `row`, which has `amount` and no number, may be a line. Otherwise it ends the group.
     pub fn read_unnumbered_row(&mut self, cells: &CellReader, row: &Row, amount: Amount) -> bool {
         let first_column = cells.table.get_header().list_columns().next();
-        let has_label = row.get_cells().any(|cell| VOCABULARY.is_total_label(cell))
+        let names_sum = |cell| {
+            [Field::OpenAmount, Field::Total].iter().any(|field| VOCABULARY.invoice_columns[field].contains(cell))
+                && cell.contains(' ')
+        };
+        let has_label = row.get_cells().any(|cell| VOCABULARY.is_total_label(cell) || names_sum(cell))
             || first_column.is_some_and(|column| {
                 let text = row.get_text(column);
                 cells.find_field(column).is_none_or(Field::is_date) && !is_blank(text) && !is_date(text)

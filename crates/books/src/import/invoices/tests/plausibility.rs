@@ -69,6 +69,7 @@ fn takes_no_count_of_days_for_an_amount() {
     for (name, rows) in [
         ("Due", &["1000.00;30", "400.00;30"][..]),
         ("Due", &["1000;14"]),
+        ("Due", &["50000;46420"]),
         ("Payment Due", &["1000.00;-3", "400.00;12.0"]),
         ("Outstanding", &["1000;30", "400;30"]),
         ("Payment", &["1000;30", "400;30"]),
@@ -77,7 +78,7 @@ fn takes_no_count_of_days_for_an_amount() {
     }
     assert_amounts(&write_invoices("Amount;Due", &["1000;30", "400;400"]), "A1=30.00 A2=400.00");
     assert_amounts(&write_invoices("Amount;Due", &["1000.00;30.00"]), "A1=30.00");
-    assert_amounts(&write_invoices("Amount;Paid", &["1000;30", "400;0"]), "A1=970.00 A2=400.00");
+    assert_amounts(&write_invoices("Amount;Paid", &["1000;30", "400;30"]), "A1=970.00 A2=370.00");
     assert_eq!(list_amounts(&write_invoices("Amount;Due", &["1000;30"]), "confirm_layout=true").unwrap(), "A1=1000.00");
 }
 
@@ -138,6 +139,8 @@ fn stops_an_invoice_whose_further_lines_have_no_number() {
         "Customer,Invoice No,Amount\nNord,7,10\n,,10\nSud,8,5\nSud,9,6\n,,11\n,,21\n",
         "7=10.00 8=5.00 9=6.00",
     );
+    assert_amounts("Customer,Invoice No,Amount,Status\nNord,6,100,Paid\nSud,7,50,Open\n,,50,\n", "7=50.00");
+    assert_amounts("Customer,Invoice No,Amount,Description\nNord,7,50,Rye\n,,50,Amount due\n", "7=50.00");
     let text = "Customer,Invoice No,Type,Amount\nNord,6,Credit note,3\nNord,5,Payment,2\nNord,7,Invoice,10\n,,,5\n";
     assert_amounts(text, "6=3.00 7=10.00");
 }
