@@ -106,8 +106,6 @@ impl<'p, 'a> Register<'p, 'a> {
                 transfer.is_foreign = true;
                 self.changed_indexes.insert(self.transfers.len());
             }
-            // A decoded list has room for four rows, which would be most of a transfer's memory.
-            transfer.rows.shrink_to_fit();
             self.transfers.push(transfer);
             self.transfers.len() - 1
         })
