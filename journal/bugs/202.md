@@ -8,5 +8,6 @@
   4](../ledger-version-4.md).
 - **Test:** `credit_without_invoices_leaves_every_hold` pins the old and the new result;
   `credit_on_account_pays_the_announcement_that_is_acknowledged`. The reproduction `payment_ends_other_announcement` passes.
+  `payment_without_invoices_may_be_a_part_of_an_announcement_or_a_row` shows that such a payment is not confirmed a second time.
 - **Cost:** Needs ledger version 4 at both ends, and format 4. Each entry is 2 bytes longer. Such a payment leaves the announcement open
   until the supplier says that it is the same money.

@@ -4,7 +4,6 @@ use serde_json::{Value, json};
 
 use super::files::{Transaction, get_date, write_csv};
 use super::fixture::{Mill, parse_units};
-use crate::support::{TestNode, open_trustline};
 
 #[test]
 fn used_reference_does_not_close_another_transfer() {
@@ -78,9 +77,8 @@ fn one_payment_or_row_is_no_duplicate_of_two_rows_of_a_file() {
 #[test]
 fn shares_of_a_row_for_two_customers_add_up_to_it() {
     for (amount, expected_shares, expected_balances) in [(400, [330, 70], [1370, 0]), (320, [300, 70], [1400, 50])] {
-        let (mill, deli) = (Mill::launch(), TestNode::launch("Deli"));
-        let trustline = open_trustline(&mill.node, &deli);
-        mill.node.post_invoice(trustline, "INV-7", "70").unwrap();
+        let mill = Mill::launch();
+        let (_deli, trustline) = mill.launch_deli(70);
         let file = write_csv(&[Transaction::new(1, amount, "INV-1042 INV-7")]);
         let report: Value = mill.node.client.post_bytes("/v1/bank-statements", &[], file.as_bytes()).unwrap();
         let mut rows = report["items"].as_array().unwrap().clone();

@@ -5,7 +5,6 @@ use serde_json::{Value, json};
 
 use super::files::{FIRST_ACCOUNT, Transaction, get_date, write_camt, write_csv};
 use super::fixture::Mill;
-use crate::support::{TestNode, open_trustline};
 
 #[test]
 fn payment_before_the_catch_up_is_compared_with_those_that_the_ledger_lacks() {
@@ -197,17 +196,11 @@ fn old_row_leaves_a_new_announcement_of_its_invoice() {
 
 #[test]
 fn credit_that_was_recorded_at_another_firm_is_known_in_another_format() {
-    let (mill, deli) = (Mill::launch(), TestNode::launch("Deli"));
-    mill.node.post_invoice(open_trustline(&mill.node, &deli), "INV-7", "300").unwrap();
+    let mill = Mill::launch();
+    let _deli = mill.launch_deli(300);
     let credit = [Transaction::new(1, 300, "for our sister firm")];
     mill.import_file(&write_csv(&credit));
-    mill.node.run_json(&[
-        "confirm-payment",
-        "Deli",
-        "P-1",
-        "--transfer",
-        mill.list_transfers()[0]["id"].as_str().unwrap(),
-    ]);
+    mill.record_at_deli();
     assert_eq!(mill.import_file(&write_camt(FIRST_ACCOUNT, &credit)), "already_saved");
     assert_eq!((mill.list_transfers(), mill.get_debts()), (Vec::new(), (1700, 1700)));
 }

@@ -138,6 +138,20 @@ impl Mill {
         self.node.start();
     }
 
+    /// Starts a second customer, which owes `amount` for `INV-7`.
+    pub fn launch_deli(&self, amount: i64) -> (TestNode, TrustlineId) {
+        let deli = TestNode::launch("Deli");
+        let trustline = open_trustline(&self.node, &deli);
+        self.node.post_invoice(trustline, "INV-7", &amount.to_string()).unwrap();
+        (deli, trustline)
+    }
+
+    /// Records the first listed transfer as a payment of the deli.
+    pub fn record_at_deli(&self) {
+        let transfer = &self.list_transfers()[0];
+        self.node.run_json(&["confirm-payment", "Deli", "P-1", "--transfer", transfer["id"].as_str().unwrap()]);
+    }
+
     /// Records the listed `transfer` with its defaults.
     pub fn record_transfer(&self, transfer: &Value, decision: Option<&str>) -> String {
         self.type_payment(

@@ -4,7 +4,6 @@ use serde_json::json;
 
 use super::files::{FIRST_ACCOUNT, Transaction, get_date, write_camt, write_csv};
 use super::fixture::Mill;
-use crate::support::{TestNode, open_trustline};
 
 fn write_anonymous_return(day: i64, amount: i64) -> String {
     write_csv(&[Transaction { party: "", ..Transaction::new(day, -amount, "Returned cheque 123") }])
@@ -63,17 +62,10 @@ fn return_that_a_restored_node_sees_in_another_format_is_a_duplicate() {
 
 #[test]
 fn return_follows_its_credit_to_the_firm_at_which_it_was_recorded() {
-    let (mill, deli) = (Mill::launch(), TestNode::launch("Deli"));
-    let trustline = open_trustline(&mill.node, &deli);
-    mill.node.post_invoice(trustline, "INV-7", "300").unwrap();
+    let mill = Mill::launch();
+    let (_deli, trustline) = mill.launch_deli(300);
     mill.import_rows(&[(1, 300, "for our sister firm")]);
-    mill.node.run_json(&[
-        "confirm-payment",
-        "Deli",
-        "P-1",
-        "--transfer",
-        mill.list_transfers()[0]["id"].as_str().unwrap(),
-    ]);
+    mill.record_at_deli();
     assert_eq!(mill.get_debts(), (1700, 1700));
     assert_eq!(mill.import_rows(&[(3, -300, "MD06")]), "unmatched");
     assert_eq!(mill.resolve_transfer(&mill.list_transfers()[0], "returned"), "new");
@@ -128,9 +120,8 @@ fn return_after_a_dismissed_debit_finds_its_credit() {
 #[test]
 fn return_that_fits_two_payers_follows_its_text_or_is_listed_for_both() {
     for (text, expected_count) in [("Unpaid cheque 731", 1), ("Unpaid cheque", 2)] {
-        let (mill, deli) = (Mill::launch(), TestNode::launch("Deli"));
-        let trustline = open_trustline(&mill.node, &deli);
-        mill.node.post_invoice(trustline, "INV-7", "500").unwrap();
+        let mill = Mill::launch();
+        let (_deli, trustline) = mill.launch_deli(500);
         let deli_credit = Transaction { party: "Deli", ..Transaction::new(2, 500, "INV-7") };
         mill.import_file(&write_csv(&[Transaction::new(1, 500, "Cheque 731 INV-1041"), deli_credit]));
         mill.import_file(&write_csv(&[Transaction { party: "Town Bank", ..Transaction::new(4, -500, text) }]));
