@@ -111,10 +111,12 @@ impl Account<'_> {
             return Ok(Vec::new());
         };
         let mut credits = Vec::new();
-        for credit in self.list_later_credits(&target.invoice, first_sequence)? {
+        for credit in
+            self.list_applied_credits(&target.invoice).iter().filter(|credit| credit.sequence > first_sequence)
+        {
             let document = self.find_document(credit.kind, &credit.number)?;
             let is_named = document.is_some_and(|document| document.get_named_invoices().contains(&target.invoice));
-            credits.extend((is_named && credit.paid_amount > credit.released_amount).then_some(credit));
+            credits.extend((is_named && credit.paid_amount > credit.released_amount).then(|| credit.clone()));
         }
         Ok(credits)
     }

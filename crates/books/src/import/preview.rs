@@ -53,7 +53,7 @@ pub struct Account<'a> {
     unsaved_sequences: HashMap<String, Vec<u64>>,
     unsaved_reductions: Vec<Reduction>,
     /// By the number of the invoice.
-    unsaved_credits: HashMap<String, Vec<AppliedCredit>>,
+    applied_credits: HashMap<String, Vec<AppliedCredit>>,
     /// By the number of the invoice.
     held_shares: HashMap<String, Vec<HeldShare>>,
     /// Whether each unsaved document is planned or queued, by kind and number.
@@ -78,12 +78,18 @@ impl<'a> Account<'a> {
             changed_documents: BTreeMap::new(),
             unsaved_sequences: HashMap::new(),
             unsaved_reductions: Vec::new(),
-            unsaved_credits: HashMap::new(),
+            applied_credits: HashMap::new(),
             held_shares: HashMap::new(),
             is_planned: HashMap::new(),
         };
         for share in receivables.list_held_shares(trustline.link)? {
             account.held_shares.entry(share.invoice.clone()).or_default().push(share);
+        }
+        let import_holds = account.list_held_shares().filter(|share| share.hold.starts_with(IMPORT_NUMBER_PREFIX));
+        if let Some(sequence) = import_holds.map(|share| share.hold_sequence).min() {
+            for (invoice, credit) in receivables.list_later_credits(trustline.link, sequence)? {
+                account.applied_credits.entry(invoice).or_default().push(credit);
+            }
         }
         receivables
             .list_own_amendments(trustline.link)?
@@ -324,13 +330,9 @@ impl<'a> Account<'a> {
         Ok(saved.into_iter().flatten().chain(unsaved.map(|paid| (paid.invoice.clone(), paid.amount))).collect())
     }
 
-    /// Returns the saved and unsaved credits after entry `sequence` whose own entries paid `invoice`, oldest first.
-    pub(super) fn list_later_credits(&self, invoice: &str, sequence: u64) -> Result<Vec<AppliedCredit>, ReportError> {
-        let saved = self.find_exact(DocumentKind::Invoice, invoice)?.filter(|saved| saved.remainder < saved.amount);
-        let list_saved = |invoice_sequence| self.receivables.list_later_credits(self.link, invoice_sequence, sequence);
-        let saved = saved.and_then(|saved| saved.sequence).map(list_saved).transpose()?.into_iter().flatten();
-        let unsaved = self.unsaved_credits.get(invoice).into_iter().flatten();
-        Ok(saved.chain(unsaved.filter(|credit| credit.sequence > sequence).cloned()).collect())
+    /// Returns the credits whose own entries have paid `invoice` since the oldest hold of an import, oldest first.
+    pub(super) fn list_applied_credits(&self, invoice: &str) -> &[AppliedCredit] {
+        self.applied_credits.get(invoice).map_or(&[], Vec::as_slice)
     }
 
     /// Returns the saved and unsaved invoices and credit notes whose number keys end with one of `suffixes`.
@@ -412,7 +414,7 @@ impl<'a> Account<'a> {
             }
             shares.retain(|share| share.amount > Amount::ZERO);
         }
-        credits.into_iter().for_each(|(invoice, credit)| self.unsaved_credits.entry(invoice).or_default().push(credit));
+        credits.into_iter().for_each(|(invoice, credit)| self.applied_credits.entry(invoice).or_default().push(credit));
         Ok(Ok(()))
     }
 

@@ -60,6 +60,7 @@ impl Receivable {
 pub(crate) struct Reduction {
     pub invoice: String,
     pub amount: Amount,
+    /// For a lift it is the lift's own time, also if its remainder has paid the invoice later.
     pub booked_at: Time,
     /// The kind and number of the credit note or payment, or `None` for a set-off.
     pub source: Option<(DocumentKind, String)>,
@@ -183,31 +184,34 @@ impl Receivables<'_> {
         Ok(query_rows(&self.snapshot.connection, sql, ids, |row| Ok((row.get(0)?, Amount(row.get(1)?))))?)
     }
 
-    /// Returns the credits after entry `sequence` of `link` whose own entries paid the invoice in `invoice_sequence`.
+    /// Returns the credits after entry `sequence` of `link` whose own entries paid a held invoice, oldest first, each
+    /// with the number of that invoice.
     pub(crate) fn list_later_credits(
         self,
         link: LinkId,
-        invoice_sequence: u64,
         sequence: u64,
-    ) -> Result<Vec<AppliedCredit>, ReportError> {
-        let sql = "SELECT entry_id, kind, number, allocations.amount, allocations.remainder,
-                       (SELECT ifnull(sum(amount), 0) FROM invoice_events AS events WHERE events.item_id = ?1
-                        AND events.entry_id = allocations.entry_id AND events.kind = ?4 AND events.number GLOB ?5)
-                   FROM items CROSS JOIN allocations ON (entry_id, source_id, item_id) = (+id, +id, ?1)
-                   WHERE id > ?2 AND id <= ?3 AND +kind IN (1, 2) ORDER BY id";
+    ) -> Result<Vec<(String, AppliedCredit)>, ReportError> {
+        let sql = "SELECT entry_id, credit.kind, credit.number, allocations.amount, allocations.remainder,
+                       (SELECT ifnull(sum(amount), 0) FROM invoice_events AS events WHERE events.item_id = allocations.item_id
+                        AND events.entry_id = allocations.entry_id AND events.kind = ? AND events.number GLOB ?),
+                       invoice.number
+                   FROM allocations CROSS JOIN items AS credit ON credit.id = source_id
+                   CROSS JOIN items AS invoice ON invoice.id = item_id
+                   WHERE entry_id > ? AND entry_id <= ? AND +source_id = entry_id AND credit.kind IN (1, 2)
+                   AND credit.direction = 0 AND invoice.held_amount > 0 ORDER BY entry_id";
         let decode_row = |row: &Row<'_>| {
-            Ok(AppliedCredit {
+            let credit = AppliedCredit {
                 sequence: EntryId(row.get(0)?).get_sequence(),
                 kind: to_document_kind(row.get(1)?),
                 number: row.get(2)?,
                 paid_amount: Amount(row.get(3)?),
                 remainder: Amount(row.get(4)?),
                 released_amount: Amount(row.get(5)?),
-            })
+            };
+            Ok((row.get(6)?, credit))
         };
-        let [invoice_id, first_id] = [invoice_sequence, sequence].map(|sequence| EntryId::new(link, sequence).0);
-        let (last_id, pattern) = (EntryId::get_range(Some(link)).1, format!("{IMPORT_NUMBER_PREFIX}*"));
-        let parameters = (invoice_id, first_id, last_id, HistoryEventKind::Release, pattern);
+        let (first_id, last_id) = (EntryId::new(link, sequence).0, EntryId::get_range(Some(link)).1);
+        let parameters = (HistoryEventKind::Release, format!("{IMPORT_NUMBER_PREFIX}*"), first_id, last_id);
         Ok(query_rows(&self.snapshot.connection, sql, parameters, decode_row)?)
     }
 
@@ -230,6 +234,15 @@ impl Receivables<'_> {
         Ok(query_rows(&self.snapshot.connection, sql, [first_id, last_id, first_time.0], decode_row)?)
     }
 
+    /// Returns the export time and the unapplied remainder of each lift on `link` whose debt a payment had overtaken.
+    pub(crate) fn list_unapplied_lifts(self, link: LinkId) -> Result<Vec<(Time, Amount)>, ReportError> {
+        let sql = "SELECT booked_at, remainder, id FROM items
+                   WHERE remainder > 0 AND (kind > 0 OR remainder < amount) AND +kind = 3 AND direction = 0 AND id >> 40 = ?";
+        Ok(query_rows(&self.snapshot.connection, sql, [link.0], |row| {
+            Ok((self.get_export_time(EntryId(row.get(2)?), Time(row.get(0)?)), Amount(row.get(1)?)))
+        })?)
+    }
+
     /// Returns the payments of `link` that were saved on `first_date` or later, oldest first.
     pub(crate) fn list_payments(self, link: LinkId, first_date: Date) -> Result<Vec<Receivable>, ReportError> {
         let first_time = get_day_start(to_protocol_date(first_date)).0;
@@ -247,9 +260,10 @@ impl Receivables<'_> {
     /// Returns everything that has paid the invoices in the entries `sequences` of `link`, oldest first.
     pub(crate) fn list_reductions(self, link: LinkId, sequences: &[u64]) -> Result<Vec<Reduction>, ReportError> {
         let sql =
-            "SELECT invoice.number, allocations.amount, allocations.booked_at, source.kind, source.number, entry_id
+            "SELECT invoice.number, allocations.amount, iif(source.kind = 3, source.booked_at, allocations.booked_at),
+                          nullif(source.kind, 3), source.number, iif(source.kind = 3, source_id, entry_id)
                    FROM allocations CROSS JOIN items AS invoice ON invoice.id = item_id
-                   LEFT JOIN items AS source ON source.id = source_id AND source.kind IN (1, 2)
+                   LEFT JOIN items AS source ON source.id = source_id
                    WHERE entry_id BETWEEN ? AND ? AND +item_id IN (SELECT value FROM json_each(?)) ORDER BY entry_id";
         let ids: Vec<_> = sequences.iter().map(|sequence| EntryId::new(link, *sequence).0).collect();
         let decode_row = |row: &Row<'_>| {

@@ -83,6 +83,11 @@ impl Comparison<'_> {
                 .filter_map(|saved| saved.booking_date)
                 .fold(self.firm.view.today, Date::min),
         };
+        // An export has the remainder of a lift as a payment on account.
+        for (booked_at, remainder) in self.account.receivables.list_unapplied_lifts(self.account.link)? {
+            credit.unmatched =
+                sum_capped([credit.unmatched].into_iter().chain(self.is_exported(booked_at).then_some(remainder)));
+        }
         let first_refund_date = self.firm.view.today.saturating_sub(MAX_REFUND_AGE_DAYS.days());
         for refund in self.account.receivables.list_refunds(self.account.link, first_refund_date)? {
             let is_booked = refund.is_set_off && self.is_exported(refund.booked_at);

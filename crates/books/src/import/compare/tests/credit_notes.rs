@@ -1,6 +1,9 @@
 //! Credit that must lower the debt exactly once.
 
+use sinbrook_protocol::Time;
+
 use super::*;
+use crate::report::tests::fixture::{build_reserve, build_settle};
 
 /// Returns a file of the bakery's credit note `rows` of number, amount, invoice and date, without open amounts.
 fn build_credit_notes(rows: &[&str]) -> String {
@@ -137,4 +140,17 @@ fn skips_a_paid_invoice_that_is_far_older_than_an_overpayment() {
     mill.issue_document("P-1", build_payment(150, &["1"], None));
     assert_eq!(mill.import_file("Customer,No,Date,Total,Amount Due\nBakery,0,2026-03-01,50,0", ""), [""; 0]);
     assert_eq!(mill.get_debts(), (-50, 0));
+}
+
+#[test]
+fn counts_the_remainder_of_a_lift_once_that_the_export_applies_to_a_new_invoice() {
+    let mut mill = Mill::with_invoices("Bakery,1,100");
+    mill.network.append_entry(0, 1, build_reserve(1, 100)).unwrap();
+    mill.issue_document("P-1", build_payment(100, &["1"], None));
+    mill.network.append_entry(0, 1, build_settle(1, true)).unwrap();
+    mill.set_exported_times(Time(0), mill.network.now);
+    for expected in ["2 new", "2 already_saved"] {
+        assert_eq!(mill.import_file(&build_export(&["2,250,150"]), ""), [expected]);
+        assert_eq!(mill.get_debts(), (150, 150));
+    }
 }
