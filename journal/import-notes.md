@@ -28,3 +28,18 @@ if it is more than 5 days older than the import, by when an accounting program h
 Under ledger version 4 no credit lowers an import's hold. Its due amount follows from the log: what it holds, less what later
 credits that name the invoice have paid and the ledger has not taken from it. The first formula used the hold's original amount.
 It would have lowered a hold of release 0.3.0 a second time for a payment that had already ended its predecessor.
+
+## Cost
+
+One run each of 5,000 partly paid invoices on one trustline, on a busy machine. Release 0.3.0 was a release build and the new code
+a development build, so the figures show only that nothing is quadratic.
+
+| Seconds | 0.3.0 | With notes |
+|---|---|---|
+| First import | 1.1 | 2.6 |
+| Repeat | 0.15 | 0.31 |
+| Holding a part of each | 1.25 | 1.8 |
+| A statement that pays a part of each hold | 1.4 | 6.5 |
+
+Each such payment takes two more entries, the smaller hold and the release. With one query for each held invoice, that statement
+took over 20 s.

@@ -17,3 +17,15 @@
   `returns::unmarked_camt_debit_stops_its_credit_until_it_is_dismissed`, `doubts::equal_row_among_other_rows_of_its_day_is_a_question`,
   which failed with 0.3.0. `doubts::second_payment_whose_file_equals_that_of_the_first_is_booked_or_held` is expected to fail.
 - **Cost:** a refund of about the amount of an unbooked credit keeps that credit open until the refund is dismissed.
+
+## An overpayment that pays a whole new invoice
+
+- **Status:** fixed.
+- **Found by:** the journal (a model); it was a documented limit.
+- **Symptom:** the paid row was skipped with a warning, and the node kept the credit that the accounting program had used up.
+- **Cause:** only partly open rows were compared with the node's credit.
+- **Fix:** a paid new invoice counts too, unless it is over 45 days older than the credit. It is posted if the reductions equal the
+  credit exactly, and is `unclear` if the credit may have paid it.
+- **Test:** `posts_a_paid_invoice_that_an_overpayment_has_paid`, which failed before the fix, and
+  `skips_a_paid_invoice_that_is_far_older_than_an_overpayment`.
+- **Cost:** while a customer has credit that the files do not list, its small paid new invoices need a decision.

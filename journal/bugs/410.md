@@ -14,6 +14,7 @@ amount are `unclear`. The other evidence stops the row with its cause.
 
 **Test:** `adds_or_refuses_equal_lines_that_include_tax`, `refuses_an_e_invoice_whose_text_says_that_it_is_collected_or_paid`,
 `refuses_an_e_invoice_with_the_process_code_for_paid`, `refuses_a_cumulative_invoice_that_deducts_no_earlier_one`,
-`refuses_a_row_whose_note_is_only_an_amount`. All failed before the fix.
+`refuses_a_row_whose_note_is_only_an_amount`. All failed before the fix. Expected to fail:
+`posts_no_cumulative_invoice_in_full_that_refers_to_no_earlier_one`.
 
 **Cost:** More rows need a decision; none of the fixtures does.

@@ -153,3 +153,24 @@ fn lowers_the_hold_of_an_import_after_each_credit_that_names_its_invoice() {
     mill.bakery.start();
     wait_until("the queued credit note has lowered the hold", || mill.get_debts() == (800, 600));
 }
+
+#[test]
+fn sets_off_no_queued_invoice_that_a_later_export_shows_as_void() {
+    let mut mill = Mill::launch_with_invoices(&[("", 0); 0]);
+    mill.bakery.post_invoice(mill.trustline, "B-1", "900").unwrap();
+    wait_until("the mill has the bakery's invoice", || mill.get_debts().0 == -900);
+    mill.bakery.stop(Signal::TERM);
+    assert_eq!(mill.import_export("amount,status", "500,Sent", &[]), "queued");
+    assert_eq!(mill.import_export("amount,status", "500,Voided", &[]), "held");
+    mill.bakery.start();
+    assert_eq!(mill.get_debts(), (-400, -900));
+}
+
+/// A payment of the other half, which the export did not have yet, looks the same.
+#[test]
+#[should_panic(expected = "bug 301")]
+fn books_no_recent_half_that_a_file_without_totals_has_deducted() {
+    let mill = Mill::launch_with_export("open_amount", "500");
+    mill.import_rows(&[(TODAY - 2, 500, "Invoice INV-1041")]);
+    assert_eq!(mill.get_debts().0, 500, "bug 301: the first half is deducted twice");
+}

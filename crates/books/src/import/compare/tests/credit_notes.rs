@@ -154,3 +154,17 @@ fn counts_the_remainder_of_a_lift_once_that_the_export_applies_to_a_new_invoice(
         assert_eq!(mill.get_debts(), (150, 150));
     }
 }
+
+/// Two partial invoices that each have only their own work look the same.
+#[test]
+#[should_panic(expected = "bug 410")]
+fn posts_no_cumulative_invoice_in_full_that_refers_to_no_earlier_one() {
+    let mut mill = Mill::new();
+    for (number, amount) in [("16", ">400<"), ("17", ">900<")] {
+        let text =
+            UBL_INVOICE.replace("Corner Bakery", "Mill").replace("Café Nord", "Bakery").replace(">380<", ">875<");
+        let text = text.replace(">100.00<", ">0<").replace(">240.50<", amount).replace(">140.50<", amount);
+        mill.import_file(&text.replace("2027 / 17", number), "");
+    }
+    assert!(mill.get_debts().1 <= 900, "bug 410: the first 400 is owed twice");
+}

@@ -188,3 +188,24 @@ fn holds_no_further_invoice_on_a_repeat_after_new_credit_notes() {
         assert_eq!(mill.get_debts(), (5, 3));
     }
 }
+
+#[test]
+#[should_panic(expected = "bug 207")]
+fn holds_beside_another_hold_with_a_peer_of_ledger_version_3() {
+    let mut mill = Mill::with_invoices("Bakery,1,500");
+    mill.network.ledger_version = 3;
+    mill.issue_document("H-1", build_hold(500, HoldReason::Receivable, &["1"]));
+    assert_eq!(mill.import_file(&build_export(&["1,500,0"]), ""), ["1 rejected 500.00"]);
+    mill.issue_document("H-1", DocumentBody::Release(ReleaseTarget::Hold));
+    assert_eq!(mill.get_debts(), (500, 0), "bug 207: the paid invoice is clearable");
+}
+
+#[test]
+#[should_panic(expected = "bug 212")]
+fn holds_a_voided_invoice_whose_payment_an_earlier_release_has_returned() {
+    let mut mill = Mill::with_invoices("Bakery,1,300");
+    mill.issue_document("P-1", build_payment(300, &["1"], None));
+    mill.issue_document("return 2027-01-01 300.00 0123456789abcdef", build_invoice(300, 0));
+    mill.import_file(&build_export(&["1,300,0,Voided"]), "");
+    assert_eq!(mill.get_debts(), (300, 0), "bug 212: the restored debt is clearable");
+}
