@@ -15,5 +15,6 @@ before a catch-up, on a directory that was then rolled back whole (row 805). See
 
 **Test:** simulation `answers::refused_invoice_of_an_old_disk_stays_refused_after_a_small_step_of_the_clock`, node
 `answers::old_ledger_does_not_send_a_refused_document_although_the_log_has_not_grown_before`. Both failed before the fix.
+`invoice_that_was_queued_before_a_catch_up_stays_refused_after_a_step_of_the_clock` shows the rest, and is expected to fail.
 
 **Cost:** Two further syncs for each transaction with a late refusal.

@@ -1,6 +1,6 @@
 # Batch items apply out of order
 
-**Status:** fixed
+**Status:** partly fixed (see the cost)
 
 **Found by:** core, clients (models)
 
@@ -17,6 +17,7 @@ that entry.
 **Test:** node `answers::raised_limit_keeps_the_order_of_a_batch_and_covers_concurrent_requests`, simulation
 `answers::number_of_a_refused_batch_item_is_free_for_the_next`, `batch_keeps_its_order_whichever_step_is_interrupted`. All failed
 before the fix.
+`lost_rejection_stays_one_although_the_peer_has_made_room_before_the_next_document` shows the rest, and is expected to fail.
 
 **Cost:** A follower waits one round trip before a credit that may need a higher limit. If the peer's entries have made a rejected
 item valid just before the next one, it is still saved after that one.

@@ -1,6 +1,6 @@
 # The retry of a saved payment is listed as refused
 
-**Status:** fixed
+**Status:** partly fixed (see the cost)
 
 **Found by:** clients (a model)
 
@@ -12,5 +12,6 @@
 API.
 
 **Test:** simulation `answers::repeats_that_an_old_disk_queues_are_neither_saved_nor_refused`. It failed before the fix.
+`retry_of_a_saved_payment_is_not_refused_although_a_statement_gives_it_more_defaults` shows the rest, and is expected to fail.
 
 **Cost:** None. A retry that has more defaults than the original is still listed as a conflict, and books nothing.

@@ -13,5 +13,6 @@ document that was in no outbox becomes a refusal.
 
 **Test:** simulation `answers::paused_document_in_the_tail_waits_unless_the_follower_has_it` failed before the fix. Also
 `document_of_a_dropped_tail_is_not_sent_without_its_owner`.
+`lift_stays_whole_whichever_of_its_entries_is_dropped_with_a_paused_document` covers a tail with entries of a lift.
 
 **Cost:** If the follower too has a disk of exactly that age, the dropped entries are no longer recovered from the tail.

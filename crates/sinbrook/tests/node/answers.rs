@@ -311,6 +311,30 @@ fn old_ledger_does_not_send_a_refused_document_although_the_log_has_not_grown_be
 }
 
 #[test]
+#[should_panic(expected = "bug 113")]
+fn retry_of_a_saved_payment_is_not_refused_although_a_statement_gives_it_more_defaults() {
+    let Firms { mill, bakery, trustline } = &mut Firms::launch();
+    mill.stop(Signal::TERM);
+    let old_ledger = take_ledger(mill);
+    put_ledger(&old_ledger);
+    mill.start();
+    wait_for_agreement(mill, bakery, *trustline);
+    let payment = json!({"trustline_id": trustline, "kind": "payment", "number": "P", "amount": "50"});
+    mill.client.post::<Value>("/v1/documents", &payment).unwrap();
+    stop_peer(mill, bakery);
+    mill.stop(Signal::TERM);
+    put_ledger(&old_ledger);
+    mill.start();
+    let statement = "value_date,counterparty,amount,reference\n2020-01-06,Bakery,50.00,Thank you\n";
+    mill.client.post_bytes::<Value>("/v1/bank-statements", &[], statement.as_bytes()).unwrap();
+    mill.client.post::<Value>("/v1/documents", &payment).ok();
+    bakery.start();
+    wait_for_agreement(mill, bakery, *trustline);
+    let refusals = list_field(mill, "/v1/refusals", "number");
+    assert!(refusals == json!([]), "bug 113: {refusals} is listed as refused");
+}
+
+#[test]
 fn release_of_a_paid_announcement_has_no_effect() {
     let firms @ Firms { mill, bakery, .. } = &Firms::launch();
     bakery.run_json(&["announce-payment", "Mill", "T1", "--invoice", "B"]);

@@ -78,11 +78,15 @@ fn kill_just_after_each_answer_hides_nothing() {
 }
 
 /// Returns a firm that is about to restart with a disk whose queued invoice was refused and replaced since. Its clock
-/// is ahead by `clock_offset` while it queues that invoice.
-fn prepare_old_disk(side: Side, clock_offset: Duration) -> (Simulation, u32) {
+/// is ahead by `clock_offset` while it queues that invoice, which follows a restart if `is_stale`.
+fn prepare_old_disk(side: Side, clock_offset: Duration, is_stale: bool) -> (Simulation, u32) {
     let (mut simulation, firm, peer) = build_pair(side);
     assert_eq!(simulation.post_document(firm, peer, build_invoice("first", LIMIT)), SAVED);
     simulation.start_fault(FaultKind::Crash(peer, CrashKind::Kill), 10 * SECOND);
+    if is_stale {
+        simulation.start_fault(FaultKind::Crash(firm, CrashKind::Kill), SECOND);
+        simulation.run_for(2 * SECOND);
+    }
     simulation.start_fault(FaultKind::WrongClock(firm, clock_offset.as_micros() as i64), 5 * SECOND);
     simulation.run_for(SECOND);
     assert_eq!(simulation.post_document(firm, peer, build_invoice("refused", CENT)), QUEUED);
@@ -113,7 +117,7 @@ fn refused_invoice_of_an_old_disk_stays_refused_whichever_step_of_the_catch_up_i
     ];
     for (side, build_fault) in Side::ALL.into_iter().flat_map(|side| interruptions.map(|build| (side, build))) {
         let prepare = || {
-            let (mut simulation, firm) = prepare_old_disk(side, Duration::ZERO);
+            let (mut simulation, firm) = prepare_old_disk(side, Duration::ZERO, false);
             simulation.run_until(simulation.get_time() + SECOND + Duration::from_micros(1));
             (simulation, firm)
         };
@@ -127,9 +131,37 @@ fn refused_invoice_of_an_old_disk_stays_refused_whichever_step_of_the_catch_up_i
 #[test]
 fn refused_invoice_of_an_old_disk_stays_refused_after_a_small_step_of_the_clock() {
     for side in Side::ALL {
-        let (mut simulation, firm) = prepare_old_disk(side, 10 * MINUTE);
+        let (mut simulation, firm) = prepare_old_disk(side, 10 * MINUTE, false);
         assert_refused_once(&mut simulation, firm);
     }
+}
+
+/// A simulated disk is a whole directory, so no `refused.txt` outlasts it.
+#[test]
+#[should_panic(expected = "bug 103")]
+fn invoice_that_was_queued_before_a_catch_up_stays_refused_after_a_step_of_the_clock() {
+    let (mut simulation, firm) = prepare_old_disk(Side::Follower, 10 * MINUTE, true);
+    simulation.run_for(MINUTE);
+    let numbers = list_numbers(&simulation, firm);
+    assert!(numbers[2..] == ["first", "paid", "replacement"], "bug 103: the log has {numbers:?}");
+}
+
+#[test]
+#[should_panic(expected = "bug 112")]
+fn lost_rejection_stays_one_although_the_peer_has_made_room_before_the_next_document() {
+    let (mut simulation, firm, peer) = build_pair(Side::Follower);
+    assert_eq!(simulation.post_document(firm, peer, build_invoice("A", LIMIT)), SAVED);
+    simulation.withhold_messages(peer, |_, message| matches!(message, Message::Ledger(_)));
+    for (issuer, number) in [(firm, "B"), (peer, "X"), (firm, "C")] {
+        let amount = if issuer == peer { DEBT } else { CENT };
+        simulation.submit(simulation.get_time(), issuer, 1 - issuer, build_invoice(number, amount));
+        simulation.run_for(SECOND / 10);
+    }
+    simulation.set_interceptor(peer, None);
+    simulation.start_fault(FaultKind::ResetConnection(firm, peer), SECOND);
+    simulation.assert_promises(&[]);
+    let numbers = list_numbers(&simulation, firm);
+    assert!(numbers[2..] == ["A", "X", "C"], "bug 112: the log has {numbers:?}");
 }
 
 #[test]
@@ -263,6 +295,26 @@ fn paused_document_in_the_tail_waits_unless_the_follower_has_it() {
         assert_eq!(simulation.get_debt(peer, firm) == CENT, has_arrived);
         confirm_restore(&mut simulation, firm);
         assert_eq!(simulation.assert_promises(&[]).invoice_count, 1);
+    }
+}
+
+#[test]
+fn lift_stays_whole_whichever_of_its_entries_is_dropped_with_a_paused_document() {
+    for (position, step_count) in (0..4).flat_map(|position| (0..10).map(move |count| (position, count))) {
+        let mut ring = Ring::start(4, Options::default());
+        let [first, second] = [ring.get_firm(position), ring.get_firm(position + 1)];
+        let simulation = &mut ring.simulation;
+        let is_sequencer = simulation.get_view(first, second).side == Side::Sequencer;
+        let [firm, peer] = if is_sequencer { [first, second] } else { [second, first] };
+        (0..step_count).for_each(|_| _ = simulation.run_step([firm]));
+        simulation.withhold_messages(firm, move |to, message| to == peer && matches!(message, Message::Ledger(_)));
+        assert_eq!(simulation.post_document(firm, peer, build_invoice("1", CENT)), QUEUED);
+        simulation.set_interceptor(firm, None);
+        simulation.start_fault(FaultKind::Crash(peer, CrashKind::Kill), MINUTE);
+        restart_paused(simulation, firm);
+        assert_eq!(simulation.get_view(firm, peer).pending_count, 1);
+        confirm_restore(simulation, firm);
+        assert_eq!(simulation.assert_promises(&[]).invoice_count, 5);
     }
 }
 
