@@ -10,3 +10,6 @@
   `queued_hold_loses_to_invoice` pass.
 - **Cost:** Needs ledger version 4 at both ends, and format 4. Each entry is 2 bytes longer. Two messages for each hold of a follower, and
   one entry if a set-off was deferred. A ping before an invoice that may cause a set-off on a silent connection.
+- **Later finds in this fix:** the sequencer of a link that was cut but not yet timed out still passed the hold, which the ping ends. Three of
+  2,000 campaign seeds kept a timer, because a deferred set-off waited for a clock that had stepped back behind the log. Each has a test
+  that failed first.

@@ -13,7 +13,10 @@ impl Replica {
         if self.side != Side::Sequencer || !self.is_synced() || self.tail.len() >= WINDOW_ENTRIES {
             return None;
         }
-        if self.needs_upgrade() { Some(Time::default()) } else { self.get_latest_state().get_next_maturity() }
+        // No entry is booked before the last one, whatever the clock shows now.
+        let state = self.get_latest_state();
+        let is_overdue = state.get_next_maturity().is_some_and(|time| time <= state.booked_at);
+        if self.needs_upgrade() || is_overdue { Some(Time::default()) } else { state.get_next_maturity() }
     }
 
     /// Returns whether [`Self::append_due_entry`] must wait until the waiting holds are saved, refused or withdrawn.

@@ -170,3 +170,13 @@ fn waiting_payment_keeps_new_lifts_from_its_debt() {
         assert!(runs.all(|run| run.aborted_lift_count == 0), "seed {seed}");
     }
 }
+
+#[test]
+fn deferred_set_off_does_not_wait_for_a_clock_that_has_stepped_back() {
+    let (mut simulation, pair) = build_absent_pair(Side::Sequencer);
+    queue_hold(&mut simulation, pair, HoldReason::Dispute, "unknown", DEBT);
+    simulation.start_fault(FaultKind::ClockStep(pair[0], -(HOUR.as_micros() as i64)), SECOND);
+    simulation.run_for(5 * MINUTE);
+    assert_eq!(simulation.get_debt(pair[1], pair[0]), Amount::ZERO);
+    assert_eq!(get_state(&simulation, pair), (Amount::ZERO, false));
+}

@@ -360,8 +360,8 @@ fn lists_a_lift_that_a_payment_overtook_until_its_remainder_is_applied() {
     };
     let (set_off, payment) = ("set_off receivable 200.00 40.00", "payment receivable 40.00 0.00");
     for (query, expected) in [
-        ("", &[set_off, payment][..]),
-        (&format!("trustline_id={}", network.get_trustline_id(1)), &[set_off, payment]),
+        ("", &[payment, set_off][..]),
+        (&format!("trustline_id={}", network.get_trustline_id(1)), &[payment, set_off]),
         (&format!("trustline_id={}", network.get_trustline_id(2)), &[]),
         ("kind=set_off", &[set_off]),
         ("kind=payment", &[payment]),
