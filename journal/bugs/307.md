@@ -9,4 +9,5 @@
   catch-up. A question after every start was rejected, because a restart with an absent peer is ordinary.
 - **Test:** In `tests/node/transfers`: `doubts::payment_before_the_catch_up_is_compared_with_those_that_the_ledger_lacks`,
   `doubts::restored_node_asks_about_each_payment_until_it_has_caught_up_once`, which failed with 0.3.0.
+  `doubts::node_with_only_its_key_asks_about_a_payment_on_a_trustline_that_it_opens_again` was added later.
 - **Cost:** One more sync for each request with typed payments.

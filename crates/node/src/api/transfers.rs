@@ -241,9 +241,10 @@ fn wrap_plan<T, F: FnOnce(&mut Planner) -> Result<T, ReportError>>(
     plan: F,
 ) -> impl FnOnce(&Firm) -> Result<Plan<T>, ReportError> + use<T, F> {
     let (data_directory, reporter) = (state.data_directory.clone(), PlanReporter::new(state));
+    let was_recovered = state.links.recovery_end.is_some();
     move |firm| {
         let store = TransferStore::open(&data_directory)?;
-        let mut planner = Planner::new(firm, &store);
+        let mut planner = Planner::new(firm, &store, was_recovered);
         let report = plan(&mut planner)?;
         let Planner { submissions, trustlines, affected_trustlines, .. } = planner;
         if !is_preview {

@@ -23,6 +23,8 @@ const TRANSFER_LEDGER_VERSION: u16 = 3;
 pub struct Planner<'a> {
     pub firm: &'a Firm<'a>,
     pub store: &'a TransferStore,
+    /// The node comes from a backup or from its key alone, so a trustline that it opens may have a log already.
+    was_recovered: bool,
     /// The documents to issue once the store is committed.
     pub submissions: Vec<Submission>,
     /// The trustlines that the plan has concerned. Those that need a review after each change have a value.
@@ -32,8 +34,15 @@ pub struct Planner<'a> {
 }
 
 impl<'a> Planner<'a> {
-    pub fn new(firm: &'a Firm<'a>, store: &'a TransferStore) -> Self {
-        Self { firm, store, submissions: Vec::new(), trustlines: BTreeMap::new(), affected_trustlines: Vec::new() }
+    pub fn new(firm: &'a Firm<'a>, store: &'a TransferStore, was_recovered: bool) -> Self {
+        Self {
+            firm,
+            store,
+            was_recovered,
+            submissions: Vec::new(),
+            trustlines: BTreeMap::new(),
+            affected_trustlines: Vec::new(),
+        }
     }
 }
 
@@ -73,6 +82,9 @@ impl<'p, 'a> Register<'p, 'a> {
             register.planner.store.clear_restored(register.account.id)?;
             register.is_restored = false;
         }
+        // The account also counts the queued documents, and the upgrade of an empty log.
+        let has_empty_log = register.account.count_entries() <= register.list_queued().len() as u64 + 1;
+        register.is_restored |= register.planner.was_recovered && has_empty_log && !register.has_caught_up();
         for transfer in unfinished {
             let index = register.add_transfer(transfer);
             register.verify_documents(index)?;

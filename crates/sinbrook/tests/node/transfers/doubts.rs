@@ -40,6 +40,22 @@ fn restored_node_asks_about_each_payment_until_it_has_caught_up_once() {
 }
 
 #[test]
+fn node_with_only_its_key_asks_about_a_payment_on_a_trustline_that_it_opens_again() {
+    let (mut mill, fields) = (Mill::launch(), json!({"amount": "300", "invoices": ["INV-1042"]}));
+    mill.type_payment("P-1", fields.clone());
+    mill.stop_bakery();
+    mill.node.stop(Signal::TERM);
+    for path in std::fs::read_dir(&mill.node.data_directory).unwrap().map(|entry| entry.unwrap().path()) {
+        if !["identity.key", "config.toml"].iter().any(|name| path.ends_with(name)) {
+            std::fs::remove_file(path).unwrap();
+        }
+    }
+    mill.node.start();
+    assert_eq!(mill.node.open_side(&mill.bakery, None), mill.trustline);
+    assert_eq!(mill.type_payment("P-2", fields), "needs_confirmation");
+}
+
+#[test]
 fn typed_payment_and_row_with_equal_amount_and_date_are_not_both_booked() {
     let mill = Mill::launch();
     let build_payment = |amount, invoice| json!({"amount": amount, "invoices": [invoice], "value_date": get_date(2)});
