@@ -113,7 +113,9 @@ fn sum_liftable_debt(node: &Node, link: LinkId) -> Amount {
 pub fn find_state(node: &Node, link: LinkId, now: Time) -> (ClearingState, Option<Time>) {
     let view = node.get_trustline(link);
     let ledger = &view.record.state;
-    let debtor = if ledger.get_debt(view.side) > Amount::ZERO { view.side } else { view.side.get_opposite() };
+    // At a balance of zero, both firms may still have invoices that are held or not due.
+    let rank_debtor = |side| (ledger.get_debt(side), ledger.get_held_amount(side), ledger.get_immature_amount(side));
+    let debtor = std::cmp::max_by_key(view.side, view.side.get_opposite(), |side| rank_debtor(*side));
     let to_wall_time = |time: Time| read_wall_clock() + (time - now);
     let state = match node.get_peer_clearing(link) {
         _ if view.is_blocked => ClearingState::KeyBlocked,
@@ -126,8 +128,8 @@ pub fn find_state(node: &Node, link: LinkId, now: Time) -> (ClearingState, Optio
         _ if node.has_delayed_hold(link) => ClearingState::HoldQueued,
         _ if node.is_set_off_paused(link) => ClearingState::NotDue,
         _ if !ledger.reservations.is_empty() => ClearingState::InProgress,
-        _ if ledger.get_debt(debtor) == Amount::ZERO => ClearingState::NoDebt,
-        _ if ledger.get_debt(debtor) <= ledger.get_held_amount(debtor) => ClearingState::Held,
+        _ if rank_debtor(debtor) == Default::default() => ClearingState::NoDebt,
+        _ if ledger.get_debt(debtor).max(Amount(1)) <= ledger.get_held_amount(debtor) => ClearingState::Held,
         _ if sum_liftable_debt(node, link) == Amount::ZERO => {
             return (ClearingState::NotDue, ledger.get_next_maturity());
         }

@@ -4,7 +4,7 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::ledger::{self, Document, DocumentKind, Rejection, WaitReason};
-use sinbrook_protocol::node::{DocumentState, SubmitError};
+use sinbrook_protocol::node::{DocumentState, SubmitError, TrustlineView};
 use sinbrook_protocol::{Amount, LinkId, Node};
 use tokio::sync::oneshot;
 use utoipa::ToSchema;
@@ -50,6 +50,8 @@ pub enum QueueReason {
     NoAnswer,
     /// The owner's confirmation of the restored backup that has it.
     Restored,
+    /// The approval of a new key of the peer, or the end of the block of its key.
+    KeyBlocked,
 }
 
 /// The result of an accepted document.
@@ -78,14 +80,15 @@ pub struct Receipt {
     pub timing: Option<Timing>,
 }
 
-impl From<WaitReason> for QueueReason {
-    fn from(reason: WaitReason) -> Self {
+impl QueueReason {
+    pub(super) fn new(reason: WaitReason, trustline: &TrustlineView<'_>) -> Self {
         match reason {
+            WaitReason::Confirmation => Self::Restored,
+            _ if trustline.is_blocked => Self::KeyBlocked,
             WaitReason::Connection => Self::PeerOffline,
             WaitReason::Reservation => Self::Reservation,
             WaitReason::Opening => Self::PeerNotOpen,
             WaitReason::Answer => Self::NoAnswer,
-            WaitReason::Confirmation => Self::Restored,
         }
     }
 }
@@ -143,13 +146,15 @@ impl Submission {
 
     fn describe_queued(&self, node: &Node) -> Receipt {
         let pending = node.find_pending_document(self.link, self.document.get_kind(), &self.document.number);
-        let reason = pending.map_or(QueueReason::NoAnswer, |pending| pending.reason.into());
+        let reason = pending.map_or(WaitReason::Answer, |pending| pending.reason);
+        let reason = QueueReason::new(reason, &node.get_trustline(self.link));
         let event = match reason {
             QueueReason::PeerOffline => "the other firm's node is connected",
             QueueReason::Reservation => "a set-off that has reserved the same debt ends",
             QueueReason::PeerNotOpen => "the other firm opens its side",
             QueueReason::NoAnswer => "the other firm's node answers",
             QueueReason::Restored => "you confirm the restore",
+            QueueReason::KeyBlocked => "you approve the other firm's new key or unblock its key",
         };
         let (effect, prefix) = if self.was_pending {
             (RequestEffect::Repeat, "Nothing changed: this is queued already")

@@ -84,3 +84,16 @@ test("says that a write-off leaves bilateral set-offs", async () => {
   await mill.clickButton("Write off");
   assert.match(await mill.page.getByRole("dialog").innerText(), /in loops.*invoices.*are still set off/s);
 });
+
+test("warns about a download with the figures of a firm that has not caught up", async () => {
+  const { mill, bakery } = await startWithInvoice();
+  await bakery.node.stop();
+  await mill.node.stop().then(() => mill.node.start());
+  await mill.openSection("Reports");
+  const card = mill.getCard("Export to your accounts");
+  await card.getByLabel("From", { exact: true }).fill("2026-01-01");
+  await card.getByLabel("To", { exact: true }).fill("2026-01-31");
+  await card.getByLabel("Include firms whose figures").check();
+  await mill.downloadFile("Download", card);
+  await mill.waitForText(".toast:has(.warning)", "last known figures of 1 firm");
+});

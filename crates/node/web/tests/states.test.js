@@ -24,6 +24,14 @@ test("says that a credit note without an invoice pays the oldest due", async () 
   assert.match(await mill.page.getByRole("dialog").innerText(), /Without an invoice number.*oldest due/);
 });
 
+test("shows equal debts as held, and not as no debt", async () => {
+  const { mill, bakery, id } = await startWithInvoice();
+  await bakery.node.issueDocument(id, "dispute", "D-1", { invoices: ["M-1"] });
+  await bakery.node.issueDocument(id, "invoice", "B-1", { amount: "1000" });
+  await mill.openSection("Trustlines");
+  await mill.getRow("Firms", /Bakery.*Held/).waitFor();
+});
+
 test("finds a named invoice under another spelling of its number", async () => {
   const { mill, bakery } = await startWithInvoice();
   await Promise.all([mill.showTrustline(bakery), bakery.showTrustline(mill)]);
@@ -43,6 +51,15 @@ test("drops a refusal once its number is saved in another spelling", async () =>
   await mill.sendDocument("New invoice", { Number: "big-2", Amount: "600" });
   await mill.getRow("Saved documents", "big-2").waitFor();
   await mill.getCard("Refused documents").waitFor({ state: "hidden" });
+});
+
+test("names the block as the cause of a queued document", async () => {
+  const { mill, bakery, id } = await startPair();
+  await mill.node.sendRequest("PUT", `/v1/trustlines/${id}/block`, {});
+  await mill.showTrustline(bakery);
+  await mill.sendDocument("New invoice", { Number: "M-1", Amount: "100" });
+  assert.match(await mill.page.locator(".toast").innerText(), /new key/);
+  assert.match(await mill.getRow("Queued documents", "M-1").innerText(), /key is blocked/);
 });
 
 test("marks an announcement only for a queued payment that confirms it", async () => {

@@ -31,6 +31,7 @@ const QUEUE_REASONS = {
   peer_not_open: "The other firm has not opened the trustline yet.",
   reservation: "It waits for a set-off that is under way.",
   no_answer: "The other firm has not answered yet.",
+  key_blocked: "The other firm's key is blocked.",
   restored: "It comes from a backup, and waits until you confirm the restore.",
 };
 
@@ -56,7 +57,7 @@ function createWithdrawButton(document) {
     note: "The other firm may already have it. In that case it is still saved when that firm is online again.",
     submitLabel: "Withdraw anyway",
   };
-  return document.reason === "peer_offline" && createFormButton("Withdraw", content, withdraw);
+  return ["peer_offline", "key_blocked"].includes(document.reason) && createFormButton("Withdraw", content, withdraw);
 }
 
 /**
