@@ -49,7 +49,7 @@ pub struct AttentionFilter {
     #[serde(default)]
     #[param(value_type = Option<String>, required = false)]
     pub search: Search,
-    /// How long split lifts and refused documents stay in the list. The default is 30.
+    /// How long split lifts, and refused and withdrawn documents stay in the list. The default is 30.
     pub max_age_days: Option<u16>,
 }
 
@@ -73,6 +73,8 @@ pub enum AttentionKind {
     DeadlineNear,
     /// A queued document was not saved.
     RefusedDocument,
+    /// A document that was withdrawn by force is saved.
+    WithdrawnDocumentSaved,
     /// The upgrade from release 0.1.0 ends an announcement whose invoices are paid or set off.
     UncoveredAnnouncement,
     /// A bank transfer needs a decision.
@@ -109,7 +111,7 @@ pub struct AttentionItem {
     peer_name: String,
     /// Its code in this firm's accounting system.
     account_code: Option<String>,
-    /// The number of the refused document.
+    /// The number of the refused or withdrawn document.
     number: Option<String>,
     #[schema(value_type = Option<String>)]
     amount: Option<Amount>,
@@ -121,13 +123,28 @@ pub struct AttentionItem {
 
 /// What concerns the whole node.
 #[derive(Clone, Copy, Default)]
-pub struct NodeStatus {
+pub struct NodeStatus<'a> {
     /// Its wall clock.
     pub now: Time,
     /// It was restored, and its owner has not confirmed that.
     pub is_restored: bool,
     /// When a second process with its key last dialed it.
     pub duplicate_detected_at: Option<Time>,
+    /// Its forced withdrawals, oldest first.
+    pub withdrawals: &'a [ForcedWithdrawal],
+}
+
+/// A document that left the outbox although the peer may have had it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ForcedWithdrawal {
+    /// Its trustline.
+    pub trustline_id: TrustlineId,
+    /// Its kind.
+    pub kind: DocumentKind,
+    /// Its number.
+    pub number: String,
+    /// Tells it from a correction with the same number. It is `None` for a hold, whose amount may be a default.
+    pub amount: Option<Amount>,
 }
 
 /// Collects the items that pass the filter and follow the cursor, each with its sort key.
@@ -142,7 +159,7 @@ pub fn list_attention(
     ledger: &dyn LedgerReader,
     trustlines: &[Trustline],
     statuses: &[LinkStatus],
-    NodeStatus { now, is_restored, duplicate_detected_at }: NodeStatus,
+    NodeStatus { now, is_restored, duplicate_detected_at, withdrawals }: NodeStatus<'_>,
     filter: &AttentionFilter,
     cursor: Option<Cursor>,
     limit: usize,
@@ -161,6 +178,11 @@ pub fn list_attention(
             trustlines.get(link_index).zip(statuses.get(link_index))
         {
             collector.add_item(index, describe_overdue_set_off(trustline, set_off));
+        }
+    }
+    for (withdrawal, index) in withdrawals.iter().zip(0..) {
+        if let Some(trustline) = trustlines.iter().find(|trustline| trustline.id == withdrawal.trustline_id) {
+            collector.add_withdrawal(ledger, trustline, withdrawal, -index, oldest_time)?;
         }
     }
     if is_restored {
@@ -235,6 +257,30 @@ impl Collector<'_> {
                 Some((id, refusal)) if refusal.refused_at >= oldest_time => before_id = Some(*id),
                 _ => break,
             }
+        }
+        Ok(())
+    }
+
+    fn add_withdrawal(
+        &mut self,
+        ledger: &dyn LedgerReader,
+        trustline: &Trustline,
+        &ForcedWithdrawal { kind, ref number, amount, .. }: &ForcedWithdrawal,
+        order: i64,
+        oldest_time: Time,
+    ) -> Result<(), ReportError> {
+        let key = DocumentKey { issuer: trustline.side, kind, number: number.clone() };
+        let Some(record) = trustline.find_document(ledger, &key)? else { return Ok(()) };
+        let saved_amount = record.document.get_amount();
+        if record.booked_at >= oldest_time && (amount.is_none() || amount == saved_amount) {
+            let message = format!(
+                "The {} {number} for {}, which you withdrew, is saved. Unless you have issued it again, that firm had \
+                 received it already, and only a further document reverses it.",
+                get_kind_name(kind),
+                trustline.get_peer_label()
+            );
+            let item = AttentionItem::new(AttentionKind::WithdrawnDocumentSaved, trustline, saved_amount, message);
+            self.add_item(order, AttentionItem { number: Some(key.number), ..item.with_since(record.booked_at) });
         }
         Ok(())
     }
@@ -514,14 +560,18 @@ fn describe_block(trustline: &Trustline, note: Option<&str>) -> AttentionItem {
     AttentionItem::new(AttentionKind::BlockedKey, trustline, None, message)
 }
 
-fn describe_refusal(trustline: &Trustline, refusal: &Refusal) -> AttentionItem {
-    let kind = match refusal.document.get_kind() {
+fn get_kind_name(kind: DocumentKind) -> &'static str {
+    match kind {
         DocumentKind::Invoice => "invoice",
         DocumentKind::CreditNote => "credit note",
         DocumentKind::Payment => "payment",
         DocumentKind::Hold => "hold",
         _ => "document",
-    };
+    }
+}
+
+fn describe_refusal(trustline: &Trustline, refusal: &Refusal) -> AttentionItem {
+    let kind = get_kind_name(refusal.document.get_kind());
     let (number, name, cause) = (&refusal.document.number, trustline.get_peer_label(), &refusal.rejection);
     let message = format!("The queued {kind} {number} for {name} was not saved: {cause}.");
     let item = AttentionItem::new(AttentionKind::RefusedDocument, trustline, refusal.document.get_amount(), message);

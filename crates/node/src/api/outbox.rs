@@ -3,6 +3,7 @@
 use axum::extract::State;
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
+use sinbrook_books::report::attention::ForcedWithdrawal;
 use sinbrook_books::report::settings::SettingChanges;
 use sinbrook_books::report::{Direction, PeerReference};
 use sinbrook_protocol::ledger::{
@@ -145,7 +146,8 @@ struct KindFilter {
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 struct WithdrawQuery {
-    /// Also withdraws a document that an absent peer may have. If it has, the document still becomes saved.
+    /// Also withdraws a document that an absent peer may have. If it has, the document still becomes saved, and
+    /// is an attention item.
     #[serde(default)]
     force: bool,
 }
@@ -194,15 +196,31 @@ async fn withdraw_document(
     Query(query): Query<WithdrawQuery>,
 ) -> Result<StatusCode, ApiError> {
     let data_directory = state.data_directory.clone();
-    let withdraw =
-        move |node: &mut Node| match node.withdraw_document(state.links.find_link(node, id)?, position, query.force) {
-            Ok(()) => Ok(()),
+    let withdraw = move |node: &mut Node| {
+        let link = state.links.find_link(node, id)?;
+        let pending = node.list_outbox(link).find(|pending| pending.position == position && !pending.can_withdraw);
+        let withdrawal = pending.map(|PendingView { document, .. }| ForcedWithdrawal {
+            trustline_id: id,
+            kind: document.get_kind(),
+            number: document.number.clone(),
+            amount: document.get_amount().filter(|_| document.get_kind() != DocumentKind::Hold),
+        });
+        match node.withdraw_document(link, position, query.force) {
+            Ok(()) => Ok(withdrawal),
             Err(error @ WithdrawError::NotQueued) => Err(ApiError::not_found(error)),
             Err(error) => Err(ApiError::new(StatusCode::CONFLICT, "already_sent", error)),
-        };
-    state.engine.update(withdraw).await?;
+        }
+    };
+    let withdrawal = state.engine.update(withdraw).await?;
     let task = tokio::task::spawn_blocking(move || save_withdrawal(&data_directory, id, position));
     task.await.map_err(ApiError::internal)?.map_err(ApiError::internal)?;
+    if let Some(withdrawal) = withdrawal {
+        let add_withdrawal = move |contacts: &mut Contacts| {
+            contacts.add_forced_withdrawal(withdrawal);
+            Ok::<_, ApiError>(())
+        };
+        state.contacts.update(add_withdrawal).await?;
+    }
     Ok(StatusCode::NO_CONTENT)
 }
 

@@ -29,6 +29,7 @@ impl Contacts {
             default_set_off,
             unconfirmed_restore: _,
             write_offs,
+            forced_withdrawals,
             peer_keys,
         } = backup;
         let mut conflicts = Vec::new();
@@ -62,6 +63,7 @@ impl Contacts {
         merge_maps(&mut self.superseded_invitations, superseded_invitations, Ord::max);
         self.default_set_off = self.default_set_off.intersect_terms(default_set_off);
         merge_maps(&mut self.write_offs, write_offs, |own, _| own);
+        forced_withdrawals.into_iter().for_each(|withdrawal| self.add_forced_withdrawal(withdrawal));
         conflicts
     }
 }

@@ -15,6 +15,7 @@ use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
 use sinbrook_books::import::{ConfirmedLayouts, ExportedTimes};
+use sinbrook_books::report::attention::ForcedWithdrawal;
 use sinbrook_books::report::closings::Closings;
 use sinbrook_books::table::is_equal_ignoring_case;
 use sinbrook_protocol::ledger::SetOffTerms;
@@ -31,6 +32,8 @@ use crate::files::{attach_path, write_private_file};
 
 /// The name of the file in a data directory. It is absent until there is something to keep.
 pub const CONTACTS_FILE_NAME: &str = "contacts.json";
+/// The attention list looks up each of them in the ledger.
+const MAX_FORCED_WITHDRAWALS: usize = 1000;
 
 const MAX_LABEL_BYTES: usize = 200;
 
@@ -78,6 +81,9 @@ pub struct Contacts {
     /// The trustlines whose peer is gone for good.
     #[serde(default)]
     pub write_offs: BTreeMap<TrustlineId, WriteOff>,
+    /// The latest documents that were withdrawn by force, oldest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub forced_withdrawals: Vec<ForcedWithdrawal>,
     /// The keys of peers that this firm has approved or blocked.
     #[serde(default)]
     pub peer_keys: BTreeMap<TrustlineId, PeerKeys>,
@@ -94,6 +100,14 @@ pub struct WriteOff {
 }
 
 impl Contacts {
+    /// Adds `withdrawal` unless it is known, and forgets the oldest beyond [`MAX_FORCED_WITHDRAWALS`].
+    pub(crate) fn add_forced_withdrawal(&mut self, withdrawal: ForcedWithdrawal) {
+        if !self.forced_withdrawals.contains(&withdrawal) {
+            self.forced_withdrawals.push(withdrawal);
+            self.forced_withdrawals.drain(..self.forced_withdrawals.len().saturating_sub(MAX_FORCED_WITHDRAWALS));
+        }
+    }
+
     /// Reads the contacts in `data_directory`.
     pub fn load(data_directory: &Path) -> Result<Self, ConfigError> {
         let path = data_directory.join(CONTACTS_FILE_NAME);

@@ -1,8 +1,11 @@
 // The page reports what the node has answered, and proposes no amount that may be wrong.
 
 import assert from "node:assert/strict";
+import { cpSync, renameSync, rmSync } from "node:fs";
+import { join } from "node:path";
 import { test } from "node:test";
-import { startPair, startWithInvoice } from "./firm.js";
+import { startPair, startWithInvoice, TODAY } from "./firm.js";
+import { waitUntil } from "./node.js";
 
 const HOLDS = "Payments under way, disputes and holds";
 
@@ -91,9 +94,34 @@ test("warns about a download with the figures of a firm that has not caught up",
   await mill.node.stop().then(() => mill.node.start());
   await mill.openSection("Reports");
   const card = mill.getCard("Export to your accounts");
-  await card.getByLabel("From", { exact: true }).fill("2026-01-01");
-  await card.getByLabel("To", { exact: true }).fill("2026-01-31");
+  await card.getByLabel("From", { exact: true }).fill(TODAY);
+  await card.getByLabel("To", { exact: true }).fill("2999-12-31");
+  await card.getByLabel("Include today's notices").check();
   await card.getByLabel("Include firms whose figures").check();
   await mill.downloadFile("Download", card);
   await mill.waitForText(".toast:has(.warning)", "last known figures of 1 firm");
+});
+
+test("lists a withdrawn invoice that the other firm had saved", async () => {
+  const { mill, bakery, id } = await startPair();
+  const [dataDirectory, copyDirectory] = ["node", "copy"].map((name) => join(mill.node.directory, name));
+  await bakery.node.stop();
+  await mill.node.issueDocument(id, "invoice", "Q-1", { amount: "100" });
+  await mill.node.stop();
+  // With this copy, the mill has missed the answer, as it does if the bakery pauses after receiving the invoice.
+  cpSync(dataDirectory, copyDirectory, { recursive: true });
+  await Promise.all([mill.node.start(), bakery.node.start()]);
+  await waitUntil("Q-1 is saved", async () => (await bakery.node.getTrustline(id)).balance === "-100.00");
+  await Promise.all([mill.node.stop(), bakery.node.stop()]);
+  rmSync(dataDirectory, { recursive: true });
+  renameSync(copyDirectory, dataDirectory);
+  await mill.node.start();
+
+  await mill.openSection("Documents");
+  await mill.clickButton("Withdraw");
+  await mill.submitDialog({}, "Withdraw anyway");
+  await mill.getCard("Queued documents").waitFor({ state: "hidden" });
+  await bakery.node.start();
+  await mill.openSection("Home");
+  await mill.getRow("Needs attention", /invoice Q-1.*withdrew.*saved/).waitFor();
 });

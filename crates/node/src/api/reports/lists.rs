@@ -181,12 +181,13 @@ pub async fn read_attention(
 ) -> Result<Page<AttentionItem>, ApiError> {
     let (own_key, statuses) = (state.identity.get_public_key(), read_link_statuses(state).await);
     let (contacts, duplicate_detected_at) = (state.contacts.get(), *state.endpoint.duplicate_detected_at.borrow());
-    let node = NodeStatus {
-        now: read_wall_clock(),
-        is_restored: contacts.unconfirmed_restore.is_some(),
-        duplicate_detected_at,
-    };
     let query = move |ledger: &Reader| {
+        let node = NodeStatus {
+            now: read_wall_clock(),
+            is_restored: contacts.unconfirmed_restore.is_some(),
+            duplicate_detected_at,
+            withdrawals: &contacts.forced_withdrawals,
+        };
         let mut trustlines = Trustline::from_records(own_key, ledger.read_trustlines()?);
         Trustline::set_account_codes(&mut trustlines, &contacts.account_codes);
         Ok(attention::list_attention(ledger, &trustlines, &statuses, node, &filter, cursor, limit)?)

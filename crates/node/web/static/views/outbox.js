@@ -48,7 +48,7 @@ function createWithdrawButton(document) {
       force: !document.can_withdraw,
     });
     if (document.can_withdraw) return showToast("withdrawn", describeDocument(document));
-    const warning = "has left the queue, but may still be saved. Check the trustline once the other firm is online.";
+    const warning = "has left the queue, but may still be saved. In that case it is listed under “Needs attention”.";
     showToast("warning", `${describeDocument(document)} ${warning}`);
   };
   if (document.can_withdraw) return createActionButton("Withdraw", withdraw);
