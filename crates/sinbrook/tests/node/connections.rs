@@ -156,11 +156,11 @@ fn delayed_handshake_of_an_earlier_run_is_no_duplicate() {
     let mut buffer = [0; 4096];
     let byte_count = client.read(&mut buffer).unwrap();
     std::io::Write::write_all(&mut server, &buffer[..byte_count]).unwrap();
-    // The dialer starts the next address only after it has sent its request, or if the proxy was too slow.
+    // The end of the TLS handshake has under 240 bytes, and the request over 120.
     let mut delayed_bytes = Vec::new();
     wait_until("the admission request is sent", || {
         client.set_nonblocking(true).unwrap();
-        client.read_to_end(&mut delayed_bytes).is_ok() || delayed_bytes.len() > 350
+        client.read_to_end(&mut delayed_bytes).is_ok() || delayed_bytes.len() > 280
     });
     bakery.stop(Signal::KILL);
     bakery.start();

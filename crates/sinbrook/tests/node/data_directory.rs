@@ -208,16 +208,19 @@ fn key_replacement_and_clearing_changes_keep_each_other() {
     for round in 0..12 {
         node.run_json(&["clearing", "on"]);
         let request = json!({"replaced_key": read_signing_key(&node)});
-        let change = json!({"enabled": false, "hours": {"start": "08:00", "end": format!("17:{round:02}")}});
-        let (new_key, clearing) = std::thread::scope(|scope| {
+        let set_hours = |minute: usize| {
+            let change =
+                json!({"enabled": false, "hours": {"start": "08:00", "end": format!("17:{:02}", minute % 60)}});
+            node.client.put::<Value>("/v1/clearing", &change).is_ok()
+        };
+        assert!(set_hours(round));
+        let new_key = std::thread::scope(|scope| {
             let replacement = scope.spawn(|| node.client.post::<Value>("/v1/key/replace", &request).unwrap());
-            let clearing =
-                (0..round % 4 + 1).map(|_| node.client.put::<Value>("/v1/clearing", &change)).find(Result::is_ok);
-            (replacement.join().unwrap(), clearing)
+            (0..).take_while(|&minute| set_hours(minute) && !replacement.is_finished()).count();
+            replacement.join().unwrap()
         });
         node.reload_files();
-        assert_eq!(new_key["api_token"], node.config.api_token);
-        assert!(clearing.is_none() || !node.config.clearing);
+        assert_eq!((&new_key["api_token"], node.config.clearing), (&json!(node.config.api_token), false));
         wait_until("the node has restarted", || node.client.get::<Value>("/v1/key", &[]).is_ok());
     }
 }
@@ -264,6 +267,10 @@ fn repeated_switch_is_synced_after_a_failed_sync() {
     let mut node = TestNode::create("Mill");
     let faults = DiskFaults::install(&mut node);
     node.start();
+    // From now on the value is changed in place: one write and one sync.
+    for switch in ["off", "on"] {
+        node.run_json(&["clearing", switch]);
+    }
     for index in [1, 0] {
         let (is_saved, is_hit) =
             faults.inject_fault("full", index, "config.toml", || is_successful(&node, &["clearing", "off"]));

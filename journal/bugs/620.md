@@ -1,0 +1,19 @@
+# A neighbour or stranger can use up calls, sessions and disk
+
+**Status:** Partly fixed.
+
+**Found by:** The journal (by models).
+
+**Symptom:** By reading: a neighbour takes all 256 calls, a stranger fills a relay, or a neighbour grows the log without moving
+money.
+
+**Cause:** The calls of all relays shared one limit. A relay could not tell strangers from peers. Entries have no quota.
+
+**Fix:** Each relay has its own call queues. A partner marks a callback for an unknown caller in the call's id, and a relay admits
+1,000 of those in 10 s; a partner of an earlier release marks none. The growth of the log is open, and no code was tried: invoices
+and credit notes of 0.01 would evade a quota on other entries, and a quota on all entries limits honest bursts. `block` stops it.
+
+**Test:** `unknown_callers_take_at_most_a_third_of_the_sessions`; `neighbour_cannot_grow_the_log_without_moving_money`, expected
+to fail. No test has a neighbour that floods calls.
+
+**Cost:** Strangers can still delay other first acceptances through a relay.
