@@ -14,5 +14,6 @@ column counts several transactions, or if it has no payer and a batch label. cam
 is not split, which would be a new format.
 
 **Test:** `keeps_a_batch_open_whose_payers_are_not_all_known`; the file case `csv-batch`.
+Each named test fails on the commit before the fix.
 
 **Cost:** Each such batch needs a decision. One named payer may still list its invoices with their amounts.

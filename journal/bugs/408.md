@@ -16,6 +16,7 @@ with the last digits that unknown payers name.
 
 **Test:** `finds_a_payer_whose_name_the_bank_has_respelled`, `keeps_a_credit_open_if_its_sign_and_its_type_disagree`,
 `holds_an_invoice_that_an_unknown_payer_names_without_its_prefix`; the file cases `transliterated-payer` and `inverted-signs`.
+Each named test fails on the commit before the fix.
 
 **Cost:** A statement with digits from an unknown payer scans the open invoices once. A negative credit in a file with positive
 ones is listed as a return, and holds nothing.

@@ -16,5 +16,6 @@ invoice, and a text that names an invoice which the node lacks proves no instalm
 
 **Test:** `books_no_row_that_may_have_moved_no_money`, `takes_no_other_number_for_that_of_an_invoice`; the file cases `memo-row`
 and `customer-number`.
+Each named test fails on the commit before the fix.
 
 **Cost:** Each authorization row needs a decision.

@@ -12,5 +12,6 @@
 nicht gebucht` is a real heading. The opposite mistake is fixed too: a heading with a date, or above another title, now counts.
 
 **Test:** `tells_a_heading_of_pending_rows_from_a_disclaimer`; the file case `pending-disclaimer`.
+Each named test fails on the commit before the fix.
 
 **Cost:** None known.

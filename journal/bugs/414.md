@@ -13,5 +13,6 @@ the booked amount.
 it, or if `InstdAmt` equals the booked amount. A camt detail that exceeds its entry by more than a charge can explain is open.
 
 **Test:** `adds_no_charge_to_an_amount_that_includes_it`; the reproduction `fee_added_to_gross`.
+Each named test fails on the commit before the fix.
 
 **Cost:** None known. Without such evidence, `Amount` is still net of `Fee`.

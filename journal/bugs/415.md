@@ -13,5 +13,6 @@ be booked as a payment.
 open credit. Negative rows prove signs only if they outnumber such rows.
 
 **Test:** `books_no_debit_because_another_row_is_negative`; the reproduction `debit_booked_after_negative_row`.
+Each named test fails on the commit before the fix.
 
 **Cost:** A positive row of the type `Debit` in a signed file needs a decision if it concerns a peer.

@@ -12,5 +12,6 @@
 cells. The invoice is then `unclear`. Only consecutive equal splits without numbers still add up.
 
 **Test:** `stops_a_sage_transaction_that_is_listed_twice`; the reproduction `sage_repeated_transaction`.
+Each named test fails on the commit before the fix.
 
 **Cost:** One hash for each row. An invoice with two identical lines needs a decision.

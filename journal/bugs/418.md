@@ -12,5 +12,6 @@
 rate of their net amount. A name such as `VAT Amount`, or `--columns tax=`, settles it.
 
 **Test:** `adds_no_tax_rate_as_an_amount`; the reproduction `tax_rate_added_as_amount`.
+Each named test fails on the commit before the fix.
 
 **Cost:** A file of small invoices with mixed rates may need the option. One row such as `200;20` is still read as 10%.

@@ -12,5 +12,6 @@
 none is its row's unpaid total, and its name may be a due date's or its value is constant.
 
 **Test:** `takes_no_count_of_days_for_an_amount`; the reproduction `due_days_read_as_amount`.
+Each named test fails on the commit before the fix.
 
 **Cost:** A file in which every invoice is partly paid, with small whole amounts under `Due`, needs `--columns open_amount=Due`.

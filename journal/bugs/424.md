@@ -14,5 +14,6 @@ Such a file now stops.
 
 **Test:** `reads_concatenated_files_with_byte_order_marks`, `refuses_concatenated_files_whose_columns_differ`; the reproduction
 `concatenated_byte_order_mark`.
+Each named test fails on the commit before the fix.
 
 **Cost:** None known.

@@ -12,5 +12,6 @@ mistake.
 **Fix:** They ask for the column.
 
 **Test:** `confirms_only_the_columns_that_needed_it`; the reproduction `confirmation_covers_other_column`.
+Each named test fails on the commit before the fix.
 
 **Cost:** None known.

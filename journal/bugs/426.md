@@ -12,6 +12,7 @@
 document above it is `unclear`.
 
 **Test:** `stops_an_invoice_whose_further_lines_have_no_number`; the reproduction `continuation_lines_dropped`.
+Each named test fails on the commit before the fix.
 
 **Cost:** An unlabelled total of only some rows stops the last invoice above it. A bare second line that equals the first is still
 taken for its subtotal.

@@ -12,5 +12,6 @@
 only whole values up to 2 that are under 5% of their totals, as `1.00` or a status code is.
 
 **Test:** `takes_no_flag_for_an_amount`; the reproduction `paid_flag_read_as_amount`.
+Each named test fails on the commit before the fix.
 
 **Cost:** None known.

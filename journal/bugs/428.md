@@ -13,5 +13,6 @@ column then needs confirmation. Changing only the preference was rejected: a fir
 invoices again under their other numbers without a question.
 
 **Test:** `takes_no_row_counter_for_the_number`; the reproduction `row_counter_as_number`.
+Each named test fails on the commit before the fix.
 
 **Cost:** One confirmation for such a header.

@@ -13,6 +13,7 @@ which all rows above it have.
 
 **Test:** `refuses_a_file_that_ends_inside_a_row`, `refuses_a_statement_that_ends_inside_a_row`; the reproduction
 `truncated_last_row`.
+Each named test fails on the commit before the fix.
 
 **Cost:** A typed file with such a last row needs a line break. A cut inside a last cell of text, or of amounts without a fixed
 format, cannot be seen.
