@@ -13,7 +13,6 @@ withdrawn.
 **Fix:** The page warns that the document may still be saved. The node keeps forced withdrawals in `contacts.json`, and lists
 one whose document is in the log as the attention item `withdrawn_document_saved`.
 
-**Test:** In `crates/node/web/tests`, `receipts.test.js`: "warns that a document may still be saved after a forced
-withdrawal", "lists a withdrawn invoice that the other firm had saved". The browser tests failed with the binary of 0.3.0.
+**Test:** In `crates/node/web/tests`, `receipts.test.js`: "lists a withdrawn invoice that the other firm had saved". The browser tests failed with the binary of 0.3.0.
 
 **Cost:** The item also appears if the same document is issued again on purpose, and stays for 30 days.

@@ -69,17 +69,6 @@ test("reports no payment after the answer that it is the same money", async () =
   assert.match(await mill.page.locator(".toast").innerText(), /end of announcement T-1.*no further payment/s);
 });
 
-test("warns that a document may still be saved after a forced withdrawal", async () => {
-  const { mill, bakery, id } = await startPair();
-  await bakery.node.stop();
-  await mill.node.issueDocument(id, "invoice", "Q-1", { amount: "100" });
-  await mill.node.stop().then(() => mill.node.start());
-  await mill.openSection("Documents");
-  await mill.clickButton("Withdraw");
-  await mill.submitDialog({}, "Withdraw anyway");
-  assert.match(await mill.page.locator(".toast").innerText(), /^Warning.*Invoice Q-1.*may still be saved/s);
-});
-
 test("says that a write-off leaves bilateral set-offs", async () => {
   const { mill, bakery } = await startWithInvoice();
   await bakery.node.stop();
@@ -120,6 +109,7 @@ test("lists a withdrawn invoice that the other firm had saved", async () => {
   await mill.openSection("Documents");
   await mill.clickButton("Withdraw");
   await mill.submitDialog({}, "Withdraw anyway");
+  assert.match(await mill.page.locator(".toast").innerText(), /^Warning.*Invoice Q-1.*may still be saved/s);
   await mill.getCard("Queued documents").waitFor({ state: "hidden" });
   await bakery.node.start();
   await mill.openSection("Home");
