@@ -227,13 +227,19 @@ fn create_six_hosts(invoices: &str) -> Fixture {
     fixture
 }
 
+/// Asserts that all `runs` fail, with no finding except that host 5 is unchecked. Returns the report.
+fn assert_only_the_lost_host_fails(fixture: &Fixture, runs: Vec<Child>) -> Report {
+    runs.into_iter().for_each(|run| assert_eq!(run.wait_with_output().unwrap().status.code(), Some(1)));
+    let report = fixture.read_report();
+    assert_eq!(report.errors, ["host 5: lost, so its ledgers and its clients' answers are not checked"]);
+    assert!(Report { errors: Vec::new(), ..report.clone() }.is_success());
+    report
+}
+
 #[test]
 fn the_other_hosts_finish_without_one_that_never_starts() {
     let fixture = create_six_hosts(",7,d,e,3\n,8,e,d,7\n");
-    spawn_hosts(&fixture, &[0, 1, 2, 3, 4])
-        .into_iter()
-        .for_each(|run| assert_success(&run.wait_with_output().unwrap()));
-    let report = fixture.read_report();
+    let report = assert_only_the_lost_host_fails(&fixture, spawn_hosts(&fixture, &[0, 1, 2, 3, 4]));
     assert_eq!((report.hosts.lost_indexes, report.score.cancelled), (vec![5], Amount(28_000)));
 }
 
@@ -245,8 +251,7 @@ fn a_host_that_is_lost_during_clearing_is_checked_from_the_logs_of_its_peers() {
     read_until(&mut lost_run.stderr, "clearing starts");
     lost_run.kill().unwrap();
     lost_run.wait().unwrap();
-    runs.into_iter().for_each(|run| assert_success(&run.wait_with_output().unwrap()));
-    let report = fixture.read_report();
+    let report = assert_only_the_lost_host_fails(&fixture, runs);
     assert_eq!((report.hosts.lost_indexes, report.invoices.unsaved_count), (vec![5], 1));
     assert_eq!((report.score.debt_before, report.score.cancelled), (Amount(36_200), Amount(28_000)));
 }

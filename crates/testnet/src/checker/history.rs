@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use sinbrook_protocol::ledger::Head;
 use sinbrook_protocol::{Amount, Time};
 
 use super::{LiftEdge, LiftKey, LogSummary, Promise, Violation};
@@ -62,6 +63,11 @@ pub fn check_history(summaries: &[LogSummary], faults: &FaultHistory) -> History
     report
 }
 
+/// Returns whether `head` is beyond the confirmed log of `end`, and not in its tail.
+fn lacks_head(end: &LogSummary, head: Head) -> bool {
+    head.entry_count > end.head.entry_count && !end.tail_heads.contains(&head)
+}
+
 struct Edge<'a> {
     creditor: u32,
     debtor: u32,
@@ -101,6 +107,9 @@ impl HistoryReport {
             self.total_debt += summary.balance.max(Amount::ZERO);
             match ends.get(&(*peer, *firm)) {
                 None => self.add_violation(Promise::P1, format!("firm {peer} has no log with firm {firm}")),
+                Some(other) if summary.saved_head.is_some_and(|saved_head| lacks_head(other, saved_head)) => {
+                    self.add_violation(Promise::P1, format!("firm {peer} lacks a document that firm {firm} has saved"));
+                }
                 Some(other) if summary.earlier_heads.contains(&other.head) || other.earlier_heads.contains(head) => {}
                 Some(other) if firm < peer && (other.head != *head || other.balance != -summary.balance) => {
                     let message = format!("the logs of firms {firm} and {peer} differ: {head:?} and {:?}", other.head);

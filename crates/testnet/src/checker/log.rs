@@ -99,6 +99,10 @@ pub struct LogSummary {
     pub head: Head,
     /// The earlier heads that the other end may still have, because the trustline is not at rest.
     pub earlier_heads: Vec<Head>,
+    /// The head at the last document that this end has answered as saved, if the other end may not have confirmed it.
+    pub saved_head: Option<Head>,
+    /// The heads of the entries after `head`, which this end has stored but not confirmed.
+    pub tail_heads: Vec<Head>,
     /// What `peer` owes `firm`.
     pub balance: Amount,
     /// The part of `balance` that a lift may cancel.
@@ -117,8 +121,12 @@ impl LogEnd<'_> {
     /// The follower has stored each document that the sequencer answered as saved. The sequencer shows a document of
     /// the follower only after the acknowledgement, which a partition can delay.
     pub fn count_shared_entries<'a>(&self, entries: impl Iterator<Item = &'a Entry>) -> usize {
-        let records =
-            self.records.iter().filter(|record| self.side == Side::Sequencer && record.answer == Answer::Saved);
+        if self.side == Side::Sequencer { self.count_saved_entries(entries) } else { 0 }
+    }
+
+    /// Returns the number of `entries` up to the last document that this end has answered as saved.
+    pub fn count_saved_entries<'a>(&self, entries: impl Iterator<Item = &'a Entry>) -> usize {
+        let records = self.records.iter().filter(|record| record.answer == Answer::Saved);
         let saved_keys: BTreeSet<_> = records.map(|record| record.get_key(self.side)).collect();
         let is_saved = |entry: &Entry| match &entry.operation {
             Operation::Document(document) => saved_keys.contains(&document.get_key(entry.get_author())),
@@ -208,6 +216,8 @@ impl<'a> Replay<'a> {
             peer: end.peer,
             head: Head::from_trustline(end.trustline),
             earlier_heads: Vec::new(),
+            saved_head: None,
+            tail_heads: Vec::new(),
             balance: Amount::ZERO,
             clearable_amount: Amount::ZERO,
             invoice_count: 0,

@@ -248,6 +248,19 @@ mod tests {
     }
 
     #[test]
+    fn a_document_that_the_follower_has_saved_must_be_in_the_tail_of_a_disconnected_sequencer() {
+        let mut summaries = simulate_clearing(Shape::BareRings, 6);
+        let follower = &mut summaries[0];
+        let (firms, confirmed_head) = ((follower.peer, follower.firm), follower.head);
+        follower.head.entry_count += 1;
+        (follower.earlier_heads, follower.saved_head) = (vec![confirmed_head], Some(follower.head));
+        for (tail_heads, expected_count) in [(vec![summaries[0].head], 0), (Vec::new(), 1)] {
+            summaries.iter_mut().find(|end| (end.firm, end.peer) == firms).unwrap().tail_heads = tail_heads;
+            assert_eq!(check_history(&summaries, &FaultHistory::default()).violations.len(), expected_count);
+        }
+    }
+
+    #[test]
     fn an_unclosed_path_may_stay_open_only_if_it_ends_beside_a_lost_firm() {
         let mut summaries = simulate_clearing(Shape::BareRings, 8);
         let LiftEdge { lift, .. } = *find_committed_edge(&mut summaries, 0);

@@ -110,12 +110,15 @@ impl LogDigest {
     pub fn add_shard(mut self, shard: Shard, plan: &CheckPlan, faults: &FirmFaults) -> Self {
         let lifts = index_lifts(&shard.lift_parts);
         self.cutoff_balances.complete_lifts(&shard.lift_parts, &lifts, plan.get_cutoff());
-        Self {
+        let late_reservations = faults.outages.check_resolution(&shard.lift_parts, faults.history.healed_at);
+        let mut digest = Self {
             lifted_amounts: sum_lifts_by_step(&lifts, plan.get_cutoff(), plan.get_clock_start()),
             longest_unfaulted_reservation: measure_unfaulted_reservations(&shard.lift_parts, &faults.faulted_firms),
             shards: shard.check_history(&faults.history, &faults.lost),
             ..self
-        }
+        };
+        digest.shards.history.violations.extend(late_reservations);
+        digest
     }
 
     fn merge(mut self, other: Self) -> Self {
@@ -192,7 +195,8 @@ impl RunDigest {
         report.hosts.interrupted_lift_count = logs.shards.interrupted_lift_count;
         for (&host, error) in share.hosts.lost_hosts.borrow().iter() {
             report.hosts.lost_indexes.push(host);
-            report.errors.extend(error.iter().map(|error| format!("host {host}: {error}")));
+            let error = error.as_deref().unwrap_or("lost, so its ledgers and its clients' answers are not checked");
+            report.errors.push(format!("host {host}: {error}"));
         }
         // The two ends of a partitioned trustline may show different totals.
         report.errors.extend(logs.compare_polls_with_logs().filter(|_| plan.partitioned_trustlines.is_empty()));

@@ -17,6 +17,9 @@ use crate::checker::{Answer, ClientRecord, LogEnd, LogSummary, LostFirms, summar
 use crate::network::{Network, Node, run_blocking};
 use crate::report::InvoiceOutcome;
 
+/// Exceeds the number of entries that a sequencer sends without an acknowledgement.
+const MAX_TAIL_LENGTH: u64 = 1 << 16;
+
 /// One ledger, and what is expected of each log in it.
 struct Ledger {
     firm: usize,
@@ -153,8 +156,16 @@ impl Ledger {
             let earlier_heads =
                 earlier_heads.skip(end.count_shared_entries(entries.iter().map(|stored| &stored.entry)));
             let earlier_heads = earlier_heads.filter(|(_, next)| next.entry.booked_at > *settled_until);
-            summaries
-                .push(LogSummary { earlier_heads: earlier_heads.map(|(head, _)| head).collect(), ..summarize(end) });
+            let saved_entries = &entries[..end.count_saved_entries(entries.iter().map(|stored| &stored.entry))];
+            let first_unconfirmed = entries.len() as u64 + 1;
+            let tail_range =
+                links.get(&trustline).map(|(link, _)| (*link, first_unconfirmed..=first_unconfirmed + MAX_TAIL_LENGTH));
+            summaries.push(LogSummary {
+                earlier_heads: earlier_heads.map(|(head, _)| head).collect(),
+                saved_head: saved_entries.last().filter(|_| side == Side::Follower).map(|stored| stored.get_head()),
+                tail_heads: reader.read_entry_ranges(tail_range)?.iter().map(|stored| stored.get_head()).collect(),
+                ..summarize(end)
+            });
             if *is_peer_lost {
                 // The records of the lost end's clients are lost too, and this end shows every other violation.
                 let lost_end = LogEnd { firm: end.peer, peer: end.firm, side: side.get_opposite(), ..end };

@@ -7,6 +7,7 @@ use sinbrook_protocol::Time;
 
 use super::Run;
 use super::faults::get_period;
+use super::resolution::Outages;
 use crate::checker::{FaultHistory, LostFirms, MAX_HARMLESS_OUTAGE};
 use crate::report::{InvoiceOutcome, InvoiceResult};
 
@@ -37,6 +38,7 @@ pub struct FirmFaults {
     /// The firms that had a fault or are lost.
     pub faulted_firms: BTreeSet<usize>,
     pub lost: LostFirms,
+    pub outages: Outages,
 }
 
 impl CheckPlan {
@@ -102,8 +104,16 @@ impl Run<'_> {
         let pairs = pairs.enumerate().filter(|(index, pair)| {
             plan.partitioned_trustlines.contains(index) || pair.iter().any(|firm| firms.contains(firm))
         });
-        let (trustlines, history) = (pairs.map(|(_, pair)| pair).collect(), summarize_outages(&outages));
+        let (trustlines, history): (BTreeSet<_>, _) =
+            (pairs.map(|(_, pair)| pair).collect(), summarize_outages(&outages));
+        // A disconnected trustline's outage has no known start.
+        let disconnections = trustlines.iter().flatten().map(|&firm| (firm as usize, [Time::default(), plan.end]));
         FirmFaults {
+            outages: Outages::new(
+                outages.iter().copied().chain(disconnections),
+                workload.trustlines.iter().map(|trustline| trustline.firms),
+                plan.healed_at,
+            ),
             history: FaultHistory { healed_at: history.healed_at.max(plan.healed_at), ..history },
             faulted_firms: outages.iter().map(|&(firm, _)| firm).chain(lost_firms.clone()).collect(),
             lost: LostFirms::new(firms, trustlines),
