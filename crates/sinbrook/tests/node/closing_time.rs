@@ -15,7 +15,9 @@ use sinbrook_node::client::Client;
 use sinbrook_protocol::Amount;
 use sinbrook_testnet::workload::Workload;
 
-use crate::support::wait_until;
+use crate::invitations::launch_without_listener;
+use crate::proxy::Proxy;
+use crate::support::{TestNode, open_trustline, wait_for_agreement, wait_until, wait_with_timeout};
 use crate::testnet::{Fixture, assert_success};
 
 /// The signal for each of six consecutive firms.
@@ -134,4 +136,49 @@ fn closing_time_in_the_middle_of_clearing_changes_no_net_position() {
     assert!(firms.iter().all(|firm| firm.client.list_all::<Value>("/v1/splits", &[]).unwrap().is_empty()));
     drop(fixture);
     children.into_iter().for_each(|mut child| _ = child.wait());
+}
+
+/// A proxy passes the frames of firm 4 only between two polls, so no schedule lets the lift end before the signals.
+#[test]
+fn closing_time_with_a_lift_that_is_held_open_changes_no_net_position() {
+    let mut gated_node = TestNode::create("4");
+    let proxy = Proxy::launch_node(&mut gated_node);
+    let ([first, second, third], [upstream, downstream]) =
+        (["0", "1", "2"].map(TestNode::launch), ["3", "5"].map(launch_without_listener));
+    let mut nodes = [first, second, third, upstream, gated_node, downstream];
+    nodes[4].run_json(&["clearing", "off"]);
+    let trustlines = [0, 1, 2, 3, 4, 5].map(|index| {
+        let (creditor, debtor) = (&nodes[index], &nodes[(index + 1) % 6]);
+        let is_listening = creditor.config.listen_address.is_some();
+        let trustline = if is_listening { open_trustline(creditor, debtor) } else { open_trustline(debtor, creditor) };
+        creditor.post_invoice(trustline, "1", "100.00").unwrap();
+        wait_for_agreement(creditor, debtor, trustline);
+        trustline
+    });
+    let is_reserved = |node: &TestNode| node.get_trustline(trustlines[4]).unwrap().reserved > Amount::ZERO;
+    proxy.lock_state().chunk_limit = Some(0);
+    nodes[4].run_json(&["clearing", "on"]);
+    wait_until("both ends have the reservation", || {
+        let chunk_count = proxy.lock_state().chunk_count;
+        let is_held = nodes[4..].iter().all(is_reserved);
+        if !is_held {
+            proxy.lock_state().chunk_limit = Some(chunk_count);
+        }
+        is_held
+    });
+
+    nodes[2].send_signal(Signal::STOP);
+    nodes[4].stop(Signal::KILL);
+    assert!(nodes[0].stop(Signal::TERM).success());
+    assert!(is_reserved(&nodes[5]), "no lift is interrupted");
+    proxy.lock_state().chunk_limit = None;
+    nodes[2].send_signal(Signal::CONT);
+    [0, 4].into_iter().for_each(|index| nodes[index].start());
+    let is_cleared = |status: Status| {
+        (status.totals.receivable, status.totals.payable, status.reservation_count) == (Amount::ZERO, Amount::ZERO, 0)
+    };
+    wait_with_timeout("the loop is cancelled", Duration::from_secs(600), || {
+        nodes.iter().map(TestNode::get_status).all(is_cleared)
+    });
+    assert!(nodes.iter().all(|node| node.client.list_all::<Value>("/v1/splits", &[]).unwrap().is_empty()));
 }

@@ -30,6 +30,7 @@ mod receipts;
 mod recovery;
 mod relays;
 mod restores;
+mod rollbacks;
 mod suite;
 mod support;
 mod testnet;

@@ -21,6 +21,10 @@ pub struct ProxyState {
     pub bytes_per_second: Option<u32>,
     /// New connections are closed at once.
     pub is_refusing: bool,
+    /// The number of chunks that were read, in both directions of all connections.
+    pub chunk_count: usize,
+    /// The chunks from this index on wait until it is raised.
+    pub chunk_limit: Option<usize>,
 }
 
 #[derive(Clone, Default)]
@@ -63,10 +67,22 @@ impl Proxy {
         }
     }
 
+    fn wait_for_chunk_limit(&self) {
+        let chunk_index = {
+            let mut state = self.lock_state();
+            state.chunk_count += 1;
+            state.chunk_count - 1
+        };
+        while self.lock_state().chunk_limit.is_some_and(|limit| chunk_index >= limit) {
+            thread::sleep(Duration::from_millis(1));
+        }
+    }
+
     fn forward_bytes(&self, index: usize, mut source: TcpStream, mut sink: TcpStream) {
         let (mut buffer, mut total_bytes) = ([0; 256], 0);
         loop {
             let byte_count = source.read(&mut buffer).unwrap_or(0);
+            self.wait_for_chunk_limit();
             let state = *self.lock_state();
             total_bytes += byte_count;
             if index < state.stalled_count || state.max_bytes.is_some_and(|max_bytes| total_bytes > max_bytes) {

@@ -99,20 +99,32 @@ fn lying_initiator_or_intermediary_takes_nothing_from_a_reachable_firm_with_hone
     get_seeds().into_par_iter().for_each(run_attacker);
 }
 
+/// Returns the shortfalls if node 3 has a `pause` while the initiator cancels one way and reveals the other way.
+fn equivocate_during_pause(pause: Duration) -> Vec<u16> {
+    let secret = learn_secret(Options::default());
+    let mut ring = Ring::start(HOP_COUNT, Options::default());
+    ring.drop_signals(0);
+    ring.run_until_reserved(HOP_COUNT - 1);
+    ring.simulation.switch_clearing(false);
+    ring.simulation.start_fault(FaultKind::Pause(ring.get_firm(3)), pause);
+    let now = ring.simulation.get_time();
+    send_signal(&mut ring, now, [0, 1], secret.get_lift_id(), Signal::Cancel);
+    send_signal(&mut ring, now, [0, HOP_COUNT - 1], secret.get_lift_id(), Signal::Reveal(secret));
+    ring.simulation.run_for(10 * SECOND);
+    list_shortfalls(&ring, 0)
+}
+
 /// This is the first limit in `docs/promises.md`. It shows that `list_shortfalls` can fail, and whom the limit affects.
 #[test]
 fn attacker_can_split_only_a_firm_that_pauses_for_two_seconds_at_that_moment() {
     for (pause, expected_positions) in [(Duration::from_millis(1800), vec![]), (3 * SECOND, vec![3])] {
-        let secret = learn_secret(Options::default());
-        let mut ring = Ring::start(HOP_COUNT, Options::default());
-        ring.drop_signals(0);
-        ring.run_until_reserved(HOP_COUNT - 1);
-        ring.simulation.switch_clearing(false);
-        ring.simulation.start_fault(FaultKind::Pause(ring.get_firm(3)), pause);
-        let now = ring.simulation.get_time();
-        send_signal(&mut ring, now, [0, 1], secret.get_lift_id(), Signal::Cancel);
-        send_signal(&mut ring, now, [0, HOP_COUNT - 1], secret.get_lift_id(), Signal::Reveal(secret));
-        ring.simulation.run_for(10 * SECOND);
-        assert_eq!(list_shortfalls(&ring, 0), expected_positions);
+        assert_eq!(equivocate_during_pause(pause), expected_positions);
     }
+}
+
+#[test]
+#[should_panic(expected = "bug 802")]
+fn lying_initiator_takes_nothing_from_a_firm_that_pauses_for_three_seconds() {
+    let positions = equivocate_during_pause(3 * SECOND);
+    assert!(positions.is_empty(), "bug 802: the nodes {positions:?} have lost the amount");
 }

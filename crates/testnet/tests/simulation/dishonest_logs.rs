@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use sinbrook_protocol::identity::{Authenticator, Secret};
 use sinbrook_protocol::ledger::{
-    DocumentBody, DocumentKey, DocumentRecord, Entry, EntryRules, Head, Operation, Origin, Outcome, Position, Queue,
-    Rejection, Reserve, Row, Settle, Side, SignedHead, Verdict,
+    Document, DocumentBody, DocumentKey, DocumentRecord, Entry, EntryRules, Head, Operation, Origin, Outcome, Position,
+    Queue, Rejection, Reserve, Row, Setting, Settle, Side, SignedHead, Verdict,
 };
 use sinbrook_protocol::node::{NodeOptions, TrustlineView};
 use sinbrook_protocol::storage::{Archive, StoredEntry, StoredState};
@@ -14,7 +14,7 @@ use sinbrook_protocol::{Amount, Identity, LinkId, Node, Signer, Time, TrustlineI
 use sinbrook_testnet::simulator::{CrashKind, Direction, FaultKind, Options, Simulation, build_invoice};
 
 use crate::invariants::REST_TIMEOUT;
-use crate::support::{DAY, DEBT, LIMIT, QUEUED, SAVED, SECOND, SimulationExt, add_loop, build_pair};
+use crate::support::{DAY, DEBT, LIMIT, QUEUED, SAVED, SECOND, SimulationExt, add_loop, build_pair, is_refusal};
 
 const SECRET: Secret = Secret([9; 32]);
 
@@ -280,6 +280,40 @@ fn sequencer_that_books_days_in_the_past_is_paid_by_no_lift() {
         assert_eq!((view.record.state.reservations.len(), view.violation.is_some()), (0, expected_debt == DEBT));
         assert_eq!(simulation.post_document(supplier, customer, build_invoice("later", Amount(1))), SAVED);
     }
+}
+
+#[test]
+#[should_panic(expected = "bug 804")]
+fn sequencer_cannot_save_a_document_that_it_has_refused() {
+    let mut attack = Attack::new(Side::Sequencer);
+    let entry = attack.collect_proposals().remove(0);
+    let Origin::Follower { nonce, .. } = entry.origin else { unreachable!() };
+    let rejection = Rejection::Invalid("refused".into());
+    attack.send_messages(vec![Message::Ledger(LedgerMessage::Reject { nonce, rejection })]);
+    attack.simulation.run_for(SECOND / 10);
+    assert!(attack.simulation.get_submissions(attack.victim).iter().any(|submission| is_refusal(&submission.reply)));
+    let head = attack.get_head();
+    attack.send_messages(vec![attack.build_batch(head, vec![entry])]);
+    assert_eq!(attack.get_head(), head, "bug 804: the refused invoice is in the log");
+}
+
+#[test]
+#[should_panic(expected = "bug 804")]
+fn sequencer_cannot_backdate_invoices_past_the_daily_approval_limit() {
+    let (mut attack, limit) = (Attack::new(Side::Sequencer), Amount(100));
+    let body = DocumentBody::Amend(vec![Setting::DailyApprovalLimit(Some(limit))]);
+    let amendment = Document { number: "limit".into(), body };
+    assert_eq!(attack.simulation.post_document(attack.victim, attack.attacker, amendment), SAVED);
+    let start = attack.simulation.get_time();
+    attack.simulation.run_for(10 * DAY);
+    let entries = (1..=10).map(|day_count| {
+        let invoice = Operation::Document(build_invoice(format!("day {day_count}"), limit));
+        Entry { booked_at: start + day_count * DAY, ..attack.build_entry(Origin::Sequencer, invoice) }
+    });
+    attack.send_messages(vec![attack.build_batch(attack.get_head(), entries.collect())]);
+    let state = &attack.simulation.get_view(attack.victim, attack.attacker).record.state;
+    let approved_amount = state.get_liftable_amount(Side::Follower) - DEBT;
+    assert!(approved_amount <= limit, "bug 804: {approved_amount} is approved on one day");
 }
 
 #[test]

@@ -106,3 +106,16 @@ fn credit_ends_no_delay_early_with_a_follower_of_ledger_version_3() {
     credit_invoices(&mut simulation, pair);
     assert!(has_open_claims(&simulation, pair), "bug 225: the invoices are set off after 47 of 48 hours");
 }
+
+#[test]
+#[should_panic(expected = "bug 806")]
+fn invoices_mature_after_two_clocks_that_were_ahead_are_corrected() {
+    let (mut simulation, pair) = build_delayed_pair(Side::Follower, 10_000);
+    step_clock(&mut simulation, pair[1], 10_000);
+    assert_eq!(simulation.post_document(pair[0], pair[1], build_invoice("ahead", Amount(1))), SAVED);
+    pair.into_iter().for_each(|firm| step_clock(&mut simulation, firm, -10_000));
+    post_opposite_invoices(&mut simulation, pair, "A");
+    simulation.run_for(5 * DAY);
+    let claims = sum_open_claims(&simulation, pair);
+    assert!(claims <= Amount(1), "bug 806: {claims} is not set off after five days with a delay of two");
+}

@@ -164,8 +164,13 @@ impl Host {
 
     pub(super) fn handle_disconnect(&mut self, link: LinkId, reason: DisconnectReason) {
         let slot = self.slots_by_link[link.get_index()];
-        if let DisconnectReason::Violation(violation) = reason {
-            self.neighbours[slot as usize].violation.get_or_insert(violation);
+        match reason {
+            // An honest sequencer can have sent the entry before it heard of the block.
+            DisconnectReason::BlockedKey(cause) if cause.contains("the sequencer's key is blocked") => {}
+            DisconnectReason::Violation(cause) | DisconnectReason::BlockedKey(cause) => {
+                self.neighbours[slot as usize].violation.get_or_insert(cause);
+            }
+            _ => {}
         }
         self.close_connection(slot, false);
     }

@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use rayon::prelude::*;
 use sinbrook_protocol::Amount;
 use sinbrook_testnet::checker::{HistoryReport, LogSummary, SplitFirm};
 use sinbrook_testnet::simulator::{Fault, FaultKind, Simulation};
 
-use super::Counts;
+use super::faults::Severity;
+use super::{Counts, NetworkSize, Scenario};
 
 /// Faults that end within this time of a lift's start never split it.
 const RECOVERY_PERIOD: Duration = Duration::from_hours(7 * 24);
@@ -15,6 +17,9 @@ const RECOVERY_PERIOD: Duration = Duration::from_hours(7 * 24);
 const MAX_BRIEF_FAULT: Duration = Duration::from_secs(30);
 /// A weekend is shorter than this.
 const MAX_REGULAR_ABSENCE: Duration = Duration::from_hours(3 * 24);
+
+/// This cause breaks P3. The campaign counts it, and the test below is expected to fail on it.
+const REACHABLE_END: &str = "BUG 801, the reachable end of a cut link";
 
 /// Returns whether `fault` keeps `firm` and `peer` from talking.
 pub fn is_separating(fault: &Fault, firm: u32, peer: u32) -> bool {
@@ -37,10 +42,17 @@ fn get_failed_firm(fault: &Fault) -> Option<u32> {
     }
 }
 
-/// Returns whether `fault` is one of `firm` itself or of its links, as opposed to one of a neighbour.
+/// Returns whether `fault` is one of `firm` itself, or cuts the link to one of `peers`.
 fn is_own_fault(fault: &Fault, firm: u32, peers: &[u32]) -> bool {
     get_failed_firm(fault)
         .map_or_else(|| peers.iter().any(|&peer| is_separating(fault, firm, peer)), |other| other == firm)
+}
+
+/// Returns whether the cut links of `faults` that overlap `fault` take over half of its `peers` from `firm`.
+fn is_cut_off(faults: &[&Fault], fault: &Fault, firm: u32, peers: &[u32]) -> bool {
+    let overlapping = faults.iter().filter(|other| other.start <= fault.get_end() && other.get_end() >= fault.start);
+    let is_cut = |&&peer: &&u32| overlapping.clone().any(|other| is_own_fault(other, firm, &[peer]));
+    2 * peers.iter().filter(is_cut).count() > peers.len()
 }
 
 /// Returns the number of failed nodes or links that `fault` stands for.
@@ -52,22 +64,27 @@ fn count_failures(fault: &Fault) -> usize {
     }
 }
 
-/// Returns the limit of `docs/promises.md` under which the `faults` during a lift may split `firm`.
-fn find_cause(faults: &[&Fault], firm: u32, peers: &[u32]) -> Option<&'static str> {
-    let own_faults = faults.iter().filter(|fault| is_own_fault(fault, firm, peers));
+/// Returns the limit of `docs/promises.md` under which the `faults` during a lift may split `firm`. Only a cut of
+/// a link to its `neighbours` on the loop counts.
+fn find_cause(faults: &[&Fault], firm: u32, peers: &[u32], neighbours: &[u32]) -> Option<&'static str> {
+    let own_faults = faults.iter().filter(|fault| is_own_fault(fault, firm, neighbours));
     let has_own_fault = |is_selected: &dyn Fn(&Fault) -> bool| own_faults.clone().any(|fault| is_selected(fault));
     let is_away = |duration| has_own_fault(&|fault| get_failed_firm(fault).is_some() && fault.duration > duration);
+    let is_isolated =
+        |duration| has_own_fault(&|fault| fault.duration > duration && is_cut_off(faults, fault, firm, peers));
     let has_wrong_clock =
         faults.iter().any(|fault| matches!(fault.kind, FaultKind::WrongClock(other, _) if other == firm));
     let is_lost =
         |&peer: &u32| faults.iter().any(|fault| fault.duration > MAX_BRIEF_FAULT && is_separating(fault, firm, peer));
     let causes = [
         (is_away(MAX_REGULAR_ABSENCE), "away for over three days"),
-        (has_own_fault(&|fault| fault.duration > MAX_REGULAR_ABSENCE), "a link was cut for over three days"),
+        (is_isolated(MAX_REGULAR_ABSENCE), "cut off from most peers for over three days"),
+        (has_own_fault(&|fault| fault.duration > MAX_REGULAR_ABSENCE), REACHABLE_END),
         (has_own_fault(&|fault| fault.kind.get_rolled_back_firm().is_some()), "disk lost"),
-        (has_own_fault(&|fault| fault.duration > MAX_BRIEF_FAULT), "away or cut off for up to three days at a time"),
+        (is_away(MAX_BRIEF_FAULT) || is_isolated(MAX_BRIEF_FAULT), "away or cut off for up to three days at a time"),
         (has_wrong_clock && has_own_fault(&|fault| matches!(fault.kind, FaultKind::Crash(..))), "wrong clock"),
         (peers.iter().all(is_lost), "every peer was away"),
+        (has_own_fault(&|fault| fault.duration > MAX_BRIEF_FAULT), REACHABLE_END),
     ];
     causes.into_iter().find_map(|(applies, cause)| applies.then_some(cause))
 }
@@ -88,9 +105,25 @@ pub fn check_splits(
         let split = format!("lift {lift} changed the net position of firm {firm} by {gain}");
         ensure!(faults.iter().map(|fault| count_failures(fault)).sum::<usize>() > 1, "single fault: {split}");
         ensure!(faults.iter().any(|fault| fault.get_end() > start + RECOVERY_PERIOD), "short faults: {split}");
-        let cause = find_cause(&faults, firm, &simulation.get_peers(firm)).with_context(|| format!("P3: {split}"))?;
+        let ends = summaries.iter().filter(|end| end.lift_edges.iter().any(|edge| edge.lift == lift));
+        let pairs = ends.map(|end| [end.firm, end.peer]).filter(|pair| pair.contains(&firm));
+        let neighbours: Vec<u32> = pairs.flatten().filter(|&other| other != firm).collect();
+        let cause = find_cause(&faults, firm, &simulation.get_peers(firm), &neighbours)
+            .with_context(|| format!("P3: {split}"))?;
         let result = if gain < Amount::ZERO { "lost" } else { "gained" };
         *counts.entry(format!("split firms that {result}: {cause}")).or_default() += 1;
     }
     Ok(())
+}
+
+#[test]
+#[should_panic(expected = "bug 801")]
+fn random_faults_past_the_deadlines_do_not_split_the_reachable_end_of_a_cut_link() {
+    let has_such_split = |&seed: &u64| {
+        let result = Scenario::new(seed, NetworkSize::Small, &[Severity::Overdue], 1).run();
+        result.is_ok_and(|(_, counts)| counts.keys().any(|name| name.ends_with(REACHABLE_END)))
+    };
+    // About 1 seed in 1,000 has such a split. A change of timing moves them, so the search continues past the known ones.
+    let seed = [393, 752].into_iter().chain(0..20_000).par_bridge().find_any(has_such_split);
+    assert_eq!(seed, None, "bug 801: this seed splits the reachable end");
 }

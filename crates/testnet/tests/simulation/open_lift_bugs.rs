@@ -1,0 +1,227 @@
+//! The known ways in which a lift or a lost disk breaks a promise. Each test asserts the promise, and is expected to fail.
+
+use std::time::Duration;
+
+use sinbrook_protocol::Amount;
+use sinbrook_protocol::ledger::{Side, Verdict};
+use sinbrook_protocol::wire::{Message, Signal};
+use sinbrook_testnet::report::compute_percent;
+use sinbrook_testnet::simulator::{CrashKind, Fault, FaultKind, Options, Simulation, build_invoice};
+
+use crate::debt_graph::{build_network, list_ring_edges, measure_score, post_invoice, post_invoices};
+use crate::invariants::REST_TIMEOUT;
+use crate::support::{
+    DAY, DEBT, HOUR, LIMIT, LONG_OUTAGE, QUEUED, Ring, SAVED, SECOND, SimulationExt, add_loop, build_pair,
+};
+
+const HOP_COUNT: u16 = 7;
+/// The first firm outside the loop.
+const SPARE_FIRM: u32 = HOP_COUNT as u32;
+
+/// Returns a loop whose edges are all reserved, and whose node 5 is paused past every deadline.
+fn start_interrupted_ring() -> Ring {
+    let mut ring = Ring::start(HOP_COUNT, Options::default());
+    ring.run_until_reserved(HOP_COUNT - 1);
+    ring.simulation.start_fault(FaultKind::Pause(ring.get_firm(5)), 2 * LONG_OUTAGE);
+    ring
+}
+
+fn add_peers(ring: &mut Ring, position: u16, peers: &[u32]) {
+    let firm = ring.get_firm(position);
+    peers.iter().for_each(|&peer| ring.simulation.open_trustline([firm, peer], [LIMIT; 2]));
+}
+
+/// Cuts the node at `position` off for [`LONG_OUTAGE`], together with its new `peers`.
+fn isolate_with_peers(ring: &mut Ring, position: u16, peers: &[u32]) {
+    add_peers(ring, position, peers);
+    let firms = peers.iter().copied().chain([ring.get_firm(position)]).collect();
+    ring.simulation.start_fault(FaultKind::Partition(firms), LONG_OUTAGE);
+}
+
+/// Heals the network, asserts the other promises, and returns whether the node at `position` is split.
+fn is_split_at_rest(ring: &mut Ring, position: u16) -> bool {
+    let (firm, all_firms) = (ring.get_firm(position), Vec::from_iter(0..SPARE_FIRM));
+    ring.simulation.assert_promises(&all_firms).splits.iter().any(|split| split.firm == firm)
+}
+
+/// Returns a loop in which nodes 2 and 5 are away past the deadlines, and node 3 has a fault after `delay`.
+fn start_ring_with_third_fault(kind: CrashKind, delay: Duration, duration: Duration) -> Ring {
+    let mut ring = start_interrupted_ring();
+    ring.add_common_peer();
+    ring.simulation.start_fault(FaultKind::Pause(ring.get_firm(2)), 7 * DAY + 3 * HOUR);
+    let (start, kind) = (ring.simulation.get_time() + delay, FaultKind::Crash(ring.get_firm(3), kind));
+    ring.simulation.add_fault(Fault { start, duration, kind });
+    ring
+}
+
+#[test]
+#[should_panic(expected = "bug 801")]
+fn node_that_is_cut_off_with_most_of_its_peers_does_not_split_its_neighbour() {
+    let mut ring = start_interrupted_ring();
+    isolate_with_peers(&mut ring, 2, &[SPARE_FIRM, SPARE_FIRM + 1, SPARE_FIRM + 2]);
+    assert!(!is_split_at_rest(&mut ring, 1), "bug 801: the reachable node 1 is split");
+}
+
+#[test]
+#[should_panic(expected = "bug 801")]
+fn node_that_is_cut_off_does_not_split_a_neighbour_that_committed_on_the_fifth_day() {
+    let mut ring = start_interrupted_ring();
+    ring.simulation.start_fault(FaultKind::CutLink(ring.get_firm(1), ring.get_firm(2)), 5 * DAY);
+    add_peers(&mut ring, 2, &[SPARE_FIRM + 1, SPARE_FIRM + 2]);
+    isolate_with_peers(&mut ring, 3, &[SPARE_FIRM]);
+    assert!(!is_split_at_rest(&mut ring, 2), "bug 801: the reachable node 2 is split");
+}
+
+#[test]
+#[should_panic(expected = "bug 801")]
+fn node_that_is_cut_off_does_not_split_a_neighbour_whose_other_peers_are_away() {
+    let mut ring = start_interrupted_ring();
+    let absent_peers = [SPARE_FIRM + 1, SPARE_FIRM + 2];
+    add_peers(&mut ring, 1, &absent_peers);
+    ring.simulation.start_fault(FaultKind::Partition(absent_peers.into()), LONG_OUTAGE);
+    isolate_with_peers(&mut ring, 2, &[SPARE_FIRM]);
+    assert!(!is_split_at_rest(&mut ring, 1), "bug 801: the reachable node 1 is split");
+}
+
+#[test]
+#[should_panic(expected = "bug 801")]
+fn firm_that_is_off_for_the_night_of_its_deadline_is_not_split() {
+    let mut ring = start_ring_with_third_fault(CrashKind::Kill, 7 * DAY - 2 * HOUR, 14 * HOUR);
+    assert!(!is_split_at_rest(&mut ring, 3), "bug 801: node 3 is split after one night");
+}
+
+#[test]
+#[should_panic(expected = "bug 801")]
+fn node_whose_lift_has_not_aged_is_not_split() {
+    let mut ring = start_ring_with_third_fault(CrashKind::EmptyDisk, 3 * DAY, SECOND);
+    assert!(!is_split_at_rest(&mut ring, 3), "bug 801: node 3 is split, although it was away for 1 s");
+}
+
+/// The two copies never meet, so the simulation runs them one after the other from the same disk.
+#[test]
+#[should_panic(expected = "bug 803")]
+fn two_copies_that_each_reach_one_neighbour_do_not_split_their_firm() {
+    let mut ring = start_interrupted_ring();
+    let [upstream, firm] = [1, 2].map(|position| ring.get_firm(position));
+    let backup = ring.simulation.take_backup(firm);
+    ring.withhold_signals(2, &[3]);
+    ring.simulation.run_for(5 * SECOND);
+    assert!(ring.is_cancelled(1) && !ring.is_cancelled(2));
+    ring.simulation.start_fault(FaultKind::Crash(firm, CrashKind::OldDisk(backup)), 10 * SECOND);
+    ring.simulation.start_fault(FaultKind::CutLink(upstream, firm), LONG_OUTAGE);
+    ring.simulation.run_for(SECOND);
+    ring.simulation.set_interceptor(firm, None);
+    assert!(!is_split_at_rest(&mut ring, 2), "bug 803: each neighbour reached a copy, and the firm is split");
+}
+
+#[test]
+#[should_panic(expected = "bug 804")]
+fn dishonest_creditor_cannot_abort_the_edge_of_a_reachable_debtor_that_has_committed() {
+    let mut ring = Ring::start(5, Options::default());
+    ring.drop_signals(2);
+    ring.run_until_reserved(4);
+    ring.simulation.switch_clearing(false);
+    ring.simulation.run_for(SECOND);
+    assert!(ring.is_cancelled(3));
+    // The attacker makes its own node abort, so that it signs that verdict.
+    let lift_id = ring.find_reservation(2).unwrap().reserve.lift_id;
+    let (attacker, victim, now) = (ring.get_firm(2), ring.get_firm(3), ring.simulation.get_time());
+    ring.withhold_signals(2, &[1, 3]);
+    let abort = Message::Lift(lift_id, Signal::Decided(Verdict::Abort, None));
+    ring.simulation.inject_messages(now, victim, attacker, vec![abort]);
+    ring.simulation.run_for(SECOND);
+    ring.restore_signals();
+    assert!(!is_split_at_rest(&mut ring, 3), "bug 804: node 3 has lost its receivable and kept its payable");
+}
+
+#[test]
+#[should_panic(expected = "bug 805")]
+fn queued_document_outlasts_the_disk_of_its_issuer() {
+    let (mut simulation, firm, peer) = build_pair(Side::Sequencer);
+    simulation.start_fault(FaultKind::Crash(peer, CrashKind::Kill), HOUR);
+    assert_eq!(simulation.post_document(firm, peer, build_invoice("1", DEBT)), QUEUED);
+    simulation.start_fault(FaultKind::Crash(firm, CrashKind::EmptyDisk), SECOND);
+    simulation.run_for(2 * HOUR);
+    assert!(simulation.get_view(firm, peer).is_synced);
+    assert_eq!(simulation.get_debt(peer, firm), DEBT, "bug 805: the invoice is neither saved nor refused");
+}
+
+/// For the firm with the empty disk, a peer that lies about its log is the same as one with an old disk.
+fn lose_entry_at_both_ends(get_crash_kind: fn(usize) -> CrashKind) -> Amount {
+    let (mut simulation, firm, peer) = build_pair(Side::Follower);
+    let backups = [firm, peer].map(|end| simulation.take_backup(end));
+    assert_eq!(simulation.post_document(firm, peer, build_invoice("1", DEBT)), SAVED);
+    simulation.start_fault(FaultKind::Crash(firm, get_crash_kind(backups[0])), SECOND);
+    simulation.start_fault(FaultKind::Crash(peer, CrashKind::OldDisk(backups[1])), SECOND);
+    simulation.run_for(HOUR);
+    let view = simulation.get_view(firm, peer);
+    assert!(view.is_synced);
+    view.record.state.get_debt(Side::Sequencer)
+}
+
+#[test]
+#[should_panic(expected = "bug 804")]
+fn neighbour_cannot_hand_an_old_prefix_to_an_empty_disk() {
+    assert_eq!(lose_entry_at_both_ends(|_| CrashKind::EmptyDisk), DEBT, "bug 804: the saved invoice is gone");
+}
+
+#[test]
+#[should_panic(expected = "bug 805")]
+fn saved_invoice_outlasts_the_disks_of_both_ends() {
+    assert_eq!(lose_entry_at_both_ends(CrashKind::OldDisk), DEBT, "bug 805: the saved invoice is gone");
+}
+
+/// Returns the edges that are reserved after `duration`, on a connected loop whose initiator sends no lift signal.
+fn list_edges_of_silent_initiator(duration: Duration) -> Vec<u16> {
+    let mut ring = Ring::start(HOP_COUNT, Options::default());
+    ring.drop_signals(0);
+    ring.run_until_reserved(HOP_COUNT - 1);
+    ring.simulation.switch_clearing(false);
+    ring.simulation.run_for(duration);
+    (0..HOP_COUNT).filter(|&edge| ring.find_reservation(edge).is_some()).collect()
+}
+
+#[test]
+#[should_panic(expected = "bug 806")]
+fn dishonest_node_does_not_freeze_the_edges_of_other_firms() {
+    assert_eq!(list_edges_of_silent_initiator(DAY), [0, HOP_COUNT - 1], "bug 806: the loop is still reserved");
+}
+
+#[test]
+#[should_panic(expected = "bug 806")]
+fn reservations_with_a_dishonest_neighbour_resolve_within_two_deadline_periods() {
+    let edges = list_edges_of_silent_initiator(2 * LONG_OUTAGE);
+    assert!(edges.iter().all(|edge| [0, HOP_COUNT - 1].contains(edge)), "{edges:?}");
+    assert!(edges.is_empty(), "bug 806: the edges {edges:?} are still reserved");
+}
+
+#[test]
+#[should_panic(expected = "bug 807")]
+fn lift_that_is_reserved_before_a_better_invoice_does_not_miss_the_target() {
+    let (ring_edges, triangle) = (list_ring_edges(0..8), [(0, 1), (1, 2), (2, 0)]);
+    let mut simulation = build_network(0, Duration::from_millis(10), &[&ring_edges[..], &triangle[2..]].concat());
+    post_invoices(&mut simulation, &ring_edges[..7]);
+    post_invoice(&mut simulation, triangle[2], DEBT);
+    let is_reserved = |simulation: &Simulation| {
+        triangle
+            .iter()
+            .all(|&(debtor, creditor)| !simulation.get_view(debtor, creditor).record.state.reservations.is_empty())
+    };
+    assert!(simulation.run_until_condition(REST_TIMEOUT, is_reserved));
+    simulation.start_fault(FaultKind::Pause(1), SECOND);
+    post_invoice(&mut simulation, ring_edges[7], DEBT);
+    simulation.run_for(REST_TIMEOUT);
+    let percent = compute_percent(Amount(9 * DEBT.0) - simulation.get_total_debt(), Amount(8 * DEBT.0));
+    assert!(percent >= 90.0, "bug 807: {percent:.1}%");
+}
+
+#[test]
+#[should_panic(expected = "bug 807")]
+fn loop_of_2048_hops_is_cancelled() {
+    let mut simulation = Simulation::new(2048, Options::default());
+    add_loop(&mut simulation, &Vec::from_iter(0..2048));
+    assert!(simulation.run_until_idle(REST_TIMEOUT));
+    simulation.switch_clearing(true);
+    let percent = measure_score(&mut simulation);
+    assert!(percent >= 90.0, "bug 807: {percent:.1}%");
+}

@@ -1,0 +1,24 @@
+# Two unnoticed copies of a node, or an upgrade from 0.1.0, split a lift
+
+**Status:** Open for two copies. The brief allows the case of the upgrade.
+
+**Found by:** The documents, and the reproduction `staged_upgrade_split` (by models).
+
+**Symptom:** One copy commits the upstream edge, and the other aborts the downstream edge. In the test, that also takes a second
+node that is away past the deadline, because a copy trusts nothing that its disk lacks. Clones of a running virtual machine need no second failure.
+
+**Cause:** Each copy holds the whole key and reaches one neighbour. Neither copy, and no peer, can see the other.
+
+**Fix:** None, and no code was tried. Excluding a second copy needs a witness that both must reach before a verdict, such as a
+majority of the firm's peers. A firm with two peers could then not decide while one is paused, which breaks the release of the
+other edges. Without a witness, each copy's run equals that of a single node with one cut link, which must decide at its deadline.
+The design in [split-attribution.md](../split-attribution.md) would remove the tested case, but not the clones.
+
+A lift of 0.1.0 has a deadline of about two minutes, which that program enforces. A node that is stopped for longer is unreachable
+past its deadline. This release refuses to convert the ledger until then, so the owner can start the old program again in time.
+It cannot change what the other nodes of 0.1.0 do. The reproduction was not run again.
+
+**Test:** `two_copies_that_each_reach_one_neighbour_do_not_split_their_firm`, expected to fail. The clones and the upgrade have no
+test that shows a split: the simulator can neither copy a running node nor run the rules of 0.1.0.
+
+**Cost:** None.
