@@ -36,17 +36,16 @@ pub struct WaitFlood {
     /// The start of the last batch, or of a later series of waits that did not belong to it.
     plan_start: Time,
     series_start: Time,
+    /// The start of the last batch of steady trade, whose debt can have waited for minutes.
+    steady_batch_at: Time,
     seen_ids: VecDeque<u32>,
 }
 
-/// Returns `weight` rounded up to a power of four, so that a flood reveals little of an amount.
-fn round_weight(weight: f64) -> Magnitude {
-    Magnitude(Magnitude::from_amount(Amount(weight as i64)).0 | (2 * Magnitude::DOUBLING as u16 - 1))
-}
-
-/// Returns the weight of a `debt` that can lie on a loop of any length.
-fn get_debt_weight(debt: Amount) -> Magnitude {
-    round_weight(debt.0 as f64 * MAX_PUSH_WEIGHT as f64)
+/// Returns the most of the plan that `amount` can change on a path of at least `hop_count` edges. It is rounded up to a power
+/// of four, so that a flood reveals little of the amount.
+fn get_weight(amount: Amount, hop_count: u16) -> Magnitude {
+    let weight = Amount(amount.0.saturating_mul(hop_count.max(WAIT_HOP_COUNT).into()));
+    Magnitude(Magnitude::from_amount(weight).0 | (2 * Magnitude::DOUBLING as u16 - 1))
 }
 
 /// Returns whether work of this `weight` can change a considerable share of the plan.
@@ -55,21 +54,24 @@ fn is_significant(context: &Context, weight: Magnitude) -> bool {
 }
 
 impl WaitFlood {
-    /// Takes a push of this `weight` that the node has sent on `link`.
-    pub fn handle_push(&mut self, context: &Context, link: LinkId, weight: f64) {
-        self.await_answer(context, link, round_weight(weight));
+    /// Takes a push of `amount` and `age` that the node has sent on `link`.
+    pub fn handle_push(&mut self, context: &Context, link: LinkId, amount: Amount, age: u16) {
+        self.await_answer(context, link, get_weight(amount, age));
     }
 
     /// Takes a document after which the peer on `link` owes `receivable`.
     pub fn handle_document(&mut self, link: LinkId, receivable: Amount) {
         if receivable > Amount::ZERO {
-            self.invoiced_links.insert(link, get_debt_weight(receivable));
+            self.invoiced_links.insert(link, get_weight(receivable, 0));
         }
     }
 
     /// Takes the start of a batch, in which the debtors of the last documents have to plan them.
-    pub fn handle_batch(&mut self, context: &Context) {
+    pub fn handle_batch(&mut self, context: &Context, was_steady: bool) {
         self.start_plan(context.now);
+        if was_steady {
+            self.steady_batch_at = context.now;
+        }
         for (link, weight) in std::mem::take(&mut self.invoiced_links) {
             self.await_answer(context, link, weight);
         }
@@ -89,13 +91,17 @@ impl WaitFlood {
     pub fn handle_link_down(&mut self, now: Time, link: LinkId, awaited_debt: Option<Amount>) {
         self.unanswered_links.remove(&link);
         if let Some(debt) = awaited_debt {
-            self.failed_links.insert(link, (now + ABSENCE_WAIT, get_debt_weight(debt)));
+            self.failed_links.insert(link, (now + ABSENCE_WAIT, get_weight(debt, 0)));
             self.check_at = Some(now);
         }
     }
 
-    /// Takes a link that has come up. A restarted peer moves no excess at first.
-    pub fn handle_link_up(&mut self, now: Time, link: LinkId) {
+    /// Takes a link that has come up, whose peer has to plan its debt of `receivable`. A restarted one moves no excess at first.
+    pub fn handle_link_up(&mut self, context: &Context, link: LinkId, receivable: Amount) {
+        let now = context.now;
+        if receivable > Amount::ZERO && !self.failed_links.contains_key(&link) {
+            self.await_answer(context, link, get_weight(receivable, 0));
+        }
         if let Some((end, _)) = self.failed_links.get_mut(&link).filter(|(end, _)| now < *end) {
             *end = now + RESTART_WAIT + MIN_FLOOD_TIME;
         }
@@ -113,13 +119,14 @@ impl WaitFlood {
         let series_start = if is_new_series { now } else { self.series_start };
         let end = now + Duration::from_millis(wait.duration_ms.into());
         let min_extension = (MIN_FLOOD_TIME / 2).max((now - series_start) / (4 * CONVERGENCE_DIVISOR));
-        if last_end >= series_start + MAX_FLOODED_WAIT || end - last_end.max(now) < min_extension {
+        let series_end = series_start + self.get_max_series_duration(context, series_start);
+        if last_end >= series_end || end - last_end.max(now) < min_extension {
             return false;
         }
         if is_new_series && now - self.plan_start >= ABSENCE_WAIT {
             self.start_plan(now);
         }
-        (self.series_start, context.flooded_wait_end) = (series_start, end.min(series_start + MAX_FLOODED_WAIT));
+        (self.series_start, context.flooded_wait_end) = (series_start, end.min(series_end));
         self.seen_ids.truncate(MAX_SEEN_ID_COUNT - 1);
         self.seen_ids.push_front(wait.id);
         true
@@ -158,6 +165,13 @@ impl WaitFlood {
             duration_ms: duration.as_millis() as u32,
             weight,
         })
+    }
+
+    /// A fine step on slow links needs minutes to converge. That leaves enough of the promised time only if the lifts are
+    /// few, and the debt has not already waited for a long lease.
+    fn get_max_series_duration(&self, context: &Context, series_start: Time) -> Duration {
+        let has_spare_time = context.planner.get_step() < MAX_STEP && series_start - self.steady_batch_at > MAX_LEASE;
+        if has_spare_time { MAX_FINE_STEP_WAIT } else { MAX_FLOODED_WAIT }
     }
 
     fn start_plan(&mut self, now: Time) {

@@ -32,6 +32,8 @@ pub struct BatchScheduler {
     pub waits: WaitFlood,
     /// The start of the last batch, or of a later lease that followed an expired one.
     period_start: Time,
+    /// Whether that is only when the node learned of a lease that was already steady.
+    is_period_start_unknown: bool,
     /// The start of an announced periodic batch.
     periodic_batch_at: Option<Time>,
     /// When the node checks that a running lease has real trade behind it.
@@ -47,19 +49,14 @@ pub struct BatchScheduler {
     /// The time of each link's last document, and its change of the payable.
     last_documents: BTreeMap<LinkId, (Time, Amount)>,
     last_flush_at: Time,
-    /// The flushes that wait until the lease is [`MIN_FLUSH_LEASE_AGE`] old.
+    /// The flushes that leave at `flush_at`, by when the other invoices of the same burst are saved.
+    flush_at: Option<Time>,
     pending_flushes: BTreeMap<LinkId, Flush>,
 }
 
 /// Returns the longest interval of batches while trade continues. A batch costs more in a larger network.
 fn get_batch_period(context: &Context) -> Duration {
     BATCH_PERIOD / if context.planner.is_small_network() { 4 } else { 1 }
-}
-
-/// Admits the deferred debt of `link`, and sends `flush` on it.
-fn send_flush(context: &mut Context, link: LinkId, flush: Flush) {
-    context.planner.admit_deferred_debt(link);
-    context.send_message(link, DiscoveryMessage::Flush(flush));
 }
 
 impl BatchScheduler {
@@ -93,12 +90,19 @@ impl BatchScheduler {
             && now < self.lease.end
         {
             let min_payable = Magnitude::from_amount(Amount(increase.0 / CREDIT_DIVISOR));
+            self.flush_at.get_or_insert((now + context.get_flood_time()).max(self.lease.start + MIN_FLUSH_LEASE_AGE));
             self.pending_flushes.insert(link, Flush { min_payable, link_budget: FLUSH_LINK_BUDGET });
         }
     }
 
-    fn get_flush_time(&self) -> Option<Time> {
-        (!self.pending_flushes.is_empty()).then_some(self.lease.start + MIN_FLUSH_LEASE_AGE)
+    /// Admits the deferred debt of `link`, and sends `flush` on it. In a small network, a loop that was planned without the
+    /// node's other debts could take a large share of the optimum.
+    fn send_flush(&mut self, context: &mut Context, link: LinkId, flush: Flush) {
+        context.planner.admit_deferred_debt(link);
+        if context.planner.is_small_network() {
+            self.deferred_links.iter().for_each(|&link| context.planner.admit_deferred_debt(link));
+        }
+        context.send_message(link, DiscoveryMessage::Flush(flush));
     }
 
     /// Sends the heartbeat of a running lease on `link` if that is unverified.
@@ -150,10 +154,20 @@ impl BatchScheduler {
 
     pub fn handle_link_up(&mut self, context: &mut Context, link: LinkId) {
         self.handle_link_change(context.now, link);
-        self.waits.handle_link_up(context.now, link);
         if self.overlay.has_flooded {
             self.overlay.add_unverified_link(link);
             self.verify_link(context, link);
+        }
+        if self.lease.is_steady(context.now) && !self.is_period_start_unknown {
+            let age_ms = (context.now - self.period_start).as_millis() as u32;
+            context.send_message(link, DiscoveryMessage::Period { age_ms });
+        }
+    }
+
+    /// Takes the age of a neighbour's period, unless the node knows that of its own.
+    pub fn handle_period(&mut self, now: Time, age_ms: u32) {
+        if std::mem::take(&mut self.is_period_start_unknown) {
+            self.period_start = self.period_start.min(now - Duration::from_millis(age_ms.into()));
         }
     }
 
@@ -193,7 +207,7 @@ impl BatchScheduler {
         let link_budget = flush.link_budget.min(FLUSH_LINK_BUDGET);
         let links = planner.iter_links().filter(is_large).sample(random, link_budget.into());
         for &link in &links {
-            send_flush(context, link, Flush { link_budget: link_budget / links.len() as u8 - 1, ..flush });
+            self.send_flush(context, link, Flush { link_budget: link_budget / links.len() as u8 - 1, ..flush });
         }
     }
 
@@ -203,7 +217,7 @@ impl BatchScheduler {
         context.planner.merge_size_sketch(heartbeat.size_sketch);
         if self.lease.adopt_heartbeat(context.now, source, heartbeat) {
             if has_expired {
-                self.period_start = context.now;
+                (self.period_start, self.is_period_start_unknown) = (context.now, self.lease.is_steady(context.now));
                 self.has_partial_plan =
                     self.lease.is_steady(context.now) && context.now - self.admitted_at < context.get_flood_time();
             }
@@ -290,9 +304,9 @@ impl BatchScheduler {
             self.admitted_at = now;
             self.admit_deferred_debt(context);
         }
-        if self.get_flush_time().is_some_and(|time| time <= now) {
+        if self.flush_at.take_if(|time| *time <= now).is_some() {
             for (link, flush) in std::mem::take(&mut self.pending_flushes) {
-                send_flush(context, link, flush);
+                self.send_flush(context, link, flush);
             }
         }
         // The plan lacks the other nodes' deferred debt until the next batch.
@@ -311,7 +325,7 @@ impl BatchScheduler {
             self.idle_check_at.filter(|&time| time < self.lease.end),
             self.link_up_deadline.or(self.repair_at),
             self.overlay.subscribe_at,
-            self.get_flush_time(),
+            self.flush_at,
             self.waits.check_at,
         ]
         .into_iter()
@@ -364,7 +378,7 @@ impl BatchScheduler {
         let periodic_time = self.periodic_batch_at.take().filter(|_| context.now < self.lease.end);
         let is_periodic = periodic_time.is_some();
         let is_forced = context.now < context.remainder.period.start;
-        self.period_start = periodic_time.unwrap_or(self.lease.end);
+        (self.period_start, self.is_period_start_unknown) = (periodic_time.unwrap_or(self.lease.end), false);
         context.remainder.handle_batch(is_periodic);
         let wait = if is_periodic { Duration::ZERO } else { self.lease.get_end_tolerance(context) };
         (context.planning_end, self.has_partial_plan) = (self.period_start + wait, false);
@@ -375,7 +389,7 @@ impl BatchScheduler {
             true if is_periodic && !is_forced => Phase::Periodic,
             true => Phase::Final,
         });
-        self.waits.handle_batch(context);
+        self.waits.handle_batch(context, was_steady);
         self.pending_flushes.clear();
         self.admit_deferred_debt(context);
     }

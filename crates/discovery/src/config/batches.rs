@@ -33,5 +33,9 @@ pub const MIN_FLAP_COUNT: u32 = 4;
 pub const FLAP_INTERVAL: Duration = Duration::from_secs(60);
 /// A series of flooded waits ends after this time, which lets a link return late in its wait and be planned.
 pub const MAX_FLOODED_WAIT: Duration = Duration::from_secs(150);
+/// That limit after a burst or a backlog in a network of under about 300 firms.
+pub const MAX_FINE_STEP_WAIT: Duration = Duration::from_secs(330);
+/// A flooded wait assumes that a push or an absent debt lies on a loop of this many edges, or of the age of older excess.
+pub const WAIT_HOP_COUNT: u16 = 256;
 /// A flooded wait lasts for this many round trips of each link whose answer it awaits.
 pub const WAIT_ROUND_TRIP_COUNT: u32 = 4;

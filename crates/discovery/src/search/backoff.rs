@@ -28,6 +28,13 @@ pub(super) struct Backoff {
 }
 
 impl Backoff {
+    /// Returns the least duration that counts for a claim which starts on `link`. A claim waits for no disk, so a loop with a
+    /// slow one would otherwise time out in every lift.
+    pub fn get_min_claim_duration(&self, link: LinkId) -> Duration {
+        let keeps_failing = self.failures.get(&link).is_some_and(|failures| failures.suspension > SUSPENSION_INCREMENT);
+        if keeps_failing { RETRY_CLAIM_DURATION } else { Duration::ZERO }
+    }
+
     pub fn poll_timeout(&self) -> Option<Time> {
         self.retries.first().into_iter().chain(self.exclusions.first()).map(|&(time, _)| time).min()
     }

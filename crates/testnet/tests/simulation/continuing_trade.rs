@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use sinbrook_protocol::Amount;
-use sinbrook_testnet::simulator::{Simulation, build_invoice};
+use sinbrook_testnet::simulator::{CrashKind, Fault, FaultKind, Simulation, build_invoice};
 
 use crate::debt_graph::*;
 use crate::support::{LIMIT, MINUTE, SECOND};
@@ -50,4 +50,24 @@ fn batch_follows_after_400_seconds_if_only_a_hub_and_a_few_customers_keep_invoic
         simulation.run_for(420 * SECOND);
         if simulation.get_debt(1, 2) == Amount::ZERO { 100.0 } else { 0.0 }
     });
+}
+
+#[test]
+fn restarts_do_not_postpone_the_periodic_batch() {
+    const FIRM_COUNT: u32 = 8;
+    for seed in 0..4 {
+        let edges = list_ring_edges(0..FIRM_COUNT);
+        let mut simulation = build_network(seed, LOOPBACK, &edges);
+        add_trade(&mut simulation, &edges, SECOND / 2, 2000);
+        for index in 0..25 {
+            let start = simulation.get_time() + 2 * MINUTE + 30 * SECOND * index;
+            let kind = FaultKind::Crash(3 * index % FIRM_COUNT, CrashKind::Kill);
+            simulation.add_fault(Fault { start, duration: SECOND, kind });
+        }
+        simulation.run_for(2 * MINUTE);
+        let has_lifted = |simulation: &Simulation| simulation.get_statistics(0).any(|run| run.committed_lift_count > 0);
+        assert!(!has_lifted(&simulation), "seed {seed}");
+        simulation.run_for(7 * MINUTE);
+        assert!(has_lifted(&simulation), "seed {seed}");
+    }
 }

@@ -153,3 +153,14 @@ fn restarts_do_not_count_as_further_firms() {
     let batch_delay = get_batch_delay(&simulation, (2, 4));
     assert!(batch_delay <= SECOND / 2, "batch_delay is {batch_delay:?}");
 }
+
+#[test]
+fn loop_through_a_slow_disk_clears_instead_of_aborting_for_good() {
+    assert_scores(&[3, 4, 5], 6, |sync_seconds, seed| {
+        let edges = list_ring_edges(0..8);
+        let mut simulation = build_network(seed, Duration::from_millis(10), &edges);
+        post_invoices(&mut simulation, &edges);
+        simulation.start_fault(FaultKind::SlowDisk(3, sync_seconds * SECOND), HOUR);
+        measure_score(&mut simulation)
+    });
+}

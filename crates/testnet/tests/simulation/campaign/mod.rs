@@ -4,6 +4,7 @@
 //! With `TRACE=1`, every fault and frame is printed.
 
 mod faults;
+mod histories;
 mod office_hours;
 mod recorder;
 mod resolution;
@@ -12,6 +13,7 @@ mod trade;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::panic::RefUnwindSafe;
 use std::time::Duration;
 
 use anyhow::ensure;
@@ -234,10 +236,9 @@ impl Scenario {
     }
 }
 
-fn run_seed(seed: u64, size: NetworkSize, severities: &[Severity]) -> Counts {
-    let result = std::panic::catch_unwind(|| Scenario::new(seed, size, severities, 1).run());
-    let problem = match result {
-        Ok(Ok((_, counts))) => return counts,
+fn run_seed(seed: u64, run: impl Fn(u64) -> anyhow::Result<Counts> + RefUnwindSafe) -> Counts {
+    let problem = match std::panic::catch_unwind(|| run(seed)) {
+        Ok(Ok(counts)) => return counts,
         Ok(Err(error)) => error.to_string(),
         Err(_) => "panic".into(),
     };
@@ -260,11 +261,15 @@ fn run_campaign(size: NetworkSize, severities: &[Severity]) -> Counts {
     if size == NetworkSize::Large {
         seeds.end = seeds.start + read_variable("LARGE_SEED_COUNT", DEFAULT_LARGE_SEED_COUNT);
     }
-    let totals =
-        seeds.into_par_iter().map(|seed| run_seed(seed, size, severities)).reduce(Counts::new, |mut totals, counts| {
-            counts.into_iter().for_each(|(name, count)| *totals.entry(name).or_default() += count);
-            totals
-        });
+    assert_seeds_pass(seeds, |seed| Ok(Scenario::new(seed, size, severities, 1).run()?.1))
+}
+
+/// Asserts that `run` succeeds for all `seeds`, and returns the sums of its counts.
+fn assert_seeds_pass(seeds: Range<u64>, run: impl Fn(u64) -> anyhow::Result<Counts> + RefUnwindSafe + Sync) -> Counts {
+    let totals = seeds.into_par_iter().map(|seed| run_seed(seed, &run)).reduce(Counts::new, |mut totals, counts| {
+        counts.into_iter().for_each(|(name, count)| *totals.entry(name).or_default() += count);
+        totals
+    });
     println!("{totals:#?}");
     assert!(!totals.keys().any(|name| name.starts_with("FAILED")));
     totals
@@ -283,6 +288,24 @@ fn regression_seeds_break_no_promise() {
             .run()
             .unwrap_or_else(|error| panic!("seed {seed}: {error}"));
     }
+}
+
+#[test]
+fn regression_seeds_of_p5_and_of_endless_traffic_break_no_promise() {
+    let (overdue, blocked): (&[_], &[_]) = (&[Severity::Overdue], &[Severity::BlockedKeys]);
+    // Slow convergence, two with separate leases, a flush, and two with slow disks.
+    let cases = [
+        (73_104_172, overdue),
+        (81_012_781, overdue),
+        (81_013_467, overdue),
+        (91_001_499, blocked),
+        (81_002_518, overdue),
+        (91_001_629, WORKING_WEEK),
+    ];
+    cases.into_par_iter().for_each(|(seed, severities)| {
+        let result = Scenario::new(seed, NetworkSize::Small, severities, 1).run();
+        result.unwrap_or_else(|error| panic!("seed {seed}: {error}"));
+    });
 }
 
 #[test]
