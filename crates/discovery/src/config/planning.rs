@@ -21,6 +21,10 @@ pub const MAX_TARGET_STEP_COUNT: u16 = 256;
 pub const MAX_LEVEL_GAP: i64 = MAX_HOP_COUNT as i64 * (EDGE_GAIN + MAX_STEP);
 /// A node with such excess must first have risen by that gap divided by this. Honest excess has raised it further.
 pub const OWN_RISE_DIVISOR: i64 = 8;
+/// A debtor that is further above a node gets excess back once the node has risen by its rise in this batch, divided by the
+/// second number, since that debtor's last push.
+pub const MAX_TRUSTED_GAP: i64 = 50 * EDGE_GAIN;
+pub const TRUST_DIVISOR: i64 = 4;
 /// Excess of this age stops if it is negligible.
 pub const MIN_STOP_AGE: u16 = 64;
 /// Excess is negligible at a node whose plan and recent lifts are this many times as large for each level.

@@ -46,8 +46,8 @@ pub const CLAIM_EXPIRY_SPREAD: Duration = Duration::from_secs(20);
 pub const MAX_CLAIM_EXPIRY_STAGGER: Duration = Duration::from_millis(2500);
 /// A link whose lift fails again is suspended for at most twice as long as before, plus this time.
 pub const SUSPENSION_INCREMENT: Duration = Duration::from_secs(10);
-/// From the third failure on, a claim counts as this slow, which gives its lift a reveal timeout of 18 s.
-pub const RETRY_CLAIM_DURATION: Duration = Duration::from_millis(4500);
+/// From the third failure on, a claim counts as this slow, which gives its lift a reveal timeout of 12 s.
+pub const RETRY_CLAIM_DURATION: Duration = Duration::from_secs(3);
 /// A link leaves the plan after this many lost walks without an answer of its debtor, or without a change of its plan.
 /// `journal/lost-walks.md` has the counts of honest networks.
 pub const MAX_UNANSWERED_WALK_COUNT: u8 = 2;

@@ -6,7 +6,7 @@
 use sinbrook_ledger::Amount;
 
 use super::edge::Edge;
-use crate::config::{EDGE_GAIN, SLACK_DIVISOR, TARGET_AGE};
+use crate::config::{EDGE_GAIN, MAX_TRUSTED_GAP, SLACK_DIVISOR, TARGET_AGE};
 
 /// One end's record of the levels and requests on a link.
 #[derive(Clone, Copy, Debug, Default)]
@@ -16,6 +16,8 @@ pub struct Announcements {
     peer_rise: i64,
     /// Whether the peer's level is a remembered one, which the peer may lower once.
     pub is_remembered: bool,
+    /// The most that counts of a distant level when the node returns excess to the peer.
+    pub trusted_level: Option<i64>,
     /// The peer's slack when its last message arrived.
     peer_slack: i64,
     pub sent_level: i64,
@@ -44,10 +46,23 @@ impl Announcements {
         }
     }
 
+    /// Returns the peer's level as far as it keeps this end from returning excess.
+    pub fn get_return_level(&self) -> i64 {
+        self.trusted_level.map_or(self.peer_level, |level| level.min(self.peer_level))
+    }
+
+    /// Limits the trust in a peer that is far above a node at `level` to a `margin`, from its last push on.
+    ///
+    /// Excess that a node cannot return raises the whole network. An honest peer at that level pushes it back at once.
+    pub fn limit_trust(&mut self, level: i64, margin: i64, has_pushed: bool) {
+        let trusted_level = self.trusted_level.filter(|_| !has_pushed).unwrap_or(level + margin);
+        self.trusted_level = (self.peer_level > level + MAX_TRUSTED_GAP).then_some(trusted_level);
+    }
+
     /// Asks a peer that blocks this end for a further `rise`, unless it is doing that and announces every step. Two nodes
     /// that block each other rise by two steps in turn.
     pub fn request_rise(&mut self, rise: i64, step: i64) {
-        if self.request <= self.peer_level + rise / 2 || self.peer_rise > 2 * step {
+        if self.trusted_level.is_none() && (self.request <= self.peer_level + rise / 2 || self.peer_rise > 2 * step) {
             (self.request, self.has_unsent_request, self.peer_rise) = (self.peer_level + rise, true, 0);
         }
     }

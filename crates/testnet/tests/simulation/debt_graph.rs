@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use rayon::prelude::*;
 use sinbrook_protocol::Amount;
+use sinbrook_protocol::wire::{Frame, Message};
 use sinbrook_testnet::report::compute_percent;
-use sinbrook_testnet::simulator::{Options, Simulation, build_invoice};
+use sinbrook_testnet::simulator::{FaultKind, Options, Simulation, build_invoice};
 
 use crate::invariants::{REST_TIMEOUT, compute_optimum};
 use crate::support::{DEBT, SAVED, SimulationExt};
@@ -38,6 +39,25 @@ pub fn build_network(seed: u64, link_delay: Duration, edges: &[Edge]) -> Simulat
 pub fn open_trustlines(simulation: &mut Simulation, edges: &[Edge]) {
     edges.iter().for_each(|&(debtor, creditor)| simulation.open_trustline([debtor, creditor], [Amount::MAX; 2]));
     assert!(simulation.run_until_idle(REST_TIMEOUT));
+}
+
+/// Makes `firm` offer only `version` of loop detection, and see the same offer of each peer.
+pub fn set_discovery_version(simulation: &mut Simulation, firm: u32, version: u16) {
+    let intercept = move |_, direction, _, frame: &mut Frame| {
+        for message in &mut frame.messages {
+            match message {
+                Message::Hello(versions) => versions.discovery = version..=version,
+                Message::Discovery(message) => {
+                    assert!(message.get_min_version() <= version, "{direction:?} {message:?}")
+                }
+                _ => {}
+            }
+        }
+    };
+    simulation.set_interceptor(firm, Some(Box::new(intercept)));
+    for peer in simulation.get_peers(firm) {
+        simulation.start_fault(FaultKind::ResetConnection(firm, peer), Duration::ZERO);
+    }
 }
 
 /// Saves an invoice of `amount` on `edge`.

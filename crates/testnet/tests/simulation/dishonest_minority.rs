@@ -3,10 +3,12 @@
 //! `ATTACK_TEST_FIRMS` sets the size of the network, `ATTACK_TEST_SEED` the workload, and `ATTACK_TEST_PERCENT` the
 //! least score.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use rand::rngs::Xoshiro256PlusPlus as Random;
 use rand::{RngExt, SeedableRng};
+use rayon::prelude::*;
 use sinbrook_protocol::discovery::{
     BatchKind, DiscoveryMessage, Flush, Hint, Magnitude, Notice, PlanSize, Renewal, RouteId, Vote,
 };
@@ -73,7 +75,28 @@ fn get_min_percent() -> f64 {
 
 /// Returns that score for the workload of `seed` as soon as it suffices, or after 600 s.
 pub fn measure_honest_score(seed: u64, scenario: Scenario, direction: Direction, forge: Forgery) -> f64 {
-    let firm_count = read_variable("ATTACK_TEST_FIRMS", 300) as u32;
+    measure_score_under_attack(
+        seed,
+        read_variable("ATTACK_TEST_FIRMS", 300) as u32,
+        scenario,
+        forge,
+        |simulation, attacker| {
+            let mut random = Random::seed_from_u64(attacker.into());
+            rewrite_messages_in_direction(simulation, attacker, direction, move |mut message| {
+                Vec::from_iter(forge(&mut message, &mut random).then_some(message))
+            });
+        },
+    )
+}
+
+/// Does the same for attackers that `corrupt` has changed, and that apply `forge` only to the messages which they invent.
+pub fn measure_score_under_attack(
+    seed: u64,
+    firm_count: u32,
+    scenario: Scenario,
+    forge: Forgery,
+    corrupt: impl Fn(&mut Simulation, u32),
+) -> f64 {
     let mut options = GenerateOptions { seed, ..build_options(Shape::Uniform, firm_count as usize) };
     if scenario == Scenario::Trade {
         (options.is_backlog_cleared, options.live_rate, options.live_seconds) =
@@ -88,12 +111,7 @@ pub fn measure_honest_score(seed: u64, scenario: Scenario, direction: Direction,
             .collect()
     };
     let mut simulation = load_workload(&workload, Options::default()).unwrap();
-    for &attacker in &attackers {
-        let mut random = Random::seed_from_u64(attacker.into());
-        rewrite_messages_in_direction(&mut simulation, attacker, direction, move |mut message| {
-            Vec::from_iter(forge(&mut message, &mut random).then_some(message))
-        });
-    }
+    attackers.iter().for_each(|&attacker| corrupt(&mut simulation, attacker));
     let mut random = Random::seed_from_u64(0);
     let mut run_attack = |simulation: &mut Simulation| {
         for &attacker in &attackers {
@@ -176,6 +194,35 @@ fn forged_levels_and_ages() {
         if let DiscoveryMessage::Plan(plan) = message {
             plan.level = random.random_range(0..i64::MAX) >> random.random_range(0..64);
             plan.age = random.random_range(0..10_000);
+        }
+        true
+    });
+}
+
+/// Asserts P5 for the workloads of `seeds` in trade, while the attackers apply `forge` to their messages in `direction`.
+#[track_caller]
+fn assert_trade_clears(seeds: Range<u64>, direction: Direction, forge: Forgery) {
+    let scores =
+        seeds.into_par_iter().map(|seed| (seed, measure_honest_score(seed, Scenario::Trade, direction, forge)));
+    let misses: Vec<_> = scores.filter(|&(_, percent)| percent < get_min_percent()).collect();
+    assert!(misses.is_empty(), "(seed, percent): {misses:?}");
+}
+
+#[test]
+fn highest_levels_in_trade() {
+    assert_trade_clears(1..3, Direction::Outgoing, |message, _| {
+        if let DiscoveryMessage::Plan(plan) = message {
+            plan.level = i64::MAX;
+        }
+        true
+    });
+}
+
+#[test]
+fn positive_false_levels_in_trade() {
+    assert_trade_clears(1..3, Direction::Outgoing, |message, random| {
+        if let DiscoveryMessage::Plan(plan) = message {
+            plan.level = draw_boundary_value(random) & i64::MAX;
         }
         true
     });

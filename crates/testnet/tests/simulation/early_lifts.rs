@@ -110,3 +110,22 @@ fn backlog_of_a_medium_network_keeps_its_long_loop() {
         measure_score(&mut simulation)
     });
 }
+
+#[test]
+fn nodes_with_version_3_of_loop_detection_clear_without_the_later_messages() {
+    assert_scores(&[1, 2, 3], 3, |firm_step, seed| {
+        let mut simulation = build_ring_with_shortcut(seed, 0, (0, 1));
+        simulation.switch_clearing(false);
+        simulation.run_for(MINUTE);
+        (0..RING_LENGTH).step_by(firm_step).for_each(|firm| set_discovery_version(&mut simulation, firm, 3));
+        simulation.run_for(MINUTE);
+        simulation.switch_clearing(true);
+        simulation.run_for(MINUTE);
+        post_invoice(&mut simulation, (0, 1), DEBT);
+        simulation.run_for(SECOND / 10);
+        let percent = measure_score(&mut simulation);
+        simulation.start_fault(FaultKind::Crash(3, CrashKind::Shutdown), SECOND);
+        simulation.assert_promises(&[]);
+        percent
+    });
+}

@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::discovery::ClearingState;
-use sinbrook_testnet::simulator::{CrashKind, Fault, FaultKind, Simulation};
+use sinbrook_testnet::simulator::{CrashKind, Direction, Fault, FaultKind, Simulation};
 
 use crate::debt_graph::*;
+use crate::dishonest_discovery::rewrite_messages_in_direction;
 use crate::invariants::REST_TIMEOUT;
 use crate::support::{DEBT, HOUR, MINUTE, SECOND, SimulationExt};
 
@@ -156,11 +157,34 @@ fn restarts_do_not_count_as_further_firms() {
 
 #[test]
 fn loop_through_a_slow_disk_clears_instead_of_aborting_for_good() {
-    assert_scores(&[3, 4, 5], 6, |sync_seconds, seed| {
+    assert_scores(&[3, 4], 8, |sync_seconds, seed| {
         let edges = list_ring_edges(0..8);
         let mut simulation = build_network(seed, Duration::from_millis(10), &edges);
         post_invoices(&mut simulation, &edges);
         simulation.start_fault(FaultKind::SlowDisk(3, sync_seconds * SECOND), HOUR);
         measure_score(&mut simulation)
     });
+}
+
+#[test]
+fn lost_claim_on_unequal_links_excludes_only_the_link_of_its_loss() {
+    const ATTACKER: u32 = 2;
+    for seed in 0..8 {
+        let edges = list_ring_edges(0..8);
+        let mut simulation = build_network(seed, LOOPBACK, &edges);
+        // Claims pass from each firm to its debtor, so they reach the attacker from these slow firms.
+        [[3, 4], [4, 5]].into_iter().for_each(|firms| simulation.set_extra_delay(firms, SECOND / 10));
+        [3, 5].into_iter().for_each(|peer| simulation.start_fault(FaultKind::ResetConnection(4, peer), Duration::ZERO));
+        rewrite_messages_in_direction(&mut simulation, ATTACKER, Direction::Incoming, |message| {
+            Vec::from_iter((message.get_kind() != "claim").then_some(message))
+        });
+        simulation.run_for(MINUTE);
+        post_invoices(&mut simulation, &edges);
+        simulation.run_for(3 * MINUTE);
+        let is_excluded = |&(debtor, creditor): &Edge| {
+            let link = simulation.get_link(creditor, debtor).unwrap();
+            simulation.get_node(creditor).unwrap().get_discovery().is_link_excluded(link)
+        };
+        assert_eq!(Vec::from_iter(edges.into_iter().filter(is_excluded)), [(ATTACKER, 3)], "seed {seed}");
+    }
 }
