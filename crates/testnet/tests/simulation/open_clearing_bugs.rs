@@ -45,6 +45,19 @@ fn long_loops_on_very_slow_links_converge_in_time() {
 }
 
 #[test]
+#[should_panic(expected = "bug 511")]
+fn loop_through_a_very_slow_disk_clears() {
+    let percent = find_min_score(12, |seed| {
+        let edges = list_ring_edges(0..8);
+        let mut simulation = build_network(seed, Duration::from_millis(10), &edges);
+        post_invoices(&mut simulation, &edges);
+        simulation.start_fault(FaultKind::SlowDisk(3, 13 * SECOND / 2), 20 * MINUTE);
+        measure_score(&mut simulation)
+    });
+    assert!(percent >= 90.0, "bug 511: {percent:.1}%");
+}
+
+#[test]
 #[should_panic(expected = "bug 513")]
 fn stopped_excess_leaves_no_cycle() {
     let find_residual = |seed| {

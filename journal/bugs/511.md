@@ -1,0 +1,15 @@
+# Lifts abort without end behind a slow disk
+
+**Status:** partly fixed
+
+**Found by:** earlier journal entries, written by models, and fresh campaign seeds.
+
+**Symptom:** Seeds 81002518 and 91001629 exceeded a million frames.
+
+**Cause:** In both, a disk took almost 4 s for each sync for days. A lift needs two or three of them, but its reveal timeout follows the claim, which waits for no disk. So it aborted, and was retried every 400 s.
+
+**Fix:** From the third failure on its first link, a lift gets a reveal timeout of 12 s. A ring of eight with syncs of 3.9 s then clears within 115 s in six of six runs; one of them took 1,936 s before. With 18 s, syncs of 5 s cleared too, but edges stayed reserved for 21 s, which an existing test forbids. **Open:** with syncs of about 5 s or more, the lifts can still abort for as long as the disk stays slow.
+
+**Test:** `stale_state::loop_through_a_slow_disk_clears_instead_of_aborting_for_good`, and both seeds in `campaign::regression_seeds_of_p5_and_of_endless_traffic_break_no_promise`. `open_clearing_bugs::loop_through_a_very_slow_disk_clears` is expected to fail.
+
+**Cost:** A retried lift can hold its edges for 6 s longer ([514](514.md)).

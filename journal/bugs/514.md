@@ -1,0 +1,15 @@
+# A slow disk holds other edges for over 10 s
+
+**Status:** open
+
+**Found by:** earlier journal entries, written by models.
+
+**Symptom:** With slow disks an edge stayed reserved for 16 to 18 s, and once for 40 s on a trustline without a fault.
+
+**Cause:** A node with a slow disk still answers, so its loop waits for its verdict, which takes up to two syncs beyond the reveal timeout. The case of 40 s was not traced.
+
+**Fix:** None. The other nodes cannot abort while that node may have stored a commit, and a shorter reveal timeout makes such loops abort for good ([511](511.md)).
+
+**Test:** `open_clearing_bugs::slow_disk_holds_the_other_edges_for_at_most_ten_seconds` is expected to fail (11.3 s).
+
+**Cost:** None.

@@ -1,0 +1,15 @@
+# Attack tests with one seed fail after small changes of timing
+
+**Status:** partly fixed
+
+**Found by:** earlier journal entries, written by models.
+
+**Symptom:** Three tests failed after a timing change of 2 ms.
+
+**Cause:** Real bugs that one seed in a few shows. In `restarts_during_clearing_cause_few_planner_messages`, a lift aborted on the restored link before its other edge did. The excess that resulted raised the whole network, in 5 of 12 seeds, with up to 83,000 messages.
+
+**Fix:** The node now holds that excess until the lift has ended on both edges. Eleven of 12 seeds then need under 300 messages, and one 5,762, which is over the test's limit and was not traced. For the postponements, see [516](516.md). **Open:** most attack tests still have one seed, and those in trade miss in about one seed of 20. No test fails without `adopt_distant_level`, as far as I know.
+
+**Test:** The named tests, unchanged. The two new tests of false levels have two seeds each.
+
+**Cost:** None.
