@@ -99,7 +99,8 @@ impl WaitFlood {
     /// Takes a link that has come up, whose peer has to plan its debt of `receivable`. A restarted one moves no excess at first.
     pub fn handle_link_up(&mut self, context: &Context, link: LinkId, receivable: Amount) {
         let now = context.now;
-        if receivable > Amount::ZERO && !self.failed_links.contains_key(&link) {
+        // At a node's start all of its links are new, and a request on each would delay the invoices of a busy host.
+        if receivable > Amount::ZERO && !self.failed_links.contains_key(&link) && !context.planner.is_starting(now) {
             self.await_answer(context, link, get_weight(receivable, 0));
         }
         if let Some((end, _)) = self.failed_links.get_mut(&link).filter(|(end, _)| now < *end) {
@@ -117,8 +118,9 @@ impl WaitFlood {
         }
         let is_new_series = now >= last_end + (last_end - self.series_start) / 2;
         let series_start = if is_new_series { now } else { self.series_start };
-        let end = now + Duration::from_millis(wait.duration_ms.into());
-        let min_extension = (MIN_FLOOD_TIME / 2).max((now - series_start) / (4 * CONVERGENCE_DIVISOR));
+        let duration = Duration::from_millis(wait.duration_ms.into());
+        let end = now + duration;
+        let min_extension = (2 * MIN_FLOOD_TIME).max(duration).max((now - series_start) / CONVERGENCE_DIVISOR) / 4;
         let series_end = series_start + self.get_max_series_duration(context, series_start);
         if last_end >= series_end || end - last_end.max(now) < min_extension {
             return false;
@@ -182,7 +184,9 @@ impl WaitFlood {
     }
 
     fn await_answer(&mut self, context: &Context, link: LinkId, weight: Magnitude) {
-        if context.planner.is_up(link) && is_significant(context, weight) {
+        // In the first seconds of a backlog, every push seems significant, and on a busy host every peer seems silent.
+        let is_busy_start = context.planner.is_starting(context.now) && context.congestion.is_busy();
+        if context.planner.is_up(link) && !is_busy_start && is_significant(context, weight) {
             let request_at = Some(context.now + context.get_flood_time() / 2 + context.congestion.get_round_trip(link));
             let unanswered = self.unanswered_links.entry(link).or_insert(UnansweredLink { weight, request_at });
             unanswered.weight = unanswered.weight.max(weight);

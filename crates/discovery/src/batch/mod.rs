@@ -107,7 +107,10 @@ impl BatchScheduler {
 
     /// Sends the heartbeat of a running lease on `link` if that is unverified.
     fn verify_link(&mut self, context: &mut Context, link: LinkId) {
-        if self.lease.is_held(context.now) && self.overlay.unverified_links.remove(&link) {
+        if self.lease.is_held(context.now)
+            && !context.congestion.is_busy()
+            && self.overlay.unverified_links.remove(&link)
+        {
             self.send_heartbeat(context, link);
         }
     }

@@ -80,8 +80,10 @@ impl Overlay {
     /// Floods `heartbeat`, also on the unverified links. After the node's first one, those are all other links.
     pub fn flood_heartbeat(&mut self, context: &mut Context, source: Option<LinkId>, heartbeat: &DiscoveryMessage) {
         self.flood_message(context, source, heartbeat);
-        for link in std::mem::take(&mut self.unverified_links).into_iter().filter(|link| !self.links.contains(link)) {
-            context.send_message(link, heartbeat.clone());
+        // On a busy host they would delay invoices, and win the race against the overlay so often that it would double.
+        if !context.congestion.is_busy() {
+            let links = std::mem::take(&mut self.unverified_links);
+            links.difference(&self.links).for_each(|&link| context.send_message(link, heartbeat.clone()));
         }
         if !std::mem::replace(&mut self.has_flooded, true) {
             context.planner.iter_links().for_each(|link| self.add_unverified_link(link));
