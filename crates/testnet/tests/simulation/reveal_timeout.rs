@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rayon::prelude::*;
 use sinbrook_protocol::Amount;
-use sinbrook_testnet::simulator::{FaultKind, Options, Simulation};
+use sinbrook_testnet::simulator::{Fault, FaultKind, Options, Simulation};
 
 use crate::invariants::REST_TIMEOUT;
 use crate::support::{SECOND, SimulationExt, add_loop};
@@ -27,27 +27,50 @@ fn run_until_lift_starts(simulation: &mut Simulation) -> u32 {
     find_initiator(simulation).unwrap()
 }
 
+/// Returns a loop whose first lift has just started, and its initiator. Each of the earlier pauses of 5 s has begun
+/// its `lead_times` before the lift would have started without it.
+fn start_lift_after_pauses(lead_times: &[Duration]) -> (Simulation, u32) {
+    let mut faults = Vec::new();
+    if let Some((&lead_time, earlier_lead_times)) = lead_times.split_last() {
+        let (rehearsal, initiator) = start_lift_after_pauses(earlier_lead_times);
+        let start = rehearsal.get_time().shift(-(lead_time.as_micros() as i64));
+        let pause = Fault { start, duration: 5 * SECOND, kind: FaultKind::Pause((initiator + 9) % HOP_COUNT) };
+        faults = [rehearsal.get_faults(), &[pause]].concat();
+    }
+    let mut simulation = build_loop(0);
+    simulation.switch_clearing(true);
+    let now = simulation.get_time();
+    faults.into_iter().for_each(|fault| simulation.add_fault(Fault { start: fault.start.max(now), ..fault }));
+    let initiator = run_until_lift_starts(&mut simulation);
+    (simulation, initiator)
+}
+
+/// Pauses one firm during that lift, and returns the number of reservations between the others after 10 s.
+fn count_unreleased_edges(lead_times: &[Duration]) -> usize {
+    let (mut simulation, initiator) = start_lift_after_pauses(lead_times);
+    let failed_firm = (initiator + 6) % HOP_COUNT;
+    simulation.start_fault(FaultKind::Pause(failed_firm), 30 * SECOND);
+    simulation.run_for(10 * SECOND);
+    let firms = (1..HOP_COUNT - 1).map(|offset| (failed_firm + offset) % HOP_COUNT);
+    let count =
+        firms.map(|firm| simulation.get_view(firm, (firm + 1) % HOP_COUNT).record.state.reservations.len()).sum();
+    assert_eq!(simulation.assert_promises(&[]).total_debt, Amount::ZERO);
+    count
+}
+
+#[test]
+fn pause_during_the_walk_or_the_claim_does_not_delay_the_release_after_a_failure() {
+    (1..=30).into_par_iter().map(|step_count| step_count * SECOND / 20).for_each(|lead_time| {
+        assert_eq!(count_unreleased_edges(&[lead_time]), 0, "lead_time {lead_time:?}");
+    });
+}
+
 #[test]
 #[should_panic(expected = "bug 518")]
-fn pause_during_the_walk_or_the_claim_does_not_delay_the_release_after_a_failure() {
-    let mut undisturbed = build_loop(0);
-    undisturbed.switch_clearing(true);
-    let first_initiator = run_until_lift_starts(&mut undisturbed);
-    let first_start = undisturbed.get_time();
-    (1..=30).into_par_iter().for_each(|step_count| {
-        let mut simulation = build_loop(0);
-        simulation.switch_clearing(true);
-        simulation.run_until(first_start.shift(-50_000 * step_count));
-        simulation.start_fault(FaultKind::Pause((first_initiator + 9) % HOP_COUNT), 5 * SECOND);
-        let failed_firm = (run_until_lift_starts(&mut simulation) + 6) % HOP_COUNT;
-        simulation.start_fault(FaultKind::Pause(failed_firm), 30 * SECOND);
-        simulation.run_for(10 * SECOND);
-        for firm in (1..HOP_COUNT - 1).map(|offset| (failed_firm + offset) % HOP_COUNT) {
-            let reservations = &simulation.get_view(firm, (firm + 1) % HOP_COUNT).record.state.reservations;
-            assert_eq!(reservations.len(), 0, "bug 518: step_count {step_count}, firm {firm}");
-        }
-        assert_eq!(simulation.assert_promises(&[]).total_debt, Amount::ZERO);
-    });
+fn pauses_during_both_the_walk_and_the_claim_do_not_delay_the_release_after_a_failure() {
+    let first_lead_times = (1..=30).into_par_iter().map(|step_count| step_count * SECOND / 20);
+    let count: usize = first_lead_times.map(|lead_time| count_unreleased_edges(&[lead_time, SECOND / 4])).sum();
+    assert_eq!(count, 0, "bug 518: edges between running firms are reserved after 10 s");
 }
 
 #[test]
