@@ -13,3 +13,6 @@
 **Test:** `open_clearing_bugs::slow_disk_holds_the_other_edges_for_at_most_ten_seconds` is expected to fail (11.3 s).
 
 **Cost:** None.
+
+Seed 95,104,444 of the campaign's first set exceeds even that set's allowance of 10 s and two syncs. With syncs of 2.5 s, a retried lift
+has the longer reveal timeout of [511](511.md), and holds another edge for 15.5 s.
