@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use sinbrook_protocol::Amount;
+use sinbrook_protocol::discovery::{DiscoveryMessage, Magnitude, Wait};
+use sinbrook_protocol::wire::Message;
 use sinbrook_testnet::simulator::{CrashKind, FaultKind, Simulation};
 
 use crate::debt_graph::*;
@@ -127,5 +129,22 @@ fn nodes_with_version_3_of_loop_detection_clear_without_the_later_messages() {
         simulation.start_fault(FaultKind::Crash(3, CrashKind::Shutdown), SECOND);
         simulation.assert_promises(&[]);
         percent
+    });
+}
+
+#[test]
+fn false_waits_do_not_delay_lifts_beyond_p5() {
+    let cases =
+        [0, 400].map(|leaf_count| [(leaf_count, 1, 1500), (leaf_count, 5, u32::MAX), (leaf_count, 100, u32::MAX)]);
+    assert_scores(cases.as_flattened(), 1, |(leaf_count, interval_seconds, duration_ms), seed| {
+        let mut simulation = build_ring_with_shortcut(seed, leaf_count, (0, 1));
+        for id in 0..700 / interval_seconds {
+            let wait = DiscoveryMessage::Wait(Wait { id, duration_ms, weight: Magnitude(u16::MAX) });
+            let time = simulation.get_time() + id * interval_seconds * SECOND;
+            simulation.inject_messages(time, 5, 6, vec![Message::Discovery(wait)]);
+        }
+        simulation.run_for(10 * SECOND);
+        post_invoice(&mut simulation, (0, 1), DEBT);
+        measure_score(&mut simulation)
     });
 }
