@@ -110,7 +110,7 @@ impl WaitFlood {
 
     /// Takes a `wait` from a neighbour or from this node, and returns whether the node floods it.
     ///
-    /// Each one must extend the last by a growing time, and a series is followed by a pause, which bounds false waits.
+    /// Each one must extend the last by a quarter of its duration, and a series is followed by a pause, which bounds false waits.
     pub fn adopt_wait(&mut self, context: &mut Context, wait: Wait) -> bool {
         let (now, last_end) = (context.now, context.flooded_wait_end);
         if self.seen_ids.contains(&wait.id) || !is_significant(context, wait.weight) {
@@ -120,7 +120,7 @@ impl WaitFlood {
         let series_start = if is_new_series { now } else { self.series_start };
         let duration = Duration::from_millis(wait.duration_ms.into());
         let end = now + duration;
-        let min_extension = (2 * MIN_FLOOD_TIME).max(duration).max((now - series_start) / CONVERGENCE_DIVISOR) / 4;
+        let min_extension = (2 * MIN_FLOOD_TIME).max(duration) / 4;
         let series_end = series_start + self.get_max_series_duration(context, series_start);
         if last_end >= series_end || end - last_end.max(now) < min_extension {
             return false;

@@ -148,3 +148,16 @@ fn false_waits_do_not_delay_lifts_beyond_p5() {
         measure_score(&mut simulation)
     });
 }
+
+#[test]
+fn lifts_wait_for_a_killed_firm_soon_after_a_long_series_of_waits() {
+    assert_scores(&[5, 15, 30], 3, |pause_seconds, seed| {
+        let mut simulation = build_ring_with_shortcut(seed, 0, (0, 1));
+        let wait = DiscoveryMessage::Wait(Wait { id: 0, duration_ms: 90_000, weight: Magnitude::MAX });
+        simulation.inject_messages(simulation.get_time(), 5, 6, vec![Message::Discovery(wait)]);
+        simulation.run_for((90 + pause_seconds) * SECOND);
+        post_invoice(&mut simulation, (0, 1), DEBT);
+        simulation.start_fault(FaultKind::Crash(5, CrashKind::Kill), 5 * SECOND);
+        measure_score(&mut simulation)
+    });
+}
