@@ -1,6 +1,7 @@
 # 204: A bilateral set-off passed a queued hold
 
-- **Status:** fixed.
+- **Status:** fixed between nodes of 0.4.0. Open with a peer of 0.3.0, which validates every entry with the old rules:
+  `queued_hold_is_saved_in_full_with_a_sequencer_of_ledger_version_3` is expected to fail.
 - **Found by:** the independent tests of the core and the page, by a model.
 - **Symptom:** An opposite invoice paid the invoice that a hold was queued for, behind a reservation or at an offline follower.
 - **Cause:** `cancel_free_claims` ran after every entry, and the sequencer knew nothing of the follower's outbox.

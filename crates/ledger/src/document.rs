@@ -288,6 +288,18 @@ impl Document {
         }
     }
 
+    /// Returns the same numbers, to be changed.
+    pub fn get_named_invoices_mut(&mut self) -> &mut [String] {
+        match &mut self.body {
+            DocumentBody::CreditNote { invoice, .. } => invoice.as_mut_slice(),
+            DocumentBody::Payment { invoices, .. }
+            | DocumentBody::DatedPayment { invoices, .. }
+            | DocumentBody::Transfer { invoices, .. }
+            | DocumentBody::Hold { invoices, .. } => invoices,
+            _ => &mut [],
+        }
+    }
+
     /// Checks the ranges of all fields, which needs no trustline state.
     pub fn validate(&self) -> Result<(), Rejection> {
         validate_text("number", &self.number)?;

@@ -36,7 +36,10 @@ impl Submission {
     pub fn is_repeat_of(&self, earlier: &Document) -> bool {
         let (document, options) = (&self.document, self.options);
         let has_amount = options.has_default_amount || document.get_amount() == earlier.get_amount();
-        let has_invoices = document.get_named_invoices() == earlier.get_named_invoices();
+        let list_identities = |document: &Document| -> Vec<_> {
+            document.get_named_invoices().iter().map(|number| DocumentKind::Invoice.get_identity(number)).collect()
+        };
+        let has_invoices = list_identities(document) == list_identities(earlier);
         match (&document.body, &earlier.body) {
             (DocumentBody::Hold { reason, .. }, DocumentBody::Hold { reason: earlier_reason, .. }) => {
                 let is_any_dispute = options.has_default_direction && *earlier_reason != HoldReason::Payment;
@@ -47,6 +50,9 @@ impl Submission {
                     && (has_invoices || document.get_named_invoices().is_empty())
                     && document.get_announcement().is_none_or(|number| Some(number) == earlier.get_announcement())
                     && document.get_date().is_none_or(|date| Some(date) == earlier.get_date())
+            }
+            (DocumentBody::CreditNote { .. }, DocumentBody::CreditNote { .. }) => {
+                has_amount && has_invoices && document.get_date() == earlier.get_date()
             }
             // An opening has the number of its invitation, and the profile that the node had at the time.
             _ => document.get_kind() == DocumentKind::Open || document.body == earlier.body,

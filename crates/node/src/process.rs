@@ -14,7 +14,7 @@ use rustix::process::{
     Resource, Rlimit, Signal, getpriority_process, getrlimit, set_parent_process_death_signal, setpriority_process,
     setrlimit,
 };
-use sinbrook_protocol::{Node, Signer};
+use sinbrook_protocol::{LinkId, Node, Signer};
 use sinbrook_sqlite::temporary_files::set_temporary_directory;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
@@ -33,7 +33,7 @@ use crate::profile::announce_profile;
 use crate::recovery::{check_restore_finished, find_recovery_end};
 use crate::store::{Store, StoreError, check_conversion, is_ledger_owner, lock_directory};
 use crate::transport::PeerTable;
-use crate::withdrawals::load_withdrawals;
+use crate::withdrawals::{REFUSED_FILE_NAME, load_positions, load_withdrawals};
 
 /// How long a new process waits for a killed one to release the data directory and the ports.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -154,6 +154,7 @@ async fn serve_node(data_directory: &Path, directory_lock: File, options: RunOpt
     let store = Store::open_locked(data_directory, directory_lock)?;
     let recovery_end = find_recovery_end(data_directory, contacts.get().unconfirmed_restore.is_some())?;
     let withdrawals = load_withdrawals(data_directory)?;
+    let refusals = load_positions(data_directory, REFUSED_FILE_NAME)?;
     let withdrawn_trustlines = withdrawals.iter().map(|withdrawal| withdrawal.0).collect();
     let peer_listener = config.listen_address.map(|address| bind_port("listen_address", address)).transpose()?;
     let api_listener = bind_port("api_address", config.api_address)?;
@@ -182,6 +183,7 @@ async fn serve_node(data_directory: &Path, directory_lock: File, options: RunOpt
     let outbox_end = contacts.get().unconfirmed_restore;
     let restrict_outbox = move |node: &mut Node| {
         withdrawals.into_iter().for_each(|(trustline, position)| node.repeat_withdrawal(trustline, position));
+        refusals.into_iter().for_each(|(link, position)| node.skip_outbox_position(LinkId(link), position));
         outbox_end.into_iter().for_each(|end| node.pause_documents(end));
     };
     handle.update(restrict_outbox).await;

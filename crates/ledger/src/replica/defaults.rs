@@ -1,6 +1,8 @@
 //! The parts of a document that follow from the log: the defaults of a hold, the kind of a payment's entry, the
 //! currency and decimals of its amount, and the set-off delay of an opening.
 
+use std::collections::BTreeSet;
+
 use super::Replica;
 use crate::{
     Amount, DocumentBody, DocumentKey, DocumentKind, Effects, HoldReason, Rejection, Setting, Side, Submission,
@@ -18,6 +20,13 @@ impl Replica {
         if is_booking && let Some(currency) = self.find_other_currency(effects) {
             return Err(Rejection::Invalid(format!("the trustline's currency {currency} differs from this node's")));
         }
+        let creditor = match document.body {
+            DocumentBody::Hold { reason, .. } => {
+                (!options.has_default_direction).then(|| reason.get_creditor(self.side))
+            }
+            _ => Some(self.side),
+        };
+        document.get_named_invoices_mut().iter_mut().for_each(|number| self.match_spelling(creditor, number, effects));
         match &mut document.body {
             // Other documents may have a fraction, because they must be able to settle one that the log already has.
             DocumentBody::Invoice { amount, .. } if amount.0 % self.get_minor_unit().0 != 0 => {
@@ -59,6 +68,27 @@ impl Replica {
         self.get_currency().filter(|currency| *currency != own_currency)
     }
 
+    /// Gives `number` the spelling of the saved or queued invoice of `creditor`, or of either side if that is `None`.
+    /// Unless exactly one fits, it only removes the surrounding spaces. An earlier release may have saved several
+    /// spellings, also with spaces.
+    pub fn match_spelling(&self, creditor: Option<Side>, number: &mut String, effects: &dyn Effects) {
+        let (link, kind, mut spellings) = (self.connection.link, DocumentKind::Invoice, BTreeSet::new());
+        for issuer in Side::ALL.into_iter().filter(|side| creditor.is_none_or(|creditor| creditor == *side)) {
+            let key = DocumentKey { issuer, kind, number: number.clone() };
+            let is_match = |other: &String| {
+                kind.get_identity(other) == kind.get_identity(number)
+                    && effects.find_document(link, &DocumentKey { number: other.clone(), ..key }).is_some()
+            };
+            let listed = key.get_spelling_key().map(|key| effects.list_spellings(link, &key)).unwrap_or_default();
+            spellings.extend(listed.into_iter().filter(is_match));
+            let pending = self.find_pending_document(kind, number).filter(|_| issuer == self.side);
+            spellings.extend(pending.map(|pending| pending.document.number.clone()));
+        }
+        if !spellings.contains(number) {
+            *number = spellings.pop_first().filter(|_| spellings.is_empty()).unwrap_or_else(|| number.trim().into());
+        }
+    }
+
     /// A dispute is about the peer's invoices, unless this node's own match `invoices` better.
     fn choose_dispute_reason(&self, invoices: &[String], effects: &dyn Effects) -> HoldReason {
         let rate_match = |reason: HoldReason| {
@@ -67,6 +97,32 @@ impl Replica {
         };
         let is_receivable = rate_match(HoldReason::Receivable) > rate_match(HoldReason::Dispute);
         if is_receivable { HoldReason::Receivable } else { HoldReason::Dispute }
+    }
+
+    /// Makes the direction final if `submission` is a dispute that the complete log shows to be about this node's own
+    /// invoices. A later invoice of the peer with the same number would otherwise take it over.
+    pub(super) fn fix_own_direction(&self, submission: &mut Submission, effects: &dyn Effects) {
+        let mut completed = submission.clone();
+        if submission.options.has_default_direction
+            && self.complete_document(&mut completed, effects).is_ok()
+            && matches!(completed.document.body, DocumentBody::Hold { reason: HoldReason::Receivable, .. })
+        {
+            *submission = completed;
+            submission.options.has_default_direction = false;
+        }
+    }
+
+    /// Calls [`Self::fix_own_direction`] for the queued disputes, once the log has caught up.
+    pub(super) fn fix_queued_directions(&mut self, effects: &mut dyn Effects) {
+        let queued =
+            self.outbox.list_range(0..u64::MAX).map(|(position, pending)| (position, &pending.record.submission));
+        let disputes = queued.filter(|(_, submission)| submission.options.has_default_direction);
+        for (position, mut submission) in
+            Vec::from_iter(disputes.map(|(position, dispute)| (position, dispute.clone())))
+        {
+            self.fix_own_direction(&mut submission, effects);
+            self.update_record(position, effects, |record| record.submission = submission);
+        }
     }
 
     /// A dispute asks for the invoices' full amounts, of which the trustline holds what is left when it is saved.

@@ -62,6 +62,9 @@ impl Replica {
             let may_be_stale = !self.has_caught_up && submission.options.has_default_amount && has_invoices;
             if may_be_stale { SubmitError::Stale } else { rejection.into() }
         })?;
+        if self.is_log_complete() {
+            self.fix_own_direction(&mut submission, effects);
+        }
         let record = OutboxRecord { submission, precedes_missing_entries: self.is_log_complete(), is_outdated: false };
         Ok(self.outbox.insert(record, None))
     }
@@ -207,10 +210,13 @@ impl Replica {
         }
         // This run appends nothing before it has caught up, so such an entry stems from an earlier request.
         let mut state = if self.has_caught_up { DocumentState::Saved } else { DocumentState::AlreadySaved };
+        // Only an earlier release can have queued two spellings of a number, and it took them for two documents.
+        let check_repeat = |(index, (position, pending)): (usize, (u64, &PendingDocument))| {
+            let is_distinct = index > 0 && pending.is_stored && pending.get_document().number != document.number;
+            (position, !is_distinct && pending.record.submission.is_repeat_of(document))
+        };
         let matches = self.outbox.list_matches(kind, &document.number).filter(|_| is_own);
-        for (position, is_repeat) in Vec::from_iter(
-            matches.map(|(position, pending)| (position, pending.record.submission.is_repeat_of(document))),
-        ) {
+        for (position, is_repeat) in Vec::from_iter(matches.enumerate().map(check_repeat)) {
             let result = if is_repeat {
                 Ok(std::mem::replace(&mut state, DocumentState::AlreadySaved))
             } else {

@@ -346,6 +346,7 @@ impl Replica {
             self.send_message(LedgerMessage::Synced { head: self.record.state.head, is_follower_rolled_back }, effects);
         }
         self.check_restored_documents(clocks, effects);
+        self.fix_queued_directions(effects);
         self.may_have_untracked_documents = false;
     }
 

@@ -27,8 +27,13 @@ impl Replica {
     /// Repeats an earlier run's withdrawal at outbox `position` before the first connection, since the disk may be
     /// older than that. No later document gets that position.
     pub fn repeat_withdrawal(&mut self, position: u64, effects: &mut dyn Effects) {
-        self.outbox.advance_position(Time(position as i64).shift(1));
+        self.skip_position(position);
         let _not_queued = self.withdraw_document(position, true, effects);
+    }
+
+    /// Gives no later document the outbox `position` of an earlier run, even if the clock is behind it.
+    pub fn skip_position(&mut self, position: u64) {
+        self.outbox.advance_position(Time(position as i64).shift(1));
     }
 
     /// Returns whether `entry` has a paused document of this node.

@@ -277,8 +277,9 @@ pub(super) fn describe_refusals(
 
 /// Returns whether the number of the refused document has been saved. The store dismisses one that is queued again.
 fn is_resolved(node: &Node, Refusal { link, document, rejection, .. }: &Refusal) -> bool {
-    // After a conflict the log has other content under the same key, from the start.
-    *rejection != Rejection::Conflict && node.find_own_document(*link, document).is_some()
+    // After a conflict the log has other content under the same key from the start, and so it has if the peer's
+    // payment has overtaken a release.
+    !matches!(rejection, Rejection::Conflict | Rejection::NoEffect) && node.find_own_document(*link, document).is_some()
 }
 
 fn describe_refusal(node: &Node, contacts: &Contacts, id: i64, refusal: Refusal) -> RefusedDocument {

@@ -1,7 +1,7 @@
 //! What the node's owner can ask about documents, and can take back.
 
 use sinbrook_ledger::{
-    Amount, Document, DocumentKey, DocumentKind, DocumentRecord, Effects, LinkId, PendingView, TrustlineId,
+    Amount, Document, DocumentKey, DocumentKind, DocumentRecord, Effects, LinkId, PendingView, Side, TrustlineId,
     WithdrawError,
 };
 
@@ -14,13 +14,9 @@ impl Node {
         self.effects.find_document(link, key)
     }
 
-    /// Returns the numbers in the log of `link` that have the identity of `key`.
-    pub fn list_spellings(&self, link: LinkId, key: &DocumentKey) -> Vec<String> {
-        let (identity, spelling_key) = (key.kind.get_identity(&key.number), key.get_spelling_key());
-        let numbers = spelling_key.map(|key| self.effects.list_spellings(link, &key)).unwrap_or_default();
-        let is_saved =
-            |number: &String| self.find_document(link, &DocumentKey { number: number.clone(), ..*key }).is_some();
-        numbers.into_iter().filter(|number| key.kind.get_identity(number) == identity && is_saved(number)).collect()
+    /// See [`Replica::match_spelling`](sinbrook_ledger::Replica::match_spelling).
+    pub fn match_spelling(&self, link: LinkId, creditor: Option<Side>, number: &mut String) {
+        self.links[link.get_index()].replica.match_spelling(creditor, number, &self.effects);
     }
 
     /// See [`Replica::find_own_document`](sinbrook_ledger::Replica::find_own_document).
@@ -63,6 +59,13 @@ impl Node {
     pub fn repeat_withdrawal(&mut self, trustline: TrustlineId, position: u64) {
         if let Some(link) = self.find_link(trustline) {
             self.links[link.get_index()].replica.repeat_withdrawal(position, &mut self.effects);
+        }
+    }
+
+    /// See [`Replica::skip_position`](sinbrook_ledger::Replica::skip_position). A lost ledger may lack `link`.
+    pub fn skip_outbox_position(&mut self, link: LinkId, position: u64) {
+        if let Some(state) = self.links.get_mut(link.get_index()) {
+            state.replica.skip_position(position);
         }
     }
 

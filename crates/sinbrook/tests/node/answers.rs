@@ -13,18 +13,18 @@ use crate::recovery::{has_attention_item, list_invoice_numbers, put_ledger, take
 use crate::support::{TestNode, create_pair, get_error, launch_pair, open_trustline, wait_for_agreement, wait_until};
 
 /// Posts `items` as one batch to `path`, and returns the effect or the error code of each.
-fn post_batch(node: &TestNode, path: &str, trustline: TrustlineId, mut items: Value) -> Vec<String> {
+pub fn post_batch(node: &TestNode, path: &str, trustline: TrustlineId, mut items: Value) -> Vec<String> {
     items.as_array_mut().unwrap().iter_mut().for_each(|item| item["trustline_id"] = json!(trustline));
     let results: Value = node.client.post(path, &json!({"items": items})).unwrap();
     let describe = |result: &Value| result["effect"].as_str().or(result["error"]["code"].as_str()).unwrap().into();
     results["items"].as_array().unwrap().iter().map(describe).collect()
 }
 
-fn list_field(node: &TestNode, path: &str, field: &str) -> Value {
+pub fn list_field(node: &TestNode, path: &str, field: &str) -> Value {
     node.client.list_all::<Value>(path, &[]).unwrap().into_iter().map(|mut item| item[field].take()).collect()
 }
 
-fn stop_peer(node: &TestNode, peer: &mut TestNode) {
+pub fn stop_peer(node: &TestNode, peer: &mut TestNode) {
     peer.stop(Signal::KILL);
     wait_until("the connection has ended", || node.get_status().connected_count == 0);
 }
@@ -78,13 +78,13 @@ fn change_after_a_forced_withdrawal_is_issued_although_the_log_has_its_terms() {
 }
 
 /// Replaces the data directory of the running `node` by the backup at `path`.
-fn restore_backup(node: &mut TestNode, path: &str) {
+pub fn restore_backup(node: &mut TestNode, path: &str) {
     node.stop(Signal::TERM);
     fs::remove_dir_all(&node.data_directory).unwrap();
     node.run_json(&["restore", path]);
 }
 
-fn write_backup(node: &TestNode) -> String {
+pub fn write_backup(node: &TestNode) -> String {
     let path = node.data_directory.with_extension("backup").to_str().unwrap().to_owned();
     node.run_json(&["backup", &path]);
     path

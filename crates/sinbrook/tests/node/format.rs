@@ -202,7 +202,8 @@ fn check_change_feed(format_version: u8) {
     let names = if format_version == 3 { &["mill", "kiosk", "bakery", "farm"][..] } else { &["mill", "kiosk"] };
     let mut nodes: Vec<_> = names.iter().map(|name| load_node(&archive, name)).collect();
     start_nodes(&mut nodes);
-    for peer in &nodes[1..] {
+    wait_for_agreement(&nodes[0], &nodes[1], TrustlineId::from_keys(nodes[0].public_key, nodes[1].public_key));
+    for peer in &nodes[2..] {
         let trustline = TrustlineId::from_keys(nodes[0].public_key, peer.public_key);
         wait_until("the trustline is synced", || {
             let view = nodes[0].get_trustline(trustline).unwrap();

@@ -22,6 +22,7 @@ mod invitations;
 mod keys;
 mod limits;
 mod month;
+mod outages;
 mod overview;
 mod paths;
 mod peers;

@@ -2,10 +2,9 @@
 
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::{Document, DocumentBody, Setting, Side};
-use sinbrook_protocol::wire::{Frame, Message};
-use sinbrook_testnet::simulator::{CrashKind, Direction, FaultKind, Simulation, build_invoice};
+use sinbrook_testnet::simulator::{CrashKind, FaultKind, Simulation, build_invoice};
 
-use crate::support::{DAY, DEBT, HOUR, MINUTE, SAVED, SECOND, SimulationExt, build_pair};
+use crate::support::{DAY, DEBT, HOUR, MINUTE, SAVED, SECOND, SimulationExt, build_pair, offer_ledger_version_3};
 
 /// Returns a pair with a delay of 48 hours, whose first firm has `side` and restarts with a clock that is off by
 /// `error_hours`.
@@ -92,14 +91,7 @@ fn clock_that_was_far_ahead_pauses_set_offs_for_at_most_one_delay() {
 #[should_panic(expected = "bug 225")]
 fn credit_ends_no_delay_early_with_a_follower_of_ledger_version_3() {
     let (mut simulation, pair) = build_delayed_pair(Side::Follower, -72);
-    let offer_version_3 = |_, _: Direction, _, frame: &mut Frame| {
-        for message in &mut frame.messages {
-            if let Message::Hello(versions) = message {
-                versions.ledger = 2..=3;
-            }
-        }
-    };
-    simulation.set_interceptor(pair[0], Some(Box::new(offer_version_3)));
+    offer_ledger_version_3(&mut simulation, pair[0]);
     step_clock(&mut simulation, pair[0], 0);
     correct_clock_after_invoices(&mut simulation, pair, -72);
     assert!(has_open_claims(&simulation, pair));
@@ -118,4 +110,18 @@ fn invoices_mature_after_two_clocks_that_were_ahead_are_corrected() {
     simulation.run_for(5 * DAY);
     let claims = sum_open_claims(&simulation, pair);
     assert!(claims <= Amount(1), "bug 806: {claims} is not set off after five days with a delay of two");
+}
+
+#[test]
+#[should_panic(expected = "bug 230")]
+fn delay_lasts_its_hours_although_the_sequencer_loses_its_disk() {
+    let (mut simulation, pair) = build_delayed_pair(Side::Follower, -72);
+    let backup = simulation.take_backup(pair[1]);
+    post_opposite_invoices(&mut simulation, pair, "A");
+    simulation.start_fault(FaultKind::Crash(pair[1], CrashKind::OldDisk(backup)), SECOND);
+    simulation.run_for(3 * MINUTE);
+    assert!(has_open_claims(&simulation, pair));
+    step_clock(&mut simulation, pair[0], 72);
+    simulation.run_for(HOUR);
+    assert!(has_open_claims(&simulation, pair), "bug 230: the invoices are set off after 1 of 48 hours");
 }

@@ -4,7 +4,9 @@ use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind, HoldReason, Setting, Side};
 use sinbrook_testnet::simulator::{CrashKind, FaultKind, Options, Simulation, build_invoice};
 
-use crate::support::{DEBT, HOUR, MINUTE, QUEUED, Ring, SAVED, SECOND, SimulationExt, build_pair};
+use crate::support::{
+    DEBT, HOUR, MINUTE, QUEUED, Ring, SAVED, SECOND, SimulationExt, build_pair, offer_ledger_version_3,
+};
 
 const REASONS: [HoldReason; 4] =
     [HoldReason::Dispute, HoldReason::Payment, HoldReason::Receivable, HoldReason::Unreconciled];
@@ -51,6 +53,17 @@ fn queued_hold_is_saved_in_full_although_an_opposite_invoice_was_queued_first() 
             assert_eq!(get_state(&simulation, pair), (Amount(7_000), false), "{side:?} {reason:?}");
         }
     }
+}
+
+#[test]
+#[should_panic(expected = "bug 204")]
+fn queued_hold_is_saved_in_full_with_a_sequencer_of_ledger_version_3() {
+    let (mut simulation, pair) = build_absent_pair(Side::Follower);
+    offer_ledger_version_3(&mut simulation, pair[1]);
+    queue_hold(&mut simulation, pair, HoldReason::Receivable, "A", DEBT);
+    simulation.run_for(10 * MINUTE);
+    assert_eq!(simulation.get_view(pair[0], pair[1]).record.ledger_version, 3);
+    assert_eq!(get_state(&simulation, pair), (DEBT, false), "bug 204: the opposite invoice has paid the held one");
 }
 
 #[test]

@@ -34,8 +34,13 @@ pub struct Submission {
 impl Submission {
     /// Returns whether the node has made `document` of this submission. It chooses the kind of a payment's entry.
     pub(in crate::simulator) fn is_for(&self, document: &Document) -> bool {
-        ledger::Submission::from(self.document.clone()).is_repeat_of(document)
-            && (self.document.get_kind(), &self.document.number) == (document.get_kind(), &document.number)
+        let get_content = |document: &Document| {
+            let names = (document.get_named_invoices().to_vec(), document.get_announcement().map(str::to_owned));
+            (document.get_kind(), document.number.clone(), document.get_amount(), document.get_date(), names)
+        };
+        self.document == *document
+            || (document.get_kind() == ledger::DocumentKind::Payment
+                && get_content(&self.document) == get_content(document))
     }
 }
 

@@ -1,0 +1,126 @@
+//! Documents that are queued during an outage keep their meaning beside what the peer has queued.
+
+use std::fs;
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use sinbrook_node::calendar::read_wall_clock;
+use sinbrook_node::store::Store;
+use sinbrook_protocol::ledger::{Document, DocumentBody};
+use sinbrook_protocol::storage::{Write, WriteBatch};
+use sinbrook_protocol::{Amount, LinkId, TrustlineId};
+
+use crate::answers::{list_field, post_batch, restore_backup, stop_peer, write_backup};
+use crate::support::{TestNode, launch_pair, wait_for_agreement};
+
+const DOCUMENTS: &str = "/v1/documents/batch";
+
+/// Queues `items` at the follower and `peer_items` at the sequencer while they are apart, and connects them again.
+fn queue_at_both_ends(nodes: &mut [TestNode; 2], trustline: TrustlineId, items: Value, peer_items: Value) {
+    let [sequencer, follower] = nodes;
+    stop_peer(follower, sequencer);
+    assert!(post_batch(follower, DOCUMENTS, trustline, items).iter().all(|effect| effect == "new"));
+    follower.stop(Signal::TERM);
+    sequencer.start();
+    assert!(post_batch(sequencer, DOCUMENTS, trustline, peer_items).iter().all(|effect| effect == "new"));
+    follower.start();
+    wait_for_agreement(sequencer, follower, trustline);
+}
+
+#[test]
+fn queued_dispute_of_an_own_invoice_does_not_move_to_a_later_one_of_the_peer() {
+    for is_restarted in [false, true] {
+        let (mut nodes, trustline) = launch_pair();
+        let dispute = json!({"kind": "dispute", "number": "D", "invoices": ["1001"]});
+        let peer_items = json!([{"kind": "invoice", "number": "1001", "amount": "200"}]);
+        let items = json!([{"kind": "invoice", "number": "1001", "amount": "500"}, dispute]);
+        if is_restarted {
+            nodes[0].send_signal(Signal::STOP);
+            nodes[1].stop(Signal::KILL);
+            nodes[1].start();
+        }
+        queue_at_both_ends(&mut nodes, trustline, items, peer_items);
+        let view = nodes[1].get_trustline(trustline).unwrap();
+        assert_eq!([view.own.held, view.peer.held], [Amount::ZERO, Amount(50_000)], "{is_restarted}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 129")]
+fn queued_announcement_of_a_follower_holds_what_the_queued_credit_note_of_the_peer_leaves() {
+    let (mut nodes, trustline) = launch_pair();
+    nodes[0].post_invoice(trustline, "A", "500").unwrap();
+    let items = json!([{"kind": "announcement", "number": "T", "invoices": ["A"]}]);
+    let peer_items = json!([{"kind": "credit_note", "number": "C", "amount": "50", "invoice": "A"}]);
+    queue_at_both_ends(&mut nodes, trustline, items, peer_items);
+    let held_amount = nodes[1].get_trustline(trustline).unwrap().own.held;
+    assert_eq!(held_amount, Amount(45_000), "bug 129: the announcement was proposed as 500.00");
+}
+
+#[test]
+fn named_invoice_gets_its_spelling_from_the_log_that_the_document_joins() {
+    let ([mut mill, mut bakery], trustline) = launch_pair();
+    let path = write_backup(&mill);
+    let credit_note = json!({"kind": "credit_note", "number": "C", "amount": "10", "invoice": "inv 417"});
+    let items = json!([{"kind": "invoice", "number": "INV-0417", "amount": "100"}, credit_note]);
+    assert_eq!(post_batch(&mill, DOCUMENTS, trustline, items), ["new", "new"]);
+    stop_peer(&mill, &mut bakery);
+    restore_backup(&mut mill, &path);
+    mill.start();
+    let dispute = json!({"kind": "dispute", "number": "D", "amount": "30", "invoices": ["INV-417"]});
+    post_batch(&mill, DOCUMENTS, trustline, json!([credit_note, dispute]));
+    bakery.start();
+    wait_for_agreement(&mill, &bakery, trustline);
+    assert_eq!(list_field(&mill, "/v1/refusals", "number"), json!([]));
+    let view = mill.get_trustline(trustline).unwrap();
+    assert_eq!([view.balance, view.peer.held], [Amount(9_000), Amount(3_000)]);
+}
+
+#[test]
+fn second_of_two_look_alike_invoices_that_an_earlier_release_queued_is_listed_as_refused() {
+    let ([mut mill, bakery], trustline) = launch_pair();
+    mill.stop(Signal::TERM);
+    let build_write = |(position, number): (u64, &str)| {
+        let body = DocumentBody::Invoice { amount: Amount(100), issue_date: None, due_date: None };
+        Write::Outbox {
+            link: LinkId(0),
+            position,
+            record: Some(Box::new(Document { number: number.into(), body }.into())),
+        }
+    };
+    let writes = (read_wall_clock().0 as u64..).zip(["A-1", "A1"]).map(build_write).collect();
+    Store::open(&mill.data_directory).unwrap().commit(WriteBatch { writes }).unwrap();
+    mill.start();
+    wait_for_agreement(&mill, &bakery, trustline);
+    assert_eq!(list_field(&mill, "/v1/invoices", "number"), json!(["A-1"]));
+    assert_eq!(list_field(&mill, "/v1/refusals", "number"), json!(["A1"]));
+}
+
+#[test]
+fn outbox_position_of_a_refused_document_is_not_given_to_a_later_one() {
+    let ([mut mill, mut bakery], trustline) = launch_pair();
+    bakery.stop(Signal::TERM);
+    mill.stop(Signal::TERM);
+    // A document was withdrawn while the clock was a day ahead, and the next one was refused.
+    let position = read_wall_clock().shift(86_400_000_000).0;
+    fs::write(mill.data_directory.join("withdrawals.txt"), format!("{trustline} {position}\n")).unwrap();
+    fs::write(mill.data_directory.join("refused.txt"), format!("0 {}\n", position + 1)).unwrap();
+    mill.start();
+    assert_eq!(mill.post_invoice(trustline, "valid", "1").unwrap(), "queued");
+    mill.stop(Signal::TERM);
+    mill.start();
+    bakery.start();
+    wait_for_agreement(&mill, &bakery, trustline);
+    assert_eq!(list_field(&mill, "/v1/invoices", "number"), json!(["valid"]));
+}
+
+#[test]
+fn queued_release_that_the_payment_overtakes_is_listed_as_refused() {
+    let (mut nodes, trustline) = launch_pair();
+    nodes[0].post_invoice(trustline, "A", "500").unwrap();
+    post_batch(&nodes[1], DOCUMENTS, trustline, json!([{"kind": "announcement", "number": "T", "invoices": ["A"]}]));
+    wait_for_agreement(&nodes[0], &nodes[1], trustline);
+    let payment = json!([{"kind": "payment", "number": "P", "announcement": "T"}]);
+    queue_at_both_ends(&mut nodes, trustline, json!([{"kind": "release", "number": "T"}]), payment);
+    assert_eq!(list_field(&nodes[1], "/v1/refusals", "number"), json!(["T"]));
+}
