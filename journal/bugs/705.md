@@ -1,6 +1,6 @@
 # 705: Damaged books give a wrong answer, or 500 for good
 
-**Status:** fixed. **Found by:** reports, operator (models).
+**Status:** fixed, except in the WAL (see Open). **Found by:** reports, operator (models).
 
 **Symptom:** An inverted bit changed a remainder. A zeroed sector made every read and `POST /v1/documents` fail.
 
@@ -13,3 +13,6 @@ later damage runs again on the new books; an import answers 500 once. An upgrade
 `first_answer_from_damaged_books_is_right`; `feed_cursor_survives_a_restart_and_an_upgrade_from_books_without_checksums`.
 
 **Cost:** A CRC-32 for each page that is read or written, and one read of the file after a start; not measured. `unsafe` code in `sinbrook-sqlite`, and the dependency `crc32fast`.
+
+**Open:** SQLite checks the frames of a WAL only when it recovers it, so damage of the WAL during a run gives a wrong answer.
+`damage_of_the_wal_during_a_run_changes_no_answer` is expected to fail.

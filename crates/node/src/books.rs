@@ -86,7 +86,7 @@ impl Books {
         let (mut snapshot, contacts) = (self.projection.catch_up(ledger, links)?, self.contacts.get());
         Trustline::set_account_codes(&mut snapshot.trustlines, &contacts.account_codes);
         snapshot.set_export_closings(&contacts.export_closings);
-        query(&snapshot).inspect_err(|error| self.projection.discard_if_damaged(error))
+        query(&snapshot).inspect_err(|error| self.projection.discard_if_damaged(&snapshot, error))
     }
 
     /// See [`Projection::sync_commits`].

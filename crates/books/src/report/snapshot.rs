@@ -42,6 +42,8 @@ pub struct PeerReference {
 pub struct Snapshot {
     pub(crate) connection: Connection,
     pub(super) own_key: PublicKey,
+    /// The number of times that the books had been deleted, which identifies the file that `connection` reads.
+    pub(super) generation: u64,
     /// Indexed by link. A snapshot of [some links](super::Projection::catch_up) has only those, in their order.
     pub trustlines: Vec<Trustline>,
 }

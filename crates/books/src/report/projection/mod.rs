@@ -8,6 +8,7 @@ use std::cmp::Ordering;
 use std::collections::BTreeSet;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{self, AtomicU64};
 use std::sync::{Mutex, PoisonError};
 use std::{fs, io};
 
@@ -31,12 +32,14 @@ pub struct Projection {
     data_directory: PathBuf,
     own_key: PublicKey,
     writer: Mutex<Option<Connection>>,
+    /// The number of times that the files were deleted. It is accessed only under the lock of `writer`.
+    generation: AtomicU64,
 }
 
 impl Projection {
     /// Returns the books in `data_directory` of the firm with `own_key`.
     pub fn new(data_directory: &Path, own_key: PublicKey) -> Self {
-        Self { data_directory: data_directory.into(), own_key, writer: Mutex::new(None) }
+        Self { data_directory: data_directory.into(), own_key, writer: Mutex::new(None), generation: AtomicU64::new(0) }
     }
 
     /// Returns whether the books have been created.
@@ -72,14 +75,19 @@ impl Projection {
         // The first read fixes the snapshot, so it must happen under the lock.
         connection.execute_batch("BEGIN")?;
         read_version(&connection)?;
-        Ok(Snapshot { connection, own_key: self.own_key, trustlines })
+        let generation = self.generation.load(atomic::Ordering::Relaxed);
+        Ok(Snapshot { connection, own_key: self.own_key, generation, trustlines })
     }
 
-    /// Deletes the books if `error` shows that they are damaged, so that the next read rebuilds them.
-    pub fn discard_if_damaged(&self, error: &ReportError) {
-        if error.needs_rebuild() {
+    /// Deletes the books if `error`, of a query of `snapshot`, shows that they are damaged, so that the next read
+    /// rebuilds them. Books that have replaced those of `snapshot` are kept.
+    pub fn discard_if_damaged(&self, snapshot: &Snapshot, error: &ReportError) {
+        if !error.needs_rebuild() {
+            return;
+        }
+        let mut writer = self.writer.lock().unwrap_or_else(PoisonError::into_inner);
+        if snapshot.generation == self.generation.load(atomic::Ordering::Relaxed) {
             tracing::warn!("rebuilding the books: {error}");
-            let mut writer = self.writer.lock().unwrap_or_else(PoisonError::into_inner);
             *writer = None;
             self.remove_files().unwrap_or_else(|error| tracing::error!("cannot delete the damaged books: {error}"));
         }
@@ -87,7 +95,11 @@ impl Projection {
 
     /// Makes every earlier `catch_up` survive a power loss. SQLite has synced what is no longer in the WAL.
     pub fn sync_commits(&self) -> io::Result<()> {
-        fs::File::open(self.get_path("-wal"))?.sync_data()
+        match fs::File::open(self.get_path("-wal")) {
+            // Another reader has discarded the books. The rebuilt feed checks each cursor against its checksum.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result?.sync_data(),
+        }
     }
 
     fn read_trustlines(
@@ -109,6 +121,7 @@ impl Projection {
     }
 
     fn remove_files(&self) -> io::Result<()> {
+        self.generation.fetch_add(1, atomic::Ordering::Relaxed);
         ["-wal", "-shm", ""].into_iter().try_for_each(|suffix| match fs::remove_file(self.get_path(suffix)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             result => result,

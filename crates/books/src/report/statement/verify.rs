@@ -183,7 +183,10 @@ fn replay_logs(
         histories.push(history);
         records.push(TrustlineRecord::new(peer_key, state));
     }
-    Ok((Snapshot { connection, own_key, trustlines: Trustline::from_records(own_key, records) }, histories))
+    Ok((
+        Snapshot { connection, own_key, generation: 0, trustlines: Trustline::from_records(own_key, records) },
+        histories,
+    ))
 }
 
 /// Validates and allocates the entries of `log`, checks its signatures, and returns its state.

@@ -1,6 +1,7 @@
 //! Books whose file is damaged, or of an earlier release.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
 use rusqlite::Connection;
@@ -11,7 +12,7 @@ use super::exports::{NAMES, create_network};
 use super::fixture::*;
 use crate::report::feed::list_changes;
 use crate::report::lists::list_invoices;
-use crate::report::{Period, Projection};
+use crate::report::{Period, Projection, ReportError};
 
 const PAGE_BYTES: usize = 4096;
 
@@ -28,7 +29,7 @@ fn read_lists(network: &Network) -> Value {
         let (ledger, snapshot) = network.read_books(0);
         let invoices = list_invoices(&snapshot, &Default::default(), &Default::default(), None, 1_000);
         let result = invoices.and_then(|page| Ok(json!([page, list_changes(&snapshot, &ledger, None, 1_000)?])));
-        result.inspect_err(|error| network.firms[0].projection.discard_if_damaged(error))
+        result.inspect_err(|error| network.firms[0].projection.discard_if_damaged(&snapshot, error))
     };
     run_query().or_else(|_| run_query()).unwrap()
 }
@@ -84,4 +85,30 @@ fn feed_cursor_survives_a_restart_and_an_upgrade_from_books_without_checksums() 
     drop(old_books);
     fs::rename(old_path, path).unwrap();
     assert_eq!(read_lists(&network), expected);
+}
+
+#[test]
+fn second_reader_of_damaged_books_keeps_the_rebuilt_books() {
+    let network = create_network(NAMES, "S1");
+    let (projection, snapshots) = (&network.firms[0].projection, [0; 2].map(|firm| network.read_books(firm).1));
+    projection.discard_if_damaged(&snapshots[0], &ReportError::Diverged);
+    assert!(!projection.has_file());
+    // A reader of the feed may have finished its query before the damage was found.
+    projection.sync_commits().unwrap();
+    network.read_books(0);
+    projection.discard_if_damaged(&snapshots[1], &ReportError::Diverged);
+    assert!(projection.has_file());
+}
+
+#[test]
+#[should_panic(expected = "bug 705")]
+fn damage_of_the_wal_during_a_run_changes_no_answer() {
+    let (network, number) = (create_network(NAMES, "S1-INTACT"), b"S1-INTACT");
+    let expected = read_lists(&network);
+    let path = network.firms[0].directory.path().join("ledger.sqlite-books-wal");
+    let (bytes, file) = (fs::read(&path).unwrap(), fs::File::options().write(true).open(&path).unwrap());
+    let offsets = Vec::from_iter((0..bytes.len()).filter(|&offset| bytes[offset..].starts_with(number)));
+    assert!(!offsets.is_empty());
+    offsets.into_iter().for_each(|offset| file.write_all_at(b"X", offset as u64).unwrap());
+    assert!(read_lists(&network) == expected, "bug 705: the lists have the damaged number");
 }
