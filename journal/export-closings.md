@@ -19,9 +19,23 @@ when a link breaks before midnight. The set-off was then in no export.
 - A first design closed everything up to the period's end. After the loss of a disk, that would have moved a trustline's whole
   history into one export. A closing now covers only its own days, and a log that may be an old one gets none.
 - A clock that is a year ahead could close a year. An export that overlaps a closing of days that have not ended removes it.
-- Refusing a journal through today would break a nightly job that overwrites the month's file. Its closing is provisional instead.
-- Requests with the read-only token close periods too, because an accounting program may use that token. That can change in which
-  period a late entry is, but not whether it is in one.
+
+## What was undone
+The first version closed on every `GET`, to cover every late entry. A tester (a model) then showed four wrong answers, three of them
+in plain use ([726](bugs/726.md), [727](bugs/727.md), [728](bugs/728.md), [729](bugs/729.md)). A closing is a permanent change of later answers, so it is now made only where the node
+knows both that the file is the one that is booked, and that a later entry is really late.
+
+| First version | Why it failed | Now |
+|---|---|---|
+| Journals close their periods | A journal is also a view, and the node cannot tell a view from the file that is kept | Journals use booking dates, and have no state |
+| A period through today gets a provisional closing, which the next request replaces or makes final | The result depended on the order of unrelated requests | Only a period that has ended closes |
+| The read-only token closes, since an accounting program may use it | A reader changed the owner's files | It reads the closings, and writes none |
+| A stale log closes if `entry-counts.json` confirms it | That file is rolled back with the directory | Only a log that was compared with the peer's in this run |
+| A trustline that is opened later inherits the closings, at length 0 | One that returns after a restore looks the same, and its history was exported again | It inherits nothing |
+
+Refusing a journal whose period has not ended was rejected: it would break a nightly job that overwrites the month's file.
+An explicit option to close a journal would be right, but is a new feature.
 
 ## Limits
-A restore loses the closings since its backup. A late entry that was waiting for the next export is then in none.
+Where nothing closes, a late entry stays in its own day, as in 0.3.0, and a series of files that never repeats a period lacks it:
+in journals, in exports with the read-only token or without `to`, on a stale or a new trustline, and after a restore that loses the closing.

@@ -1,19 +1,18 @@
-//! The *export date* of an entry: the day under which an accounting export or a journal has it.
+//! The *export date* of an entry: the day under which an accounting export has it.
 //!
 //! That is the booking date, unless the entry arrived after its day was exported, because it was in flight or a clock
 //! was wrong. No node can rule that out. So an export *closes* its period at the length that each log has, and a later
-//! entry of that period gets the date that follows the period.
+//! entry of that period gets the date that follows the period. A closing is permanent, so it needs a period that has
+//! ended, and a log that the peer has confirmed: the entries that return to an old disk are not late.
 
 use std::collections::BTreeMap;
 
-use rusqlite::functions::{Context, FunctionFlags};
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::{Date, LinkId, Time, TrustlineId};
 
-use super::database::EntryId;
 use super::notices::get_first_provisional_date;
 use super::period::get_day_end;
-use super::{LedgerReader, Period, ReportError, Snapshot, Trustline};
+use super::{LedgerReader, LinkStatus, Period, ReportError, Snapshot, Trustline};
 
 /// Exported days of one trustline.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -22,21 +21,16 @@ struct Closing {
     last_date: Date,
     /// The length of the log at the export.
     entry_count: u64,
-    /// The days had not ended. An export of any of them replaces this one, until one continues after them.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    is_provisional: bool,
 }
 
 /// The closings of one trustline, ordered by `first_date`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct TrustlineClosings(Vec<Closing>);
 
-/// The closed periods of one series of files: the accounting exports, or the journals.
+/// The periods that accounting exports have closed.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Closings {
     trustlines: BTreeMap<TrustlineId, TrustlineClosings>,
-    /// Those of a trustline that is opened after the exports.
-    new_trustline: TrustlineClosings,
 }
 
 /// What an export covers.
@@ -45,12 +39,8 @@ pub struct ExportScope<'a> {
     pub link: Option<LinkId>,
     /// Its export dates.
     pub period: Period,
-    /// The links whose log may be that of an old disk. An earlier run may have exported the entries that they lack.
-    pub outdated_links: &'a [LinkId],
-    /// For the same reason, the node may lack whole trustlines.
-    pub is_recovering: bool,
-    /// The user has asked for the present state of days that have not ended, and books their later entries otherwise.
-    pub is_preview: bool,
+    /// The status of each link before the snapshot, indexed by link.
+    pub statuses: &'a [LinkStatus],
     /// The wall clock.
     pub now: Time,
 }
@@ -75,29 +65,13 @@ impl TrustlineClosings {
         self.0.iter().map(|closing| closing.entry_count)
     }
 
-    /// Closes the period of `scope` in a log of `entry_count` entries, whose next one cannot precede `booking_date`.
-    fn close_period(&mut self, scope: &ExportScope, entry_count: u64, booking_date: Date) {
-        let ([first_date, last_date], today) = (scope.period.get_dates(), scope.now.get_date());
-        let open_date = get_first_provisional_date(scope.now);
-        self.0.retain_mut(|closing| {
-            closing.is_provisional &= closing.last_date.0 + 1 != first_date.0;
-            // A clock that was ahead may have closed days that have not ended.
-            let is_replaceable = closing.is_provisional || closing.last_date >= open_date;
-            !is_replaceable || closing.last_date < first_date || closing.first_date > last_date
-        });
-        let ended_days =
-            Closing { first_date, last_date: last_date.min(Date(open_date.0 - 1)), entry_count, is_provisional: false };
-        let (first_date, last_date) = (first_date.max(open_date), last_date.min(today));
-        let open_days = Closing { first_date, last_date, entry_count, is_provisional: true };
-        // A period that ends on a future day is plainly incomplete, and will be exported again.
-        let ends_today = !scope.is_preview && scope.period.to.is_none_or(|_| scope.period.get_dates()[1] <= today);
-        let closings = [ended_days].into_iter().chain(ends_today.then_some(open_days));
-        self.0.extend(closings.filter(|closing| closing.first_date.max(booking_date) <= closing.last_date));
+    /// Adds `closing`, and merges those of adjacent days at the same length of the log.
+    fn insert_closing(&mut self, closing: Closing) {
+        self.0.push(closing);
         self.0.sort_by_key(|closing| closing.first_date);
         self.0.dedup_by(|next, previous| {
-            let is_continuation = (next.entry_count, next.is_provisional)
-                == (previous.entry_count, previous.is_provisional)
-                && next.first_date.0 <= previous.last_date.0 + 1;
+            let is_continuation =
+                next.entry_count == previous.entry_count && next.first_date.0 <= previous.last_date.0 + 1;
             previous.last_date =
                 if is_continuation { next.last_date.max(previous.last_date) } else { previous.last_date };
             is_continuation
@@ -137,7 +111,8 @@ impl Snapshot {
 impl Closings {
     /// Returns the closings of trustline `id`.
     pub fn get_trustline(&self, id: TrustlineId) -> &TrustlineClosings {
-        self.trustlines.get(&id).unwrap_or(&self.new_trustline)
+        static NO_CLOSINGS: TrustlineClosings = TrustlineClosings(Vec::new());
+        self.trustlines.get(&id).unwrap_or(&NO_CLOSINGS)
     }
 
     /// Returns whether no export is recorded.
@@ -154,39 +129,40 @@ impl Closings {
             }
         };
         backup.trustlines.into_iter().for_each(|(id, other)| keep_later(self.trustlines.entry(id).or_default(), other));
-        keep_later(&mut self.new_trustline, backup.new_trustline);
     }
 
-    /// Records an export of `snapshot`. The caller writes it with the result, and saves that before it sends the file.
+    /// Removes the closings that overlap the period of `scope` and have not ended. A clock that was ahead made them.
+    pub fn remove_future_closings(&mut self, scope: &ExportScope) {
+        let ([first_date, last_date], open_date) = (scope.period.get_dates(), get_first_provisional_date(scope.now));
+        for closings in self.trustlines.values_mut() {
+            closings
+                .0
+                .retain(|closing| closing.last_date < first_date.max(open_date) || closing.first_date > last_date);
+        }
+    }
+
+    /// Records an export of `snapshot`, if its period has ended, on each trustline that has caught up in this run.
+    /// This changes the export date of no entry of `snapshot`.
     pub fn close_period(
         &mut self,
         snapshot: &Snapshot,
         ledger: &dyn LedgerReader,
         scope: &ExportScope,
     ) -> Result<(), ReportError> {
-        let is_covered = |trustline: &&Trustline| scope.link.is_none_or(|link| link == trustline.link);
-        for trustline in snapshot.trustlines.iter().filter(is_covered) {
-            let closings = self.trustlines.entry(trustline.id).or_insert_with(|| self.new_trustline.clone());
-            if !scope.outdated_links.contains(&trustline.link) {
-                let state = &trustline.record.state;
+        let [first_date, last_date] = scope.period.get_dates();
+        if last_date >= get_first_provisional_date(scope.now) {
+            return Ok(());
+        }
+        for (trustline, status) in snapshot.trustlines.iter().zip(scope.statuses) {
+            if status.has_caught_up && scope.link.is_none_or(|link| link == trustline.link) {
+                let (closings, state) = (self.trustlines.entry(trustline.id).or_default(), &trustline.record.state);
                 closings.remove_obsolete_closings(trustline, ledger)?;
-                closings.close_period(scope, state.head.entry_count, state.booked_at.get_date());
+                // Booking dates never decrease, so a log with a later entry gets no late one.
+                if state.booked_at.get_date() <= last_date {
+                    closings.insert_closing(Closing { first_date, last_date, entry_count: state.head.entry_count });
+                }
             }
         }
-        if scope.link.is_none() && !scope.is_recovering {
-            self.new_trustline.close_period(scope, 0, Date(i32::MIN));
-        }
         Ok(())
-    }
-
-    /// Defines the SQL function `get_export_date(entry_id, booked_at)` for the queries of `snapshot`.
-    pub(super) fn define_sql_function(&self, snapshot: &Snapshot) -> rusqlite::Result<()> {
-        let closings: Vec<_> =
-            snapshot.trustlines.iter().map(|trustline| self.get_trustline(trustline.id).clone()).collect();
-        let get_export_date = move |context: &mut Context<'_>| {
-            let (id, booking_date) = (EntryId(context.get(0)?), Time(context.get(1)?).get_date());
-            Ok(closings[id.get_link().get_index()].get_export_date(id.get_sequence(), booking_date).0)
-        };
-        snapshot.connection.create_scalar_function("get_export_date", 2, FunctionFlags::SQLITE_UTF8, get_export_date)
     }
 }

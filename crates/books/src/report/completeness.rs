@@ -8,8 +8,6 @@ use super::{LinkStatus, Period, ReportError, Snapshot};
 pub struct Completeness {
     /// The number of trustlines for which the peer has not shown that the export lacks no entry.
     pub stale_count: usize,
-    /// Those among them whose log may be that of an old disk.
-    pub outdated_links: Vec<LinkId>,
     /// Why the export may lack entries that both ends have saved.
     pub refusal: Option<ReportError>,
 }
@@ -33,13 +31,11 @@ pub fn check_completeness(
     let has_ended = last_time < now;
     let mut blocking =
         unconfirmed.clone().filter(|(_, status)| !(status.is_written_off || has_ended && status.has_known_entries));
-    let outdated = unconfirmed.clone().filter(|(_, status)| !status.has_known_entries);
     Completeness {
         refusal: (blocking.next()).map(|(trustline, _)| ReportError::Stale {
             count: 1 + blocking.count(),
             peer_name: trustline.get_peer_label(),
         }),
-        outdated_links: outdated.map(|(trustline, _)| trustline.link).collect(),
         stale_count: unconfirmed.count(),
     }
 }

@@ -6,7 +6,6 @@ use std::io::Write;
 use rusqlite::{Row, params};
 use sinbrook_protocol::{Amount, Date, LinkId};
 
-use super::closings::Closings;
 use super::database::{Direction, ItemKind};
 use super::notices::NoticeRow;
 use super::period::{MICROSECONDS_PER_DAY, Period};
@@ -21,29 +20,28 @@ const BANK_ACCOUNT: &str = "assets:bank";
 /// The two edges of a lift cancel on this account.
 const SET_OFF_ACCOUNT: &str = "assets:set-offs";
 
-/// The documents of a period, and the net amount that lifts cancelled on each trustline and day, with the booking date
-/// in place of an id. The parameters are the first and the last export date, and the length of a day.
+/// The documents of a period, and the net amount that lifts cancelled on each trustline and day.
+/// The parameters are the first and the last date, and the length of a day.
 const POSTINGS: &str = "
     WITH period_items AS NOT MATERIALIZED (
-        SELECT *, get_export_date(id, booked_at) AS date FROM items NOT INDEXED
-        WHERE booked_at / ?3 <= ?2 AND date BETWEEN ?1 AND ?2)
+        SELECT *, booked_at / ?3 AS date FROM items NOT INDEXED WHERE date BETWEEN ?1 AND ?2)
     SELECT date, id >> 40, kind, direction, id, amount, number FROM period_items WHERE +kind < 3
     UNION ALL
-    SELECT date, id >> 40, 3, 0, booked_at / ?3, sum(iif(direction = 0, amount, -amount)), '' FROM period_items
-    WHERE kind = 3 GROUP BY 1, 2, 5
+    SELECT date, id >> 40, 3, 0, 0, sum(iif(direction = 0, amount, -amount)), '' FROM period_items
+    WHERE kind = 3 GROUP BY 1, 2
     ORDER BY 1, 2, 3, 4, 5";
 
-/// The link, the lift id and the change of the balance of each edge that was open at the end of export date `?1`, while
-/// the lift's other edge was committed. `?2` has the edges that are still open, in JSON.
+/// The link, the lift id and the change of the balance of each edge that was open at the end of date `?1`, while
+/// the lift's other edge was committed. `?2` has the edges that are still open, in JSON. `?3` is the length of a day.
 const AWAITED_EDGES: &str = "
     SELECT link, number, iif(direction = 0, -amount, amount) AS change FROM (
         SELECT id >> 40 AS link, number, direction, amount FROM items
-        WHERE kind = 3 AND get_export_date(id, booked_at) > ?1
-        UNION ALL SELECT id >> 40, number, direction, amount FROM aborted_edges WHERE get_export_date(id, booked_at) > ?1
+        WHERE kind = 3 AND booked_at / ?3 > ?1
+        UNION ALL SELECT id >> 40, number, direction, amount FROM aborted_edges WHERE booked_at / ?3 > ?1
         UNION ALL SELECT value ->> 0, value ->> 1, value ->> 2, value ->> 3 FROM json_each(?2))
     WHERE (number, change) IN (
         SELECT number, sum(iif(direction = 0, amount, -amount)) FROM items
-        WHERE kind = 3 AND get_export_date(id, booked_at) <= ?1 GROUP BY number)
+        WHERE kind = 3 AND booked_at / ?3 <= ?1 GROUP BY number)
     ORDER BY 1, 2, 3";
 
 /// What the postings of one transaction have in common.
@@ -56,18 +54,16 @@ struct TransactionKey {
 }
 
 /// Writes one transaction for each day, trustline and kind of document, with one posting for each document. All lifts
-/// of a day and trustline are one posting. The days are export dates under `closings`.
+/// of a day and trustline are one posting. The days are booking dates.
 pub fn write_journal(
     snapshot: &Snapshot,
     ledger: &dyn LedgerReader,
-    closings: &Closings,
     period: Period,
     output: &mut dyn Write,
 ) -> Result<(), ReportError> {
     let names = snapshot.trustlines.iter().map(|trustline| snapshot.read_first_peer_name(ledger, trustline.link));
     let names = names.map(|name| Ok(escape_text(&name?))).collect::<Result<Vec<_>, ReportError>>()?;
     write_declarations(snapshot, &names, period, output)?;
-    closings.define_sql_function(snapshot)?;
     let ([first_date, last_date], accruals) = (period.get_dates(), Accruals { snapshot, names: &names });
     if period.from.is_some() {
         accruals.write_transactions(Date(first_date.0 - 1), first_date, true, output)?;
@@ -91,10 +87,8 @@ pub fn write_journal(
         }
         writeln!(output, "    {balancing_account}  {total} {commodity}")?;
     }
-    let export_dates = snapshot.trustlines.iter().map(|Trustline { id, record, .. }| {
-        closings.get_trustline(*id).get_export_date(record.state.head.entry_count, record.state.booked_at.get_date())
-    });
-    let end_date = if period.to.is_some() { last_date } else { export_dates.fold(first_date, Date::max) };
+    let booking_dates = snapshot.trustlines.iter().map(|trustline| trustline.record.state.booked_at.get_date());
+    let end_date = if period.to.is_some() { last_date } else { booking_dates.fold(first_date, Date::max) };
     accruals.write_transactions(last_date, end_date, false, output)
 }
 
@@ -105,7 +99,7 @@ struct Accruals<'a> {
 }
 
 impl Accruals<'_> {
-    /// Returns the rows of [`AWAITED_EDGES`]. They follow from the snapshot alone, and no later entry changes them.
+    /// Returns the rows of [`AWAITED_EDGES`]. They follow from the snapshot alone, and no entry of a later day changes them.
     fn list_edges(&self, end_date: Date) -> Result<Vec<(LinkId, String, Amount)>, ReportError> {
         let open_edges = Vec::from_iter(self.snapshot.trustlines.iter().flat_map(|trustline| {
             trustline.record.state.reservations.iter().map(|open| {
@@ -114,7 +108,7 @@ impl Accruals<'_> {
             })
         }));
         let decode_edge = |row: &Row<'_>| Ok((LinkId(row.get(0)?), row.get(1)?, Amount(row.get(2)?)));
-        let parameters = params![end_date.0, serde_json::to_string(&open_edges)?];
+        let parameters = params![end_date.0, serde_json::to_string(&open_edges)?, MICROSECONDS_PER_DAY];
         Ok(query_rows(&self.snapshot.connection, AWAITED_EDGES, parameters, decode_edge)?)
     }
 
@@ -160,9 +154,7 @@ impl TransactionKey {
     /// Returns the change of the trustline's balance and the escaped number in a row of [`POSTINGS`].
     fn read_posting(self, snapshot: &Snapshot, row: &Row<'_>) -> rusqlite::Result<(Amount, String)> {
         let number = match self.kind {
-            ItemKind::Lift => {
-                NoticeRow::read(&snapshot.connection, self.link, Date(row.get(4)?))?.format_number(snapshot)
-            }
+            ItemKind::Lift => NoticeRow::read(&snapshot.connection, self.link, self.date)?.format_number(snapshot),
             _ => escape_text(row.get_ref(6)?.as_str()?),
         };
         let amount = Amount(row.get(5)?);

@@ -15,6 +15,8 @@ pub struct LinkStatus {
     pub is_offline: bool,
     /// The log may still lack entries: the trustline is in use, or may have been reopened since the state of an old disk.
     pub is_stale: bool,
+    /// A connection has found both logs equal since this node started.
+    pub has_caught_up: bool,
     /// The current connection has found both logs equal.
     pub is_synced: bool,
     /// Set while there is no connection.
@@ -70,6 +72,7 @@ impl LinkStatus {
         Self {
             is_offline: !is_connected && (is_in_use || pending_count > 0),
             is_stale: !has_caught_up && (is_in_use || is_connected || !has_known_entries),
+            has_caught_up,
             has_known_entries,
             pending_count,
             is_synced: view.is_synced,

@@ -19,7 +19,6 @@ impl Contacts {
             confirmed_layouts,
             export_times,
             export_closings,
-            journal_closings,
             invitations,
             acceptances: _,
             used_invitations,
@@ -52,7 +51,6 @@ impl Contacts {
         merge_maps(&mut self.confirmed_layouts, confirmed_layouts, |own, _| own);
         merge_maps(&mut self.export_times, export_times, ExportedTimes::merge_times);
         self.export_closings.merge_backup(export_closings);
-        self.journal_closings.merge_backup(journal_closings);
         // A backup has only accepted invitations. Its ledger has their openings, unless the owner has withdrawn them.
         for issued in invitations.values() {
             let trustline = issued.accepted_by.map(|key| TrustlineId::from_keys(issued.invitation.inviter_key, key));

@@ -52,9 +52,6 @@ pub struct Contacts {
     /// The periods that exports for the accounting system have closed.
     #[serde(default, skip_serializing_if = "Closings::is_empty")]
     pub export_closings: Closings,
-    /// The periods that journals have closed.
-    #[serde(default, skip_serializing_if = "Closings::is_empty")]
-    pub journal_closings: Closings,
     /// The invitations that this firm made, by id.
     pub invitations: BTreeMap<String, IssuedInvitation>,
     /// The invitations that this firm accepted, and whose inviter's answer has yet to arrive, by the inviter's key.

@@ -9,6 +9,15 @@ use crate::support::TestNode;
 /// The actions of `disk_faults.c`.
 pub const FAULT_ACTIONS: [&str; 3] = ["kill", "fail", "full"];
 
+/// Compiles the C file `name` of this directory for `node`, and returns the path of the shared library.
+pub fn compile_library(node: &TestNode, name: &str) -> PathBuf {
+    let library_path = node.data_directory.with_file_name(name).with_extension("so");
+    let source_path = format!("{}/tests/node/{name}", env!("CARGO_MANIFEST_DIR"));
+    let output = Command::new("cc").args(["-shared", "-fPIC", &source_path, "-o"]).arg(&library_path).output();
+    assert!(output.as_ref().unwrap().status.success(), "{output:?}");
+    library_path
+}
+
 /// The control file of one node's faults.
 pub struct DiskFaults {
     control_path: PathBuf,
@@ -17,10 +26,8 @@ pub struct DiskFaults {
 impl DiskFaults {
     /// Loads `disk_faults.c` into the later processes of `node`.
     pub fn install(node: &mut TestNode) -> Self {
-        let [library_path, control_path] = ["faults.so", "faults"].map(|name| node.data_directory.with_file_name(name));
-        let source_path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/node/disk_faults.c");
-        let output = Command::new("cc").args(["-shared", "-fPIC", source_path, "-o"]).arg(&library_path).output();
-        assert!(output.as_ref().unwrap().status.success(), "{output:?}");
+        let (library_path, control_path) =
+            (compile_library(node, "disk_faults.c"), node.data_directory.with_file_name("faults"));
         node.environment = vec![("LD_PRELOAD", library_path), ("DISK_FAULT_PATH", control_path.clone())];
         Self { control_path }
     }

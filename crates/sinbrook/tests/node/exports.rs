@@ -9,13 +9,17 @@ use serde_json::{Value, json};
 use sinbrook_protocol::TrustlineId;
 
 use crate::books::get_stdout;
-use crate::disk_faults::DiskFaults;
-use crate::support::{TestNode, get_error, launch_pair, wait_for_agreement, wait_until};
+use crate::disk_faults::{DiskFaults, compile_library};
+use crate::support::{TestNode, create_pair, get_error, launch_pair, open_trustline, wait_for_agreement, wait_until};
 
 /// Sends an HTTP/1.0 request for `target`, and returns the response's header in lower case, and its unread body.
 fn start_download(node: &TestNode, target: &str) -> (String, BufReader<TcpStream>) {
+    start_download_with_token(node, target, &node.config.api_token)
+}
+
+fn start_download_with_token(node: &TestNode, target: &str, token: &str) -> (String, BufReader<TcpStream>) {
     let mut stream = TcpStream::connect(node.config.api_address).unwrap();
-    write!(stream, "GET {target} HTTP/1.0\r\nAuthorization: Bearer {}\r\n\r\n", node.config.api_token).unwrap();
+    write!(stream, "GET {target} HTTP/1.0\r\nAuthorization: Bearer {token}\r\n\r\n").unwrap();
     let (mut reader, mut header) = (BufReader::new(stream), String::new());
     while !header.ends_with("\r\n\r\n") {
         assert_ne!(reader.read_line(&mut header).unwrap(), 0, "{header}");
@@ -33,17 +37,100 @@ fn post_batches(node: &TestNode, trustline: TrustlineId, batch_count: usize) {
     }
 }
 
+/// Returns the UTC date that is `day_count` days after today.
+fn format_date(day_count: i64) -> String {
+    let time = jiff::Timestamp::now() + jiff::SignedDuration::from_hours(24 * day_count);
+    time.to_zoned_datetime(jiff::tz::TimeZone::UTC).date().to_string()
+}
+
 #[test]
-fn entry_after_the_journal_of_its_day_is_in_the_next_journal_after_a_restart() {
-    let ([mut node, peer], trustline) = launch_pair();
-    let today = jiff::Timestamp::now().to_zoned_datetime(jiff::tz::TimeZone::UTC).date();
-    get_stdout(node.build_command(&["journal", "--to", &today.to_string()]));
+fn only_a_confirmed_export_with_the_full_token_moves_late_set_offs() {
+    // To the API, each entry is four days old when it arrives.
+    let [mut node, mut peer] = create_pair();
+    node.environment = vec![("LD_PRELOAD", compile_library(&node, "fast_clock.c"))];
+    [&mut node, &mut peer].into_iter().for_each(TestNode::start);
+    let trustline = open_trustline(&node, &peer);
+    node.post_invoice(trustline, "INV-1", "100").unwrap();
+    wait_for_agreement(&node, &peer, trustline);
+    node.run_json(&["invoices"]);
+    [&mut node, &mut peer].into_iter().for_each(|node| _ = node.stop(Signal::TERM));
+    node.start();
+
+    let (last_date, next_date) = (format_date(2), format_date(3));
+    let export =
+        |node: &TestNode, period: &[&str]| get_stdout(node.build_command(&[&["export", "xero"], period].concat()));
+    let read_journal = |node: &TestNode| get_stdout(node.build_command(&["journal", "--to", &last_date]));
+    let post_bill = |node: &TestNode, peer: &TestNode, number: &str| {
+        wait_for_agreement(node, peer, trustline);
+        peer.post_invoice(trustline, number, "10").unwrap();
+        wait_for_agreement(node, peer, trustline);
+    };
+    export(&node, &["--to", &last_date]);
+    peer.start();
+    post_bill(&node, &peer, "BILL-1");
+    let token = node.config.read_only_api_token.clone();
+    let (header, _) =
+        start_download_with_token(&node, &format!("/v1/notices/export?layout=xero&to={last_date}"), &token);
+    assert!(header.starts_with("http/1.0 200"), "{header}");
+    export(&node, &["--allow-provisional"]);
+    export(&node, &["--allow-provisional", "--to", &format_date(4)]);
+    read_journal(&node);
+    post_bill(&node, &peer, "BILL-2");
+    let closed_rows = export(&node, &["--to", &last_date]);
+    assert!(closed_rows.contains("BILL-1") && closed_rows.contains("BILL-2"), "{closed_rows}");
+
     node.stop(Signal::KILL);
     node.start();
+    post_bill(&node, &peer, "BILL-3");
+    assert_eq!(export(&node, &["--to", &last_date]), closed_rows);
+    let next_rows = export(&node, &["--allow-provisional", "--from", &next_date]);
+    assert!(next_rows.contains("BILL-3") && next_rows.matches("BILL-").count() == 1, "{next_rows}");
+    assert_eq!(read_journal(&node).matches("BILL-").count(), 3);
+}
+
+#[test]
+#[should_panic(expected = "bug 701")]
+fn journal_of_an_unfinished_period_is_refused_or_continued_by_the_next() {
+    let ([node, peer], trustline) = launch_pair();
+    let (last_date, next_date) = (format_date(1), format_date(2));
+    let (header, body) = start_download(&node, &format!("/v1/journal?to={last_date}"));
     node.post_invoice(trustline, "INV-1", "10").unwrap();
     wait_for_agreement(&node, &peer, trustline);
-    let journal = get_stdout(node.build_command(&["journal", "--from", &today.tomorrow().unwrap().to_string()]));
-    assert!(journal.contains("10.00 EUR  ; INV-1"), "{journal}");
+    let next_journal = get_stdout(node.build_command(&["journal", "--from", &next_date]));
+    let count = (std::io::read_to_string(body).unwrap() + &next_journal).matches("INV-1").count();
+    assert!(header.starts_with("http/1.0 409") || count == 1, "bug 701: the journals have {count} postings");
+}
+
+#[test]
+fn journal_changes_no_later_journal() {
+    let ([node, peer], trustline) = launch_pair();
+    let read_journal = |period: &[&str]| get_stdout(node.build_command(&[&["journal"], period].concat()));
+    read_journal(&["--to", &format_date(0)]);
+    node.post_invoice(trustline, "INV-1", "10").unwrap();
+    wait_for_agreement(&node, &peer, trustline);
+    let (today, tomorrow) = (format_date(0), format_date(1));
+    assert!(!read_journal(&["--from", &tomorrow, "--to", &tomorrow]).contains("INV-1"));
+    assert!(read_journal(&["--to", &today]).contains("INV-1"));
+}
+
+#[test]
+#[should_panic(expected = "bug 702")]
+fn export_after_a_restore_does_not_omit_a_newer_trustline_silently() {
+    let [mut node, mut peer] = create_pair();
+    [&mut node, &mut peer].into_iter().for_each(TestNode::start);
+    let backup_path = node.data_directory.with_extension("backup");
+    get_stdout(node.build_command(&["backup", backup_path.to_str().unwrap()]));
+    let trustline = open_trustline(&node, &peer);
+    node.post_invoice(trustline, "INV-1", "10").unwrap();
+    wait_for_agreement(&node, &peer, trustline);
+    [&mut node, &mut peer].into_iter().for_each(|node| _ = node.stop(Signal::TERM));
+    fs::remove_dir_all(&node.data_directory).unwrap();
+    get_stdout(node.build_command(&["restore", backup_path.to_str().unwrap()]));
+    node.start();
+    let (header, body) = start_download(&node, "/v1/journal");
+    let is_confirmed = header.contains("sinbrook-stale-trustline-count: 0\r");
+    let has_invoice = std::io::read_to_string(body).unwrap().contains("INV-1");
+    assert!(has_invoice || !is_confirmed, "bug 702: a journal without a warning lacks the invoice");
 }
 
 #[test]

@@ -87,7 +87,7 @@ fn journal_accrues_an_edge_that_settles_after_its_snapshot() {
     let mut network = create_half_settled_network();
     let (snapshot, mut output) = (network.read_books(0).1, Vec::new());
     network.append_entry(0, 2, build_settle(1, true)).unwrap();
-    write_journal(&snapshot, &network.build_ledger(0), &Default::default(), Period::default(), &mut output).unwrap();
+    write_journal(&snapshot, &network.build_ledger(0), Period::default(), &mut output).unwrap();
     assert_eq!(sum_postings(&String::from_utf8(output).unwrap(), "set-offs"), Amount::ZERO);
 }
 

@@ -6,40 +6,48 @@ use super::awaited::sum_postings;
 use super::exports::NAMES;
 use super::fixture::*;
 use crate::calendar::to_civil_date;
-use crate::report::ReportError;
 use crate::report::closings::{Closings, ExportScope};
 use crate::report::journal::write_journal;
 use crate::report::notices::export_notices;
 use crate::report::receivables::Receivables;
+use crate::report::{LinkStatus, ReportError};
 
 pub(super) fn build_scope(network: &Network, query: &str) -> ExportScope<'static> {
-    let (period, is_preview) = (parse_query(query), query.contains("allow_provisional"));
-    ExportScope { link: None, period, outdated_links: &[], is_recovering: false, is_preview, now: network.now }
+    ExportScope { link: None, period: parse_query(query), statuses: &[], now: network.now }
 }
 
-/// Closes `scope`, and returns `date amount number` for each exported payment, and the journal.
-fn export_scope(network: &Network, closings: &mut Closings, scope: &ExportScope) -> (Vec<String>, String) {
-    let ((ledger, snapshot), mut rows, mut journal) = (network.read_books(0), Vec::new(), Vec::new());
-    closings.close_period(&snapshot, &ledger, scope).unwrap();
+/// Exports the days from `first_day` to `last_day` of January while the exporter's clock shows noon of `today`, closes
+/// them, and returns `date amount number` for each payment.
+fn export_with_status(
+    network: &Network,
+    closings: &mut Closings,
+    [first_day, last_day, today]: [i8; 3],
+    has_caught_up: bool,
+) -> Vec<String> {
+    let ((ledger, snapshot), mut rows) = (network.read_books(0), Vec::new());
+    let now = build_period(today, today).get_bounds().0 + std::time::Duration::from_hours(12);
+    let status = LinkStatus { has_caught_up, has_known_entries: true, ..LinkStatus::default() };
+    let statuses = &vec![status; snapshot.trustlines.len()];
+    let scope = &ExportScope { link: None, period: build_period(first_day, last_day), statuses, now };
+    closings.remove_future_closings(scope);
     let options = parse_query("layout=xero&allow_provisional=true");
     export_notices(&snapshot, &ledger, closings, scope, &options, &mut rows).unwrap();
-    write_journal(&snapshot, &ledger, closings, scope.period, &mut journal).unwrap();
+    closings.close_period(&snapshot, &ledger, scope).unwrap();
     let describe_row = |row: &str| {
         let cells: Vec<_> = row.split(',').collect();
         format!("{} {} {}", &cells[0][8..], cells[1], cells[4])
     };
-    (String::from_utf8(rows).unwrap().lines().skip(1).map(describe_row).collect(), String::from_utf8(journal).unwrap())
+    String::from_utf8(rows).unwrap().lines().skip(1).map(describe_row).collect()
 }
 
-/// Exports the days from `first_day` to `last_day` of January while the exporter's clock shows noon of `today`.
-fn export_days(
-    network: &Network,
-    closings: &mut Closings,
-    [first_day, last_day, today]: [i8; 3],
-) -> (Vec<String>, String) {
-    let now = build_period(today, today).get_bounds().0 + std::time::Duration::from_hours(12);
-    let scope = ExportScope { period: build_period(first_day, last_day), now, ..build_scope(network, "") };
-    export_scope(network, closings, &scope)
+fn export_days(network: &Network, closings: &mut Closings, days: [i8; 3]) -> Vec<String> {
+    export_with_status(network, closings, days, true)
+}
+
+fn read_journal(network: &Network, first_day: i8, last_day: i8) -> String {
+    let ((ledger, snapshot), mut journal) = (network.read_books(0), Vec::new());
+    write_journal(&snapshot, &ledger, build_period(first_day, last_day), &mut journal).unwrap();
+    String::from_utf8(journal).unwrap()
 }
 
 fn create_network() -> Network {
@@ -55,22 +63,22 @@ fn late_entries_are_in_the_next_period_and_no_other() {
     network.append_entry(2, 0, build_reserve(1, 30)).unwrap();
     network.append_lift(0, 1, 1, 30);
     let first = export_days(&network, closings, [1, 2, 3]);
-    assert_eq!(first.0, ["01 30.00 S1"]);
+    assert_eq!(first, ["01 30.00 S1"]);
 
     // These entries still have the booking date of the 1st.
     network.append_entry(2, 0, build_settle(1, true)).unwrap();
     network.issue_document(1, 0, "B1", build_invoice(25, 10));
     let second = export_days(&network, closings, [3, 3, 4]);
-    assert_eq!(second.0, ["03 25.00 S1", "03 -25.00 B1", "03 -30.00 F1"]);
+    assert_eq!(second, ["03 25.00 S1", "03 -25.00 B1", "03 -30.00 F1"]);
     network.issue_document(1, 0, "B2", build_invoice(5, 10));
     network.advance_days(4);
     [(0, 1), (2, 0)].into_iter().for_each(|(creditor, debtor)| network.append_lift(creditor, debtor, 2, 7));
     let third = export_days(&network, closings, [4, 5, 6]);
-    assert_eq!(third.0, ["04 5.00 S1", "04 -5.00 B2", "05 7.00 S1", "05 -7.00 F1"]);
+    assert_eq!(third, ["04 5.00 S1", "04 -5.00 B2", "05 7.00 S1", "05 -7.00 F1"]);
 
     let repeats = [[1, 2, 7], [3, 3, 7], [4, 5, 7]].map(|days| export_days(&network, closings, days));
     assert_eq!(repeats, [first, second, third]);
-    let journals = repeats.map(|(_, journal)| journal);
+    let journals = [[1, 2], [3, 3], [4, 5]].map(|[first_day, last_day]| read_journal(&network, first_day, last_day));
     assert_eq!(journals.each_ref().map(|journal| sum_postings(journal, "set-offs")), [Amount::ZERO; 3]);
     let balances = ["trustlines:Bakery", "trustlines:Farm"].map(|account| sum_postings(&journals.concat(), account));
     assert_eq!(balances, [network.get_debt(1, 0), network.get_debt(2, 0)]);
@@ -90,26 +98,47 @@ fn import_sees_a_late_set_off_under_its_export_date() {
 }
 
 #[test]
-fn backdated_entries_of_a_new_trustline_are_in_the_next_period() {
+fn entries_of_a_trustline_that_returns_after_a_restore_keep_their_period() {
     let closings = &mut Closings::default();
-    export_days(&Network::new(&NAMES[..1]), closings, [1, 2, 3]);
+    export_days(&Network::new(&NAMES[..1]), closings, [1, 2, 5]);
     let mut network = create_network();
     network.append_lift(0, 1, 1, 30);
-    assert_eq!(export_days(&network, closings, [3, 3, 4]).0, ["03 30.00 S1"]);
+    assert_eq!(export_days(&network, closings, [3, 3, 6]), [""; 0]);
+    assert_eq!(export_days(&network, closings, [1, 2, 6]), ["01 30.00 S1"]);
 }
 
 #[test]
-fn later_entries_of_an_unfinished_day_are_in_its_repeat_or_in_the_next_period() {
-    for is_repeated in [false, true] {
-        let (mut network, closings) = (create_network(), &mut Closings::default());
-        export_days(&network, closings, [1, 1, 1]);
-        network.append_lift(0, 1, 1, 30);
-        if is_repeated {
-            assert_eq!(export_days(&network, closings, [1, 1, 2]).0, ["01 30.00 S1"]);
+fn period_that_has_not_ended_closes_none_of_its_days() {
+    let (network, closings) = (create_network(), &mut Closings::default());
+    for days in [[1, 1, 1], [2, 2, 2], [1, 3, 3], [1, 31, 4]] {
+        export_days(&network, closings, days);
+    }
+    let statuses = &[LinkStatus { has_caught_up: true, ..LinkStatus::default() }];
+    let now = build_period(5, 5).get_bounds().0;
+    let (ledger, snapshot) = network.read_books(0);
+    closings.close_period(&snapshot, &ledger, &ExportScope { statuses, now, ..build_scope(&network, "") }).unwrap();
+    assert!(closings.is_empty(), "{closings:?}");
+}
+
+#[test]
+fn periods_in_any_order_and_with_overlapping_exports_have_each_entry_once() {
+    let overlaps = [[1, 1], [1, 2], [2, 3], [1, 3]];
+    for (order, [first_day, last_day]) in
+        [[1, 2, 3], [3, 2, 1], [2, 1, 3], [1, 3, 2]].into_iter().flat_map(|order| overlaps.map(|days| (order, days)))
+    {
+        let (mut network, closings, mut files) = (create_network(), &mut Closings::default(), Vec::new());
+        // Each lift has the booking date of the 1st, and its own amount.
+        for (lift, day) in (1..).zip(order.into_iter().chain([4])) {
+            network.append_lift(0, 1, lift, lift.into());
+            files.push((day, export_days(&network, closings, [day, day, 9])));
+            export_days(&network, closings, [first_day, last_day, 9]);
         }
-        let next_rows = export_days(&network, closings, [2, 2, 3]).0;
-        let rows = [export_days(&network, closings, [1, 1, 3]).0, next_rows].concat();
-        assert_eq!(rows, [if is_repeated { "01 30.00 S1" } else { "02 30.00 S1" }]);
+        let mut amounts = Vec::from_iter(files.iter().flat_map(|(_, rows)| rows).map(|row| &row[3..]));
+        amounts.sort_unstable();
+        assert_eq!(amounts, ["1.00 S1", "2.00 S1", "3.00 S1", "4.00 S1"], "{files:?}");
+        for (day, rows) in files {
+            assert_eq!(export_days(&network, closings, [day, day, 9]), rows);
+        }
     }
 }
 
@@ -118,17 +147,15 @@ fn clock_that_was_ahead_does_not_close_the_following_periods() {
     let (mut network, closings) = (create_network(), &mut Closings::default());
     export_days(&network, closings, [1, 30, 31]);
     network.append_lift(0, 1, 1, 30);
-    assert_eq!(export_days(&network, closings, [1, 1, 2]).0, ["01 30.00 S1"]);
+    assert_eq!(export_days(&network, closings, [1, 1, 2]), ["01 30.00 S1"]);
 }
 
 #[test]
 fn export_of_an_old_ledger_closes_nothing() {
     let (mut network, closings) = (create_network(), &mut Closings::default());
-    let now = network.now + std::time::Duration::from_hours(48);
-    let scope = ExportScope { outdated_links: &[LinkId(0)], now, ..build_scope(&network, "to=2027-01-01") };
-    export_scope(&network, closings, &scope);
+    export_with_status(&network, closings, [1, 1, 3], false);
     network.append_lift(0, 1, 1, 30);
-    assert_eq!(export_days(&network, closings, [1, 1, 3]).0, ["01 30.00 S1"]);
+    assert_eq!(export_days(&network, closings, [1, 1, 3]), ["01 30.00 S1"]);
 }
 
 #[test]
@@ -141,7 +168,7 @@ fn closings_do_not_accumulate() {
         network.append_lift(0, 1, day as u8, 1);
         sizes.push(serde_json::to_string(closings).unwrap().matches("entry_count").count());
     }
-    assert_eq!(sizes, [3; 6]);
+    assert_eq!(sizes, [2; 6]);
 }
 
 #[test]
@@ -157,8 +184,39 @@ fn period_that_has_not_ended_is_refused_also_without_a_notice() {
 #[should_panic(expected = "bug 701")]
 fn late_entry_is_exported_after_a_restore_that_loses_the_closing() {
     let (mut network, mut backup) = (create_network(), Closings::default());
-    let first_rows = export_days(&network, &mut backup.clone(), [1, 1, 2]).0;
+    let first_rows = export_days(&network, &mut backup.clone(), [1, 1, 2]);
     network.append_lift(0, 1, 1, 30);
-    let rows = [first_rows, export_days(&network, &mut backup, [2, 2, 3]).0].concat();
+    let rows = [first_rows, export_days(&network, &mut backup, [2, 2, 3])].concat();
     assert!(rows.len() == 1, "bug 701: the exports have {rows:?}");
+}
+
+#[test]
+#[should_panic(expected = "bug 701")]
+fn late_entry_is_exported_after_an_export_of_a_stale_trustline() {
+    let (mut network, closings) = (create_network(), &mut Closings::default());
+    let first_rows = export_with_status(&network, closings, [1, 1, 2], false);
+    network.append_lift(0, 1, 1, 30);
+    let rows = [first_rows, export_days(&network, closings, [2, 2, 3])].concat();
+    assert!(rows.len() == 1, "bug 701: the exports have {rows:?}");
+}
+
+#[test]
+#[should_panic(expected = "bug 701")]
+fn backdated_entries_of_a_new_trustline_are_in_the_next_period() {
+    let closings = &mut Closings::default();
+    export_days(&Network::new(&NAMES[..1]), closings, [1, 2, 3]);
+    let mut network = create_network();
+    network.append_lift(0, 1, 1, 30);
+    let rows = export_days(&network, closings, [3, 3, 4]);
+    assert!(rows == ["03 30.00 S1"], "bug 701: the next export has {rows:?}");
+}
+
+#[test]
+#[should_panic(expected = "bug 701")]
+fn late_entry_is_in_one_of_two_consecutive_journals() {
+    let mut network = create_network();
+    let first_journal = read_journal(&network, 1, 1);
+    network.issue_document(0, 1, "LATE", build_invoice(25, 10));
+    let posting_count = (first_journal + &read_journal(&network, 2, 2)).matches("LATE").count();
+    assert!(posting_count == 1, "bug 701: the journals have {posting_count} postings of the invoice");
 }

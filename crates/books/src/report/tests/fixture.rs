@@ -152,7 +152,7 @@ impl Network {
     /// Returns the journal of the first firm.
     pub fn write_journal(&self, period: Period) -> String {
         let ((ledger, snapshot), mut output) = (self.read_books(0), Vec::new());
-        write_journal(&snapshot, &ledger, &Default::default(), period, &mut output).unwrap();
+        write_journal(&snapshot, &ledger, period, &mut output).unwrap();
         String::from_utf8(output).unwrap()
     }
 

@@ -3,16 +3,14 @@
 use std::fs::File;
 use std::io::{BufWriter, IntoInnerError, Write};
 use std::sync::PoisonError;
-use std::time::SystemTime;
 
 use axum::http::{HeaderName, header};
 use axum::response::{IntoResponse, Response};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Deserialize;
-use sinbrook_books::report::closings::{Closings, ExportScope};
+use sinbrook_books::report::closings::ExportScope;
 use sinbrook_books::report::{Completeness, LinkStatus, Period, ReportError, Snapshot, check_completeness};
 use sinbrook_protocol::TrustlineId;
-use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use utoipa::IntoParams;
 
@@ -20,7 +18,6 @@ use super::read_link_statuses;
 use super::spool::{CHUNK_BYTES, SpoolWriter, send_file};
 use crate::api::{ApiError, AppState};
 use crate::calendar::read_wall_clock;
-use crate::contacts::Contacts;
 use crate::store::Reader;
 
 /// The response header with the number of trustlines whose peer has not confirmed that an export is complete.
@@ -51,15 +48,8 @@ pub(super) struct Download {
     pub trustline_id: Option<TrustlineId>,
     pub period: Period,
     pub stale: StaleQuery,
-}
-
-/// Files of consecutive periods that must have each entry once.
-pub(super) struct Series {
-    pub select_closings: fn(&mut Contacts) -> &mut Closings,
-    /// The file is one of the series, and not only a view of it.
-    pub is_closing: bool,
-    /// See [`ExportScope::is_preview`].
-    pub is_preview: bool,
+    /// The export reads the closings, so no other may change them between its snapshot and its end.
+    pub uses_closings: bool,
 }
 
 /// What an export reads.
@@ -67,8 +57,6 @@ pub(super) struct ExportInput<'a> {
     pub snapshot: &'a Snapshot,
     pub ledger: &'a Reader,
     pub scope: &'a ExportScope<'a>,
-    /// Those of its series.
-    pub closings: &'a Closings,
 }
 
 type Headers = [(HeaderName, String); 4];
@@ -89,7 +77,6 @@ impl Download {
     pub async fn send_export(
         self,
         state: AppState,
-        series: Option<Series>,
         export: impl Fn(&ExportInput, &mut dyn Write) -> Result<(), ReportError> + Send + 'static,
     ) -> Result<Response, ApiError> {
         self.period.validate()?;
@@ -98,7 +85,7 @@ impl Download {
         state.engine.flush().await;
         let (sender, receiver) = oneshot::channel();
         tokio::task::spawn_blocking(move || {
-            let result = self.write_export(&state, series, &statuses, &sender, export);
+            let result = self.write_export(&state, &statuses, &sender, export);
             sender.send(result.map(|(headers, file)| (headers, file, permit))).ok();
         });
         let (headers, file, permit) = receiver.await.map_err(ApiError::internal)??;
@@ -108,45 +95,29 @@ impl Download {
     fn write_export<T>(
         &self,
         state: &AppState,
-        series: Option<Series>,
         statuses: &[LinkStatus],
         result_sender: &oneshot::Sender<T>,
         export: impl Fn(&ExportInput, &mut dyn Write) -> Result<(), ReportError>,
     ) -> Result<(Headers, File), ApiError> {
-        let _guard = series.as_ref().map(|_| state.books.closing_lock.lock().unwrap_or_else(PoisonError::into_inner));
+        let _guard =
+            self.uses_closings.then(|| state.books.closing_lock.lock().unwrap_or_else(PoisonError::into_inner));
         // The snapshot follows this reading, so it has all that was saved by then.
         let (ledger, period, now) = (&Reader::open(&state.data_directory)?, self.period, read_wall_clock());
-        let is_recovering = state.links.recovery_end.is_some_and(|end| SystemTime::now() < end);
-        let is_preview = series.as_ref().is_some_and(|series| series.is_preview);
-        let (headers, file, closings) = state.books.run_query(ledger, |snapshot| {
+        Ok(state.books.run_query(ledger, |snapshot| {
             let link = snapshot.find_link(self.trustline_id)?;
-            let Completeness { stale_count, ref outdated_links, refusal } =
-                check_completeness(snapshot, statuses, link, period, now);
+            let Completeness { stale_count, refusal } = check_completeness(snapshot, statuses, link, period, now);
             refusal.filter(|_| !self.stale.allow_stale).map_or(Ok(()), Err)?;
-            let scope = &ExportScope { link, period, outdated_links, is_recovering, is_preview, now };
-            let mut closings = Closings::default();
-            if let Some(series) = &series {
-                closings = std::mem::take((series.select_closings)(&mut Contacts::clone(&state.contacts.get())));
-                closings.close_period(snapshot, ledger, scope)?;
-            }
+            let scope = &ExportScope { link, period, statuses, now };
             let spool = SpoolWriter::create(&state.data_directory, result_sender)?;
             let mut output = BufWriter::with_capacity(CHUNK_BYTES, spool);
-            export(&ExportInput { snapshot, ledger, scope, closings: &closings }, &mut output)?;
+            export(&ExportInput { snapshot, ledger, scope }, &mut output)?;
             let firm = match link.map(|link| snapshot.trustlines[link.get_index()].get_peer_reference()) {
                 Some(peer) => format!("{} {}", peer.account_code.unwrap_or_default(), peer.peer_name),
                 None => "all firms".into(),
             };
             let file = output.into_inner().map_err(IntoInnerError::into_error)?.file;
-            Ok((self.build_headers(&firm, stale_count), file, closings))
-        })?;
-        if let Some(series) = series.filter(|series| series.is_closing) {
-            let save_closings = move |contacts: &mut Contacts| {
-                *(series.select_closings)(contacts) = closings;
-                Ok::<_, ApiError>(())
-            };
-            Handle::current().block_on(state.contacts.update(save_closings))?;
-        }
-        Ok((headers, file))
+            Ok((self.build_headers(&firm, stale_count), file))
+        })?)
     }
 
     fn build_headers(&self, firm: &str, stale_count: usize) -> Headers {

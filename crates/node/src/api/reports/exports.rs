@@ -17,7 +17,7 @@ use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::download::{Download, ExportInput, FileType, Series, StaleQuery};
+use super::download::{Download, ExportInput, FileType, StaleQuery};
 use crate::api::auth::{Access, find_access};
 use crate::api::{ApiError, AppState, ErrorBody, Query};
 use crate::calendar::{read_wall_clock, to_timestamp};
@@ -87,25 +87,18 @@ async fn get_counterparty_statement(request: StatementRequest) -> Result<Respons
 }
 
 /// Get a period as an hledger journal
-///
-/// A `GET` with `to` closes the period: an entry of it that arrives later is in the next period's journal.
 #[utoipa::path(get, path = "/v1/journal", tag = "books", params(Period, StaleQuery), responses(
     (status = 200, body = String, content_type = "text/plain"),
     (status = 503, description = "A trustline has not caught up since the restart", body = ErrorBody)))]
 async fn get_journal(
     State(state): State<AppState>,
-    method: Method,
     Query(period): Query<Period>,
     Query(stale): Query<StaleQuery>,
 ) -> Result<Response, ApiError> {
-    let download =
-        Download { title: "Journal".into(), file_type: FileType::JOURNAL, trustline_id: None, period, stale };
-    let is_closing = method == Method::GET && period.to.is_some();
-    let series = Series { select_closings: |contacts| &mut contacts.journal_closings, is_closing, is_preview: false };
-    let write_file = move |input: &ExportInput, output: &mut dyn Write| {
-        write_journal(input.snapshot, input.ledger, input.closings, period, output)
-    };
-    download.send_export(state, Some(series), write_file).await
+    let (title, file_type) = ("Journal".into(), FileType::JOURNAL);
+    Download { title, file_type, trustline_id: None, period, stale, uses_closings: false }
+        .send_export(state, move |input, output| write_journal(input.snapshot, input.ledger, period, output))
+        .await
 }
 
 /// Get the debt that this firm cleared in a period, signed and without counterparties
@@ -118,8 +111,9 @@ async fn get_signed_total(
     Query(stale): Query<StaleQuery>,
 ) -> Result<Response, ApiError> {
     let (name, currency, identity) = (state.config.name.clone(), state.config.currency.clone(), state.identity.clone());
-    Download { title: format!("{name:.45} cleared with"), file_type: FileType::JSON, trustline_id: None, period, stale }
-        .send_export(state, None, move |input, output| {
+    let title = format!("{name:.45} cleared with");
+    Download { title, file_type: FileType::JSON, trustline_id: None, period, stale, uses_closings: false }
+        .send_export(state, move |input, output| {
             let cleared = list_cleared(input.snapshot, Interval::Month, period, None, 0)?.cleared;
             let (public_key, signed_at) = (identity.get_signing_key(), to_timestamp(read_wall_clock()));
             let total =
@@ -131,8 +125,8 @@ async fn get_signed_total(
 
 /// Get the notices of a period as payments against a clearing account, for an accounting system
 ///
-/// A `GET` closes the period: a set-off of it that arrives later is in the next period's export.
-/// After one with the full token, imports expect the accounting system to have these set-offs.
+/// After a `GET` with the full token, imports expect the accounting system to have these set-offs. If `to` has ended,
+/// it also closes the period: a set-off of it that arrives later is in the next period's export.
 #[utoipa::path(get, path = "/v1/notices/export", tag = "books",
     params(ExportOptions, TrustlineQuery, Period, StaleQuery), responses(
     (status = 200, body = String, content_type = "text/csv"),
@@ -148,20 +142,24 @@ async fn export_notices(
     Query(stale): Query<StaleQuery>,
 ) -> Result<Response, ApiError> {
     let title = format!("Set-offs for {:?}", options.layout);
-    let download = Download { title, file_type: FileType::CSV, trustline_id, period, stale };
+    let download = Download { title, file_type: FileType::CSV, trustline_id, period, stale, uses_closings: true };
     // An auditor's copy, or a request without a body, does not reach the accounting system.
     let is_recorded = method == Method::GET && matches!(find_access(&state.config, &headers), Some(Access::Full));
     let (contacts, runtime, now) = (state.contacts.clone(), tokio::runtime::Handle::current(), read_wall_clock());
-    let (is_closing, is_preview) = (method == Method::GET, options.allow_provisional);
-    let series = Series { select_closings: |contacts| &mut contacts.export_closings, is_closing, is_preview };
-    let write_export = move |&ExportInput { snapshot, ledger, scope, closings }: &ExportInput,
-                             output: &mut dyn Write| {
-        notices::export_notices(snapshot, ledger, closings, scope, &options, output)?;
+    let write_export = move |&ExportInput { snapshot, ledger, scope }: &ExportInput, output: &mut dyn Write| {
+        let mut closings = contacts.get().export_closings.clone();
+        closings.remove_future_closings(scope);
+        notices::export_notices(snapshot, ledger, &closings, scope, &options, output)?;
         output.flush()?;
+        if !is_recorded {
+            return Ok(());
+        }
+        closings.close_period(snapshot, ledger, scope)?;
         let ids = snapshot.trustlines.iter().map(|trustline| trustline.get_peer_reference().trustline_id);
-        let ids: Vec<_> = ids.filter(|id| is_recorded && trustline_id.is_none_or(|selected| selected == *id)).collect();
+        let ids: Vec<_> = ids.filter(|id| trustline_id.is_none_or(|selected| selected == *id)).collect();
         let (first_time, last_time) = period.get_bounds();
         let record_period = move |contacts: &mut Contacts| {
+            contacts.export_closings = closings;
             for id in ids {
                 let times = contacts.export_times.entry(id).or_default();
                 *times = std::mem::take(times).merge_times(ExportedTimes::from_period(first_time, last_time.min(now)));
@@ -170,7 +168,7 @@ async fn export_notices(
         };
         runtime.block_on(contacts.update(record_period)).map_err(|error: ConfigError| ReportError::Ledger(error.into()))
     };
-    download.send_export(state, Some(series), write_export).await
+    download.send_export(state, write_export).await
 }
 
 async fn stream_statement(
@@ -184,8 +182,9 @@ async fn stream_statement(
     };
     let (profile, identity) = (state.config.get_profile(), state.identity.clone());
     let provisional_from = Some(get_first_provisional_date(read_wall_clock()));
-    Download { title: kind.get_title().into(), file_type, trustline_id: query.trustline_id, period, stale }
-        .send_export(state, None, move |&ExportInput { snapshot, ledger, scope, .. }, output| {
+    let title = kind.get_title().into();
+    Download { title, file_type, trustline_id: query.trustline_id, period, stale, uses_closings: false }
+        .send_export(state, move |&ExportInput { snapshot, ledger, scope }, output| {
             let scope = StatementScope { kind, link: scope.link, period, provisional_from };
             let statement =
                 Statement::prepare(snapshot, &profile, scope, |link| snapshot.read_firm_history(ledger, link))?;
