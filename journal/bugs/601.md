@@ -15,3 +15,8 @@ refusal was rejected, because the documented repair of a damaged ledger keeps th
 nodes fail with the program of 0.3.0.
 
 **Cost:** A block or write-off that was lifted after the backup returns.
+
+**Follow-up:** The second independent test found that `restore` failed beside a corrupt `transfers.sqlite`, and that it and a
+repeated `clearing on` replaced a symbolic link to `config.toml`. A corrupt store is now renamed, a replacement follows the link,
+and both commands change the switch in place where it fits. Tests: `restore_moves_corrupt_transfers_and_keeps_their_bytes`,
+`symbolic_link_to_the_settings_stays`. A mounted `config.toml` is not tested, and other changes to one still fail. See also 638.

@@ -1,6 +1,6 @@
 # A stop left a copy of the ledger, and two demos collided on ports
 
-**Status:** Fixed.
+**Status:** Fixed, except for SIGKILL of `sinbrook backup`.
 
 **Found by:** A review of the code, and the journal (by models).
 
@@ -14,4 +14,6 @@ UDP sockets.
 **Test:** `start_deletes_the_copy_of_an_interrupted_backup`, `concurrent_demos_get_disjoint_ports`. The tests of real nodes fail
 with the program of 0.3.0.
 
-**Cost:** SIGKILL of `sinbrook backup` still leaves its private temporary file beside the output.
+**Cost:** SIGKILL of `sinbrook backup` still leaves its private temporary file beside the output: SQLite needs a path, so the
+file cannot be anonymous. No fix was tried. `killed_backup_leaves_no_temporary_file` is expected to fail, and
+`stop_signal_leaves_no_temporary_file` covers the other signals.

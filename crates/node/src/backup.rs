@@ -2,15 +2,16 @@
 
 use std::fs::File;
 use std::io::{self, Read, Seek, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use rusqlite::Connection;
-use sinbrook_protocol::Digest;
+use sinbrook_protocol::{Digest, PublicKey};
 use tempfile::NamedTempFile;
 
 use crate::config::{CONFIG_FILE_NAME, Config, ConfigError, IDENTITY_FILE_NAME, PEER_LIST_FILE_NAME};
 use crate::contacts::{CONTACTS_FILE_NAME, Contacts};
-use crate::files::{FileError, attach_path, read_text_file};
+use crate::files::{FileError, attach_path, create_partial_file, read_text_file};
 use crate::recovery::check_restore_finished;
 use crate::store::{self, StoreError};
 use crate::transfers::{TransferStoreError, back_up_transfers};
@@ -49,6 +50,19 @@ pub enum BackupError {
     /// Restoring would replace a key.
     #[error("{} is the key of another firm; restore into a new directory", .0.display())]
     OtherIdentity(PathBuf),
+    /// The directory and the backup have different keys of one firm, and neither file has the other's key.
+    #[error(
+        "{} has the key {}, the backup has {}, and neither is known to replace the other. If the backup's key is the \
+         later one, move that file elsewhere and repeat. Otherwise restore into a new directory, and copy \
+         {IDENTITY_FILE_NAME} and {CONFIG_FILE_NAME} into it",
+        path.display(), keys[0], keys[1]
+    )]
+    UnorderedKeys {
+        /// The directory's key file.
+        path: PathBuf,
+        /// The current key of the directory, and that of the backup.
+        keys: [PublicKey; 2],
+    },
 }
 
 /// Writes a backup of the node in `data_directory`, which may be running, to a private file in `output_directory`.
@@ -80,7 +94,12 @@ fn write_backup(data_directory: &Path, file: &NamedTempFile) -> Result<(), Backu
         add_file(name, read_text_file(&path)?)?;
     }
     let append_checksum = |mut file: &File| {
-        let checksum = compute_checksum(file, file.metadata()?.len())?;
+        // SQLite opens the file by its path, and creates an empty database if it has been deleted.
+        let metadata = file.metadata()?;
+        if metadata.nlink() == 0 {
+            return Err(io::Error::other("the temporary file was deleted during the backup"));
+        }
+        let checksum = compute_checksum(file, metadata.len())?;
         file.write_all(&checksum)?;
         file.rewind()
     };
@@ -124,7 +143,7 @@ impl PendingBackup {
     pub fn create(path: &Path) -> Result<Self, FileError> {
         let path = std::path::absolute(path).map_err(attach_path(path))?;
         let output_directory = path.parent().unwrap_or(&path);
-        Ok(Self { file: NamedTempFile::new_in(output_directory).map_err(attach_path(output_directory))?, path })
+        Ok(Self { file: create_partial_file(output_directory).map_err(attach_path(output_directory))?, path })
     }
 
     /// Returns the files that a process must delete if it exits during [`PendingBackup::finish`].

@@ -153,8 +153,16 @@ impl Config {
         let Switch { clearing } = toml::from_str(&text)
             .map_err(|error| ConfigError::Invalid { path: path.clone(), message: error.to_string() })?;
         if *clearing.get_ref() == is_enabled {
-            // The value may come from a write whose sync failed.
-            return Ok(write_private_file(data_directory, CONFIG_FILE_NAME, &text)?);
+            // The value may come from a write or a rename whose sync failed. A rename would fail on a mounted file.
+            let Ok(file) = File::options().write(true).open(&path) else {
+                return Ok(write_private_file(data_directory, CONFIG_FILE_NAME, &text)?);
+            };
+            let rewrite_value = || {
+                file.write_all_at(text[clearing.span()].as_bytes(), clearing.span().start as u64)?;
+                file.sync_data()?;
+                File::open(fs::canonicalize(&path)?.parent().unwrap_or(data_directory))?.sync_all()
+            };
+            return Ok(rewrite_value().map_err(attach_path(&path))?);
         }
         let (mut span, value) = (clearing.span(), if is_enabled { "true " } else { "false" });
         span.end += usize::from(!is_enabled && text[span.end..].starts_with(' '));

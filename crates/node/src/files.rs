@@ -5,6 +5,8 @@ use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
+use tempfile::NamedTempFile;
+
 /// An error of the operating system on a file or directory.
 #[derive(Debug, thiserror::Error)]
 #[error("{}: {cause}", path.display())]
@@ -56,7 +58,12 @@ pub(crate) struct StagedFile {
 impl StagedFile {
     /// Writes `text` beside the file `file_name` of `directory`.
     pub fn create(directory: &Path, file_name: &str, text: &str) -> Result<Self, FileError> {
-        let staged = Self { directory: directory.into(), path: directory.join(file_name) };
+        // A symbolic link stays, and its target is replaced.
+        let mut path = directory.join(file_name);
+        if path.is_symlink() {
+            path = fs::canonicalize(&path).unwrap_or(path);
+        }
+        let staged = Self { directory: path.parent().unwrap_or(directory).into(), path };
         let write_text = |mut file: File| file.write_all(text.as_bytes()).and_then(|()| file.sync_all());
         let file = build_private_options().truncate(true).open(staged.get_temporary_path());
         file.and_then(write_text).map_err(attach_path(&staged.path))?;
@@ -88,7 +95,14 @@ pub(crate) fn write_private_file(directory: &Path, file_name: &str, text: &str) 
     StagedFile::create(directory, file_name, text)?.commit()
 }
 
-/// Deletes the temporary copies of the ledger that an interrupted backup or restore has left in `data_directory`.
+/// Creates the private temporary file of a command's output in `output_directory`, which may be a data directory.
+///
+/// Its name differs from those that `remove_temporary_files` deletes, because its writer lacks the directory's lock.
+pub fn create_partial_file(output_directory: &Path) -> io::Result<NamedTempFile> {
+    tempfile::Builder::new().prefix(".partial-").tempfile_in(output_directory)
+}
+
+/// Deletes the temporary copies of the ledger that an interrupted download or restore has left in `data_directory`.
 pub(crate) fn remove_temporary_files(data_directory: &Path) {
     // `tempfile` appends six random characters to its prefix, and SQLite may append a suffix.
     let is_temporary = |name: &str| name.starts_with(".tmp") && name.trim_end_matches("-journal").len() == 10;

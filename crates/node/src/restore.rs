@@ -7,7 +7,7 @@ use std::path::Path;
 
 use rusqlite::Connection;
 use sinbrook_books::report::create_books;
-use sinbrook_protocol::{Identity, Signer};
+use sinbrook_protocol::{Identity, PublicKey, Signer};
 use tempfile::NamedTempFile;
 
 use crate::backup::{BackupError, persist_file, remove_checksum};
@@ -18,13 +18,13 @@ use crate::contacts::{CONTACTS_FILE_NAME, Contacts};
 use crate::files::{attach_path, create_private_directory, read_text_file, remove_temporary_files, write_private_file};
 use crate::recovery::RESTORE_MARKER_FILE_NAME;
 use crate::store::{self, LEDGER_FILE_NAME, StoreError};
-use crate::transfers::restore_transfers;
+use crate::transfers::{move_corrupt_transfers, restore_transfers};
 
 /// The result of a restore.
 pub struct Restoration {
     /// The node's settings.
     pub config: Config,
-    /// One sentence for each value of the backup that differs from the one that the directory has kept.
+    /// One sentence for each value in which the backup and the directory's files differ.
     pub conflicts: Vec<String>,
 }
 
@@ -59,12 +59,16 @@ pub fn restore_backup(path: &Path, data_directory: &Path) -> Result<Restoration,
         let result = store::verify_logs(ledger.path(), identity.get_public_key());
         result.map_err(|error| BackupError::Damaged(error.to_string()))?;
     }
-    let key_order = compare_keys(&identity, data_directory)?;
     let config_text = get_content(CONFIG_FILE_NAME)?;
     let config: Config = toml::from_str(config_text).map_err(|error| BackupError::Damaged(error.to_string()))?;
+    let key_order = compare_keys(&identity, &config, data_directory)?;
     let backup_contacts = serde_json::from_str(get_content(CONTACTS_FILE_NAME)?);
     let backup_contacts: Contacts = backup_contacts.map_err(|error| BackupError::Damaged(error.to_string()))?;
     let mut contacts = Contacts::load(data_directory)?;
+    // The tokens and invitations of a replaced key stay invalid.
+    if key_order == KeyOrder::BackupIsNewer {
+        contacts.remove_unused_invitations();
+    }
     let mut conflicts = contacts.merge_backup(backup_contacts);
     contacts.unconfirmed_restore = Some(store::read_outbox_end(ledger.path())?);
     let has_config = data_directory.join(CONFIG_FILE_NAME).exists();
@@ -73,12 +77,17 @@ pub fn restore_backup(path: &Path, data_directory: &Path) -> Result<Restoration,
         false => config_text.parse().expect("the text has been parsed as settings"),
     };
     document["clearing"] = toml_edit::value(false);
-    // The tokens and invitations of a replaced key stay invalid.
     if key_order == KeyOrder::BackupIsNewer {
-        contacts.remove_unused_invitations();
+        conflicts.push("The directory gets the backup's key and API tokens, and loses its unused invitations.".into());
         set_tokens(&mut document, &config.api_token, &config.read_only_api_token);
     } else if key_order == KeyOrder::OwnIsNewer && !has_config {
         set_tokens(&mut document, &generate_token(), &generate_token());
+    }
+    if key_order == KeyOrder::OwnIsNewer {
+        let backup_key = identity.get_signing_key();
+        conflicts.push(format!(
+            "The directory keeps its {IDENTITY_FILE_NAME}, which replaces the backup's key {backup_key}."
+        ));
     }
 
     write_private_file(data_directory, RESTORE_MARKER_FILE_NAME, "")?;
@@ -86,7 +95,11 @@ pub fn restore_backup(path: &Path, data_directory: &Path) -> Result<Restoration,
         write_private_file(data_directory, IDENTITY_FILE_NAME, key_text)?;
     }
     contacts.save(data_directory)?;
-    write_private_file(data_directory, CONFIG_FILE_NAME, &document.to_string())?;
+    if has_config && key_order != KeyOrder::BackupIsNewer && Config::load(data_directory).is_ok() {
+        Config::save_clearing(data_directory, false)?;
+    } else {
+        write_private_file(data_directory, CONFIG_FILE_NAME, &document.to_string())?;
+    }
     if key_order == KeyOrder::BackupIsNewer {
         write_private_file(data_directory, IDENTITY_FILE_NAME, key_text)?;
     }
@@ -95,6 +108,12 @@ pub fn restore_backup(path: &Path, data_directory: &Path) -> Result<Restoration,
         let own_bytes = fs::read(data_directory.join(PEER_LIST_FILE_NAME)).unwrap_or_default();
         let text = text.clone() + String::from_utf8_lossy(&own_bytes).trim_start_matches(text.as_str());
         write_private_file(data_directory, PEER_LIST_FILE_NAME, &text)?;
+    }
+    if let Some(path) = move_corrupt_transfers(data_directory)? {
+        conflicts.push(format!(
+            "The directory's transfers are corrupt, and were moved to {}. Import the later bank statements again.",
+            path.display()
+        ));
     }
     restore_transfers(ledger.path(), data_directory)?;
     create_books(data_directory).map_err(attach_path(data_directory))?;
@@ -120,23 +139,38 @@ enum KeyOrder {
     OwnIsNewer,
 }
 
-/// Compares `identity`, the key of a backup, with that of `data_directory`.
-fn compare_keys(identity: &Identity, data_directory: &Path) -> Result<KeyOrder, BackupError> {
+/// Compares `identity`, the key of a backup with the settings `config`, with that of `data_directory`.
+fn compare_keys(identity: &Identity, config: &Config, data_directory: &Path) -> Result<KeyOrder, BackupError> {
     let key_path = data_directory.join(IDENTITY_FILE_NAME);
     if !key_path.exists() {
-        return Ok(KeyOrder::NoOwnKey);
+        // The other files may be those of a replaced key, unless they have the backup's tokens.
+        let has_files = [CONFIG_FILE_NAME, CONTACTS_FILE_NAME].iter().any(|name| data_directory.join(name).exists());
+        let has_same_tokens = Config::load(data_directory).is_ok_and(|own| {
+            own.api_token == config.api_token && own.read_only_api_token == config.read_only_api_token
+        });
+        let may_be_older = has_files && !has_same_tokens && has_replaced_key(identity, identity.get_public_key());
+        return Ok(if may_be_older { KeyOrder::BackupIsNewer } else { KeyOrder::NoOwnKey });
     }
     let is_same_firm = |own: &Identity| own.get_public_key() == identity.get_public_key();
-    let own = parse_identity(&read_text_file(&key_path)?).filter(is_same_firm);
-    let own_key = own.ok_or(BackupError::OtherIdentity(key_path))?.get_signing_key();
-    let mut replaced_keys = identity.get_replaced_keys().iter().map(Signer::get_signing_key);
-    Ok(if own_key == identity.get_signing_key() {
-        KeyOrder::Same
-    } else if own_key == identity.get_public_key() || replaced_keys.any(|key| key == own_key) {
-        KeyOrder::BackupIsNewer
+    let Some(own) = parse_identity(&read_text_file(&key_path)?).filter(is_same_firm) else {
+        return Err(BackupError::OtherIdentity(key_path));
+    };
+    if own.get_signing_key() == identity.get_signing_key() {
+        Ok(KeyOrder::Same)
+    } else if has_replaced_key(identity, own.get_signing_key()) {
+        Ok(KeyOrder::BackupIsNewer)
+    } else if has_replaced_key(&own, identity.get_signing_key()) || (own.may_lack_keys() && !identity.may_lack_keys()) {
+        // In the second case the backup is from before the loss that the directory's file records.
+        Ok(KeyOrder::OwnIsNewer)
     } else {
-        KeyOrder::OwnIsNewer
-    })
+        Err(BackupError::UnorderedKeys { path: key_path, keys: [&own, identity].map(Signer::get_signing_key) })
+    }
+}
+
+/// Returns whether `key` is known to precede the current key of `identity`.
+fn has_replaced_key(identity: &Identity, key: PublicKey) -> bool {
+    let replaced_keys = identity.get_replaced_keys().iter().map(Signer::get_signing_key);
+    key != identity.get_signing_key() && replaced_keys.chain([identity.get_public_key()]).any(|other| other == key)
 }
 
 /// Checks the copy of a backup at `path`, and turns it into a plain ledger. Returns the other files by name.

@@ -2,12 +2,13 @@
 
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::task::Poll;
 
 use clap::{Args, Subcommand};
 use serde_json::json;
 use sinbrook_node::backup::PendingBackup;
 use sinbrook_node::restore::{Restoration, restore_backup};
-use sinbrook_testnet::network::wait_for_signal;
+use tokio::signal::unix::{SignalKind, signal};
 
 use crate::testnet::block_on;
 
@@ -58,6 +59,21 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
     Ok(writeln!(io::stdout(), "{}", if arguments.json { format!("{result:#}") } else { text })?)
 }
 
+/// Waits for a stop signal. One that the parent process has set to be ignored, as `nohup` does, stays ignored.
+async fn wait_for_unignored_signal() -> io::Result<()> {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let parse_mask = |line: &str| u128::from_str_radix(line.strip_prefix("SigIgn:")?.trim(), 16).ok();
+    let ignored_mask = status.lines().find_map(parse_mask).unwrap_or_default();
+    let kinds = [SignalKind::interrupt(), SignalKind::terminate(), SignalKind::hangup()].into_iter();
+    let kinds = kinds.filter(|kind| ignored_mask & (1 << (kind.as_raw_value() - 1)) == 0);
+    let mut listeners = kinds.map(signal).collect::<io::Result<Vec<_>>>()?;
+    std::future::poll_fn(|context| match listeners.iter_mut().any(|listener| listener.poll_recv(context).is_ready()) {
+        true => Poll::Ready(Ok(())),
+        false => Poll::Pending,
+    })
+    .await
+}
+
 /// Writes a backup to the new file `path`. A stop signal deletes the incomplete copy, which has the private key.
 fn create_backup(data_directory: &Path, path: &Path) -> anyhow::Result<()> {
     block_on(async {
@@ -69,7 +85,7 @@ fn create_backup(data_directory: &Path, path: &Path) -> anyhow::Result<()> {
         };
         tokio::select! {
             biased;
-            result = wait_for_signal() => result?,
+            result = wait_for_unignored_signal() => result?,
             result = write_backup => return result,
         }
         temporary_paths.iter().for_each(|path| drop(std::fs::remove_file(path)));

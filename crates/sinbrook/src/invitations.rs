@@ -165,7 +165,8 @@ fn describe_preview(preview: &Value) -> anyhow::Result<String> {
         ["peer_name", "peer_key", "currency", "granted_limit", "accepted_limit"]
             .map(|field| format_cell(&preview[field]));
     let warning = if preview["replaces_terms"] == true {
-        "\nThis replaces the limits of your trustline with that key. Its set-off restrictions stay."
+        "\nThis replaces the limits of your trustline with that key. Its set-off restrictions stay.\n\
+         Where it offers zero, your side keeps its limit, so the other firm's side decides whether that limit ends."
     } else {
         ""
     };

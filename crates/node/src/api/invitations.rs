@@ -135,10 +135,10 @@ struct InvitationPreview {
     #[schema(value_type = String)]
     peer_key: PublicKey,
     currency: String,
-    /// The most that the inviter could owe this firm.
+    /// The most that the inviter could owe this firm, as the invitation offers it.
     #[schema(value_type = String)]
     granted_limit: Amount,
-    /// The most that this firm could owe the inviter.
+    /// The most that this firm could owe the inviter, as the invitation offers it.
     #[schema(value_type = String)]
     accepted_limit: Amount,
     /// This firm's setting on an existing trustline, which stays. Null means `accepted_limit`.
@@ -151,11 +151,11 @@ struct InvitationPreview {
     /// What both firms accept with the invitation.
     set_off_clause: &'static str,
     /// The two firms already have a trustline, whose limits the invitation would replace. Where it offers zero, this
-    /// firm's side keeps its limit.
+    /// firm's side keeps its limit, and the inviter's side becomes zero unless its accounts file left that cell empty.
     replaces_terms: bool,
 }
 
-/// The invited firm's side. The limits default to those of the preview.
+/// The invited firm's side. An omitted limit is that of the preview; if that is zero, an existing side keeps its own.
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct AcceptRequest {
@@ -321,16 +321,16 @@ async fn preview_invitation(
         (request.invitation.parse::<Invitation>().map_err(ApiError::invalid)?, &state.endpoint.invitations);
     invitations.check_invitation(&invitation)?;
     let set_off = invitations.predict_set_off(&invitation).await.into();
-    let terms = invitations.propose_terms(&invitation).await;
-    let Invitation { inviter_key, profile, expires_at, .. } = invitation;
+    let daily_approval_limit = invitations.find_daily_approval_limit(&invitation).await;
+    let Invitation { inviter_key, profile, terms, expires_at, .. } = invitation;
     let id = TrustlineId::from_keys(invitations.own_key, inviter_key);
     Ok(Json(InvitationPreview {
         peer_name: profile.name,
         peer_key: inviter_key,
         currency: profile.currency,
-        granted_limit: terms.granted_limit,
-        accepted_limit: terms.accepted_limit,
-        daily_approval_limit: terms.daily_approval_limit,
+        granted_limit: terms.accepted_limit,
+        accepted_limit: terms.granted_limit,
+        daily_approval_limit,
         expires_at: to_timestamp(expires_at),
         set_off,
         set_off_clause: SET_OFF_CLAUSE,
@@ -352,14 +352,23 @@ async fn accept_invitation(
     let invitation: Invitation = request.invitation.parse().map_err(ApiError::invalid)?;
     let trustline_id = TrustlineId::from_keys(state.endpoint.invitations.own_key, invitation.inviter_key);
     let peer_name = invitation.profile.name.clone();
-    let proposed_terms = state.endpoint.invitations.propose_terms(&invitation).await;
+    // A zero may only mean that the inviter gave no limit. If the inviter means zero, its side enforces that.
+    let omitted_limits = OmittedLimits {
+        granted_limit: request.granted_limit.is_none() && invitation.terms.accepted_limit == Amount::ZERO,
+        accepted_limit: request.accepted_limit.is_none() && invitation.terms.granted_limit == Amount::ZERO,
+    };
     let terms = Terms {
-        granted_limit: request.granted_limit.unwrap_or(proposed_terms.granted_limit),
-        accepted_limit: request.accepted_limit.unwrap_or(proposed_terms.accepted_limit),
+        granted_limit: request.granted_limit.unwrap_or(invitation.terms.accepted_limit),
+        accepted_limit: request.accepted_limit.unwrap_or(invitation.terms.granted_limit),
         daily_approval_limit: request.daily_approval_limit,
     };
-    let acceptance =
-        Acceptance { invitation, terms, account_code: request.account_code, last_created_at: Time::default() };
+    let acceptance = Acceptance {
+        invitation,
+        terms,
+        omitted_limits,
+        account_code: request.account_code,
+        last_created_at: Time::default(),
+    };
     let is_complete = state.endpoint.accept_invitation(acceptance).await?;
     let state = if is_complete { AcceptanceState::Accepted } else { AcceptanceState::Waiting };
     Ok(Json(AcceptReceipt { trustline_id, peer_name, state }))

@@ -2,9 +2,10 @@
 //!
 //! Either may be the newer one. So the result has the restrictions of both, and the owner lifts those that have ended.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use sinbrook_books::import::ExportedTimes;
+use sinbrook_books::table::fold_case;
 use sinbrook_protocol::TrustlineId;
 
 use super::{Contacts, PeerKeys};
@@ -12,10 +13,12 @@ use super::{Contacts, PeerKeys};
 const CONFLICT_NOTE: &str = "the restored backup and the data directory approve different keys";
 
 impl Contacts {
-    /// Adds the records of `backup`. Returns one sentence for each that contradicts a record of these contacts.
+    /// Adds the records of `backup`. Returns one sentence for each that contradicts a record of these contacts, and
+    /// for each account code that is added to existing records.
     pub(crate) fn merge_backup(&mut self, backup: Self) -> Vec<String> {
         let Self {
             account_codes,
+            removed_account_codes,
             confirmed_layouts,
             export_times,
             export_closings,
@@ -32,17 +35,7 @@ impl Contacts {
             peer_keys,
         } = backup;
         let mut conflicts = Vec::new();
-        let has_codes = !self.account_codes.is_empty();
-        for (id, code) in account_codes {
-            match self.account_codes.get(&id) {
-                Some(own_code) if *own_code == code => {}
-                Some(own_code) => conflicts
-                    .push(format!("Trustline {id} keeps the account code {own_code:?}; the backup has {code:?}.")),
-                None if has_codes && self.find_account(&code).is_some() => conflicts
-                    .push(format!("Trustline {id} does not get the account code {code:?}, which another one has.")),
-                None => drop(self.account_codes.insert(id, code)),
-            }
-        }
+        let has_records = *self != Self::default();
         for (id, keys) in peer_keys {
             if !self.peer_keys.entry(id).or_default().merge_backup(keys) {
                 conflicts.push(format!("The key of trustline {id} is blocked, because {CONFLICT_NOTE}."));
@@ -62,7 +55,59 @@ impl Contacts {
         self.default_set_off = self.default_set_off.intersect_terms(default_set_off);
         merge_maps(&mut self.write_offs, write_offs, |own, _| own);
         forced_withdrawals.into_iter().for_each(|withdrawal| self.add_forced_withdrawal(withdrawal));
+        // This follows the invitations, because the backup may have used one that is unused here.
+        conflicts.extend(self.merge_account_codes(account_codes, removed_account_codes, has_records));
         conflicts
+    }
+
+    /// Adds those `codes` of a backup that these contacts have not changed, removed or promised to another firm.
+    fn merge_account_codes(
+        &mut self,
+        codes: BTreeMap<TrustlineId, String>,
+        removed_ids: BTreeSet<TrustlineId>,
+        has_records: bool,
+    ) -> Vec<String> {
+        let unused = self.invitations.values().filter(|issued| issued.accepted_by.is_none());
+        let waiting = self.acceptances.values();
+        let waiting = waiting.filter(|acceptance| !self.used_invitations.contains_key(&acceptance.invitation.get_id()));
+        let promised_codes =
+            unused.map(|issued| &issued.account_code).chain(waiting.map(|acceptance| &acceptance.account_code));
+        let promised_codes = BTreeSet::from_iter(promised_codes.flatten().map(|code| fold_case(code)));
+        let assigned_codes = BTreeSet::from_iter(self.account_codes.values().map(|code| fold_case(code)));
+        let mut notes = Vec::new();
+        for (id, code) in codes {
+            let describe_refusal = |cause| format!("Trustline {id} does not get the account code {code:?}, {cause}.");
+            match self.account_codes.get(&id) {
+                Some(own_code) if *own_code == code => {}
+                Some(own_code) => {
+                    notes.push(format!("Trustline {id} keeps the account code {own_code:?}; the backup has {code:?}."))
+                }
+                None if assigned_codes.contains(&fold_case(&code)) => {
+                    notes.push(describe_refusal("which another one has"))
+                }
+                None if promised_codes.contains(&fold_case(&code)) => {
+                    notes.push(describe_refusal("which an unused invitation or a waiting acceptance has"))
+                }
+                None if self.removed_account_codes.contains(&id) => {
+                    notes.push(describe_refusal("because its code was removed in this directory"))
+                }
+                None => {
+                    notes.extend(
+                        has_records.then(|| format!("Trustline {id} gets the backup's account code {code:?}.")),
+                    );
+                    self.account_codes.insert(id, code);
+                }
+            }
+        }
+        for id in removed_ids {
+            match self.account_codes.get(&id) {
+                Some(code) => {
+                    notes.push(format!("Trustline {id} keeps the account code {code:?}; the backup has none."))
+                }
+                None => drop(self.removed_account_codes.insert(id)),
+            }
+        }
+        notes
     }
 }
 

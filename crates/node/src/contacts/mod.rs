@@ -9,7 +9,7 @@ mod keys;
 mod merge;
 mod records;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::{fs, io};
 
@@ -43,6 +43,9 @@ const MAX_LABEL_BYTES: usize = 200;
 pub struct Contacts {
     /// Each peer's code in the firm's accounting system. Codes are unique, ignoring letter case.
     pub account_codes: BTreeMap<TrustlineId, String>,
+    /// The trustlines whose code was removed, and that have none since. A restore does not give them one.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub removed_account_codes: BTreeSet<TrustlineId>,
     /// The layouts of CSV files that the owner has confirmed.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub confirmed_layouts: ConfirmedLayouts,
@@ -175,8 +178,12 @@ impl Contacts {
     /// Gives `account_code` to `trustline`, or removes its code.
     pub fn set_account_code(&mut self, trustline: TrustlineId, account_code: Option<String>) -> Result<(), String> {
         account_code.iter().try_for_each(|code| self.check_account_code(code, Some(trustline)))?;
-        self.account_codes.remove(&trustline);
-        self.account_codes.extend(account_code.map(|code| (trustline, code)));
+        if let Some(code) = account_code {
+            self.removed_account_codes.remove(&trustline);
+            self.account_codes.insert(trustline, code);
+        } else if self.account_codes.remove(&trustline).is_some() {
+            self.removed_account_codes.insert(trustline);
+        }
         Ok(())
     }
 }

@@ -31,7 +31,7 @@ pub struct IssuedInvitation {
     pub is_change_pending: bool,
 }
 
-/// The limits that an invitation states as zero only because its maker gave none.
+/// The limits that an invitation or an acceptance states as zero only because its maker gave none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OmittedLimits {
     /// See [`Terms::granted_limit`].
@@ -88,6 +88,9 @@ pub struct Acceptance {
     pub invitation: Invitation,
     /// The invited firm's terms.
     pub terms: Terms,
+    /// The limits that an existing side keeps. They are not copied from the log, which may not have caught up.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub omitted_limits: OmittedLimits,
     /// The code that the trustline gets at the invited firm.
     pub account_code: Option<String>,
     /// The latest `created_at` of this firm's own invitations when it accepted.

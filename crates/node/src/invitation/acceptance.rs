@@ -10,7 +10,7 @@ use super::{
 };
 use crate::calendar::read_wall_clock;
 use crate::config::ConfigError;
-use crate::contacts::{Acceptance, Contacts, Invitation, OmittedLimits};
+use crate::contacts::{Acceptance, Contacts, Invitation};
 use crate::profile::{find_own_set_off, list_pending_changes};
 
 impl Invitations {
@@ -45,20 +45,10 @@ impl Invitations {
         self.engine.read(read_terms).await.intersect_terms(invitation.get_set_off_terms())
     }
 
-    /// As the invited firm, returns the limits that mirror those of `invitation`.
-    ///
-    /// A zero may only mean that the inviter gave no limit, so an existing side keeps its own. If the inviter means
-    /// zero, its side enforces that. An existing side also keeps its daily approval limit.
-    pub async fn propose_terms(&self, invitation: &Invitation) -> Terms {
+    /// As the invited firm, returns the daily approval limit of its existing side with the maker of `invitation`.
+    pub async fn find_daily_approval_limit(&self, invitation: &Invitation) -> Option<Amount> {
         let id = TrustlineId::from_keys(self.own_key, invitation.inviter_key);
-        let read_terms = move |node: &Node| node.find_link(id).map(|link| read_own_terms(node, link));
-        let own = self.engine.read(read_terms).await.unwrap_or_default();
-        let choose_limit = |offered, own| if offered == Amount::ZERO { own } else { offered };
-        Terms {
-            granted_limit: choose_limit(invitation.terms.accepted_limit, own.granted_limit),
-            accepted_limit: choose_limit(invitation.terms.granted_limit, own.accepted_limit),
-            daily_approval_limit: own.daily_approval_limit,
-        }
+        self.engine.read(move |node| read_own_terms(node, node.find_link(id)?).daily_approval_limit).await
     }
 
     /// As the invited firm, checks the invitation and this firm's own choices.
@@ -133,9 +123,10 @@ impl Invitations {
             contacts.supersede_existing_invitations(trustline, acceptance.last_created_at);
             Ok::<_, InvitationError>(acceptance)
         };
-        let Acceptance { invitation: accepted, terms, account_code, .. } = self.contacts.update(supersede).await?;
+        let Acceptance { invitation: accepted, terms, omitted_limits, account_code, .. } =
+            self.contacts.update(supersede).await?;
         self.peers.set_invitation_relays(peer_key, invitation.get_relays());
-        let (dial_address, omitted_limits) = (address.or(invitation.profile.address.clone()), OmittedLimits::default());
+        let dial_address = address.or(invitation.profile.address.clone());
         let opening = Opening { peer_key, dial_address, invitation: invitation.clone(), terms, omitted_limits };
         self.open_side(opening, move |contacts| has_acceptance(contacts, &accepted)).await?;
         let finish = move |contacts: &mut Contacts| {

@@ -1,10 +1,10 @@
 //! `transfers.sqlite`. No peer can give this data back, so it is apart from the ledger, and in every backup.
 
 use std::ops::RangeInclusive;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use jiff::civil::Date;
-use rusqlite::{Connection, Params, params};
+use rusqlite::{Connection, ErrorCode, Params, params};
 use serde::de::DeserializeOwned;
 use sinbrook_books::report::{ReportError, Search};
 use sinbrook_protocol::{Amount, TrustlineId};
@@ -12,7 +12,7 @@ use sinbrook_sqlite::sql::{execute_statement, query_row, query_rows};
 
 use super::comparison::Payment;
 use super::record::{Transfer, TransferState};
-use crate::files::{FileError, create_private_file};
+use crate::files::{FileError, attach_path, create_private_file};
 
 /// The file is absent until the firm's first payment or statement.
 const FILE_NAME: &str = "transfers.sqlite";
@@ -318,6 +318,29 @@ pub fn back_up_transfers(data_directory: &Path, backup_path: &Path) -> Result<()
     let sql =
         format_table_sql(&connection, |table| format!("CREATE TABLE backup.{table} AS SELECT * FROM main.{table};"))?;
     Ok(connection.execute_batch(&format!("{sql} COMMIT"))?)
+}
+
+/// Renames the store of `data_directory` if SQLite finds it corrupt, and returns its new path. No node may be running.
+pub fn move_corrupt_transfers(data_directory: &Path) -> Result<Option<PathBuf>> {
+    if !TransferStore::has_file(data_directory) {
+        return Ok(None);
+    }
+    let path = data_directory.join(FILE_NAME);
+    let verdict = Connection::open(&path)?.pragma_query_value(None, "integrity_check", |row| row.get::<_, String>(0));
+    let corruption_codes = [ErrorCode::NotADatabase, ErrorCode::DatabaseCorrupt].map(Some);
+    match verdict {
+        Ok(verdict) if verdict == "ok" => return Ok(None),
+        Err(error) if !corruption_codes.contains(&error.sqlite_error_code()) => return Err(error.into()),
+        _ => {}
+    }
+    let new_name = format!("corrupt-{}-{FILE_NAME}", jiff::Timestamp::now().as_millisecond());
+    for suffix in ["", "-wal", "-shm"] {
+        let [source, target] = [FILE_NAME, &new_name].map(|name| data_directory.join(format!("{name}{suffix}")));
+        if source.exists() {
+            std::fs::rename(&source, target).map_err(attach_path(&source))?;
+        }
+    }
+    Ok(Some(data_directory.join(new_name)))
 }
 
 /// Moves the transfers of the copy of a backup at `backup_path` to `data_directory`. Either store may be the older one,

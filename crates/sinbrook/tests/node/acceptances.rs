@@ -1,7 +1,7 @@
 //! An invitation weakens no newer terms, and applies at both ends or at neither.
 
 use std::fs;
-use std::net::TcpListener;
+use std::net::{SocketAddr, TcpListener};
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -9,6 +9,7 @@ use sinbrook_node::client::ClientError;
 use sinbrook_node::contacts::{CONTACTS_FILE_NAME, Contacts};
 use sinbrook_protocol::{Amount, TrustlineId};
 
+use crate::data_directory::{reset_directory, write_backup};
 use crate::disk_faults::DiskFaults;
 use crate::invitations::{check_trustline, create_invitation, launch_without_listener};
 use crate::relays::{join_relay, launch_relay};
@@ -227,4 +228,38 @@ fn limit_does_not_change_unless_the_older_invitations_are_superseded() {
     let lower_limit = || mill.run_failing(&["limit", &trustline.to_string(), "--granted-limit", "1"]);
     assert!(faults.inject_fault("full", 0, CONTACTS_FILE_NAME, lower_limit).1);
     assert_eq!(get_granted_limits([&mill, &bakery], trustline), [Amount(100_000_000); 2]);
+}
+
+#[test]
+fn acceptance_on_an_old_backup_keeps_a_limit_that_was_lowered_since() {
+    let (mut mill, mut bakery) = (launch_without_listener("Mill"), TestNode::launch("Bakery"));
+    let trustline = open_trustline(&mill, &bakery);
+    let backup = write_backup(&mill, "backup");
+    mill.run_json(&["limit", &trustline.to_string(), "--granted-limit", "10"]);
+    wait_for_agreement(&mill, &bakery, trustline);
+    let address = SocketAddr::new(allocate_loopback_address().into(), bakery.config.listen_address.unwrap().port());
+    mill.stop(Signal::KILL);
+    reset_directory(&mill, &[]);
+    mill.run_json(&["restore", &backup]);
+    bakery.stop(Signal::TERM);
+    (bakery.config.listen_address, bakery.config.advertised_address) = (Some(address), Some(address.to_string()));
+    bakery.config.save(&bakery.data_directory).unwrap();
+    bakery.start();
+    mill.start();
+    mill.run_json(&["clearing", "on"]);
+    send_acceptance(&mill, bakery.run_json(&["invite", "--granted-limit", "5000"])["invitation"].as_str().unwrap())
+        .unwrap();
+    assert_eq!(get_granted_limits([&mill, &bakery], trustline), [Amount(1_000), Amount(500_000)]);
+}
+
+#[test]
+fn preview_shows_zero_for_a_limit_that_the_invitation_ends() {
+    let ([mill, bakery], trustline) = crate::support::launch_pair();
+    let invitation = &bakery.run_json(&["invite", "--granted-limit", "5000"])["invitation"];
+    let preview = mill.run_json(&["accept", invitation.as_str().unwrap(), "--dry-run"]);
+    assert_eq!((&preview["granted_limit"], &preview["accepted_limit"]), (&json!("0.00"), &json!("5000.00")));
+    send_acceptance(&mill, invitation.as_str().unwrap()).unwrap();
+    wait_for_agreement(&mill, &bakery, trustline);
+    let view = mill.get_trustline(trustline).unwrap();
+    assert_eq!((view.receivable_limit, view.payable_limit), (Amount::ZERO, Amount(500_000)));
 }

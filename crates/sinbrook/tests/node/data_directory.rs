@@ -17,7 +17,7 @@ use crate::keys::replace_key;
 use crate::recovery::take_ledger;
 use crate::support::{TestNode, launch_pair, wait_for_agreement, wait_until};
 
-fn write_backup(node: &TestNode, name: &str) -> String {
+pub fn write_backup(node: &TestNode, name: &str) -> String {
     let path = node.data_directory.with_file_name(name).to_str().unwrap().to_owned();
     node.run_json(&["backup", &path]);
     path
@@ -30,22 +30,22 @@ fn run_init(node: &TestNode) -> bool {
     init.output().unwrap().status.success()
 }
 
-fn is_successful(node: &TestNode, arguments: &[&str]) -> bool {
+pub fn is_successful(node: &TestNode, arguments: &[&str]) -> bool {
     node.build_command(arguments).output().unwrap().status.success()
 }
 
-fn read_files(node: &TestNode) -> Vec<(PathBuf, Vec<u8>)> {
+pub fn read_files(node: &TestNode) -> Vec<(PathBuf, Vec<u8>)> {
     let paths = fs::read_dir(&node.data_directory).unwrap().map(|entry| entry.unwrap().path());
     paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect()
 }
 
-fn reset_directory(node: &TestNode, files: &[(PathBuf, Vec<u8>)]) {
+pub fn reset_directory(node: &TestNode, files: &[(PathBuf, Vec<u8>)]) {
     fs::remove_dir_all(&node.data_directory).unwrap();
     fs::create_dir(&node.data_directory).unwrap();
     files.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
 }
 
-fn read_signing_key(node: &TestNode) -> PublicKey {
+pub fn read_signing_key(node: &TestNode) -> PublicKey {
     load_identity(&node.data_directory).unwrap().get_signing_key()
 }
 

@@ -1,7 +1,8 @@
 /* Injects a disk fault through LD_PRELOAD.
    The file $DISK_FAULT_PATH has "ACTION INDEX PATTERN". The fault hits call number INDEX, from 0, among the writes, syncs,
    renames and deletions whose path contains PATTERN, and creates the file $DISK_FAULT_PATH.hit.
-   ACTION is "kill" for SIGKILL, "fail" for ENOSPC in that call, or "full" for ENOSPC in all later writes and syncs too. */
+   ACTION is "kill" for SIGKILL, "fail" for ENOSPC in that call, or "full" for ENOSPC in all later writes and syncs too.
+   "stop" sends SIGSTOP, and the call succeeds after SIGCONT. */
 #define _GNU_SOURCE
 #include <errno.h>
 #include <signal.h>
@@ -27,6 +28,7 @@ static int must_fail(const char *path, int needs_space) {
     snprintf(hit_path, sizeof hit_path, "%s.hit", control_path);
     close(creat(hit_path, 0600));
     if (!strcmp(action, "kill")) kill(getpid(), SIGKILL);
+    if (!strcmp(action, "stop")) return raise(SIGSTOP);
     errno = ENOSPC;
     return 1;
 }

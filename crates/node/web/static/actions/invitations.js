@@ -85,16 +85,21 @@ export function createInviteButton() {
 function openTermsDialog(invitation, preview) {
   const { peer_name, peer_key, currency, replaces_terms } = preview;
   const replacement = replaces_terms
-    ? " You have a trustline with this firm, whose limits these replace. Its set-off restrictions stay."
+    ? " You have a trustline with this firm, whose limits these replace. Its set-off restrictions stay. Where it offers zero, an empty field keeps your side's limit, and the other firm's side decides whether that limit ends."
     : "";
+  const limitFields = listLimitFields(preview, APPROVAL_NOTE).map((field) =>
+    replaces_terms && !field.isOptional && Number(field.value) === 0 ? { ...field, value: "", isOptional: true } : field,
+  );
   const content = {
     title: `Invitation from ${peer_name}`,
     note: `It offers these limits in ${currency}, which you may lower. Its first key is ${peer_key}, which identifies it even if it has replaced that key.${replacement}`,
     details: createConsentFacts(preview.set_off, preview.set_off_clause),
-    fields: [...listLimitFields(preview, APPROVAL_NOTE), ACCOUNT_CODE_FIELD],
+    fields: [...limitFields, ACCOUNT_CODE_FIELD],
     submitLabel: "Accept",
   };
   openFormDialog(content, async (values) => {
+    // The preview has this value from a log that may not have caught up.
+    if (values.daily_approval_limit === preview.daily_approval_limit) delete values.daily_approval_limit;
     /** @type {AcceptReceipt} */
     const { state } = await sendJson("POST", "/v1/invitations/accept", { invitation, ...values });
     if (state === "accepted") showToast("saved", `The trustline with ${peer_name} is open.`);

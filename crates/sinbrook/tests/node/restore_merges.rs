@@ -1,0 +1,151 @@
+//! `restore` beside files that contradict the backup, are corrupt, or are symbolic links.
+
+use std::fs;
+
+use rustix::process::Signal;
+use sinbrook_node::config::{CONFIG_FILE_NAME, Config, IDENTITY_FILE_NAME};
+use sinbrook_node::contacts::Contacts;
+use sinbrook_protocol::TrustlineId;
+
+use crate::data_directory::{is_successful, read_files, read_signing_key, reset_directory, write_backup};
+use crate::disk_faults::DiskFaults;
+use crate::invitations::create_invitation;
+use crate::keys::replace_key;
+use crate::recovery::take_ledger;
+use crate::support::{TestNode, launch_pair};
+
+/// Restores `backup` in place of the ledger of the stopped `node`, and returns the standard error.
+fn replace_ledger(node: &TestNode, backup: &str) -> String {
+    take_ledger(node);
+    let output = node.build_command(&["restore", backup]).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    String::from_utf8(output.stderr).unwrap()
+}
+
+/// Returns a stopped node that has a ledger.
+fn create_used_node() -> TestNode {
+    let mut node = TestNode::launch("Mill");
+    create_invitation(&node, &[]);
+    node.stop(Signal::TERM);
+    node
+}
+
+#[test]
+fn restore_does_not_return_a_removed_or_promised_account_code() {
+    let (([mut mill, _bakery], trustline), cafe) = (launch_pair(), TestNode::launch("Cafe"));
+    let id = trustline.to_string();
+    mill.run_json(&["account", &id, "C-7"]);
+    let backup = write_backup(&mill, "backup");
+    mill.run_json(&["account", &id]);
+    mill.stop(Signal::TERM);
+    assert!(replace_ledger(&mill, &backup).contains("does not get the account code \"C-7\""));
+    mill.start();
+    let invitation = create_invitation(&mill, &["--account-code", "c-7"]);
+    mill.stop(Signal::TERM);
+    // Release 0.3.0 did not record the removal.
+    let mut contacts = Contacts::load(&mill.data_directory).unwrap();
+    contacts.removed_account_codes.clear();
+    fs::write(mill.data_directory.join("contacts.json"), contacts.to_json()).unwrap();
+    assert!(replace_ledger(&mill, &backup).contains("which an unused invitation"));
+    mill.start();
+    cafe.run_json(&["accept", &invitation, "--yes"]);
+    let expected = [(TrustlineId::from_keys(mill.public_key, cafe.public_key), "c-7".into())];
+    assert_eq!(Contacts::load(&mill.data_directory).unwrap().account_codes, expected.into());
+}
+
+#[test]
+fn restore_takes_the_code_of_an_invitation_that_the_backup_has_used() {
+    let [mut mill, cafe] = ["Mill", "Cafe"].map(TestNode::launch);
+    let invitation = create_invitation(&mill, &["--account-code", "C-7"]);
+    mill.stop(Signal::TERM);
+    let old_files = read_files(&mill);
+    mill.start();
+    cafe.run_json(&["accept", &invitation, "--yes"]);
+    mill.stop(Signal::TERM);
+    let backup = write_backup(&mill, "backup");
+    reset_directory(&mill, &old_files);
+    assert!(replace_ledger(&mill, &backup).contains("gets the backup's account code \"C-7\""));
+    assert_eq!(Vec::from_iter(Contacts::load(&mill.data_directory).unwrap().account_codes.values()), ["C-7"]);
+}
+
+#[test]
+fn restore_refuses_a_key_that_may_be_the_replaced_one() {
+    let mut node = create_used_node();
+    let (first_key, first_files) = (node.public_key.to_string(), read_files(&node));
+    let key_path = node.data_directory.join(IDENTITY_FILE_NAME);
+    replace_key(&mut node, &[]);
+    let (old_files, old_backup) = (read_files(&node), write_backup(&node, "old"));
+    for is_lost in [false, true] {
+        reset_directory(&node, &first_files);
+        is_lost.then(|| fs::remove_file(&key_path).unwrap());
+        let arguments: &[&str] = if is_lost { &["--lost-key", &first_key] } else { &[] };
+        let (key, token) = (replace_key(&mut node, arguments), node.config.api_token.clone());
+        let backup = write_backup(&node, &format!("lost-{is_lost}"));
+        reset_directory(&node, &old_files);
+        take_ledger(&node);
+        assert!(node.run_failing(&["restore", &backup]).contains("neither is known to replace the other"));
+        fs::remove_file(&key_path).unwrap();
+        node.run_json(&["restore", &backup]);
+        node.reload_files();
+        assert_eq!((read_signing_key(&node).to_string(), &node.config.api_token), (key, &token));
+    }
+    let key = read_signing_key(&node);
+    assert!(replace_ledger(&node, &old_backup).contains("keeps its identity.key"));
+    assert_eq!(read_signing_key(&node), key);
+}
+
+#[test]
+fn restore_without_a_key_ends_older_tokens_after_a_fault_at_any_write() {
+    let mut node = create_used_node();
+    let mut old_files = read_files(&node);
+    old_files.retain(|(path, _)| path.ends_with(CONFIG_FILE_NAME) || path.ends_with("contacts.json"));
+    replace_key(&mut node, &[]);
+    let (backup, faults) = (write_backup(&node, "backup"), DiskFaults::install(&mut node));
+    let expected = Config { clearing: false, ..node.config.clone() };
+    for pattern in ["contacts.json", CONFIG_FILE_NAME, IDENTITY_FILE_NAME] {
+        DiskFaults::test_each_fault(|action, index| {
+            reset_directory(&node, &old_files);
+            let restore = || is_successful(&node, &["restore", &backup]);
+            let (is_restored, is_hit) = faults.inject_fault(action, index, pattern, restore);
+            assert!(is_restored || restore(), "{pattern} {action} {index}");
+            assert_eq!(Config::load(&node.data_directory).unwrap(), expected, "{pattern} {action} {index}");
+            assert!(Contacts::load(&node.data_directory).unwrap().invitations.is_empty());
+            is_hit
+        });
+    }
+}
+
+#[test]
+fn restore_moves_corrupt_transfers_and_keeps_their_bytes() {
+    let mut node = create_used_node();
+    let (backup, path) = (write_backup(&node, "backup"), node.data_directory.join("transfers.sqlite"));
+    for _ in 0..2 {
+        assert!(!replace_ledger(&node, &backup).contains("corrupt"));
+    }
+    for intact_byte_count in [0, 4096] {
+        let mut bytes = fs::read(&path).unwrap();
+        bytes[intact_byte_count..].fill(0x5a);
+        fs::write(&path, &bytes).unwrap();
+        assert!(replace_ledger(&node, &backup).contains("transfers are corrupt"));
+        assert!(read_files(&node).iter().any(|(other, content)| *other != path && *content == bytes));
+    }
+    node.start();
+    assert_eq!(node.run_json(&["transfers"])["items"], serde_json::json!([]));
+}
+
+#[test]
+fn symbolic_link_to_the_settings_stays() {
+    let mut node = create_used_node();
+    let (link, target) = (node.data_directory.join(CONFIG_FILE_NAME), node.data_directory.with_file_name("mill.toml"));
+    fs::rename(&link, &target).unwrap();
+    std::os::unix::fs::symlink("../mill.toml", &link).unwrap();
+    replace_ledger(&node, &write_backup(&node, "backup"));
+    assert!(link.is_symlink() && !Config::load(&node.data_directory).unwrap().clearing);
+    replace_key(&mut node, &[]);
+    node.start();
+    for _ in 0..2 {
+        node.run_json(&["clearing", "on"]);
+    }
+    assert!(link.is_symlink() && Config::load(&node.data_directory).unwrap().clearing);
+    assert!(fs::read_to_string(&target).unwrap().contains(&node.config.api_token));
+}
