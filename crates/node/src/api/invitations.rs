@@ -135,10 +135,10 @@ struct InvitationPreview {
     #[schema(value_type = String)]
     peer_key: PublicKey,
     currency: String,
-    /// The most that the inviter could owe this firm, as the invitation offers it.
+    /// The most that the inviter could owe this firm.
     #[schema(value_type = String)]
     granted_limit: Amount,
-    /// The most that this firm could owe the inviter, as the invitation offers it.
+    /// The most that this firm could owe the inviter.
     #[schema(value_type = String)]
     accepted_limit: Amount,
     /// This firm's setting on an existing trustline, which stays. Null means `accepted_limit`.
@@ -151,11 +151,12 @@ struct InvitationPreview {
     /// What both firms accept with the invitation.
     set_off_clause: &'static str,
     /// The two firms already have a trustline, whose limits the invitation would replace. Where it offers zero, this
-    /// firm's side keeps its limit, and the inviter's side becomes zero unless its accounts file left that cell empty.
+    /// firm's side keeps its limit. The preview shows that limit if the inviter keeps its own too, as after an empty
+    /// cell of an accounts file, and the log is complete. Otherwise it shows zero.
     replaces_terms: bool,
 }
 
-/// The invited firm's side. An omitted limit is that of the preview; if that is zero, an existing side keeps its own.
+/// The invited firm's side. An omitted limit is the offered one; if that is zero, an existing side keeps its own.
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct AcceptRequest {
@@ -321,16 +322,16 @@ async fn preview_invitation(
         (request.invitation.parse::<Invitation>().map_err(ApiError::invalid)?, &state.endpoint.invitations);
     invitations.check_invitation(&invitation)?;
     let set_off = invitations.predict_set_off(&invitation).await.into();
-    let daily_approval_limit = invitations.find_daily_approval_limit(&invitation).await;
-    let Invitation { inviter_key, profile, terms, expires_at, .. } = invitation;
+    let terms = invitations.predict_terms(&invitation).await;
+    let Invitation { inviter_key, profile, expires_at, .. } = invitation;
     let id = TrustlineId::from_keys(invitations.own_key, inviter_key);
     Ok(Json(InvitationPreview {
         peer_name: profile.name,
         peer_key: inviter_key,
         currency: profile.currency,
-        granted_limit: terms.accepted_limit,
-        accepted_limit: terms.granted_limit,
-        daily_approval_limit,
+        granted_limit: terms.granted_limit,
+        accepted_limit: terms.accepted_limit,
+        daily_approval_limit: terms.daily_approval_limit,
         expires_at: to_timestamp(expires_at),
         set_off,
         set_off_clause: SET_OFF_CLAUSE,

@@ -9,11 +9,14 @@ use serde::{Deserialize, Serialize};
 use sinbrook_protocol::ledger::{Document, DocumentBody, Profile, SET_OFF_CLAUSE_VERSION, SetOffTerms, Setting, Terms};
 use sinbrook_protocol::{Amount, Digest, PublicKey, Time, wire};
 
+use super::OmittedLimits;
 use crate::address::{AddressAnnouncement, validate_dial_address, validate_peer_address, validate_relays};
 
 /// The digit is the version of the first part, [`BaseFields`].
 const PREFIX: &str = "sinbrook1:";
 const CHECKSUM_BYTES: usize = 4;
+/// Starts a nonce whose next byte has the flags of [`OmittedLimits`]. Earlier releases refuse a further field.
+const OMISSION_TAG: [u8; 3] = *b"omi";
 
 /// An offer of a trustline. Whoever holds it can accept it, once.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,7 +31,7 @@ pub struct Invitation {
     pub expires_at: Time,
     /// The address of the invited firm, which the inviter dials until the invitation is accepted.
     pub peer_address: Option<String>,
-    /// Makes the proof unguessable.
+    /// Makes the proof unguessable. At least its last 12 bytes are random.
     pub nonce: [u8; 16],
     /// `None` in an invitation of format 1.
     #[serde(default)]
@@ -102,6 +105,21 @@ impl Invitation {
     /// Returns the set-off terms that the invitation states.
     pub fn get_set_off_terms(&self) -> SetOffTerms {
         self.extension.as_ref().map(|extension| extension.set_off).unwrap_or_default()
+    }
+
+    /// Returns the limits that the inviter keeps on an existing trustline. An invitation of 0.3.0 marks none.
+    pub(crate) fn get_omitted_limits(&self) -> OmittedLimits {
+        let flags = self.nonce.strip_prefix(&OMISSION_TAG).map_or(0, |rest| rest[0]);
+        OmittedLimits { granted_limit: flags & 1 != 0, accepted_limit: flags & 2 != 0 }
+    }
+
+    /// Marks `omitted_limits` in the nonce of a new invitation.
+    pub(crate) fn mark_omitted_limits(&mut self, omitted_limits: OmittedLimits) {
+        let flags = u8::from(omitted_limits.granted_limit) | u8::from(omitted_limits.accepted_limit) << 1;
+        if flags != 0 {
+            self.nonce[..OMISSION_TAG.len()].copy_from_slice(&OMISSION_TAG);
+            self.nonce[OMISSION_TAG.len()] = flags;
+        }
     }
 
     /// Returns every address of the inviter, the direct one first.

@@ -77,7 +77,11 @@ impl IssuedInvitation {
         let mut repeat = Invitation { nonce: self.invitation.nonce, expires_at, ..other.invitation.clone() };
         repeat.extension.iter_mut().for_each(|extension| extension.relays = self.invitation.get_relays().into());
         repeat.extension.take_if(|extension| self.invitation.extension.is_none() && *extension == Extension::default());
+        // The nonce must not mark a limit as omitted that is now stated.
+        let (marked, omitted) = (self.invitation.get_omitted_limits(), other.omitted_limits);
         self.invitation == repeat
+            && (omitted.granted_limit || !marked.granted_limit)
+            && (omitted.accepted_limit || !marked.accepted_limit)
     }
 }
 

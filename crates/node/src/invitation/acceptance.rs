@@ -45,10 +45,24 @@ impl Invitations {
         self.engine.read(read_terms).await.intersect_terms(invitation.get_set_off_terms())
     }
 
-    /// As the invited firm, returns the daily approval limit of its existing side with the maker of `invitation`.
-    pub async fn find_daily_approval_limit(&self, invitation: &Invitation) -> Option<Amount> {
+    /// As the invited firm, returns the limits that a preview of `invitation` shows: those that mirror its own, and the
+    /// daily approval limit of an existing side.
+    ///
+    /// A limit that the inviter has omitted is that of the existing side, if the log is complete. A client may send
+    /// these values back, so an old disk must not supply them.
+    pub async fn predict_terms(&self, invitation: &Invitation) -> Terms {
         let id = TrustlineId::from_keys(self.own_key, invitation.inviter_key);
-        self.engine.read(move |node| read_own_terms(node, node.find_link(id)?).daily_approval_limit).await
+        let read_terms =
+            move |node: &Node| node.find_link(id).map(|link| (read_own_terms(node, link), node.is_log_complete(link)));
+        let (own, is_complete) = self.engine.read(read_terms).await.unwrap_or_default();
+        let (offered, omitted) = (invitation.terms, invitation.get_omitted_limits());
+        let choose_limit =
+            |offered, is_omitted, own| if is_omitted && is_complete && offered == Amount::ZERO { own } else { offered };
+        Terms {
+            granted_limit: choose_limit(offered.accepted_limit, omitted.accepted_limit, own.granted_limit),
+            accepted_limit: choose_limit(offered.granted_limit, omitted.granted_limit, own.accepted_limit),
+            daily_approval_limit: own.daily_approval_limit,
+        }
     }
 
     /// As the invited firm, checks the invitation and this firm's own choices.

@@ -163,7 +163,7 @@ impl Invitations {
                     .into(),
             ));
         }
-        let invitation = Invitation {
+        let mut invitation = Invitation {
             inviter_key: self.own_key,
             // The rest of the profile reaches the peer in the log.
             profile: Profile { registration_number: None, postal_address: None, ..self.profile.clone() },
@@ -173,6 +173,7 @@ impl Invitations {
             nonce: generate_random_bytes(),
             extension: Some(Extension { relays, set_off }),
         };
+        invitation.mark_omitted_limits(omitted_limits);
         Ok(IssuedInvitation {
             invitation,
             created_at,

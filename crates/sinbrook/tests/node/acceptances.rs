@@ -233,7 +233,7 @@ fn limit_does_not_change_unless_the_older_invitations_are_superseded() {
 #[test]
 fn acceptance_on_an_old_backup_keeps_a_limit_that_was_lowered_since() {
     let (mut mill, mut bakery) = (launch_without_listener("Mill"), TestNode::launch("Bakery"));
-    let trustline = open_trustline(&mill, &bakery);
+    let trustline = open_trustline(&bakery, &mill);
     let backup = write_backup(&mill, "backup");
     mill.run_json(&["limit", &trustline.to_string(), "--granted-limit", "10"]);
     wait_for_agreement(&mill, &bakery, trustline);
@@ -250,6 +250,29 @@ fn acceptance_on_an_old_backup_keeps_a_limit_that_was_lowered_since() {
     send_acceptance(&mill, bakery.run_json(&["invite", "--granted-limit", "5000"])["invitation"].as_str().unwrap())
         .unwrap();
     assert_eq!(get_granted_limits([&mill, &bakery], trustline), [Amount(1_000), Amount(500_000)]);
+}
+
+#[test]
+fn preview_shows_the_limit_that_an_empty_cell_keeps_once_the_log_is_complete() {
+    let ([mut mill, mut bakery], _) = crate::support::launch_pair();
+    let import_row = |cell: &str| {
+        let text = format!("account_code,granted_limit,accepted_limit\nC-1,5000,{cell}\n");
+        let results: Value = bakery.client.post_bytes("/v1/accounts/import", &[], text.as_bytes()).unwrap();
+        results["items"][0]["invitation"].as_str().unwrap().to_owned()
+    };
+    let get_shown_limit = |node: &TestNode, invitation: &str| {
+        node.run_json(&["accept", invitation, "--dry-run"])["granted_limit"].clone()
+    };
+    let invitation = import_row("");
+    assert_eq!((get_shown_limit(&mill, &invitation), &import_row("")), (json!("1000000.00"), &invitation));
+    assert_eq!(get_shown_limit(&mill, &import_row("0")), "0.00");
+    bakery.stop(Signal::TERM);
+    mill.stop(Signal::TERM);
+    let backup = write_backup(&mill, "backup");
+    reset_directory(&mill, &[]);
+    mill.run_json(&["restore", &backup]);
+    mill.start();
+    assert_eq!(get_shown_limit(&mill, &invitation), "0.00");
 }
 
 #[test]

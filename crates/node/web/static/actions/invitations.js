@@ -88,7 +88,9 @@ function openTermsDialog(invitation, preview) {
     ? " You have a trustline with this firm, whose limits these replace. Its set-off restrictions stay. Where it offers zero, an empty field keeps your side's limit, and the other firm's side decides whether that limit ends."
     : "";
   const limitFields = listLimitFields(preview, APPROVAL_NOTE).map((field) =>
-    replaces_terms && !field.isOptional && Number(field.value) === 0 ? { ...field, value: "", isOptional: true } : field,
+    replaces_terms && !field.isOptional && Number(field.value) === 0
+      ? { ...field, value: "", isOptional: true }
+      : field,
   );
   const content = {
     title: `Invitation from ${peer_name}`,
@@ -98,8 +100,8 @@ function openTermsDialog(invitation, preview) {
     submitLabel: "Accept",
   };
   openFormDialog(content, async (values) => {
-    // The preview has this value from a log that may not have caught up.
-    if (values.daily_approval_limit === preview.daily_approval_limit) delete values.daily_approval_limit;
+    // An unchanged value may come from this firm's side, and would undo a later change of it.
+    for (const { name, value } of limitFields) if (values[name] === value) delete values[name];
     /** @type {AcceptReceipt} */
     const { state } = await sendJson("POST", "/v1/invitations/accept", { invitation, ...values });
     if (state === "accepted") showToast("saved", `The trustline with ${peer_name} is open.`);
