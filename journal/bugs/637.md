@@ -13,5 +13,6 @@ saved.
 the same mistake: it sent back the preview's daily approval limit. It now sends that only if it was changed.
 
 **Test:** `acceptance_on_an_old_backup_keeps_a_limit_that_was_lowered_since`.
+Seen to fail with the program from before the fix.
 
 **Cost:** A waiting acceptance has one more optional field in `contacts.json`.

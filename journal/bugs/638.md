@@ -15,6 +15,7 @@ invitation or a waiting acceptance has. It runs after the merge of the invitatio
 
 **Test:** `restore_does_not_return_a_removed_or_promised_account_code`,
 `restore_takes_the_code_of_an_invitation_that_the_backup_has_used`.
+Seen to fail with the program from before the fix.
 
 **Cost:** One more optional field in `contacts.json`. A code that a release before 0.4.0 removed, and that nothing else has, still
 returns; `restore` prints it.

@@ -13,5 +13,6 @@ fails if anything else has deleted its file. A `flock` on the file was rejected,
 SQLite takes.
 
 **Test:** `backup_into_the_data_directory_survives_a_restart`, `backup_fails_if_its_temporary_file_is_deleted`.
+Seen to fail with the program from before the fix.
 
 **Cost:** A node no longer deletes the file of a killed `backup` in its data directory (621).

@@ -14,6 +14,7 @@ and `restore` prints that. Taking the backup's key in the opposite case was reje
 the only copy.
 
 **Test:** `restore_refuses_a_key_that_may_be_the_replaced_one`.
+Seen to fail with the program from before the fix.
 
 **Cost:** One manual step for such keys. The exception rests on the file's marker, not on the logs, so it is wrong if the
 `--lost-key` was abandoned and the original key replaced later.

@@ -12,5 +12,6 @@
 tokens and the unused invitations end before the key is written, so a repeat after a kill does the same.
 
 **Test:** `restore_without_a_key_ends_older_tokens_after_a_fault_at_any_write`.
+Seen to fail with the program from before the fix.
 
 **Cost:** Tokens that were edited by hand after such a backup are replaced too; `restore` prints that.

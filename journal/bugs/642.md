@@ -11,5 +11,6 @@
 **Fix:** `backup` handles only the stop signals that are not ignored.
 
 **Test:** `backup_ignores_a_hangup_under_nohup`.
+Seen to fail with the program from before the fix.
 
 **Cost:** None.

@@ -16,6 +16,7 @@ send unchanged values.
 
 **Test:** `preview_shows_zero_for_a_limit_that_the_invitation_ends`,
 `preview_shows_the_limit_that_an_empty_cell_keeps_once_the_log_is_complete`.
+Seen to fail with the program from before the fix.
 
 **Cost:** A marked nonce has 96 random bits instead of 128. Before the log has caught up, the preview shows zero for a limit that
 stays. A cell that changes from empty to 0 makes a new invitation.
