@@ -12,7 +12,7 @@ receipt it had held debt for ([222](bugs/222.md)).
 | An entry that changes nothing: an `Amend` without settings, whose number is JSON | Chosen. It precedes its invoice in the outbox, survives whatever the invoice survives, and every connected release accepts it |
 
 The peer can read the notes. They have only numbers and amounts of its own invoices and payments. A number has 200 bytes, so a
-partly paid invoice whose number has more than about 165 is refused.
+partly paid invoice whose number has more than about 145 is refused.
 
 ## Using a deduction
 
@@ -20,8 +20,19 @@ partly paid invoice whose number has more than about 165 is refused.
 booked once then needed no second mechanism, only their own test of similarity. A separate check that dismissed a matching row was
 considered first. It would have had nothing to restore when that payment is returned.
 
-Equal amounts are weak evidence: 500 of 1,000 may be the first half or the second. So a row is the deduction without a question only
-if it is more than 5 days older than the import, by when an accounting program has it.
+Equal amounts are weak evidence: 500 of 1,000 may be the first half or the second. The first version took a row for the deduction
+if it was more than 5 days older than the invoice's entry, and any equal credit note that was not later. That lost payments
+([327](bugs/327.md) to [330](bugs/330.md)). Now the note has the import's date, and `Deduction::is_proven_by` decides for rows and
+credit notes alike: the amount proves nothing if later money would have it too, because a file may be older than its import.
+
+| Option for an equal row | Result |
+|---|---|
+| Always ask | Loses nothing, but asks about every partly paid invoice of a first import |
+| Ask if it equals the open amount | Still loses the second of three instalments after an old export |
+| Ask if the open amount is a multiple of it, unless it precedes the invoice | Chosen. It loses only a second equal payment of an irregular amount that an old export lacks |
+
+A payment that is taken for the deduction gets a note too. Reading the claims from `transfers.sqlite` was the alternative, but that
+file can be lost, and it does not have a typed duplicate.
 
 ## Holds
 

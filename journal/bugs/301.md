@@ -11,8 +11,8 @@ or a credit note.
 **Cause:** The node kept only the open amount.
 
 **Fix:** The import notes the total in the log ([import-notes.md](../import-notes.md)). The deduction then counts as a payment
-with which rows and typed payments are compared, and a credit note is compared with it too. Only an exact amount that precedes the
-import is taken for the same money. Other candidates are held and asked about, and a typed credit note is asked about too.
+with which rows and typed payments are compared, and a credit note is compared with it too. Only an exact amount whose date proves it
+is taken for the same money. The first rule for that was too wide: see [327](327.md) to [333](333.md). Other candidates are held and asked about, and a typed credit note is asked about too.
 
 The first version asked about every earlier payment of an invoice without a total. That stopped an ordinary month of Odoo exports.
 

@@ -5,6 +5,8 @@ use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind};
 
 use super::holds::HoldTarget;
+use super::notes::Note;
+use super::outcome::Submission;
 use super::preview::{Account, is_near_date};
 use crate::numbers::get_number_key;
 use crate::report::ReportError;
@@ -22,7 +24,9 @@ pub struct Deduction {
     pub amount: Option<Amount>,
     /// They are prepayments, and no credit notes.
     pub is_prepaid: bool,
-    /// The day on which the invoice was posted. Later money is not among them.
+    /// The part of `amount` that is known to be payments.
+    pub paid_amount: Amount,
+    /// The date of the import, or the issue date of an e-invoice. Later money is not among them.
     pub date: Date,
 }
 
@@ -30,6 +34,23 @@ impl Deduction {
     /// Returns whether it may include `amount` that was paid or credited on `date`.
     pub fn may_include(&self, amount: Amount, date: Option<Date>) -> bool {
         self.amount.is_none_or(|deducted| amount <= deducted) && date.is_none_or(|date| date <= self.date)
+    }
+
+    /// Returns whether the payments that it is known to include leave room for a credit note of `amount`.
+    pub(super) fn has_room_for(&self, amount: Amount) -> bool {
+        self.amount.is_none_or(|deducted| amount <= deducted - self.paid_amount)
+    }
+
+    /// Returns whether a document of `kind` that has its amount and names its invoice is proven to be the deducted money
+    /// by its `date`. The file may be older than its import, so the amount is no proof if later money would have it too:
+    /// the next of equal instalments, or a credit note for the rest. No file is older than its invoice.
+    pub fn is_proven_by(&self, kind: DocumentKind, date: Date) -> bool {
+        let may_recur = |amount: Amount| match kind {
+            DocumentKind::Payment => self.invoice.amount.0 % amount.0 == 0,
+            _ => self.invoice.amount == amount,
+        };
+        let precedes_invoice = self.invoice.issue_date.is_some_and(|issue_date| date < issue_date);
+        date < self.date && self.amount.is_some_and(|amount| precedes_invoice || !may_recur(amount))
     }
 
     /// Returns the payment that stands for it, if its amount is known.
@@ -47,7 +68,7 @@ impl Deduction {
     /// Returns its description in a message.
     pub fn format_label(&self) -> String {
         let amount = self.amount.map_or("what".into(), |amount| format!("the {amount} that"));
-        format!("{amount} was deducted from invoice {:?} before its import on {}", self.invoice.number, self.date)
+        format!("{amount} was deducted from invoice {:?} before its import, up to {}", self.invoice.number, self.date)
     }
 }
 
@@ -57,9 +78,28 @@ impl Account<'_> {
         let Some(notes) = self.notes.invoices.get(number) else { return Ok(None) };
         let Some(invoice) = self.find_exact(DocumentKind::Invoice, number)? else { return Ok(None) };
         let amount = notes.total.map(|total| total - invoice.amount - notes.credited_amount);
-        let date = invoice.booking_date.unwrap_or(self.today);
-        let deduction = Deduction { invoice, amount, is_prepaid: notes.is_prepaid, date };
+        let issue_date = invoice.issue_date.filter(|_| notes.is_prepaid);
+        let date = issue_date.map_or(notes.import_date, |date| date.min(notes.import_date));
+        let deduction =
+            Deduction { invoice, amount, is_prepaid: notes.is_prepaid, paid_amount: notes.paid_amount, date };
         Ok(amount.is_none_or(|amount| amount > Amount::ZERO).then_some(deduction))
+    }
+
+    /// Notes that `payment` records `amount` of `value_date`, if it stands for a deduction. No credit note can then be
+    /// taken for the same part of it.
+    pub fn plan_deduction_claim(
+        &mut self,
+        payment: &str,
+        amount: Amount,
+        value_date: Date,
+        submissions: &mut Vec<Submission>,
+    ) -> Result<(), ReportError> {
+        if let Some(Deduction { invoice, amount: Some(deducted), .. }) =
+            self.resolve_deduction(DocumentKind::Payment, payment)?
+        {
+            self.plan_note(&Note::Paid(invoice.number, amount.min(deducted), value_date), submissions)?;
+        }
+        Ok(())
     }
 
     /// Returns the description of a deduction that may include the new credit note with these fields. One for which an

@@ -18,16 +18,20 @@ const NOTE_PREFIX: &str = "note ";
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(super) enum Note {
-    /// An invoice and its total. An import has deducted payments or credits from that.
-    Total(String, Amount),
+    /// An invoice, its total, and the date of the import that has deducted payments or credits from that.
+    Total(String, Amount, Date),
     /// The same for an e-invoice, which deducts only what was prepaid.
-    PrepaidTotal(String, Amount),
-    /// Invoices that were posted with their open amounts, from a file without totals.
-    NoTotal(Vec<String>),
+    PrepaidTotal(String, Amount, Date),
+    /// Invoices that were posted with their open amounts from a file without totals, and the date of that import.
+    NoTotal(Vec<String>, Date),
+    /// An invoice, and the amount and value date of a payment that its deduction includes.
+    Paid(String, Amount, Date),
     /// An invoice, and the number and amount of a credit note that its deduction includes.
     Includes(String, String, Amount),
     /// The invoice that restores the debt of a returned payment, an invoice that this had paid, and how much of it.
     Restores(String, String, Amount),
+    /// The same two invoices, and the part of that amount that an import had deducted, so that no entry has paid it.
+    RestoresDeduction(String, String, Amount),
     /// The date and amount of a receipt in a list of transactions, and its ordinal among equal ones. An import has held
     /// debt for it.
     Receipt(Option<Date>, Amount, usize),
@@ -39,6 +43,10 @@ pub(super) struct InvoiceNotes {
     /// `None` if its file had none.
     pub total: Option<Amount>,
     pub is_prepaid: bool,
+    /// The date of its import. The invoice may be saved much later, when the peer is back.
+    pub import_date: Date,
+    /// The sum of the payments that its deduction includes.
+    pub paid_amount: Amount,
     /// The sum of the credit notes that its deduction includes.
     pub credited_amount: Amount,
 }
@@ -54,6 +62,8 @@ pub(super) struct NoteIndex {
     pub restored_parts: HashMap<String, Vec<(String, Amount)>>,
     /// The numbers of the restoring invoices, by that of the original one.
     pub restoring_invoices: HashMap<String, Vec<String>>,
+    /// What is restored of a deduction, by the number of the original invoice and then that of the restoring one.
+    pub restored_deductions: HashMap<String, HashMap<String, Amount>>,
 }
 
 impl Note {
@@ -63,18 +73,21 @@ impl Note {
     }
 
     /// Returns as few [`Note::NoTotal`] as can list `invoices`.
-    pub fn list_without_total(invoices: impl IntoIterator<Item = String>) -> Vec<Self> {
+    pub fn list_without_total(invoices: impl IntoIterator<Item = String>, import_date: Date) -> Vec<Self> {
         let mut lists: Vec<Vec<String>> = Vec::new();
         for invoice in invoices {
             let fits = |list: &&mut Vec<String>| {
-                Self::NoTotal([list, std::slice::from_ref(&invoice)].concat()).to_document().validate().is_ok()
+                Self::NoTotal([list, std::slice::from_ref(&invoice)].concat(), import_date)
+                    .to_document()
+                    .validate()
+                    .is_ok()
             };
             match lists.last_mut().filter(fits) {
                 Some(list) => list.push(invoice),
                 None => lists.push(vec![invoice]),
             }
         }
-        lists.into_iter().map(Self::NoTotal).collect()
+        lists.into_iter().map(|list| Self::NoTotal(list, import_date)).collect()
     }
 }
 
@@ -89,12 +102,18 @@ impl NoteIndex {
         let Some(note) = find_note_text(document).and_then(|text| serde_json::from_str(text).ok()) else { return };
         let is_prepaid = matches!(note, Note::PrepaidTotal(..));
         match note {
-            Note::Total(invoice, total) | Note::PrepaidTotal(invoice, total) => {
+            Note::Total(invoice, total, date) | Note::PrepaidTotal(invoice, total, date) => {
                 let notes = self.invoices.entry(invoice).or_default();
-                (notes.total, notes.is_prepaid) = (Some(total), is_prepaid);
+                (notes.total, notes.is_prepaid, notes.import_date) = (Some(total), is_prepaid, date);
             }
-            Note::NoTotal(invoices) => {
-                invoices.into_iter().for_each(|invoice| _ = self.invoices.entry(invoice).or_default())
+            Note::NoTotal(invoices, date) => {
+                invoices.into_iter().for_each(|invoice| self.invoices.entry(invoice).or_default().import_date = date)
+            }
+            Note::Paid(invoice, amount, _) => {
+                self.invoices.entry(invoice).and_modify(|notes| notes.paid_amount += amount);
+            }
+            Note::RestoresDeduction(restoring, original, amount) => {
+                self.restored_deductions.entry(original).or_default().insert(restoring, amount);
             }
             Note::Includes(invoice, credit_note, amount) => {
                 self.invoices.entry(invoice.clone()).or_default().credited_amount += amount;

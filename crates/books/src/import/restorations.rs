@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::{DocumentKind, MAX_NAMED_INVOICES};
 
+use super::deductions::DEDUCTION_NUMBER_PREFIX;
 use super::notes::Note;
 use super::outcome::Submission;
 use super::preview::Account;
@@ -25,7 +26,7 @@ impl Account<'_> {
         if self.notes.restored_parts.contains_key(restoring) {
             return Ok(());
         }
-        let mut parts = BTreeMap::<String, Amount>::new();
+        let (mut parts, mut deducted_parts) = (BTreeMap::<String, Amount>::new(), BTreeMap::<String, Amount>::new());
         for &(payment, mut amount) in payments {
             for (invoice, mut paid_amount) in self.list_paid_invoices(payment)? {
                 // A payment of restored debt may be returned too.
@@ -33,11 +34,17 @@ impl Account<'_> {
                 for (original, original_amount) in originals.unwrap_or_else(|| vec![(invoice, paid_amount)]) {
                     let share = original_amount.min(paid_amount).min(amount);
                     (paid_amount, amount) = (paid_amount - share, amount - share);
+                    if payment.starts_with(DEDUCTION_NUMBER_PREFIX) {
+                        *deducted_parts.entry(original.clone()).or_default() += share;
+                    }
                     *parts.entry(original).or_default() += share;
                 }
             }
         }
         parts.retain(|_, share| *share > Amount::ZERO);
+        for (original, share) in deducted_parts {
+            self.plan_note(&Note::RestoresDeduction(restoring.into(), original, share), submissions)?;
+        }
         for (original, share) in parts {
             self.plan_note(&Note::Restores(restoring.into(), original, share), submissions)?;
         }
@@ -62,6 +69,14 @@ impl Account<'_> {
             }
         }
         Ok(invoices)
+    }
+
+    /// Returns `document` with the amount that it would have been posted with if no returned payment had been deducted.
+    pub(super) fn add_restored_deductions(&self, document: &Receivable) -> Receivable {
+        let deductions =
+            self.notes.restored_deductions.get(&document.number).filter(|_| document.kind == DocumentKind::Invoice);
+        let amounts = deductions.into_iter().flat_map(|amounts| amounts.values().copied());
+        Receivable { amount: Amount::sum_capped(amounts.chain([document.amount])), ..document.clone() }
     }
 
     /// Appends the open invoices that restore debt of `numbers`, so that a payment that names those pays that debt.

@@ -97,7 +97,7 @@ impl Payment {
         let Self { number, amount, date, .. } = self;
         match self.get_deducted_invoice() {
             Some(invoice) => {
-                format!("the {amount} that was deducted from invoice {invoice:?} before its import on {date}")
+                format!("the {amount} that was deducted from invoice {invoice:?} before its import, up to {date}")
             }
             None => format!("payment {number:?} of {amount} on {date}"),
         }

@@ -1,20 +1,55 @@
-//! Compares money with what an import has deducted from an invoice. The account shows that as a payment of the day of
-//! the import, which no log has.
+//! Compares money with what an import has deducted from an invoice. The account shows that as a payment of the last
+//! day on which it can have been made, which no log has.
 
 use jiff::civil::Date;
+use sinbrook_books::import::bank::list_clear_number_keys;
 use sinbrook_books::import::{Account, DEDUCTION_NUMBER_PREFIX};
+use sinbrook_books::numbers::get_number_key;
 use sinbrook_books::report::ReportError;
 use sinbrook_protocol::Amount;
+use sinbrook_protocol::ledger::DocumentKind;
 
 use super::comparison::Similarity::{self, Different, Possible, Same};
 use super::comparison::{MAX_BANK_DELAY_DAYS, Payment, count_days, is_similar_amount, share_invoice};
 use super::record::Transfer;
+use super::register::Register;
 
 impl Payment {
     /// Returns the number of the invoice, if this stands for its deduction.
     pub fn get_deducted_invoice(&self) -> Option<&str> {
         self.number.strip_prefix(DEDUCTION_NUMBER_PREFIX)
     }
+}
+
+impl Register<'_, '_> {
+    /// Returns the highest similarity to `transfer` that the account allows `payment`, which may stand for a deduction.
+    pub fn find_max_similarity(&self, transfer: &Transfer, payment: &Payment) -> Result<Similarity, ReportError> {
+        let Some(invoice) = payment.get_deducted_invoice().filter(|_| transfer.is_credit()) else { return Ok(Same) };
+        let date = transfer.get_transaction().value_date;
+        // An announcement follows the import of its invoices. Only an earlier row may be announced although deducted.
+        let is_announced = self.announcements.find_named(transfer).is_some_and(|announcement| {
+            announcement.find_equal_amount(transfer).is_some()
+                && (date >= announcement.date
+                    || share_invoice(&announcement.invoices, &payment.invoices) == Some(false))
+        });
+        if is_announced {
+            return Ok(Different);
+        }
+        // Nothing proves a row that names only other invoices or none, so its comparison needs no query.
+        let is_named = share_invoice(&transfer.invoices, &payment.invoices) == Some(true);
+        let deduction = if is_named { self.account.find_deduction(invoice)? } else { None };
+        let is_proven = deduction.is_some_and(|deduction| deduction.is_proven_by(DocumentKind::Payment, date));
+        Ok(if is_proven { Same } else { Possible })
+    }
+}
+
+/// Returns whether `transfer` may name a further invoice, also one that was paid before its import and never posted.
+fn may_name_other_invoice(transfer: &Transfer) -> bool {
+    let [invoice] = &transfer.invoices[..] else { return true };
+    let extract_digits = |key: &str| key.chars().filter(char::is_ascii_digit).collect::<String>();
+    let own_digits = extract_digits(&get_number_key(invoice));
+    let keys = list_clear_number_keys(&transfer.get_transaction().reference);
+    keys.iter().any(|key| !own_digits.contains(&extract_digits(key)))
 }
 
 /// Compares the credit `transfer` with the part of `deduction` that records no other transfer.
@@ -28,8 +63,8 @@ pub(super) fn compare_with_deduction(transfer: &Transfer, deduction: &Payment) -
         // A later one may be the next instalment, which the export did not have yet.
         Some(true) if is_equal && age_days > MAX_BANK_DELAY_DAYS && transfer.invoices.len() == 1 => Same,
         Some(true) if is_similar || transfer.is_foreign || (amount < deduction.amount && age_days >= 0) => Possible,
-        // It may have paid the other invoices and the deduction.
-        Some(true) if transfer.invoices.len() > 1 && age_days >= 0 => Possible,
+        // It may have paid other invoices and the deduction. The export would have an old one that paid the open amount.
+        Some(true) if age_days > MAX_BANK_DELAY_DAYS || (age_days >= 0 && may_name_other_invoice(transfer)) => Possible,
         None if is_equal => Possible,
         _ => Different,
     }

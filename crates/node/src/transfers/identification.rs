@@ -152,6 +152,15 @@ fn find_candidate(
         }
         Candidate::Payment(_) => true,
     });
+    let mut comparable = Vec::new();
+    for candidate in neighbors {
+        let max_similarity = match candidate {
+            Candidate::Payment(index) => register.find_max_similarity(transfer, &payments[index])?,
+            Candidate::Transfer(_) => Similarity::Same,
+        };
+        comparable.extend((max_similarity >= similarity).then_some(candidate));
+    }
+    let neighbors = comparable;
     if neighbors.is_empty() {
         return Ok(None);
     }

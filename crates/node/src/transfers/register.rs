@@ -218,6 +218,13 @@ impl<'p, 'a> Register<'p, 'a> {
     /// Plans the holds and writes the changed transfers. Returns what each open transfer holds, by its id.
     pub fn save_changes(&mut self) -> Result<HashMap<String, HeldAmount>, ReportError> {
         self.verify_pairings()?;
+        let id = self.account.id;
+        for transfer in self.transfers.iter().filter(|transfer| transfer.trustline_id == id) {
+            for (payment, amount) in transfer.list_payments().filter(|_| transfer.is_credit()) {
+                let date = transfer.get_transaction().value_date;
+                self.account.plan_deduction_claim(payment, amount, date, &mut self.planner.submissions)?;
+            }
+        }
         assign_invoices(self)?;
         let held_amounts = update_holds(self)?;
         if self.has_caught_up() {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use jiff::ToSpan;
 use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
-use sinbrook_books::import::{DEDUCTION_NUMBER_PREFIX, ImportState};
+use sinbrook_books::import::{DEDUCTION_NUMBER_PREFIX, ImportState, Submission, find_note_text};
 use sinbrook_books::report::ReportError;
 use sinbrook_protocol::ledger::numbers::remove_year;
 use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind, validate_invoice_numbers};
@@ -93,7 +93,7 @@ pub struct TypedPayment {
     pub transfers: Vec<String>,
 }
 
-/// Returns the result of each of `requests`. The planner gets only the holds and releases that must follow them,
+/// Returns the result of each of `requests`. The planner gets only the notes, holds and releases that follow them,
 /// because the ledger may accept a payment after other documents of its batch.
 pub fn plan_payments(
     planner: &mut Planner,
@@ -118,7 +118,9 @@ pub fn plan_payments(
         indexes
             .into_iter()
             .for_each(|index| results[index] = plan_payment(&mut register, &requests[index], &mut payments));
-        register.planner.submissions.truncate(submission_count);
+        let is_note = |planned: &Submission| planned.document.as_ref().is_ok_and(|note| find_note_text(note).is_some());
+        let planned = register.planner.submissions.split_off(submission_count);
+        register.planner.submissions.extend(planned.into_iter().filter(is_note));
         if register.has_planned_payment {
             pair_earlier_returns(&mut register, first_date, &payments)?;
         }
@@ -328,6 +330,10 @@ fn plan_acknowledgement(
             Document { number, body: DocumentBody::Acknowledgement { announcement, payment: duplicate.number.clone() } }
         }
     };
+    if transfer_indexes.is_empty() {
+        let submissions = &mut register.planner.submissions;
+        register.account.plan_deduction_claim(&duplicate.number, payment.amount, payment.date, submissions)?;
+    }
     for index in transfer_indexes {
         register.write_transfers(|_| true)?;
         if register.find_unclaimed_amount(&duplicate.number)? > Some(Amount::ZERO) {

@@ -141,9 +141,11 @@ impl Comparison<'_> {
     ) -> Result<bool, ReportError> {
         let (amount, invoice) = (row.item.amount, &deduction.invoice);
         let open_amount = evidence.open_amounts.get(&get_number_key(&invoice.number)).copied();
-        let is_included = (deduction.amount == Some(amount) && row.item.invoice.is_some())
+        let is_earlier = self.account.get_state(DocumentKind::Invoice, &invoice.number) == ImportState::New
+            || row.item.issue_date.is_some_and(|date| deduction.is_proven_by(DocumentKind::CreditNote, date));
+        let is_included = (deduction.amount == Some(amount) && row.item.invoice.is_some() && is_earlier)
             || (self.options.release && open_amount.is_some_and(|open_amount| open_amount >= invoice.remainder));
-        if is_included {
+        if is_included && deduction.has_room_for(amount) {
             let note = Note::Includes(invoice.number.clone(), row.item.number.clone(), amount);
             self.account.plan_note(&note, &mut self.findings.submissions)?;
             row.outcome

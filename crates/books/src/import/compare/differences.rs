@@ -222,6 +222,11 @@ impl Comparison<'_> {
     fn add_restored_parts(&self, invoice: &mut KnownInvoice) -> Result<(), ReportError> {
         invoice.restored_parts = self.account.list_restored_parts(&invoice.saved.number)?;
         for part in &invoice.restored_parts {
+            // Without a deducted payment, the invoice would have been posted with that much more.
+            let deductions = self.account.notes.restored_deductions.get(&invoice.saved.number);
+            let deducted_amount = deductions.and_then(|amounts| amounts.get(&part.number)).copied().unwrap_or_default();
+            let booked_amount = part.amount - deducted_amount;
+            invoice.saved.amount += deducted_amount;
             invoice.saved.remainder += part.remainder;
             let mut paid_amount = part.amount - part.remainder;
             let later =
@@ -231,7 +236,7 @@ impl Comparison<'_> {
                 .filter(|reduction| matches!(reduction.source, Some((DocumentKind::Payment, _))))
                 .collect();
             let amounts: Vec<_> = payments.iter().map(|payment| payment.amount).collect();
-            let shares = spread_amount(part.amount, &amounts, &[part.amount]);
+            let shares = spread_amount(booked_amount, &amounts, &[booked_amount]);
             payments.iter_mut().zip(shares).for_each(|(payment, share)| payment.amount -= share);
             for reduction in later {
                 let amount = reduction.amount.min(paid_amount);

@@ -68,25 +68,30 @@ impl Comparison<'_> {
         rows: impl Iterator<Item = &'r mut ImportedItem>,
         are_new: bool,
     ) -> Result<(), ReportError> {
-        let mut numbers_without_total = Vec::new();
+        let (mut numbers_without_total, today) = (Vec::new(), self.firm.view.today);
         for row in rows.filter(|row| !row.is_refused()) {
             let (item, number) = (&row.item, row.get_saved_number());
-            let noted_total = self.account.notes.invoices.get(number).map(|notes| notes.total);
+            let notes = self.account.notes.invoices.get(number);
+            let noted_total = notes.map(|notes| notes.total);
             let Some(total) = item.total else {
-                numbers_without_total
-                    .extend((are_new && item.has_open_amount && noted_total.is_none()).then(|| number.into()));
+                numbers_without_total.extend(
+                    (are_new && item.has_open_amount && noted_total.flatten().is_none()).then(|| number.into()),
+                );
                 continue;
             };
-            let is_needed = match (are_new, noted_total) {
-                (true, None) => total > item.amount,
-                (true, Some(noted_total)) => noted_total != Some(total),
-                (false, None) => {
-                    self.account.find_exact(DocumentKind::Invoice, number)?.is_some_and(|saved| total > saved.amount)
+            let import_date = match (are_new, notes) {
+                // An earlier import may have noted an invoice that was then refused or withdrawn.
+                (true, _) => {
+                    (total > item.amount || noted_total.is_some_and(|noted| noted != Some(total))).then_some(today)
                 }
-                (false, Some(noted_total)) => noted_total.is_none(),
+                (false, None) => {
+                    let saved = self.account.find_exact(DocumentKind::Invoice, number)?;
+                    saved.filter(|saved| total > saved.amount).map(|saved| saved.booking_date.unwrap_or(today))
+                }
+                (false, Some(notes)) => notes.total.is_none().then_some(notes.import_date),
             };
             let build_note = if item.is_prepaid { Note::PrepaidTotal } else { Note::Total };
-            let note = is_needed.then(|| build_note(number.into(), total));
+            let note = import_date.map(|date| build_note(number.into(), total, date));
             if let Some(note) = note
                 && !self.account.plan_note(&note, &mut self.findings.submissions)?
                 && are_new
@@ -95,7 +100,7 @@ impl Comparison<'_> {
                 row.outcome.set_error(RowError::new("unclear", message));
             }
         }
-        for note in Note::list_without_total(numbers_without_total) {
+        for note in Note::list_without_total(numbers_without_total, today) {
             self.account.plan_note(&note, &mut self.findings.submissions)?;
         }
         Ok(())
@@ -195,7 +200,7 @@ impl Comparison<'_> {
             state == ImportState::Queued && row.item.total == Some(row.item.amount) && row.item.amount != known.amount;
         let outbox_conflict = is_changed_in_outbox
             .then(|| RowError::new("conflict", format!("it is queued with the amount {}", known.amount)));
-        match outbox_conflict.or_else(|| find_conflict(&row.item, &known)) {
+        match outbox_conflict.or_else(|| find_conflict(&row.item, &self.account.add_restored_deductions(&known))) {
             _ if row.is_refused() => {}
             Some(conflict) => row.outcome.set_error(conflict),
             None => row.outcome.state = state,

@@ -19,7 +19,10 @@ impl Mill {
 
     /// Imports the invoice INV-1041 with the further columns `header`, and returns the states of the reported rows.
     fn import_export(&self, header: &str, row: &str, query: &[(&str, &str)]) -> String {
-        let text = format!("counterparty,number,{header}\nCorner Bakery,INV-1041,{row}");
+        self.import_documents(&format!("counterparty,number,{header}\nCorner Bakery,INV-1041,{row}"), query)
+    }
+
+    fn import_documents(&self, text: &str, query: &[(&str, &str)]) -> String {
         let report: Value = self.node.client.post_bytes("/v1/imports", query, text.as_bytes()).unwrap();
         let states = report["items"].as_array().unwrap().iter().map(|item| item["state"].as_str().unwrap());
         states.collect::<Vec<_>>().join(" ")
@@ -47,11 +50,91 @@ fn books_no_row_that_an_import_has_deducted_even_after_the_loss_of_all_records()
 #[test]
 fn books_only_the_second_of_two_equal_instalments() {
     let mill = Mill::launch_with_export("total,open_amount", "1200,800");
-    assert_eq!(
-        mill.import_rows(&[(1, 400, "Invoice INV-1041"), (TODAY - 1, 400, "Invoice INV-1041")]),
-        "already_saved saved"
-    );
+    let rows = [(1, 400, "Invoice INV-1041"), (TODAY - 1, 400, "Invoice INV-1041")];
+    assert_eq!(mill.import_rows(&rows), "unmatched unmatched");
+    assert_eq!(mill.get_debts(), (800, 0));
+    mill.resolve_transfer(&mill.list_transfers()[1], "duplicate");
+    assert_eq!(mill.import_rows(&rows), "already_saved saved");
     assert_eq!(mill.get_debts(), (400, 400));
+}
+
+#[test]
+fn skips_an_equal_instalment_only_if_it_precedes_its_invoice() {
+    for (day, expected_state, expected_debts) in [(1, "already_saved", (500, 500)), (8, "unmatched", (500, 0))] {
+        let mill = Mill::launch_with_export("total,open_amount,issue_date", &format!("1000,500,{}", get_date(3)));
+        assert_eq!(mill.import_rows(&[(day, 500, "Invoice INV-1041")]), expected_state);
+        assert_eq!(mill.get_debts(), expected_debts);
+    }
+}
+
+#[test]
+fn books_a_payment_that_follows_an_e_invoice_with_an_equal_prepayment() {
+    let invoice = include_str!("../../../../books/src/import/invoices/fixtures/ubl-invoice.xml")
+        .replace("Corner Bakery", "Stone Mill")
+        .replace("Café Nord", "Corner Bakery")
+        .replace("2027 / 17", "INV-1041")
+        .replace("2027-02-03", "2099-02-03")
+        .replace("2027-01-04", &get_date(-10).to_string())
+        .replace("240.50", "200.00")
+        .replace("140.50", "100.00");
+    let mill = Mill::launch_with_invoices(&[("", 0); 0]);
+    assert_eq!(mill.import_documents(&invoice, &[]), "saved");
+    assert_eq!(mill.import_rows(&[(8, 100, "Invoice INV-1041")]), "saved");
+    assert_eq!(mill.import_rows(&[(-20, 100, "Invoice INV-1041")]), "already_saved");
+    assert_eq!(mill.get_debts(), (0, 0));
+}
+
+#[test]
+fn takes_no_credit_note_for_a_deduction_that_a_payment_has_claimed() {
+    let credit_note = format!(
+        "counterparty,kind,number,amount,invoice,issue_date\nCorner Bakery,credit_note,C-1,400,INV-1041,{}",
+        get_date(8)
+    );
+    for is_typed in [false, true] {
+        let mut mill = Mill::launch_with_export("total,open_amount", "1000,600");
+        if is_typed {
+            let fields = json!({"amount": "400", "invoices": ["INV-1041"], "decision": "duplicate"});
+            assert_eq!(mill.type_payment("P-1", fields), "repeat");
+        } else {
+            assert_eq!(mill.import_rows(&[(5, 400, "Invoice INV-1041")]), "already_saved");
+        }
+        assert_eq!(mill.get_debts(), (600, 600));
+        mill.delete_files("transfers.sqlite");
+        mill.node.start();
+        assert_eq!(mill.import_documents(&credit_note, &[]), "refused held");
+        assert_eq!(mill.get_debts(), (600, 200));
+    }
+}
+
+#[test]
+fn asks_about_a_row_that_may_have_paid_the_deduction_and_an_unposted_invoice() {
+    for (day, text) in [(-5, "INV-1040 INV-1041"), (TODAY - 1, "INV-1040 INV-1041"), (-5, "Invoice INV-1041")] {
+        let mill = Mill::launch_with_export("total,open_amount", "1000,600");
+        assert_eq!(mill.import_rows(&[(day, 600, text)]), "unmatched", "{day} {text}");
+        assert_eq!(mill.get_debts(), (600, 0));
+        mill.resolve_transfer(&mill.list_transfers()[0], "duplicate");
+        mill.resolve_transfer(&mill.list_transfers()[0], "dismiss");
+        wait_until("the hold is released", || mill.get_debts() == (600, 600));
+    }
+}
+
+#[test]
+fn books_an_announced_payment_of_the_amount_of_a_deduction() {
+    for (invoice, text) in [("INV-1041", "TX-77 INV-1041"), ("INV-1041", "INV-1041"), ("INV-1042", "TX-77")] {
+        let mill = Mill::launch_with_export("total,open_amount", "1000,500");
+        mill.node.post_invoice(mill.trustline, "INV-1042", "500").unwrap();
+        mill.announce_payment("TX-77", 500, invoice);
+        assert_eq!(mill.import_rows(&[(TODAY + 1, 500, text)]), "saved", "{text}");
+        assert_eq!(mill.get_debts(), (500, 500));
+    }
+}
+
+#[test]
+fn confirms_no_announcement_by_a_deducted_row_that_precedes_it() {
+    let mill = Mill::launch_with_export("total,open_amount", "1000,500");
+    mill.announce_payment("TX-77", 500, "INV-1041");
+    assert_eq!(mill.import_rows(&[(TODAY - 2, 500, "Invoice INV-1041")]), "unmatched");
+    assert_eq!(mill.get_debts(), (500, 0));
 }
 
 #[test]
@@ -108,6 +191,10 @@ fn restores_the_debt_if_a_deducted_payment_is_returned() {
     mill.import_rows(&[(5, 400, "Invoice INV-1041"), (TODAY, -400, "Return INV-1041")]);
     mill.resolve_transfer(&mill.list_transfers()[0], "returned");
     assert_eq!(mill.get_debts(), (1000, 1000));
+    assert_eq!(mill.import_export("total,open_amount", "1000,1000", &[]), "already_saved");
+    assert_eq!(mill.get_debts(), (1000, 1000));
+    assert_eq!(mill.import_export("total,open_amount", "1000,900", &[]), "held");
+    assert_eq!(mill.get_debts(), (1000, 900));
     mill.import_export("total,open_amount", "1000,0", &[]);
     assert_eq!(mill.get_debts(), (1000, 0));
 }
@@ -164,6 +251,15 @@ fn sets_off_no_queued_invoice_that_a_later_export_shows_as_void() {
     assert_eq!(mill.import_export("amount,status", "500,Voided", &[]), "held");
     mill.bakery.start();
     assert_eq!(mill.get_debts(), (-400, -900));
+}
+
+/// The export has deducted an earlier 400, which no statement shows, and was made before this row.
+#[test]
+#[should_panic(expected = "bug 327")]
+fn skips_no_second_payment_of_an_irregular_amount_that_an_old_export_lacks() {
+    let mill = Mill::launch_with_export("total,open_amount", "1000,600");
+    mill.import_rows(&[(TODAY - 8, 400, "Invoice INV-1041")]);
+    assert_eq!(mill.get_debts().1, 200, "bug 327: the second 400 can be set off");
 }
 
 /// A payment of the other half, which the export did not have yet, looks the same.

@@ -31,6 +31,34 @@ fn deducts_no_credit_note_that_the_first_import_of_its_invoice_deducted() {
 }
 
 #[test]
+fn holds_a_credit_note_that_only_its_amount_links_to_the_deduction() {
+    for (row, credit_note, expected_debts) in [
+        ("1,1000,700", "C-1,300,1,", (700, 400)),
+        ("1,1000,700", "C-1,300,1,2027-01-01", (700, 400)),
+        ("1,1000,500", "C-1,500,1,2026-12-20", (500, 0)),
+    ] {
+        let mut mill = Mill::new();
+        mill.import_file(&build_export(&[row]), "");
+        mill.view.today = jiff::civil::date(2027, 3, 1);
+        assert_eq!(mill.import_file(&build_credit_notes(&[credit_note]), "")[0], "C-1 unclear", "{credit_note}");
+        assert_eq!(mill.get_debts(), expected_debts, "{credit_note}");
+    }
+}
+
+#[test]
+fn dates_a_deduction_by_its_import_although_the_invoice_is_saved_later() {
+    for export in [build_export(&["1,1000,700"]), "Customer,Number,Open Balance\nBakery,1,700".into()] {
+        let mut mill = Mill::new();
+        // The log books the invoice on 2027-01-01.
+        mill.view.today = jiff::civil::date(2026, 12, 10);
+        mill.import_file(&export, "");
+        mill.view.today = jiff::civil::date(2027, 1, 1);
+        assert_eq!(mill.import_file(&build_credit_notes(&["C-1,300,1,2026-12-20"]), ""), ["C-1 new"]);
+        assert_eq!(mill.get_debts(), (400, 400));
+    }
+}
+
+#[test]
 fn posts_a_credit_note_that_is_later_than_the_deduction_or_unapplied() {
     let mut mill = create_mill_with_deduction();
     assert_eq!(mill.import_file(&build_credit_notes(&["C-1,300,1,2027-01-02"]), ""), ["C-1 new"]);
