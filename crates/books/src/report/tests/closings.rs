@@ -220,3 +220,13 @@ fn late_entry_is_in_one_of_two_consecutive_journals() {
     let posting_count = (first_journal + &read_journal(&network, 2, 2)).matches("LATE").count();
     assert!(posting_count == 1, "bug 701: the journals have {posting_count} postings of the invoice");
 }
+
+#[test]
+#[should_panic(expected = "bug 709")]
+fn export_without_an_end_is_refused_or_continued_by_the_next_day() {
+    let mut network = create_network();
+    let is_refused = super::notices::export_rows(&network, "layout=xero").is_err();
+    network.append_lift(0, 1, 1, 30);
+    let rows = export_days(&network, &mut Closings::default(), [2, 2, 3]);
+    assert!(is_refused || rows.len() == 1, "bug 709: the next export has {rows:?}");
+}
