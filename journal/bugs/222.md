@@ -12,5 +12,5 @@
 
 **Test:** `adds_the_receipts_of_successive_day_books`.
 
-**Cost:** One entry for each such receipt. A receipt that release 0.3.0 has held is held once more, until it is booked or
-released.
+**Cost:** One entry for each such receipt. See [227](227.md) for equal receipts, and [229](229.md) for those that release 0.3.0
+has held.

@@ -1,9 +1,15 @@
 //! Document numbers that are spelled in several ways, or that restart each year.
 
+use sinbrook_protocol::Digest;
 pub use sinbrook_protocol::ledger::numbers::get_number_key;
 pub(crate) use sinbrook_protocol::ledger::numbers::remove_year;
 
 /// Returns the number under which a document is saved if an earlier year has used its own.
 pub(crate) fn append_year(number: &str, year: i16) -> String {
     format!("{number} ({year})")
+}
+
+/// Returns a short hash of `text`, for use in a number. Released logs contain it, so it never changes.
+pub fn hash_text(text: &str) -> String {
+    hex::encode(&Digest::compute(&[text.as_bytes()]).0[..8])
 }

@@ -4,11 +4,13 @@
 
 use std::collections::BTreeSet;
 
+use jiff::civil::Date;
 use sinbrook_protocol::Amount;
-use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind, HoldReason, ReleaseTarget};
+use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind, DocumentRecord, HoldReason, ReleaseTarget};
 
 use super::outcome::{ImportState, Submission};
 use super::preview::{Account, IMPORT_NUMBER_PREFIX};
+use crate::calendar::to_civil_date;
 use crate::report::ReportError;
 use crate::report::receivables::{AppliedCredit, HeldShare};
 
@@ -107,6 +109,13 @@ impl Account<'_> {
 
     /// Returns the credits that have named the invoice since it is held, unless the ledger has lowered the holds by them.
     fn list_later_named_credits(&self, target: &HoldTarget) -> Result<Vec<AppliedCredit>, ReportError> {
+        let mut credits = self.list_named_credits(target)?;
+        credits.retain(|credit| credit.paid_amount > credit.released_amount);
+        Ok(credits)
+    }
+
+    /// Returns all credits that have named the invoice since it is held.
+    fn list_named_credits(&self, target: &HoldTarget) -> Result<Vec<AppliedCredit>, ReportError> {
         let Some(first_sequence) = self.list_import_holds(target).iter().map(|share| share.hold_sequence).min() else {
             return Ok(Vec::new());
         };
@@ -116,7 +125,7 @@ impl Account<'_> {
         {
             let document = self.find_document(credit.kind, &credit.number)?;
             let is_named = document.is_some_and(|document| document.get_named_invoices().contains(&target.invoice));
-            credits.extend((is_named && credit.paid_amount > credit.released_amount).then(|| credit.clone()));
+            credits.extend(is_named.then(|| credit.clone()));
         }
         Ok(credits)
     }
@@ -129,13 +138,50 @@ impl Account<'_> {
             [credit]
                 if credit.released_amount == Amount::ZERO
                     && credit.remainder == self.sum_original_amounts(target)?
-                    && credit.paid_amount != credit.remainder =>
+                    && !self.is_part_of_held_amount(target, credit)? =>
             {
                 Amount::ZERO
             }
             _ => Amount::sum_capped(credits.iter().map(|credit| credit.paid_amount - credit.released_amount)),
         };
         Ok((held_amount - paid_amount).max(Amount::ZERO))
+    }
+
+    /// Returns whether `credit` and the other named credits add up to the original amount of the holds. Unless it does
+    /// so alone, it must not be dated after them.
+    fn is_part_of_held_amount(&self, target: &HoldTarget, credit: &AppliedCredit) -> Result<bool, ReportError> {
+        let original_amount = self.sum_original_amounts(target)?;
+        if credit.paid_amount == original_amount {
+            return Ok(true);
+        }
+        let paid_amount = Amount::sum_capped(self.list_named_credits(target)?.iter().map(|other| other.paid_amount));
+        if paid_amount != original_amount {
+            return Ok(false);
+        }
+        let date = self.find_document(credit.kind, &credit.number)?.and_then(|document| document.get_date());
+        let hold = self.read_first_hold(self.list_import_holds(target).iter())?;
+        Ok(date.zip(hold).is_none_or(|(date, hold)| date <= hold.booked_at.get_date()))
+    }
+
+    /// Returns the day on which the oldest hold of an import was saved, if that has the reason of release 0.3.0.
+    pub(super) fn find_legacy_hold_date(&self) -> Result<Option<Date>, ReportError> {
+        let shares = self.list_held_shares().filter(|share| HoldTarget::from_share(share).is_some());
+        let hold = self.read_first_hold(shares)?;
+        let is_legacy = |hold: &DocumentRecord| {
+            matches!(hold.document.body, DocumentBody::Hold { reason: HoldReason::Receivable, .. })
+        };
+        Ok(hold.filter(is_legacy).map(|hold| to_civil_date(hold.booked_at.get_date())))
+    }
+
+    /// Returns the oldest saved hold of `shares`.
+    fn read_first_hold<'s>(
+        &self,
+        shares: impl Iterator<Item = &'s HeldShare>,
+    ) -> Result<Option<DocumentRecord>, ReportError> {
+        let saved = shares.filter(|share| self.get_state(DocumentKind::Hold, &share.hold) == ImportState::AlreadySaved);
+        let Some(sequence) = saved.map(|share| share.hold_sequence).min() else { return Ok(None) };
+        let entries = self.receivables.ledger.read_entry_ranges(vec![(self.link, sequence..=sequence)])?;
+        Ok(entries.into_iter().find_map(|stored| stored.into_document_record()))
     }
 
     fn sum_original_amounts(&self, target: &HoldTarget) -> Result<Amount, ReportError> {

@@ -32,9 +32,9 @@ pub(super) enum Note {
     Restores(String, String, Amount),
     /// The same two invoices, and the part of that amount that an import had deducted, so that no entry has paid it.
     RestoresDeduction(String, String, Amount),
-    /// The date and amount of a receipt in a list of transactions, and its ordinal among equal ones. An import has held
-    /// debt for it.
-    Receipt(Option<Date>, Amount, usize),
+    /// The date, the amount and the hash of the number of a receipt in a list of transactions, and its ordinal among
+    /// equal ones. An import has held debt for it.
+    Receipt(Option<Date>, Amount, String, usize),
 }
 
 /// What the notes say about the amount with which an invoice was posted.
@@ -64,6 +64,8 @@ pub(super) struct NoteIndex {
     pub restoring_invoices: HashMap<String, Vec<String>>,
     /// What is restored of a deduction, by the number of the original invoice and then that of the restoring one.
     pub restored_deductions: HashMap<String, HashMap<String, Amount>>,
+    /// The sum of the receipts.
+    pub receipt_amount: Amount,
 }
 
 impl Note {
@@ -119,7 +121,7 @@ impl NoteIndex {
                 self.invoices.entry(invoice.clone()).or_default().credited_amount += amount;
                 self.including_invoices.insert(get_number_key(&credit_note), invoice);
             }
-            Note::Receipt(..) => {}
+            Note::Receipt(_, amount, ..) => self.receipt_amount = Amount::sum_capped([self.receipt_amount, amount]),
             Note::Restores(restoring, original, amount) => {
                 self.restoring_invoices.entry(original.clone()).or_default().push(restoring.clone());
                 self.restored_parts.entry(restoring).or_default().push((original, amount));

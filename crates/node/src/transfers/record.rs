@@ -2,8 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 use sinbrook_books::import::bank::BankTransaction;
+pub(super) use sinbrook_books::numbers::hash_text;
 use sinbrook_books::table::normalize_keyword;
-use sinbrook_protocol::{Amount, Digest, TrustlineId};
+use sinbrook_protocol::{Amount, TrustlineId};
 use utoipa::ToSchema;
 
 use super::context::RowContext;
@@ -117,11 +118,6 @@ impl StatementRow {
     pub(super) fn get_content_hash(&self) -> &str {
         self.key.split(' ').next().unwrap_or_default()
     }
-}
-
-/// Returns 64 bits of the hash of `text`, in hexadecimal.
-pub(super) fn hash_text(text: &str) -> String {
-    hex::encode(&Digest::compute(&[text.as_bytes()]).0[..8])
 }
 
 /// Returns what identifies `transaction` apart from its ordinal.

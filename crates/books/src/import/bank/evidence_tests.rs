@@ -181,6 +181,39 @@ fn reads_a_currency_from_a_section_or_a_footer_and_doubts_a_second_one() {
     assert_eq!(list_currencies(&camt), ["CHF"]);
 }
 
+#[test]
+fn takes_no_currency_from_the_name_of_the_account_holder_or_a_converted_balance() {
+    for (title, expected) in [
+        ("Account: CAD Services Ltd", None),
+        ("Account: RON Transport", None),
+        ("Konto: SEK Hochbau GmbH", None),
+        ("Balance in USD equivalent", None),
+        ("Account: CAD Services Ltd (USD)", Some("USD")),
+        ("Account: CAD Services Ltd CAD", Some("CAD")),
+        ("Account: CAD Operating", Some("CAD")),
+        ("Account: USD Stone Mill Ltd", Some("USD")),
+        ("Account 12 CAD Stone Mill Ltd", Some("CAD")),
+        ("Account: CAD - Stone Mill Ltd", Some("CAD")),
+        ("Balance in USD", Some("USD")),
+        ("All amounts in USD equivalent", Some("USD")),
+    ] {
+        let items = parse_items(&format!("{title}\n{}", write_statement("Amount", &["5"])));
+        assert_eq!(items[0].currency.as_deref(), expected, "{title}");
+    }
+}
+
+#[test]
+fn takes_a_short_number_for_a_reference_only_after_its_label() {
+    for text in ["Ref 17", "Payment 17", "Ref: 17", "Ref.17", "Ref #17", "Our ref no 17, flour", "Ref 17 INV-1041"] {
+        assert!(list_clear_number_keys(text).contains("17"), "{text}");
+    }
+    for text in
+        ["INV-1 of 17 Jan", "Payment 17 Jan", "Payment 17 of 20", "Invoice ref 17", "Order ref 17", "Ref, 17 bags"]
+    {
+        assert!(!list_clear_number_keys(text).contains("17"), "{text}");
+    }
+}
+
 /// Returns the invoices of each attribution of a credit to a mill whose customer `peer_name` owes 300 for each of
 /// `numbers`. `!` marks a certain invoice, and `?` a payer that may not be the peer.
 fn describe_attributions(peer_name: &str, numbers: &[&str], payer: &str, amount: i64, text: &str) -> Vec<String> {

@@ -38,12 +38,40 @@ pub fn list_number_keys(text: &str) -> HashSet<String> {
     keys
 }
 
-/// Returns those of the keys that are not more likely a count, a day or a year, unless they are the whole text.
+/// Returns those of the keys that are not more likely a count, a day or a year, unless they are the whole text or have a
+/// label such as `Ref`.
 pub fn list_clear_number_keys(text: &str) -> HashSet<String> {
     let mut keys = list_number_keys(text);
     keys.retain(|key| rate_number(key, "", false) > Confidence::Low);
     keys.extend(text.split(", ").map(get_number_key));
+    keys.extend(list_labelled_numbers(text).into_iter().map(get_number_key));
     keys
+}
+
+/// Returns the numbers that follow a label of a transfer, as in `Ref 17`, but not in `Order ref 17` or `Payment 1 of 3`.
+fn list_labelled_numbers(text: &str) -> Vec<&str> {
+    let words: Vec<_> = split_words(text)
+        .flat_map(|word| split_label(word).map_or([word, ""], <[&str; 2]>::from))
+        .filter(|word| word.contains(char::is_alphanumeric))
+        .collect();
+    let lists = &VOCABULARY.words;
+    let is_labelled = |index: &usize| {
+        let start = &words[..*index];
+        let label_index = start.iter().rposition(|word| !lists.generic_numbers.contains(word)).unwrap_or_default();
+        let other_labels = [&lists.number_prefixes, &lists.party_numbers, &lists.order_numbers];
+        has_label(start, &lists.transfer_labels)
+            && !other_labels.iter().any(|labels| has_label(&start[..label_index], labels))
+            && (!is_year(words[*index]) || lists.references.contains(start[label_index]))
+    };
+    let is_complete = |index: &usize| {
+        let is_invoice = |next: &&str| {
+            lists.number_prefixes.contains(next)
+                || (next.starts_with(char::is_alphabetic) && next.contains(char::is_numeric))
+        };
+        words[*index].ends_with([',', ';']) || words.get(index + 1).is_none_or(is_invoice)
+    };
+    let indexes = (1..words.len()).filter(|index| words[*index].contains(char::is_numeric));
+    indexes.filter(is_complete).filter(is_labelled).map(|index| words[index]).collect()
 }
 
 /// Returns the results of `look_up` for the phrases of `text` that it knows.

@@ -13,6 +13,7 @@ use crate::import::item::{ImportItem, describe_unapplied_amount};
 use crate::import::notes::Note;
 use crate::import::outcome::RowError;
 use crate::import::preview::is_near_date;
+use crate::numbers::{get_number_key, hash_text};
 use crate::report::ReportError;
 use crate::report::notices::format_number_prefix;
 
@@ -67,25 +68,31 @@ impl Comparison<'_> {
         known_invoices: &mut [KnownInvoice],
         new_invoices: &mut [&mut ImportedItem],
     ) -> Result<Vec<Note>, ReportError> {
-        let (mut counts, mut notes, mut new_amounts) = (HashMap::new(), Vec::new(), Vec::new());
-        for payment in payments.iter().filter(|payment| !payment.has_open_amount) {
-            let ordinal =
-                *counts.entry((payment.issue_date, payment.amount)).and_modify(|count| *count += 1).or_insert(1);
-            let note = Note::Receipt(payment.issue_date, payment.amount, ordinal);
+        let (mut counts, mut notes, mut new_receipts) = (HashMap::new(), Vec::new(), Vec::new());
+        for &payment in payments.iter().filter(|payment| !payment.has_open_amount) {
+            // A note has too little room for every number.
+            let number_hash = hash_text(&get_number_key(&payment.number));
+            let count = counts.entry((payment.issue_date, payment.amount, number_hash.clone())).or_default();
+            *count += 1;
+            let note = Note::Receipt(payment.issue_date, payment.amount, number_hash, *count);
             if !self.account.has_note(&note)? {
-                new_amounts.push(payment.amount);
+                new_receipts.push(payment);
                 notes.push(note);
             }
         }
         let cause = describe_unapplied_amount(self.account.get_peer_name(), amount);
         if !self.options.release {
-            let least_amount = amount.min(sum_capped(new_amounts));
-            for invoice in known_invoices.iter_mut() {
-                let held_amount =
-                    self.account.derive_held_amount(&HoldTarget::new(&invoice.saved.number, &invoice.saved.number))?;
+            let mut excesses = Vec::new();
+            for invoice in known_invoices.iter() {
+                let target = HoldTarget::new(&invoice.saved.number, &invoice.saved.number);
+                excesses.push(self.account.derive_held_amount(&target)? - invoice.difference);
+            }
+            let new_amount = sum_capped(new_receipts.iter().map(|receipt| receipt.amount));
+            let covered_amount = self.find_covered_amount(&new_receipts, sum_capped(excesses.iter().copied()))?;
+            let least_amount = amount.min(new_amount - covered_amount);
+            for (invoice, excess) in known_invoices.iter_mut().zip(excesses) {
                 // Missing credit stays where an earlier import holds it.
-                let share =
-                    (held_amount - invoice.difference).min(if counts.is_empty() { amount } else { Amount::MAX });
+                let share = excess.min(if counts.is_empty() { amount } else { Amount::MAX });
                 if share > Amount::ZERO {
                     amount = (amount - share).max(least_amount);
                     invoice.difference += share;
@@ -96,6 +103,25 @@ impl Comparison<'_> {
         let amounts: Vec<_> = payments.iter().map(|payment| payment.amount).collect();
         self.hold_missing_credit(amount, cause, &amounts, known_invoices, new_invoices);
         Ok(notes)
+    }
+
+    /// Returns how much of `receipts` release 0.3.0, which wrote no notes, has held. Of the `held_amount`, the part
+    /// without notes must equal one receipt, or the sum of the oldest ones, and none of them may follow the hold.
+    fn find_covered_amount(&self, receipts: &[&ImportItem], held_amount: Amount) -> Result<Amount, ReportError> {
+        let unnoted_amount = held_amount - self.account.notes.receipt_amount;
+        if unnoted_amount <= Amount::ZERO {
+            return Ok(Amount::ZERO);
+        }
+        let Some(hold_date) = self.account.find_legacy_hold_date()? else { return Ok(Amount::ZERO) };
+        let dated_amounts = receipts.iter().filter_map(|receipt| Some((receipt.issue_date?, receipt.amount)));
+        let mut dated_amounts: Vec<_> = dated_amounts.filter(|(date, _)| *date <= hold_date).collect();
+        dated_amounts.sort_by_key(|(date, _)| *date);
+        let mut sum = Amount::ZERO;
+        let is_covered = dated_amounts.into_iter().any(|(_, amount)| {
+            sum = sum_capped([sum, amount]);
+            [amount, sum].contains(&unnoted_amount)
+        });
+        Ok(if is_covered { unnoted_amount } else { Amount::ZERO })
     }
 
     /// Spreads `amount` over the customer's invoices: a known one is held, and a new one is not posted, because it

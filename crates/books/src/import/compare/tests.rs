@@ -1,6 +1,7 @@
 mod credit_notes;
 mod holds;
 mod identities;
+mod receipts;
 mod two_way_trade;
 
 use proptest::prelude::*;

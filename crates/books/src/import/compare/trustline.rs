@@ -2,9 +2,11 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
+use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind};
 
 use super::comparison::{Comparison, IdentifiedRows};
+use super::credits::{spread_amount, sum_capped};
 use super::identity::{DocumentMatch, find_conflict, find_unlisted_document, identify_item, may_be_converted};
 use super::report::ImportedItem;
 use crate::calendar::to_protocol_date;
@@ -49,16 +51,36 @@ impl Comparison<'_> {
             }
         }
         deferred_rows.into_iter().try_for_each(|row| self.plan_row(row))?;
+        let unclear_items = unchecked_rows.iter().map(|row| &row.item).filter(|item| item.status != ItemStatus::Open);
+        let unclear_amount = sum_capped(unclear_items.filter(|item| item.invoice.is_none()).map(|item| item.amount));
         for row in unchecked_rows {
             if self.check_credit_note(row, &mut evidence)? {
                 self.plan_row(row)?;
             }
         }
         deferred_invoices.into_iter().try_for_each(|row| self.plan_row(row))?;
+        self.spread_unclear_credit(unclear_amount, &mut evidence.doubtful_amounts)?;
         evidence
             .doubtful_amounts
             .into_iter()
             .try_for_each(|(invoice, amount)| self.hold_doubtful_credit(&invoice, amount))
+    }
+
+    /// Adds the `amount` of the unclear credit notes that name no invoice to the `doubtful_amounts` of the open invoices.
+    fn spread_unclear_credit(
+        &self,
+        amount: Amount,
+        doubtful_amounts: &mut BTreeMap<String, Amount>,
+    ) -> Result<(), ReportError> {
+        let invoices = if amount > Amount::ZERO { self.account.list_open_invoices()? } else { Vec::new() };
+        let get_capacity = |invoice: &Receivable| {
+            (invoice.remainder - doubtful_amounts.get(&invoice.number).copied().unwrap_or_default()).max(Amount::ZERO)
+        };
+        let shares = spread_amount(amount, &Vec::from_iter(invoices.iter().map(get_capacity)), &[]);
+        for (invoice, share) in invoices.into_iter().zip(shares).filter(|(_, share)| *share > Amount::ZERO) {
+            *doubtful_amounts.entry(invoice.number).or_default() += share;
+        }
+        Ok(())
     }
 
     /// Notes what the amounts of the invoices of `rows` are net of. If they `are_new`, the notes precede them, so that

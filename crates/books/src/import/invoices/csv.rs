@@ -74,8 +74,10 @@ pub(super) fn parse_csv(text: Cow<str>, mut mapping: ColumnMapping) -> Result<Pa
         match content {
             RowContent::Document(item) if item.number.is_empty() => merger.file.items.push(item.normalize_sign()),
             RowContent::Document(item) => merger.add_row(reader.get_amount_scope(&row, &item), item, &row)?,
-            RowContent::Payment(item) => {
+            RowContent::Payment(mut item) => {
                 merger.file.skipped.push(item.to_skipped("it is an unapplied payment"));
+                // Receipts may share a reference such as `BACS`.
+                item.number.extend(transaction_column.map(|column| format!(" {}", row.get_text(column))));
                 merger.file.payments.push(item);
             }
             RowContent::Skipped(reason) => merger.file.skipped.push(reader.build_skipped_item(&row, reason)),

@@ -111,7 +111,7 @@ fn add_document(file: &mut ParsedFile, root: Node, syntax: &Syntax, mapping: &Co
              issue the amount that it adds by hand"
         )),
         _ if mapping.is_given(Field::PaymentMethod) => None,
-        _ => find_payment_ambiguity(root, syntax, &item)?,
+        _ => find_payment_ambiguity(root, syntax, &item, mapping)?,
     };
     if let Some(ambiguity) = ambiguity {
         (item.status, item.settlement) = (ItemStatus::Unclear(ambiguity), None);
@@ -121,7 +121,12 @@ fn add_document(file: &mut ParsedFile, root: Node, syntax: &Syntax, mapping: &Co
 }
 
 /// Returns why `item` may be paid, collected or refunded without a transfer by the customer.
-fn find_payment_ambiguity(root: Node, syntax: &Syntax, item: &ImportItem) -> Result<Option<String>, String> {
+fn find_payment_ambiguity(
+    root: Node,
+    syntax: &Syntax,
+    item: &ImportItem,
+    mapping: &ColumnMapping,
+) -> Result<Option<String>, String> {
     let (header, settlement) = (get_element(root, syntax.header)?, get_element(root, syntax.settlement)?);
     let mandate = find_text(settlement, &[syntax.mandate]).map(|_| "direct debit".into());
     let mut methods = mandate.into_iter().chain(list_texts(settlement, &[syntax.payment_means]));
@@ -131,11 +136,17 @@ fn find_payment_ambiguity(root: Node, syntax: &Syntax, item: &ImportItem) -> Res
     }
     let mut notes = list_texts(header, &[syntax.note]).into_iter().chain(list_texts(settlement, syntax.payment_notes));
     let note = notes.find(|note| is_relevant_remark(note, true) || (item.total.is_none() && is_paid_remark(note)));
-    let cause = match find_text(root, &[syntax.process]).filter(|code| PAID_PROCESS_CODES.contains(&&**code)) {
-        Some(code) => Some(format!("by its business process {code} it is paid already")),
-        None => note.map(|note| format!("by its note {note:?} it may be assigned, collected by direct debit or paid")),
-    };
-    Ok(cause.map(|cause| format!("{cause}; if it is not, set --columns payment_method=")))
+    Ok(match find_text(root, &[syntax.process]).filter(|code| PAID_PROCESS_CODES.contains(&&**code)) {
+        Some(code) => Some(format!(
+            "by its business process {code} it is paid already; if it is not, set --columns payment_method="
+        )),
+        None => note.filter(|_| !mapping.is_given(Field::Note)).map(|note| {
+            format!(
+                "by its note {note:?} it may be assigned, collected by direct debit or paid; \
+                 if it is not, set --columns note="
+            )
+        }),
+    })
 }
 
 /// Returns the invoice that `correction` replaces, as one that is no longer owed as it was.

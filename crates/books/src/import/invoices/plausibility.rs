@@ -1,5 +1,6 @@
 //! Finds the columns of a file of invoices whose values do not fit the meaning of their names.
 
+use std::collections::HashMap;
 use std::ops::Range;
 
 use sinbrook_protocol::Amount;
@@ -122,7 +123,8 @@ pub(super) fn may_have_tax_rates(cells: &CellReader, net_field: Field) -> bool {
         return false;
     }
     let (mut first, mut is_constant, mut has_other_net) = (None, true, false);
-    let (mut are_round, mut has_misfit) = (true, false);
+    let (mut are_round, mut has_misfit, mut has_other_format) = (true, false, false);
+    let (mut taxes_by_rate, mut has_common_rate) = (HashMap::new(), false);
     for row in cells.read_transaction_rows() {
         let [net, tax] = [net_field, Field::Tax].map(|field| cells.read_amount(&row, field).ok().flatten());
         let [net, tax] = [net, tax].map(|amount| amount.unwrap_or_default().0.abs());
@@ -139,10 +141,12 @@ pub(super) fn may_have_tax_rates(cells: &CellReader, net_field: Field) -> bool {
         // A spreadsheet stores 19% as 0.19.
         are_round &= tax % 10 == 0 || tax <= MAX_TAX_RATE / 100;
         let mut rates = (250..=MAX_TAX_RATE).step_by(50).chain(UNEVEN_TAX_RATES);
-        let fits = rates.any(|rate| (i128::from(net) * i128::from(rate) / 10_000).abs_diff(i128::from(tax)) <= 2);
-        let has_other_format =
+        let rate = rates.find(|rate| (i128::from(net) * i128::from(*rate) / 10_000).abs_diff(i128::from(tax)) <= 2);
+        has_misfit |= rate.is_none();
+        has_common_rate |= rate.is_some_and(|rate| *taxes_by_rate.entry(rate).or_insert(tax) != tax);
+        has_other_format |=
             net != 100 * UNIT && net_text.ends_with("00") && has_two_decimals(net_text) && !has_two_decimals(tax_text);
-        has_misfit |= !fits || has_other_format;
     }
-    (is_constant && has_other_net) || (are_round && has_misfit)
+    // Different values that are the same share of their rows are amounts in any format.
+    (is_constant && has_other_net) || (are_round && (has_misfit || (has_other_format && !has_common_rate)))
 }

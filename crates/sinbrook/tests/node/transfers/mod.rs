@@ -1,5 +1,6 @@
 //! Bank transfers: each is booked once, by whichever routes it arrives.
 
+mod announcements;
 mod conservation;
 mod deductions;
 mod disconnects;

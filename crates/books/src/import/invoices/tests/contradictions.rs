@@ -61,6 +61,43 @@ fn refuses_an_e_invoice_whose_text_says_that_it_is_collected_or_paid() {
 }
 
 #[test]
+fn tells_the_terms_of_an_e_invoice_from_a_statement_that_it_is_paid() {
+    let build_invoice = |note: &str| {
+        let terms = format!("<cac:PaymentTerms><cbc:Note>{note}</cbc:Note></cac:PaymentTerms>");
+        add_ubl_element(&UBL_INVOICE.replace(">100.00<", ">0<"), &terms)
+    };
+    for note in [
+        "2% discount for payment received within 10 days, 30 days net",
+        "1.5% discount on payment received by 20 January",
+        "Payment received after the due date bears 8% interest",
+        "Title passes after the goods have been paid in full",
+        "The goods remain ours till the price has been paid",
+        "Delivery follows as soon as the invoice has been paid",
+        "Should you have already paid, please disregard this",
+        "No direct debit.",
+        "Zahlbar ohne Lastschrift",
+    ] {
+        assert_eq!(list_file(build_invoice(note), "").unwrap().items.len(), 1, "{note}");
+    }
+    for note in [
+        "Payment received, thank you",
+        "Thank you for payment received on 3 January",
+        "This invoice has been paid after a discount of 2%",
+        "After our call, the invoice was paid by card",
+        "Amount after discount already paid",
+        "Invoice no 7 has been paid, no action is needed",
+        "Direct debit, no action is needed",
+        "Title passes after the goods have been paid. Payment received.",
+    ] {
+        assert_refusal(&build_invoice(note), note);
+    }
+    let means = "<cac:PaymentMeans><cbc:PaymentMeansCode>59</cbc:PaymentMeansCode></cac:PaymentMeans>";
+    let text = build_invoice("Payment received");
+    let count_items = |text: &str| list_file(text, "columns=note=").unwrap().items.len();
+    assert_eq!([count_items(&text), count_items(&add_ubl_element(&text, means))], [1, 0]);
+}
+
+#[test]
 fn refuses_an_e_invoice_with_the_process_code_for_paid() {
     assert_refusal(&add_ubl_element(UBL_INVOICE, "<cbc:ProfileID>S2</cbc:ProfileID>"), "paid already");
     assert_eq!(

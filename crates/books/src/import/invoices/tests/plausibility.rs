@@ -65,6 +65,15 @@ fn adds_no_tax_rate_as_an_amount() {
 }
 
 #[test]
+fn adds_taxes_without_decimals_that_are_one_share_of_different_amounts() {
+    assert_amounts(&write_invoices("Net;VAT", &["50.00;10", "80.00;16"]), "A1=60.00 A2=96.00");
+    assert_amounts(&write_invoices("Net;VAT", &["50.00;10", "200.00;10", "80.00;16"]), "A1=60.00 A2=210.00 A3=96.00");
+    for rows in [&["200.00;20", "100.00;7"][..], &["200.00;20", "200.00;20"], &["50.00;10", "80.00;16", "900.00;20"]] {
+        assert_stop(&write_invoices("Net;VAT", rows), "may have tax rates");
+    }
+}
+
+#[test]
 fn takes_no_count_of_days_for_an_amount() {
     for (name, rows) in [
         ("Due", &["1000.00;30", "400.00;30"][..]),

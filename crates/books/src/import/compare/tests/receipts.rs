@@ -1,0 +1,116 @@
+//! Which receipts and later payments an import's hold stands for.
+
+use super::*;
+
+/// Returns a day book of the bakery's receipts, whose `rows` have a date, a number and an amount.
+fn build_day_book(rows: &[&str]) -> String {
+    let rows: String = rows.iter().map(|row| format!("Payment,Bakery,{row}\n")).collect();
+    format!("Type,Customer,Date,Number,Amount\n{rows}")
+}
+
+#[test]
+fn adds_equal_receipts_with_different_numbers() {
+    let long_number = "X".repeat(190);
+    for (date, prefix) in [("", "R"), ("2026-12-20", "R"), ("", &long_number)] {
+        let mut mill = Mill::with_invoices("Bakery,1,1000");
+        for (suffix, expected_units) in [("-1", 800), ("-2", 600), (" 02", 600), ("-1", 600)] {
+            mill.import_file(&build_day_book(&[&format!("{date},{prefix}{suffix},200")]), "");
+            assert_eq!(mill.get_debts(), (1000, expected_units), "{date} {prefix}{suffix}");
+        }
+    }
+}
+
+#[test]
+fn adds_equal_receipts_with_different_sage_transaction_numbers() {
+    let mut mill = Mill::with_invoices("Bakery,1,1000");
+    let header = "No,Type,Account Reference,Date,Reference,Net Amount,Tax Amount";
+    for (transaction_number, expected_units) in [(101, 800), (102, 600), (101, 600)] {
+        mill.import_file(&format!("{header}\n{transaction_number},SR,Bakery,13/12/2026,BACS,200,0\n"), "");
+        assert_eq!(mill.get_debts(), (1000, expected_units), "{transaction_number}");
+    }
+}
+
+/// Returns a mill with an invoice of 1,000, of which release 0.3.0 has held `units` without a note.
+fn create_upgraded_mill(units: i64) -> Mill {
+    let mut mill = Mill::with_invoices("Bakery,1,1000");
+    let number = format!("{}1 #2 {units}.00", crate::import::IMPORT_NUMBER_PREFIX);
+    mill.issue_document(&number, build_hold(units, HoldReason::Receivable, &["1"]));
+    mill
+}
+
+#[test]
+fn holds_no_receipt_again_that_an_earlier_release_has_held() {
+    let [first, second, later] = ["2026-12-13,R-1,400", "2026-12-14,R-2,300", "2027-02-01,R-3,400"];
+    for (held_units, day_books, expected_units) in [
+        (400, &[&[first][..], &[first]][..], 600),
+        (700, &[&[first, second]], 300),
+        (700, &[&[second, first, "2026-12-15,R-3,50"]], 250),
+        (300, &[&[first, second]], 300),
+        (400, &[&[second], &[first]], 300),
+        (400, &[&[first], &["2026-12-14,R-2,400"]], 200),
+        (400, &[&[later]], 200),
+        (400, &[&[",R-1,400"]], 200),
+    ] {
+        let mut mill = create_upgraded_mill(held_units);
+        day_books.iter().for_each(|rows| drop(mill.import_file(&build_day_book(rows), "")));
+        assert_eq!(mill.get_debts(), (1000, expected_units), "{held_units} {day_books:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 229")]
+fn holds_no_undated_receipt_again_that_an_earlier_release_has_held() {
+    let mut mill = create_upgraded_mill(400);
+    mill.import_file(&build_day_book(&[",R-1,400"]), "");
+    assert_eq!(mill.get_debts(), (1000, 600), "bug 229: the receipt is held twice");
+}
+
+#[test]
+fn ends_a_hold_whose_amount_the_payments_add_up_to() {
+    for (total, open_units, units, expected_debts) in [
+        (900, 300, &[300, 300][..], (300, 300)),
+        (1000, 300, &[300, 400], (300, 300)),
+        (1000, 300, &[300, 200, 200], (300, 300)),
+        (1200, 300, &[300, 300, 300], (300, 300)),
+        (1000, 300, &[300, 500], (200, 0)),
+    ] {
+        let mut mill = Mill::with_invoices(&format!("Bakery,1,{total}"));
+        mill.import_file(&build_export(&[&format!("1,{total},{open_units}")]), "");
+        for (index, units) in units.iter().enumerate() {
+            mill.issue_document(&format!("P-{index}"), build_payment(*units, &["1"], None));
+        }
+        assert_eq!(mill.get_debts(), expected_debts, "{units:?}");
+    }
+}
+
+#[test]
+fn keeps_a_hold_whose_amount_includes_a_credit_that_is_dated_after_the_import() {
+    let mut mill = Mill::with_invoices("Bakery,1,900");
+    mill.import_file(&build_export(&["1,900,300"]), "");
+    mill.network.advance_days(10);
+    let (amount, issue_date) = (Amount(30000), Some(mill.network.now.get_date()));
+    mill.issue_document("C-1", DocumentBody::CreditNote { amount, invoice: Some("1".into()), issue_date });
+    mill.issue_document("P-1", build_payment(300, &["1"], None));
+    assert_eq!(mill.get_debts(), (300, 0));
+}
+
+#[test]
+fn posts_or_holds_a_credit_note_with_a_means_of_payment() {
+    for (method, expected_debts) in [
+        ("Offset", (950, 950)),
+        ("Credit", (950, 950)),
+        ("Account credit", (950, 950)),
+        ("Verrechnung", (950, 950)),
+        ("Credit card", (1050, 950)),
+        ("Voucher", (1050, 950)),
+    ] {
+        let mut mill = Mill::with_invoices("Bakery,1,50\nBakery,2,1000");
+        for _ in 0..2 {
+            mill.import_file(
+                &format!("Type,Customer,Number,Amount,Payment method\nCredit note,Bakery,C-1,100,{method}"),
+                "",
+            );
+            assert_eq!(mill.get_debts(), expected_debts, "{method}");
+        }
+    }
+}

@@ -1,0 +1,33 @@
+//! What confirms an announcement without a question.
+
+use serde_json::json;
+
+use super::fixture::Mill;
+
+#[test]
+fn labelled_short_number_names_its_announcement() {
+    let mill = Mill::launch();
+    mill.announce_payment("17", 500, "INV-1041");
+    mill.announce_payment("1", 300, "INV-1042");
+    assert_eq!(mill.import_rows(&[(19, 500, "Ref 17"), (19, 300, "Payment 1")]), "saved saved");
+    assert_eq!(mill.get_debts(), (900, 900));
+}
+
+#[test]
+fn small_payment_without_invoices_is_no_part_of_an_announcement() {
+    for (fields, expected_result, expected_state) in [
+        (json!({"amount": "5"}), "new", "saved"),
+        (json!({"amount": "200"}), "possible_duplicate", "unmatched"),
+        (json!({"amount": "5", "invoices": ["INV-1041"]}), "possible_duplicate", "unmatched"),
+    ] {
+        let launch_mill = || {
+            let mill = Mill::launch_with_invoices(&[("INV-1040", 500), ("INV-1041", 500)]);
+            mill.announce_payment("T-1", 500, "INV-1041");
+            assert_eq!(mill.type_payment("P-9", fields.clone()), "new");
+            mill
+        };
+        let result = launch_mill().type_payment("T-1", json!({"amount": "500", "announcement": "T-1"}));
+        assert_eq!(result, expected_result, "{fields}");
+        assert_eq!(launch_mill().import_rows(&[(19, 500, "T-1 INV-1041")]), expected_state, "{fields}");
+    }
+}
