@@ -14,6 +14,6 @@ money.
 and credit notes of 0.01 would evade a quota on other entries, and a quota on all entries limits honest bursts. `block` stops it.
 
 **Test:** `unknown_callers_take_at_most_a_third_of_the_sessions`; `neighbour_cannot_grow_the_log_without_moving_money`, expected
-to fail. No test has a neighbour that floods calls.
+to fail. A flood of calls has only the unit test `flood_of_calls_fills_only_the_queue_of_its_relay_and_kind_of_caller`.
 
 **Cost:** Strangers can still delay other first acceptances through a relay.

@@ -14,6 +14,6 @@ UDP sockets.
 **Test:** `start_deletes_the_copy_of_an_interrupted_backup`, `concurrent_demos_get_disjoint_ports`. The tests of real nodes fail
 with the program of 0.3.0.
 
-**Cost:** SIGKILL of `sinbrook backup` still leaves its private temporary file beside the output: SQLite needs a path, so the
+**Cost:** SIGKILL of `sinbrook backup` still leaves its private temporary directory beside the output: SQLite needs a path, so the
 file cannot be anonymous. No fix was tried. `killed_backup_leaves_no_temporary_file` is expected to fail, and
 `stop_signal_leaves_no_temporary_file` covers the other signals.

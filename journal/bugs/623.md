@@ -14,7 +14,8 @@ violation.
 
 **Test:** `listener_reports_that_a_peer_has_not_approved_its_key`,
 `peer_that_returns_to_an_earlier_release_gets_no_entry_that_it_cannot_decode`. The cause for 0.1.0 is checked only by the
-reproduction `listener_omits_absence_cause`, which needs that release. The hidden violation has no test. The tests of real nodes
+reproduction `listener_omits_absence_cause`, which needs that release. `blocked_key_has_no_violation` covers the last part.
+The tests of real nodes
 fail with the program of 0.3.0.
 
 **Cost:** None.

@@ -10,6 +10,7 @@
 
 **Fix:** At most 128 run at once.
 
-**Test:** Only the reproduction `slow_dns_blocks_api`, which replaces the resolver.
+**Test:** `stalled_resolver_leaves_threads_for_payments` and the reproduction `slow_dns_blocks_api`, which replace the resolver. The test
+fails with the program of 0.3.0.
 
 **Cost:** Dials by name wait behind slow lookups.

@@ -1,17 +1,17 @@
 //! Backups: one SQLite file with a copy of the ledger and, in an extra table, the other files of the data directory.
 
-use std::fs::File;
+use std::fs::{File, Permissions};
 use std::io::{self, Read, Seek, Write};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use rusqlite::Connection;
 use sinbrook_protocol::{Digest, PublicKey};
-use tempfile::NamedTempFile;
+use tempfile::{NamedTempFile, TempDir};
 
 use crate::config::{CONFIG_FILE_NAME, Config, ConfigError, IDENTITY_FILE_NAME, PEER_LIST_FILE_NAME};
 use crate::contacts::{CONTACTS_FILE_NAME, Contacts};
-use crate::files::{FileError, attach_path, create_partial_file, read_text_file};
+use crate::files::{FileError, PARTIAL_PREFIX, attach_path, read_text_file};
 use crate::recovery::check_restore_finished;
 use crate::store::{self, StoreError};
 use crate::transfers::{TransferStoreError, back_up_transfers};
@@ -135,22 +135,25 @@ pub(crate) fn remove_checksum(file: &NamedTempFile) -> Result<bool, BackupError>
 /// A backup that gets its name only once it is complete.
 pub struct PendingBackup {
     file: NamedTempFile,
+    directory: TempDir,
     path: PathBuf,
 }
 
 impl PendingBackup {
-    /// Creates an empty temporary file beside `path`.
+    /// Creates an empty file in a private temporary directory beside `path`.
     pub fn create(path: &Path) -> Result<Self, FileError> {
         let path = std::path::absolute(path).map_err(attach_path(path))?;
         let output_directory = path.parent().unwrap_or(&path);
-        Ok(Self { file: create_partial_file(output_directory).map_err(attach_path(output_directory))?, path })
+        let mut builder = tempfile::Builder::new();
+        builder.prefix(PARTIAL_PREFIX).permissions(Permissions::from_mode(0o700));
+        let directory = builder.tempdir_in(output_directory).map_err(attach_path(output_directory))?;
+        Ok(Self { file: NamedTempFile::new_in(&directory).map_err(attach_path(output_directory))?, directory, path })
     }
 
-    /// Returns the files that a process must delete if it exits during [`PendingBackup::finish`].
-    pub fn list_temporary_paths(&self) -> [PathBuf; 2] {
-        let mut journal_path = self.file.path().as_os_str().to_owned();
-        journal_path.push("-journal");
-        [self.file.path().into(), journal_path.into()]
+    /// Returns the directory that a process must delete if it exits during [`PendingBackup::finish`]. Without it,
+    /// SQLite cannot create the file again.
+    pub fn get_temporary_directory(&self) -> &Path {
+        self.directory.path()
     }
 
     /// Writes a backup of the node in `data_directory` to the new file, completely or not at all.

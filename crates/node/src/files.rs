@@ -5,8 +5,6 @@ use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
-use tempfile::NamedTempFile;
-
 /// An error of the operating system on a file or directory.
 #[derive(Debug, thiserror::Error)]
 #[error("{}: {cause}", path.display())]
@@ -95,12 +93,9 @@ pub(crate) fn write_private_file(directory: &Path, file_name: &str, text: &str) 
     StagedFile::create(directory, file_name, text)?.commit()
 }
 
-/// Creates the private temporary file of a command's output in `output_directory`, which may be a data directory.
-///
-/// Its name differs from those that `remove_temporary_files` deletes, because its writer lacks the directory's lock.
-pub fn create_partial_file(output_directory: &Path) -> io::Result<NamedTempFile> {
-    tempfile::Builder::new().prefix(".partial-").tempfile_in(output_directory)
-}
+/// Starts the temporary name of a command's output, which may be in a data directory. `remove_temporary_files` does
+/// not delete it, because its writer lacks the directory's lock.
+pub const PARTIAL_PREFIX: &str = ".partial-";
 
 /// Deletes the temporary copies of the ledger that an interrupted download or restore has left in `data_directory`.
 pub(crate) fn remove_temporary_files(data_directory: &Path) {

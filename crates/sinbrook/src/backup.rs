@@ -77,10 +77,10 @@ async fn wait_for_unignored_signal() -> io::Result<()> {
 /// Writes a backup to the new file `path`. A stop signal deletes the incomplete copy, which has the private key.
 fn create_backup(data_directory: &Path, path: &Path) -> anyhow::Result<()> {
     block_on(async {
-        let mut temporary_paths = Vec::new();
+        let mut temporary_directory = None;
         let write_backup = async {
             let (backup, data_directory) = (PendingBackup::create(path)?, data_directory.to_owned());
-            temporary_paths.extend(backup.list_temporary_paths());
+            temporary_directory = Some(backup.get_temporary_directory().to_owned());
             Ok(tokio::task::spawn_blocking(move || backup.finish(&data_directory)).await??)
         };
         tokio::select! {
@@ -88,7 +88,12 @@ fn create_backup(data_directory: &Path, path: &Path) -> anyhow::Result<()> {
             result = wait_for_unignored_signal() => result?,
             result = write_backup => return result,
         }
-        temporary_paths.iter().for_each(|path| drop(std::fs::remove_file(path)));
+        if let Some(directory) = temporary_directory {
+            // The writing thread still runs, and may create a file during the deletion.
+            while std::fs::remove_dir_all(&directory)
+                .is_err_and(|error| error.kind() == io::ErrorKind::DirectoryNotEmpty)
+            {}
+        }
         anyhow::bail!("a signal interrupted the backup")
     })
 }

@@ -291,7 +291,8 @@ impl ExportArguments {
         let mut write_file = || -> io::Result<()> {
             let output = std::path::absolute(output)?;
             let output_directory = output.parent().unwrap_or(&output);
-            let mut file = sinbrook_node::files::create_partial_file(output_directory)?;
+            let mut file =
+                tempfile::NamedTempFile::with_prefix_in(sinbrook_node::files::PARTIAL_PREFIX, output_directory)?;
             io::copy(&mut body, &mut file)?;
             file.as_file().sync_all()?;
             file.persist(&output)?;

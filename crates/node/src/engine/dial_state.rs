@@ -112,6 +112,7 @@ impl DialState {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::transport::MAX_WAITING_CALLS;
 
     const SECOND: Duration = Duration::from_secs(1);
 
@@ -126,6 +127,21 @@ mod tests {
             addresses[0].clone()
         };
         ages.iter().map(dial_first).collect()
+    }
+
+    #[test]
+    fn flood_of_calls_fills_only_the_queue_of_its_relay_and_kind_of_caller() {
+        let [mut flooding, mut other] = [(); 2].map(|()| DialState::default());
+        let mut permits = Vec::new();
+        for is_known in [false, true] {
+            let queue = flooding.get_call_queue(is_known);
+            let calls = Vec::from_iter((0..2 * MAX_WAITING_CALLS).filter_map(|_| queue.enter()));
+            assert_eq!(calls.len(), MAX_WAITING_CALLS);
+            let active = Vec::from_iter(calls.iter().filter_map(|call| call.active.clone().try_acquire_owned().ok()));
+            assert!((1..=MAX_CALLS_OF_PEERS).contains(&active.len()), "{} active calls", active.len());
+            permits.push((calls, active));
+            assert!(other.get_call_queue(is_known).enter().unwrap().active.try_acquire().is_ok());
+        }
     }
 
     #[test]

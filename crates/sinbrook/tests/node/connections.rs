@@ -11,8 +11,9 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 use sinbrook_node::process::raise_open_file_limit;
 use sinbrook_node::transport::DisconnectionCause;
-use sinbrook_protocol::TrustlineId;
+use sinbrook_protocol::{Digest, Identity, Signer, TrustlineId};
 
+use crate::disk_faults::compile_library;
 use crate::invitations::{check_trustline, create_invitation, launch_without_listener};
 use crate::keys::replace_key;
 use crate::recovery::{has_attention_item, take_ledger};
@@ -229,4 +230,29 @@ fn stop_signal_ends_clearing_before_the_requests() {
     let [clearing_end, api_end] =
         ["clearing has ended", "the API has stopped"].map(|line| node.read_log().find(line).unwrap());
     assert!(clearing_end < api_end);
+}
+
+#[test]
+fn stalled_resolver_leaves_threads_for_payments() {
+    let (mut mill, bakery) = (TestNode::create("Mill"), TestNode::launch("Bakery"));
+    let log_path = mill.data_directory.with_file_name("lookups");
+    mill.environment =
+        vec![("LD_PRELOAD", compile_library(&mill, "stalled_resolver.c")), ("LOOKUP_LOG_PATH", log_path.clone())];
+    mill.start();
+    let trustline = open_trustline(&mill, &bakery);
+    let generate_key = |index: u32| Identity::from_seed(Digest::compute(&[&index.to_le_bytes()]).0).get_public_key();
+    let peer_keys = Vec::from_iter((0..600).map(generate_key));
+    let items = peer_keys.iter().map(|key| json!({"peer_key": key, "address": "firm.invalid:1"}));
+    mill.client.post::<Value>("/v1/trustlines/batch", &json!({"items": Vec::from_iter(items)})).unwrap();
+    // Dials start in order, so this one follows those that need a lookup.
+    let absent = TestNode::create("Cafe");
+    let last_trustline = mill.open_side(&absent, absent.config.advertised_address.as_deref());
+    wait_for_cause(&mill, last_trustline, DisconnectionCause::Unreachable);
+    wait_until("a lookup has started", || log_path.exists());
+    let lookup_count = fs::metadata(log_path).unwrap().len();
+    assert!(lookup_count <= 128, "{lookup_count} lookups");
+    mill.post_invoice(trustline, "1", "5.00").unwrap();
+    mill.run_json(&["confirm-payment", &trustline.to_string(), "P-1", "--amount", "5.00", "--unannounced"]);
+    wait_for_agreement(&mill, &bakery, trustline);
+    assert_eq!(mill.get_trustline(trustline).unwrap().balance.0, 0);
 }

@@ -63,7 +63,10 @@ fn backup_into_the_data_directory_survives_a_restart() {
 #[test]
 fn backup_fails_if_its_temporary_file_is_deleted() {
     let (node, faults, path) = launch_with_output_path();
-    let delete_files = |_| list_siblings(&path).iter().for_each(|path| fs::remove_file(path).unwrap());
+    let delete_files = |_| {
+        let entries = list_siblings(&path).into_iter().flat_map(|directory| fs::read_dir(directory).unwrap());
+        entries.for_each(|entry| fs::remove_file(entry.unwrap().path()).unwrap());
+    };
     assert!(!run_interrupted(&faults, build_backup_command(&node, &["env"], &path), "ledger.sqlite-wal", delete_files));
     assert!(!path.exists() && list_siblings(&path).is_empty());
 }

@@ -210,6 +210,27 @@ fn swap_ledger(node: &mut TestNode, ledger: &[(PathBuf, Vec<u8>)]) -> Vec<(PathB
 }
 
 #[test]
+fn blocked_key_has_no_violation() {
+    let (mut nodes, trustline) = launch_pair();
+    let old_ledgers = nodes.each_mut().map(|node| swap_ledger(node, &[]));
+    old_ledgers.iter().for_each(|ledger| put_ledger(ledger));
+    let save_invoice = |nodes: &mut [TestNode; 2], number| {
+        nodes.iter_mut().for_each(TestNode::start);
+        nodes[0].post_invoice(trustline, number, "1.00").unwrap();
+        wait_for_agreement(&nodes[0], &nodes[1], trustline);
+    };
+    save_invoice(&mut nodes, "first branch");
+    let newer_ledgers = [0, 1].map(|index| swap_ledger(&mut nodes[index], &old_ledgers[index]));
+    save_invoice(&mut nodes, "second branch");
+    swap_ledger(&mut nodes[0], &newer_ledgers[0]);
+    nodes[0].start();
+    let get_violation = || nodes[1].get_trustline(trustline).unwrap().violation;
+    wait_until("the logs conflict", || get_violation().is_some());
+    nodes[1].run_json(&["block", &trustline.to_string()]);
+    assert_eq!(get_violation(), None);
+}
+
+#[test]
 fn both_owners_learn_of_lost_entries_and_of_conflicting_logs() {
     for (index, extra_count) in [(0, 0), (0, 2), (1, 2)] {
         let (mut nodes, trustline) = launch_pair();
