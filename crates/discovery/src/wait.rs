@@ -69,6 +69,10 @@ impl WaitFlood {
     /// Takes the start of a batch, in which the debtors of the last documents have to plan them.
     pub fn handle_batch(&mut self, context: &Context, was_steady: bool) {
         self.start_plan(context.now);
+        // The earlier waits have delayed no lift of a node without a plan, so they do not count against the limit.
+        if context.planner.get_planned_sum() == 0 {
+            self.series_start = context.now;
+        }
         if was_steady {
             self.steady_batch_at = context.now;
         }

@@ -28,9 +28,10 @@ pub const FLUSH_LINK_BUDGET: u8 = 128;
 pub const MIN_FLUSH_LEASE_AGE: Duration = Duration::from_secs(5);
 /// A node waits this long for a link that has debt and is down.
 pub const ABSENCE_WAIT: Duration = Duration::from_secs(120);
-/// A link flaps after this many outages between which it was up for less than this time. It is then excluded for as long.
+/// A link flaps after this many outages between which it was up for less than this time, which is about as long as
+/// a restarted node holds its excess.
 pub const MIN_FLAP_COUNT: u32 = 4;
-pub const FLAP_INTERVAL: Duration = Duration::from_secs(60);
+pub const FLAP_INTERVAL: Duration = Duration::from_secs(12);
 /// A series of flooded waits ends after this time, which lets a link return late in its wait and be planned.
 pub const MAX_FLOODED_WAIT: Duration = Duration::from_secs(150);
 /// That limit after a burst or a backlog in a network of under about 300 firms.

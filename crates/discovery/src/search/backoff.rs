@@ -55,7 +55,7 @@ impl Search {
     }
 
     /// Ends the epoch of `link`, which resets its plan at both ends, and starts the next one after `duration`.
-    pub fn interrupt_epoch(&mut self, context: &mut Context, link: LinkId, duration: Duration) {
+    pub(super) fn interrupt_epoch(&mut self, context: &mut Context, link: LinkId, duration: Duration) {
         if !self.is_link_excluded(link) {
             self.backoff.exclusions.insert((context.now + duration, link));
             context.outputs.push_back(DiscoveryOutput::RefreshEpoch(link));

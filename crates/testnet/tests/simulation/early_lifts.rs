@@ -5,7 +5,7 @@ use std::time::Duration;
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::discovery::{DiscoveryMessage, Magnitude, Wait};
 use sinbrook_protocol::wire::Message;
-use sinbrook_testnet::simulator::{CrashKind, FaultKind, Simulation};
+use sinbrook_testnet::simulator::{CrashKind, Fault, FaultKind, Simulation};
 
 use crate::debt_graph::*;
 use crate::invariants::REST_TIMEOUT;
@@ -158,6 +158,49 @@ fn lifts_wait_for_a_killed_firm_soon_after_a_long_series_of_waits() {
         simulation.run_for((90 + pause_seconds) * SECOND);
         post_invoice(&mut simulation, (0, 1), DEBT);
         simulation.start_fault(FaultKind::Crash(5, CrashKind::Kill), 5 * SECOND);
+        measure_score(&mut simulation)
+    });
+}
+
+#[test]
+fn link_that_has_failed_repeatedly_joins_the_next_batch() {
+    assert_scores(&[(45, 4), (20, 8), (5, 30)], 2, |(interval_seconds, restart_count), seed| {
+        let mut simulation = build_ring_with_shortcut(seed, 0, (0, 1));
+        for _ in 0..restart_count {
+            simulation.run_for(interval_seconds * SECOND);
+            simulation.start_fault(FaultKind::Crash(4, CrashKind::Shutdown), SECOND);
+        }
+        simulation.run_for(20 * SECOND);
+        post_invoice(&mut simulation, (0, 1), DEBT);
+        measure_score(&mut simulation)
+    });
+}
+
+#[test]
+fn loop_clears_while_one_of_its_connections_is_reset_periodically() {
+    assert_scores(&[15_200, 20_300, 30_500], 2, |interval_ms, seed| {
+        let edges = list_ring_edges(0..RING_LENGTH);
+        let mut simulation = build_network(seed, LOOPBACK, &edges);
+        post_invoices(&mut simulation, &edges[1..]);
+        for index in 0..50 {
+            let start = simulation.get_time() + Duration::from_millis(index * interval_ms);
+            simulation.add_fault(Fault { start, duration: Duration::ZERO, kind: FaultKind::ResetConnection(4, 5) });
+        }
+        simulation.run_for(130 * SECOND);
+        post_invoice(&mut simulation, edges[0], DEBT);
+        measure_score(&mut simulation)
+    });
+}
+
+#[test]
+fn earlier_wait_without_a_plan_does_not_shorten_the_next_one() {
+    assert_scores(&[(1, 135), (400, 125), (400, 135), (400, 145)], 2, |(leaf_count, delay_seconds), seed| {
+        let mut simulation = build_ring_with_shortcut(seed, leaf_count, (0, 1));
+        let wait = DiscoveryMessage::Wait(Wait { id: 0, duration_ms: 120_000, weight: Magnitude::MAX });
+        simulation.inject_messages(simulation.get_time(), 5, 6, vec![Message::Discovery(wait)]);
+        simulation.run_for(delay_seconds * SECOND);
+        post_invoice(&mut simulation, (0, 1), DEBT);
+        simulation.start_fault(FaultKind::Crash(5, CrashKind::Shutdown), 30 * SECOND);
         measure_score(&mut simulation)
     });
 }
