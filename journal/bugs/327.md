@@ -4,7 +4,7 @@
 export lacks it, it precedes the import by over 5 days, the first payment is in no imported statement, and the open amount is no
 multiple of it.
 
-**Found by:** t2-money (a model).
+**Found by:** the independent test of the fixes of payments and imports, by a model.
 
 **Symptom:** An e-invoice of 1,000 with 500 prepaid was imported 30 days after its issue. The other 500, paid in between, was
 `already_saved` and then set off. An old CSV export did the same.

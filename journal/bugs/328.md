@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by:** t2-money (a model).
+**Found by:** the independent test of the fixes of payments and imports, by a model.
 
 **Symptom:** An invoice with 500 of 1,000 paid was imported while the peer was offline for 8 days. The second 500, paid the day
 after the import, was `already_saved` and set off.

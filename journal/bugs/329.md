@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by:** t2-money (a model).
+**Found by:** the independent test of the fixes of payments and imports, by a model.
 
 **Symptom:** A credit note for the unpaid half, imported 60 days after its invoice, was `already_saved`, and the credited debt was
 set off.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by:** t2-money (a model).
+**Found by:** the independent test of the fixes of payments and imports, by a model.
 
 **Symptom:** A bank row of 500 and a credit note of 500 were both `already_saved` for one deduction of 500, and 500 that nobody
 owed was set off.

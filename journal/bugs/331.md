@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by:** t2-money (a model).
+**Found by:** the independent test of the fixes of payments and imports, by a model.
 
 **Symptom:** One transfer of 600 had paid an invoice of 200, which was never posted, and the deducted 400 of another. It was
 booked against the open 600.

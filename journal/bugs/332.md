@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by:** t2-money (a model).
+**Found by:** the independent test of the fixes of payments and imports, by a model.
 
 **Symptom:** A row that named the payer's announcement and had its amount stayed open as the same money as a deduction of similar
 amount.

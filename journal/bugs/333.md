@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by:** t2-money (a model).
+**Found by:** the independent test of the fixes of payments and imports, by a model.
 
 **Symptom:** After the deducted 400 of 1,000 was returned, an export with 1,000 open held 400, and suggested a payment that never
 came.
