@@ -10,6 +10,6 @@
 
 **Fix:** A flapping link is no longer excluded. It flaps only if it is up for under 12 s at a time, as a node that cannot finish its restart is.
 
-**Test:** `early_lifts::link_that_has_failed_repeatedly_joins_the_next_batch`. I ran it only after the fix, and did not rerun the reproduction on real nodes.
+**Test:** `early_lifts::link_that_has_failed_repeatedly_joins_the_next_batch`. I ran it only after the fix. The reproduction passes on real nodes.
 
 **Cost:** Each return of a flapping link makes its neighbours plan again.

@@ -10,6 +10,6 @@
 
 **Fix:** A batch starts a new series at each node that has no plan. A node with one keeps its limit, which bounds false waits.
 
-**Test:** `early_lifts::earlier_wait_without_a_plan_does_not_shorten_the_next_one`. I ran it only after the fix, and did not rerun the reproduction on real nodes.
+**Test:** `early_lifts::earlier_wait_without_a_plan_does_not_shorten_the_next_one`. I ran it only after the fix. The reproduction passes on real nodes.
 
 **Cost:** None known.

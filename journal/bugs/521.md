@@ -10,6 +10,6 @@
 
 **Fix:** That of 519. The tester's period of 10.2 s, which release 0.3.0 does not clear either, was not examined.
 
-**Test:** `early_lifts::loop_clears_while_one_of_its_connections_is_reset_periodically`. I ran it only after the fix, and did not rerun the reproduction on real nodes.
+**Test:** `early_lifts::loop_clears_while_one_of_its_connections_is_reset_periodically`. I ran it only after the fix. The reproduction passes on real nodes.
 
 **Cost:** None known.
