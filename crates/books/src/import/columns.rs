@@ -25,8 +25,6 @@ const MIN_HEADER_NAME_COUNT: usize = 3;
 /// Abbreviations that have the form of a currency code, as in `Total VAT`.
 const NON_CURRENCY_CODES: [&str; 14] =
     ["VAT", "TAX", "GST", "TTC", "TVA", "IVA", "BTW", "UST", "NET", "DUE", "LCY", "FCY", "UTC", "YTD"];
-/// Before a firm's name, these are the currency of its account and no part of the name.
-const MAJOR_CURRENCY_CODES: [&str; 4] = ["CHF", "EUR", "GBP", "USD"];
 
 /// What a cell or a column has. The first four say little, so a later cell overrides them.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -256,33 +254,14 @@ pub(super) fn find_heading_currency(heading: &str) -> Option<String> {
     let labels = [&VOCABULARY.words.currency_titles, &VOCABULARY.words.account_titles];
     let has_label = labels.iter().any(|list| list.has_phrase_of(heading));
     let words: Vec<_> = heading.split_whitespace().collect();
-    if words.first().is_some_and(|word| VOCABULARY.words.balance_titles.contains(word))
-        && VOCABULARY.words.conversions.has_phrase_of(heading)
-    {
-        return None;
-    }
     let find_code = |(index, word): (usize, &&str)| {
         let follows_preposition = index > 0 && ["in", "en"].contains(&&*words[index - 1].to_lowercase());
         let is_marked = has_label || follows_preposition || words.len() == 1 || word.ends_with([')', ']']);
         let mut parts = word.split(|character: char| !character.is_alphanumeric());
-        let code = parts.find(|part| is_marked && is_common_currency_code(part))?;
-        let is_name = !follows_preposition && word.ends_with(code) && is_start_of_firm_name(&words, index);
-        (!is_name).then(|| code.to_owned())
+        parts.find(|part| is_marked && is_common_currency_code(part)).map(String::from)
     };
     let suffix = split_header(heading).1.filter(|_| VOCABULARY.words.currency_titles.has_phrase_of(heading));
     suffix.map(Into::into).or_else(|| words.iter().enumerate().find_map(find_code))
-}
-
-/// Returns whether the currency code at `index` of `words` starts a firm's name, as in `Account: CAD Services Ltd`.
-fn is_start_of_firm_name(words: &[&str], index: usize) -> bool {
-    let (lists, (start, rest)) = (&VOCABULARY.words, words.split_at(index));
-    let follows_label = start.last().is_some_and(|label| label.ends_with(':'));
-    let is_name = match rest {
-        [_, next, ..] if lists.trade_words.contains(next) => true,
-        [_, next, last] => follows_label && next.starts_with(char::is_alphabetic) && lists.legal_forms.contains(last),
-        _ => false,
-    };
-    is_name && !MAJOR_CURRENCY_CODES.contains(&rest[0]) && !lists.currency_titles.has_phrase_of(&start.join(" "))
 }
 
 /// Returns the type of the first conclusive value of each of `columns`, in one pass over `table`.

@@ -82,11 +82,6 @@ pub(super) struct Words {
     pub collection_phrases: WordList,
     pub future_phrases: WordList,
     pub paid_phrases: WordList,
-    pub condition_starts: WordList,
-    pub ambiguous_paid_phrases: WordList,
-    pub terms_starts: WordList,
-    pub receipt_deadlines: WordList,
-    pub negated_collections: WordList,
     pub offset_methods: WordList,
     pub transfer_labels: WordList,
     pub remark_columns: WordList,
@@ -102,9 +97,6 @@ pub(super) struct Words {
     pub conjunctions: WordList,
     pub currency_titles: WordList,
     pub account_titles: WordList,
-    pub trade_words: WordList,
-    pub balance_titles: WordList,
-    pub conversions: WordList,
 }
 
 /// The kind of transaction in a row.

@@ -10,7 +10,7 @@ use sinbrook_books::report::ReportError;
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::{DocumentKind, DocumentRecord};
 
-use super::comparison::{MAX_BANK_DELAY_DAYS, count_days, is_similar_amount};
+use super::comparison::{MAX_BANK_DELAY_DAYS, count_days};
 use super::record::Transfer;
 use crate::calendar::to_civil_date;
 
@@ -34,12 +34,6 @@ pub(super) struct Announcements {
     /// The numbers of the announcements, by their own number key.
     numbers_by_key: HashMap<String, Vec<String>>,
     numbers_by_invoice: HashMap<String, Vec<String>>,
-}
-
-/// Returns whether the `total` of a confirmation and of earlier payments exceeds the `announced_amount`, so that those
-/// may be its parts. Unless one `names_invoices`, a small excess is other money: nothing else ties it to the announcement.
-pub(super) fn exceeds_announcement(total: Amount, announced_amount: Amount, names_invoices: bool) -> bool {
-    total > announced_amount && (names_invoices || !is_similar_amount(total, announced_amount))
 }
 
 impl Announcement {

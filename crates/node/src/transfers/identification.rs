@@ -12,7 +12,6 @@ use sinbrook_books::report::ReportError;
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::DocumentKind;
 
-use super::announcements::exceeds_announcement;
 use super::comparison::{
     MAX_BANK_DELAY_DAYS, Payment, Similarity, compare_with_payment, has_run_with_sum, is_typed_for, share_invoice,
 };
@@ -210,12 +209,12 @@ fn find_unnamed_part(
         .account
         .find_exact(DocumentKind::Payment, &payment.number)?
         .is_some_and(|saved| saved.remainder > Amount::ZERO);
-    let is_announced_part = register.announcements.find_named(transfer).is_some_and(|announcement| {
+    let exceeds_announcement = register.announcements.find_named(transfer).is_some_and(|announcement| {
         payment.date >= announcement.date.saturating_sub(MAX_BANK_DELAY_DAYS.days())
-            && exceeds_announcement(amount + payment.amount, announcement.amount, false)
+            && amount + payment.amount > announcement.amount
     });
     let exceeds_invoices = sums.open_amount < sums.total && amount > sums.open_amount;
-    Ok((is_unapplied || is_announced_part || exceeds_invoices).then_some(part))
+    Ok((is_unapplied || exceeds_announcement || exceeds_invoices).then_some(part))
 }
 
 fn mark_duplicate(register: &mut Register, index: usize, candidate: Candidate, payments: &[Payment]) {

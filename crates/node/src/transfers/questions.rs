@@ -5,7 +5,6 @@ use sinbrook_books::report::ReportError;
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::{DocumentKind, HoldReason};
 
-use super::announcements::exceeds_announcement;
 use super::comparison::{Payment, find_duplicate, is_similar_amount, share_invoice};
 use super::deductions::find_unknown_deduction;
 use super::defaults::{Draft, find_announcement, has_equal_content, list_parts};
@@ -37,10 +36,7 @@ pub(super) fn find_recorded_payment(
         let record = find_announcement(register, number)?;
         let parts = list_parts(register, &record, payments)?;
         let total = Amount::sum_capped(parts.iter().map(|part| part.amount)) + payment.amount;
-        let names_invoices = parts.iter().any(|part| !part.invoices.is_empty());
-        let is_excessive =
-            exceeds_announcement(total, record.document.get_amount().unwrap_or_default(), names_invoices);
-        duplicate = duplicate.or(parts.last().copied().filter(|_| is_excessive));
+        duplicate = duplicate.or(parts.last().copied().filter(|_| Some(total) > record.document.get_amount()));
     }
     if duplicate.is_none() && transfer_indexes.is_empty() && payment.announcement.is_none() {
         return find_look_alike(register, payment);

@@ -8,7 +8,7 @@ use crate::import::columns::parse_numeric_flag;
 use crate::import::dates::is_informal_date;
 use crate::import::field::Field;
 use crate::import::item::{ImportItem, ItemKind};
-use crate::import::vocabulary::{RowStatus, RowType, VOCABULARY, WordList};
+use crate::import::vocabulary::{RowStatus, RowType, VOCABULARY};
 use crate::table::{Column, DecimalError, Row, is_blank, parse_decimal};
 
 /// A shorter word in free text is more likely a code than a type.
@@ -95,30 +95,14 @@ pub(super) fn is_relevant_remark(text: &str, has_settled_amounts: bool) -> bool 
         let statement =
             parts.filter(|(_, last)| VOCABULARY.find_type(last).is_some()).map_or(sentence, |(start, _)| start);
         (is_settled && !words.qualifiers.has_phrase_of(statement))
-            || (words.collection_phrases.has_phrase_of(sentence)
-                && !words.negated_collections.has_phrase_of(sentence)
-                && !is_qualified(sentence))
+            || (words.collection_phrases.has_phrase_of(sentence) && !is_qualified(sentence))
     })
 }
 
 /// Returns whether the `text` of an e-invoice says that it is paid.
 pub(super) fn is_paid_remark(text: &str) -> bool {
-    let words = &VOCABULARY.words;
-    text.split(['.', ';']).filter(|sentence| !is_qualified(sentence)).any(|sentence| {
-        sentence.split(", ").any(|clause| {
-            let statement = cut_clause(clause, &words.condition_starts);
-            words.paid_phrases.has_phrase_of(&statement)
-                || (words.ambiguous_paid_phrases.has_phrase_of(&cut_clause(&statement, &words.terms_starts))
-                    && !words.receipt_deadlines.has_phrase_of(clause))
-        })
-    })
-}
-
-/// Returns the words of `clause` before the first word that completes one of `phrases`.
-fn cut_clause(clause: &str, phrases: &WordList) -> String {
-    let words: Vec<_> = clause.split_whitespace().collect();
-    let is_end = |index: &usize| phrases.has_phrase_of(&words[index.saturating_sub(1)..=*index].join(" "));
-    words[..(0..words.len()).find(is_end).unwrap_or(words.len())].join(" ")
+    let is_paid = |sentence| VOCABULARY.words.paid_phrases.has_phrase_of(sentence) && !is_qualified(sentence);
+    text.split(['.', ';']).any(is_paid)
 }
 
 /// Returns whether `sentence` is a negation, a condition or a choice. The future tense is none of those.
