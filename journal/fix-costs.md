@@ -27,8 +27,9 @@ All were made by models that had written none of the code, on real processes.
 |---|---|---|
 | 992c475 | Core, clients, operator | 70 finds beyond the known list, some of them the same bug. A record of 39,902 requests under 178 faults showed no lost document, differing log, exceeded limit or split |
 | 68a4ca1 | The fixes of the core, payments and imports, operator, reports and page, clearing | 37 finds, most of them caused by the fixes. A record of 84,734 requests in 20 seeds, four with mixed releases, showed none of those four faults. Its checker follows the rules of ledger version 4, but does not model unreconciled holds |
+| f5cdb0c | The fixes of those finds, but for clearing | Ten finds in imports and payments, most of them caused by those fixes. Three fixes were undone, and six finds are open |
 
-The lesson of the second row: every fix that added a guess (an equal amount is the deduction; a download closes its period; a link that fails
+The lesson of the last two rows: every fix that added a guess (an equal amount is the deduction; a download closes its period; a link that fails
 often is left out) caused a new bug in plain use.
 
 All 124 reproductions of the known list passed once at 7a155b2.

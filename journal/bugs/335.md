@@ -1,6 +1,7 @@
 # A payment of 5.00 made the confirmation of 500.00 a possible duplicate
 
-**Status:** fixed.
+**Status:** no bug. The change below was tried and undone, because it caused 338: the node cannot tell whether 5.00 is a part of the
+announced money, so it asks.
 
 **Found by:** the second independent test of the reports (a model).
 
@@ -15,6 +16,6 @@ make the total exceed the announcement by more than 10%, the bound of all simila
 always does. Rows of statements use the same rule. Which invoice the payment has paid is no evidence, because the ledger chooses
 that.
 
-**Test:** `transfers::announcements::small_payment_without_invoices_is_no_part_of_an_announcement`.
+**Test:** `small_payment_without_invoices_may_be_a_part_of_an_announcement` asserts the question.
 
 **Cost:** If such a small payment was a part after all, and the whole amount is then confirmed, it is booked twice, as in 0.3.0.

@@ -1,6 +1,6 @@
 # Ordinary terms refused an e-invoice
 
-**Status:** fixed for the reported wordings and their kinds. The rule reads words, so other terms may still need the option.
+**Status:** open. The fix below was tried and undone, because it caused 434 and 436. `--columns note=` stays.
 
 **Found by:** the second independent test of payments and imports (a model).
 
@@ -14,6 +14,6 @@ debits.
 deadline such as `received within`. A denied direct debit is a phrase of its own. Adding `after` and `no` to the qualifiers was
 rejected: `paid after a discount` and `Invoice no 7 has been paid` would pass. `--columns note=` accepts only the notes.
 
-**Test:** `tells_the_terms_of_an_e_invoice_from_a_statement_that_it_is_paid`, which failed before.
+**Test:** `posts_an_e_invoice_whose_terms_only_mention_a_payment` is expected to fail.
 
 **Cost:** Not measured.

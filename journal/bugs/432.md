@@ -1,6 +1,6 @@
 # A firm's name in a title was read as a currency
 
-**Status:** fixed for the reported titles and their kinds.
+**Status:** open. The fix below was tried and undone, because it caused 435.
 
 **Found by:** the second independent test of payments and imports (a model).
 
@@ -12,6 +12,6 @@
 currencies. A converted balance says nothing about the rows. Ignoring each code that a word follows was rejected: `CAD Operating`
 is an account in dollars, and a missed currency books wrong money while a false one only asks.
 
-**Test:** `takes_no_currency_from_the_name_of_the_account_holder_or_a_converted_balance`, which failed before.
+**Test:** `takes_no_currency_from_the_name_of_the_account_holder` is expected to fail.
 
 **Cost:** A name such as `RON Bakery` still gives the question.

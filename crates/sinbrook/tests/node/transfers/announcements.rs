@@ -14,9 +14,9 @@ fn labelled_short_number_names_its_announcement() {
 }
 
 #[test]
-fn small_payment_without_invoices_is_no_part_of_an_announcement() {
+fn small_payment_without_invoices_may_be_a_part_of_an_announcement() {
     for (fields, expected_result, expected_state) in [
-        (json!({"amount": "5"}), "new", "saved"),
+        (json!({"amount": "5"}), "possible_duplicate", "unmatched"),
         (json!({"amount": "200"}), "possible_duplicate", "unmatched"),
         (json!({"amount": "5", "invoices": ["INV-1041"]}), "possible_duplicate", "unmatched"),
     ] {

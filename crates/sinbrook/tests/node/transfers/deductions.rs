@@ -67,16 +67,21 @@ fn skips_an_equal_instalment_only_if_it_precedes_its_invoice() {
     }
 }
 
-#[test]
-fn books_a_payment_that_follows_an_e_invoice_with_an_equal_prepayment() {
-    let invoice = include_str!("../../../../books/src/import/invoices/fixtures/ubl-invoice.xml")
+/// Returns an e-invoice of which 100.00 is prepaid.
+fn build_prepaid_invoice(issue_day: i64, total: &str, payable_amount: &str) -> String {
+    include_str!("../../../../books/src/import/invoices/fixtures/ubl-invoice.xml")
         .replace("Corner Bakery", "Stone Mill")
         .replace("Café Nord", "Corner Bakery")
         .replace("2027 / 17", "INV-1041")
         .replace("2027-02-03", "2099-02-03")
-        .replace("2027-01-04", &get_date(-10).to_string())
-        .replace("240.50", "200.00")
-        .replace("140.50", "100.00");
+        .replace("2027-01-04", &get_date(issue_day).to_string())
+        .replace("240.50", total)
+        .replace("140.50", payable_amount)
+}
+
+#[test]
+fn books_a_payment_that_follows_an_e_invoice_with_an_equal_prepayment() {
+    let invoice = build_prepaid_invoice(-10, "200.00", "100.00");
     let mill = Mill::launch_with_invoices(&[("", 0); 0]);
     assert_eq!(mill.import_documents(&invoice, &[]), "saved");
     assert_eq!(mill.import_rows(&[(8, 100, "Invoice INV-1041")]), "saved");
@@ -269,4 +274,25 @@ fn books_no_recent_half_that_a_file_without_totals_has_deducted() {
     let mill = Mill::launch_with_export("open_amount", "500");
     mill.import_rows(&[(TODAY - 2, 500, "Invoice INV-1041")]);
     assert_eq!(mill.get_debts().0, 500, "bug 301: the first half is deducted twice");
+}
+
+#[test]
+#[should_panic(expected = "bug 336")]
+fn books_no_prepaid_amount_of_an_e_invoice_that_was_paid_after_its_issue_date() {
+    let mill = Mill::launch_with_invoices(&[("", 0); 0]);
+    assert_eq!(mill.import_documents(&build_prepaid_invoice(-10, "250.00", "150.00"), &[]), "saved");
+    mill.import_rows(&[(0, 100, "Invoice INV-1041")]);
+    assert_eq!(mill.get_debts().0, 150, "bug 336: the prepaid amount is booked again");
+}
+
+#[test]
+#[should_panic(expected = "bug 337")]
+fn books_no_announced_payment_that_a_later_export_has_deducted() {
+    let mill = Mill::launch_with_invoices(&[("INV-1000", 700)]);
+    mill.bakery.run_json(&["announce-payment", "Stone Mill", "TX-77", "--amount", "400"]);
+    crate::support::wait_for_agreement(&mill.node, &mill.bakery, mill.trustline);
+    let export = "counterparty,number,total,open_amount\nCorner Bakery,INV-1041,1000,600\n";
+    assert_eq!(mill.import_documents(export, &[]), "saved");
+    mill.import_rows(&[(TODAY, 400, "TX-77 INV-1041")]);
+    assert_eq!(mill.get_debts().0, 1300, "bug 337: the deducted payment is booked again");
 }

@@ -237,3 +237,10 @@ impl History {
 fn ordinary_histories_leave_no_stale_state_that_breaks_p5() {
     assert!(!assert_seeds_pass(get_seeds(), |seed| History::new(seed).run()).is_empty());
 }
+
+#[test]
+#[should_panic(expected = "bug 510")]
+fn history_of_an_open_seed_keeps_every_promise() {
+    let result = History::new(2114).run();
+    assert!(result.is_ok(), "bug 510: {result:?}");
+}

@@ -60,12 +60,14 @@ fn refuses_an_e_invoice_whose_text_says_that_it_is_collected_or_paid() {
     assert_refusal(&CII_INVOICE.replace("<ram:SpecifiedTradePaymentTerms>", terms), "Direct debit");
 }
 
+fn build_invoice_with_terms(note: &str) -> String {
+    let terms = format!("<cac:PaymentTerms><cbc:Note>{note}</cbc:Note></cac:PaymentTerms>");
+    add_ubl_element(&UBL_INVOICE.replace(">100.00<", ">0<"), &terms)
+}
+
 #[test]
-fn tells_the_terms_of_an_e_invoice_from_a_statement_that_it_is_paid() {
-    let build_invoice = |note: &str| {
-        let terms = format!("<cac:PaymentTerms><cbc:Note>{note}</cbc:Note></cac:PaymentTerms>");
-        add_ubl_element(&UBL_INVOICE.replace(">100.00<", ">0<"), &terms)
-    };
+#[should_panic(expected = "bug 430")]
+fn posts_an_e_invoice_whose_terms_only_mention_a_payment() {
     for note in [
         "2% discount for payment received within 10 days, 30 days net",
         "1.5% discount on payment received by 20 January",
@@ -77,9 +79,16 @@ fn tells_the_terms_of_an_e_invoice_from_a_statement_that_it_is_paid() {
         "No direct debit.",
         "Zahlbar ohne Lastschrift",
     ] {
-        assert_eq!(list_file(build_invoice(note), "").unwrap().items.len(), 1, "{note}");
+        assert_eq!(list_file(build_invoice_with_terms(note), "").unwrap().items.len(), 1, "bug 430: {note}");
     }
+}
+
+#[test]
+fn refuses_an_e_invoice_whose_terms_say_that_it_is_paid_or_assigned() {
     for note in [
+        "This invoice is assigned to ABC Factoring Ltd, no direct payments to the supplier",
+        "The services provided have been paid in full",
+        "Payment received before delivery, thank you",
         "Payment received, thank you",
         "Thank you for payment received on 3 January",
         "This invoice has been paid after a discount of 2%",
@@ -89,10 +98,10 @@ fn tells_the_terms_of_an_e_invoice_from_a_statement_that_it_is_paid() {
         "Direct debit, no action is needed",
         "Title passes after the goods have been paid. Payment received.",
     ] {
-        assert_refusal(&build_invoice(note), note);
+        assert_refusal(&build_invoice_with_terms(note), note);
     }
     let means = "<cac:PaymentMeans><cbc:PaymentMeansCode>59</cbc:PaymentMeansCode></cac:PaymentMeans>";
-    let text = build_invoice("Payment received");
+    let text = build_invoice_with_terms("Payment received");
     let count_items = |text: &str| list_file(text, "columns=note=").unwrap().items.len();
     assert_eq!([count_items(&text), count_items(&add_ubl_element(&text, means))], [1, 0]);
 }
