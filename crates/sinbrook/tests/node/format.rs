@@ -16,7 +16,7 @@ use tempfile::TempDir;
 
 use crate::support::{TestNode, build_command, wait_for_agreement, wait_until};
 
-const FORMAT_VERSIONS: std::ops::RangeInclusive<u8> = 1..=3;
+const FORMAT_VERSIONS: std::ops::RangeInclusive<u8> = 1..=4;
 
 fn get_fixture_path(file_name: &str) -> String {
     format!("{}/tests/fixtures/{file_name}", env!("CARGO_MANIFEST_DIR"))
@@ -220,8 +220,8 @@ fn check_change_feed(format_version: u8) {
 }
 
 #[test]
-fn keeps_set_off_terms_own_holds_and_write_offs_of_formats_2_and_3() {
-    (2..=3).for_each(check_set_off_terms);
+fn keeps_set_off_terms_own_holds_and_write_offs_from_format_2_on() {
+    (2..=4).for_each(check_set_off_terms);
 }
 
 fn check_set_off_terms(format_version: u8) {
@@ -241,9 +241,9 @@ fn check_set_off_terms(format_version: u8) {
 }
 
 #[test]
-fn keeps_transfers_import_holds_withdrawals_and_keys_of_format_3() {
-    for source in ["directory", "brewery.backup"] {
-        let archive = extract_archive(3);
+fn keeps_transfers_import_holds_withdrawals_and_keys_from_format_3_on() {
+    for (format_version, source) in (3..=4).flat_map(|version| [(version, "directory"), (version, "brewery.backup")]) {
+        let archive = extract_archive(format_version);
         verify_statement(&archive.path().join("brewery.json"));
         let mut nodes = ["brewery", "inn"].map(|name| load_node(&archive, name));
         let get_path = |file_name: &str| archive.path().join(file_name).to_str().unwrap().to_owned();
@@ -276,6 +276,25 @@ fn keeps_transfers_import_holds_withdrawals_and_keys_of_format_3() {
         assert_eq!(list_fields(inn, &["trustlines"], &["balance"]), json!([["-430.00"]]), "{source}");
         verify_log(brewery, "inn");
     }
+}
+
+#[test]
+fn keeps_the_deductions_and_receipts_that_imports_of_format_4_have_noted() {
+    let archive = extract_archive(4);
+    verify_statement(&archive.path().join("winery.json"));
+    let mut nodes = ["winery", "bar"].map(|name| load_node(&archive, name));
+    start_nodes(&mut nodes);
+    let [winery, bar] = &nodes;
+    wait_for_agreement(winery, bar, TrustlineId::from_keys(winery.public_key, bar.public_key));
+    let import_file = |command: &str, file_name: &str| {
+        winery.build_command(&[command, archive.path().join(file_name).to_str().unwrap()]).output().unwrap();
+        list_fields(winery, &["invoices"], &["remainder", "held_amount"])
+    };
+    assert_eq!(import_file("import", "day-book.csv"), json!([["470.00", "90.00"]]));
+    let statement = "date,counterparty,amount,currency,text\n2026-11-20,bar,230.00,EUR,W-1\n";
+    fs::write(archive.path().join("deducted.csv"), statement).unwrap();
+    assert_eq!(import_file("bank-statement", "deducted.csv")[0][0], "470.00");
+    verify_log(winery, "bar");
 }
 
 #[test]
