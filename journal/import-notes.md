@@ -29,7 +29,7 @@ credit notes alike: the amount proves nothing if later money would have it too, 
 |---|---|
 | Always ask | Loses nothing, but asks about every partly paid invoice of a first import |
 | Ask if it equals the open amount | Still loses the second of three instalments after an old export |
-| Ask if the open amount is a multiple of it, unless it precedes the invoice | Chosen. It loses only a second equal payment of an irregular amount that an old export lacks |
+| Ask if the open amount is a multiple of it, unless it precedes the invoice | Chosen first. It lost a second equal payment of an irregular amount, so [deducted-money.md](deducted-money.md) has replaced it |
 
 A payment that is taken for the deduction gets a note too. Reading the claims from `transfers.sqlite` was the alternative, but that
 file can be lost, and it does not have a typed duplicate.

@@ -9,11 +9,10 @@ booked against the open 600.
 
 **Cause:** A row above the deduction was doubted only if it named several posted invoices.
 
-**Fix:** Any row for the invoice that precedes its import by over 5 days is doubted while some of the deduction is unclaimed. So
-is a more recent one whose text has a further number.
+**Fix:** Any payment for the invoice up to the day of its import is doubted while some of the deduction is unclaimed. The first fix
+doubted one of the last 5 days only if its text had a further number.
 
 **Test:** `asks_about_a_row_that_may_have_paid_the_deduction_and_an_unposted_invoice`, and the reproduction
 `deduction_beside_paid_invoice_is_booked`.
 
-**Cost:** A question for a payment of the open amount that an old export lacks. A recent transfer whose text omits the other
-invoice is still booked.
+**Cost:** A question for a payment of the open amount that an old export lacks.

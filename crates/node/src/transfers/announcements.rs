@@ -26,6 +26,8 @@ pub(super) struct Announcement {
     pub names_invoices: bool,
     /// The day on which it was saved.
     pub date: Date,
+    /// The sequence number of its entry.
+    pub sequence: u64,
 }
 
 #[derive(Default)]
@@ -54,10 +56,10 @@ impl Announcements {
         }
         for (number, announcement) in &mut announcements.by_number {
             let record = account.find_peer_document(DocumentKind::Hold, number)?;
-            if let Some(DocumentRecord { document, booked_at, .. }) = record {
+            if let Some(DocumentRecord { document, booked_at, sequence, .. }) = record {
                 (announcement.amount, announcement.names_invoices) =
                     (document.get_amount().unwrap_or_default(), !document.get_named_invoices().is_empty());
-                announcement.date = to_civil_date(booked_at.get_date());
+                (announcement.date, announcement.sequence) = (to_civil_date(booked_at.get_date()), sequence);
             }
             announcement.number.clone_from(number);
             announcement.invoices.sort();

@@ -5,7 +5,6 @@ use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::MAX_NAMED_INVOICES;
 
 use super::comparison::{InvoiceSums, Payment, is_within_percent, share_invoice};
-use super::deductions::find_unknown_deduction;
 use super::holds::build_deduction_hold;
 use super::questions::find_erasure;
 use super::record::Transfer;
@@ -31,7 +30,9 @@ pub(super) fn book_credit(
             return Ok(None);
         }
     };
-    if let Some(cause) = find_erasure(register, &payment)? {
+    let deduction_doubt = register.find_unknown_deduction(&payment)?;
+    let deduction_doubt = deduction_doubt.map(|cause| format!("{cause}; dismiss it if it is, and otherwise record it"));
+    if let Some(cause) = deduction_doubt.or(find_erasure(register, &payment)?) {
         register.change_transfer(index).message = cause;
         return Ok(None);
     }
@@ -105,11 +106,6 @@ fn build_payment(
     }
     if transfer.invoices.len() > MAX_NAMED_INVOICES {
         return Ok(Err(format!("it names more than {MAX_NAMED_INVOICES} invoices")));
-    }
-    if let Some(cause) =
-        find_unknown_deduction(&register.account, &transfer.invoices, transfer.amount, transaction.value_date)?
-    {
-        return Ok(Err(format!("{cause}; dismiss it if it is, and otherwise record it")));
     }
     for (invoices, is_certain) in [(transfer.invoices.as_slice(), false), (certain_invoices, true)] {
         let InvoiceSums { open_amount, total } = register.sum_invoices(invoices)?;

@@ -11,7 +11,6 @@ use sinbrook_books::table::normalize_keyword;
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::{Document, MAX_NAMED_INVOICES};
 
-use super::deductions::{compare_with_deduction, may_be_deducted};
 use super::record::{BANK_NUMBER_PREFIX, Transfer};
 use super::rows::get_day_distance;
 
@@ -175,9 +174,12 @@ pub(super) fn compare_with_payment(
     sums: InvoiceSums,
     has_number: &dyn Fn(&str) -> bool,
 ) -> Similarity {
+    limit_by_return(compare_content(transfer, payment, sums, has_number), transfer, payment)
+}
+
+/// Lowers the `similarity` of `transfer` and `payment` if the credit follows a return of that payment, and so replaces it.
+pub(super) fn limit_by_return(similarity: Similarity, transfer: &Transfer, payment: &Payment) -> Similarity {
     let date = transfer.get_transaction().value_date;
-    let similarity = compare_content(transfer, payment, sums, has_number);
-    // A credit that follows the return of a payment replaces it.
     match payment.return_date {
         Some((return_date, true)) if return_date < date && payment.date != date => Different,
         Some((return_date, _)) if return_date <= date => similarity.min(Possible),
@@ -191,9 +193,6 @@ fn compare_content(
     InvoiceSums { open_amount, total }: InvoiceSums,
     has_number: &dyn Fn(&str) -> bool,
 ) -> Similarity {
-    if transfer.is_credit() && payment.get_deducted_invoice().is_some() {
-        return compare_with_deduction(transfer, payment);
-    }
     if !transfer.is_credit() || !is_within_days(transfer, payment, MAX_TYPING_DELAY_DAYS) {
         return Different;
     }
@@ -268,7 +267,6 @@ pub(super) fn find_duplicate<'a>(typed: &Payment, payments: &'a [Payment], open_
     let (mut sharing, mut candidates, mut earlier_rows) = (Vec::new(), Vec::new(), Vec::new());
     for payment in payments.iter().filter(|payment| payment.announcement.is_none() || typed.announcement.is_none()) {
         if payment.get_deducted_invoice().is_some() {
-            candidates.extend(may_be_deducted(typed, payment).then_some(payment));
             continue;
         }
         let keys = payment.invoice_keys.get_or_init(|| list_invoice_keys(&payment.invoices));

@@ -1,18 +1,47 @@
-//! Compares money with what an import has deducted from an invoice. The account shows that as a payment of the last
-//! day on which it can have been made, which no log has.
+//! Compares money with what an import has deducted from an invoice. The account shows that as a payment of the day of
+//! the import, which no log has.
+//!
+//! An export may be older than its import, and its program may lag behind the bank. So neither an equal amount nor an
+//! early date proves anything. Money is skipped or booked only on the proofs below, and is otherwise asked about.
+
+use std::collections::HashMap;
 
 use jiff::civil::Date;
-use sinbrook_books::import::bank::list_clear_number_keys;
-use sinbrook_books::import::{Account, DEDUCTION_NUMBER_PREFIX};
-use sinbrook_books::numbers::get_number_key;
+use sinbrook_books::import::{DEDUCTION_NUMBER_PREFIX, Deduction};
 use sinbrook_books::report::ReportError;
 use sinbrook_protocol::Amount;
-use sinbrook_protocol::ledger::DocumentKind;
 
+use super::announcements::Announcement;
 use super::comparison::Similarity::{self, Different, Possible, Same};
-use super::comparison::{MAX_BANK_DELAY_DAYS, Payment, count_days, is_similar_amount, share_invoice};
+use super::comparison::{
+    MAX_BANK_DELAY_DAYS, MAX_TYPING_DELAY_DAYS, Payment, count_days, is_similar_amount, share_invoice,
+};
 use super::record::Transfer;
 use super::register::Register;
+
+/// What a row or a typed payment says about its money.
+struct Money<'a> {
+    /// `None` in another currency.
+    amount: Option<Amount>,
+    value_date: Option<Date>,
+    invoices: &'a [String],
+    /// The announcement that it confirms.
+    announcement: Option<&'a Announcement>,
+}
+
+/// The sum of the undecided credits of a file that name only one invoice, by its number.
+pub(super) type RowSums = HashMap<String, Amount>;
+
+pub(super) fn sum_rows<'a>(transfers: impl Iterator<Item = &'a Transfer>) -> RowSums {
+    let mut sums = RowSums::new();
+    for transfer in transfers.filter(|transfer| transfer.is_credit() && transfer.is_from_peer && !transfer.is_foreign) {
+        if let ([invoice], None) = (&transfer.invoices[..], &transfer.get_transaction().ambiguity) {
+            let sum = sums.entry(invoice.clone()).or_default();
+            *sum = Amount::sum_capped([*sum, transfer.get_open_amount()]);
+        }
+    }
+    sums
+}
 
 impl Payment {
     /// Returns the number of the invoice, if this stands for its deduction.
@@ -21,88 +50,123 @@ impl Payment {
     }
 }
 
+impl Money<'_> {
+    /// Returns its announcement, if the payer has made that after the invoice of `deduction` was saved.
+    fn find_later_announcement(&self, deduction: &Deduction) -> Option<&Announcement> {
+        let sequence = deduction.invoice.sequence?;
+        self.announcement.filter(|announcement| announcement.sequence > sequence)
+    }
+}
+
 impl Register<'_, '_> {
-    /// Returns the highest similarity to `transfer` that the account allows `payment`, which may stand for a deduction.
-    pub fn find_max_similarity(&self, transfer: &Transfer, payment: &Payment) -> Result<Similarity, ReportError> {
-        let Some(invoice) = payment.get_deducted_invoice().filter(|_| transfer.is_credit()) else { return Ok(Same) };
-        let date = transfer.get_transaction().value_date;
-        // An announcement follows the import of its invoices. Only an earlier row may be announced although deducted.
-        let is_announced = self.announcements.find_named(transfer).is_some_and(|announcement| {
-            announcement.find_equal_amount(transfer).is_some()
-                && (date >= announcement.date
-                    || share_invoice(&announcement.invoices, &payment.invoices) == Some(false))
-        });
-        if is_announced {
+    fn describe_transfer<'a>(&'a self, transfer: &'a Transfer) -> Money<'a> {
+        let announcement = self.announcements.find_named(transfer);
+        let announcement = announcement.filter(|announcement| announcement.find_equal_amount(transfer).is_some());
+        let announced = announcement.filter(|announcement| announcement.names_invoices && transfer.invoices.is_empty());
+        Money {
+            amount: (!transfer.is_foreign).then(|| transfer.get_open_amount()),
+            value_date: Some(transfer.get_transaction().value_date),
+            invoices: announced.map_or(&transfer.invoices, |announcement| &announcement.invoices),
+            announcement,
+        }
+    }
+
+    fn describe_payment<'a>(&'a self, payment: &'a Payment) -> Money<'a> {
+        Money {
+            amount: Some(payment.amount),
+            value_date: payment.has_value_date.then_some(payment.date),
+            invoices: &payment.invoices,
+            announcement: payment.announcement.as_ref().and_then(|number| self.announcements.by_number.get(number)),
+        }
+    }
+
+    /// Returns whether nothing proves `money` to be other money than `deduction`.
+    fn may_be_deducted(&self, money: &Money, deduction: &Payment) -> Result<bool, ReportError> {
+        let shares_invoice = share_invoice(money.invoices, &deduction.invoices);
+        let Some(invoice) = deduction.get_deducted_invoice().filter(|_| shares_invoice != Some(false)) else {
+            return Ok(false);
+        };
+        let is_similar = money.amount.is_none_or(|amount| is_similar_amount(amount, deduction.amount));
+        let may_be_part = is_similar || money.amount < Some(deduction.amount);
+        let is_in_doubt = match money.value_date.map(|date| count_days(deduction.date, date)) {
+            // Rows record all of the deduction, so a typed payment can only repeat one of them.
+            Some(..=0) if deduction.claimed_amount >= deduction.amount => is_similar,
+            // A larger amount may also have paid invoices that were never posted, whatever its text names.
+            Some(..=0) => true,
+            // A cheque is entered some days before the bank credits it.
+            Some(1..=MAX_BANK_DELAY_DAYS) => is_similar,
+            Some(_) => false,
+            None if deduction.claimed_amount >= deduction.amount => is_similar,
+            None if money.announcement.is_some() => true,
+            None if shares_invoice.is_none() => is_similar,
+            None => may_be_part || money.amount > Some(self.sum_invoices(money.invoices)?.open_amount),
+        };
+        if !is_in_doubt || money.announcement.is_none() {
+            return Ok(is_in_doubt);
+        }
+        // Money is sent after its announcement, unless its value date shows that the announcement was late.
+        let announcement =
+            self.account.find_deduction(invoice)?.and_then(|found| money.find_later_announcement(&found));
+        Ok(announcement.is_none_or(|announcement| money.value_date.is_some_and(|date| date < announcement.date)))
+    }
+
+    /// Compares `transfer` with the part of `deduction` that records no other transfer.
+    pub fn compare_with_deduction(
+        &self,
+        transfer: &Transfer,
+        deduction: &Payment,
+        row_sums: &RowSums,
+    ) -> Result<Similarity, ReportError> {
+        let unclaimed = Payment { claimed_amount: Amount::ZERO, ..deduction.clone() };
+        if !transfer.is_credit() || !self.may_be_deducted(&self.describe_transfer(transfer), &unclaimed)? {
             return Ok(Different);
         }
-        // Nothing proves a row that names only other invoices or none, so its comparison needs no query.
-        let is_named = share_invoice(&transfer.invoices, &payment.invoices) == Some(true);
-        let deduction = if is_named { self.account.find_deduction(invoice)? } else { None };
-        let is_proven = deduction.is_some_and(|deduction| deduction.is_proven_by(DocumentKind::Payment, date));
+        if transfer.invoices != deduction.invoices
+            || !transfer.has_open_amount(deduction.amount)
+            || deduction.claimed_amount > Amount::ZERO
+        {
+            return Ok(Possible);
+        }
+        let Some(deduction) = self.account.find_deduction(&deduction.invoices[0])? else { return Ok(Possible) };
+        let row_sum = row_sums.get(&deduction.invoice.number).copied().unwrap_or_default();
+        let is_proven = self.account.is_deducted_payment(&deduction, transfer.get_transaction().value_date, row_sum)?;
         Ok(if is_proven { Same } else { Possible })
     }
-}
 
-/// Returns whether `transfer` may name a further invoice, also one that was paid before its import and never posted.
-fn may_name_other_invoice(transfer: &Transfer) -> bool {
-    let [invoice] = &transfer.invoices[..] else { return true };
-    let extract_digits = |key: &str| key.chars().filter(char::is_ascii_digit).collect::<String>();
-    let own_digits = extract_digits(&get_number_key(invoice));
-    let keys = list_clear_number_keys(&transfer.get_transaction().reference);
-    keys.iter().any(|key| !own_digits.contains(&extract_digits(key)))
-}
-
-/// Compares the credit `transfer` with the part of `deduction` that records no other transfer.
-pub(super) fn compare_with_deduction(transfer: &Transfer, deduction: &Payment) -> Similarity {
-    let (amount, is_equal) = (transfer.get_open_amount(), transfer.has_open_amount(deduction.amount));
-    let age_days = count_days(transfer.get_transaction().value_date, deduction.date);
-    let is_similar = is_equal || is_similar_amount(amount, deduction.amount);
-    match share_invoice(&transfer.invoices, &deduction.invoices) {
-        // A cheque is entered some days before the bank credits it.
-        _ if age_days < -MAX_BANK_DELAY_DAYS => Different,
-        // A later one may be the next instalment, which the export did not have yet.
-        Some(true) if is_equal && age_days > MAX_BANK_DELAY_DAYS && transfer.invoices.len() == 1 => Same,
-        Some(true) if is_similar || transfer.is_foreign || (amount < deduction.amount && age_days >= 0) => Possible,
-        // It may have paid other invoices and the deduction. The export would have an old one that paid the open amount.
-        Some(true) if age_days > MAX_BANK_DELAY_DAYS || (age_days >= 0 && may_name_other_invoice(transfer)) => Possible,
-        None if is_equal => Possible,
-        _ => Different,
+    /// Returns the deduction among `payments` that may include the money of `typed`.
+    pub fn find_including_deduction<'a>(
+        &self,
+        typed: &Payment,
+        payments: &'a [Payment],
+    ) -> Result<Option<&'a Payment>, ReportError> {
+        let (money, mut deductions) = (self.describe_payment(typed), Vec::new());
+        for payment in payments.iter().filter(|payment| payment.get_deducted_invoice().is_some()) {
+            deductions.extend(self.may_be_deducted(&money, payment)?.then_some(payment));
+        }
+        Ok(deductions.into_iter().min_by_key(|deduction| (deduction.amount - typed.amount).abs()))
     }
-}
 
-/// Returns whether `deduction` may include the money of `typed`. An announced payment was sent after the import.
-pub(super) fn may_be_deducted(typed: &Payment, deduction: &Payment) -> bool {
-    let age_days = count_days(typed.date, deduction.date);
-    let is_near = !typed.has_value_date || age_days >= -MAX_BANK_DELAY_DAYS;
-    let is_earlier_part = typed.has_value_date && age_days >= 0 && typed.amount < deduction.amount;
-    match share_invoice(&typed.invoices, &deduction.invoices) {
-        _ if typed.announcement.is_some() => false,
-        Some(true) => is_earlier_part || (is_near && is_similar_amount(typed.amount, deduction.amount)),
-        Some(false) => false,
-        None => is_near && typed.amount == deduction.amount,
-    }
-}
-
-/// Returns why `amount` of `date` may be deducted from one of `invoices`, whose file had open amounts but no totals.
-pub(super) fn find_unknown_deduction(
-    account: &Account,
-    invoices: &[String],
-    amount: Amount,
-    date: Date,
-) -> Result<Option<String>, ReportError> {
-    let mut deductions = Vec::new();
-    for number in invoices {
-        deductions.extend(account.find_deduction(number)?.filter(|deduction| deduction.amount.is_none()));
-    }
-    let posted_amount = Amount::sum_capped(deductions.iter().map(|deduction| deduction.invoice.amount));
-    let remainder = Amount::sum_capped(deductions.iter().map(|deduction| deduction.invoice.remainder));
-    let min_age_days = match () {
-        // An older one may be the first half.
-        () if amount == posted_amount => MAX_BANK_DELAY_DAYS + 1,
+    /// Returns why `payment` may be deducted from one of its invoices, whose file had open amounts but no totals.
+    pub fn find_unknown_deduction(&self, payment: &Payment) -> Result<Option<String>, ReportError> {
+        let (money, mut deductions) = (self.describe_payment(payment), Vec::new());
+        for number in &payment.invoices {
+            deductions.extend(self.account.find_deduction(number)?.filter(|deduction| deduction.amount.is_none()));
+        }
+        let posted_amount = Amount::sum_capped(deductions.iter().map(|deduction| deduction.invoice.amount));
+        let remainder = Amount::sum_capped(deductions.iter().map(|deduction| deduction.invoice.remainder));
         // The payer knew of a set-off or a credit that followed the import.
-        () if amount == remainder => return Ok(None),
-        () => 0,
-    };
-    let deduction = deductions.into_iter().find(|deduction| count_days(date, deduction.date) >= min_age_days);
-    Ok(deduction.map(|deduction| format!("it may be part of {}", deduction.format_label())))
+        if payment.amount == remainder && remainder != posted_amount {
+            return Ok(None);
+        }
+        let may_precede_import = |deduction: &Deduction| match money.value_date {
+            Some(date) => date <= deduction.date,
+            None => {
+                count_days(deduction.date, payment.date) <= MAX_TYPING_DELAY_DAYS
+                    && (money.announcement.is_some() || payment.amount != remainder)
+            }
+        };
+        deductions.retain(|deduction| money.find_later_announcement(deduction).is_none());
+        let deduction = deductions.into_iter().find(may_precede_import);
+        Ok(deduction.map(|deduction| format!("it may be part of {}", deduction.format_label())))
+    }
 }

@@ -13,8 +13,10 @@ use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::DocumentKind;
 
 use super::comparison::{
-    MAX_BANK_DELAY_DAYS, Payment, Similarity, compare_with_payment, has_run_with_sum, is_typed_for, share_invoice,
+    MAX_BANK_DELAY_DAYS, Payment, Similarity, compare_with_payment, has_run_with_sum, is_typed_for, limit_by_return,
+    share_invoice,
 };
+use super::deductions::{RowSums, sum_rows};
 use super::index::{Candidate, CandidateIndex};
 use super::record::{Counterpart, Transfer, TransferState};
 use super::register::Register;
@@ -30,6 +32,7 @@ struct Candidates<'a> {
     index: CandidateIndex,
     /// The content hashes of the rows of the file.
     file_contents: &'a HashSet<&'a str>,
+    row_sums: RowSums,
 }
 
 /// Compares the undecided ones among the transfers at `file_indexes`, which one file lists, and changes the index of
@@ -62,7 +65,9 @@ pub(super) fn identify_transfers(
     }
     let mut payments = register.list_unclaimed_payments(start.min(first_date) + DATE_MARGIN_DAYS.days())?;
     note_returns(register, &mut payments)?;
-    let mut candidates = Candidates { payments, index: CandidateIndex::default(), file_contents };
+    let distinct_indexes = HashSet::<usize>::from_iter(file_indexes.iter().map(|index| **index));
+    let row_sums = sum_rows(distinct_indexes.into_iter().map(|index| &register.get_transfers()[index]));
+    let mut candidates = Candidates { payments, index: CandidateIndex::default(), file_contents, row_sums };
     let (transfers, excluded) = (register.get_transfers(), HashSet::<&usize>::from_iter(&listed_indexes));
     let others = (0..transfers.len()).filter(|index| !excluded.contains(index) && !transfers[*index].rows.is_empty());
     for candidate in others.map(Candidate::Transfer).chain((0..candidates.payments.len()).map(Candidate::Payment)) {
@@ -133,7 +138,7 @@ fn merge_known_rows(
 fn find_candidate(
     register: &Register,
     index: usize,
-    Candidates { payments, index: candidates, file_contents }: &Candidates,
+    Candidates { payments, index: candidates, file_contents, row_sums }: &Candidates,
     similarity: Similarity,
 ) -> Result<Option<Candidate>, ReportError> {
     let (transfers, transfer) = (register.get_transfers(), &register.get_transfers()[index]);
@@ -154,11 +159,14 @@ fn find_candidate(
     });
     let mut comparable = Vec::new();
     for candidate in neighbors {
-        let max_similarity = match candidate {
-            Candidate::Payment(index) => register.find_max_similarity(transfer, &payments[index])?,
-            Candidate::Transfer(_) => Similarity::Same,
+        let is_comparable = match candidate {
+            Candidate::Payment(index) if payments[index].get_deducted_invoice().is_some() => {
+                let found = register.compare_with_deduction(transfer, &payments[index], row_sums)?;
+                limit_by_return(found, transfer, &payments[index]) >= similarity
+            }
+            _ => true,
         };
-        comparable.extend((max_similarity >= similarity).then_some(candidate));
+        comparable.extend(is_comparable.then_some(candidate));
     }
     let neighbors = comparable;
     if neighbors.is_empty() {
@@ -169,6 +177,7 @@ fn find_candidate(
     let has_number = |number: &str| keys.contains(&get_number_key(number));
     let found = neighbors.iter().copied().find(|candidate| match *candidate {
         Candidate::Transfer(index) => compare_transfers(transfer, &transfers[index], sums) >= similarity,
+        Candidate::Payment(index) if payments[index].get_deducted_invoice().is_some() => true,
         Candidate::Payment(index) => compare_with_payment(transfer, &payments[index], sums, &has_number) >= similarity,
     });
     if found.is_some() || similarity == Similarity::Same || !transfer.is_credit() {

@@ -6,7 +6,6 @@ use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::{DocumentKind, HoldReason};
 
 use super::comparison::{Payment, find_duplicate, is_similar_amount, share_invoice};
-use super::deductions::find_unknown_deduction;
 use super::defaults::{Draft, find_announcement, has_equal_content, list_parts};
 use super::holds::is_derived_hold;
 use super::record::Transfer;
@@ -38,6 +37,8 @@ pub(super) fn find_recorded_payment(
         let total = Amount::sum_capped(parts.iter().map(|part| part.amount)) + payment.amount;
         duplicate = duplicate.or(parts.last().copied().filter(|_| Some(total) > record.document.get_amount()));
     }
+    let deduction = register.find_including_deduction(payment, payments)?;
+    let duplicate = duplicate.into_iter().chain(deduction).min_by_key(|other| (other.amount - payment.amount).abs());
     if duplicate.is_none() && transfer_indexes.is_empty() && payment.announcement.is_none() {
         return find_look_alike(register, payment);
     }
@@ -67,11 +68,8 @@ pub(super) fn check_plausibility(register: &Register, draft: &Draft) -> Result<(
                        whether this money is recorded already";
         return Err(PaymentError::NeedsConfirmation(message.into()));
     }
-    if payment.has_value_date
-        && transfers.is_empty()
-        && payment.announcement.is_none()
-        && let Some(message) =
-            find_unknown_deduction(&register.account, &payment.invoices, payment.amount, payment.date)?
+    if transfers.is_empty()
+        && let Some(message) = register.find_unknown_deduction(payment)?
     {
         return Err(PaymentError::NeedsConfirmation(message));
     }

@@ -5,6 +5,7 @@ mod balances;
 mod batches;
 mod camt;
 mod csv;
+mod deducted_payments;
 mod direction;
 #[cfg(test)]
 mod evidence_tests;

@@ -22,6 +22,13 @@ impl Mill {
         self.import_documents(&format!("counterparty,number,{header}\nCorner Bakery,INV-1041,{row}"), query)
     }
 
+    /// Imports a `row` that nothing proves to be the deducted money, and declares it so.
+    fn import_deducted_row(&self, row: (i64, i64, &str)) {
+        assert_eq!(self.import_rows(&[row]), "unmatched");
+        self.resolve_transfer(&self.list_transfers()[0], "duplicate");
+        wait_until("the hold is released", || self.list_items("/v1/holds").is_empty());
+    }
+
     fn import_documents(&self, text: &str, query: &[(&str, &str)]) -> String {
         let report: Value = self.node.client.post_bytes("/v1/imports", query, text.as_bytes()).unwrap();
         let states = report["items"].as_array().unwrap().iter().map(|item| item["state"].as_str().unwrap());
@@ -33,7 +40,7 @@ impl Mill {
 fn books_no_row_that_an_import_has_deducted_even_after_the_loss_of_all_records() {
     let mut mill = Mill::launch_with_export("total,open_amount", "1000,600");
     let rows = [(5, 400, "Invoice INV-1041"), (TODAY, 600, "Invoice INV-1041")];
-    assert_eq!(mill.import_rows(&rows[..1]), "already_saved");
+    mill.import_deducted_row(rows[0]);
     assert_eq!(mill.get_debts(), (600, 600));
     mill.node.stop(Signal::KILL);
     for entry in std::fs::read_dir(&mill.node.data_directory).unwrap().map(Result::unwrap) {
@@ -43,6 +50,7 @@ fn books_no_row_that_an_import_has_deducted_even_after_the_loss_of_all_records()
     }
     mill.node.start();
     assert_eq!(mill.get_debts(), (600, 600));
+    assert_eq!(mill.import_rows(&rows[..1]), "already_saved");
     assert_eq!(mill.import_rows(&rows), "already_saved saved");
     assert_eq!(mill.get_debts(), (0, 0));
 }
@@ -101,7 +109,7 @@ fn takes_no_credit_note_for_a_deduction_that_a_payment_has_claimed() {
             let fields = json!({"amount": "400", "invoices": ["INV-1041"], "decision": "duplicate"});
             assert_eq!(mill.type_payment("P-1", fields), "repeat");
         } else {
-            assert_eq!(mill.import_rows(&[(5, 400, "Invoice INV-1041")]), "already_saved");
+            mill.import_deducted_row((5, 400, "Invoice INV-1041"));
         }
         assert_eq!(mill.get_debts(), (600, 600));
         mill.delete_files("transfers.sqlite");
@@ -113,7 +121,7 @@ fn takes_no_credit_note_for_a_deduction_that_a_payment_has_claimed() {
 
 #[test]
 fn asks_about_a_row_that_may_have_paid_the_deduction_and_an_unposted_invoice() {
-    for (day, text) in [(-5, "INV-1040 INV-1041"), (TODAY - 1, "INV-1040 INV-1041"), (-5, "Invoice INV-1041")] {
+    for (day, text) in [-5, TODAY - 1].into_iter().flat_map(|day| [(day, "INV-1040 INV-1041"), (day, "INV-1041")]) {
         let mill = Mill::launch_with_export("total,open_amount", "1000,600");
         assert_eq!(mill.import_rows(&[(day, 600, text)]), "unmatched", "{day} {text}");
         assert_eq!(mill.get_debts(), (600, 0));
@@ -193,6 +201,7 @@ fn asks_about_a_typed_credit_note_that_may_be_deducted() {
 #[test]
 fn restores_the_debt_if_a_deducted_payment_is_returned() {
     let mill = Mill::launch_with_export("total,open_amount", "1000,600");
+    mill.import_deducted_row((5, 400, "Invoice INV-1041"));
     mill.import_rows(&[(5, 400, "Invoice INV-1041"), (TODAY, -400, "Return INV-1041")]);
     mill.resolve_transfer(&mill.list_transfers()[0], "returned");
     assert_eq!(mill.get_debts(), (1000, 1000));
@@ -260,7 +269,6 @@ fn sets_off_no_queued_invoice_that_a_later_export_shows_as_void() {
 
 /// The export has deducted an earlier 400, which no statement shows, and was made before this row.
 #[test]
-#[should_panic(expected = "bug 327")]
 fn skips_no_second_payment_of_an_irregular_amount_that_an_old_export_lacks() {
     let mill = Mill::launch_with_export("total,open_amount", "1000,600");
     mill.import_rows(&[(TODAY - 8, 400, "Invoice INV-1041")]);
@@ -269,7 +277,6 @@ fn skips_no_second_payment_of_an_irregular_amount_that_an_old_export_lacks() {
 
 /// A payment of the other half, which the export did not have yet, looks the same.
 #[test]
-#[should_panic(expected = "bug 301")]
 fn books_no_recent_half_that_a_file_without_totals_has_deducted() {
     let mill = Mill::launch_with_export("open_amount", "500");
     mill.import_rows(&[(TODAY - 2, 500, "Invoice INV-1041")]);
@@ -286,7 +293,6 @@ fn books_no_prepaid_amount_of_an_e_invoice_that_was_paid_after_its_issue_date() 
 }
 
 #[test]
-#[should_panic(expected = "bug 337")]
 fn books_no_announced_payment_that_a_later_export_has_deducted() {
     let mill = Mill::launch_with_invoices(&[("INV-1000", 700)]);
     mill.bakery.run_json(&["announce-payment", "Stone Mill", "TX-77", "--amount", "400"]);
@@ -295,4 +301,58 @@ fn books_no_announced_payment_that_a_later_export_has_deducted() {
     assert_eq!(mill.import_documents(export, &[]), "saved");
     mill.import_rows(&[(TODAY, 400, "TX-77 INV-1041")]);
     assert_eq!(mill.get_debts().0, 1300, "bug 337: the deducted payment is booked again");
+}
+
+#[test]
+fn books_no_announced_payment_without_a_decision_if_its_announcement_precedes_the_import() {
+    for (header, row, expected_code) in
+        [("total,open_amount", "1000,600", "possible_duplicate"), ("open_amount", "600", "needs_confirmation")]
+    {
+        let mill = Mill::launch_with_invoices(&[("INV-1000", 700)]);
+        mill.bakery.run_json(&["announce-payment", "Stone Mill", "TX-77", "--amount", "150"]);
+        crate::support::wait_for_agreement(&mill.node, &mill.bakery, mill.trustline);
+        assert_eq!(mill.import_export(header, row, &[]), "saved");
+        let fields = json!({"announcement": "TX-77", "invoices": ["INV-1041"]});
+        assert_eq!(mill.type_payment("TX-77", fields), expected_code);
+        assert_eq!(mill.import_rows(&[(TODAY - 1, 150, "TX-77 INV-1041")]), "unmatched", "{header}");
+        assert_eq!(mill.get_debts().0, 1300);
+    }
+}
+
+#[test]
+fn skips_the_deducted_row_if_the_other_payments_leave_no_debt() {
+    for (open_amount, amounts) in [(600, &[400, 600][..]), (500, &[500, 500]), (750, &[250; 4])] {
+        let mill = Mill::launch_with_export("total,open_amount", &format!("1000,{open_amount}"));
+        let rows: Vec<_> = (5..).zip(amounts).map(|(day, amount)| (day, *amount, "Invoice INV-1041")).collect();
+        assert_eq!(mill.import_rows(&rows), format!("already_saved{}", " saved".repeat(amounts.len() - 1)));
+        assert_eq!(mill.get_debts(), (0, 0));
+    }
+    let mill = Mill::launch_with_export("total,open_amount", "1000,600");
+    assert_eq!(mill.import_rows(&[(TODAY + 1, 600, "Invoice INV-1041")]), "saved");
+    assert_eq!(mill.import_rows(&[(5, 400, "Invoice INV-1041")]), "already_saved");
+}
+
+#[test]
+fn skips_no_row_because_a_set_off_has_left_no_debt() {
+    let mill = Mill::launch_with_export("total,open_amount", "1000,600");
+    mill.post_bill(600);
+    wait_until("the invoice is set off", || {
+        mill.list_items("/v1/invoices").iter().all(|item| item["remainder"] == "0.00")
+    });
+    assert_eq!(mill.import_rows(&[(5, 400, "Invoice INV-1041")]), "unmatched");
+}
+
+#[test]
+fn asks_about_a_typed_payment_unless_its_date_or_its_amount_excludes_the_deduction() {
+    for (amount, day, expected) in [
+        ("150", None, "possible_duplicate"),
+        ("1000", None, "possible_duplicate"),
+        ("600", Some(5), "possible_duplicate"),
+        ("150", Some(TODAY + 1), "new"),
+        ("600", None, "new"),
+    ] {
+        let mill = Mill::launch_with_export("total,open_amount", "1000,600");
+        let fields = json!({"amount": amount, "invoices": ["INV-1041"], "value_date": day.map(get_date)});
+        assert_eq!(mill.type_payment("P-1", fields), expected, "{amount} {day:?}");
+    }
 }

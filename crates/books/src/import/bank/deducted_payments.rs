@@ -1,0 +1,34 @@
+//! What proves that a credit is the payment that an import has deducted from its invoice.
+
+use jiff::civil::Date;
+use sinbrook_protocol::Amount;
+
+use crate::import::deductions::Deduction;
+use crate::import::notes::Note;
+use crate::import::preview::Account;
+use crate::report::ReportError;
+
+impl Account<'_> {
+    /// Returns whether a credit of `value_date` that has the amount of `deduction` and names only its invoice is proven
+    /// to be the deducted one. `unbooked_amount` is the sum of it and the other new credits of that invoice.
+    pub fn is_deducted_payment(
+        &self,
+        deduction: &Deduction,
+        value_date: Date,
+        unbooked_amount: Amount,
+    ) -> Result<bool, ReportError> {
+        let (invoice, Some(amount)) = (&deduction.invoice, deduction.amount) else { return Ok(false) };
+        // No file is older than its invoice.
+        let precedes_invoice = invoice.issue_date.is_some_and(|issue_date| value_date < issue_date);
+        // The claim of a typed payment without a value date has the day of typing, which is never before the import.
+        if value_date < deduction.date
+            && (precedes_invoice || self.has_note(&Note::Paid(invoice.number.clone(), amount, value_date))?)
+        {
+            return Ok(true);
+        }
+        // If the other payments leave no debt, this one has nothing left to pay but the deduction.
+        let reductions = self.list_reductions(invoice.sequence.as_slice())?.remove(&invoice.number).unwrap_or_default();
+        let credits = reductions.iter().filter(|reduction| reduction.source.is_some()).map(|credit| credit.amount);
+        Ok(Amount::sum_capped(credits.chain([unbooked_amount])) == invoice.amount + amount)
+    }
+}
