@@ -5,7 +5,7 @@ use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind};
 
 use super::holds::HoldTarget;
-use super::notes::Note;
+use super::notes::{DoubtfulCredit, Note};
 use super::outcome::Submission;
 use super::preview::{Account, is_near_date};
 use crate::numbers::get_number_key;
@@ -103,7 +103,7 @@ impl Account<'_> {
     }
 
     /// Returns the description of a deduction that may include the new credit note with these fields. One for which an
-    /// import holds its invoice is the answer to that hold.
+    /// import holds debt is the answer to that hold.
     pub fn find_including_deduction(
         &self,
         number: &str,
@@ -116,6 +116,10 @@ impl Account<'_> {
         }
         if let Some(invoice) = self.notes.including_invoices.get(&get_number_key(number)) {
             return Ok(Some(format!("the credit note of that number that was deducted from invoice {invoice:?}")));
+        }
+        let doubt = self.notes.doubtful_credits.get(&DoubtfulCredit::new(number, amount, None).get_id());
+        if doubt.is_some_and(|doubt| doubt.amount >= amount) {
+            return Ok(None);
         }
         let deductions = match invoice {
             Some(invoice) => Vec::from_iter(self.find_deduction(invoice)?),

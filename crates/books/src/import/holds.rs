@@ -38,9 +38,16 @@ impl HoldTarget {
 }
 
 impl Account<'_> {
-    /// Returns whether an import holds anything.
+    /// Returns whether an import holds anything, or waits for an invoice to hold.
     pub fn has_import_holds(&self) -> bool {
+        // After an error the next review asks again.
         self.list_held_shares().any(|share| HoldTarget::from_share(share).is_some())
+            || self.has_doubtful_credits().unwrap_or(true)
+    }
+
+    /// Returns whether the peer accepts a hold on debt that another hold of this firm covers.
+    pub(super) fn can_overlap_holds(&self) -> bool {
+        HoldReason::get_derived(self.get_ledger_version()) == HoldReason::Unreconciled
     }
 
     fn sum_import_holds(&self, target: &HoldTarget) -> Amount {
@@ -93,7 +100,8 @@ impl Account<'_> {
     }
 
     /// Lowers each hold of an import by the payments and credit notes that have named its invoice since. It waits
-    /// while one of them is queued, because that may still be refused or withdrawn.
+    /// while one of them is queued, because that may still be refused or withdrawn. Then it derives the holds of the
+    /// doubtful credits.
     pub fn reconcile_import_holds(&mut self, submissions: &mut Vec<Submission>) -> Result<(), ReportError> {
         let targets: BTreeSet<_> = self.list_held_shares().filter_map(HoldTarget::from_share).collect();
         for target in targets {
@@ -104,7 +112,7 @@ impl Account<'_> {
                 self.plan_import_hold(&target, amount, submissions)?;
             }
         }
-        Ok(())
+        self.reconcile_doubtful_credits(submissions)
     }
 
     /// Returns the credits that have named the invoice since it is held, unless the ledger has lowered the holds by them.

@@ -3,14 +3,14 @@
 //! A note is an `Amend` without settings, whose number is the note's text. So it is in the log: it outlives every loss
 //! of this node's files that its invoice outlives, and peers of earlier releases accept it.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::Amount;
-use sinbrook_protocol::ledger::{Document, DocumentBody};
+use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind};
 
-use crate::numbers::get_number_key;
+use crate::numbers::{get_number_key, hash_text};
 
 const NOTE_PREFIX: &str = "note ";
 
@@ -35,6 +35,41 @@ pub(super) enum Note {
     /// The date, the amount and the hash of the number of a receipt in a list of transactions, and its ordinal among
     /// equal ones. An import has held debt for it.
     Receipt(Option<Date>, Amount, String, usize),
+    /// It replaces the earlier notes of the same credit.
+    DoubtfulCredit(DoubtfulCredit),
+}
+
+/// A credit note that an import could not post. The keys are short, because a note has 200 bytes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct DoubtfulCredit {
+    #[serde(rename = "no")]
+    pub number: String,
+    /// Zero once an import has released it.
+    pub amount: Amount,
+    /// The hash of the number of the invoice that it may lower.
+    #[serde(rename = "for", default, skip_serializing_if = "Option::is_none")]
+    pub invoice_hash: Option<String>,
+    /// It rises whenever the holds must be replaced.
+    #[serde(rename = "gen")]
+    pub generation: u32,
+}
+
+impl DoubtfulCredit {
+    /// Returns the first generation. A `number` that is too long for a note is replaced by its hash.
+    pub fn new(number: &str, amount: Amount, invoice: Option<&str>) -> Self {
+        let credit = Self { number: number.into(), amount, invoice_hash: invoice.map(hash_text), generation: 1 };
+        let invoice_hash = Some(hash_text(""));
+        let longest = Self { number: number.into(), amount: Amount::MAX, invoice_hash, generation: u32::MAX };
+        match Note::DoubtfulCredit(longest).to_document().validate() {
+            Ok(()) => credit,
+            Err(_) => Self { number: credit.get_id(), ..credit },
+        }
+    }
+
+    /// Returns the hash that the spellings of its number share.
+    pub fn get_id(&self) -> String {
+        hash_text(&DocumentKind::CreditNote.get_identity(&self.number))
+    }
 }
 
 /// What the notes say about the amount with which an invoice was posted.
@@ -66,6 +101,8 @@ pub(super) struct NoteIndex {
     pub restored_deductions: HashMap<String, HashMap<String, Amount>>,
     /// The sum of the receipts.
     pub receipt_amount: Amount,
+    /// By id.
+    pub doubtful_credits: BTreeMap<String, DoubtfulCredit>,
 }
 
 impl Note {
@@ -122,6 +159,9 @@ impl NoteIndex {
                 self.including_invoices.insert(get_number_key(&credit_note), invoice);
             }
             Note::Receipt(_, amount, ..) => self.receipt_amount = Amount::sum_capped([self.receipt_amount, amount]),
+            Note::DoubtfulCredit(credit) => {
+                self.doubtful_credits.insert(credit.get_id(), credit);
+            }
             Note::Restores(restoring, original, amount) => {
                 self.restoring_invoices.entry(original.clone()).or_default().push(restoring.clone());
                 self.restored_parts.entry(restoring).or_default().push((original, amount));

@@ -1,6 +1,6 @@
 //! One customer's account as it will be once the outbox and the planned documents are saved.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use jiff::ToSpan;
 use jiff::civil::Date;
@@ -58,6 +58,8 @@ pub struct Account<'a> {
     held_shares: HashMap<String, Vec<HeldShare>>,
     /// Whether each unsaved document is planned or queued, by kind and number.
     is_planned: HashMap<(DocumentKind, String), bool>,
+    /// The numbers of the holds that this firm has released. The saved ones are read only if a doubtful credit is noted.
+    released_holds: BTreeSet<String>,
 }
 
 impl<'a> Account<'a> {
@@ -81,6 +83,7 @@ impl<'a> Account<'a> {
             applied_credits: HashMap::new(),
             held_shares: HashMap::new(),
             is_planned: HashMap::new(),
+            released_holds: BTreeSet::new(),
         };
         for share in receivables.list_held_shares(trustline.link)? {
             account.held_shares.entry(share.invoice.clone()).or_default().push(share);
@@ -92,9 +95,13 @@ impl<'a> Account<'a> {
             }
         }
         receivables
-            .list_own_amendments(trustline.link)?
+            .list_own_documents(trustline.link, DocumentKind::Limit)?
             .iter()
             .for_each(|document| account.notes.add_document(document));
+        if !account.notes.doubtful_credits.is_empty() {
+            let releases = receivables.list_own_documents(trustline.link, DocumentKind::Release)?;
+            account.released_holds.extend(releases.into_iter().map(|release| release.number));
+        }
         for document in queued_documents {
             // The rules refuse a document that the books have got since the outbox was read.
             account.apply_document(document, false)?.ok();
@@ -199,6 +206,11 @@ impl<'a> Account<'a> {
             Some(false) => ImportState::Queued,
             Some(true) => ImportState::New,
         }
+    }
+
+    /// Returns whether this firm has released a hold of a doubtful credit whose number starts with `stem`.
+    pub(super) fn has_release(&self, stem: &str) -> bool {
+        self.released_holds.range(stem.to_owned()..).next().is_some_and(|number| number.starts_with(stem))
     }
 
     /// Returns this firm's own holds on `invoice`.
@@ -373,6 +385,7 @@ impl<'a> Account<'a> {
         }
         let (kind, number, sequence) = (document.get_kind(), &document.number, self.count_entries());
         self.notes.add_document(document);
+        self.released_holds.extend((kind == DocumentKind::Release).then(|| number.clone()));
         self.is_planned.insert((kind, number.clone()), is_planned);
         if let Some(amount) = document.get_amount().filter(|_| kind != DocumentKind::Hold) {
             let date = document.get_date().map(to_civil_date);

@@ -166,11 +166,10 @@ impl Receivables<'_> {
         self.query_receivables(filter, params![first_id, last_id, serde_json::to_string(suffixes)?])
     }
 
-    /// Returns this firm's changes of terms and its notes on `link`, oldest first.
-    pub(crate) fn list_own_amendments(self, link: LinkId) -> Result<Vec<Document>, ReportError> {
+    /// Returns this firm's documents of `kind` on `link`, oldest first.
+    pub(crate) fn list_own_documents(self, link: LinkId, kind: DocumentKind) -> Result<Vec<Document>, ReportError> {
         let trustline = self.snapshot.get_link_trustline(link);
-        let mut entries =
-            self.ledger.find_documents(link, DocumentKind::Limit, trustline.record.state.head.entry_count)?;
+        let mut entries = self.ledger.find_documents(link, kind, trustline.record.state.head.entry_count)?;
         entries.retain(|stored| stored.entry.get_author() == trustline.side);
         entries.sort_by_key(|stored| stored.sequence);
         Ok(entries.into_iter().filter_map(|stored| Some(stored.into_document_record()?.document)).collect())

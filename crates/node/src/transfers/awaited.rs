@@ -3,6 +3,7 @@
 
 use std::collections::HashMap;
 
+use sinbrook_books::import::UncoveredCredits;
 use sinbrook_books::import::bank::list_number_keys;
 use sinbrook_books::numbers::get_number_key;
 use sinbrook_books::report::ReportError;
@@ -25,6 +26,8 @@ pub struct AwaitedInvoices {
     by_number_key: HashMap<String, Credits>,
     /// The credits that hold nothing, by their open amount.
     by_amount: HashMap<Amount, Credits>,
+    /// Those that an import has noted.
+    pub noted_credits: UncoveredCredits,
 }
 
 impl AwaitedInvoices {
@@ -32,7 +35,7 @@ impl AwaitedInvoices {
         register: &Register,
         held_amounts: &HashMap<String, HeldAmount>,
     ) -> Result<Self, ReportError> {
-        let mut awaited = Self::default();
+        let mut awaited = Self { noted_credits: register.account.list_uncovered_credits()?, ..Self::default() };
         for transfer in register.list_open_indexes().into_iter().map(|index| &register.get_transfers()[index]) {
             let amount = if transfer.is_foreign { Amount::MAX } else { transfer.get_open_amount() };
             if !transfer.is_credit() || register.sum_invoices(&transfer.invoices)?.open_amount >= amount {

@@ -17,6 +17,7 @@ mod draining;
 mod exports;
 mod format;
 mod import;
+mod import_doubts;
 mod import_effects;
 mod interrupted_backups;
 mod invitations;

@@ -72,6 +72,11 @@ impl Comparison<'_> {
         Ok(())
     }
 
+    /// Returns whether `row` may end earlier imports' holds on its invoice.
+    pub fn may_release(&self, row: &ImportedItem) -> bool {
+        self.options.release && !row.is_refused()
+    }
+
     /// Returns a row for an `invoice` that no file lists. It is open unless there is a `closing_reason`.
     pub fn build_row(&self, invoice: Receivable, closing_reason: Option<&str>) -> ImportedItem {
         let Receivable { link, number, remainder, issue_date, .. } = invoice;

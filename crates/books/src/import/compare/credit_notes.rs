@@ -1,11 +1,12 @@
 //! Decides whether a new credit note lowers the debt: its invoice may not be posted, or may be posted net of it.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
 
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::DocumentKind;
 
 use super::comparison::Comparison;
+use super::doubts::Doubt;
 use super::report::ImportedItem;
 use crate::import::deductions::Deduction;
 use crate::import::item::{ImportItem, ItemKind, ItemStatus};
@@ -29,8 +30,8 @@ pub(super) struct CreditNoteEvidence {
     unpaid_numbers: HashMap<Amount, Vec<String>>,
     /// The trustline's deductions, once a credit note that names no invoice has needed them.
     deductions: Option<Vec<Deduction>>,
-    /// The sum of the refused credit notes that may lower an invoice, by its number.
-    pub doubtful_amounts: BTreeMap<String, Amount>,
+    /// The refused credit notes that may lower the debt.
+    pub doubts: Vec<Doubt>,
 }
 
 impl CreditNoteEvidence {
@@ -48,12 +49,6 @@ impl CreditNoteEvidence {
             self.unpaid_keys.insert(key);
             self.unpaid_numbers.entry(total).or_default().push(row.get_saved_number().into());
         }
-    }
-
-    fn add_doubt(&mut self, invoice: Option<&String>, amount: Amount) {
-        let Some(invoice) = invoice else { return };
-        let sum = self.doubtful_amounts.entry(invoice.clone()).or_default();
-        *sum = Amount::sum_capped([*sum, amount]);
     }
 }
 
@@ -75,7 +70,9 @@ impl Comparison<'_> {
         let find_invoices = |number: &String| self.account.find_similar_documents(DocumentKind::Invoice, number);
         let invoices = item.invoice.as_ref().map(find_invoices).transpose()?.unwrap_or_default();
         if item.status != ItemStatus::Open {
-            evidence.add_doubt(invoices.first().map(|invoice| &invoice.number), item.amount);
+            if item.invoice.is_none() || !invoices.is_empty() {
+                evidence.doubts.push(Doubt::new(row, invoices.first().map(|invoice| invoice.number.clone())));
+            }
             return Ok(false);
         }
         if invoices.is_empty()
@@ -159,7 +156,7 @@ impl Comparison<'_> {
                 deduction.format_label()
             );
             row.outcome.set_error(RowError::new("unclear", message));
-            evidence.add_doubt(Some(&invoice.number), amount);
+            evidence.doubts.push(Doubt::new(row, Some(invoice.number.clone())));
         }
         Ok(false)
     }

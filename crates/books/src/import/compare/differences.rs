@@ -179,7 +179,7 @@ impl Comparison<'_> {
         if held_amount == difference || (held_amount > difference && (row.is_refused() || !is_listed)) {
             return Ok(());
         }
-        if held_amount > difference && !self.options.release {
+        if held_amount > difference && !self.may_release(row) {
             let advice = "if this file is the latest export, import it again with --release";
             row.outcome.set_state(ImportState::Held, format!("an earlier import holds {held_amount}; {advice}"));
             return Ok(());
@@ -200,21 +200,6 @@ impl Comparison<'_> {
                 self.account.get_peer_name()
             ));
         }
-        Ok(())
-    }
-
-    /// Holds at least `amount` of the invoice with `number`, which credit notes that are not posted may lower.
-    pub(super) fn hold_doubtful_credit(&mut self, number: &str, amount: Amount) -> Result<(), ReportError> {
-        let Some(invoice) = self.account.find_exact(DocumentKind::Invoice, number)? else { return Ok(()) };
-        let (target, amount) = (HoldTarget::new(number, number), amount.min(invoice.remainder));
-        let mut row = self.build_row(invoice, None);
-        if self.account.derive_held_amount(&target)? < amount {
-            row.outcome.submission_index =
-                self.account.plan_import_hold(&target, amount, &mut self.findings.submissions)?;
-        }
-        row.difference = Some(Difference { amount, kind: Some(SettlementKind::CreditNote), remedy: Remedy::Document });
-        row.outcome.set_state(ImportState::Held, format!("a refused credit note may lower it, so {amount} is held"));
-        self.findings.unlisted_rows.extend((amount > Amount::ZERO).then_some(row));
         Ok(())
     }
 

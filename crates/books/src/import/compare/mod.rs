@@ -5,6 +5,7 @@ mod counterparties;
 mod credit_notes;
 mod credits;
 mod differences;
+mod doubts;
 mod identity;
 mod prefixes;
 mod receipts;

@@ -1,4 +1,5 @@
 mod credit_notes;
+mod doubts;
 mod holds;
 mod identities;
 mod receipts;

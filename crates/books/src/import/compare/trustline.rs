@@ -2,11 +2,10 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
-use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind};
 
 use super::comparison::{Comparison, IdentifiedRows};
-use super::credits::{spread_amount, sum_capped};
+use super::doubts::Doubt;
 use super::identity::{DocumentMatch, find_conflict, find_unlisted_document, identify_item, may_be_converted};
 use super::report::ImportedItem;
 use crate::calendar::to_protocol_date;
@@ -40,7 +39,9 @@ impl Comparison<'_> {
             }
         }
         self.resolve_differences(&mut identified, &rows.payments)?;
-        let IdentifiedRows { mut new_invoices, mut evidence, .. } = identified;
+        let IdentifiedRows { known_invoices, mut new_invoices, mut evidence, .. } = identified;
+        let open_rows = known_invoices.iter().chain(&new_invoices).filter(|row| self.may_release(row));
+        let released_invoices: HashSet<_> = open_rows.map(|row| row.get_saved_number().to_owned()).collect();
         new_invoices.retain(|row| row.item.status == ItemStatus::Open && !row.is_refused());
         self.note_totals(new_invoices.iter_mut().map(|row| &mut **row), true)?;
         // An invoice that is over the limit may fit after the credit notes.
@@ -51,36 +52,13 @@ impl Comparison<'_> {
             }
         }
         deferred_rows.into_iter().try_for_each(|row| self.plan_row(row))?;
-        let unclear_items = unchecked_rows.iter().map(|row| &row.item).filter(|item| item.status != ItemStatus::Open);
-        let unclear_amount = sum_capped(unclear_items.filter(|item| item.invoice.is_none()).map(|item| item.amount));
         for row in unchecked_rows {
             if self.check_credit_note(row, &mut evidence)? {
                 self.plan_row(row)?;
             }
         }
         deferred_invoices.into_iter().try_for_each(|row| self.plan_row(row))?;
-        self.spread_unclear_credit(unclear_amount, &mut evidence.doubtful_amounts)?;
-        evidence
-            .doubtful_amounts
-            .into_iter()
-            .try_for_each(|(invoice, amount)| self.hold_doubtful_credit(&invoice, amount))
-    }
-
-    /// Adds the `amount` of the unclear credit notes that name no invoice to the `doubtful_amounts` of the open invoices.
-    fn spread_unclear_credit(
-        &self,
-        amount: Amount,
-        doubtful_amounts: &mut BTreeMap<String, Amount>,
-    ) -> Result<(), ReportError> {
-        let invoices = if amount > Amount::ZERO { self.account.list_open_invoices()? } else { Vec::new() };
-        let get_capacity = |invoice: &Receivable| {
-            (invoice.remainder - doubtful_amounts.get(&invoice.number).copied().unwrap_or_default()).max(Amount::ZERO)
-        };
-        let shares = spread_amount(amount, &Vec::from_iter(invoices.iter().map(get_capacity)), &[]);
-        for (invoice, share) in invoices.into_iter().zip(shares).filter(|(_, share)| *share > Amount::ZERO) {
-            *doubtful_amounts.entry(invoice.number).or_default() += share;
-        }
-        Ok(())
+        self.hold_doubts(evidence.doubts, &released_invoices)
     }
 
     /// Notes what the amounts of the invoices of `rows` are net of. If they `are_new`, the notes precede them, so that
@@ -130,7 +108,7 @@ impl Comparison<'_> {
 
     fn identify_rows<'r>(&mut self, rows: Vec<&'r mut ImportedItem>) -> Result<IdentifiedRows<'r>, ReportError> {
         let mut identified = IdentifiedRows::default();
-        for (row, identity) in self.list_distinct_rows(rows)? {
+        for (row, identity) in self.list_distinct_rows(rows, &mut identified.evidence.doubts)? {
             if let ItemStatus::Unclear(reason) = &row.item.status {
                 row.outcome.set_error(RowError::new("unclear", reason));
             }
@@ -167,10 +145,12 @@ impl Comparison<'_> {
         Ok(())
     }
 
-    /// Returns the first row of each document. Several files, or several spellings, may list the same one.
+    /// Returns the first row of each document. Several files, or several spellings, may list the same one. The credit notes
+    /// that it refuses are added to `doubts`.
     fn list_distinct_rows<'r>(
         &self,
         rows: Vec<&'r mut ImportedItem>,
+        doubts: &mut Vec<Doubt>,
     ) -> Result<Vec<(&'r mut ImportedItem, DocumentMatch)>, ReportError> {
         let get_key = |item: &ImportItem| (item.kind, get_number_key(&item.number));
         let listed_dates: HashSet<_> = rows.iter().map(|row| (get_key(&row.item), row.item.issue_date)).collect();
@@ -186,18 +166,22 @@ impl Comparison<'_> {
             let is_distinct = |date| self.options.yearly_numbers || listed_dates.contains(&(key.clone(), Some(date)));
             let mut candidates = self.account.find_similar_documents(kind, &row.item.number)?;
             candidates.extend(new_documents.get(&key).into_iter().flatten().cloned());
-            let candidates = if candidates.is_empty() {
-                self.find_with_other_prefix(&row.item, &prefix_index)
-            } else {
-                Ok(candidates)
-            };
+            let is_used = !candidates.is_empty();
+            let candidates =
+                if is_used { Ok(candidates) } else { self.find_with_other_prefix(&row.item, &prefix_index) };
             let identity = candidates.and_then(|candidates| identify_item(&row.item, candidates, is_distinct));
-            let Ok(identity) = identity.map_err(|error| row.outcome.set_error(error)) else { continue };
+            let Ok(identity) = identity.map_err(|error| row.outcome.set_error(error)) else {
+                doubts.extend(Doubt::from_ambiguous_row(row, is_used));
+                continue;
+            };
             let (DocumentMatch::Known(Receivable { number, .. }) | DocumentMatch::New(number)) = &identity;
             row.saved_number = Some(number.clone()).filter(|number| *number != row.item.number);
             let index = *indexes.entry((kind, number.clone())).or_insert(row_index);
             if let Some((first, _)) = distinct_rows.get_mut(&index) {
                 mark_repeat(first, row);
+                let is_other_document = row.is_refused() || row.item.number.is_empty();
+                let is_doubtful = is_other_document && kind == DocumentKind::CreditNote && row.item.invoice.is_none();
+                doubts.extend(is_doubtful.then(|| Doubt::new(row, None)));
                 continue;
             }
             if let DocumentMatch::New(number) = &identity {
@@ -228,9 +212,9 @@ impl Comparison<'_> {
             None => row.outcome.state = state,
         }
         match row.item.kind {
-            _ if is_changed_in_outbox => {}
+            ItemKind::Invoice if is_changed_in_outbox => {}
             ItemKind::Invoice => rows.known_invoices.push(row),
-            ItemKind::CreditNote if row.is_refused() => {}
+            ItemKind::CreditNote if row.is_refused() => rows.evidence.doubts.push(Doubt::new(row, None)),
             ItemKind::CreditNote if row.item.is_cancelled => self.findings.warnings.push(format!(
                 "credit note {:?} of {} is cancelled in the file but saved on the trustline; an invoice reverses it",
                 known.number, known.amount

@@ -1,13 +1,13 @@
 //! Plans an import against the running node, and issues the plan's documents unless it is a preview.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
 
 use axum::response::{IntoResponse, Response};
 use sinbrook_books::import::{Firm, ImportReport, ImportState, NodeView, Plan, RowError, RowOutcome, Submission};
 use sinbrook_books::report::ReportError;
 use sinbrook_books::report::receivables::Receivables;
-use sinbrook_protocol::ledger::Document;
+use sinbrook_protocol::ledger::{Document, DocumentKind};
 use sinbrook_protocol::node::{DocumentState, SubmitError};
 use sinbrook_protocol::{LinkId, Node};
 use tokio::sync::OwnedMutexGuard;
@@ -122,9 +122,19 @@ async fn read_node_view(state: &AppState, links: Option<BTreeSet<LinkId>>) -> No
 /// Returns once the engine has all `documents`. No chunk waits for the peers' answers to an earlier one, so a silent
 /// peer delays no other.
 async fn submit_documents(state: &AppState, documents: &[(LinkId, Document)]) -> Vec<JoinHandle<Vec<SubmitResult>>> {
-    let mut tasks = Vec::new();
-    for chunk in documents.chunks(CHUNK_DOCUMENT_COUNT).map(<[_]>::to_vec) {
+    let (mut tasks, mut later_holds) = (Vec::new(), HashMap::<_, Vec<_>>::new());
+    for (index, (link, hold)) in
+        documents.iter().enumerate().filter(|(_, (_, hold))| hold.get_kind() == DocumentKind::Hold)
+    {
+        hold.get_named_invoices().iter().for_each(|number| later_holds.entry((*link, number)).or_default().push(index));
+    }
+    for (chunk, first_index) in documents.chunks(CHUNK_DOCUMENT_COUNT).zip((0..).step_by(CHUNK_DOCUMENT_COUNT)) {
         let (engine, watch, document_count) = (state.engine.clone(), state.transfer_watch.clone(), chunk.len());
+        // A new invoice could be set off before a later chunk brings its hold, which is then a repeat.
+        let invoices = chunk.iter().filter(|(_, document)| document.get_kind() == DocumentKind::Invoice);
+        let indexes = invoices.filter_map(|(link, invoice)| later_holds.get(&(*link, &invoice.number))).flatten();
+        let holds = indexes.filter(|index| **index >= first_index + document_count).map(|index| &documents[*index]);
+        let chunk: Vec<_> = chunk.iter().chain(holds).cloned().collect();
         let add_holds = move |node: &Node| {
             let holds = watch.list_following_holds(node, chunk.iter().map(|(link, document)| (*link, document)));
             chunk.into_iter().chain(holds).map(Ok).collect()

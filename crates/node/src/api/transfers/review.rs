@@ -8,7 +8,7 @@ use std::time::Duration;
 use axum::extract::{Request, State};
 use axum::middleware::Next;
 use axum::response::Response;
-use sinbrook_books::import::IMPORT_NUMBER_PREFIX;
+use sinbrook_books::import::{IMPORT_NUMBER_PREFIX, is_doubtful_credit_note};
 use sinbrook_protocol::ledger::{Document, DocumentKind};
 use sinbrook_protocol::{Amount, LinkId, Node, TrustlineId};
 use tokio::sync::Notify;
@@ -72,16 +72,18 @@ impl TransferWatch {
         documents: impl Iterator<Item = (LinkId, &'d Document)>,
     ) -> Vec<(LinkId, Document)> {
         let mut trustlines = self.lock_trustlines();
-        let find_hold = |(link, document): (LinkId, &Document)| {
+        let find_holds = |(link, document): (LinkId, &Document)| {
             let view = node.get_trustline(link);
             let awaited_invoices = &mut trustlines.get_mut(&view.id)?.awaited_invoices;
             let is_new = || {
                 node.find_pending_document(link, DocumentKind::Invoice, &document.number).is_none()
                     && node.find_own_document(link, document).is_none()
             };
-            Some((link, awaited_invoices.take_hold(document, view.record.ledger_version, is_new)?))
+            let mut holds = awaited_invoices.noted_credits.take_holds(document, view.record.ledger_version, is_new);
+            holds.extend(awaited_invoices.take_hold(document, view.record.ledger_version, is_new));
+            Some(holds.into_iter().map(move |hold| (link, hold)))
         };
-        documents.filter_map(find_hold).collect()
+        documents.filter_map(find_holds).flatten().collect()
     }
 }
 
@@ -160,6 +162,24 @@ pub async fn watch_import_holds(state: &AppState) -> Result<(), ApiError> {
         state.transfer_watch.lock_trustlines().entry(ids[&link]).or_default();
         state.transfer_watch.changes.notify_one();
     }
+    watch_doubtful_credits(state).await
+}
+
+/// Watches each trustline on which an import has noted a doubtful credit, and notes which invoices that awaits.
+async fn watch_doubtful_credits(state: &AppState) -> Result<(), ApiError> {
+    let links = state.engine.look_up(|node| node.iter_links().collect()).await;
+    let links = select_links(state, links, DocumentKind::Limit, is_doubtful_credit_note).await?;
+    if links.is_empty() {
+        return Ok(());
+    }
+    let scope = Some(links.clone());
+    let review_all = move |planner: &mut Planner| {
+        links.iter().try_for_each(|link| review_trustline(planner, *link))?;
+        Ok(links.into_iter().map(|link| planner.firm.get_trustline_id(link)).collect())
+    };
+    let (ids, _) = run_plan(state, scope, false, review_all).await?;
+    // The next review issues the planned documents, once the logs have caught up.
+    PlanReporter::new(state).report_plan(BTreeMap::new(), ids);
     Ok(())
 }
 

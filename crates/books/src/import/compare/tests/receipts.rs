@@ -115,32 +115,6 @@ fn posts_or_holds_a_credit_note_with_a_means_of_payment() {
     }
 }
 
-/// Imports a credit note that names no invoice and is unclear, unless `options` accept its means of payment.
-fn import_voucher(mill: &mut Mill, number: &str, units: i64, options: &str) {
-    let file = format!("Type,Customer,Number,Amount,Payment method\nCredit note,Bakery,{number},{units},Voucher");
-    mill.import_file(&file, options);
-}
-
-#[test]
-#[should_panic(expected = "bug 231")]
-fn adds_the_holds_of_unclear_credit_notes_in_two_files() {
-    let mut mill = Mill::with_invoices("Bakery,1,1000");
-    import_voucher(&mut mill, "C-1", 100, "");
-    assert_eq!(mill.get_debts(), (1000, 900));
-    import_voucher(&mut mill, "C-2", 150, "");
-    assert_eq!(mill.get_debts(), (1000, 750), "bug 231: the two credit notes share one hold");
-}
-
-#[test]
-#[should_panic(expected = "bug 232")]
-fn ends_the_hold_of_an_unclear_credit_note_once_that_is_posted() {
-    let mut mill = Mill::with_invoices("Bakery,1,1000");
-    import_voucher(&mut mill, "C-1", 100, "");
-    import_voucher(&mut mill, "C-1", 100, "columns=payment_method=");
-    assert_eq!(mill.get_debts().0, 900);
-    assert_eq!(mill.get_debts(), (900, 900), "bug 232: the hold outlives its credit note");
-}
-
 #[test]
 #[should_panic(expected = "bug 233")]
 fn holds_no_receipt_again_after_a_payment_has_lowered_the_hold_of_an_earlier_release() {
