@@ -51,7 +51,7 @@ impl ListArguments {
 }
 
 /// Prints a warning if a result covers `count` trustlines whose peer has not confirmed it.
-pub fn warn_of_stale_trustlines(count: u64) {
+fn warn_of_stale_trustlines(count: u64) {
     if count > 0 {
         eprintln!("warning: trustlines that have not caught up since the node started: {count}");
     }

@@ -13,7 +13,7 @@ use sinbrook_node::signed_total::{FirmTotal, TotalSum};
 
 use crate::action::find_trustline;
 use crate::connection::ConnectionArguments;
-use crate::listing::{ListArguments, borrow_query, build_query, print_table, warn_of_stale_trustlines};
+use crate::listing::{ListArguments, borrow_query, build_query, print_table};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -93,7 +93,12 @@ pub enum Command {
     /// Write set-off notices, a set-off statement or a counterparty statement
     Statement(StatementArguments),
     /// Write a period as an hledger journal
-    Journal(ExportArguments),
+    Journal {
+        #[command(flatten)]
+        provisional: ProvisionalArguments,
+        #[command(flatten)]
+        export: ExportArguments,
+    },
     /// Write the debt that this firm cleared in a period, signed and without counterparties
     SignedTotal(ExportArguments),
     /// Check the signed totals of several firms and add them, without a node
@@ -143,7 +148,7 @@ pub struct ExportArguments {
     #[command(flatten)]
     #[serde(flatten)]
     period: Period,
-    /// Go ahead even if a trustline has not caught up since the node started
+    /// Go ahead even if a trustline has not caught up since the node started, or may be missing after a restore
     #[arg(long)]
     allow_stale: bool,
     /// The file to write, in place of the standard output
@@ -172,7 +177,14 @@ pub struct AccountingArguments {
     /// For QuickBooks: what follows the vendor's name of a firm that is a customer too [default: (vendor)]
     #[arg(long, value_name = "TEXT")]
     vendor_suffix: Option<String>,
-    /// Export a period that has not ended, although later set-offs will be missing from it
+    #[command(flatten)]
+    #[serde(flatten)]
+    provisional: ProvisionalArguments,
+}
+
+#[derive(Args, Serialize)]
+pub struct ProvisionalArguments {
+    /// Export a period that can get further entries, although the next period's file will not have them
     #[arg(long)]
     allow_provisional: bool,
 }
@@ -256,7 +268,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
             list.print_list("/v1/changes", &(), &columns)
         }
         Command::Statement(arguments) => write_statement(arguments),
-        Command::Journal(export) => export.download_file("/v1/journal", &()),
+        Command::Journal { provisional, export } => export.download_file("/v1/journal", &provisional),
         Command::SignedTotal(export) => export.download_file("/v1/cleared/signed-total", &()),
         Command::AddTotals { files, json } => add_totals(&files, json),
         Command::Verify { file, json } => verify_file(&file, json),
@@ -281,7 +293,12 @@ impl ExportArguments {
     fn download_file(&self, path: &str, parameters: &impl Serialize) -> anyhow::Result<()> {
         let query = [build_query(self)?, build_query(parameters)?].concat();
         let (mut body, stale_count) = self.connection.connect()?.get_export(path, &borrow_query(&query))?;
-        warn_of_stale_trustlines(stale_count);
+        if stale_count > 0 {
+            eprintln!(
+                "warning: trustlines that may not have caught up with this period: at least {stale_count}. Write it \
+                 again when every peer is connected, and compare the files"
+            );
+        }
         let Some(output) = &self.output else {
             return io::copy(&mut body, &mut io::stdout().lock()).map(drop).context("the export is incomplete");
         };

@@ -1,41 +1,146 @@
-//! Whether an export can go ahead although some peers have not been reached since the node started.
+//! Whether a file may lack entries of its period, because a log is old or the period can still grow.
+//!
+//! The check saves nothing, so no reader changes a later answer.
 
-use sinbrook_protocol::{LinkId, Time};
+use sinbrook_protocol::Time;
+use sinbrook_protocol::ledger::{Operation, Side};
 
-use super::{LinkStatus, Period, ReportError, Snapshot};
+use super::closings::ExportScope;
+use super::notices::{FINALITY_DELAY, get_first_provisional_date};
+use super::period::get_day_start;
+use super::{LedgerReader, LinkStatus, ReportError, Snapshot, Trustline};
+use crate::calendar::{to_civil_date, to_timestamp};
 
-/// What is known of the trustlines of an export that their peers have not confirmed.
-pub struct Completeness {
-    /// The number of trustlines for which the peer has not shown that the export lacks no entry.
-    pub stale_count: usize,
-    /// Why the export may lack entries that both ends have saved.
-    pub refusal: Option<ReportError>,
+/// How a file is used.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum FileKind {
+    /// It stands for itself, and no later file continues it.
+    #[default]
+    Statement,
+    /// If it has a last date, the next one continues it.
+    Journal,
+    /// An accounting export, which the next one continues.
+    Export {
+        /// It closes its period.
+        is_closing: bool,
+    },
 }
 
-/// Checks an export of `period` on `link`, or on all links. `statuses` is indexed by link, and precedes `snapshot`.
+/// What a request for a file accepts.
+#[derive(Clone, Copy, Default)]
+pub struct CompletenessOptions {
+    /// How the file is used.
+    pub kind: FileKind,
+    /// Its logs may be those of an old disk.
+    pub allow_stale: bool,
+    /// Its period may get further entries.
+    pub allow_provisional: bool,
+    /// The node may lack whole trustlines, because their peers have not dialed it since a restore.
+    pub is_recovering: bool,
+}
+
+/// Refuses a file of `scope` that may be incomplete in a way that `options` do not accept. Otherwise returns the least
+/// number of trustlines whose peer has not confirmed it. The statuses of `scope` precede `snapshot`.
 pub fn check_completeness(
     snapshot: &Snapshot,
-    statuses: &[LinkStatus],
-    link: Option<LinkId>,
-    period: Period,
-    now: Time,
-) -> Completeness {
-    let (last_time, new_status) = (period.get_bounds().1, LinkStatus { is_stale: true, ..LinkStatus::default() });
-    let statuses = statuses.iter().chain(std::iter::repeat(&new_status));
-    let unconfirmed = snapshot.trustlines.iter().zip(statuses).filter(|(trustline, status)| {
-        // Booking times never decrease, so a log with a later entry has the whole period.
-        status.is_stale
-            && trustline.record.state.booked_at <= last_time
-            && link.is_none_or(|link| link == trustline.link)
-    });
-    let has_ended = last_time < now;
-    let mut blocking =
-        unconfirmed.clone().filter(|(_, status)| !(status.is_written_off || has_ended && status.has_known_entries));
-    Completeness {
-        refusal: (blocking.next()).map(|(trustline, _)| ReportError::Stale {
-            count: 1 + blocking.count(),
-            peer_name: trustline.get_peer_label(),
-        }),
-        stale_count: unconfirmed.count(),
+    ledger: &dyn LedgerReader,
+    scope: &ExportScope,
+    options: CompletenessOptions,
+) -> Result<usize, ReportError> {
+    let (last_time, new_status) = (scope.period.get_bounds().1, LinkStatus { is_stale: true, ..LinkStatus::default() });
+    let statuses = scope.statuses.iter().chain(std::iter::repeat(&new_status));
+    // Booking times never decrease, so a log with a later entry has the whole period.
+    let open_logs = Vec::from_iter(snapshot.trustlines.iter().zip(statuses).filter(|(trustline, _)| {
+        trustline.record.state.booked_at <= last_time && scope.link.is_none_or(|link| link == trustline.link)
+    }));
+    let has_ended = last_time < scope.now;
+    let mut blocking = (open_logs.iter())
+        .filter(|(_, status)| status.is_stale && !(status.is_written_off || has_ended && status.has_known_entries));
+    if let Some((trustline, _)) = blocking.next().filter(|_| !options.allow_stale) {
+        return Err(ReportError::Stale { count: 1 + blocking.count(), peer_name: trustline.get_peer_label() });
+    }
+    let is_final = !options.allow_provisional
+        && match options.kind {
+            FileKind::Statement => false,
+            FileKind::Journal => scope.period.to.is_some(),
+            FileKind::Export { .. } => true,
+        };
+    let open_date = get_first_provisional_date(scope.now);
+    if is_final && last_time >= get_day_start(open_date) {
+        return Err(ReportError::NotFinal(to_civil_date(open_date)));
+    }
+    let may_lack_trustlines = options.is_recovering && scope.link.is_none();
+    if is_final && may_lack_trustlines && !options.allow_stale {
+        return Err(ReportError::Recovering);
+    }
+    let mut unconfirmed_count = 0;
+    for (trustline, status) in open_logs {
+        let log = OpenLog { trustline, status, scope, kind: options.kind };
+        let growth = if has_ended && !log.is_closed() { log.find_growth(ledger)? } else { Growth::None };
+        if let Growth::Expected(cause) = growth
+            && is_final
+            && !status.is_written_off
+        {
+            return Err(ReportError::LateEntries { peer_name: trustline.get_peer_label(), cause });
+        }
+        unconfirmed_count += usize::from(status.is_stale || growth != Growth::None);
+    }
+    Ok(unconfirmed_count.max(may_lack_trustlines.into()))
+}
+
+/// Whether a period that has ended gets further entries on one trustline.
+#[derive(Clone, Copy, PartialEq)]
+enum Growth {
+    None,
+    /// Only the peer knows.
+    Possible,
+    /// The value is the cause, as a clause.
+    Expected(&'static str),
+}
+
+/// A trustline without an entry after the period of `scope`.
+struct OpenLog<'a> {
+    trustline: &'a Trustline,
+    status: &'a LinkStatus,
+    scope: &'a ExportScope<'a>,
+    kind: FileKind,
+}
+
+impl OpenLog<'_> {
+    /// Returns whether a further entry of the period is in the next accounting export.
+    fn is_closed(&self) -> bool {
+        let FileKind::Export { is_closing } = self.kind else { return false };
+        let ([first_date, last_date], state) = (self.scope.period.get_dates(), &self.trustline.record.state);
+        let booking_date = first_date.max(state.booked_at.get_date());
+        let has_ended = last_date < get_first_provisional_date(self.scope.now);
+        is_closing && has_ended && self.status.has_caught_up
+            || self.trustline.export_closings.get_export_date(state.head.entry_count + 1, booking_date) > last_date
+    }
+
+    fn find_growth(&self, ledger: &dyn LedgerReader) -> Result<Growth, ReportError> {
+        let (Self { trustline, status, scope, .. }, (first_time, last_time)) = (self, self.scope.period.get_bounds());
+        if scope.now - status.peer_clock_lag <= last_time {
+            return Ok(Growth::Expected("the peer's clock still shows that period"));
+        }
+        let mut growth = Growth::None;
+        for stored in ledger.read_later_entries(trustline.link, trustline.record.state.head.entry_count)? {
+            match stored.entry.operation {
+                _ if !(first_time..=last_time).contains(&stored.entry.booked_at) => {}
+                // A journal accrues the edge of a lift that awaits the peer.
+                Operation::Settle(_) if self.kind == FileKind::Journal => growth = Growth::Possible,
+                Operation::Document(_) | Operation::Settle(_) | Operation::Mature => {
+                    return Ok(Growth::Expected("the peer has not confirmed an entry that is dated in that period"));
+                }
+                _ => {}
+            }
+        }
+        Ok(if trustline.side == Side::Follower && self.has_lost_peer_by(last_time) { Growth::Possible } else { growth })
+    }
+
+    /// Returns whether the logs have not been found equal since a connection ended at about `time` or earlier.
+    fn has_lost_peer_by(&self, time: Time) -> bool {
+        let LinkStatus { has_caught_up, is_synced, is_offline, absence, .. } = self.status;
+        let final_at = to_timestamp(time + FINALITY_DELAY);
+        *has_caught_up && !is_synced && absence.as_ref().is_none_or(|absence| *is_offline && absence.since <= final_at)
     }
 }

@@ -16,12 +16,29 @@ pub enum ReportError {
     /// A parameter names an entry that is not an invoice or a credit.
     #[error("entry {0} of this trustline is not an invoice, credit note or payment")]
     UnknownDocument(u64),
-    /// An export for an accounting system would include a day that has not ended.
+    /// A journal or an accounting export would include a day that has not ended.
     #[error(
-        "{0} can get further set-offs until 00:10 UTC on the next day: end the period before it, or set \
-         allow_provisional and book the later set-offs of the period by hand"
+        "{0} can get further entries until 00:10 UTC on the next day: end the period before it, or set \
+         allow_provisional. The next period's file will not have those entries"
     )]
     NotFinal(jiff::civil::Date),
+    /// The period of a journal or an accounting export has ended, but a trustline can still book into it.
+    #[error(
+        "the period can get further entries on the trustline with {peer_name}, because {cause}: try again later, or \
+         set allow_provisional. The next period's file will not have those entries"
+    )]
+    LateEntries {
+        /// The peer of the first such trustline.
+        peer_name: String,
+        /// The cause, as a clause.
+        cause: &'static str,
+    },
+    /// A journal or an accounting export may lack a whole trustline.
+    #[error(
+        "this node was restored, and learns of a trustline that is newer than its backup only when that peer dials: \
+         confirm the restore and wait a day, or check that `sinbrook trustlines` lists every firm and set allow_stale"
+    )]
+    Recovering,
     /// The feed no longer has the same entries before the cursor.
     #[error(
         "the books were rebuilt since this cursor: read the feed again without one, and skip each entry whose \

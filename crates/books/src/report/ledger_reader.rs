@@ -18,8 +18,13 @@ pub trait LedgerReader {
     /// Returns the trustline of `link`, if the ledger has it.
     fn read_trustline(&self, link: LinkId) -> Result<Option<TrustlineRecord>, ReportError>;
 
-    /// Returns the entries in `ranges`, in that order. Each range is within a record that was read before.
+    /// Returns the entries in `ranges`, in that order. They are confirmed if a record that was read before covers them.
     fn read_entry_ranges(&self, ranges: Vec<(LinkId, RangeInclusive<u64>)>) -> Result<Vec<StoredEntry>, ReportError>;
+
+    /// Returns the entries that follow the first `entry_count` of `link`. Unlike all others, they may be unconfirmed.
+    fn read_later_entries(&self, link: LinkId, entry_count: u64) -> Result<Vec<StoredEntry>, ReportError> {
+        self.read_entry_ranges(vec![(link, entry_count + 1..=entry_count + u64::from(u32::MAX))])
+    }
 
     /// Returns the documents of `kind` among the first `entry_count` entries of `link`, in any order. `entry_count` is
     /// that of a record that was read before.

@@ -35,6 +35,8 @@ pub struct LinkStatus {
     pub has_other_version: bool,
     /// By how much the connected peer's wall clock differs from this node's.
     pub clock_difference: Duration,
+    /// By how much it is behind this node's.
+    pub peer_clock_lag: Duration,
     /// Set-offs wait for the delay of invoices that a slow clock has backdated.
     pub is_set_off_paused: bool,
     /// The open reservations, oldest first.

@@ -33,7 +33,7 @@ pub mod statement;
 #[cfg(test)]
 pub(crate) mod tests;
 
-pub use completeness::{Completeness, check_completeness};
+pub use completeness::{CompletenessOptions, FileKind, check_completeness};
 pub use cursor::{Cursor, Page};
 pub use database::Direction;
 pub(crate) use error::DeferredError;

@@ -15,10 +15,14 @@ pub(crate) struct LinkFinder {
 }
 
 impl LinkFinder {
+    /// Returns whether a peer may still dial with a trustline that this node has lost.
+    pub fn is_recovering(self) -> bool {
+        self.recovery_end.is_some_and(|end| SystemTime::now() < end)
+    }
+
     /// Returns the link of the trustline that a URL names.
     pub fn find_link(self, node: &Node, id: TrustlineId) -> Result<LinkId, ApiError> {
-        let is_recovering = self.recovery_end.is_some_and(|end| SystemTime::now() < end);
-        node.find_link(id).ok_or_else(|| describe_unknown(id, is_recovering, StatusCode::NOT_FOUND, "not_found"))
+        node.find_link(id).ok_or_else(|| describe_unknown(id, self.is_recovering(), StatusCode::NOT_FOUND, "not_found"))
     }
 
     /// Returns the link of the trustline that a request body names. A recovered node never refuses an unknown one for

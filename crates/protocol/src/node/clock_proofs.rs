@@ -15,6 +15,12 @@ impl Node {
         peer_time.map_or(Duration::ZERO, |peer_time| (peer_time - own_time).max(own_time - peer_time))
     }
 
+    /// Returns by how much the wall clock of the peer of `link` is behind this node's, or zero if that is unknown.
+    pub fn get_peer_clock_lag(&self, now: Time, link: LinkId) -> Duration {
+        let peer_time = self.links[link.get_index()].get_peer_wall_time(now);
+        peer_time.map_or(Duration::ZERO, |peer_time| now.shift(self.wall_clock_offset) - peer_time)
+    }
+
     /// Returns whether the set-offs of `link` wait for the delay of invoices that a slow clock has backdated.
     pub fn is_set_off_paused(&self, link: LinkId) -> bool {
         self.links[link.get_index()].replica.is_set_off_paused

@@ -4,7 +4,7 @@ use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 
-use rustix::process::Signal;
+use rustix::process::{Signal, kill_process};
 use serde_json::{Value, json};
 use sinbrook_protocol::TrustlineId;
 
@@ -89,22 +89,51 @@ fn only_a_confirmed_export_with_the_full_token_moves_late_set_offs() {
 }
 
 #[test]
-#[should_panic(expected = "bug 701")]
 fn journal_of_an_unfinished_period_is_refused_or_continued_by_the_next() {
-    let ([node, peer], trustline) = launch_pair();
+    let ([mut node, peer], trustline) = launch_pair();
     let (last_date, next_date) = (format_date(1), format_date(2));
-    let (header, body) = start_download(&node, &format!("/v1/journal?to={last_date}"));
+    for (path, query) in [("/v1/journal", ("to", &*last_date)), ("/v1/notices/export", ("layout", "xero"))] {
+        assert_eq!(get_error(node.client.get::<Value>(path, &[query])), (409, "not_final".into()));
+    }
+    node.stop(Signal::KILL);
+    node.environment = vec![("LD_PRELOAD", compile_library(&node, "fast_clock.c"))];
+    node.start();
+    wait_for_agreement(&node, &peer, trustline);
     node.post_invoice(trustline, "INV-1", "10").unwrap();
     wait_for_agreement(&node, &peer, trustline);
-    let next_journal = get_stdout(node.build_command(&["journal", "--from", &next_date]));
-    let count = (std::io::read_to_string(body).unwrap() + &next_journal).matches("INV-1").count();
-    assert!(header.starts_with("http/1.0 409") || count == 1, "bug 701: the journals have {count} postings");
+    let count_postings = |period: [&str; 2]| {
+        get_stdout(node.build_command(&["journal", period[0], period[1]])).matches("10.00 EUR  ; INV-1").count()
+    };
+    assert_eq!([["--to", &last_date], ["--from", &next_date]].map(count_postings), [1, 0]);
+}
+
+#[test]
+fn journal_is_refused_while_an_entry_of_its_period_is_in_flight() {
+    // To the API, each entry is four days old when it arrives.
+    let [mut node, mut peer] = create_pair();
+    node.environment = vec![("LD_PRELOAD", compile_library(&node, "fast_clock.c"))];
+    [&mut node, &mut peer].into_iter().for_each(TestNode::start);
+    let trustline = open_trustline(&node, &peer);
+    let (last_date, path) = (format_date(2), format!("/v1/journal?to={}", format_date(2)));
+    // A kill of the paused follower leaves the entry in the sequencer's tail.
+    kill_process(peer.get_pid(), Signal::STOP).unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(|| node.post_invoice(trustline, "INV-1", "10"));
+        wait_until("the journal is refused", || start_download(&node, &path).0.starts_with("http/1.0 409"));
+        peer.stop(Signal::KILL);
+    });
+    assert_eq!(get_error(node.client.get::<Value>("/v1/journal", &[("to", &last_date)])), (409, "not_final".into()));
+    assert!(!get_stdout(node.build_command(&["journal", "--to", &last_date, "--allow-provisional"])).contains("INV-1"));
+    peer.start();
+    wait_for_agreement(&node, &peer, trustline);
+    assert!(get_stdout(node.build_command(&["journal", "--to", &last_date])).contains("INV-1"));
 }
 
 #[test]
 fn journal_changes_no_later_journal() {
     let ([node, peer], trustline) = launch_pair();
-    let read_journal = |period: &[&str]| get_stdout(node.build_command(&[&["journal"], period].concat()));
+    let read_journal =
+        |period: &[&str]| get_stdout(node.build_command(&[&["journal", "--allow-provisional"], period].concat()));
     read_journal(&["--to", &format_date(0)]);
     node.post_invoice(trustline, "INV-1", "10").unwrap();
     wait_for_agreement(&node, &peer, trustline);
@@ -114,7 +143,6 @@ fn journal_changes_no_later_journal() {
 }
 
 #[test]
-#[should_panic(expected = "bug 702")]
 fn export_after_a_restore_does_not_omit_a_newer_trustline_silently() {
     let [mut node, mut peer] = create_pair();
     [&mut node, &mut peer].into_iter().for_each(TestNode::start);
@@ -130,7 +158,20 @@ fn export_after_a_restore_does_not_omit_a_newer_trustline_silently() {
     let (header, body) = start_download(&node, "/v1/journal");
     let is_confirmed = header.contains("sinbrook-stale-trustline-count: 0\r");
     let has_invoice = std::io::read_to_string(body).unwrap().contains("INV-1");
-    assert!(has_invoice || !is_confirmed, "bug 702: a journal without a warning lacks the invoice");
+    assert!(has_invoice || !is_confirmed, "a journal without a warning lacks the invoice");
+    let query = [("layout", "xero"), ("to", &*format_date(-2))];
+    for (path, query) in [("/v1/journal", &query[1..]), ("/v1/notices/export", &query[..])] {
+        assert_eq!(get_error(node.client.get::<Value>(path, query)), (503, "catching_up".into()));
+    }
+
+    node.run_json(&["clearing", "on"]);
+    node.stop(Signal::TERM);
+    node.environment = vec![("LD_PRELOAD", compile_library(&node, "fast_clock.c"))];
+    [&mut node, &mut peer].into_iter().for_each(TestNode::start);
+    wait_for_agreement(&node, &peer, trustline);
+    let (header, body) = start_download(&node, &format!("/v1/journal?to={}", format_date(2)));
+    assert!(header.contains("sinbrook-stale-trustline-count: 0\r"), "{header}");
+    assert!(std::io::read_to_string(body).unwrap().contains("INV-1"));
 }
 
 #[test]

@@ -9,12 +9,12 @@ use std::io::Write;
 use jiff::civil;
 use serde::Deserialize;
 use sinbrook_protocol::ledger::{DocumentKey, DocumentKind};
-use sinbrook_protocol::{Amount, Date, Time};
+use sinbrook_protocol::{Amount, Date};
 use utoipa::{IntoParams, ToSchema};
 
+use super::NoticeRow;
 use super::content::{NoticeLine, read_settled_claims};
 use super::parts::visit_notice_parts;
-use super::{NoticeRow, get_first_provisional_date};
 use crate::calendar::to_civil_date;
 use crate::numbers::{append_year, remove_year};
 use crate::report::closings::{Closings, ExportScope};
@@ -60,9 +60,6 @@ pub struct ExportOptions {
     payable_account: Option<String>,
     /// For `quickbooks`, what follows the vendor's name of a firm that is a customer too. The default is `(vendor)`.
     vendor_suffix: Option<String>,
-    /// Export a period that has not ended, although later set-offs will be missing from it.
-    #[serde(default)]
-    pub allow_provisional: bool,
 }
 
 /// One movement on the clearing account.
@@ -84,20 +81,16 @@ pub fn export_notices(
     snapshot: &Snapshot,
     ledger: &dyn LedgerReader,
     closings: &Closings,
-    &ExportScope { link, period, now, .. }: &ExportScope,
+    &ExportScope { link, period, .. }: &ExportScope,
     options: &ExportOptions,
     output: &mut dyn Write,
 ) -> Result<(), ReportError> {
     options.check_accounts()?;
-    if period.to.is_some() {
-        options.check_date(period.get_dates()[1], now)?;
-    }
     let mut writer = csv::WriterBuilder::new().terminator(csv::Terminator::CRLF).from_writer(output);
     writer.write_record(options.layout.get_header().split(','))?;
     let customer_links =
         if options.layout == AccountingLayout::QuickBooks { list_customer_links(snapshot)? } else { HashSet::new() };
     visit_notice_parts(snapshot, closings, link, period, |date, row| {
-        options.check_date(date, now)?;
         options.check_account_code(&snapshot.trustlines[row.link.get_index()])?;
         let is_customer = customer_links.contains(&row.link.0);
         visit_payments(snapshot, ledger, date, &row, |payment| options.write_payment(payment, is_customer, &mut writer))
@@ -176,7 +169,8 @@ impl AccountingLayout {
 }
 
 impl ExportOptions {
-    fn check_accounts(&self) -> Result<(), ReportError> {
+    /// Refuses accounts that the layout cannot have.
+    pub fn check_accounts(&self) -> Result<(), ReportError> {
         if self.lacks_sage_code(&self.clearing_account) {
             return Err(ReportError::Invalid(format!(
                 "the Sage layout needs clearing_account, a nominal code of up to {SAGE_CODE_LENGTH} characters"
@@ -191,14 +185,6 @@ impl ExportOptions {
                 "the Sage layout needs an account_code of up to {SAGE_CODE_LENGTH} characters for {:?}",
                 trustline.get_peer_name()
             )));
-        }
-        Ok(())
-    }
-
-    fn check_date(&self, date: Date, now: Time) -> Result<(), ReportError> {
-        let open_date = get_first_provisional_date(now);
-        if date >= open_date && !self.allow_provisional {
-            return Err(ReportError::NotFinal(to_civil_date(open_date)));
         }
         Ok(())
     }

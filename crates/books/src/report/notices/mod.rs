@@ -21,7 +21,7 @@ use super::{Period, ReportError, Snapshot};
 use crate::sql::{query_row, query_rows};
 
 /// How long after midnight a day can still get entries, because the peer's clock may book them.
-const FINALITY_DELAY: Duration = Duration::from_mins(10);
+pub(super) const FINALITY_DELAY: Duration = Duration::from_mins(10);
 
 /// A row of the table `notices`.
 #[derive(Clone, Copy)]

@@ -3,11 +3,11 @@
 use sinbrook_protocol::{Amount, LinkId};
 
 use super::awaited::sum_postings;
+use super::completeness::{build_synced_status, get_noon, request_journal};
 use super::exports::NAMES;
 use super::fixture::*;
 use crate::calendar::to_civil_date;
 use crate::report::closings::{Closings, ExportScope};
-use crate::report::journal::write_journal;
 use crate::report::notices::export_notices;
 use crate::report::receivables::Receivables;
 use crate::report::{LinkStatus, ReportError};
@@ -25,12 +25,11 @@ fn export_with_status(
     has_caught_up: bool,
 ) -> Vec<String> {
     let ((ledger, snapshot), mut rows) = (network.read_books(0), Vec::new());
-    let now = build_period(today, today).get_bounds().0 + std::time::Duration::from_hours(12);
     let status = LinkStatus { has_caught_up, has_known_entries: true, ..LinkStatus::default() };
     let statuses = &vec![status; snapshot.trustlines.len()];
-    let scope = &ExportScope { link: None, period: build_period(first_day, last_day), statuses, now };
+    let scope = &ExportScope { link: None, period: build_period(first_day, last_day), statuses, now: get_noon(today) };
     closings.remove_future_closings(scope);
-    let options = parse_query("layout=xero&allow_provisional=true");
+    let options = parse_query("layout=xero");
     export_notices(&snapshot, &ledger, closings, scope, &options, &mut rows).unwrap();
     closings.close_period(&snapshot, &ledger, scope).unwrap();
     let describe_row = |row: &str| {
@@ -44,13 +43,7 @@ fn export_days(network: &Network, closings: &mut Closings, days: [i8; 3]) -> Vec
     export_with_status(network, closings, days, true)
 }
 
-fn read_journal(network: &Network, first_day: i8, last_day: i8) -> String {
-    let ((ledger, snapshot), mut journal) = (network.read_books(0), Vec::new());
-    write_journal(&snapshot, &ledger, build_period(first_day, last_day), &mut journal).unwrap();
-    String::from_utf8(journal).unwrap()
-}
-
-fn create_network() -> Network {
+pub(super) fn create_network() -> Network {
     let mut network = Network::new(&NAMES);
     network.issue_document(0, 1, "S1", build_invoice(100, 10));
     network.issue_document(2, 0, "F1", build_invoice(100, 10));
@@ -60,25 +53,38 @@ fn create_network() -> Network {
 #[test]
 fn late_entries_are_in_the_next_period_and_no_other() {
     let (mut network, closings) = (create_network(), &mut Closings::default());
+    // A job requests each journal with its export, and later again if it was refused.
+    let mut journals = [None, None, None];
+    let mut request_journals = |network: &Network, today: i8, lag_days| {
+        for (journal, [first_day, last_day]) in journals.iter_mut().zip([[1, 2], [3, 3], [4, 5]]) {
+            let result = request_journal(network, [first_day, last_day, today], build_synced_status(lag_days));
+            *journal = journal.take().or(result.ok());
+        }
+    };
     network.append_entry(2, 0, build_reserve(1, 30)).unwrap();
     network.append_lift(0, 1, 1, 30);
+    request_journals(&network, 3, 2);
     let first = export_days(&network, closings, [1, 2, 3]);
     assert_eq!(first, ["01 30.00 S1"]);
 
     // These entries still have the booking date of the 1st.
     network.append_entry(2, 0, build_settle(1, true)).unwrap();
     network.issue_document(1, 0, "B1", build_invoice(25, 10));
+    request_journals(&network, 4, 3);
     let second = export_days(&network, closings, [3, 3, 4]);
     assert_eq!(second, ["03 25.00 S1", "03 -25.00 B1", "03 -30.00 F1"]);
     network.issue_document(1, 0, "B2", build_invoice(5, 10));
     network.advance_days(4);
     [(0, 1), (2, 0)].into_iter().for_each(|(creditor, debtor)| network.append_lift(creditor, debtor, 2, 7));
+    request_journals(&network, 6, 0);
     let third = export_days(&network, closings, [4, 5, 6]);
     assert_eq!(third, ["04 5.00 S1", "04 -5.00 B2", "05 7.00 S1", "05 -7.00 F1"]);
 
     let repeats = [[1, 2, 7], [3, 3, 7], [4, 5, 7]].map(|days| export_days(&network, closings, days));
     assert_eq!(repeats, [first, second, third]);
-    let journals = [[1, 2], [3, 3], [4, 5]].map(|[first_day, last_day]| read_journal(&network, first_day, last_day));
+    let journals = journals.map(|journal| journal.unwrap().0);
+    let repeat_journal = |days| request_journal(&network, days, build_synced_status(0)).unwrap().0;
+    assert_eq!([[1, 2, 7], [3, 3, 7], [4, 5, 7]].map(repeat_journal), journals);
     assert_eq!(journals.each_ref().map(|journal| sum_postings(journal, "set-offs")), [Amount::ZERO; 3]);
     let balances = ["trustlines:Bakery", "trustlines:Farm"].map(|account| sum_postings(&journals.concat(), account));
     assert_eq!(balances, [network.get_debt(1, 0), network.get_debt(2, 0)]);
@@ -212,21 +218,10 @@ fn backdated_entries_of_a_new_trustline_are_in_the_next_period() {
 }
 
 #[test]
-#[should_panic(expected = "bug 701")]
-fn late_entry_is_in_one_of_two_consecutive_journals() {
-    let mut network = create_network();
-    let first_journal = read_journal(&network, 1, 1);
-    network.issue_document(0, 1, "LATE", build_invoice(25, 10));
-    let posting_count = (first_journal + &read_journal(&network, 2, 2)).matches("LATE").count();
-    assert!(posting_count == 1, "bug 701: the journals have {posting_count} postings of the invoice");
-}
-
-#[test]
-#[should_panic(expected = "bug 709")]
 fn export_without_an_end_is_refused_or_continued_by_the_next_day() {
     let mut network = create_network();
     let is_refused = super::notices::export_rows(&network, "layout=xero").is_err();
     network.append_lift(0, 1, 1, 30);
     let rows = export_days(&network, &mut Closings::default(), [2, 2, 3]);
-    assert!(is_refused || rows.len() == 1, "bug 709: the next export has {rows:?}");
+    assert!(is_refused || rows.len() == 1, "the next export has {rows:?}");
 }

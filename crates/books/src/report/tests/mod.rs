@@ -3,6 +3,7 @@
 mod allocation;
 mod awaited;
 mod closings;
+mod completeness;
 mod damage;
 mod exports;
 pub(crate) mod fixture;

@@ -7,10 +7,11 @@ use sinbrook_protocol::ledger::{DocumentBody, Setting};
 use super::closings::build_scope;
 use super::exports::{NAMES, create_network};
 use super::fixture::*;
+use crate::report::closings::ExportScope;
 use crate::report::notices::{export_notices, list_notices};
 use crate::report::period::get_day_end;
 use crate::report::statement::Format;
-use crate::report::{LinkStatus, Period, ReportError, check_completeness};
+use crate::report::{CompletenessOptions, FileKind, LinkStatus, Period, ReportError, check_completeness};
 
 /// Returns `date ordinal creditor amount unapplied: documents` for each debt that a notice of `period` changes.
 fn describe_notices(network: &Network, period: Period) -> Vec<String> {
@@ -36,7 +37,14 @@ fn describe_notices(network: &Network, period: Period) -> Vec<String> {
 pub(super) fn export_rows(network: &Network, query: &str) -> Result<Vec<String>, ReportError> {
     let ((ledger, mut snapshot), mut output) = (network.read_books(0), Vec::new());
     snapshot.trustlines[0].account_code = Some("BAK01".into());
-    let scope = build_scope(network, query);
+    let (kind, allow_provisional) = (FileKind::Export { is_closing: false }, query.contains("allow_provisional=true"));
+    let scope = ExportScope { statuses: &vec![LinkStatus::default(); 2], ..build_scope(network, query) };
+    check_completeness(
+        &snapshot,
+        &ledger,
+        &scope,
+        CompletenessOptions { kind, allow_provisional, ..Default::default() },
+    )?;
     export_notices(&snapshot, &ledger, &Default::default(), &scope, &parse_query(query), &mut output)?;
     let format_prefix = |peer| format!("SO-{:.12}", network.get_trustline_id(peer).to_string());
     let text = String::from_utf8(output).unwrap().replace(&format_prefix(1), "A").replace(&format_prefix(2), "B");
@@ -119,7 +127,8 @@ fn a_notice_is_provisional_until_its_day_has_ended() {
     assert_eq!(export_rows(&network, "layout=xero&to=2027-01-01").unwrap().len(), 3);
     let provisional_rows = export_rows(&network, "layout=xero&allow_provisional=true").unwrap();
     network.advance_days(1);
-    assert_eq!((count_warnings(&network), export_rows(&network, "layout=xero").unwrap()), (0, provisional_rows));
+    let final_rows = export_rows(&network, "layout=xero&to=2027-01-02").unwrap();
+    assert_eq!((count_warnings(&network), final_rows), (0, provisional_rows));
 }
 
 #[test]
@@ -183,13 +192,13 @@ fn exports_refunds_and_amounts_on_account() {
 #[test]
 fn an_absent_peer_blocks_only_periods_that_may_lack_entries() {
     let network = create_network(NAMES, "S1");
-    let (snapshot, absent) = (network.read_books(0).1, LinkStatus { is_stale: true, ..LinkStatus::default() });
+    let ((ledger, snapshot), absent) = (network.read_books(0), LinkStatus { is_stale: true, ..LinkStatus::default() });
     // Today is the 3rd, and the last entry with the farm is of the 2nd.
     let check_days = |status: LinkStatus| {
         let statuses = [LinkStatus::default(), status];
         [1, 2, 3].map(|day| {
-            let result = check_completeness(&snapshot, &statuses, None, build_period(1, day), network.now);
-            result.refusal.is_none().then_some(result.stale_count)
+            let scope = ExportScope { link: None, period: build_period(1, day), statuses: &statuses, now: network.now };
+            check_completeness(&snapshot, &ledger, &scope, CompletenessOptions::default()).ok()
         })
     };
     assert_eq!(check_days(absent.clone()), [Some(0), None, None]);

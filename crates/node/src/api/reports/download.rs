@@ -9,7 +9,9 @@ use axum::response::{IntoResponse, Response};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Deserialize;
 use sinbrook_books::report::closings::ExportScope;
-use sinbrook_books::report::{Completeness, LinkStatus, Period, ReportError, Snapshot, check_completeness};
+use sinbrook_books::report::{
+    CompletenessOptions, FileKind, LinkStatus, Period, ReportError, Snapshot, check_completeness,
+};
 use sinbrook_protocol::TrustlineId;
 use tokio::sync::oneshot;
 use utoipa::IntoParams;
@@ -20,7 +22,7 @@ use crate::api::{ApiError, AppState};
 use crate::calendar::read_wall_clock;
 use crate::store::Reader;
 
-/// The response header with the number of trustlines whose peer has not confirmed that an export is complete.
+/// The response header with the least number of trustlines whose peer has not confirmed that an export is complete.
 pub const STALE_COUNT_HEADER: &str = "sinbrook-stale-trustline-count";
 
 /// A statement has only inline styles, so a browser may refuse everything else.
@@ -34,9 +36,18 @@ const FILE_NAME_ESCAPES: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.')
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(super) struct StaleQuery {
-    /// Export even if a trustline has not compared its log with the peer's since this node started.
+    /// Export even if a trustline has not compared its log with the peer's since this node started, or may be missing
+    /// after a restore.
     #[serde(default)]
     allow_stale: bool,
+}
+
+#[derive(Default, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct ProvisionalQuery {
+    /// Export a period that can get further entries, although the next period's file will not have them.
+    #[serde(default)]
+    allow_provisional: bool,
 }
 
 /// What a file covers, and how it is named.
@@ -48,8 +59,8 @@ pub(super) struct Download {
     pub trustline_id: Option<TrustlineId>,
     pub period: Period,
     pub stale: StaleQuery,
-    /// The export reads the closings, so no other may change them between its snapshot and its end.
-    pub uses_closings: bool,
+    pub provisional: ProvisionalQuery,
+    pub kind: FileKind,
 }
 
 /// What an export reads.
@@ -72,6 +83,12 @@ impl FileType {
 }
 
 impl Download {
+    /// Returns a file of all trustlines that no later one continues.
+    pub fn new(title: String, file_type: FileType, period: Period, stale: StaleQuery) -> Self {
+        let (provisional, kind) = (ProvisionalQuery::default(), FileKind::Statement);
+        Self { title, file_type, trustline_id: None, period, stale, provisional, kind }
+    }
+
     /// Runs `export` to its end before it responds. So every error is an error response, and a slow client holds no
     /// snapshot of the books.
     pub async fn send_export(
@@ -81,11 +98,17 @@ impl Download {
     ) -> Result<Response, ApiError> {
         self.period.validate()?;
         let permit = state.limits.admit_download().await?;
+        let options = CompletenessOptions {
+            kind: self.kind,
+            allow_stale: self.stale.allow_stale,
+            allow_provisional: self.provisional.allow_provisional,
+            is_recovering: state.links.is_recovering() || state.contacts.get().unconfirmed_restore.is_some(),
+        };
         let statuses = read_link_statuses(&state).await;
         state.engine.flush().await;
         let (sender, receiver) = oneshot::channel();
         tokio::task::spawn_blocking(move || {
-            let result = self.write_export(&state, &statuses, &sender, export);
+            let result = self.write_export(&state, &statuses, options, &sender, export);
             sender.send(result.map(|(headers, file)| (headers, file, permit))).ok();
         });
         let (headers, file, permit) = receiver.await.map_err(ApiError::internal)??;
@@ -96,18 +119,19 @@ impl Download {
         &self,
         state: &AppState,
         statuses: &[LinkStatus],
+        options: CompletenessOptions,
         result_sender: &oneshot::Sender<T>,
         export: impl Fn(&ExportInput, &mut dyn Write) -> Result<(), ReportError>,
     ) -> Result<(Headers, File), ApiError> {
-        let _guard =
-            self.uses_closings.then(|| state.books.closing_lock.lock().unwrap_or_else(PoisonError::into_inner));
+        // No other export may change the closings between the snapshot and the end of one that reads them.
+        let uses_closings = matches!(self.kind, FileKind::Export { .. });
+        let _guard = uses_closings.then(|| state.books.closing_lock.lock().unwrap_or_else(PoisonError::into_inner));
         // The snapshot follows this reading, so it has all that was saved by then.
         let (ledger, period, now) = (&Reader::open(&state.data_directory)?, self.period, read_wall_clock());
         Ok(state.books.run_query(ledger, |snapshot| {
             let link = snapshot.find_link(self.trustline_id)?;
-            let Completeness { stale_count, refusal } = check_completeness(snapshot, statuses, link, period, now);
-            refusal.filter(|_| !self.stale.allow_stale).map_or(Ok(()), Err)?;
             let scope = &ExportScope { link, period, statuses, now };
+            let stale_count = check_completeness(snapshot, ledger, scope, options)?;
             let spool = SpoolWriter::create(&state.data_directory, result_sender)?;
             let mut output = BufWriter::with_capacity(CHUNK_BYTES, spool);
             export(&ExportInput { snapshot, ledger, scope }, &mut output)?;

@@ -11,13 +11,13 @@ use sinbrook_books::report::cleared::{Interval, list_cleared};
 use sinbrook_books::report::journal::write_journal;
 use sinbrook_books::report::notices::{self, ExportOptions, get_first_provisional_date};
 use sinbrook_books::report::statement::{Evidence, Format, Statement, StatementFile, StatementKind, StatementScope};
-use sinbrook_books::report::{Period, ReportError};
+use sinbrook_books::report::{FileKind, Period, ReportError};
 use sinbrook_protocol::{Signer, TrustlineId};
 use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::download::{Download, ExportInput, FileType, StaleQuery};
+use super::download::{Download, ExportInput, FileType, ProvisionalQuery, StaleQuery};
 use crate::api::auth::{Access, find_access};
 use crate::api::{ApiError, AppState, ErrorBody, Query};
 use crate::calendar::{read_wall_clock, to_timestamp};
@@ -87,16 +87,20 @@ async fn get_counterparty_statement(request: StatementRequest) -> Result<Respons
 }
 
 /// Get a period as an hledger journal
-#[utoipa::path(get, path = "/v1/journal", tag = "books", params(Period, StaleQuery), responses(
+///
+/// Without `to`, it has the entries that the node has now, and no later journal continues it.
+#[utoipa::path(get, path = "/v1/journal", tag = "books", params(Period, ProvisionalQuery, StaleQuery), responses(
     (status = 200, body = String, content_type = "text/plain"),
+    (status = 409, description = "The period through `to` can get further entries", body = ErrorBody),
     (status = 503, description = "A trustline has not caught up since the restart", body = ErrorBody)))]
 async fn get_journal(
     State(state): State<AppState>,
     Query(period): Query<Period>,
+    Query(provisional): Query<ProvisionalQuery>,
     Query(stale): Query<StaleQuery>,
 ) -> Result<Response, ApiError> {
-    let (title, file_type) = ("Journal".into(), FileType::JOURNAL);
-    Download { title, file_type, trustline_id: None, period, stale, uses_closings: false }
+    let download = Download::new("Journal".into(), FileType::JOURNAL, period, stale);
+    Download { provisional, kind: FileKind::Journal, ..download }
         .send_export(state, move |input, output| write_journal(input.snapshot, input.ledger, period, output))
         .await
 }
@@ -112,7 +116,7 @@ async fn get_signed_total(
 ) -> Result<Response, ApiError> {
     let (name, currency, identity) = (state.config.name.clone(), state.config.currency.clone(), state.identity.clone());
     let title = format!("{name:.45} cleared with");
-    Download { title, file_type: FileType::JSON, trustline_id: None, period, stale, uses_closings: false }
+    Download::new(title, FileType::JSON, period, stale)
         .send_export(state, move |input, output| {
             let cleared = list_cleared(input.snapshot, Interval::Month, period, None, 0)?.cleared;
             let (public_key, signed_at) = (identity.get_signing_key(), to_timestamp(read_wall_clock()));
@@ -128,9 +132,9 @@ async fn get_signed_total(
 /// After a `GET` with the full token, imports expect the accounting system to have these set-offs. If `to` has ended,
 /// it also closes the period: a set-off of it that arrives later is in the next period's export.
 #[utoipa::path(get, path = "/v1/notices/export", tag = "books",
-    params(ExportOptions, TrustlineQuery, Period, StaleQuery), responses(
+    params(ExportOptions, TrustlineQuery, Period, ProvisionalQuery, StaleQuery), responses(
     (status = 200, body = String, content_type = "text/csv"),
-    (status = 409, description = "The period has not ended", body = ErrorBody),
+    (status = 409, description = "The period has no `to`, or can get further set-offs", body = ErrorBody),
     (status = 503, description = "A trustline has not caught up since the restart", body = ErrorBody)))]
 async fn export_notices(
     State(state): State<AppState>,
@@ -138,13 +142,14 @@ async fn export_notices(
     headers: HeaderMap,
     Query(options): Query<ExportOptions>,
     Query(TrustlineQuery { trustline_id }): Query<TrustlineQuery>,
-    Query(period): Query<Period>,
-    Query(stale): Query<StaleQuery>,
+    (Query(period), Query(provisional), Query(stale)): (Query<Period>, Query<ProvisionalQuery>, Query<StaleQuery>),
 ) -> Result<Response, ApiError> {
-    let title = format!("Set-offs for {:?}", options.layout);
-    let download = Download { title, file_type: FileType::CSV, trustline_id, period, stale, uses_closings: true };
+    options.check_accounts()?;
     // An auditor's copy, or a request without a body, does not reach the accounting system.
     let is_recorded = method == Method::GET && matches!(find_access(&state.config, &headers), Some(Access::Full));
+    let download = Download::new(format!("Set-offs for {:?}", options.layout), FileType::CSV, period, stale);
+    let download =
+        Download { trustline_id, provisional, kind: FileKind::Export { is_closing: is_recorded }, ..download };
     let (contacts, runtime, now) = (state.contacts.clone(), tokio::runtime::Handle::current(), read_wall_clock());
     let write_export = move |&ExportInput { snapshot, ledger, scope }: &ExportInput, output: &mut dyn Write| {
         let mut closings = contacts.get().export_closings.clone();
@@ -182,8 +187,7 @@ async fn stream_statement(
     };
     let (profile, identity) = (state.config.get_profile(), state.identity.clone());
     let provisional_from = Some(get_first_provisional_date(read_wall_clock()));
-    let title = kind.get_title().into();
-    Download { title, file_type, trustline_id: query.trustline_id, period, stale, uses_closings: false }
+    Download { trustline_id: query.trustline_id, ..Download::new(kind.get_title().into(), file_type, period, stale) }
         .send_export(state, move |&ExportInput { snapshot, ledger, scope }, output| {
             let scope = StatementScope { kind, link: scope.link, period, provisional_from };
             let statement =

@@ -39,6 +39,7 @@ async fn read_link_statuses(state: &AppState) -> Vec<LinkStatus> {
             is_written_off: contacts.write_offs.contains_key(&view.id),
             has_other_version: node.get_peer_clearing(link) == Some(PeerClearing::OtherVersion),
             clock_difference: node.get_clock_difference(now, link),
+            peer_clock_lag: node.get_peer_clock_lag(now, link),
             is_set_off_paused: node.is_set_off_paused(link),
             open_transfer_count: transfer_counts.get(&view.id).copied().unwrap_or(0),
             ..LinkStatus::from_view(view, books.entry_counts.has_known_entries(&view))
@@ -58,10 +59,12 @@ impl From<ReportError> for ApiError {
     fn from(error: ReportError) -> Self {
         match error {
             ReportError::Invalid(_) | ReportError::Overflow => Self::bad_request(error),
-            ReportError::NotFinal(_) => Self::new(StatusCode::CONFLICT, "not_final", error),
+            ReportError::NotFinal(_) | ReportError::LateEntries { .. } => {
+                Self::new(StatusCode::CONFLICT, "not_final", error)
+            }
             ReportError::UnknownTrustline(_) | ReportError::UnknownDocument(_) => Self::not_found(error),
             ReportError::CursorExpired => Self::new(StatusCode::GONE, "cursor_expired", error),
-            ReportError::NotSigned(_) | ReportError::Stale { .. } => Self::catching_up(error),
+            ReportError::NotSigned(_) | ReportError::Stale { .. } | ReportError::Recovering => Self::catching_up(error),
             _ => Self::internal(error),
         }
     }

@@ -42,7 +42,7 @@ export async function downloadFile(method, path, query, fileName) {
   if (staleCount > 0) {
     showToast(
       "warning",
-      `The file has the last known figures of ${formatCount(staleCount, "firm")} not heard from since the node started.`,
+      `The file has only the last known figures of ${formatCount(staleCount, "firm")} or more. Download it again when every firm is connected.`,
     );
   }
 }

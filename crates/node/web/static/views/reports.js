@@ -94,7 +94,11 @@ const JOURNAL = {
   title: "Journal export",
   note: "Every booking of the period by day, in the format of hledger.",
   path: "/v1/journal",
-  fields: [...PERIOD_FIELDS, STALE_FIELD],
+  fields: [
+    ...PERIOD_FIELDS,
+    { name: "allow_provisional", label: "Include days that can still grow", type: "checkbox" },
+    STALE_FIELD,
+  ],
 };
 
 /** @type {Report} */
