@@ -16,6 +16,18 @@ SQLite has no checksums. One inverted bit gave a wrong remainder with status 200
 The VFS is the first `unsafe` code outside tests: three callbacks around those of the `unix` VFS. The checksum includes the page's offset.
 SQLite reads parts of overflow pages directly, so the VFS reads and checks the whole page for those.
 
+## The WAL
+SQLite checks the WAL's own checksums only when it recovers it, so damage during a run gave a wrong answer, and a checkpoint then gave it a valid CRC.
+
+| Option | Result |
+|---|---|
+| Fill the reserved bytes in the WAL too | Rejected. SQLite's checksum of the frame covers them, and is computed first. Another SQLite would drop such a WAL |
+| Check SQLite's checksum of the frame on each read | Rejected. It is wrong until the commit for a frame that a large transaction has overwritten |
+| A checkpoint after each commit | Rejected. It syncs, a reader blocks it, and it reads the WAL unchecked |
+| Keep a CRC-32 of each frame's page in memory | **Chosen.** One process uses the books. Frames of an earlier run get theirs during the recovery, which checks them |
+
+SQLite ignores the error of an automatic checkpoint. So after any damage every access to that WAL fails, and the next commit rebuilds the books.
+
 ## Limits
-SQLite checks the WAL's own checksums only when it recovers it, so damage of the WAL during a run is not found. Neither is a page that
-keeps an earlier valid content, unless the tables then contradict each other. The cost in time was not measured.
+A page of the main file that keeps an earlier valid content is not found, unless the tables then contradict each other. The WAL's index, in the
+`-shm` file, is mapped memory and has no checksum of ours. The cost in time was not measured.

@@ -5,9 +5,10 @@
 
 #![expect(unsafe_code, reason = "SQLite has only a C interface for a VFS")]
 
-use std::ffi::{CStr, c_int, c_void};
+use std::ffi::{CStr, OsStr, c_int, c_void};
 use std::fs::File;
 use std::io;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::{Once, OnceLock};
@@ -16,11 +17,13 @@ use std::{ptr, slice};
 use rusqlite::ffi::{self, sqlite3_file, sqlite3_io_methods, sqlite3_vfs};
 use rusqlite::{Connection, OpenFlags};
 
+use crate::wal_checksums;
+
 const VFS_NAME: &CStr = c"sinbrook-checksums";
 const BASE_VFS_NAME: &CStr = c"unix";
 
 /// SQLite's default page size.
-const PAGE_BYTES: usize = 4096;
+pub(crate) const PAGE_BYTES: usize = 4096;
 const CHECKSUM_BYTES: usize = 4;
 const CONTENT_BYTES: usize = PAGE_BYTES - CHECKSUM_BYTES;
 
@@ -86,7 +89,8 @@ unsafe extern "C" fn open_file(
     flags: c_int,
     output_flags: *mut c_int,
 ) -> c_int {
-    // SAFETY: SQLite allocates `file` with the base's size. A successful `xOpen` sets `pMethods`.
+    // SAFETY: SQLite allocates `file` with the base's size. A successful `xOpen` sets `pMethods`, and SQLite
+    // closes such a file also after an error. A WAL has a `name`.
     unsafe {
         let base = ffi::sqlite3_vfs_find(BASE_VFS_NAME.as_ptr());
         let code = (*base).xOpen.map_or(ffi::SQLITE_MISUSE, |open| open(base, name, file, flags, output_flags));
@@ -96,6 +100,9 @@ unsafe extern "C" fn open_file(
             let build_methods =
                 || sqlite3_io_methods { iVersion: 2, xRead: Some(read_page), xWrite: Some(write_page), ..base_methods };
             (*file).pMethods = CHECKED_METHODS.get_or_init(build_methods);
+        } else if code == ffi::SQLITE_OK && flags & ffi::SQLITE_OPEN_WAL != 0 {
+            let path = Path::new(OsStr::from_bytes(CStr::from_ptr(name).to_bytes()));
+            return wal_checksums::wrap_file(file, path).map_or(ffi::SQLITE_IOERR_FSTAT, |()| code);
         }
         code
     }

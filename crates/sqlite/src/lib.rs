@@ -4,3 +4,4 @@ pub mod checksums;
 pub mod row_store;
 pub mod sql;
 pub mod temporary_files;
+mod wal_checksums;

@@ -101,7 +101,6 @@ fn second_reader_of_damaged_books_keeps_the_rebuilt_books() {
 }
 
 #[test]
-#[should_panic(expected = "bug 705")]
 fn damage_of_the_wal_during_a_run_changes_no_answer() {
     let (network, number) = (create_network(NAMES, "S1-INTACT"), b"S1-INTACT");
     let expected = read_lists(&network);
@@ -110,5 +109,45 @@ fn damage_of_the_wal_during_a_run_changes_no_answer() {
     let offsets = Vec::from_iter((0..bytes.len()).filter(|&offset| bytes[offset..].starts_with(number)));
     assert!(!offsets.is_empty());
     offsets.into_iter().for_each(|offset| file.write_all_at(b"X", offset as u64).unwrap());
-    assert!(read_lists(&network) == expected, "bug 705: the lists have the damaged number");
+    assert_eq!(read_lists(&network), expected);
+}
+
+#[test]
+fn damage_of_any_frame_of_the_wal_changes_no_answer() {
+    const FRAME_BYTES: u64 = 24 + PAGE_BYTES as u64;
+    let mut network = create_network(NAMES, "S1");
+    let expected = read_lists(&network);
+    let corruptions: [fn(&fs::File, u64); 2] =
+        [|file, end| file.write_all_at(&[0; 512], end - 512).unwrap(), |file, end| file.set_len(end - 100).unwrap()];
+    for frame_count in 1.. {
+        for corrupt_file in corruptions {
+            let path = close_books(&mut network);
+            fs::remove_file(&path).unwrap();
+            network.read_books(0);
+            let file = fs::File::options().write(true).open(path.with_extension("sqlite-books-wal")).unwrap();
+            let frame_end = 32 + frame_count * FRAME_BYTES;
+            if frame_end > file.metadata().unwrap().len() {
+                return assert!(frame_count > 10);
+            }
+            corrupt_file(&file, frame_end);
+            assert_eq!(read_lists(&network), expected, "frame {frame_count}");
+        }
+    }
+}
+
+#[test]
+fn intact_wal_of_a_killed_node_is_not_damage() {
+    let mut network = Network::new(&NAMES);
+    // A rebuild would change this order of the feed.
+    for (index, peer) in [2, 1, 2].into_iter().enumerate() {
+        network.issue_document(0, peer, &format!("S{index}"), build_invoice(1, 10));
+        network.read_books(0);
+    }
+    let expected = read_lists(&network);
+    let paths =
+        ["", "-wal"].map(|suffix| network.firms[0].directory.path().join(format!("ledger.sqlite-books{suffix}")));
+    let files = paths.map(|path| (fs::read(&path).unwrap(), path));
+    close_books(&mut network);
+    files.into_iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    assert_eq!(read_lists(&network), expected);
 }

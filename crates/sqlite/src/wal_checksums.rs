@@ -1,0 +1,167 @@
+//! Checksums of the pages in the WAL of a [checked database](crate::checksums).
+//!
+//! SQLite checks its own checksums only when it recovers a WAL, and they cover the reserved bytes of each page. So these
+//! are kept in memory: those of the pages that this process has written, and of the frames that a recovery has read.
+
+#![expect(unsafe_code, reason = "SQLite has only a C interface for a VFS")]
+
+use std::collections::BTreeMap;
+use std::ffi::{c_int, c_void};
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
+use std::{fs, io, slice};
+
+use rusqlite::ffi::{self, sqlite3_file, sqlite3_io_methods};
+
+use crate::checksums::PAGE_BYTES;
+
+/// A frame is a header and a page. The header of the WAL is shorter than a frame.
+const FRAME_BYTES: usize = 24 + PAGE_BYTES;
+
+/// The base VFS uses one table of methods for all WAL files.
+static BASE_METHODS: OnceLock<sqlite3_io_methods> = OnceLock::new();
+static CHECKED_METHODS: OnceLock<sqlite3_io_methods> = OnceLock::new();
+
+/// The WAL of each open `sqlite3_file`, by its address.
+static OPEN_FILES: Mutex<BTreeMap<usize, Arc<Wal>>> = Mutex::new(BTreeMap::new());
+
+/// What all connections to one WAL share.
+struct Wal {
+    /// The device and the inode. A WAL that was deleted may still be open beside its successor.
+    file_id: [u64; 2],
+    /// The checksum of each frame's page, by the frame's index. It is `None` once damage was found, so that every later
+    /// access fails: SQLite ignores the errors of an automatic checkpoint.
+    checksums: Mutex<Option<Vec<Option<u32>>>>,
+}
+
+impl Wal {
+    /// Compares the page in `bytes`, at `offset`, with its recorded checksum, or records it if `is_write`.
+    fn check_access(&self, bytes: &[u8], offset: i64, is_write: bool) -> c_int {
+        let mut state = lock_mutex(&self.checksums);
+        let Some(checksums) = state.as_mut() else { return ffi::SQLITE_IOERR_DATA };
+        let Some(page) = bytes.last_chunk::<PAGE_BYTES>() else { return ffi::SQLITE_OK };
+        let (index, checksum) = (offset as usize / FRAME_BYTES, Some(crc32fast::hash(page)));
+        checksums.resize(checksums.len().max(index + 1), None);
+        // Only a recovery reads a whole frame that this process has not written.
+        if is_write || checksums[index].is_none() && bytes.len() == FRAME_BYTES {
+            checksums[index] = checksum;
+        } else if checksums[index] != checksum {
+            *state = None;
+            return ffi::SQLITE_IOERR_DATA;
+        }
+        ffi::SQLITE_OK
+    }
+}
+
+fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// Makes `file` check its pages.
+///
+/// # Safety
+///
+/// `file` must be the WAL at `path`, which the base VFS has just opened.
+pub(crate) unsafe fn wrap_file(file: *mut sqlite3_file, path: &Path) -> io::Result<()> {
+    let file_id = fs::metadata(path).map(|metadata| [metadata.dev(), metadata.ino()])?;
+    let mut open_files = lock_mutex(&OPEN_FILES);
+    let wal = open_files.values().find(|wal| wal.file_id == file_id).cloned();
+    open_files
+        .insert(file.addr(), wal.unwrap_or_else(|| Arc::new(Wal { file_id, checksums: Some(Vec::new()).into() })));
+    // SAFETY: A successful `xOpen` has set `pMethods`.
+    unsafe {
+        let base_methods = *BASE_METHODS.get_or_init(|| *(*file).pMethods);
+        (*file).pMethods = CHECKED_METHODS.get_or_init(|| sqlite3_io_methods {
+            xClose: Some(close_file),
+            xRead: Some(read_bytes),
+            xWrite: Some(write_bytes),
+            ..base_methods
+        });
+    }
+    Ok(())
+}
+
+fn check_file_access(file: *mut sqlite3_file, bytes: &[u8], offset: i64, is_write: bool) -> c_int {
+    let wal = lock_mutex(&OPEN_FILES).get(&file.addr()).cloned();
+    wal.map_or(ffi::SQLITE_MISUSE, |wal| wal.check_access(bytes, offset, is_write))
+}
+
+unsafe extern "C" fn close_file(file: *mut sqlite3_file) -> c_int {
+    let Some(close) = BASE_METHODS.get().and_then(|methods| methods.xClose) else { return ffi::SQLITE_MISUSE };
+    lock_mutex(&OPEN_FILES).remove(&file.addr());
+    // SAFETY: `file` is an open file of the base VFS.
+    unsafe { close(file) }
+}
+
+unsafe extern "C" fn read_bytes(file: *mut sqlite3_file, buffer: *mut c_void, length: c_int, offset: i64) -> c_int {
+    let Some(read) = BASE_METHODS.get().and_then(|methods| methods.xRead) else { return ffi::SQLITE_MISUSE };
+    // SAFETY: `file` is an open file of the base VFS, and SQLite passes a `buffer` of `length` bytes. A short read
+    // fills its rest with zeros.
+    unsafe {
+        let code = read(file, buffer, length, offset);
+        if !matches!(code, ffi::SQLITE_OK | ffi::SQLITE_IOERR_SHORT_READ) {
+            return code;
+        }
+        match check_file_access(file, slice::from_raw_parts(buffer.cast(), length as usize), offset, false) {
+            ffi::SQLITE_OK => code,
+            damage_code => damage_code,
+        }
+    }
+}
+
+unsafe extern "C" fn write_bytes(file: *mut sqlite3_file, buffer: *const c_void, length: c_int, offset: i64) -> c_int {
+    let Some(write) = BASE_METHODS.get().and_then(|methods| methods.xWrite) else { return ffi::SQLITE_MISUSE };
+    // SAFETY: `file` is an open file of the base VFS, and SQLite passes a `buffer` of `length` bytes.
+    unsafe {
+        match check_file_access(file, slice::from_raw_parts(buffer.cast(), length as usize), offset, true) {
+            ffi::SQLITE_OK => write(file, buffer, length, offset),
+            damage_code => damage_code,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::FileExt;
+
+    use rusqlite::{Connection, OpenFlags};
+
+    use super::*;
+    use crate::checksums::{is_damage, open_checked_database};
+
+    /// Returns a database whose transactions exceed its cache, so that they overwrite and read their own frames.
+    fn open_database(directory: &Path) -> Connection {
+        let connection = open_checked_database(&directory.join("test"), OpenFlags::default()).unwrap();
+        let sql = "PRAGMA journal_mode = WAL; PRAGMA cache_size = 5; PRAGMA wal_autocheckpoint = 0;
+                   CREATE TABLE IF NOT EXISTS rows AS WITH RECURSIVE numbers (number) AS
+                       (SELECT 1 UNION ALL SELECT number + 1 FROM numbers LIMIT 100)
+                   SELECT 0 AS value, zeroblob(6000) AS padding FROM numbers";
+        connection.execute_batch(sql).unwrap();
+        connection
+    }
+
+    #[test]
+    fn spilled_and_reused_frames_are_not_damage() {
+        let directory = tempfile::tempdir().unwrap();
+        let [writer, reader] = [(); 2].map(|()| open_database(directory.path()));
+        let updates = "UPDATE rows SET value = value + 2;".repeat(3);
+        for (end, expected) in
+            [("COMMIT", 600), ("ROLLBACK", 600), ("COMMIT; PRAGMA wal_checkpoint", 1200), ("COMMIT", 1800)]
+        {
+            writer.execute_batch(&format!("BEGIN; {updates} {end}")).unwrap();
+            assert_eq!(reader.query_row("SELECT sum(value) FROM rows", [], |row| row.get(0)), Ok(expected));
+        }
+    }
+
+    #[test]
+    fn damage_that_a_checkpoint_finds_fails_the_next_write() {
+        let directory = tempfile::tempdir().unwrap();
+        let connection = open_database(directory.path());
+        let file = fs::File::options().write(true).open(directory.path().join("test-wal")).unwrap();
+        file.write_all_at(b"X", file.metadata().unwrap().len() - 100).unwrap();
+        for sql in ["PRAGMA wal_checkpoint", "PRAGMA user_version = 1"] {
+            assert!(is_damage(&connection.execute_batch(sql).unwrap_err()), "{sql}");
+        }
+    }
+}
