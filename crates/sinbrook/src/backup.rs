@@ -1,7 +1,9 @@
 //! `sinbrook backup` and `sinbrook restore`.
 
 use std::io::{self, Write};
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
+use std::process::{self, Child, Stdio};
 use std::task::Poll;
 
 use clap::{Args, Subcommand};
@@ -74,13 +76,25 @@ async fn wait_for_unignored_signal() -> io::Result<()> {
     .await
 }
 
-/// Writes a backup to the new file `path`. A stop signal deletes the incomplete copy, which has the private key.
+/// Starts a process that deletes `directory` once its standard input ends, as it does at any exit of this process.
+fn spawn_cleanup_process(directory: &Path) -> io::Result<Child> {
+    let mut command = process::Command::new("/bin/sh");
+    command.args(["-c", r#"trap '' HUP INT TERM; read -r line; command -p rm -rf -- "$0""#]).arg(directory);
+    // In its own group, it outlives a signal to that of this process.
+    command.env_clear().process_group(0).stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn()
+}
+
+/// Writes a backup to the new file `path`. The incomplete copy has the private key, so a stop signal deletes it, and
+/// another process does so after SIGKILL.
 fn create_backup(data_directory: &Path, path: &Path) -> anyhow::Result<()> {
-    block_on(async {
+    let mut cleanup_process = None;
+    let result = block_on(async {
         let mut temporary_directory = None;
         let write_backup = async {
             let (backup, data_directory) = (PendingBackup::create(path)?, data_directory.to_owned());
             temporary_directory = Some(backup.get_temporary_directory().to_owned());
+            // A system without a shell still needs its backup.
+            cleanup_process = spawn_cleanup_process(backup.get_temporary_directory()).ok();
             Ok(tokio::task::spawn_blocking(move || backup.finish(&data_directory)).await??)
         };
         tokio::select! {
@@ -95,5 +109,8 @@ fn create_backup(data_directory: &Path, path: &Path) -> anyhow::Result<()> {
             {}
         }
         anyhow::bail!("a signal interrupted the backup")
-    })
+    });
+    // This closes its standard input first.
+    cleanup_process.as_mut().map(Child::wait);
+    result
 }

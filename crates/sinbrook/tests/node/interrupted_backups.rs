@@ -8,7 +8,7 @@ use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
 
 use crate::data_directory::{is_successful, reset_directory};
 use crate::disk_faults::DiskFaults;
-use crate::support::TestNode;
+use crate::support::{TestNode, wait_until};
 
 /// Returns a running node, its faults, and the path of a backup in an empty directory.
 fn launch_with_output_path() -> (TestNode, DiskFaults, PathBuf) {
@@ -92,10 +92,9 @@ fn stop_signal_leaves_no_temporary_file() {
 }
 
 #[test]
-#[should_panic(expected = "bug 621")]
 fn killed_backup_leaves_no_temporary_file() {
     let (node, faults, path) = launch_with_output_path();
     let backup = || is_successful(&node, &["backup", path.to_str().unwrap()]);
     assert_eq!(faults.inject_fault("kill", 3, "/output/", backup), (false, true));
-    assert!(list_siblings(&path).is_empty(), "bug 621: SIGKILL left {:?}", list_siblings(&path));
+    wait_until("the temporary directory is deleted", || list_siblings(&path).is_empty());
 }
