@@ -9,10 +9,10 @@ use sinbrook_protocol::{Amount, Time};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
+use super::Run;
 use super::journal::{HostSample, Record};
 use super::snapshot::{BalanceSnapshot, StartingPoint};
 use super::target::{LiveTarget, Step};
-use super::{Run, faults};
 use crate::checker::get_run_deadline;
 use crate::network::exchange::Delivery;
 
@@ -228,7 +228,7 @@ impl Run<'_> {
 
     /// Returns when the last live invoice is sent and the last fault has ended.
     fn get_schedule_end(&self) -> Time {
-        let fault_ends = self.share.workload.faults.iter().map(|fault| faults::get_period(fault, self.start)[1]);
+        let fault_ends = self.share.workload.faults.iter().map(|fault| fault.get_period(self.start)[1]);
         fault_ends.fold(self.start + Duration::from_millis(self.share.last_send_ms), Time::max)
     }
 

@@ -12,22 +12,17 @@ use tokio::time::{sleep, timeout};
 
 use super::sleep_until;
 use crate::network::{Network, Node};
-use crate::workload::{Fault, FaultAction};
+use crate::workload::FaultAction;
 
 const RESERVATION_TIMEOUT: Duration = Duration::from_secs(10);
 /// A lift on one machine lasts some tens of milliseconds.
 const RESERVATION_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
-/// Returns the start and the end of `fault`.
-pub fn get_period(fault: &Fault, start: Time) -> [Time; 2] {
-    [fault.time_ms, fault.time_ms + fault.duration_ms].map(|time_ms| start + Duration::from_millis(time_ms))
-}
-
 /// Executes the faults of this host's firms that start at `earliest` or later, and returns when all have ended.
 pub async fn execute_faults(network: &Network, start: Time, earliest: Time, are_in_lifts: bool) -> anyhow::Result<()> {
     let mut events_by_firm = BTreeMap::<_, Vec<_>>::new();
     for fault in &network.workload.faults {
-        let [fault_start, fault_end] = get_period(fault, start);
+        let [fault_start, fault_end] = fault.get_period(start);
         if fault_start >= earliest {
             let events = [(fault_start, fault.action, true), (fault_end, fault.action, false)];
             events_by_firm.entry(fault.firm).or_default().extend(events);

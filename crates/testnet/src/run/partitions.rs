@@ -2,7 +2,7 @@
 //!
 //! The harness probes that host itself, so a node that fails to reconnect is not taken for a fault of the network.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -24,8 +24,8 @@ const RECONNECT_TIMEOUT: Duration = Duration::from_secs(40);
 pub struct Partitions {
     /// The time of the last failed probe of each host that still has an unsynced trustline with this one.
     failure_times: RefCell<BTreeMap<usize, Time>>,
-    /// When an unreachable host was last found to be reachable again.
-    pub healed_at: Cell<Time>,
+    /// When each host that was unreachable was last found to be reachable again.
+    pub heal_times: RefCell<BTreeMap<usize, Time>>,
 }
 
 impl Partitions {
@@ -52,11 +52,9 @@ impl Run<'_> {
         let (now, mut failure_times) = (read_wall_clock(), self.partitions.failure_times.borrow_mut());
         failure_times.extend(results.into_iter().filter_map(|(host, is_up)| (!is_up).then_some((host, now))));
         failure_times.retain(|&host, _| !self.network.hosts.is_lost(host));
-        let previous_count = failure_times.len();
-        failure_times.retain(|host, time| trustlines_by_host.contains_key(host) && now - *time < RECONNECT_TIMEOUT);
-        if failure_times.len() < previous_count {
-            self.partitions.healed_at.set(now);
-        }
+        let healed_hosts = failure_times
+            .extract_if(.., |host, time| !trustlines_by_host.contains_key(host) || now - *time >= RECONNECT_TIMEOUT);
+        self.partitions.heal_times.borrow_mut().extend(healed_hosts.map(|(host, _)| (host, now)));
         Ok(failure_times.keys().filter_map(|host| trustlines_by_host.remove(host)).flatten().collect())
     }
 

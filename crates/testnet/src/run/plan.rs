@@ -1,12 +1,11 @@
 //! What the hosts agree on before they check the logs: who takes part, and which faults the run had.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::Time;
 
 use super::Run;
-use super::faults::get_period;
 use super::resolution::Outages;
 use crate::checker::{FaultHistory, LostFirms, MAX_HARMLESS_OUTAGE};
 use crate::report::{InvoiceOutcome, InvoiceResult};
@@ -22,8 +21,8 @@ pub struct CheckPlan {
     host_outages: Vec<(usize, [Time; 2])>,
     /// The trustlines that are still down because their hosts cannot reach each other.
     pub partitioned_trustlines: BTreeSet<usize>,
-    /// When the last partition between two hosts ended.
-    healed_at: Time,
+    /// Each host, one that it could not reach, and when their last partition ended.
+    partition_ends: Vec<([usize; 2], Time)>,
     /// When clearing was switched on.
     pub start: Time,
     /// When the measured phase ended.
@@ -46,11 +45,8 @@ impl CheckPlan {
         self.hosts.extend(other.hosts);
         self.host_outages.extend(other.host_outages);
         self.partitioned_trustlines.extend(other.partitioned_trustlines);
-        Self {
-            healed_at: self.healed_at.max(other.healed_at),
-            last_saved_at: self.last_saved_at.max(other.last_saved_at),
-            ..self
-        }
+        self.partition_ends.extend(other.partition_ends);
+        Self { last_saved_at: self.last_saved_at.max(other.last_saved_at), ..self }
     }
 
     /// Returns when the score's clock starts.
@@ -80,7 +76,9 @@ impl Run<'_> {
         let saved_results = results.iter().filter(|result| result.outcome == InvoiceOutcome::Saved);
         let own_part = CheckPlan {
             partitioned_trustlines: self.find_partitioned_trustlines().await?,
-            healed_at: self.partitions.healed_at.get(),
+            partition_ends: Vec::from_iter(
+                self.partitions.heal_times.borrow().iter().map(|(&host, &time)| ([hosts.index, host], time)),
+            ),
             end,
             hosts: vec![hosts.index],
             host_outages: self.journal.get_contents().outages.iter().map(|&period| (hosts.index, period)).collect(),
@@ -93,7 +91,7 @@ impl Run<'_> {
     pub(super) fn list_faults(&self, plan: &CheckPlan) -> FirmFaults {
         let (workload, hosts) = (&self.share.workload, &self.exchange.hosts);
         let mut outages: Vec<_> =
-            workload.faults.iter().map(|fault| (fault.firm, get_period(fault, self.start))).collect();
+            workload.faults.iter().map(|fault| (fault.firm, fault.get_period(self.start))).collect();
         for &(host, period) in &plan.host_outages {
             outages.extend(hosts.get_firms(host).iter().map(|&firm| (firm, period)));
         }
@@ -108,17 +106,30 @@ impl Run<'_> {
             (pairs.map(|(_, pair)| pair).collect(), summarize_outages(&outages));
         // A disconnected trustline's outage has no known start.
         let disconnections = trustlines.iter().flatten().map(|&firm| (firm as usize, [Time::default(), plan.end]));
+        let list_pairs = || workload.trustlines.iter().map(|trustline| trustline.firms);
+        let partitions = list_partition_outages(&plan.partition_ends, list_pairs(), |firm| hosts.find_host(firm));
+        let healed_at = plan.partition_ends.iter().fold(history.healed_at, |latest, &(_, end)| latest.max(end));
         FirmFaults {
-            outages: Outages::new(
-                outages.iter().copied().chain(disconnections),
-                workload.trustlines.iter().map(|trustline| trustline.firms),
-                plan.healed_at,
-            ),
-            history: FaultHistory { healed_at: history.healed_at.max(plan.healed_at), ..history },
+            outages: Outages::new(outages.iter().copied().chain(disconnections).chain(partitions), list_pairs()),
+            history: FaultHistory { healed_at, ..history },
             faulted_firms: outages.iter().map(|&(firm, _)| firm).chain(lost_firms.clone()).collect(),
             lost: LostFirms::new(firms, trustlines),
         }
     }
+}
+
+/// Returns an outage, without a known start, for each firm of the `trustlines` between hosts that were partitioned.
+fn list_partition_outages(
+    partition_ends: &[([usize; 2], Time)],
+    trustlines: impl Iterator<Item = [usize; 2]>,
+    find_host: impl Fn(usize) -> usize,
+) -> impl Iterator<Item = (usize, [Time; 2])> {
+    let ends = BTreeMap::from_iter(partition_ends.iter().copied());
+    trustlines.flat_map(move |firms| {
+        let [first, second] = firms.map(&find_host);
+        let end = ends.get(&[first, second]).max(ends.get(&[second, first]));
+        end.map(|&end| firms.map(|firm| (firm, [Time::default(), end]))).into_iter().flatten()
+    })
 }
 
 fn summarize_outages(outages: &[(usize, [Time; 2])]) -> FaultHistory {
@@ -133,6 +144,18 @@ fn summarize_outages(outages: &[(usize, [Time; 2])]) -> FaultHistory {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::run::resolution::tests::{build_late_reservation, get_time};
+
+    #[test]
+    fn partition_excuses_only_loops_at_the_trustlines_between_its_hosts() {
+        let list_pairs = || [[0, 1], [1, 2], [2, 3], [3, 4]].into_iter();
+        for (hosts, expected_count) in [([0, 1], 0), ([1, 0], 0), ([1, 2], 1), ([0, 2], 1)] {
+            let partitions =
+                list_partition_outages(&[(hosts, get_time(90))], list_pairs(), |firm| firm / 2).collect::<Vec<_>>();
+            let outages = Outages::new(partitions.into_iter(), list_pairs());
+            assert_eq!(outages.check_resolution(&[build_late_reservation()], get_time(90)).len(), expected_count);
+        }
+    }
 
     #[test]
     fn only_outages_that_end_late_allow_a_split() {

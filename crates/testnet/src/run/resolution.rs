@@ -10,8 +10,6 @@ use crate::checker::{LiftKey, LogSummary, Promise, Violation, get_resolution_tim
 pub struct Outages {
     /// The outages of each firm and of its peers. A peer can be a relay, or the next node of an unclosed path.
     periods: HashMap<u32, BTreeSet<[Time; 2]>>,
-    /// When the last partition between two hosts ended. It counts for every lift.
-    partition_end: Time,
 }
 
 impl Outages {
@@ -19,7 +17,6 @@ impl Outages {
     pub fn new(
         outages: impl Iterator<Item = (usize, [Time; 2])>,
         trustlines: impl Iterator<Item = [usize; 2]>,
-        partition_end: Time,
     ) -> Self {
         let mut own_periods = HashMap::<_, BTreeSet<_>>::new();
         outages.for_each(|(firm, period)| _ = own_periods.entry(firm as u32).or_default().insert(period));
@@ -29,7 +26,7 @@ impl Outages {
                 periods.entry(firm as u32).or_default().extend(peer_periods);
             }
         }
-        Self { periods, partition_end }
+        Self { periods }
     }
 
     /// Returns a violation for each reservation in `lift_parts` that outlasted a whole timeout without an outage of
@@ -42,7 +39,7 @@ impl Outages {
             .for_each(|(part, edge)| firms_by_lift.entry(edge.lift).or_default().extend([part.firm, part.peer]));
         let violations = edges.filter_map(|(LogSummary { firm, peer, .. }, edge)| {
             let (settled_at, timeout) = (edge.settlement?.settled_at, get_resolution_timeout(edge.hop_count));
-            let first_deadline = edge.reserved_at.max(self.partition_end) + timeout;
+            let first_deadline = edge.reserved_at + timeout;
             if settled_at <= first_deadline || settled_at > edge.reserved_at.max(healed_at) + timeout {
                 return None;
             }
@@ -62,16 +59,19 @@ impl Outages {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use sinbrook_protocol::ledger::{Entry, Side};
     use sinbrook_protocol::{Amount, TrustlineId};
 
     use super::*;
     use crate::checker::{LiftEdge, LogEnd, Settlement, summarize_log};
 
-    #[test]
-    fn only_outages_at_its_loop_and_before_its_deadline_excuse_a_late_reservation() {
-        let get_time = |seconds: i64| Time(seconds * 1_000_000);
+    pub fn get_time(seconds: i64) -> Time {
+        Time(seconds * 1_000_000)
+    }
+
+    /// Returns the log of firm 0 with firm 1, whose reservation has a timeout of 31 s and is open for the first 100 s.
+    pub fn build_late_reservation() -> LogSummary {
         let end = LogEnd {
             trustline: TrustlineId([0; 16]),
             firm: 0,
@@ -88,11 +88,16 @@ mod tests {
             reserved_at: get_time(0),
             settlement: Some(Settlement { is_committed: false, settled_at: get_time(100) }),
         };
-        let parts = [LogSummary { lift_edges: vec![edge], ..summarize_log(end, Vec::<Entry>::new()) }];
+        LogSummary { lift_edges: vec![edge], ..summarize_log(end, Vec::<Entry>::new()) }
+    }
+
+    #[test]
+    fn only_outages_at_its_loop_and_before_its_deadline_excuse_a_late_reservation() {
+        let parts = [build_late_reservation()];
         let cases = [(1, [20, 70], 0), (2, [20, 70], 0), (3, [20, 70], 1), (1, [20, 68], 1), (1, [32, 90], 1)];
         for (firm, period, expected_count) in cases {
             let period = period.map(get_time);
-            let outages = Outages::new([(firm, period)].into_iter(), [[0, 1], [1, 2], [2, 3]].into_iter(), Time(0));
+            let outages = Outages::new([(firm, period)].into_iter(), [[0, 1], [1, 2], [2, 3]].into_iter());
             assert_eq!(outages.check_resolution(&parts, get_time(90)).len(), expected_count, "{firm} {period:?}");
             assert_eq!(outages.check_resolution(&parts, get_time(60)), []);
         }

@@ -7,9 +7,10 @@ mod relays;
 
 use std::collections::BTreeSet;
 use std::fmt;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use sinbrook_protocol::Amount;
+use sinbrook_protocol::{Amount, Time};
 
 use crate::optimum::{Debt, compute_max_circulation};
 pub use files::{WorkloadError, WorkloadReader};
@@ -81,6 +82,13 @@ pub struct Fault {
     pub firm: usize,
     /// The time until the node is back.
     pub duration_ms: u64,
+}
+
+impl Fault {
+    /// Returns its start and its end in a run whose live phase begins at `start`.
+    pub fn get_period(&self, start: Time) -> [Time; 2] {
+        [self.time_ms, self.time_ms + self.duration_ms].map(|time_ms| start + Duration::from_millis(time_ms))
+    }
 }
 
 /// The kind of a [`Fault`].
