@@ -15,6 +15,7 @@ use crate::config::{
     CONFIG_FILE_NAME, Config, IDENTITY_FILE_NAME, PEER_LIST_FILE_NAME, generate_token, parse_identity, set_tokens,
 };
 use crate::contacts::{CONTACTS_FILE_NAME, Contacts};
+use crate::entry_counts::EntryCounts;
 use crate::files::{attach_path, create_private_directory, read_text_file, remove_temporary_files, write_private_file};
 use crate::recovery::RESTORE_MARKER_FILE_NAME;
 use crate::store::{self, LEDGER_FILE_NAME, StoreError};
@@ -95,6 +96,7 @@ pub fn restore_backup(path: &Path, data_directory: &Path) -> Result<Restoration,
         write_private_file(data_directory, IDENTITY_FILE_NAME, key_text)?;
     }
     contacts.save(data_directory)?;
+    EntryCounts::mark_restored(data_directory)?;
     if has_config && key_order != KeyOrder::BackupIsNewer && Config::load(data_directory).is_ok() {
         Config::save_clearing(data_directory, false)?;
     } else {

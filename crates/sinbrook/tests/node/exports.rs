@@ -195,6 +195,32 @@ fn trustline_that_the_backup_has_closed_is_stale_after_the_restore() {
 }
 
 #[test]
+fn entry_counts_beside_a_restored_backup_confirm_no_log() {
+    let ([mut node, mut peer], trustline) = launch_pair();
+    node.run_json(&["close", &peer.config.name]);
+    peer.stop(Signal::TERM);
+    node.stop(Signal::TERM);
+    let backup_path = node.data_directory.with_extension("backup");
+    get_stdout(node.build_command(&["backup", backup_path.to_str().unwrap()]));
+    for suffix in ["", "-wal", "-shm"] {
+        fs::remove_file(node.data_directory.join(format!("ledger.sqlite{suffix}"))).ok();
+    }
+    get_stdout(node.build_command(&["restore", backup_path.to_str().unwrap()]));
+    for _ in 0..2 {
+        node.start();
+        assert_eq!(get_error(node.client.get::<Value>("/v1/journal", &[])), (503, "catching_up".into()));
+        node.run_json(&["clearing", "on"]);
+        node.stop(Signal::TERM);
+    }
+
+    [&mut node, &mut peer].into_iter().for_each(TestNode::start);
+    wait_until("the logs are compared", || node.get_trustline(trustline).unwrap().synced);
+    [&mut peer, &mut node].into_iter().for_each(|node| _ = node.stop(Signal::TERM));
+    node.start();
+    assert_eq!(node.run_json(&["invoices"])["stale_trustline_count"], 0);
+}
+
+#[test]
 fn entry_counts_follow_a_ledger_without_books() {
     let ([mut node, peer], trustline) = launch_pair();
     node.stop(Signal::TERM);
