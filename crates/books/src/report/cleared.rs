@@ -1,7 +1,7 @@
 //! Cleared debt over time.
 
 use jiff::Timestamp;
-use rusqlite::Row;
+use rusqlite::{Row, params};
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::{Amount, Time};
 use utoipa::{IntoParams, ToSchema};
@@ -10,6 +10,19 @@ use super::cursor::build_page;
 use super::period::{MICROSECONDS_PER_DAY, MICROSECONDS_PER_MINUTE};
 use super::{Cursor, Direction, Page, Period, ReportError, Snapshot, add_amounts};
 use crate::calendar::{to_civil_date, to_timestamp};
+
+/// The rows of `cleared` between the times `?1` and `?2`, less the set-offs of the links in the JSON array `?3`. `?4` is
+/// the length of a minute. A bilateral set-off has allocations of its amount in each direction.
+const MINUTES_WITHOUT_LINKS: &str = "
+    WITH ranges AS (SELECT value << 40 AS first_id, ((value + 1) << 40) - 1 AS last_id FROM json_each(?3))
+    SELECT minute / ?4 * ?4, sum(receivable), sum(payable), sum(bilateral) / 2 FROM (
+        SELECT minute, receivable, payable, 2 * bilateral AS bilateral FROM cleared
+        UNION ALL SELECT booked_at, -amount * (direction = 0), -amount * (direction = 1), 0
+        FROM ranges JOIN items ON id BETWEEN first_id AND last_id WHERE kind = 3
+        UNION ALL SELECT booked_at, 0, 0, -amount
+        FROM ranges JOIN allocations ON entry_id BETWEEN first_id AND last_id WHERE source_id = 0)
+    WHERE minute BETWEEN ?1 AND ?2 GROUP BY 1 HAVING max(sum(receivable), sum(payable), sum(bilateral)) > 0
+    ORDER BY 1 DESC";
 
 /// The parameter of the list of cleared debt.
 #[derive(Deserialize, IntoParams)]
@@ -112,18 +125,22 @@ impl ClearedAmounts {
     }
 }
 
-/// Returns up to `limit` intervals of `period` that precede `cursor`.
+/// Returns up to `limit` intervals of `period` that precede `cursor`, with the set-offs in `currency`.
 pub fn list_cleared(
     snapshot: &Snapshot,
+    currency: &str,
     interval: Interval,
     period: Period,
     cursor: Option<Cursor>,
     limit: usize,
 ) -> Result<ClearedPage, ReportError> {
     let (first_time, last_time) = period.get_bounds();
+    let foreign_links = Vec::from_iter(snapshot.list_foreign_trustlines(currency).map(|trustline| trustline.link.0));
     let sql = "SELECT * FROM cleared WHERE minute BETWEEN ? AND ? ORDER BY minute DESC";
-    let mut query = snapshot.connection.prepare(sql)?;
-    let mut rows = query.query([first_time.0, last_time.0])?;
+    let mut query = snapshot.connection.prepare(if foreign_links.is_empty() { sql } else { MINUTES_WITHOUT_LINKS })?;
+    let parameters =
+        params![first_time.0, last_time.0, serde_json::to_string(&foreign_links)?, MICROSECONDS_PER_MINUTE];
+    let mut rows = query.query(&parameters[..query.parameter_count()])?;
     let (mut intervals, mut total) = (Vec::<(Cursor, ClearedAmounts)>::new(), ClearedAmounts::default());
     while let Some(row) = rows.next()? {
         let amounts = ClearedAmounts::from_row(row, 1)?;

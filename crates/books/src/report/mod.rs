@@ -8,6 +8,7 @@ pub mod awaited;
 pub mod cleared;
 pub mod closings;
 mod completeness;
+mod currencies;
 mod cursor;
 mod database;
 pub mod entries;

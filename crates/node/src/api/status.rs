@@ -49,10 +49,10 @@ pub struct Status {
     pub reservation_count: u64,
     /// The time since the start of the lift with the oldest open reservation.
     pub oldest_reservation_ms: Option<u64>,
-    /// The sums over all trustlines.
+    /// The sums over all trustlines in `currency`.
     #[serde(flatten)]
     pub totals: Totals,
-    /// The sum of all committed lifts on all trustlines, receivables and payables alike.
+    /// The sum of all committed lifts on those trustlines, receivables and payables alike.
     #[schema(value_type = String)]
     #[serde(deserialize_with = "Amount::deserialize_total")]
     pub lifted_amount: Amount,
@@ -131,8 +131,12 @@ impl Status {
             statistics: node.get_statistics().into(),
         };
         for link in node.iter_links() {
-            status.add_trustline(&node.get_trustline(link), context);
-            status.totals.add_totals(context.compute_totals(node, link));
+            let trustline = node.get_trustline(link);
+            status.add_trustline(&trustline, context);
+            if node.find_other_currency(link).is_none() {
+                status.totals.add_totals(context.compute_totals(node, link));
+                status.lifted_amount += trustline.record.state.lifted_amount;
+            }
         }
         status
     }
@@ -148,7 +152,6 @@ impl Status {
             self.synced_count += u64::from(trustline.is_synced);
             self.caught_up_count += u64::from(trustline.has_caught_up);
         }
-        self.lifted_amount = Amount(self.lifted_amount.0.saturating_add(state.lifted_amount.0));
         self.pending_count += trustline.pending_count as u64;
         self.reservation_count += state.reservations.len() as u64;
     }

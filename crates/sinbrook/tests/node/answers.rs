@@ -420,10 +420,9 @@ fn launch_mixed_loop() -> ([TestNode; 3], Vec<TrustlineId>) {
 }
 
 #[test]
-#[should_panic(expected = "bug 109")]
 fn totals_omit_a_trustline_in_another_currency() {
     let receivable = launch_mixed_loop().0[0].get_status().totals.receivable;
-    assert!(receivable == Amount::ZERO, "bug 109: the total in EUR has {receivable} SEK");
+    assert!(receivable == Amount::ZERO, "the total in EUR has {receivable} SEK");
 }
 
 #[test]

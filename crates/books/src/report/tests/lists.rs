@@ -163,11 +163,35 @@ fn sums_cleared_debt_by_interval() {
     network.advance_days(30);
     network.issue_document(1, 0, "B-1", build_invoice(3, 0));
     let snapshot = network.read_books(0).1;
-    let list = |cursor| list_cleared(&snapshot, Interval::Month, Period::default(), cursor, 1);
+    let list = |cursor| list_cleared(&snapshot, "EUR", Interval::Month, Period::default(), cursor, 1);
     let expected = ["2027-02-01T00:00:00Z 0.00 0.00 3.00", "2027-01-01T00:00:00Z 107.00 100.00 0.00"];
     assert_eq!(read_all(&["start", "receivable", "payable", "bilateral"], list), expected);
-    let page = json!(list_cleared(&snapshot, Interval::Day, build_period(2, 31), None, 1).unwrap());
+    let page = json!(list_cleared(&snapshot, "EUR", Interval::Day, build_period(2, 31), None, 1).unwrap());
     assert_eq!(page["total"], json!({"receivable": "7.00", "payable": "0.00", "bilateral": "0.00"}));
+}
+
+#[test]
+fn set_offs_in_another_currency_are_in_no_total() {
+    let mut network = Network::new(&["Mill", "Bakery", "Farm"]);
+    for (peer, units) in [(1, 10), (2, 300)] {
+        network.issue_document(0, peer, "S1", build_invoice(3 * units, 0));
+        network.append_lift(0, peer, peer as u8, units);
+        network.issue_document(peer, 0, "B1", build_invoice(5 * units, 0));
+        network.append_lift(peer, 0, 10 + peer as u8, 3 * units);
+    }
+    network.advance_days(1);
+    network.issue_document(0, 2, "S2", build_invoice(1, 0));
+    network.append_lift(0, 2, 20, 1);
+    let mut snapshot = network.read_books(0).1;
+    snapshot.trustlines[1].record.state.parties.0.iter_mut().for_each(|party| party.profile.currency = "SEK".into());
+    let list_days = |currency| {
+        let list = |cursor| list_cleared(&snapshot, currency, Interval::Day, Period::default(), cursor, 1);
+        read_all(&["receivable", "payable", "bilateral"], list)
+    };
+    assert_eq!(list_days("EUR"), ["10.00 30.00 20.00"]);
+    assert_eq!(list_days("SEK"), ["1.00 0.00 0.00", "300.00 900.00 600.00"]);
+    let is_refused = |currency, day| snapshot.check_set_off_currency(currency, build_period(day, day)).is_err();
+    assert_eq!([is_refused("EUR", 2), is_refused("SEK", 1), is_refused("SEK", 2)], [true, true, false]);
 }
 
 fn read_feed(network: &Network, previous_page: &Value) -> Result<Value, ReportError> {

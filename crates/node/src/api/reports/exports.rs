@@ -118,7 +118,7 @@ async fn get_signed_total(
     let title = format!("{name:.45} cleared with");
     Download::new(title, FileType::JSON, period, stale)
         .send_export(state, move |input, output| {
-            let cleared = list_cleared(input.snapshot, Interval::Month, period, None, 0)?.cleared;
+            let cleared = list_cleared(input.snapshot, &currency, Interval::Month, period, None, 0)?.cleared;
             let (public_key, signed_at) = (identity.get_signing_key(), to_timestamp(read_wall_clock()));
             let total =
                 FirmTotal { name: name.clone(), public_key, currency: currency.clone(), period, cleared, signed_at };
@@ -151,7 +151,11 @@ async fn export_notices(
     let download =
         Download { trustline_id, provisional, kind: FileKind::Export { is_closing: is_recorded }, ..download };
     let (contacts, runtime, now) = (state.contacts.clone(), tokio::runtime::Handle::current(), read_wall_clock());
+    let currency = state.config.currency.clone();
     let write_export = move |&ExportInput { snapshot, ledger, scope }: &ExportInput, output: &mut dyn Write| {
+        if trustline_id.is_none() {
+            snapshot.check_set_off_currency(&currency, period)?;
+        }
         let mut closings = contacts.get().export_closings.clone();
         closings.remove_future_closings(scope);
         notices::export_notices(snapshot, ledger, &closings, scope, &options, output)?;
@@ -189,6 +193,9 @@ async fn stream_statement(
     let provisional_from = Some(get_first_provisional_date(read_wall_clock()));
     Download { trustline_id: query.trustline_id, ..Download::new(kind.get_title().into(), file_type, period, stale) }
         .send_export(state, move |&ExportInput { snapshot, ledger, scope }, output| {
+            if scope.link.is_none() {
+                snapshot.check_set_off_currency(&profile.currency, period)?;
+            }
             let scope = StatementScope { kind, link: scope.link, period, provisional_from };
             let statement =
                 Statement::prepare(snapshot, &profile, scope, |link| snapshot.read_firm_history(ledger, link))?;

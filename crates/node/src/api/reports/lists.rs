@@ -155,8 +155,9 @@ async fn list_cleared(
     Query(page): Query<PageQuery>,
 ) -> Result<Json<CheckedPage<ClearedPage>>, ApiError> {
     period.validate()?;
+    let currency = state.config.currency.clone();
     read_page(state, page, None, move |snapshot, _, cursor, limit| {
-        cleared::list_cleared(snapshot, query.interval, period, cursor, limit)
+        cleared::list_cleared(snapshot, &currency, query.interval, period, cursor, limit)
     })
     .await
 }
