@@ -15,7 +15,7 @@ does not, the promise stays as it is and the difference is an open bug. A resolu
 | 8 | Each transfer is booked once; equal rows of two files count as one, and split typed payments go unrecognized | The stronger one for typed payments. **Open** for equal rows: bug 314 |
 | 9 | Clearing starts on except after a restore; `init` with a key switches it off | The safer one, which the code keeps |
 | 10 | A node lists nothing before it has caught up; three cases export a stale trustline | Wording. The list of entries has no exception, and `backup.md` now points to those of statements. **Open** after the rollback of a whole directory: bug 805 |
-| 11 | An export is refused only for today; a notice can change later | The stronger one: a period that has not ended is refused, and a late entry is in the next export. Bug 701 remains where no export closes the period |
+| 11 | An export is refused only for today; a notice can change later | The stronger one: a period that can still grow is refused, and a late entry is in the next export. Bug 701 remains where no export closes the period and the node has no sign of that entry |
 | 12 | The read-only token changes nothing; its exports change later imports | The stronger one: its requests record nothing, and close no period |
 | 13 | SIGTERM takes 10 s; a relay takes 15 s | Wording. `operations.md` gives both bounds. A relay drains for 15 s, and its requests get 3 s more |
 | 14 | Loops clear every 2,000 s and within seconds of the last invoice; 500 s in small networks, and up to six minutes after a sparse burst | `batches.md` is right. The changelog of 0.3.0 omits those two cases |

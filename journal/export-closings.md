@@ -33,9 +33,20 @@ knows both that the file is the one that is booked, and that a later entry is re
 | A stale log closes if `entry-counts.json` confirms it | That file is rolled back with the directory | Only a log that was compared with the peer's in this run |
 | A trustline that is opened later inherits the closings, at length 0 | One that returns after a restore looks the same, and its history was exported again | It inherits nothing |
 
-Refusing a journal whose period has not ended was rejected: it would break a nightly job that overwrites the month's file.
-An explicit option to close a journal would be right, but is a new feature.
+## Files that close nothing
+A journal or a read-only export cannot move an entry, so it must not be written too early. `check_completeness` decides that from the logs, the
+state of the links and the request. It saves nothing.
+
+| Option | Result |
+|---|---|
+| Serve a journal through today, with a mark | Rejected. A job does not read the mark, and loses the rest of each day |
+| Refuse it, unless `allow_provisional` is set | **Chosen,** although it was rejected at first because a job that overwrites the month's file needs that option. The job fails loudly, once |
+| Refuse a journal without `to` | Rejected. It is the usual view, and has no last day from which another could continue |
+| Refuse while a peer's clock shows the period, or this node has an unconfirmed entry of it | **Chosen.** The node knows that the period grows |
+| Refuse while a sequencer has been away since before the period's end | Rejected. One absent peer would block every journal, also the one that accrues the lift which awaits it. It counts in the warning |
+| Date each entry by its arrival at this node | Rejected. It needs no reader, but journals would differ between the two ends, and a restore loses the dates |
+| Book an entry that was in flight again, at the new connection | Rejected in [clock-proofs.md](clock-proofs.md): the follower may have shown it |
 
 ## Limits
-Where nothing closes, a late entry stays in its own day, as in 0.3.0, and a series of files that never repeats a period lacks it:
-in journals, in exports with the read-only token or without `to`, on a stale or a new trustline, and after a restore that loses the closing.
+Where nothing closes and the node has no sign of a late entry, that entry stays in its own day, and a series of files that never repeats a period
+lacks it ([701](bugs/701.md)).

@@ -1,17 +1,15 @@
 # 709: An export through today passes while today has no notice
 
-**Status:** fixed for an export with `to`. **Found by:** the independent test of the clients (a model).
+**Status:** fixed. **Found by:** the independent test of the clients (a model).
 
 **Symptom:** That day's later set-off was in no export.
 
 **Cause:** `check_notice` checked the notices of the period, not the period.
 
-**Fix:** An export whose `to` has not ended is refused with 409 `not_final`.
+**Fix:** An export whose `to` has not ended, or that has no `to`, is refused with 409 `not_final`. Moving the rest of today into the next period was
+tried and undone ([export-closings.md](../export-closings.md)).
 
-**Open:** An export without `to` passes while today has no notice, and so does any journal. The next period must then include today.
-Moving the rest of today into the next period was tried and undone ([export-closings.md](../export-closings.md)).
+**Test:** `period_that_has_not_ended_is_refused_also_without_a_notice`, `export_without_an_end_is_refused_or_continued_by_the_next_day`, which failed
+before, and the reproduction `export_of_unfinished_day`.
 
-**Test:** `period_that_has_not_ended_is_refused_also_without_a_notice`, and the reproduction `export_of_unfinished_day`.
-`export_without_an_end_is_refused_or_continued_by_the_next_day` is expected to fail.
-
-**Cost:** A program that exports through today must end yesterday, or set `allow_provisional`.
+**Cost:** A program that exports through today, or without `to`, must end yesterday or set `allow_provisional`.

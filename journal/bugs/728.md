@@ -1,14 +1,15 @@
 # 728: A read-only download removes entries from a series of journals
 
-**Status:** partly fixed. **Found by:** a tester of the reports (a model).
+**Status:** fixed. **Found by:** a tester of the reports (a model).
 
 **Symptom:** A nightly job wrote the journal through today, and continued from tomorrow. After another user's download of that period, the rest of the day was in neither file.
 
-**Cause:** Any overlapping request replaced the provisional closing.
+**Cause:** Any overlapping request replaced the provisional closing. Without closings, as in 0.3.0, the job always lacked the rest of the day.
 
-**Fix:** No journal and no read-only request changes a later answer ([export-closings.md](../export-closings.md)). But the job now lacks the rest of the day
-with or without that download, as in 0.3.0. It must end its period yesterday, or write the period again. So the reproduction `closing_cases --case omitted` still fails, and so does its control.
+**Fix:** No journal and no read-only request changes a later answer, and a journal whose `to` has not ended is refused with 409 `not_final`
+([export-closings.md](../export-closings.md)). The reproduction `closing_cases --case omitted` now stops at that refusal.
 
-**Test:** `journal_changes_no_later_journal`. `journal_of_an_unfinished_period_is_refused_or_continued_by_the_next` is expected to fail.
+**Test:** `journal_changes_no_later_journal`, `journal_of_an_unfinished_period_is_refused_or_continued_by_the_next`, which failed before, and
+`daily_journals_have_each_entry_once_although_the_peers_clocks_are_slow`.
 
-**Cost:** That of [726](726.md).
+**Cost:** A job that overwrites the current month's journal must omit `to`, or set `allow_provisional`.

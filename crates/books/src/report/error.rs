@@ -36,7 +36,7 @@ pub enum ReportError {
     /// A journal or an accounting export may lack a whole trustline.
     #[error(
         "this node was restored, and learns of a trustline that is newer than its backup only when that peer dials: \
-         confirm the restore and wait a day, or check that `sinbrook trustlines` lists every firm and set allow_stale"
+         confirm the restore and wait a day, or check that no trustline is missing and set allow_stale"
     )]
     Recovering,
     /// The feed no longer has the same entries before the cursor.

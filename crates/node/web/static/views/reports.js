@@ -96,7 +96,7 @@ const JOURNAL = {
   path: "/v1/journal",
   fields: [
     ...PERIOD_FIELDS,
-    { name: "allow_provisional", label: "Include days that can still grow", type: "checkbox" },
+    { name: "allow_provisional", type: "checkbox", hint: "Also days that can get other entries." },
     STALE_FIELD,
   ],
 };
