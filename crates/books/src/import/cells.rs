@@ -11,6 +11,7 @@ use super::dates::{DateOrder, is_date, parse_date};
 use super::error::ImportError;
 use super::field::Field;
 use super::format::FormatOptions;
+use super::vocabulary::VOCABULARY;
 use crate::table::{
     Column, DecimalError, DecimalSeparator, Row, Table, TableError, denotes_currency, find_currency, has_two_decimals,
     is_blank, is_currency, parse_decimal,
@@ -46,9 +47,19 @@ impl<'a> CellReader<'a> {
 
     /// Sets the date order and the decimal separator, by `options` or else by the cells.
     pub fn infer_spelling(&mut self, options: &FormatOptions) {
-        self.date_order = options.date_order.or_else(|| self.find_evidence(Field::is_date, DateOrder::infer));
+        self.date_order = (options.date_order)
+            .or_else(|| self.find_evidence(Field::is_date, DateOrder::infer))
+            .or_else(|| self.has_german_bank_dates().then_some(DateOrder::DayFirst));
         self.decimal_separator =
             options.decimal_separator.or_else(|| self.find_evidence(Field::is_amount, DecimalSeparator::infer));
+    }
+
+    /// Returns whether a German bank's column has a date with dots, which is `28.12.26` or `28.12.2026` in any case.
+    fn has_german_bank_dates(&self) -> bool {
+        let is_german = |column: &Column| VOCABULARY.words.german_bank_dates.contains(column.name);
+        let columns: Vec<_> = self.columns.iter().map(|(_, column)| *column).filter(is_german).collect();
+        let has_dots = |row: Row| columns.iter().any(|column| row.get_text(*column).matches('.').count() == 2);
+        !columns.is_empty() && self.read_transaction_rows().any(has_dots)
     }
 
     /// Returns what the first conclusive cell proves. A later cell that contradicts it fails to parse.

@@ -33,24 +33,28 @@ impl CounterpartyIndex {
     /// Returns the trustlines of the firm with `name` and `aliases`. An account code wins, because a peer chooses its
     /// own name, and a whole name wins over one that lacks the legal form.
     pub fn find_links(&self, name: &str, aliases: &[String]) -> BTreeSet<LinkId> {
-        let names = || std::iter::once(name).chain(aliases.iter().map(String::as_str));
-        let find_by_name = |is_match: fn(&str, &str) -> bool| -> BTreeSet<LinkId> {
+        let names = std::iter::once(name).chain(aliases.iter().map(String::as_str));
+        let links: BTreeSet<_> =
+            names.clone().filter_map(|name| self.links_by_code.get(&fold_case(name)).copied()).collect();
+        if links.is_empty() { self.find_links_by_name(names) } else { links }
+    }
+
+    /// Returns the trustlines of the peers that have `name`, a parent of it or one of `aliases` as their own name.
+    pub fn find_named_customers(&self, name: &str, aliases: &[String]) -> BTreeSet<LinkId> {
+        let names = list_customer_names(name).chain(aliases.iter().map(String::as_str));
+        names.flat_map(|name| self.find_links_by_name(std::iter::once(name))).collect()
+    }
+
+    fn find_links_by_name<'n>(&self, names: impl Iterator<Item = &'n str> + Clone) -> BTreeSet<LinkId> {
+        let find_matches = |is_match: fn(&str, &str) -> bool| -> BTreeSet<LinkId> {
             let find_peers = |name| {
                 let peers = self.peers_by_name.get(&split_legal_form(name).0).into_iter().flatten();
                 peers.filter(move |(_, peer_name)| is_match(name, peer_name)).map(|(link, _)| *link)
             };
-            names().flat_map(find_peers).collect()
+            names.clone().flat_map(find_peers).collect()
         };
-        let mut links: BTreeSet<_> =
-            names().filter_map(|name| self.links_by_code.get(&fold_case(name)).copied()).collect();
-        for is_match in
-            [|first: &str, second: &str| normalize_keyword(first) == normalize_keyword(second), is_same_firm]
-        {
-            if links.is_empty() {
-                links = find_by_name(is_match);
-            }
-        }
-        links
+        let links = find_matches(|first, second| normalize_keyword(first) == normalize_keyword(second));
+        if links.is_empty() { find_matches(is_same_firm) } else { links }
     }
 
     /// Returns whether `name`, a parent of it or one of `aliases` is an account code.

@@ -11,6 +11,8 @@ mod direction;
 mod evidence_tests;
 mod history;
 mod payers;
+#[cfg(test)]
+mod spelling_tests;
 mod statement;
 mod status;
 #[cfg(test)]

@@ -89,12 +89,13 @@ pub(super) fn find_numbers<T, E>(
         let counts = (1..=rest.len().min(MAX_NUMBER_WORD_COUNT)).rev();
         let phrases = counts.map(|count| (count, previous, rest[..count].join(" ")));
         let is_bare = !word.contains(char::is_alphabetic);
-        if is_bare && has_label(&words[..index], &VOCABULARY.words.party_numbers) {
+        let is_sales_invoice = is_bare && follows_sales_invoice_label(&words[..index]);
+        if is_bare && !is_sales_invoice && has_label(&words[..index], &VOCABULARY.words.party_numbers) {
             index += 1;
             continue;
         }
         let is_order = is_bare && has_label(&words[..index], &VOCABULARY.words.order_numbers);
-        let max_confidence = if is_order { Confidence::Medium } else { Confidence::High };
+        let max_confidence = if is_order || is_sales_invoice { Confidence::Medium } else { Confidence::High };
         let grouped_number = join_digit_groups(rest).map(|(count, number)| (count, previous, number));
         let labelled_number = split_label(word).map(|(label, number)| (1, label, number.into()));
         for (count, label, phrase) in grouped_number.into_iter().chain(phrases).chain(labelled_number) {
@@ -157,6 +158,16 @@ fn has_label(words: &[&str], labels: &WordList) -> bool {
         !words[words.len() - 1].ends_with([',', ';'])
             && (0..=phrase.len().min(MAX_LABEL_BYTES)).filter_map(|index| phrase.split_at_checked(index)).any(is_label)
     })
+}
+
+/// Returns whether `words` end with a label such as `Facture client` or `Fattura cliente n.`.
+fn follows_sales_invoice_label(words: &[&str]) -> bool {
+    let is_label = |pair: &[&str]| {
+        !pair.iter().any(|word| word.ends_with([',', ';'])) && VOCABULARY.words.sales_invoices.contains(&pair.concat())
+    };
+    let ends_with_no =
+        words.last().is_some_and(|word| fold_word(word) == "n" || VOCABULARY.words.generic_numbers.contains(word));
+    words[..words.len() - usize::from(ends_with_no)].last_chunk::<2>().is_some_and(|pair| is_label(pair))
 }
 
 /// Returns how many of `words` are a number with a thousands separator, such as `1,041`, and that number without it.

@@ -31,6 +31,8 @@ pub(super) struct AmountReader {
     pub shows_payments: bool,
     /// The file has no total, and the name of its open amount is that of the total in some programs.
     may_be_total: bool,
+    /// The paid amount of a payment is the part of it that is applied to invoices.
+    allocates_payments: bool,
     previous_balance: Amount,
 }
 
@@ -100,7 +102,16 @@ impl AmountReader {
         let may_be_total = total_field.is_none()
             && !mapping.is_given(Field::OpenAmount)
             && mapping.list_fields(cells.get_name(Field::OpenAmount)).contains(&Field::Total);
-        Ok(Self { open_field, total_field, adds_tax, shows_payments, may_be_total, previous_balance: Amount::ZERO })
+        let (allocates_payments, previous_balance) = (layout == Layout::Sage, Amount::ZERO);
+        Ok(Self {
+            open_field,
+            total_field,
+            adds_tax,
+            shows_payments,
+            may_be_total,
+            allocates_payments,
+            previous_balance,
+        })
     }
 
     /// Ignores the further amount columns that cannot change the debt, and takes their field from those that are not
@@ -245,9 +256,21 @@ impl AmountReader {
         Err(cells.create_error(row, Field::Balance, cause))
     }
 
-    /// Returns the part of a payment that the file's invoices do not show as paid.
-    pub fn get_unapplied_amount(&self, cells: &CellReader, amounts: &RowAmounts, status: RowStatus) -> Amount {
-        let is_applied = !self.has_open_amount() && (status == RowStatus::Paid || cells.has_field(Field::PaidAmount));
+    /// Returns the part of the payment in `row` that the file's invoices do not show as paid.
+    pub fn get_unapplied_amount(
+        &self,
+        cells: &CellReader,
+        row: &Row,
+        amounts: &RowAmounts,
+        status: RowStatus,
+    ) -> Amount {
+        // Other programs fill the paid amount only for invoices, and write zero or nothing for each payment.
+        let paid = cells.read_amount(row, Field::PaidAmount).ok().flatten().map(Amount::abs);
+        let has_flag = cells.list_texts(row, &[Field::PaidFlag, Field::OpenFlag]).next().is_some();
+        let shows_allocation = paid.unwrap_or_default() < amounts.total.unwrap_or_default().abs()
+            && (self.allocates_payments || has_flag || paid > Some(Amount::ZERO));
+        let is_applied = !self.has_open_amount()
+            && (status == RowStatus::Paid || (cells.has_field(Field::PaidAmount) && !shows_allocation));
         amounts.open.filter(|_| !is_applied && status <= RowStatus::Paid).unwrap_or_default().abs()
     }
 }

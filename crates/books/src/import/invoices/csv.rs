@@ -120,8 +120,16 @@ fn apply_known_layout(cells: &mut CellReader, mapping: &ColumnMapping) -> Layout
     known.layout
 }
 
+/// Makes a paid `split` a line with nothing open if the `other` splits of its document are open. Sage marks each split
+/// as paid by itself.
+fn reopen_paid_split(split: &mut ImportItem, other: &ImportItem) {
+    if split.is_paid() && other.status == ItemStatus::Open {
+        (split.amount, split.status) = (Amount::ZERO, ItemStatus::Open);
+    }
+}
+
 impl RowMerger<'_> {
-    fn add_row(&mut self, scope: AmountScope, item: ImportItem, row: &Row) -> Result<(), TableError> {
+    fn add_row(&mut self, scope: AmountScope, mut item: ImportItem, row: &Row) -> Result<(), TableError> {
         // A spreadsheet's total row may also sum up the numbers.
         if i128::from(item.amount.0) == self.amount_sum && VOCABULARY.words.total.contains(&item.counterparty) {
             self.file.skipped.push(item.to_skipped("it is a total"));
@@ -156,6 +164,10 @@ impl RowMerger<'_> {
         let is_line = has_line_scope && !is_repeat;
         let may_be_line = scope == AmountScope::Unknown
             || (scope == AmountScope::DocumentOrLine && document.scope != AmountScope::Document);
+        if self.file.layout == Layout::Sage && has_equal_terms && is_line {
+            reopen_paid_split(first, &item);
+            reopen_paid_split(&mut item, first);
+        }
         if self.file.layout == Layout::Quickbooks && first.amount != item.amount && !is_line {
             document.conflicting_row.get_or_insert(row.number);
             if row.get_cells().any(|cell| fold_word(cell).contains("accountsreceivable")) {
@@ -167,6 +179,10 @@ impl RowMerger<'_> {
                 _ => ItemStatus::Unclear(format!("row {} has the same number and another status", row.number)),
             };
         } else if has_equal_terms && is_line {
+            // A line that nothing has lowered says nothing about the kind of the reduction.
+            if first.total == Some(first.amount) && item.total != Some(item.amount) {
+                first.settlement = item.settlement;
+            }
             first.amount += item.amount;
             first.total = first.total.zip(item.total).map(|(first, second)| first + second);
             if first.amount.abs().max(first.total.unwrap_or_default().abs()) > Amount::MAX {

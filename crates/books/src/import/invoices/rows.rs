@@ -109,7 +109,7 @@ impl<'a> RowReader<'a> {
         let amounts = self.amounts.read_amounts(&self.cells, row, is_payment)?;
         let mut item = self.read_item(row, &amounts)?;
         if is_payment {
-            item.amount = self.amounts.get_unapplied_amount(&self.cells, &amounts, status);
+            item.amount = self.amounts.get_unapplied_amount(&self.cells, row, &amounts, status);
             return if item.amount > Amount::ZERO { Ok(RowContent::Payment(item)) } else { skip_type() };
         }
         if status >= RowStatus::Paid && (item.number.is_empty() || item.counterparty.is_empty()) {

@@ -99,3 +99,33 @@ fn releases_the_hold_of_an_invoice_that_is_listed_without_its_prefix() {
     mill.import_file(&build_export(&["417,500,500"]), "release=true");
     assert_eq!(mill.get_debts(), (500, 500));
 }
+
+#[test]
+fn gives_no_row_with_the_name_of_another_peer_to_the_trustline_of_its_account_code() {
+    let header = "Customer No,Customer,Invoice No,Amount";
+    let mut mill = Mill::with_invoices("Deli,9,70");
+    mill.account_codes = [(mill.network.get_trustline_id(2), "10000".into())].into();
+    for name in ["Bakery", "BAKERY Ltd", "Bakery:Extension"] {
+        assert_eq!(mill.import_file(&format!("{header}\n10000,{name},1,100"), ""), ["1 ambiguous_counterparty"]);
+    }
+    let text = UBL_INVOICE.replace("Corner Bakery", "Mill").replace("Café Nord", "Bakery").replace("NORD01", "10000");
+    assert_eq!(mill.import_file(&text, ""), ["2027 / 17 ambiguous_counterparty"]);
+    // The file has that peer under another code.
+    let text = format!("{header}\n10000,Adatum,1,100\n20000,Deli,2,50");
+    assert_eq!(mill.import_file(&text, ""), ["1 ambiguous_counterparty", "2 ambiguous_counterparty"]);
+    assert_eq!(mill.import_file(&format!("{header}\n10000,Deli,1,10\n10000,D. Eli,2,5"), ""), ["1 new", "2 new"]);
+    let text = format!("{header}\n10000,Bakery,3,100\n10000,Bakery,9,70");
+    assert_eq!(mill.import_file(&text, ""), ["3 new", "9 already_saved"]);
+}
+
+#[test]
+fn prefers_an_account_code_to_a_name_that_another_peer_has_chosen() {
+    let text = "Customer No,Customer,Invoice No,Amount\n10000,Corner Shop,1,100";
+    let mut mill = Mill::new();
+    mill.account_codes = [(mill.network.get_trustline_id(2), "10000".into())].into();
+    mill.network.rename_firm(1, 0, "Corner Shop");
+    assert_eq!(mill.import_file(text, ""), ["1 new"]);
+    mill.account_codes = [(mill.network.get_trustline_id(2), "Deli".into())].into();
+    mill.network.rename_firm(1, 0, "Deli");
+    assert_eq!(mill.import_file("Customer No,Customer,Invoice No,Amount\n7,Deli,2,5", ""), ["2 new"]);
+}

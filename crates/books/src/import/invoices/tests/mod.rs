@@ -1,3 +1,4 @@
+mod audit_trails;
 mod confirmation;
 mod contradictions;
 mod einvoices;

@@ -1,0 +1,60 @@
+//! The spellings of dates, returns and invoice numbers that banks and payers use.
+
+use super::text::{Confidence, find_numbers};
+use super::*;
+
+fn parse_items(text: &str) -> Result<Vec<BankTransaction>, ImportError> {
+    Ok(parse_statement(text.as_bytes(), &FormatOptions::default())?.items)
+}
+
+#[test]
+fn reads_a_dotted_date_in_a_german_column_day_first() {
+    let read_date = |column: &str, date: &str| {
+        let items = parse_items(&format!("{column};Verwendungszweck;Betrag\n{date};RE 1001;100,00\n"));
+        items.ok().map(|items| items[0].value_date.to_string())
+    };
+    for (column, date, expected) in [
+        ("Buchungstag", "28.12.26", Some("2026-12-28")),
+        ("Wertstellung", "05.01.27", Some("2027-01-05")),
+        ("Valutadatum", "05.01.2027", Some("2027-01-05")),
+        ("Buchungstag", "05/01/27", None),
+        ("Buchungstag", "26-12-28", None),
+        ("Date", "28.12.26", None),
+    ] {
+        assert_eq!(read_date(column, date).as_deref(), expected, "{column} {date}");
+    }
+}
+
+#[test]
+fn recognizes_the_abbreviations_of_a_return() {
+    let is_return =
+        |text| parse_items(&format!("Date,Description,Amount\n2027-01-05,{text},-5\n")).unwrap()[0].is_reversal;
+    for text in [
+        "UNPAID CHQ 000123",
+        "CHQ UNPAID 123",
+        "RETURNED CHQ",
+        "UNPD CHEQUE",
+        "UNPAID DD",
+        "NSF CHECK 12",
+        "Rückscheck",
+    ] {
+        assert!(is_return(text), "{text}");
+    }
+    for text in ["UNPAID INVOICE 17", "CHQ 000123", "VAT RETURN"] {
+        assert!(!is_return(text), "{text}");
+    }
+}
+
+#[test]
+fn finds_the_number_after_the_name_of_a_sales_invoice() {
+    let rate_text = |text| {
+        let numbers = find_numbers::<_, ()>(text, |phrase| Ok(Vec::from_iter((phrase == "1001").then_some(()))));
+        numbers.unwrap().first().map(|(_, confidence)| *confidence)
+    };
+    for text in ["Facture client 1001", "FACTURE CLIENT N° 1001", "Fattura cliente n. 1001", "Factura cliente 1001"] {
+        assert_eq!(rate_text(text), Some(Confidence::Medium), "{text}");
+    }
+    for text in ["Client 1001", "Facture 7 client 1001", "Facture, client 1001", "Rechnung Kunde 1001"] {
+        assert_eq!(rate_text(text), None, "{text}");
+    }
+}
