@@ -58,6 +58,8 @@ struct OpenTransfer {
     number: String,
     /// The invoices that it may pay, which a credit holds up to its amount.
     invoices: Vec<String>,
+    /// Those of them that its text names. The others are a guess, which its payment should not name.
+    named_invoices: Vec<String>,
     /// The resolutions that apply to it. A credit can also be recorded, by a payment that has its id as `transfer`.
     resolutions: Vec<Resolution>,
     /// Why it is not booked.
@@ -155,7 +157,7 @@ fn describe_transfer(node: &Node, transfer: Transfer) -> OpenTransfer {
     let transaction = transfer.get_transaction().clone();
     let resolutions = [
         transfer.duplicate_of.as_ref().map(|_| Resolution::Duplicate),
-        transfer.reversal.as_ref().map(|_| Resolution::Returned),
+        transfer.reversal.as_ref().filter(|_| !transfer.may_be_recorded()).map(|_| Resolution::Returned),
         Some(Resolution::Dismiss),
     ];
     let peer_name =
@@ -171,6 +173,7 @@ fn describe_transfer(node: &Node, transfer: Transfer) -> OpenTransfer {
         reference: transaction.reference,
         number: transfer.format_number(),
         invoices: transfer.list_invoices().cloned().collect(),
+        named_invoices: transfer.invoices,
         resolutions: resolutions.into_iter().flatten().collect(),
         id: transfer.id,
         message: transfer.message,

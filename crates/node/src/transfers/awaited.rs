@@ -24,8 +24,8 @@ type Credits = Vec<(String, Amount)>;
 pub struct AwaitedInvoices {
     /// The credits that their named invoices do not cover, by each number key of their texts.
     by_number_key: HashMap<String, Credits>,
-    /// The credits that hold nothing, by their open amount.
-    by_amount: HashMap<Amount, Credits>,
+    /// The credits that hold less than their amount, each with the difference.
+    uncovered: Credits,
     /// Those that an import has noted.
     pub noted_credits: UncoveredCredits,
 }
@@ -44,8 +44,10 @@ impl AwaitedInvoices {
             for key in transfer.rows.iter().flat_map(|row| list_number_keys(&row.transaction.reference)) {
                 awaited.by_number_key.entry(key).or_default().push((transfer.id.clone(), amount));
             }
-            if transfer.is_unpaired() && held_amounts.get(&transfer.id).is_none_or(|held| held.0 == Amount::ZERO) {
-                awaited.by_amount.entry(amount).or_default().push((transfer.id.clone(), amount));
+            let held_amount = held_amounts.get(&transfer.id).map_or(Amount::ZERO, |held| held.0);
+            let rest = transfer.get_holdable_amount() - held_amount;
+            if rest > Amount::ZERO && (!transfer.is_foreign || transfer.invoices.is_empty()) {
+                awaited.uncovered.push((transfer.id.clone(), rest));
             }
         }
         Ok(awaited)
@@ -63,15 +65,17 @@ impl AwaitedInvoices {
         let last_part = key.rsplit(' ').next().filter(|part| part.len() >= MIN_SHORT_NUMBER_BYTES).unwrap_or(&key);
         let named = [&key, last_part].map(|key| self.by_number_key.get(key));
         let mut credits: Credits = named.into_iter().flatten().flatten().cloned().collect();
-        if (credits.is_empty() && self.by_amount.get(&amount).is_none_or(Vec::is_empty)) || !is_new() {
+        if (credits.is_empty() && self.uncovered.is_empty()) || !is_new() {
             return None;
-        }
-        if credits.is_empty() {
-            credits.extend(self.by_amount.get_mut(&amount)?.pop());
         }
         credits.sort();
         credits.dedup();
-        let held_amount = Amount::sum_capped(credits.iter().map(|(_, amount)| *amount)).min(amount);
-        Some(build_first_hold(&credits[0].0, held_amount, &document.number, ledger_version))
+        let mut held_amount = Amount::sum_capped(credits.iter().map(|(_, amount)| *amount)).min(amount);
+        // The ledger may refuse this invoice, so the credits wait for the next one too.
+        for credit in self.uncovered.iter().filter(|(id, _)| credits.iter().all(|(other, _)| other != id)) {
+            held_amount = Amount::sum_capped([held_amount, credit.1]).min(amount);
+        }
+        let (id, _) = credits.first().or(self.uncovered.first())?;
+        Some(build_first_hold(id, held_amount, &document.number, ledger_version))
     }
 }

@@ -102,7 +102,11 @@ fn build_payment(
             .ok_or_else(|| format!("it refers to announcement {number:?}, which is for {}", announcement.amount)));
     }
     if transfer.invoices.is_empty() {
-        return Ok(Err("its text names no announcement and no invoice of this payer".into()));
+        return Ok(Err(
+            "its text names no announcement and no invoice of this payer that the trustline has; import a \
+                       missing invoice first, and dismiss this credit if the import skips that invoice as paid"
+                .into(),
+        ));
     }
     if transfer.invoices.len() > MAX_NAMED_INVOICES {
         return Ok(Err(format!("it names more than {MAX_NAMED_INVOICES} invoices")));

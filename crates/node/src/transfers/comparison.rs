@@ -59,6 +59,9 @@ pub(super) struct Payment {
     /// The number keys of `invoices`, once it is a recorded payment. Each typed payment of a batch needs them.
     #[serde(skip)]
     pub invoice_keys: OnceCell<Vec<String>>,
+    /// The total of `invoices`, once a typed payment has needed it.
+    #[serde(skip)]
+    pub invoice_total: OnceCell<Amount>,
 }
 
 impl Payment {
@@ -105,6 +108,17 @@ impl Payment {
     fn is_from_statement(&self) -> bool {
         self.has_value_date
             && self.number.strip_prefix(BANK_NUMBER_PREFIX).is_some_and(|rest| rest.starts_with(&self.date.to_string()))
+    }
+
+    /// Returns whether a statement has shown its money.
+    pub fn is_from_row(&self) -> bool {
+        self.is_from_statement() || self.claimed_amount > Amount::ZERO
+    }
+
+    /// Returns whether its date and that of `other` may belong to one transfer.
+    pub fn is_near(&self, other: &Self) -> bool {
+        let are_dated = self.has_value_date && other.has_value_date;
+        count_days(self.date, other.date).abs() <= if are_dated { MAX_BANK_DELAY_DAYS } else { MAX_TYPING_DELAY_DAYS }
     }
 
     /// Returns whether release 0.2 booked it from a statement, of which it kept only the value date and the amount.
@@ -228,10 +242,7 @@ fn compare_content(
         };
     }
     let is_named = || has_number(&payment.number) || payment.announcement.as_deref().is_some_and(has_number);
-    let is_undated_or_recent = is_recent || !payment.has_value_date;
-    if is_equal
-        && (has_equal_date || has_bank_reference() || (is_paid && is_undated_or_recent) || (is_recent && is_named()))
-    {
+    if is_equal && (has_equal_date || has_bank_reference() || (is_recent && (is_paid || is_named()))) {
         return Same;
     }
     // A total is typed after its instalments, and has lowered their invoices.
@@ -247,7 +258,7 @@ fn compare_content(
 /// Returns the one of `payments` that may record the same money as `typed`, alone or with others. Two payments that
 /// were typed in the same way are distinct, unless the second exceeds `open_amount`, which is open of its invoices.
 pub(super) fn find_duplicate<'a>(typed: &Payment, payments: &'a [Payment], open_amount: Amount) -> Option<&'a Payment> {
-    let is_from_row = |payment: &Payment| payment.is_from_statement() || payment.claimed_amount > Amount::ZERO;
+    let is_from_row = Payment::is_from_row;
     let is_other_route = |payment: &Payment| {
         is_from_row(payment)
             || typed.is_from_statement()
@@ -258,10 +269,7 @@ pub(super) fn find_duplicate<'a>(typed: &Payment, payments: &'a [Payment], open_
         (-MAX_BANK_DELAY_DAYS..=MAX_TYPING_DELAY_DAYS).contains(&count_days(payment.date, typed.date))
     };
     let is_near = |payment: &Payment| {
-        let are_dated = payment.has_value_date && typed.has_value_date;
-        let max_day_count = if are_dated { MAX_BANK_DELAY_DAYS } else { MAX_TYPING_DELAY_DAYS };
-        count_days(payment.date, typed.date).abs() <= max_day_count
-            || (is_from_row(payment) && payment.amount == typed.amount && is_earlier(payment))
+        payment.is_near(typed) || (is_from_row(payment) && payment.amount == typed.amount && is_earlier(payment))
     };
     let typed_keys: HashSet<_> = list_invoice_keys(&typed.invoices);
     let (mut sharing, mut candidates, mut earlier_rows) = (Vec::new(), Vec::new(), Vec::new());

@@ -101,7 +101,8 @@ pub(super) fn fill_defaults(
         // On another trustline the same numbers are other documents.
         if transfer.trustline_id == register.account.id {
             if payment.invoices.is_empty() {
-                payment.invoices = transfer.list_invoices().take(MAX_NAMED_INVOICES).cloned().collect();
+                payment.invoices =
+                    list_known_invoices(register, transfer).iter().take(MAX_NAMED_INVOICES).cloned().collect();
             }
             // After an instalment, the rest of the announced money is still on its way.
             let is_complete = |number: &String| {
@@ -114,6 +115,13 @@ pub(super) fn fill_defaults(
     }
     register.account.add_restoring_invoices(&mut payment.invoices)?;
     Ok(Draft { payment, announced_amount, transfer_indexes, row_limit })
+}
+
+/// Returns the invoices that the payer has named, in the text of `transfer` or else in its announcement.
+fn list_known_invoices<'a>(register: &'a Register, transfer: &'a Transfer) -> &'a [String] {
+    let announcement = transfer.announcement.as_ref().and_then(|number| register.announcements.by_number.get(number));
+    let announcement = announcement.filter(|open| open.names_invoices && transfer.invoices.is_empty());
+    announcement.map_or(&transfer.invoices, |open| &open.invoices)
 }
 
 fn find_open_credit(register: &Register, id: &str) -> Result<Transfer, PaymentError> {
@@ -149,11 +157,10 @@ pub(super) fn has_equal_content(transfer: &Transfer, payment: &Payment) -> bool 
 }
 
 /// Returns whether more than the amount connects `payment` with `transfer`, or `payment` has nothing but its amount.
-fn has_evidence(transfer: &Transfer, payment: &Payment) -> bool {
-    let invoices: Vec<_> = transfer.list_invoices().cloned().collect();
+fn has_evidence(register: &Register, transfer: &Transfer, payment: &Payment) -> bool {
     let is_recent = count_days(transfer.get_transaction().value_date, payment.date) <= MAX_TYPING_DELAY_DAYS;
     payment.has_value_date
-        || share_invoice(&invoices, &payment.invoices) == Some(true)
+        || share_invoice(list_known_invoices(register, transfer), &payment.invoices) == Some(true)
         || (transfer.announcement.is_some() && transfer.announcement == payment.announcement)
         || (payment.invoices.is_empty() && is_recent)
 }
@@ -165,7 +172,7 @@ fn find_open_transfers(register: &Register, payment: &Payment) -> Vec<usize> {
     // Without a date, the payment may be the one that replaces a returned credit.
     let equal = transfers.clone().filter(|(_, transfer)| {
         has_equal_content(transfer, payment)
-            && has_evidence(transfer, payment)
+            && has_evidence(register, transfer, payment)
             && (transfer.is_unpaired() || payment.has_value_date)
     });
     if let Some((index, _)) = equal.min_by_key(|(_, transfer)| {

@@ -11,6 +11,7 @@ use sinbrook_books::report::receivables::HeldShare;
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind, HoldReason, ReleaseTarget};
 
+use super::invoices::Claims;
 use super::record::{Transfer, TransferState, hash_text};
 use super::register::Register;
 use super::verification::LOST_MESSAGE_END;
@@ -33,6 +34,13 @@ struct Demand {
     claims: Vec<(usize, usize, Amount)>,
     /// The holds of this store's transfers.
     shares: Vec<HeldShare>,
+}
+
+impl Demand {
+    /// Returns how far its holds exceed its amount.
+    fn get_excess(&self) -> Amount {
+        Amount::sum_capped(self.shares.iter().map(|share| share.amount)) - self.amount
+    }
 }
 
 pub(super) fn is_transfer_hold(number: &str) -> bool {
@@ -79,22 +87,29 @@ pub(super) fn build_deduction_hold(account: &Account, transfer: &Transfer) -> Op
 }
 
 /// Plans the holds and releases that the transfers need, and returns what each open one holds by its id.
-pub(super) fn update_holds(register: &mut Register) -> Result<HeldAmounts, ReportError> {
-    let (demands, mut held_amounts) = collect_demands(register)?;
-    let can_release = can_release_holds(register);
+pub(super) fn update_holds(register: &mut Register, claims: Vec<Claims>) -> Result<HeldAmounts, ReportError> {
+    let (demands, mut held_amounts) = collect_demands(register, claims)?;
+    let first_index = register.planner.submissions.len();
+    for (invoice, demand) in demands.iter().filter(|(_, demand)| demand.get_excess() < Amount::ZERO) {
+        let amount = (-demand.get_excess()).min(find_holdable_amount(&register.account, invoice, demand.remainder));
+        plan_hold(register, invoice, demand, amount, false, &mut held_amounts)?;
+    }
+    // A credit may have moved to another invoice. The next review releases its old hold, once the new one is saved.
+    let has_new_hold = register.planner.submissions[first_index..].iter().any(|planned| planned.document.is_ok());
+    if has_new_hold || !can_release_holds(register) {
+        return Ok(held_amounts);
+    }
     for (invoice, mut demand) in demands {
-        let mut excess = Amount::sum_capped(demand.shares.iter().map(|share| share.amount)) - demand.amount;
+        let mut excess = demand.get_excess();
         demand.shares.sort_by_key(|share| (-share.amount, share.hold_sequence));
-        for share in demand.shares.iter().filter(|_| can_release) {
+        for share in &demand.shares {
             if share.amount <= excess {
                 excess -= share.amount;
                 plan_release(register, &share.hold)?;
             }
         }
-        let holdable_amount = find_holdable_amount(&register.account, &invoice, demand.remainder);
-        if excess < Amount::ZERO {
-            plan_hold(register, &invoice, &demand, (-excess).min(holdable_amount), false, &mut held_amounts)?;
-        } else if excess > Amount::ZERO && can_release && demand.amount <= holdable_amount {
+        if excess > Amount::ZERO && demand.amount <= find_holdable_amount(&register.account, &invoice, demand.remainder)
+        {
             // The next review releases the larger holds, once this one is saved.
             plan_hold(register, &invoice, &demand, demand.amount, true, &mut held_amounts)?;
         }
@@ -102,23 +117,23 @@ pub(super) fn update_holds(register: &mut Register) -> Result<HeldAmounts, Repor
     Ok(held_amounts)
 }
 
-/// Returns the demand of each invoice that an open transfer lists or a transfer's hold covers, and the sum of the
-/// claims of each open transfer.
-fn collect_demands(register: &Register) -> Result<(BTreeMap<String, Demand>, HeldAmounts), ReportError> {
+/// Returns the demand of each invoice that one of `credits` claims or a transfer's hold covers, and the sum of the
+/// claims of each credit.
+fn collect_demands(
+    register: &Register,
+    credits: Vec<Claims>,
+) -> Result<(BTreeMap<String, Demand>, HeldAmounts), ReportError> {
     let (mut demands, mut held_amounts) = (BTreeMap::<String, Demand>::new(), HashMap::new());
-    for index in register.list_open_indexes() {
+    for Claims { index, shares, .. } in credits {
         let transfer = &register.get_transfers()[index];
-        let mut rest = transfer.get_open_amount();
-        for (invoice_index, invoice) in transfer.list_invoices().enumerate() {
+        let invoice_indexes: HashMap<_, _> = transfer.list_invoices().zip(0..).collect();
+        held_amounts.insert(transfer.id.clone(), (Amount::sum_capped(shares.iter().map(|share| share.1)), None));
+        for (invoice, amount) in shares {
             let demand = demands.entry(invoice.clone()).or_default();
-            demand.remainder = register.sum_invoices(std::slice::from_ref(invoice))?.open_amount;
-            let amount = rest.min(demand.remainder - demand.amount);
-            if amount > Amount::ZERO {
-                (rest, demand.amount) = (rest - amount, demand.amount + amount);
-                demand.claims.push((index, invoice_index, amount));
-            }
+            demand.remainder = register.sum_invoices(std::slice::from_ref(&invoice))?.open_amount;
+            demand.amount += amount;
+            demand.claims.push((index, invoice_indexes[&invoice], amount));
         }
-        held_amounts.insert(transfer.id.clone(), (transfer.get_open_amount() - rest, None));
     }
     for share in register.account.list_held_shares().filter(|share| !share.is_announced) {
         if let Some(id) = parse_transfer_id(&share.hold)

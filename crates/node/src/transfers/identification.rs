@@ -13,8 +13,8 @@ use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::DocumentKind;
 
 use super::comparison::{
-    MAX_BANK_DELAY_DAYS, Payment, Similarity, compare_with_payment, has_run_with_sum, is_typed_for, limit_by_return,
-    share_invoice,
+    InvoiceSums, MAX_BANK_DELAY_DAYS, Payment, Similarity, compare_with_payment, has_run_with_sum, is_typed_for,
+    limit_by_return, share_invoice,
 };
 use super::deductions::{RowSums, sum_rows};
 use super::index::{Candidate, CandidateIndex};
@@ -175,6 +175,9 @@ fn find_candidate(
     let sums = register.sum_invoices(&transfer.invoices)?;
     let keys = LazyCell::new(|| list_clear_number_keys(&transfer.get_transaction().reference));
     let has_number = |number: &str| keys.contains(&get_number_key(number));
+    // Paid invoices are the weakest proof of the same money, and count only if no set-off has paid them.
+    let is_unproven = similarity == Similarity::Same && transfer.is_credit() && !register.is_paid(transfer, sums)?;
+    let sums = if is_unproven { InvoiceSums { open_amount: sums.total, ..sums } } else { sums };
     let found = neighbors.iter().copied().find(|candidate| match *candidate {
         Candidate::Transfer(index) => compare_transfers(transfer, &transfers[index], sums) >= similarity,
         Candidate::Payment(index) if payments[index].get_deducted_invoice().is_some() => true,
@@ -195,8 +198,8 @@ fn find_candidate(
     Ok(has_run_with_sum(typed.iter().map(|index| &payments[*index]), key.1).then(|| Candidate::Payment(typed[0])))
 }
 
-/// Returns a smaller typed payment without invoices that may be a part of the credit at `index`, because it has paid
-/// the credit's invoices or nothing, or has followed its announcement.
+/// Returns a smaller typed payment that shares no invoice with the text of the credit at `index`, but may be a part of
+/// it: it has paid the credit's invoices or nothing, or has followed its announcement.
 fn find_unnamed_part(
     register: &Register,
     index: usize,
@@ -204,26 +207,32 @@ fn find_unnamed_part(
 ) -> Result<Option<Candidate>, ReportError> {
     let transfer = &register.get_transfers()[index];
     let amount = transfer.get_open_amount();
-    let mut parts = candidates.index.list_unnamed(amount).filter_map(|candidate| match candidate {
-        Candidate::Payment(index) => Some((candidate, &candidates.payments[index])),
-        Candidate::Transfer(_) => None,
-    });
-    let Some((part, payment)) =
-        parts.find(|(_, payment)| is_typed_for(transfer, payment)).filter(|_| transfer.is_credit())
-    else {
-        return Ok(None);
+    let find_typed = |candidate| match candidate {
+        Candidate::Payment(index) if transfer.is_credit() => Some((candidate, &candidates.payments[index]))
+            .filter(|(_, payment)| payment.get_deducted_invoice().is_none() && is_typed_for(transfer, payment)),
+        _ => None,
     };
+    if let Some(announcement) = register.announcements.find_named(transfer) {
+        let key = (&announcement.invoices[..], amount, transfer.get_transaction().value_date);
+        let mut parts = candidates.index.list_neighbors(key).into_iter().filter_map(find_typed);
+        let part = parts.find(|(_, payment)| {
+            payment.announcement.is_none()
+                && payment.date >= announcement.date.saturating_sub(MAX_BANK_DELAY_DAYS.days())
+                && amount + payment.amount > announcement.amount
+                && payment.amount < amount
+        });
+        if let Some((part, _)) = part {
+            return Ok(Some(part));
+        }
+    }
+    let Some((part, payment)) = candidates.index.list_unnamed(amount).find_map(find_typed) else { return Ok(None) };
     let sums = register.sum_invoices(&transfer.invoices)?;
     let is_unapplied = register
         .account
         .find_exact(DocumentKind::Payment, &payment.number)?
         .is_some_and(|saved| saved.remainder > Amount::ZERO);
-    let exceeds_announcement = register.announcements.find_named(transfer).is_some_and(|announcement| {
-        payment.date >= announcement.date.saturating_sub(MAX_BANK_DELAY_DAYS.days())
-            && amount + payment.amount > announcement.amount
-    });
     let exceeds_invoices = sums.open_amount < sums.total && amount > sums.open_amount;
-    Ok((is_unapplied || exceeds_announcement || exceeds_invoices).then_some(part))
+    Ok((is_unapplied || exceeds_invoices).then_some(part))
 }
 
 fn mark_duplicate(register: &mut Register, index: usize, candidate: Candidate, payments: &[Payment]) {

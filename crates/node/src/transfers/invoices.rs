@@ -5,59 +5,91 @@ use std::collections::{HashMap, HashSet};
 use sinbrook_books::import::Account;
 use sinbrook_books::import::bank::attribute_transactions;
 use sinbrook_books::report::ReportError;
+use sinbrook_books::report::receivables::Receivable;
 use sinbrook_protocol::Amount;
-use sinbrook_protocol::ledger::MAX_NAMED_INVOICES;
 
 use super::holds::is_transfer_hold;
-use super::record::Transfer;
 use super::register::Register;
 
-/// The open invoices that nothing of this firm holds or is about to hold, which a credit that names none may pay.
+/// What one open credit holds.
+pub(super) struct Claims {
+    /// The index of its transfer.
+    pub index: usize,
+    /// The amount of each invoice.
+    pub shares: Vec<(String, Amount)>,
+    /// What these leave of its amount.
+    rest: Amount,
+}
+
+/// Divides the open amounts of the invoices among the open credits.
 #[derive(Default)]
-struct UnheldInvoices {
-    /// Their numbers by remainder, newest first.
-    numbers_by_remainder: HashMap<Amount, Vec<String>>,
-    /// The numbers of the oldest ones, each with the sum of the remainders up to it.
-    running_sums: Vec<(String, Amount)>,
+struct Allocation {
+    /// By the number of the invoice.
+    claimed_amounts: HashMap<String, Amount>,
+    /// What other holds than those of transfers cover of each invoice. They may be about other money.
+    held_amounts: HashMap<String, Amount>,
 }
 
-impl UnheldInvoices {
-    fn load(account: &Account, open_transfers: &[&Transfer]) -> Result<Self, ReportError> {
-        let taken: HashSet<_> = open_transfers.iter().flat_map(|transfer| transfer.list_invoices()).collect();
-        let (mut invoices, mut unheld, mut sum) = (account.list_open_invoices()?, Self::default(), Amount::ZERO);
-        // A transfer's hold on an invoice that no open transfer lists is about to be released.
-        invoices.retain(|invoice| {
-            !taken.contains(&invoice.number)
-                && account.list_own_holds(&invoice.number).all(|share| is_transfer_hold(&share.hold))
-        });
-        for invoice in invoices.iter().take(MAX_NAMED_INVOICES) {
-            sum += invoice.remainder;
-            unheld.running_sums.push((invoice.number.clone(), sum));
+impl Allocation {
+    fn new(account: &Account) -> Self {
+        let mut allocation = Self::default();
+        for share in account.list_held_shares().filter(|share| share.is_announced || !is_transfer_hold(&share.hold)) {
+            *allocation.held_amounts.entry(share.invoice.clone()).or_default() += share.amount;
         }
-        for invoice in invoices.into_iter().rev() {
-            unheld.numbers_by_remainder.entry(invoice.remainder).or_default().push(invoice.number);
-        }
-        Ok(unheld)
+        allocation
     }
 
-    /// Takes the oldest invoice with exactly `amount` open, or else returns the oldest ones that add up to it.
-    fn take_invoices(&mut self, amount: Amount) -> Vec<String> {
-        let count = self.running_sums.iter().position(|(_, sum)| *sum == amount).map_or(0, |index| index + 1);
-        match self.numbers_by_remainder.get_mut(&amount).and_then(Vec::pop) {
-            Some(number) => vec![number],
-            None => self.running_sums[..count].iter().map(|(number, _)| number.clone()).collect(),
+    /// Returns what no other hold covers of the `remainder` of `invoice`.
+    fn get_unheld_amount(&self, invoice: &str, remainder: Amount) -> Amount {
+        remainder - self.held_amounts.get(invoice).copied().unwrap_or_default()
+    }
+
+    /// Adds to `claims` what the other claims leave of `limit` of `invoice`. Returns whether that covers its credit.
+    fn add_claim(&mut self, claims: &mut Claims, invoice: &str, limit: Amount) -> bool {
+        let amount = claims.rest.min(limit - self.claimed_amounts.get(invoice).copied().unwrap_or_default());
+        if amount > Amount::ZERO {
+            *self.claimed_amounts.entry(invoice.into()).or_default() += amount;
+            claims.rest -= amount;
+            claims.shares.push((invoice.into(), amount));
+        }
+        claims.rest == Amount::ZERO
+    }
+
+    /// Gives each of `credits` the oldest of `invoices` that has exactly its rest open, and that nothing holds.
+    fn claim_equal_invoices(&mut self, credits: &mut [&mut Claims], invoices: &[Receivable]) {
+        let mut numbers_by_remainder = HashMap::<_, Vec<_>>::new();
+        for Receivable { number, remainder, .. } in invoices.iter().rev() {
+            if !self.claimed_amounts.contains_key(number) && !self.held_amounts.contains_key(number) {
+                numbers_by_remainder.entry(*remainder).or_default().push(number);
+            }
+        }
+        for claims in credits {
+            if let Some(number) = numbers_by_remainder.get_mut(&claims.rest).and_then(Vec::pop) {
+                self.add_claim(claims, number, claims.rest);
+            }
+        }
+    }
+
+    /// Covers `credits` with `invoices` in their order. Each of those has a number and the most that may be claimed.
+    fn claim_oldest_invoices(&mut self, credits: &mut [&mut Claims], invoices: Vec<(&str, Amount)>) {
+        let mut invoices = invoices.into_iter().peekable();
+        for claims in credits {
+            while invoices.next_if(|(number, limit)| !self.add_claim(claims, number, *limit)).is_some() {}
         }
     }
 }
 
-/// Updates the named invoices, the announcement and the presumed invoices of each open credit.
-pub(super) fn assign_invoices(register: &mut Register) -> Result<(), ReportError> {
+/// Updates the named invoices, the announcement and the presumed invoices of each open credit, and returns its claims.
+/// What its own invoices and those of its announcement leave of its amount holds other invoices.
+pub(super) fn assign_invoices(register: &mut Register) -> Result<Vec<Claims>, ReportError> {
     let mut indexes = register.list_open_indexes();
     indexes.retain(|index| register.get_transfers()[*index].is_credit());
     add_named_invoices(register, &indexes)?;
-    let named = indexes.iter().flat_map(|index| register.get_transfers()[*index].invoices.clone());
-    let (named_invoices, mut unheld_invoices) = (HashSet::<String>::from_iter(named), None);
-    for &index in &indexes {
+    let (mut allocation, mut credits) = (Allocation::new(&register.account), Vec::new());
+    let get_remainder = |register: &Register, number: &String| {
+        register.sum_invoices(std::slice::from_ref(number)).map(|sums| sums.open_amount)
+    };
+    for index in indexes {
         let mut invoices = register.get_transfers()[index].invoices.clone();
         register.account.add_restoring_invoices(&mut invoices)?;
         if invoices != register.get_transfers()[index].invoices {
@@ -65,31 +97,51 @@ pub(super) fn assign_invoices(register: &mut Register) -> Result<(), ReportError
         }
         let transfer = &register.get_transfers()[index];
         let announcement = register.announcements.find_named(transfer);
-        let (amount, presumed) = (transfer.get_open_amount(), &transfer.presumed_invoices);
-        let presumed_invoices = match announcement {
-            _ if register.sum_invoices(&transfer.invoices)?.open_amount > Amount::ZERO => Vec::new(),
-            Some(announcement) => announcement.invoices.clone(),
-            None if register.sum_invoices(presumed)?.open_amount >= amount
-                && !presumed.iter().any(|number| named_invoices.contains(number)) =>
-            {
-                presumed.clone()
-            }
-            None => {
-                if unheld_invoices.is_none() {
-                    let open: Vec<_> = indexes.iter().map(|index| &register.get_transfers()[*index]).collect();
-                    unheld_invoices = Some(UnheldInvoices::load(&register.account, &open)?);
-                }
-                let invoices = unheld_invoices.get_or_insert_default().take_invoices(amount);
-                if invoices.is_empty() { presumed.clone() } else { invoices }
-            }
-        };
+        let mut claims = Claims { index, shares: Vec::new(), rest: transfer.get_holdable_amount() };
+        for number in transfer.invoices.iter().chain(announcement.iter().flat_map(|open| &open.invoices)) {
+            allocation.add_claim(&mut claims, number, get_remainder(register, number)?);
+        }
         let announcement = announcement.map(|announcement| announcement.number.clone());
-        if (&announcement, &presumed_invoices) != (&transfer.announcement, &transfer.presumed_invoices) {
-            let transfer = register.change_transfer(index);
-            (transfer.announcement, transfer.presumed_invoices) = (announcement, presumed_invoices);
+        if announcement != transfer.announcement {
+            register.change_transfer(index).announcement = announcement;
+        }
+        credits.push(claims);
+    }
+    // The amount of a credit in another currency is the total of its invoices, and it pays no others.
+    let mut uncovered: Vec<_> = credits.iter_mut().collect();
+    uncovered.retain(|claims| !register.get_transfers()[claims.index].is_foreign || claims.shares.is_empty());
+    for claims in &mut uncovered {
+        for number in &register.get_transfers()[claims.index].presumed_invoices {
+            let limit = allocation.get_unheld_amount(number, get_remainder(register, number)?);
+            allocation.add_claim(claims, number, limit);
         }
     }
-    Ok(())
+    uncovered.retain(|claims| claims.rest > Amount::ZERO);
+    if !uncovered.is_empty() {
+        let invoices = register.account.list_open_invoices()?;
+        allocation.claim_equal_invoices(&mut uncovered, &invoices);
+        let unheld =
+            invoices.iter().map(|open| (&*open.number, allocation.get_unheld_amount(&open.number, open.remainder)));
+        let unheld = unheld.collect();
+        allocation.claim_oldest_invoices(&mut uncovered, unheld);
+        // The peer can release an announcement at any time.
+        let subtract_own_holds = |open: &Receivable| {
+            let shares = register.account.list_own_holds(&open.number).filter(|share| !is_transfer_hold(&share.hold));
+            open.remainder - shares.map(|share| share.amount).sum()
+        };
+        let announced = invoices.iter().map(|open| (&*open.number, subtract_own_holds(open))).collect();
+        allocation.claim_oldest_invoices(&mut uncovered, announced);
+    }
+    for claims in &credits {
+        let transfer = &register.get_transfers()[claims.index];
+        let mut numbers: HashSet<_> = transfer.invoices.iter().collect();
+        let presumed = claims.shares.iter().map(|(number, _)| number).filter(|number| numbers.insert(number));
+        let presumed_invoices: Vec<_> = presumed.cloned().collect();
+        if presumed_invoices != transfer.presumed_invoices {
+            register.change_transfer(claims.index).presumed_invoices = presumed_invoices;
+        }
+    }
+    Ok(credits)
 }
 
 /// Searches the texts of the credits at `indexes` again, for invoices that were posted after their statement.

@@ -5,7 +5,7 @@ use sinbrook_books::report::ReportError;
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::{DocumentKind, HoldReason};
 
-use super::comparison::{Payment, find_duplicate, is_similar_amount, share_invoice};
+use super::comparison::{MAX_BANK_DELAY_DAYS, Payment, count_days, find_duplicate, is_similar_amount, share_invoice};
 use super::defaults::{Draft, find_announcement, has_equal_content, list_parts};
 use super::holds::is_derived_hold;
 use super::record::Transfer;
@@ -39,10 +39,46 @@ pub(super) fn find_recorded_payment(
     }
     let deduction = register.find_including_deduction(payment, payments)?;
     let duplicate = duplicate.into_iter().chain(deduction).min_by_key(|other| (other.amount - payment.amount).abs());
+    let duplicate = match duplicate {
+        None => find_payment_run(register, payment, !transfer_indexes.is_empty(), payments)?,
+        duplicate => duplicate,
+    };
     if duplicate.is_none() && transfer_indexes.is_empty() && payment.announcement.is_none() {
         return find_look_alike(register, payment);
     }
     Ok(duplicate.cloned())
+}
+
+/// What a transfer pays beyond the invoices that it names may be the payments of any others. Returns the largest of
+/// `payments` that may be such a part of `typed`, if that `has_transfer`, and otherwise one that may so include `typed`.
+fn find_payment_run<'a>(
+    register: &Register,
+    typed: &Payment,
+    has_transfer: bool,
+    payments: &'a [Payment],
+) -> Result<Option<&'a Payment>, ReportError> {
+    let mut candidates: Vec<_> = payments.iter().filter(|other| other.get_deducted_invoice().is_none()).collect();
+    candidates.retain(|other| other.is_near(typed) && other.is_from_row() != has_transfer);
+    candidates.sort_by_key(|other| -other.amount);
+    for other in candidates {
+        let (run, part) = if has_transfer { (typed, other) } else { (other, typed) };
+        // A payment without a value date is typed after its money has arrived.
+        let may_follow = part.has_value_date || count_days(run.date, part.date) >= -MAX_BANK_DELAY_DAYS;
+        // The account may also lack the invoices of a missing payment.
+        let has_unknown_total = run.is_missing && !run.invoices.is_empty();
+        if run.announcement.is_some() || run.amount < part.amount || !may_follow || has_unknown_total {
+            continue;
+        }
+        if run.invoice_total.get().is_none() {
+            let total = register.sum_invoices(&run.invoices)?.total;
+            run.invoice_total.get_or_init(|| total);
+        }
+        let excess = run.amount - run.invoice_total.get().copied().unwrap_or_default();
+        if part.amount <= excess || (excess > Amount::ZERO && is_similar_amount(part.amount, excess)) {
+            return Ok(Some(other));
+        }
+    }
+    Ok(None)
 }
 
 /// Returns a payment of about the amount of `payment` whose number differs from its own only in spelling.

@@ -84,7 +84,7 @@ pub struct Transfer {
     pub is_from_peer: bool,
     /// The invoices that its text names.
     pub invoices: Vec<String>,
-    /// The invoices that it holds if its text names no open one.
+    /// The further invoices that it holds. They are a guess, so no payment names them.
     pub presumed_invoices: Vec<String>,
     /// The announcement that its text refers to.
     pub announcement: Option<String>,
@@ -177,6 +177,11 @@ impl Transfer {
         self.amount - Amount::sum_capped(self.parts.iter().map(|part| part.amount))
     }
 
+    /// Returns the most debt that it may have paid. Nothing bounds that in another currency, unless it names invoices.
+    pub(super) fn get_holdable_amount(&self) -> Amount {
+        if self.is_foreign && self.invoices.is_empty() { Amount::MAX } else { self.get_open_amount() }
+    }
+
     /// Returns whether `amount` is its open amount, with or without the charge.
     pub(super) fn has_open_amount(&self, amount: Amount) -> bool {
         let open_amount = self.get_open_amount();
@@ -207,6 +212,11 @@ impl Transfer {
     /// Returns whether it is open, and paired with nothing that only the owner can tell it from.
     pub(super) fn is_unpaired(&self) -> bool {
         self.state == TransferState::Open && self.duplicate_of.is_none() && self.reversal.is_none()
+    }
+
+    /// Returns whether it is an open credit whose money another transfer or payment may record.
+    pub fn may_be_recorded(&self) -> bool {
+        self.state == TransferState::Open && self.is_credit() && self.duplicate_of.is_some()
     }
 
     /// Returns the invoices that it holds while it is open.

@@ -146,12 +146,12 @@ impl<'p, 'a> Register<'p, 'a> {
         let transfer = self.change_transfer(index);
         transfer.state = TransferState::Dismissed;
         let (rows, parts) = (std::mem::take(&mut transfer.rows), std::mem::take(&mut transfer.parts));
-        let invoices: Vec<_> = transfer.list_invoices().cloned().collect();
+        let invoices = transfer.invoices.clone();
         let Some(target) = target_index.map(|index| self.change_transfer(index)) else { return };
         target.rows.extend(rows);
         if target.state == TransferState::Open {
-            if target.list_invoices().next().is_none() {
-                target.presumed_invoices = invoices;
+            if target.invoices.is_empty() {
+                target.invoices = invoices;
             }
             for part in parts {
                 if part.amount < target.get_open_amount() && !target.parts.contains(&part) {
@@ -182,6 +182,17 @@ impl<'p, 'a> Register<'p, 'a> {
             .map(|invoice| invoice.map(|invoice| (invoice.remainder, invoice.amount)))
             .collect::<Result<_, _>>()?;
         Ok(InvoiceSums { open_amount: Amount::sum_capped(remainders), total: Amount::sum_capped(amounts) })
+    }
+
+    /// Returns whether the invoices of `transfer`, which have `sums`, leave no room for a second transfer of its amount.
+    /// A set-off leaves room, because the payer may not have known of it.
+    pub fn is_paid(&self, transfer: &Transfer, sums: InvoiceSums) -> Result<bool, ReportError> {
+        let amount = transfer.get_open_amount();
+        if sums.open_amount > Amount::ZERO || sums.total - amount < amount {
+            return Ok(sums.open_amount == Amount::ZERO);
+        }
+        let credits = transfer.invoices.iter().map(|number| self.account.sum_credits(number));
+        Ok(sums.total - Amount::sum_capped(credits.collect::<Result<Vec<_>, _>>()?) < amount)
     }
 
     /// Returns the document of `payment`, in the latest kind that the peer's node knows.
@@ -225,8 +236,8 @@ impl<'p, 'a> Register<'p, 'a> {
                 self.account.plan_deduction_claim(payment, amount, date, &mut self.planner.submissions)?;
             }
         }
-        assign_invoices(self)?;
-        let held_amounts = update_holds(self)?;
+        let claims = assign_invoices(self)?;
+        let held_amounts = update_holds(self, claims)?;
         if self.has_caught_up() {
             self.account.reconcile_import_holds(&mut self.planner.submissions)?;
         }

@@ -148,13 +148,15 @@ fn resolve_return(register: &mut Register, index: usize, counterpart: Counterpar
     }
     let (debit, credit) =
         (&register.get_transfers()[debit_index], credit_index.map(|index| &register.get_transfers()[index]));
-    let is_undecided = |other: &&Transfer| {
-        other.id != register.get_transfers()[index].id
-            && other.state == TransferState::Open
-            && other.duplicate_of.is_some()
-    };
-    if let Some(other) = credit.into_iter().chain([debit]).find(is_undecided) {
-        return Err(PaymentError::Invalid(format!("resolve {} first: {}", other.format_label(), other.message)));
+    if let Some(credit) = credit.filter(|credit| credit.may_be_recorded()) {
+        return Err(PaymentError::Invalid(format!(
+            "resolve {} first, by `duplicate` if its money is recorded and otherwise by `dismiss`: {}",
+            credit.format_label(),
+            credit.message
+        )));
+    }
+    if debit_index != index && debit.state == TransferState::Open && debit.duplicate_of.is_some() {
+        return Err(PaymentError::Invalid(format!("resolve {} first: {}", debit.format_label(), debit.message)));
     }
     if let Some(number) = &debit.document {
         return Err(PaymentError::Invalid(format!("invoice {number:?} has restored the debt already")));

@@ -46,6 +46,8 @@ pub struct MatchedTransaction {
     announcement: Option<String>,
     /// The invoices that it pays. If it is unmatched, those that it may pay, which are held up to its amount.
     invoices: Vec<String>,
+    /// The invoices that its text names. Any others are a guess, which its payment should not name.
+    named_invoices: Vec<String>,
 }
 
 /// The result of importing a bank statement, or its preview.
@@ -314,5 +316,6 @@ fn describe_row(
         number,
         announcement,
         invoices,
+        named_invoices: transfer.invoices.clone(),
     })
 }

@@ -25,7 +25,7 @@ test("reports the repeat of a queued payment as a repeat", async () => {
 test("names the open transfer that a typed payment records", async () => {
   const { mill, bakery } = await startWithInvoice();
   await mill.previewStatement("Bakery,75,Thanks");
-  await mill.clickButton("Decide later");
+  await mill.clickButton("Hold these invoices");
   await mill.getCard("Result").waitFor();
   await mill.showTrustline(bakery);
   await mill.sendDocument("Record payment", { "Bank reference": "T-1", Amount: "75" });

@@ -43,6 +43,7 @@ pub(super) fn parse_camt(text: &str) -> Result<BankStatement, ImportError> {
             for mut transaction in read_entry(entry, pending_status.is_some()).map_err(create_error)? {
                 if status != "BOOK" {
                     transaction.ambiguity = Some("its status is not BOOK".into());
+                    transaction.has_doubtful_status = true;
                 }
                 transaction.currency = transaction.currency.or_else(|| account_currency.clone());
                 statement

@@ -90,8 +90,10 @@ pub(super) fn parse_csv(text: Cow<str>, options: &FormatOptions) -> Result<BankS
         let kind = cells.find_text(&row, Field::Kind).unwrap_or_default();
         transaction.is_reversal |= words.returns.has_phrase_of(&format!("{kind} {}", transaction.reference));
         let is_unchanged = balances.unchanged_rows.contains(&row.number);
+        let status_ambiguity = find_status_ambiguity(&cells, &row, &unread_columns);
+        transaction.has_doubtful_status = status_ambiguity.is_some();
         transaction.ambiguity = (transaction.ambiguity.take())
-            .or_else(|| find_status_ambiguity(&cells, &row, &unread_columns))
+            .or(status_ambiguity)
             .or(section_ambiguity)
             .or_else(|| parts.find_ambiguity(&cells, &row, &transaction, &unread_columns))
             .or_else(|| is_unchanged.then(|| "it leaves the balance unchanged, and may have moved no money".into()));

@@ -2,6 +2,7 @@
 
 use jiff::civil::Date;
 use sinbrook_protocol::Amount;
+use sinbrook_protocol::ledger::DocumentKind;
 
 use crate::import::deductions::Deduction;
 use crate::import::notes::Note;
@@ -27,8 +28,14 @@ impl Account<'_> {
             return Ok(true);
         }
         // If the other payments leave no debt, this one has nothing left to pay but the deduction.
-        let reductions = self.list_reductions(invoice.sequence.as_slice())?.remove(&invoice.number).unwrap_or_default();
-        let credits = reductions.iter().filter(|reduction| reduction.source.is_some()).map(|credit| credit.amount);
-        Ok(Amount::sum_capped(credits.chain([unbooked_amount])) == invoice.amount + amount)
+        Ok(Amount::sum_capped([self.sum_credits(&invoice.number)?, unbooked_amount]) == invoice.amount + amount)
+    }
+
+    /// Returns what payments and credit notes, but not set-offs, have paid of `invoice`.
+    pub fn sum_credits(&self, invoice: &str) -> Result<Amount, ReportError> {
+        let sequence = self.find_exact(DocumentKind::Invoice, invoice)?.and_then(|invoice| invoice.sequence);
+        let reductions = self.list_reductions(sequence.as_slice())?.remove(invoice).unwrap_or_default();
+        let credits = reductions.iter().filter(|reduction| reduction.source.is_some());
+        Ok(Amount::sum_capped(credits.map(|credit| credit.amount)))
     }
 }

@@ -67,6 +67,9 @@ pub struct BankTransaction {
     pub is_reversal: bool,
     /// Why the file does not prove its amount or its direction.
     pub ambiguity: Option<String>,
+    /// The cause of `ambiguity` is its own status, and not the layout of its file.
+    #[serde(skip)]
+    pub has_doubtful_status: bool,
     /// Further names of the other party, such as the debtor behind an ultimate debtor.
     #[serde(skip)]
     pub other_names: Vec<String>,
@@ -107,6 +110,7 @@ impl BankStatement {
     ) -> Result<(), ImportError> {
         if transaction.is_reversal && transaction.amount > Amount::ZERO {
             transaction.ambiguity = Some("it may be the return of a payment that this firm sent".into());
+            transaction.has_doubtful_status = true;
         }
         match pending_status.map(|status| format!("its status {status:?} is not that of a booked transaction")) {
             Some(reason) => {

@@ -218,6 +218,7 @@ pub(super) fn pair_returns(
         if let Candidate::Transfer(index) = credit {
             let (id, message) = (debit.id.clone(), format!("it may have been returned by {}", debit.format_label()));
             let credit = register.change_transfer(index);
+            let message = if credit.may_be_recorded() { format!("{}, and {message}", credit.message) } else { message };
             (credit.reversal, credit.message) = (Some(Counterpart::Transfer(id)), message);
         }
         if let Some(credit) = earlier_index.map(|index| register.change_transfer(index)) {

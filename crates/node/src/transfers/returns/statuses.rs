@@ -33,6 +33,7 @@ pub fn add_cancelled_credits(planner: &Planner, statement: &mut BankStatement) -
             statement.items.push(BankTransaction {
                 row: cancelled.row,
                 ambiguity: cancelled.ambiguity,
+                has_doubtful_status: true,
                 ..booked.clone()
             });
         }
@@ -49,7 +50,8 @@ pub fn open_changed_status(
     transaction: &BankTransaction,
 ) -> Result<usize, ReportError> {
     let credit = &register.get_transfers()[index];
-    let is_new_doubt = credit.document.is_some()
+    let is_new_doubt = transaction.has_doubtful_status
+        && credit.document.is_some()
         && credit.is_credit()
         && credit.trustline_id == register.account.id
         && credit.get_transaction().ambiguity.is_none();

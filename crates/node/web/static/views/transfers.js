@@ -34,13 +34,14 @@ async function resolveTransfer(id, resolution) {
 }
 
 /** @param {OpenTransfer} transfer */
-function listTransferButtons({ id, trustline_id, peer_name, is_from_peer, resolutions, message, invoices, ...values }) {
+function listTransferButtons({ named_invoices, ...transfer }) {
+  const { id, trustline_id, peer_name, is_from_peer, resolutions, message, invoices, ...values } = transfer;
   const subject = is_from_peer || invoices.length > 0 ? { trustline_id, peer_name } : {};
   // An amount in another currency is no default for a payment.
   const initialValues = {
     ...values,
     amount: values.currency ? undefined : values.amount,
-    invoices: invoices.join("\n"),
+    invoices: named_invoices.join("\n"),
   };
   return [
     !values.amount.startsWith("-") && createDocumentButton("payment", subject, { initialValues, transfer: id }),

@@ -12,7 +12,7 @@ fn used_reference_does_not_close_another_transfer() {
     let record = |transfer: &Value| mill.type_payment("flour", json!({"transfer": transfer["id"]}));
     let transfers = mill.list_transfers();
     assert_eq!([2, 2, 1, 0].map(|index| record(&transfers[index])), ["new", "repeat", "conflict", "conflict"]);
-    assert_eq!((mill.list_open_amounts(), mill.get_debts()), (vec![500, 300], (1200, 900)));
+    assert_eq!((mill.list_open_amounts(), mill.get_debts()), (vec![500, 300], (1200, 400)));
 }
 
 #[test]
@@ -54,7 +54,7 @@ fn duplicate_takes_only_what_each_payment_has() {
     assert_eq!(mill.import_rows(&[(1, 900, "Invoice 2027")]), "unmatched");
     for open_amount in [500, 200] {
         assert_eq!(mill.resolve_transfer(&mill.list_transfers()[0], "duplicate"), "new");
-        assert_eq!((mill.list_open_amounts(), mill.get_debts()), (vec![open_amount], (1000, 800)));
+        assert_eq!((mill.list_open_amounts(), mill.get_debts()), (vec![open_amount], (1000, 1000 - open_amount)));
     }
     assert_eq!(mill.resolve_transfer(&mill.list_transfers()[0], "duplicate"), "invalid");
 }

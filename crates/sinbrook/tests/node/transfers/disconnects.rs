@@ -18,5 +18,5 @@ fn statement_is_booked_and_held_in_full_after_its_client_disconnects() {
     write!(stream, "POST /v1/bank-statements HTTP/1.1\r\n{headers}\r\n\r\n{body}").unwrap();
     wait_until("the first payment is saved", || mill.node.get_trustline(mill.trustline).unwrap().balance.0 < 530_000);
     drop(stream);
-    wait_until("every row is booked or held", || mill.get_debts() == (3300, 3000));
+    wait_until("every row is booked or held", || mill.get_debts() == (3300, 2990));
 }

@@ -150,7 +150,7 @@ fn batch_that_one_file_splits_is_booked_once_in_either_order() {
     for order in [[0, 1], [1, 0]] {
         let mill = Mill::launch();
         order.iter().for_each(|index| drop(mill.import_file(&files[*index])));
-        assert_eq!(mill.get_debts(), (1400, 1200));
+        assert_eq!(mill.get_debts(), (1400, 1100));
         while let Some(transfer) = mill.list_transfers().first() {
             assert_eq!(mill.resolve_transfer(transfer, "duplicate"), "new", "{transfer}");
         }

@@ -7,6 +7,7 @@ mod disconnects;
 mod doubts;
 mod files;
 mod fixture;
+mod guesses;
 mod holds;
 mod memory;
 mod property;

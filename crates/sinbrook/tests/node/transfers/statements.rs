@@ -67,7 +67,7 @@ fn never_guesses_a_match() {
         (30, "thanks", "names no announcement and no invoice", 150),
         (100, "order B-1 of 5.1.2027", "names no announcement and no invoice", 80),
         (40, "part 1 of 3", "of which 100.00 is open", 140),
-        (60, "A-2", "of which 50.00 is open", 130),
+        (60, "A-2", "of which 50.00 is open", 120),
         (60, "A-2 A-3", "of which 80.00 is open", 120),
         (19, "T-1", "which is for 20.00", 180),
     ] {
@@ -144,12 +144,12 @@ fn holds_the_sum_of_unmatched_instalments_until_each_is_recorded() {
 fn repeat_issues_neither_a_queued_nor_a_released_hold_again() {
     let mut mill = Mill::launch();
     mill.bakery.stop(Signal::TERM);
-    assert_eq!([(); 2].map(|()| mill.import_rows(&[(1, 310, "INV-1042")])), ["unmatched"; 2]);
+    assert_eq!([(); 2].map(|()| mill.import_rows(&[(1, 300, "thanks")])), ["unmatched"; 2]);
     let [hold] = &mill.list_items("/v1/outbox")[..] else { panic!("expected one queued document") };
     mill.bakery.start();
     assert_eq!(mill.get_debts(), (1700, 1400));
     mill.issue_document(&mill.node, "release", hold["number"].as_str().unwrap(), json!({}));
-    assert_eq!((mill.import_rows(&[(1, 310, "INV-1042")]).as_str(), mill.get_debts()), ("unmatched", (1700, 1700)));
+    assert_eq!((mill.import_rows(&[(1, 300, "thanks")]).as_str(), mill.get_debts()), ("unmatched", (1700, 1700)));
 }
 
 #[test]

@@ -37,7 +37,8 @@ const COLUMNS = [
 function createPaymentButton(row, { post, showPreview }) {
   const { state, trustline_id, peer_name, transfer, suggested_number, amount, open_amount, value_date, invoices } = row;
   if (state !== "unmatched" || amount?.startsWith("-")) return false;
-  const initialValues = { number: suggested_number, amount: open_amount, value_date, invoices: invoices?.join("\n") };
+  const namedInvoices = row.named_invoices?.join("\n");
+  const initialValues = { number: suggested_number, amount: open_amount, value_date, invoices: namedInvoices };
   const subject =
     trustline_id && peer_name && (row.is_from_peer || invoices?.length) ? { trustline_id, peer_name } : {};
   const options = { initialValues, transfer: post ? undefined : transfer, handleIssued: () => showPreview() };
