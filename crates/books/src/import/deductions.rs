@@ -26,7 +26,7 @@ pub struct Deduction {
     pub is_prepaid: bool,
     /// The part of `amount` that is known to be payments.
     pub paid_amount: Amount,
-    /// The date of the import, or the issue date of an e-invoice. Later money is not among them.
+    /// The date of the import. Later money is not among them.
     pub date: Date,
 }
 
@@ -78,8 +78,7 @@ impl Account<'_> {
         let Some(notes) = self.notes.invoices.get(number) else { return Ok(None) };
         let Some(invoice) = self.find_exact(DocumentKind::Invoice, number)? else { return Ok(None) };
         let amount = notes.total.map(|total| total - invoice.amount - notes.credited_amount);
-        let issue_date = invoice.issue_date.filter(|_| notes.is_prepaid);
-        let date = issue_date.map_or(notes.import_date, |date| date.min(notes.import_date));
+        let date = notes.import_date;
         let deduction =
             Deduction { invoice, amount, is_prepaid: notes.is_prepaid, paid_amount: notes.paid_amount, date };
         Ok(amount.is_none_or(|amount| amount > Amount::ZERO).then_some(deduction))

@@ -92,8 +92,10 @@ fn books_a_payment_that_follows_an_e_invoice_with_an_equal_prepayment() {
     let invoice = build_prepaid_invoice(-10, "200.00", "100.00");
     let mill = Mill::launch_with_invoices(&[("", 0); 0]);
     assert_eq!(mill.import_documents(&invoice, &[]), "saved");
-    assert_eq!(mill.import_rows(&[(8, 100, "Invoice INV-1041")]), "saved");
+    assert_eq!(mill.import_rows(&[(8, 100, "Invoice INV-1041")]), "unmatched");
+    assert_eq!(mill.get_debts(), (100, 0));
     assert_eq!(mill.import_rows(&[(-20, 100, "Invoice INV-1041")]), "already_saved");
+    assert_eq!(mill.import_rows(&[(8, 100, "Invoice INV-1041")]), "saved");
     assert_eq!(mill.get_debts(), (0, 0));
 }
 
@@ -284,7 +286,6 @@ fn books_no_recent_half_that_a_file_without_totals_has_deducted() {
 }
 
 #[test]
-#[should_panic(expected = "bug 336")]
 fn books_no_prepaid_amount_of_an_e_invoice_that_was_paid_after_its_issue_date() {
     let mill = Mill::launch_with_invoices(&[("", 0); 0]);
     assert_eq!(mill.import_documents(&build_prepaid_invoice(-10, "250.00", "150.00"), &[]), "saved");
