@@ -31,7 +31,7 @@ knows both that the file is the one that is booked, and that a later entry is re
 | A period through today gets a provisional closing, which the next request replaces or makes final | The result depended on the order of unrelated requests | Only a period that has ended closes |
 | The read-only token closes, since an accounting program may use it | A reader changed the owner's files | It reads the closings, and writes none |
 | A stale log closes if `entry-counts.json` confirms it | That file is rolled back with the directory | Only a log that was compared with the peer's in this run |
-| A trustline that is opened later inherits the closings, at length 0 | One that returns after a restore looks the same, and its history was exported again | It inherits nothing |
+| A trustline that is opened later inherits the closings, at length 0 | One that returns after a restore looks the same, and its history was exported again | It inherits them only if both logs were empty at their first comparison. That is known only in that run, so the node saves it with the entry counts |
 
 ## Files that close nothing
 A journal or a read-only export cannot move an entry, so it must not be written too early. `check_completeness` decides that from the logs, the

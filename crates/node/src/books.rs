@@ -6,14 +6,15 @@ use std::path::Path;
 use std::sync::{Arc, Mutex, Once};
 use std::time::Duration;
 
-use sinbrook_books::report::{LedgerReader, Projection, ReportError, Snapshot, Trustline};
+use sinbrook_books::report::{LedgerReader, LinkStatus, Projection, ReportError, Snapshot, Trustline};
 use sinbrook_protocol::identity::LiftId;
 use sinbrook_protocol::ledger::{DocumentKey, DocumentKind, DocumentRecord};
 use sinbrook_protocol::lift::{AwaitedEdge, Split};
 use sinbrook_protocol::storage::{Refusal, StoredEntry, TrustlineRecord};
-use sinbrook_protocol::{LinkId, PublicKey};
+use sinbrook_protocol::{LinkId, Node, PublicKey};
 
-use crate::contacts::ContactBook;
+use crate::config::ConfigError;
+use crate::contacts::{ContactBook, Contacts};
 use crate::engine::EngineHandle;
 use crate::entry_counts::EntryCounts;
 use crate::store::{Reader, StoreError};
@@ -94,12 +95,36 @@ impl Books {
         self.projection.sync_commits()
     }
 
-    /// Records the length of each log.
+    /// Records the length of each log, and the closings of new trustlines. The next run can derive neither.
     pub async fn save_entry_counts(self: &Arc<Self>) {
+        if let Err(error) = self.close_backdated_trustlines().await {
+            tracing::warn!("cannot record the closed periods of a new trustline: {error}");
+        }
         let (books, counts) = (self.clone(), self.engine.read(EntryCounts::collect_counts).await);
         if let Ok(Err(error)) = tokio::task::spawn_blocking(move || books.entry_counts.save(counts)).await {
             tracing::warn!("cannot record the lengths of the logs: {error}");
         }
+    }
+
+    async fn close_backdated_trustlines(&self) -> Result<(), ConfigError> {
+        let contacts = self.contacts.get();
+        if contacts.export_closings.is_empty() {
+            return Ok(());
+        }
+        let list_ids = move |node: &Node| {
+            let views = node.iter_links().map(|link| node.get_trustline(link));
+            let backdated = views.filter(|view| contacts.export_closings.is_backdated(view.id, &view.record.state));
+            Vec::from_iter(backdated.filter(|&view| LinkStatus::from_view(view, false).is_new).map(|view| view.id))
+        };
+        let ids = self.engine.look_up(list_ids).await;
+        if ids.is_empty() {
+            return Ok(());
+        }
+        let add_trustlines = move |contacts: &mut Contacts| {
+            ids.into_iter().for_each(|id| contacts.export_closings.add_new_trustline(id));
+            Ok(())
+        };
+        self.contacts.update(add_trustlines).await
     }
 
     fn start_following(self: &Arc<Self>) {

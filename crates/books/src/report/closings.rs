@@ -8,6 +8,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use sinbrook_protocol::ledger::TrustlineState;
 use sinbrook_protocol::{Date, LinkId, Time, TrustlineId};
 
 use super::notices::get_first_provisional_date;
@@ -31,6 +32,9 @@ pub struct TrustlineClosings(Vec<Closing>);
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Closings {
     trustlines: BTreeMap<TrustlineId, TrustlineClosings>,
+    /// The periods that were closed for all firms, at length 0. A trustline that is opened later starts with them.
+    #[serde(default)]
+    initial: TrustlineClosings,
 }
 
 /// What an export covers.
@@ -63,6 +67,10 @@ impl TrustlineClosings {
     /// Returns the lengths of the log after which entries can be late.
     pub(super) fn list_entry_counts(&self) -> impl Iterator<Item = u64> {
         self.0.iter().map(|closing| closing.entry_count)
+    }
+
+    fn get_last_date(&self) -> Option<Date> {
+        self.0.iter().map(|closing| closing.last_date).max()
     }
 
     /// Adds `closing`, and merges those of adjacent days at the same length of the log.
@@ -123,18 +131,41 @@ impl Closings {
     /// Takes the closings of each trustline from `backup` if they reach a later day. Either may be the newer one.
     pub fn merge_backup(&mut self, backup: Self) {
         let keep_later = |own: &mut TrustlineClosings, other: TrustlineClosings| {
-            let get_end = |closings: &TrustlineClosings| closings.0.iter().map(|closing| closing.last_date).max();
-            if get_end(&other) > get_end(own) {
+            if other.get_last_date() > own.get_last_date() {
                 *own = other;
             }
         };
+        keep_later(&mut self.initial, backup.initial);
         backup.trustlines.into_iter().for_each(|(id, other)| keep_later(self.trustlines.entry(id).or_default(), other));
     }
 
+    /// Returns whether trustline `id`, which no export has covered, has a `state` that is dated in a closed period or before.
+    pub fn is_backdated(&self, id: TrustlineId, state: &TrustlineState) -> bool {
+        state.head.entry_count > 0
+            && Some(state.booked_at.get_date()) <= self.initial.get_last_date()
+            && !self.trustlines.contains_key(&id)
+    }
+
+    /// Closes the earlier periods on trustline `id`, unless an export has covered it. It must [be new](LinkStatus::is_new):
+    /// one that returns after a restore has entries that were exported.
+    pub fn add_new_trustline(&mut self, id: TrustlineId) {
+        self.trustlines.entry(id).or_insert_with(|| self.initial.clone());
+    }
+
+    /// Prepares an export of `scope` from `snapshot`.
+    pub fn prepare_export(&mut self, snapshot: &Snapshot, scope: &ExportScope) {
+        self.remove_future_closings(scope);
+        for (trustline, status) in snapshot.trustlines.iter().zip(scope.statuses) {
+            if status.is_new && self.is_backdated(trustline.id, &trustline.record.state) {
+                self.add_new_trustline(trustline.id);
+            }
+        }
+    }
+
     /// Removes the closings that overlap the period of `scope` and have not ended. A clock that was ahead made them.
-    pub fn remove_future_closings(&mut self, scope: &ExportScope) {
+    fn remove_future_closings(&mut self, scope: &ExportScope) {
         let ([first_date, last_date], open_date) = (scope.period.get_dates(), get_first_provisional_date(scope.now));
-        for closings in self.trustlines.values_mut() {
+        for closings in self.trustlines.values_mut().chain([&mut self.initial]) {
             closings
                 .0
                 .retain(|closing| closing.last_date < first_date.max(open_date) || closing.first_date > last_date);
@@ -152,6 +183,12 @@ impl Closings {
         let [first_date, last_date] = scope.period.get_dates();
         if last_date >= get_first_provisional_date(scope.now) {
             return Ok(());
+        }
+        if scope.link.is_none() {
+            self.initial.insert_closing(Closing { first_date, last_date, entry_count: 0 });
+            // The export has the entries of these, so they must not get that closing later.
+            let covered = snapshot.trustlines.iter().filter(|trustline| trustline.record.state.head.entry_count > 0);
+            covered.for_each(|trustline| _ = self.trustlines.entry(trustline.id).or_default());
         }
         for (trustline, status) in snapshot.trustlines.iter().zip(scope.statuses) {
             if status.has_caught_up && scope.link.is_none_or(|link| link == trustline.link) {

@@ -17,6 +17,8 @@ pub struct LinkStatus {
     pub is_stale: bool,
     /// A connection has found both logs equal since this node started.
     pub has_caught_up: bool,
+    /// Both were empty then, so no export can have had an entry of this trustline.
+    pub is_new: bool,
     /// The current connection has found both logs equal.
     pub is_synced: bool,
     /// Set while there is no connection.
@@ -75,6 +77,7 @@ impl LinkStatus {
             is_offline: !is_connected && (is_in_use || pending_count > 0),
             is_stale: !has_caught_up && (is_in_use || is_connected || !has_known_entries),
             has_caught_up,
+            is_new: view.caught_up_count == Some(0),
             has_known_entries,
             pending_count,
             is_synced: view.is_synced,

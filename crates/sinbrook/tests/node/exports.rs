@@ -89,6 +89,27 @@ fn only_a_confirmed_export_with_the_full_token_moves_late_set_offs() {
 }
 
 #[test]
+fn backdated_set_off_of_a_new_trustline_is_in_the_next_export_after_a_restart() {
+    // To the API, each entry is four days old when it arrives.
+    let [mut node, mut peer] = create_pair();
+    node.environment = vec![("LD_PRELOAD", compile_library(&node, "fast_clock.c"))];
+    [&mut node, &mut peer].into_iter().for_each(TestNode::start);
+    let periods = [["--to".into(), format_date(2)], ["--from".into(), format_date(3)]];
+    let count_rows = |node: &TestNode, [option, date]: &[String; 2]| {
+        get_stdout(node.build_command(&["export", "xero", "--allow-provisional", option, date])).matches("SO-").count()
+    };
+    assert_eq!(count_rows(&node, &periods[0]), 0);
+    let trustline = open_trustline(&node, &peer);
+    node.post_invoice(trustline, "INV-1", "100").unwrap();
+    peer.post_invoice(trustline, "BILL-1", "10").unwrap();
+    wait_for_agreement(&node, &peer, trustline);
+    node.stop(Signal::TERM);
+    node.start();
+    wait_for_agreement(&node, &peer, trustline);
+    assert_eq!(periods.each_ref().map(|period| count_rows(&node, period)), [0, 2]);
+}
+
+#[test]
 fn journal_of_an_unfinished_period_is_refused_or_continued_by_the_next() {
     let ([mut node, peer], trustline) = launch_pair();
     let (last_date, next_date) = (format_date(1), format_date(2));

@@ -22,13 +22,12 @@ fn export_with_status(
     network: &Network,
     closings: &mut Closings,
     [first_day, last_day, today]: [i8; 3],
-    has_caught_up: bool,
+    status: LinkStatus,
 ) -> Vec<String> {
     let ((ledger, snapshot), mut rows) = (network.read_books(0), Vec::new());
-    let status = LinkStatus { has_caught_up, has_known_entries: true, ..LinkStatus::default() };
     let statuses = &vec![status; snapshot.trustlines.len()];
     let scope = &ExportScope { link: None, period: build_period(first_day, last_day), statuses, now: get_noon(today) };
-    closings.remove_future_closings(scope);
+    closings.prepare_export(&snapshot, scope);
     let options = parse_query("layout=xero");
     export_notices(&snapshot, &ledger, closings, scope, &options, &mut rows).unwrap();
     closings.close_period(&snapshot, &ledger, scope).unwrap();
@@ -39,8 +38,12 @@ fn export_with_status(
     String::from_utf8(rows).unwrap().lines().skip(1).map(describe_row).collect()
 }
 
+fn build_stale_status() -> LinkStatus {
+    LinkStatus { is_stale: true, has_known_entries: true, ..LinkStatus::default() }
+}
+
 fn export_days(network: &Network, closings: &mut Closings, days: [i8; 3]) -> Vec<String> {
-    export_with_status(network, closings, days, true)
+    export_with_status(network, closings, days, build_synced_status(0))
 }
 
 pub(super) fn create_network() -> Network {
@@ -159,7 +162,7 @@ fn clock_that_was_ahead_does_not_close_the_following_periods() {
 #[test]
 fn export_of_an_old_ledger_closes_nothing() {
     let (mut network, closings) = (create_network(), &mut Closings::default());
-    export_with_status(&network, closings, [1, 1, 3], false);
+    export_with_status(&network, closings, [1, 1, 3], build_stale_status());
     network.append_lift(0, 1, 1, 30);
     assert_eq!(export_days(&network, closings, [1, 1, 3]), ["01 30.00 S1"]);
 }
@@ -174,7 +177,7 @@ fn closings_do_not_accumulate() {
         network.append_lift(0, 1, day as u8, 1);
         sizes.push(serde_json::to_string(closings).unwrap().matches("entry_count").count());
     }
-    assert_eq!(sizes, [2; 6]);
+    assert_eq!(sizes, [3; 6]);
 }
 
 #[test]
@@ -200,21 +203,33 @@ fn late_entry_is_exported_after_a_restore_that_loses_the_closing() {
 #[should_panic(expected = "bug 701")]
 fn late_entry_is_exported_after_an_export_of_a_stale_trustline() {
     let (mut network, closings) = (create_network(), &mut Closings::default());
-    let first_rows = export_with_status(&network, closings, [1, 1, 2], false);
+    let first_rows = export_with_status(&network, closings, [1, 1, 2], build_stale_status());
     network.append_lift(0, 1, 1, 30);
     let rows = [first_rows, export_days(&network, closings, [2, 2, 3])].concat();
     assert!(rows.len() == 1, "bug 701: the exports have {rows:?}");
 }
 
 #[test]
-#[should_panic(expected = "bug 701")]
 fn backdated_entries_of_a_new_trustline_are_in_the_next_period() {
     let closings = &mut Closings::default();
     export_days(&Network::new(&NAMES[..1]), closings, [1, 2, 3]);
     let mut network = create_network();
     network.append_lift(0, 1, 1, 30);
-    let rows = export_days(&network, closings, [3, 3, 4]);
-    assert!(rows == ["03 30.00 S1"], "bug 701: the next export has {rows:?}");
+    let status = LinkStatus { is_new: true, ..build_synced_status(0) };
+    let files =
+        [[3, 3, 4], [1, 2, 4], [3, 3, 5]].map(|days| export_with_status(&network, closings, days, status.clone()));
+    assert_eq!(files, [&["03 30.00 S1"][..], &[], &["03 30.00 S1"]]);
+}
+
+#[test]
+fn new_trustline_keeps_the_entries_of_its_first_export() {
+    let new_status = LinkStatus { is_new: true, ..build_synced_status(0) };
+    for first_status in [new_status.clone(), build_stale_status()] {
+        let (mut network, closings) = (create_network(), &mut Closings::default());
+        network.append_lift(0, 1, 1, 30);
+        assert_eq!(export_with_status(&network, closings, [1, 2, 3], first_status), ["01 30.00 S1"]);
+        assert_eq!(export_with_status(&network, closings, [3, 3, 4], new_status.clone()), [""; 0]);
+    }
 }
 
 #[test]

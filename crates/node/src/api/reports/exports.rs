@@ -157,7 +157,7 @@ async fn export_notices(
             snapshot.check_set_off_currency(&currency, period)?;
         }
         let mut closings = contacts.get().export_closings.clone();
-        closings.remove_future_closings(scope);
+        closings.prepare_export(snapshot, scope);
         notices::export_notices(snapshot, ledger, &closings, scope, &options, output)?;
         output.flush()?;
         if !is_recorded {
