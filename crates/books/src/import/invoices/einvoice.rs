@@ -3,7 +3,7 @@
 use roxmltree::Node;
 use sinbrook_protocol::Amount;
 
-use super::status::{find_payment_method_ambiguity, is_paid_remark, is_relevant_remark};
+use super::status::{find_payment_method_ambiguity, is_relevant_note};
 use super::syntax::{SYNTAXES, Syntax};
 use crate::import::columns::ColumnMapping;
 use crate::import::field::{Field, Layout};
@@ -20,6 +20,8 @@ const MAX_PARTY_NAME_COUNT: usize = 32;
 const CUMULATIVE_TYPE_CODES: [&str; 3] = ["875", "876", "877"];
 /// The business processes by which France marks an invoice of goods, services or both as paid.
 const PAID_PROCESS_CODES: [&str; 3] = ["B2", "S2", "M2"];
+/// The subject of UNTDID 4451 that marks a note as a factor's assignment clause.
+const ASSIGNMENT_SUBJECT_CODE: &str = "ACC";
 
 /// What a type code of UNTDID 1001 means for the debt.
 #[derive(Clone, Copy, PartialEq)]
@@ -135,7 +137,13 @@ fn find_payment_ambiguity(
         return Ok(method_ambiguity);
     }
     let mut notes = list_texts(header, &[syntax.note]).into_iter().chain(list_texts(settlement, syntax.payment_notes));
-    let note = notes.find(|note| is_relevant_remark(note, true) || (item.total.is_none() && is_paid_remark(note)));
+    let subjects = list_texts(header, syntax.note_subject);
+    let note = notes.find(|note| {
+        // UBL has the subject code of a note in its text.
+        let subject = note.strip_prefix('#').and_then(|rest| rest.split_once('#')).map(|(code, _)| code);
+        subject == Some(ASSIGNMENT_SUBJECT_CODE) || is_relevant_note(note, item.is_prepaid)
+    });
+    let note = note.or_else(|| subjects.into_iter().find(|code| code == ASSIGNMENT_SUBJECT_CODE));
     Ok(match find_text(root, &[syntax.process]).filter(|code| PAID_PROCESS_CODES.contains(&&**code)) {
         Some(code) => Some(format!(
             "by its business process {code} it is paid already; if it is not, set --columns payment_method="

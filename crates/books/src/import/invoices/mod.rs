@@ -7,6 +7,7 @@ mod einvoice;
 mod headings;
 pub(super) mod pdf;
 mod plausibility;
+mod remarks;
 mod rows;
 mod status;
 mod syntax;

@@ -3,6 +3,8 @@
 use sinbrook_protocol::Amount;
 
 use super::amounts::AmountReader;
+use super::remarks::Remark;
+use super::remarks::StatementKind::{Assignment, Collection, Method, Payment};
 use crate::import::cells::CellReader;
 use crate::import::columns::parse_numeric_flag;
 use crate::import::dates::is_informal_date;
@@ -87,30 +89,14 @@ fn grants_credit(terms: &str) -> bool {
 
 /// Returns whether free text says that an invoice is collected in another way, or has ended where no amount shows that.
 pub(super) fn is_relevant_remark(text: &str, has_settled_amounts: bool) -> bool {
-    let words = &VOCABULARY.words;
-    text.split(['.', ';', '\n']).any(|sentence| {
-        let is_settled = !has_settled_amounts && words.settlement_phrases.has_phrase_of(sentence);
-        // In `Deleted SI`, the last word is Sage's type, and not the French condition.
-        let parts = sentence.trim_end().rsplit_once(' ');
-        let statement =
-            parts.filter(|(_, last)| VOCABULARY.find_type(last).is_some()).map_or(sentence, |(start, _)| start);
-        (is_settled && !words.qualifiers.has_phrase_of(statement))
-            || (words.collection_phrases.has_phrase_of(sentence) && !is_qualified(sentence))
-    })
+    let remark = Remark::parse(text);
+    remark.has_statement(|kind| matches!(kind, Method | Collection | Assignment))
+        || (!has_settled_amounts && remark.states_phrase(Payment, &VOCABULARY.words.settlement_phrases, None))
 }
 
-/// Returns whether the `text` of an e-invoice says that it is paid.
-pub(super) fn is_paid_remark(text: &str) -> bool {
-    let is_paid = |sentence| VOCABULARY.words.paid_phrases.has_phrase_of(sentence) && !is_qualified(sentence);
-    text.split(['.', ';']).any(is_paid)
-}
-
-/// Returns whether `sentence` is a negation, a condition or a choice. The future tense is none of those.
-fn is_qualified(sentence: &str) -> bool {
-    let words: Vec<_> = sentence.split_whitespace().collect();
-    let is_future =
-        |index: usize| index > 0 && VOCABULARY.words.future_phrases.contains(&words[index - 1..=index].concat());
-    (0..words.len()).any(|index| VOCABULARY.words.qualifiers.has_phrase_of(words[index]) && !is_future(index))
+/// Returns whether the `note` of an e-invoice says that it is assigned, collected, or paid beyond what `is_prepaid`.
+pub(super) fn is_relevant_note(note: &str, is_prepaid: bool) -> bool {
+    Remark::parse(note).has_statement(|kind| kind != Payment || !is_prepaid)
 }
 
 /// Returns whether `text` is an amount of up to `max_amount`, or may be one with another decimal separator.

@@ -6,12 +6,13 @@ use crate::import::field::Layout;
 pub(super) struct Syntax {
     pub layout: Layout,
     pub roots: &'static [(&'static str, &'static str)],
-    /// The element to which the next four are relative.
+    /// The element to which the next five are relative.
     pub header: &'static str,
     pub number: &'static str,
     pub type_code: &'static [&'static str],
     pub issue_date: &'static str,
     pub note: &'static str,
+    pub note_subject: &'static [&'static str],
     pub test_indicator: &'static [&'static str],
     /// The business process, relative to the root.
     pub process: &'static str,
@@ -57,6 +58,7 @@ const UBL: Syntax = Syntax {
     type_code: &["InvoiceTypeCode", "CreditNoteTypeCode"],
     issue_date: "IssueDate",
     note: "Note",
+    note_subject: &[],
     test_indicator: &[],
     process: "ProfileID",
     agreement: "",
@@ -95,6 +97,7 @@ const CII: Syntax = Syntax {
     type_code: &["TypeCode"],
     issue_date: "IssueDateTime/DateTimeString",
     note: "IncludedNote/Content",
+    note_subject: &["IncludedNote/SubjectCode"],
     test_indicator: &["ExchangedDocumentContext/TestIndicator/Indicator"],
     process: "ExchangedDocumentContext/BusinessProcessSpecifiedDocumentContextParameter/ID",
     agreement: "SupplyChainTradeTransaction/ApplicableHeaderTradeAgreement",

@@ -66,7 +66,6 @@ fn build_invoice_with_terms(note: &str) -> String {
 }
 
 #[test]
-#[should_panic(expected = "bug 430")]
 fn posts_an_e_invoice_whose_terms_only_mention_a_payment() {
     for note in [
         "2% discount for payment received within 10 days, 30 days net",
@@ -79,7 +78,7 @@ fn posts_an_e_invoice_whose_terms_only_mention_a_payment() {
         "No direct debit.",
         "Zahlbar ohne Lastschrift",
     ] {
-        assert_eq!(list_file(build_invoice_with_terms(note), "").unwrap().items.len(), 1, "bug 430: {note}");
+        assert_eq!(list_file(build_invoice_with_terms(note), "").unwrap().items.len(), 1, "{note}");
     }
 }
 
