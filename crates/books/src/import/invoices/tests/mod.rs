@@ -3,6 +3,7 @@ mod confirmation;
 mod contradictions;
 mod einvoices;
 mod layouts;
+mod notes;
 mod plausibility;
 mod statuses;
 
