@@ -1,19 +1,12 @@
-# Ordinary terms refused an e-invoice
+# 430: Ordinary terms refused an e-invoice
 
-**Status:** open. The fix below was tried and undone, because it caused 434 and 436. `--columns note=` stays.
-
-**Found by:** the second independent test of payments and imports (a model).
-
-**Symptom:** `2% discount for payment received within 10 days`, `Title passes after the goods have been paid in full` and `No
-direct debit.` refused an invoice, or held a saved one. The remedy, `payment_method=`, also turned off the check for direct
-debits.
-
-**Cause:** A phrase counted wherever it stood in a sentence without a qualifier.
-
-**Fix:** A phrase that terms also use, such as `been paid`, counts only before a word such as `after` in its clause, and without a
-deadline such as `received within`. A denied direct debit is a phrase of its own. Adding `after` and `no` to the qualifiers was
-rejected: `paid after a discount` and `Invoice no 7 has been paid` would pass. `--columns note=` accepts only the notes.
-
-**Test:** `posts_an_e_invoice_whose_terms_only_mention_a_payment` is expected to fail.
-
-**Cost:** Not measured.
+- **Status:** fixed for the reported kinds. Other wording can still cause a question: 2 of 40 new terms did.
+- **Found by:** the second and the fourth independent test of payments and imports, by models.
+- **Symptom:** `2% discount for payment received within 10 days`, `No direct debit`, `Bereits bezahlt: 0,00 EUR` and the
+  German extended retention of title refused each invoice of a firm.
+- **Cause:** A phrase counted wherever it stood in a sentence without one of a few qualifiers.
+- **Fix:** See [notes and terms](../notes-and-terms.md). A first fix, with exceptions for whole sentences, caused 434 and 436
+  and was undone. Their tests pass.
+- **Test:** `posts_an_e_invoice_whose_terms_only_mention_a_payment` was expected to fail before.
+  `posts_an_e_invoice_with_general_terms`.
+- **Cost:** See there.

@@ -249,16 +249,22 @@ pub(super) fn split_header(name: &str) -> (&str, Option<&str>) {
     (name, None)
 }
 
-/// Returns the currency that a `heading` such as `All amounts in USD` or `Receivables (USD)` gives to all rows.
-pub(super) fn find_heading_currency(heading: &str) -> Option<String> {
+/// Returns the currency that a `heading` such as `All amounts in USD` or `Receivables (USD)` gives to all rows. A code
+/// that stands beside the same word as in `own_name` is a part of that name, as in `Account: CAD Services Ltd`.
+pub(super) fn find_heading_currency(heading: &str, own_name: &str) -> Option<String> {
     let labels = [&VOCABULARY.words.currency_titles, &VOCABULARY.words.account_titles];
     let has_label = labels.iter().any(|list| list.has_phrase_of(heading));
     let words: Vec<_> = heading.split_whitespace().collect();
+    let own_words: Vec<_> = own_name.split_whitespace().map(fold_word).collect();
+    let is_own_name = |index: usize| {
+        let mut pairs = words[index.saturating_sub(1)..words.len().min(index + 2)].windows(2);
+        pairs.any(|pair| own_words.windows(2).any(|own| own == [fold_word(pair[0]), fold_word(pair[1])]))
+    };
     let find_code = |(index, word): (usize, &&str)| {
         let follows_preposition = index > 0 && ["in", "en"].contains(&&*words[index - 1].to_lowercase());
         let is_marked = has_label || follows_preposition || words.len() == 1 || word.ends_with([')', ']']);
         let mut parts = word.split(|character: char| !character.is_alphanumeric());
-        parts.find(|part| is_marked && is_common_currency_code(part)).map(String::from)
+        parts.find(|part| is_marked && is_common_currency_code(part) && !is_own_name(index)).map(String::from)
     };
     let suffix = split_header(heading).1.filter(|_| VOCABULARY.words.currency_titles.has_phrase_of(heading));
     suffix.map(Into::into).or_else(|| words.iter().enumerate().find_map(find_code))

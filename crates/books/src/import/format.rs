@@ -44,6 +44,9 @@ pub struct FormatOptions {
     /// The currency of the amounts that name none.
     #[serde(skip)]
     pub default_currency: Option<String>,
+    /// The name of this firm, which a title or a bank's record may have too.
+    #[serde(skip)]
+    pub own_name: String,
 }
 
 /// Returns the text of a file, in the encoding of its byte order mark, of `options` or of its XML declaration.

@@ -5,6 +5,7 @@ use sinbrook_protocol::Amount;
 
 use super::statement::{BankLayout, BankStatement, BankTransaction, normalize_identifier};
 use crate::import::error::ImportError;
+use crate::import::matching::is_same_firm;
 use crate::import::xml::{
     describe_missing, find_elements, find_text, get_element, list_texts, parse_document, read_amount, read_date,
 };
@@ -24,7 +25,7 @@ const RETURN_CODES: [&str; 12] =
 /// A difference of up to this amount, or 5%, may be the charge of a bank that the entry does not list.
 const MAX_IMPLIED_CHARGE: Amount = Amount(10_000);
 
-pub(super) fn parse_camt(text: &str) -> Result<BankStatement, ImportError> {
+pub(super) fn parse_camt(text: &str, own_name: &str) -> Result<BankStatement, ImportError> {
     let document = parse_document(text).map_err(ImportError::Camt)?;
     let root = document.root_element();
     let Some((layout, path)) = REPORT_PATHS.into_iter().find(|(_, path)| get_element(root, path).is_ok()) else {
@@ -40,7 +41,7 @@ pub(super) fn parse_camt(text: &str) -> Result<BankStatement, ImportError> {
             let status = find_text(entry, &["Sts", "Sts/Cd", "Sts/Prtry"]);
             let status = status.ok_or_else(|| create_error(describe_missing("Sts")))?;
             let pending_status = ["PDNG", "INFO", "FUTR"].into_iter().find(|code| *code == status);
-            for mut transaction in read_entry(entry, pending_status.is_some()).map_err(create_error)? {
+            for mut transaction in read_entry(entry, pending_status.is_some(), own_name).map_err(create_error)? {
                 if status != "BOOK" {
                     transaction.ambiguity = Some("its status is not BOOK".into());
                     transaction.has_doubtful_status = true;
@@ -55,7 +56,7 @@ pub(super) fn parse_camt(text: &str) -> Result<BankStatement, ImportError> {
 }
 
 /// Returns the transactions of an entry, which has several if the bank booked a batch as one sum.
-fn read_entry(entry: Node, is_pending: bool) -> Result<Vec<BankTransaction>, String> {
+fn read_entry(entry: Node, is_pending: bool, own_name: &str) -> Result<Vec<BankTransaction>, String> {
     let booking_date = read_date(entry, &["BookgDt/Dt", "BookgDt/DtTm"])?;
     let value_date = read_date(entry, &["ValDt/Dt", "ValDt/DtTm"])?.or(booking_date);
     let value_date = value_date.or(is_pending.then(Default::default)).ok_or_else(|| describe_missing("ValDt"))?;
@@ -75,7 +76,7 @@ fn read_entry(entry: Node, is_pending: bool) -> Result<Vec<BankTransaction>, Str
     let amounts = amounts.collect::<Result<Option<Vec<_>>, String>>()?;
     let lacks_details = matches!(amounts.as_deref(), Some([amount]) if is_credit && *amount < summary.amount);
     let Some(amounts) = amounts.filter(|amounts| amounts.len() > 1) else {
-        let mut transaction = read_details(&details, &summary, find_text(entry, &["AddtlNtryInf"]));
+        let mut transaction = read_details(&details, &summary, find_text(entry, &["AddtlNtryInf"]), own_name);
         set_charge(&mut transaction, &Vec::from_iter(details.iter().copied().chain([entry])))?;
         let counts = list_texts(entry, &["NtryDtls/Btch/NbOfTxs"]);
         let count = counts.iter().filter_map(|count| count.parse().ok()).fold(0, usize::saturating_add);
@@ -98,7 +99,7 @@ fn read_entry(entry: Node, is_pending: bool) -> Result<Vec<BankTransaction>, Str
         let bank_reference = find_identifier(detail, &["Refs/AcctSvcrRef"]).or(position);
         let other_references = Vec::from_iter(summary.bank_reference.clone());
         let summary = BankTransaction { amount, bank_reference, other_references, ..summary.clone() };
-        let mut transaction = read_details(&[detail], &summary, None);
+        let mut transaction = read_details(&[detail], &summary, None, own_name);
         if excess == Amount::ZERO {
             set_charge(&mut transaction, &[detail])?;
         }
@@ -108,7 +109,12 @@ fn read_entry(entry: Node, is_pending: bool) -> Result<Vec<BankTransaction>, Str
 }
 
 /// Returns `summary` with the parties and texts of `details`. `entry_text` counts if they have no remittance text.
-fn read_details(details: &[Node], summary: &BankTransaction, entry_text: Option<String>) -> BankTransaction {
+fn read_details(
+    details: &[Node],
+    summary: &BankTransaction,
+    entry_text: Option<String>,
+    own_name: &str,
+) -> BankTransaction {
     let list_all = |paths: &[&str]| details.iter().flat_map(|detail| list_texts(*detail, paths)).collect::<Vec<_>>();
     let mut texts = list_all(&REMITTANCE_PATHS);
     let additional_texts = Vec::from_iter(list_all(&["AddtlTxInf"]).into_iter().chain(entry_text));
@@ -119,20 +125,20 @@ fn read_details(details: &[Node], summary: &BankTransaction, entry_text: Option<
     }
     texts.extend(list_all(&["Refs/EndToEndId"]).into_iter().filter(|id| normalize_identifier(id).is_some()));
     let is_reversal = summary.is_reversal || details.iter().copied().any(is_reversal);
-    // A reversal keeps the roles of the original transaction.
-    let roles = match (summary.amount > Amount::ZERO) != is_reversal {
-        true => ["RltdPties/UltmtDbtr", "RltdPties/Dbtr"],
-        false => ["RltdPties/UltmtCdtr", "RltdPties/Cdtr"],
+    // A reversal should keep the roles of the original transaction, but a bank may give it those of its own booking.
+    let is_debtor = (summary.amount > Amount::ZERO) != is_reversal;
+    let find_name = |detail: &Node| {
+        let name = list_party_names(*detail, is_debtor).into_iter().next().unwrap_or_default();
+        match is_reversal && is_same_firm(&name, own_name) && !name.is_empty() {
+            true => list_party_names(*detail, !is_debtor).into_iter().next().unwrap_or_default(),
+            false => name,
+        }
     };
-    let list_names = |detail: &Node| -> Vec<_> {
-        roles
-            .iter()
-            .flat_map(|role| find_elements(*detail, role))
-            .filter_map(|party| find_text(party, &["Nm", "Pty/Nm"]))
-            .collect()
+    let list_names = |detail: &Node| {
+        let roles = [is_debtor].into_iter().chain(is_reversal.then_some(!is_debtor));
+        roles.flat_map(|is_debtor| list_party_names(*detail, is_debtor)).collect()
     };
-    let mut names: Vec<_> =
-        details.iter().map(|detail| list_names(detail).into_iter().next().unwrap_or_default()).collect();
+    let mut names: Vec<_> = details.iter().map(find_name).collect();
     names.dedup();
     let detail_reference = details.first().and_then(|detail| find_identifier(*detail, &["Refs/AcctSvcrRef"]));
     let bank_reference = summary.bank_reference.clone().or_else(|| detail_reference.clone());
@@ -149,6 +155,14 @@ fn read_details(details: &[Node], summary: &BankTransaction, entry_text: Option<
         other_text,
         ..summary.clone()
     }
+}
+
+/// Returns the names of the ultimate and the direct debtor of `detail`, or else those of its creditors.
+fn list_party_names(detail: Node, is_debtor: bool) -> Vec<String> {
+    let roles =
+        if is_debtor { ["RltdPties/UltmtDbtr", "RltdPties/Dbtr"] } else { ["RltdPties/UltmtCdtr", "RltdPties/Cdtr"] };
+    let parties = roles.iter().flat_map(|role| find_elements(detail, role));
+    parties.filter_map(|party| find_text(party, &["Nm", "Pty/Nm"])).collect()
 }
 
 fn is_reversal(parent: Node) -> bool {

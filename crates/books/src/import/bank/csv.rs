@@ -55,7 +55,8 @@ pub(super) fn parse_csv(text: Cow<str>, options: &FormatOptions) -> Result<BankS
     let includes_charges = balances.deducts_charges || has_gross_amounts(&cells, &unread_columns);
     let given_columns = mapping.list_given_columns(&table);
     unread_columns.retain(|column| !given_columns.contains(column));
-    let mut heading_currency = table.read_title_rows().find_map(|row| find_heading_currency(&row.join_cells()));
+    let mut heading_currency =
+        table.read_title_rows().find_map(|row| find_heading_currency(&row.join_cells(), &options.own_name));
     let mut pending_heading = table.read_title_rows().fold(None, |heading, row| update_pending_heading(heading, &row));
     let (mut rows, words, mut are_dated) = (table.read_rows().peekable(), &VOCABULARY.words, Vec::new());
     while let Some(row) = rows.next().transpose()? {
@@ -67,7 +68,7 @@ pub(super) fn parse_csv(text: Cow<str>, options: &FormatOptions) -> Result<BankS
             pending_heading = update_pending_heading(pending_heading, &row);
             let heading = row.join_cells();
             if !cells.is_transaction(&row) && heading.split_whitespace().count() <= MAX_HEADING_WORD_COUNT {
-                heading_currency = find_heading_currency(&heading).or(heading_currency);
+                heading_currency = find_heading_currency(&heading, &options.own_name).or(heading_currency);
             }
             if let Some(previous) = statement.items.last_mut() {
                 previous.other_text += &format!(" {} {}", transaction.reference, transaction.other_text);

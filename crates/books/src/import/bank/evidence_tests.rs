@@ -181,15 +181,24 @@ fn reads_a_currency_from_a_section_or_a_footer_and_doubts_a_second_one() {
     assert_eq!(list_currencies(&camt), ["CHF"]);
 }
 
-fn find_title_currency(title: &str) -> Option<String> {
-    parse_items(&format!("{title}\n{}", write_statement("Amount", &["5"]))).remove(0).currency
+fn find_title_currency(title: &str, own_name: &str) -> Option<String> {
+    let options = FormatOptions { own_name: own_name.into(), ..FormatOptions::default() };
+    let text = format!("{title}\n{}", write_statement("Amount", &["5"]));
+    parse_statement(text.as_bytes(), &options).unwrap().items.remove(0).currency
 }
 
 #[test]
-#[should_panic(expected = "bug 432")]
 fn takes_no_currency_from_the_name_of_the_account_holder() {
-    for title in ["Account: CAD Services Ltd", "Account: RON Transport", "Konto: SEK Hochbau GmbH"] {
-        assert_eq!(find_title_currency(title), None, "bug 432: {title}");
+    for (title, own_name, expected) in [
+        ("Account: CAD Services Ltd", "CAD Services Ltd", None),
+        ("Account: RON Transport", "Ron Transport SRL", None),
+        ("Konto: SEK Hochbau GmbH", "SEK Hochbau", None),
+        ("Statement for NORTH CAD LIMITED", "North CAD Ltd", None),
+        ("Account: CAD Services Ltd CAD", "CAD Services Ltd", Some("CAD")),
+        ("Account: CAD Services Ltd USD", "CAD Services Ltd", Some("USD")),
+        ("Account: CAD Operating", "CAD Services Ltd", Some("CAD")),
+    ] {
+        assert_eq!(find_title_currency(title, own_name).as_deref(), expected, "{title}");
     }
 }
 
@@ -206,7 +215,7 @@ fn takes_the_currency_of_a_title_beside_a_name_or_a_converted_balance() {
         ("Balance in USD", Some("USD")),
         ("All amounts in USD equivalent", Some("USD")),
     ] {
-        assert_eq!(find_title_currency(title).as_deref(), expected, "{title}");
+        assert_eq!(find_title_currency(title, "Stone Mill Ltd").as_deref(), expected, "{title}");
     }
 }
 
@@ -297,4 +306,22 @@ fn refuses_a_statement_that_ends_inside_a_row() {
     let text = "Date,Name,Text,Amount,Status\n2027-01-05,Deli,A-1,5.00,Booked\n2027-01-05,Deli,A-2,10";
     let message = parse_statement(text.as_bytes(), &FormatOptions::default()).unwrap_err().to_string();
     assert!(message.contains("row 3: the file may be cut off"), "{message}");
+}
+
+#[test]
+fn finds_the_other_party_of_a_return_in_either_role() {
+    let read_return = |debtor: &str, creditor: &str, own_name: &str| {
+        let parties = format!("<RltdPties><Dbtr><Nm>{debtor}</Nm></Dbtr><Cdtr><Nm>{creditor}</Nm></Cdtr></RltdPties>");
+        let text =
+            write_camt(5, &format!("<NtryDtls><TxDtls>{parties}<RtrInf/></TxDtls></NtryDtls>")).replace("CRDT", "DBIT");
+        let options = FormatOptions { own_name: own_name.into(), ..FormatOptions::default() };
+        parse_statement(text.as_bytes(), &options).unwrap().items.remove(0)
+    };
+    for (debtor, creditor, expected) in
+        [("Deli", "Mill", "Deli"), ("MILL LTD", "Deli", "Deli"), ("Mill", "", ""), ("", "Stone M.", "")]
+    {
+        assert_eq!(read_return(debtor, creditor, "Mill").counterparty, expected, "{debtor} to {creditor}");
+    }
+    // The bank may have another name of this firm.
+    assert_eq!(read_return("Stone M.", "Deli", "Mill").other_names, ["Stone M.", "Deli"]);
 }

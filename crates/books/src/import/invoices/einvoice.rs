@@ -11,7 +11,8 @@ use crate::import::item::{ImportItem, ItemKind, ItemStatus, ParsedFile, Settleme
 use crate::import::matching::is_same_firm;
 use crate::import::vocabulary::VOCABULARY;
 use crate::import::xml::{
-    describe_missing, find_elements, find_text, get_element, list_texts, parse_document, read_amount, read_date,
+    describe_missing, find_elements, find_text, get_element, list_multiline_texts, list_texts, parse_document,
+    read_amount, read_date,
 };
 
 /// A party has no more names and identifiers that matter. It bounds the comparison of two parties.
@@ -136,7 +137,9 @@ fn find_payment_ambiguity(
     if method_ambiguity.is_some() || item.kind == ItemKind::CreditNote {
         return Ok(method_ambiguity);
     }
-    let mut notes = list_texts(header, &[syntax.note]).into_iter().chain(list_texts(settlement, syntax.payment_notes));
+    let mut notes = list_multiline_texts(header, &[syntax.note])
+        .into_iter()
+        .chain(list_multiline_texts(settlement, syntax.payment_notes));
     let subjects = list_texts(header, syntax.note_subject);
     let note = notes.find(|note| {
         // UBL has the subject code of a note in its text.

@@ -20,12 +20,14 @@ pub(super) struct HeadingReader {
     /// A heading such as `Paid` or `Credit notes`, until one such as `Open` or `Invoices` follows.
     section_heading: Option<String>,
     has_kind_column: bool,
+    own_name: String,
 }
 
 impl HeadingReader {
     /// Reads the rows above the header.
-    pub fn new(cells: &CellReader) -> Self {
-        let mut reader = Self { has_kind_column: cells.has_field(Field::Kind), ..Self::default() };
+    pub fn new(cells: &CellReader, own_name: &str) -> Self {
+        let mut reader =
+            Self { has_kind_column: cells.has_field(Field::Kind), own_name: own_name.into(), ..Self::default() };
         for row in cells.table.read_title_rows() {
             reader.read_heading(&row);
             let title = row.join_cells();
@@ -47,7 +49,7 @@ impl HeadingReader {
     /// Starts a section if `row`, which is no transaction, is a status, a type or both, as in `Paid invoices`.
     pub fn read_heading(&mut self, row: &Row) {
         let heading = row.join_cells();
-        self.currency = find_heading_currency(&heading).or(self.currency.take());
+        self.currency = find_heading_currency(&heading, &self.own_name).or(self.currency.take());
         let (status, row_type) = match (heading.rsplit_once(' '), find_plural_type(&heading)) {
             (_, Some(row_type)) => (RowStatus::Open, row_type),
             (Some((status, name)), _) if find_plural_type(name) == Some(RowType::Invoice) => {

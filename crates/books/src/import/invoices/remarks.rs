@@ -7,7 +7,7 @@ use std::sync::LazyLock;
 
 use serde::Deserialize;
 
-use crate::import::vocabulary::{WordList, fold_word, remove_markup};
+use crate::import::vocabulary::{VOCABULARY, WordList, fold_word, remove_markup};
 use crate::table::is_common_currency_code;
 
 /// The most words of a phrase in `remarks.toml`.
@@ -123,9 +123,13 @@ impl Remark {
                 Some('.') if word.chars().count() <= MAX_ABBREVIATION_LENGTH => {
                     let mut rest = parts.clone().take(2).skip_while(|part| part.trim().is_empty());
                     let has_space = next.trim().is_empty();
-                    let is_end = has_space && rest.next().is_none_or(|part| part.starts_with(char::is_uppercase));
+                    let starts_sentence =
+                        |part: &str| part.starts_with(char::is_uppercase) && VOCABULARY.find_month(part).is_none();
+                    let is_end = has_space && rest.next().is_none_or(starts_sentence);
                     if is_end { Boundary::Sentence } else { Boundary::None }
                 }
+                // A long line may be wrapped.
+                Some('\n') if next.starts_with(char::is_lowercase) => Boundary::None,
                 Some('.' | '!' | ';' | '\n' | '|') => Boundary::Sentence,
                 Some('?') => Boundary::Question,
                 Some(',' | '(' | ')' | '–' | '—') => Boundary::Clause,

@@ -76,7 +76,7 @@ impl<'a> RowReader<'a> {
         ])?;
         check_no_bank_statement(&cells, mapping)?;
         amounts.classify_unread_columns(&mut cells, mapping, layout);
-        let headings = HeadingReader::new(&cells);
+        let headings = HeadingReader::new(&cells, &mapping.options.own_name);
         let is_kind_given = mapping.is_given(Field::Kind);
         let mut converted_columns = list_converted_columns(&cells);
         let given_columns = mapping.list_given_columns(cells.table);

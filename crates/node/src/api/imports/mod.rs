@@ -166,6 +166,7 @@ pub(super) async fn parse_body<T: Send + 'static>(
     })?;
     format.confirmed_layouts = state.contacts.get().confirmed_layouts.clone();
     format.default_currency = Some(state.config.currency.clone());
+    format.own_name.clone_from(&state.config.name);
     state.limits.run_blocking(move || parse(&body, &format)).await?
 }
 

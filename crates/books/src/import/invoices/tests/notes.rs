@@ -1,0 +1,87 @@
+//! Free text that does or does not stop an invoice.
+
+use super::*;
+
+const UBL_INVOICE: &str = include_str!("../fixtures/ubl-invoice.xml");
+const CII_INVOICE: &str = include_str!("../fixtures/cii-invoice.xml");
+
+/// Returns whether the e-invoice with `note` and with the prepaid amount `prepaid` is posted.
+fn is_posted(note: &str, prepaid: &str) -> bool {
+    let text = UBL_INVOICE.replace(">100.00<", &format!(">{prepaid}<"));
+    let text = text.replacen("<cac:LegalM", &format!("<cbc:Note>{note}</cbc:Note><cac:LegalM"), 1);
+    !list_file(text, "").unwrap().items.is_empty()
+}
+
+/// Returns the notes of `corpus`, also in capitals, whose invoice is posted although `is_owed` is false, or the reverse.
+fn list_misread_notes(corpus: &str, is_owed: bool) -> Vec<String> {
+    let notes = corpus.lines().skip(1).flat_map(|note| [note.into(), note.to_uppercase()]);
+    notes.filter(|note: &String| is_posted(note, "0") != is_owed).collect()
+}
+
+#[test]
+fn refuses_an_e_invoice_whose_note_says_that_it_is_not_owed() {
+    assert_eq!(list_misread_notes(include_str!("../fixtures/notes-not-owed.txt"), false), [""; 0]);
+}
+
+#[test]
+fn posts_an_e_invoice_with_general_terms() {
+    assert_eq!(list_misread_notes(include_str!("../fixtures/notes-owed.txt"), true), [""; 0]);
+}
+
+#[test]
+fn lets_no_general_term_hide_a_statement_beside_it() {
+    for term in include_str!("../fixtures/notes-owed.txt").lines().skip(1) {
+        for statement in ["Paid by card", "Assigned to River Finance", "Betrag wird abgebucht"] {
+            for note in [format!("{term}. {statement}"), format!("{statement}. {term}"), format!("{term}\n{statement}")]
+            {
+                assert!(!is_posted(&note, "0"), "{note}");
+            }
+        }
+    }
+}
+
+#[test]
+fn takes_the_prepaid_amount_for_a_payment_that_a_note_mentions() {
+    for note in ["Deposit of 100.00 received", "100.00 paid by card", "Bereits bezahlt: 100,00 EUR"] {
+        assert!(is_posted(note, "100"), "{note}");
+    }
+    for note in ["Paid in full", "Do not pay", "The balance will be collected by direct debit"] {
+        assert!(!is_posted(note, "100"), "{note}");
+    }
+}
+
+#[test]
+fn refuses_an_e_invoice_with_the_subject_code_of_an_assignment() {
+    assert_eq!([is_posted("#ACC#Katso ehdot", "100"), is_posted("#AAI#Katso ehdot", "100")], [false, true]);
+    let note = "<ram:IncludedNote><ram:Content>Katso ehdot</ram:Content><ram:SubjectCode>ACC</ram:SubjectCode>\
+                </ram:IncludedNote><ram:IssueDateTime>";
+    assert_refusal(&CII_INVOICE.replacen("<ram:IssueDateTime>", note, 1), "it may be assigned");
+}
+
+#[test]
+fn reads_the_note_of_a_row_by_the_same_rules() {
+    let count_items =
+        |note| list_file(format!("Customer,Number,Amount,Memo\nNord,7,5,\"{note}\""), "").unwrap().items.len();
+    for note in
+        ["Paid, do not chase", "Assigned to River Finance, not payable to us", "Fee for March paid", "Not to be paid"]
+    {
+        assert_eq!(count_items(note), 0, "{note}");
+    }
+    for note in
+        ["No direct debit", "To be paid by Friday", "Pay by credit card or transfer", "Payee changed", "RIBA stage 3"]
+    {
+        assert_eq!(count_items(note), 1, "{note}");
+    }
+}
+
+#[test]
+fn reads_a_wrapped_sentence_as_one() {
+    assert!(is_posted("Goods remain ours until\n    the invoice has been paid", "0"));
+}
+
+/// No list of phrases has every wording.
+#[test]
+#[should_panic(expected = "bug 439")]
+fn refuses_an_e_invoice_whose_note_only_implies_a_payment() {
+    assert!(!is_posted("Your driver left the money with us on Monday", "0"), "bug 439: it is posted");
+}

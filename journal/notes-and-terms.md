@@ -1,0 +1,46 @@
+# Telling a statement about an invoice from a general term
+
+A note may say that this invoice is paid, assigned or collected, and then it must not be set off. The same words stand in the
+terms that a firm prints on every invoice. Rows 430, 434, 436 and 439 were errors in both directions, and each fix of one
+direction had made the other worse. A missed statement sets off money that is not owed, and a false one only asks.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Few phrases, cancelled by a qualifier anywhere in the sentence (36c208b) | `Do not pay, already paid` passes, and a bare `paid` cannot be listed |
+| The same with exceptions (the first fix of 430) | Undone: an exception for one phrase cancelled the others of its sentence |
+| Only the structure: amounts, means of payment, subject codes | Used where it exists, now also the subject code `ACC`. It misses every note below |
+| Stop at each note that is no known term | Not built: it would question most invoices that have a note |
+| Many phrases, each a statement unless its own clause qualifies it | Chosen |
+
+A qualifier has a position. A negation or an auxiliary verb must govern the phrase, with only function words between them, and both
+together (`not to be paid`) are an instruction. A condition must precede it in its clause. Offers apply only to means of payment.
+An unknown construction therefore asks. The notes of CSV files use the same rules.
+
+## Measurements
+
+All notes but the public ones are model-written and model-labelled, by the author of the rules. Each was the note of one UBL invoice,
+read by `sinbrook import --dry-run`. The cells are missed statements, then needless questions.
+
+| Notes (statements, terms) | 992c475 | 36c208b | First rules | Wider rules |
+|---|---|---|---|---|
+| For the design (121, 116) | 108, 7 | 97, 16 | 0, 1 | 0, 0 |
+| The third that was kept back (60, 57) | 54, 3 | 47, 9 | 0, 1 | 0, 1 |
+| Written after the first rules, in other words on purpose (50, 50) | 50, 4 | 50, 4 | 37, 11 | 0, 1, after tuning on them |
+| Written after the wider rules (40, 40) | 37, 1 | 34, 1 | not run | **13, 2** |
+
+The third that was kept back was worthless as a test: its author remembered it while writing the phrases. The third set showed
+that, and led to classes of phrases, such as any word for money with any verb of receipt in either order. Only the last row
+estimates the errors on new text. Its wording was then added too, so today's rules have no such estimate. All sets are fixtures now,
+but for one term that may as well be a statement.
+
+The XML files of the public repositories ZUGFeRD/corpus, itplr-kosit/xrechnung-testsuite and ConnectingEurope/eInvoicing-EN16931
+have 47,883 distinct notes, few of them about payment. The wider rules stopped 13: 7 rightly and 6 needlessly, by a model's labels.
+36c208b stopped 3 and 2, and 992c475 stopped 1 and 2. Those notes are not in this repository.
+
+## Mistakes on the way
+
+- The XML reader joined the lines of a note, so a condition in one line qualified `Paid by card` in the next. Notes keep their lines now.
+- Without its accent, the French `payée` is the English `payee`.
+- `Fee for March paid` passed as a term about fees, until the link had to be a phrase such as `for payment`.
