@@ -22,7 +22,7 @@ Rows and typed payments now share one test for other money, and one for the same
 
 ## Cost
 
-These rows were skipped or booked, and now need one decision. All concern an invoice's first import, and money up to that day.
+These rows were skipped or booked, and now need one decision. All concern an invoice's first import, and money up to 5 days later.
 
 | Row | Before |
 |---|---|
@@ -30,6 +30,7 @@ These rows were skipped or booked, and now need one decision. All concern an inv
 | A payment above a deduction that no row has claimed, in the last 5 days | Booked |
 | A payment between the issue and the import of an e-invoice with a prepayment that no row has claimed | Booked |
 | A payment of the whole open amount in the last 5 days, if the file has no totals | Booked |
+| A part payment in the 5 days after the import, which a program may have entered before the bank did | Booked, unless it had about the deducted amount |
 | A typed part payment without a date, in the next 45 days | Booked, unless it had about the deducted amount |
 
 An invoice that is imported before its first payment, from a file with totals, never causes a question. The four months of

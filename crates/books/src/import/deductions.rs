@@ -125,7 +125,7 @@ impl Account<'_> {
             None => self.list_deductions()?,
         };
         for deduction in deductions.into_iter().filter(|deduction| !deduction.is_prepaid) {
-            let is_earlier = invoice.is_some() && issue_date.is_some_and(|date| date < deduction.date);
+            let is_earlier = invoice.is_some() && issue_date.is_some_and(|date| date <= deduction.date);
             let is_equal =
                 deduction.amount == Some(amount) && is_near_date(deduction.date, issue_date.unwrap_or(self.today));
             let target = HoldTarget::new(&deduction.invoice.number, &deduction.invoice.number);

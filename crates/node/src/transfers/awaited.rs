@@ -71,11 +71,17 @@ impl AwaitedInvoices {
         credits.sort();
         credits.dedup();
         let mut held_amount = Amount::sum_capped(credits.iter().map(|(_, amount)| *amount)).min(amount);
-        // The ledger may refuse this invoice, so the credits wait for the next one too.
-        for credit in self.uncovered.iter().filter(|(id, _)| credits.iter().all(|(other, _)| other != id)) {
-            held_amount = Amount::sum_capped([held_amount, credit.1]).min(amount);
+        let mut first_id = credits.first().map(|(id, _)| id.clone());
+        while held_amount < amount
+            && let Some((id, rest)) = self.uncovered.pop()
+        {
+            if credits.binary_search_by_key(&&id, |(other, _)| other).is_err() {
+                let share = rest.min(amount - held_amount);
+                held_amount += share;
+                self.uncovered.extend((share < rest).then(|| (id.clone(), rest - share)));
+                first_id.get_or_insert(id);
+            }
         }
-        let (id, _) = credits.first().or(self.uncovered.first())?;
-        Some(build_first_hold(id, held_amount, &document.number, ledger_version))
+        Some(build_first_hold(&first_id?, held_amount, &document.number, ledger_version))
     }
 }

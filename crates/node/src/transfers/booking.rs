@@ -91,12 +91,10 @@ fn build_payment(
     }
     if let Some(announcement) = register.announcements.find_named(transfer) {
         let (number, amount) = (&announcement.number, announcement.find_equal_amount(transfer));
-        let mut invoices = &announcement.invoices;
+        // Unless the payer has chosen them, the announced invoices are only the oldest ones.
+        let invoices = if announcement.names_invoices { &announcement.invoices } else { &transfer.invoices };
         if share_invoice(&transfer.invoices, invoices) == Some(false) {
-            if announcement.names_invoices {
-                return Ok(Err(format!("it refers to announcement {number:?}, but names other invoices than that")));
-            }
-            invoices = &transfer.invoices;
+            return Ok(Err(format!("it refers to announcement {number:?}, but names other invoices than that")));
         }
         return Ok((amount.map(|amount| create_payment(amount, invoices, Some(number.clone()))))
             .ok_or_else(|| format!("it refers to announcement {number:?}, which is for {}", announcement.amount)));

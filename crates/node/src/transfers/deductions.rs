@@ -88,18 +88,18 @@ impl Register<'_, '_> {
         };
         let is_similar = money.amount.is_none_or(|amount| is_similar_amount(amount, deduction.amount));
         let may_be_part = is_similar || money.amount < Some(deduction.amount);
+        let get_open_amount = || self.sum_invoices(money.invoices).map(|sums| sums.open_amount);
         let is_in_doubt = match money.value_date.map(|date| count_days(deduction.date, date)) {
             // Rows record all of the deduction, so a typed payment can only repeat one of them.
-            Some(..=0) if deduction.claimed_amount >= deduction.amount => is_similar,
+            Some(..=MAX_BANK_DELAY_DAYS) | None if deduction.claimed_amount >= deduction.amount => is_similar,
             // A larger amount may also have paid invoices that were never posted, whatever its text names.
             Some(..=0) => true,
-            // A cheque is entered some days before the bank credits it.
-            Some(1..=MAX_BANK_DELAY_DAYS) => is_similar,
+            // A cheque is entered some days before the bank credits it, and a file may have only booking dates.
+            Some(1..=MAX_BANK_DELAY_DAYS) => may_be_part || money.amount != Some(get_open_amount()?),
             Some(_) => false,
-            None if deduction.claimed_amount >= deduction.amount => is_similar,
             None if money.announcement.is_some() => true,
             None if shares_invoice.is_none() => is_similar,
-            None => may_be_part || money.amount > Some(self.sum_invoices(money.invoices)?.open_amount),
+            None => may_be_part || money.amount > Some(get_open_amount()?),
         };
         if !is_in_doubt || money.announcement.is_none() {
             return Ok(is_in_doubt);
@@ -140,16 +140,25 @@ impl Register<'_, '_> {
         payments: &'a [Payment],
     ) -> Result<Option<&'a Payment>, ReportError> {
         let (money, mut deductions) = (self.describe_payment(typed), Vec::new());
+        // What exceeds its own invoices may have paid any other.
+        let excess = typed.amount - self.sum_invoices(&typed.invoices)?.total;
+        let unnamed = Money { amount: Some(excess), invoices: &[], ..money };
         for payment in payments.iter().filter(|payment| payment.get_deducted_invoice().is_some()) {
-            deductions.extend(self.may_be_deducted(&money, payment)?.then_some(payment));
+            let is_in_doubt = self.may_be_deducted(&money, payment)?
+                || (excess > Amount::ZERO && self.may_be_deducted(&unnamed, payment)?);
+            deductions.extend(is_in_doubt.then_some(payment));
         }
         Ok(deductions.into_iter().min_by_key(|deduction| (deduction.amount - typed.amount).abs()))
     }
 
-    /// Returns why `payment` may be deducted from one of its invoices, whose file had open amounts but no totals.
+    /// Returns why `payment` may be deducted from an invoice whose file had open amounts but no totals.
     pub fn find_unknown_deduction(&self, payment: &Payment) -> Result<Option<String>, ReportError> {
         let (money, mut deductions) = (self.describe_payment(payment), Vec::new());
-        for number in &payment.invoices {
+        // A payment that names none may have paid any, so the latest import decides.
+        let is_unnamed = payment.invoices.is_empty() && (payment.has_value_date || money.announcement.is_some());
+        for number in
+            payment.invoices.iter().chain(is_unnamed.then(|| self.account.find_last_without_total()).flatten())
+        {
             deductions.extend(self.account.find_deduction(number)?.filter(|deduction| deduction.amount.is_none()));
         }
         let posted_amount = Amount::sum_capped(deductions.iter().map(|deduction| deduction.invoice.amount));
@@ -159,7 +168,8 @@ impl Register<'_, '_> {
             return Ok(None);
         }
         let may_precede_import = |deduction: &Deduction| match money.value_date {
-            Some(date) => date <= deduction.date,
+            Some(date) if payment.amount == remainder => date <= deduction.date,
+            Some(date) => count_days(deduction.date, date) <= MAX_BANK_DELAY_DAYS,
             None => {
                 count_days(deduction.date, payment.date) <= MAX_TYPING_DELAY_DAYS
                     && (money.announcement.is_some() || payment.amount != remainder)

@@ -93,7 +93,7 @@ fn find_look_alike(register: &Register, payment: &Payment) -> Result<Option<Paym
 }
 
 /// Fails if the owner must confirm `draft` for another cause than a recorded payment.
-pub(super) fn check_plausibility(register: &Register, draft: &Draft) -> Result<(), PaymentError> {
+pub(super) fn check_plausibility(register: &Register, draft: &Draft, names_transfer: bool) -> Result<(), PaymentError> {
     let Draft { payment, announced_amount, transfer_indexes, .. } = draft;
     let transfers: Vec<_> = transfer_indexes.iter().map(|index| &register.get_transfers()[*index]).collect();
     if let Some(message) = find_transfer_doubt(register, draft, &transfers)? {
@@ -104,8 +104,9 @@ pub(super) fn check_plausibility(register: &Register, draft: &Draft) -> Result<(
                        whether this money is recorded already";
         return Err(PaymentError::NeedsConfirmation(message.into()));
     }
-    if transfers.is_empty()
-        && let Some(message) = register.find_unknown_deduction(payment)?
+    // To record a transfer by its id answers the question in its message.
+    if let Some(message) = register.find_unknown_deduction(payment)?
+        && !(names_transfer && transfers.iter().all(|transfer| transfer.message.starts_with(&message)))
     {
         return Err(PaymentError::NeedsConfirmation(message));
     }

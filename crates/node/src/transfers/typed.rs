@@ -189,7 +189,7 @@ fn plan_payment(
         if request.decision.is_some() {
             return Err(PaymentError::Invalid("no recorded payment can be the same money".into()));
         }
-        check_plausibility(register, &draft)?;
+        check_plausibility(register, &draft, request.transfer.is_some())?;
     }
     // The ledger may accept it although the account does not, after other documents of its batch. Otherwise the next
     // review undoes the links.

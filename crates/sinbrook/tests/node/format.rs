@@ -255,6 +255,13 @@ fn keeps_transfers_import_holds_withdrawals_and_keys_from_format_3_on() {
         start_nodes(&mut nodes);
         let [brewery, inn] = &nodes;
         brewery.run_json(&["clearing", "off"]);
+        // The open credit, which held nothing in those releases, now holds its amount.
+        let find_new_hold = || {
+            let holds = list_fields(brewery, &["holds"], &["number", "amount"]);
+            holds.as_array().unwrap().iter().find(|hold| hold[1] == "33.00").map(|hold| hold[0].clone())
+        };
+        wait_until("the open credit is held", || find_new_hold().is_some());
+        brewery.run_json(&["release", "inn", find_new_hold().unwrap().as_str().unwrap()]);
         wait_for_agreement(brewery, inn, TrustlineId::from_keys(brewery.public_key, inn.public_key));
 
         for (list, fields) in [

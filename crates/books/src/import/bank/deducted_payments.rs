@@ -31,6 +31,12 @@ impl Account<'_> {
         Ok(Amount::sum_capped([self.sum_credits(&invoice.number)?, unbooked_amount]) == invoice.amount + amount)
     }
 
+    /// Returns the number of an invoice of the latest import that had open amounts but no totals.
+    pub fn find_last_without_total(&self) -> Option<&String> {
+        let invoices = self.notes.invoices.iter().filter(|(_, notes)| notes.total.is_none());
+        invoices.max_by_key(|(number, notes)| (notes.import_date, *number)).map(|(number, _)| number)
+    }
+
     /// Returns what payments and credit notes, but not set-offs, have paid of `invoice`.
     pub fn sum_credits(&self, invoice: &str) -> Result<Amount, ReportError> {
         let sequence = self.find_exact(DocumentKind::Invoice, invoice)?.and_then(|invoice| invoice.sequence);

@@ -190,6 +190,7 @@ fn asks_about_a_typed_credit_note_that_may_be_deducted() {
     for (number, mut fields, expected) in [
         ("C-1", json!({"amount": "300"}), "possible_duplicate"),
         ("C-1", json!({"amount": "100", "issue_date": get_date(5)}), "possible_duplicate"),
+        ("C-1", json!({"amount": "100", "issue_date": get_date(TODAY)}), "possible_duplicate"),
         ("C-2", json!({"amount": "50"}), "new"),
         ("C-3", json!({"amount": "300", "decision": "record"}), "new"),
         ("C-3", json!({"amount": "300"}), "repeat"),
@@ -349,11 +350,52 @@ fn asks_about_a_typed_payment_unless_its_date_or_its_amount_excludes_the_deducti
         ("150", None, "possible_duplicate"),
         ("1000", None, "possible_duplicate"),
         ("600", Some(5), "possible_duplicate"),
-        ("150", Some(TODAY + 1), "new"),
+        ("150", Some(TODAY + 1), "possible_duplicate"),
+        ("600", Some(TODAY + 1), "new"),
+        ("150", Some(TODAY + 6), "new"),
         ("600", None, "new"),
     ] {
         let mill = Mill::launch_with_export("total,open_amount", "1000,600");
         let fields = json!({"amount": amount, "invoices": ["INV-1041"], "value_date": day.map(get_date)});
         assert_eq!(mill.type_payment("P-1", fields), expected, "{amount} {day:?}");
     }
+}
+
+#[test]
+fn books_no_part_of_a_deduction_that_the_bank_has_booked_a_day_after_the_import() {
+    for (header, row) in [("total,open_amount", "1000,740"), ("open_amount", "740")] {
+        let mill = Mill::launch_with_export(header, row);
+        assert_eq!(mill.import_rows(&[(TODAY, 130, "Invoice INV-1041"); 2]), "unmatched unmatched");
+        assert_eq!(mill.get_debts(), (740, 480));
+    }
+}
+
+#[test]
+fn asks_before_it_records_an_open_credit_that_a_later_file_without_totals_may_have_deducted() {
+    for (text, is_named_by_id) in [("Invoice INV-1041", false), ("Invoice INV-1041", true), ("Deposit", true)] {
+        let mill = Mill::launch_with_invoices(&[("", 0); 0]);
+        assert_eq!(mill.import_rows(&[(4, 200, text)]), "unmatched");
+        assert_eq!(mill.import_export("open_amount", "200", &[]), "saved");
+        let fields = match is_named_by_id {
+            true => json!({"transfer": mill.list_transfers()[0]["id"]}),
+            false => json!({"amount": "200", "invoices": ["INV-1041"], "value_date": get_date(5)}),
+        };
+        assert_eq!(mill.type_payment("P-1", fields), "needs_confirmation", "{text}");
+        assert_eq!(mill.get_debts(), (200, 0));
+    }
+}
+
+#[test]
+fn records_a_credit_whose_message_has_asked_about_an_unknown_deduction() {
+    let mill = Mill::launch_with_export("open_amount", "200");
+    assert_eq!(mill.import_rows(&[(4, 200, "Invoice INV-1041")]), "unmatched");
+    assert_eq!(mill.record_transfer(&mill.list_transfers()[0], None), "new");
+}
+
+#[test]
+fn asks_about_a_deduction_that_the_excess_over_the_named_invoices_may_include() {
+    let mill = Mill::launch_with_export("total,open_amount", "1000,600");
+    mill.node.post_invoice(mill.trustline, "INV-1000", "700").unwrap();
+    assert_eq!(mill.import_rows(&[(5, 1100, "INV-1000 and others")]), "unmatched");
+    assert_eq!(mill.record_transfer(&mill.list_transfers()[0], None), "possible_duplicate");
 }

@@ -181,3 +181,13 @@ fn asks_before_it_records_a_payment_run_that_may_include_typed_payments() {
         assert_eq!(mill.get_debts().0, 5020);
     }
 }
+
+#[test]
+fn names_no_invoice_in_the_payment_of_an_announcement_that_names_none() {
+    let mill = Mill::launch_with_invoices(&[("INV-1", 400), ("INV-2", 400)]);
+    mill.bakery.run_json(&["announce-payment", "Stone Mill", "TX-77", "--amount", "400"]);
+    crate::support::wait_for_agreement(&mill.node, &mill.bakery, mill.trustline);
+    assert_eq!(mill.import_rows(&[(TODAY, 400, "TX-77")]), "saved");
+    assert_eq!(mill.type_payment("P-2", json!({"amount": "400", "invoices": ["INV-2"]})), "possible_duplicate");
+    assert_eq!(mill.get_debts(), (400, 400));
+}
