@@ -223,7 +223,7 @@ impl TransferStore {
     }
 
     /// Inserts or replaces `transfer`, or deletes it if it has no rows.
-    pub(super) fn write_transfer(&self, transfer: &Transfer) -> Result<()> {
+    pub fn write_transfer(&self, transfer: &Transfer) -> Result<()> {
         let Transfer { id, trustline_id, amount, state, document, rows, .. } = transfer;
         if rows.is_empty() {
             return Ok(execute_statement(&self.0, "DELETE FROM transfers WHERE id = ?", [id])?);

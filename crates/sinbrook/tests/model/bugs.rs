@@ -1,0 +1,134 @@
+//! Reduced histories of the bugs that the seeds have found. They run without the exclusions.
+
+use crate::runner::assert_history;
+
+#[test]
+#[should_panic(expected = "bug 237")]
+fn keeps_the_hold_of_an_export_after_a_later_payment() {
+    let history = r#"
+        0 {"Invoice":{"id":1,"total":1000}}
+        0 {"EInvoice":{"id":1,"made":0}}
+        14 {"CreditNote":{"id":2,"amount":200,"invoice":1}}
+        16 {"Export":{"made":14,"options":["Totals"]}}
+        36 {"Payment":{"id":3,"amount":100,"invoices":[1],"text":"Invoices"}}"#;
+    assert_history("bug 237", history);
+}
+
+#[test]
+#[should_panic(expected = "bug 240")]
+fn posts_no_invoice_that_an_earlier_export_has_shown_as_paid() {
+    let history = r#"
+        0 {"Invoice":{"id":1,"total":400}}
+        2 {"Payment":{"id":2,"amount":400,"invoices":[1],"text":"Invoices"}}
+        4 {"Export":{"made":4,"options":["Totals","ClosedItems"]}}
+        6 {"EInvoice":{"id":1,"made":0}}"#;
+    assert_history("bug 240", history);
+}
+
+#[test]
+#[should_panic(expected = "bug 242")]
+fn posts_no_paid_invoice_because_another_one_is_overpaid() {
+    let history = r#"
+        0 {"Invoice":{"id":1,"total":400}}
+        2 {"CreditNote":{"id":2,"amount":400,"invoice":1}}
+        4 {"Invoice":{"id":3,"total":400}}
+        4 {"Export":{"made":4,"options":["Totals"]}}
+        6 {"Bill":{"amount":400}}
+        8 {"Payment":{"id":4,"amount":400,"invoices":[3],"text":"Invoices"}}"#;
+    assert_history("bug 242", history);
+}
+
+#[test]
+#[should_panic(expected = "bug 243")]
+fn ends_the_hold_of_an_invoice_whose_payment_has_lowered_another_one() {
+    let history = r#"
+        0 {"Invoice":{"id":1,"total":400}}
+        0 {"Invoice":{"id":2,"total":1000}}
+        0 {"Export":{"made":0,"options":["Totals"]}}
+        2 {"Payment":{"id":3,"amount":1000,"invoices":[2],"text":"Announcement"}}
+        2 {"Announce":{"id":3,"has_invoices":false}}"#;
+    assert_history("bug 243", history);
+}
+
+#[test]
+#[should_panic(expected = "bug 244")]
+fn sets_off_no_invoice_before_the_credit_note_in_its_file() {
+    let history = r#"
+        0 {"Invoice":{"id":1,"total":1000}}
+        2 {"CreditNote":{"id":2,"amount":1000,"invoice":1}}
+        4 {"Bill":{"amount":5000}}
+        6 {"DayBook":{"first":0,"last":6}}"#;
+    assert_history("bug 244", history);
+}
+
+#[test]
+#[should_panic(expected = "bug 245")]
+fn holds_a_queued_invoice_that_an_export_without_totals_shows_as_paid() {
+    let history = r#"
+        0 {"Invoice":{"id":1,"total":600}}
+        0 "StopDebtor"
+        0 {"Export":{"made":0,"options":["ClosedItems"]}}
+        2 {"Payment":{"id":2,"amount":600,"invoices":[1],"text":"Invoices"}}
+        4 {"Export":{"made":4,"options":["ClosedItems"]}}"#;
+    assert_history("bug 245", history);
+}
+
+#[test]
+#[should_panic(expected = "bug 347")]
+fn counts_an_announced_payment_once_that_has_lowered_another_invoice() {
+    let history = r#"
+        0 {"Invoice":{"id":1,"total":1000}}
+        0 {"Type":{"id":1,"has_date":true}}
+        2 {"Invoice":{"id":2,"total":1000}}
+        8 {"Payment":{"id":3,"amount":500,"invoices":[2],"text":"Announcement"}}
+        8 {"Announce":{"id":3,"has_invoices":false}}"#;
+    assert_history("bug 347", history);
+}
+
+#[test]
+#[should_panic(expected = "bug 360")]
+fn books_no_part_of_a_deduction_that_the_bank_dates_after_the_import() {
+    let history = r#"
+        0 {"Invoice":{"id":1,"total":1000}}
+        2 {"Payment":{"id":2,"amount":130,"invoices":[1],"text":"Invoices"}}
+        2 {"Payment":{"id":3,"amount":200,"invoices":[1],"text":"Invoices"}}
+        2 {"Export":{"made":2,"options":["Totals"]}}
+        4 {"Statement":{"format":"Csv","first":0,"last":4}}"#;
+    assert_history("bug 360", history);
+}
+
+#[test]
+#[should_panic(expected = "bug 361")]
+fn asks_before_a_typed_payment_records_a_row_that_may_be_deducted() {
+    let history = r#"
+        0 {"Invoice":{"id":1,"total":400}}
+        2 {"Payment":{"id":2,"amount":200,"invoices":[1],"text":"Invoices"}}
+        4 {"Statement":{"format":"Camt","first":0,"last":4}}
+        16 {"Export":{"made":16,"options":[]}}
+        20 {"Type":{"id":2,"has_date":true}}"#;
+    assert_history("bug 361", history);
+}
+
+#[test]
+#[should_panic(expected = "bug 362")]
+fn asks_about_a_typed_credit_note_of_the_day_of_its_import() {
+    let history = r#"
+        0 {"Invoice":{"id":1,"total":1200}}
+        0 {"Payment":{"id":2,"amount":130,"invoices":[1],"text":"Invoices"}}
+        2 {"CreditNote":{"id":3,"amount":200,"invoice":1}}
+        2 {"Export":{"made":2,"options":["Totals"]}}
+        2 {"Type":{"id":3,"has_date":true}}"#;
+    assert_history("bug 362", history);
+}
+
+#[test]
+#[should_panic(expected = "bug 363")]
+fn books_no_prepaid_amount_whose_row_was_open_before_its_e_invoice() {
+    let history = r#"
+        0 {"Invoice":{"id":1,"total":600}}
+        6 {"Payment":{"id":2,"amount":200,"invoices":[1],"text":"Invoices"}}
+        8 {"Statement":{"format":"Csv","first":0,"last":8}}
+        22 {"EInvoice":{"id":1,"made":6}}
+        22 {"Statement":{"format":"Camt","first":0,"last":8}}"#;
+    assert_history("bug 363", history);
+}

@@ -1,0 +1,38 @@
+//! A model test of payments and imports, on real node processes.
+//!
+//! Each seed draws a firm's true accounts with one customer, and sends them to its node by every route. The oracle
+//! checks the node after each step. At the end the owner decides truthfully, and the node must show the true balance
+//! without a hold. Every fifth seed is ordinary work, which must raise no question.
+//!
+//! | Variable | Meaning |
+//! |---|---|
+//! | `SINBROOK_MODEL_SEEDS` | Seeds and ranges, such as `7,1000..11000` |
+//! | `SINBROOK_MODEL_PROGRAM` | Another `sinbrook` program |
+//! | `SINBROOK_MODEL_STRICT` | If it is set, the seeds include the open bugs |
+//! | `SINBROOK_MODEL_REDUCTIONS` | How many failing histories are reduced and printed; 3 by default |
+//! | `SINBROOK_MODEL_HISTORY` | A file with a printed history, which runs instead of the seeds |
+//!
+//! `TMPDIR=/dev/shm` keeps the nodes' directories in memory. `preload.c` sets their date, and needs x86-64.
+
+#![cfg(target_arch = "x86_64")]
+
+mod accounts;
+mod bugs;
+mod exclusions;
+mod files;
+mod generator;
+mod history;
+mod nodes;
+mod oracle;
+mod owner;
+mod run;
+mod runner;
+#[expect(dead_code, reason = "this test needs only the addresses")]
+#[path = "../node/support.rs"]
+mod support;
+mod view;
+
+#[test]
+fn books_each_payment_once_and_clears_no_paid_debt() {
+    runner::check_seeds();
+}

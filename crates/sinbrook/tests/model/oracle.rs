@@ -1,0 +1,231 @@
+//! What the node has been told, and what it must show as a result.
+//!
+//! Two messages may be about one payment or about two. The bounds take the reading that leaves the most debt, because a
+//! node that took the other one would question every ordinary payment.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::accounts::{Accounts, Event, EventKind};
+use crate::files::format_invoice_number;
+use crate::history::{Day, Id, Remittance};
+use crate::view::{View, parse_units};
+
+/// An accounting program may have a cheque this many days before the bank credits it.
+const MAX_BANK_DELAY_DAYS: Day = 5;
+/// It may date a receipt this many days from the value date.
+const MAX_RECEIPT_DELAY_DAYS: Day = 10;
+
+/// A broken invariant: its name, and the values.
+pub type Violation = (&'static str, String);
+
+/// The way in which the node has learned of an event.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Route {
+    BankRow,
+    /// A credit note that names its invoice, or a typed payment with its value date.
+    Document,
+    UndatedPayment,
+    Announcement,
+    /// A row of a day book, which names no invoice.
+    Receipt,
+}
+
+/// An import has shown `invoice` net of `events`, without listing them.
+pub struct OpenAmount {
+    pub invoice: Id,
+    pub events: BTreeSet<Id>,
+    pub import_day: Day,
+}
+
+#[derive(Default)]
+pub struct Oracle {
+    /// The checks also cover the open bugs.
+    pub is_strict: bool,
+    /// What the node has acknowledged.
+    pub messages: BTreeSet<(Route, Id)>,
+    pub open_amounts: Vec<OpenAmount>,
+    /// The events that were sent by a route that may book them, even if the request has no answer.
+    pub bookable_events: BTreeSet<Id>,
+    /// The events that each invoice is net of in the file that has posted it.
+    pub deductions: BTreeMap<Id, BTreeSet<Id>>,
+    /// The payments that the owner has wrongly rejected.
+    pub rejected_payments: BTreeSet<Id>,
+    /// What the owner has wrongly recorded.
+    pub surplus_amount: i64,
+    /// The owner has closed the returned payment and its return, without booking either.
+    pub is_return_closed: bool,
+    /// The node has listed the return without its payment, so the owner must restore the debt by an invoice.
+    pub is_return_dismissed: bool,
+    /// No further invoice will be posted.
+    pub is_final: bool,
+    pub was_restored: bool,
+    /// A day book has given the node credit that names no invoice.
+    pub has_unnamed_credit: bool,
+    /// The payments that the owner has recorded before their invoices were posted.
+    pub early_payments: BTreeSet<Id>,
+}
+
+/// Returns the largest sum of some of `amounts` that is at most `limit`.
+fn find_largest_sum(amounts: impl Iterator<Item = i64>, limit: i64) -> i64 {
+    let add_amount = |sums: BTreeSet<i64>, amount| sums.iter().flat_map(|sum| [*sum, sum + amount]).collect();
+    amounts.fold(BTreeSet::from([0]), add_amount).into_iter().rfind(|sum| *sum <= limit).unwrap_or(0)
+}
+
+impl Oracle {
+    pub fn has_message(&self, route: Route, event: Id) -> bool {
+        self.messages.contains(&(route, event))
+    }
+
+    /// Returns the part of `event` that the posted invoices are net of.
+    pub fn get_deducted_amount(&self, event: &Event) -> i64 {
+        let is_deducted = |invoice: &Id| self.deductions.get(invoice).is_some_and(|events| events.contains(&event.id));
+        event.allocations.iter().filter(|(invoice, _)| is_deducted(invoice)).map(|(_, amount)| amount).sum()
+    }
+
+    /// Returns whether `event` lowers the debt, and the owner has not said otherwise. A decision may apply to any
+    /// payment of that amount.
+    fn is_in_force(&self, accounts: &Accounts, event: &Event) -> bool {
+        let is_rejected = self.rejected_payments.iter().any(|id| accounts.events[id].amount == event.amount);
+        event.amount > 0 && accounts.find_return(event.id).is_none() && !is_rejected
+    }
+
+    /// Returns the events that the messages prove to be distinct, and for each whether they name its only invoice.
+    fn list_proven_events<'a>(&self, accounts: &'a Accounts) -> Vec<(&'a Event, bool)> {
+        let (mut events, mut paired_events) = (BTreeMap::<Id, bool>::new(), BTreeSet::new());
+        for &(route, id) in &self.messages {
+            let event = &accounts.events[&id];
+            let may_be_same = |other: &&Id| {
+                let other = &accounts.events[other];
+                (other.amount == event.amount && !self.has_message(route, other.id))
+                    && (route != Route::Receipt || (other.day - event.day).abs() <= MAX_RECEIPT_DELAY_DAYS)
+                    && !paired_events.contains(&(route, other.id))
+            };
+            if let Some(other) =
+                events.keys().find(may_be_same).filter(|_| route > Route::Document && !events.contains_key(&id))
+            {
+                paired_events.insert((route, *other));
+                continue;
+            }
+            let is_named = match route {
+                Route::BankRow => event.kind == EventKind::Payment(Remittance::Invoices),
+                Route::Document => true,
+                _ => false,
+            };
+            events.entry(id).or_insert(is_named && event.allocations.len() == 1 && !self.early_payments.contains(&id));
+        }
+        let events = events.into_iter().map(|(id, is_named)| (&accounts.events[&id], is_named));
+        events.filter(|(event, _)| self.is_in_force(accounts, event)).collect()
+    }
+
+    /// Returns how much more than `named_events` the open amounts prove to have lowered `invoice`.
+    fn get_unexplained_amount(&self, accounts: &Accounts, invoice: Id, named_events: &[&Event]) -> i64 {
+        let get_amount = |OpenAmount { events, import_day, .. }: &OpenAmount| {
+            let reduction = accounts
+                .sum_allocations(invoice, events.iter().filter(|id| self.is_in_force(accounts, &accounts.events[id])));
+            let earlier_events =
+                named_events.iter().filter(|event| !self.is_strict || event.day <= import_day + MAX_BANK_DELAY_DAYS);
+            let amounts = earlier_events.map(|event| event.get_allocation(invoice));
+            // Bug 237.
+            if self.is_strict {
+                reduction - find_largest_sum(amounts, reduction)
+            } else {
+                (reduction - amounts.sum::<i64>()).max(0)
+            }
+        };
+        self.open_amounts.iter().filter(|amount| amount.invoice == invoice).map(get_amount).max().unwrap_or(0)
+    }
+
+    /// Checks that no debt that the node knows as paid is clearable in `view`, or was set off since `previous_view`.
+    pub fn check_clearable_debt(
+        &self,
+        accounts: &Accounts,
+        previous_view: &View,
+        view: &View,
+    ) -> Result<(), Violation> {
+        let get_exposure = |number: &str| {
+            let free_amount =
+                parse_units(&view.invoices[number]["remainder"]) - parse_units(&view.invoices[number]["held_amount"]);
+            free_amount + view.get_set_off_amount(number) - previous_view.get_set_off_amount(number)
+        };
+        let events = self.list_proven_events(accounts);
+        // The node may apply other credit to another invoice than the accounting program does.
+        let is_all_named = accounts.events.values().all(|event| {
+            let is_vague = matches!(event.kind, EventKind::Payment(text) if text != Remittance::Invoices);
+            event.allocations.len() == 1 && !is_vague && !self.has_unnamed_credit && self.early_payments.is_empty()
+        });
+        let (mut total_bound, mut unexplained_total, mut unnamed_total) = (0, 0, 0);
+        for invoice in accounts.invoices.values() {
+            let number = format_invoice_number(invoice.id);
+            let sum_events = |is_selected: bool| {
+                let events = events.iter().filter(|(_, is_named)| *is_named == is_selected);
+                accounts.sum_allocations(invoice.id, events.map(|(event, _)| &event.id))
+            };
+            let named_events: Vec<_> =
+                events.iter().filter(|(_, is_named)| *is_named).map(|(event, _)| *event).collect();
+            let unexplained_amount = self.get_unexplained_amount(accounts, invoice.id, &named_events);
+            unexplained_total += unexplained_amount;
+            if !view.is_posted(invoice.id) {
+                // An import may refuse an invoice, instead of holding another.
+                let is_listed = self.open_amounts.iter().any(|amount| amount.invoice == invoice.id);
+                unexplained_total += if is_listed { invoice.total - unexplained_amount } else { 0 };
+                continue;
+            }
+            let named_bound = (invoice.total - sum_events(true) - previous_view.get_set_off_amount(&number)).max(0);
+            let bound = (named_bound - unexplained_amount).max(0);
+            let (exposure, own_bound) = (get_exposure(&number), if is_all_named { bound } else { named_bound });
+            if exposure > own_bound {
+                return Err((
+                    "paid invoice is clearable",
+                    format!("{exposure} of {number}, expected at most {own_bound}"),
+                ));
+            }
+            total_bound += bound;
+            // Bug 239.
+            let has_receipts = self.messages.iter().any(|(route, _)| *route == Route::Receipt);
+            unnamed_total += if self.is_strict || !has_receipts { sum_events(false).min(named_bound) } else { 0 };
+        }
+        let unposted_returns =
+            accounts.events.values().filter(|event| event.amount < 0).flat_map(|event| &event.allocations);
+        total_bound -=
+            unposted_returns.filter(|(invoice, _)| !view.is_posted(**invoice)).map(|(_, amount)| amount).sum::<i64>();
+        let total_bound = (total_bound - (unnamed_total - unexplained_total).max(0)).max(0);
+        let exposure: i64 = view.invoices.keys().map(|number| get_exposure(number)).sum();
+        if exposure > total_bound {
+            return Err(("paid debt is clearable", format!("{exposure} in total, expected at most {total_bound}")));
+        }
+        Ok(())
+    }
+
+    /// Checks that the debt in `view` counts nothing twice, and that each bank row has lowered it or is open.
+    pub fn check_conservation(&self, accounts: &Accounts, view: &View) -> Result<(), Violation> {
+        let posted_invoices = accounts.invoices.values().filter(|invoice| view.is_posted(invoice.id));
+        let posted_total: i64 = posted_invoices.map(|invoice| invoice.total).sum();
+        let sum_posted = |event: &Event, is_selected: &dyn Fn(Id) -> bool| -> i64 {
+            let allocations =
+                event.allocations.iter().filter(|(invoice, _)| view.is_posted(**invoice) && is_selected(**invoice));
+            allocations.map(|(_, amount)| amount).sum()
+        };
+        let get_largest_effect = |event: &Event| match self.bookable_events.contains(&event.id) {
+            true => event.amount,
+            false => sum_posted(event, &|invoice| self.deductions[&invoice].contains(&event.id)),
+        };
+        let largest_effect: i64 = accounts.events.values().map(|event| get_largest_effect(event).max(0)).sum();
+        let least_debt = posted_total - largest_effect - self.surplus_amount;
+        if view.debt < least_debt {
+            return Err((
+                "money is booked twice",
+                format!("the debt is {}, expected at least {least_debt}", view.debt),
+            ));
+        }
+        let rows = accounts
+            .iter_payments()
+            .filter(|event| self.has_message(Route::BankRow, event.id) && self.is_in_force(accounts, event));
+        let open_amount: i64 = view.transfers.iter().map(|transfer| parse_units(&transfer["amount"]).max(0)).sum();
+        let largest_debt = posted_total + open_amount + view.get_restored_amount()
+            - rows.map(|event| sum_posted(event, &|_| true)).sum::<i64>();
+        if view.debt > largest_debt {
+            return Err(("bank row is lost", format!("the debt is {}, expected at most {largest_debt}", view.debt)));
+        }
+        Ok(())
+    }
+}
