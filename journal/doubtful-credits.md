@@ -21,3 +21,13 @@ A new invoice is set off at once against an opposite debt, before any review. It
 its holds, from an import and from any other route.
 
 An invoice has room for 100 holds. From the 51st on, one hold takes all of it.
+
+## Receipts
+
+A receipt in a day book had the same faults ([239](bugs/239.md)), but holds of its own would be wrong for it: the next export shows it
+as an invoice's difference, and both would be held. So it is still held as a difference first. Its note names that invoice, and its own
+holds cover only what that difference no longer does. Counting all differences of the trustline was rejected, because the hold of
+other money would then hide a receipt that found no invoice.
+
+The part of a receipt for which a new invoice is refused has no such note. Otherwise the history in a first import would hold every
+later invoice. The refused invoice is remembered instead ([240](bugs/240.md)).

@@ -1,19 +1,14 @@
-# An import relied on another hold
+# 207: An import relied on another hold
 
-**Status:** fixed; with a peer of 0.3.0 an import still cannot hold what another hold of this firm covers.
-
-**Found by:** clients, page (all models).
-
-**Symptom:** An import said `held` without a hold of its own, and the transfer's hold ended later. After a withdrawal the number
-of its hold collided.
-
-**Cause:** `hold_difference` counted every own hold, and took the entry count for a unique number.
-
-**Fix:** An import counts only its own holds (`import/holds.rs`). The number has the amount, and its count rises until the log and
-the outbox lack it.
-
-**Test:** `counts_no_hold_of_another_purpose`, `gives_a_hold_an_unused_number_after_a_withdrawal`. Both failed before the
-fix. Expected to fail: `holds_beside_another_hold_with_a_peer_of_ledger_version_3`. The old entry rules refuse that hold, and the
-row is reported as refused.
-
-**Cost:** If an open transfer and a difference are the same money, both amounts are held until the transfer is decided.
+- **Status:** fixed, except for one gap with a peer of 0.3.0: if the owner releases the other hold while this firm has clearable
+  debt, the peer sets off before the import's hold follows.
+- **Found by:** the independent tests of the clients and the page, by models.
+- **Symptom:** An import said `held` without a hold of its own, and the other hold ended later. With a peer of 0.3.0 it held
+  nothing, not even the free part.
+- **Cause:** `hold_difference` counted every own hold. The old entry rules refuse overlapping holds.
+- **Fix:** An import counts only its own holds. With an old peer it holds what there is room for and notes the rest, which a
+  review adds once there is room. The node keeps a transfer's hold while its release would open that gap.
+- **Test:** `counts_no_hold_of_another_purpose`, `gives_a_hold_an_unused_number_after_a_withdrawal` and
+  `holds_beside_another_hold_with_a_peer_of_ledger_version_3`, which failed before. Expected to fail:
+  `holds_without_a_gap_after_the_owners_release_with_a_peer_of_ledger_version_3`.
+- **Cost:** If an open transfer and a difference are the same money, both amounts are held until the transfer is decided.

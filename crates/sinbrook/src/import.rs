@@ -97,6 +97,8 @@ struct Upload {
     body: Vec<u8>,
     file_sizes: Vec<String>,
     document_count: usize,
+    /// One of the files is no e-invoice.
+    has_table: bool,
 }
 
 /// Imports the files together. A malformed one fails the command before anything is posted.
@@ -109,11 +111,18 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         return input.print_reports(&input.map_files(FormatOptions::default(), read_listing)?, &columns);
     }
     let client = input.connection.connect()?;
-    let post_upload = |Upload { body, file_sizes, .. }| {
+    let post_upload = |Upload { body, file_sizes, .. }: &Upload| -> anyhow::Result<_> {
         let query = [build_query(&arguments)?, vec![("file_sizes".into(), file_sizes.join(","))]].concat();
-        Ok(client.post_bytes::<Batch<Value>>("/v1/imports/batch", &borrow_query(&query), &body)?.items)
+        Ok(client.post_bytes::<Batch<Value>>("/v1/imports/batch", &borrow_query(&query), body)?.items)
     };
-    input.print_results(build_uploads(&arguments, &client)?.into_iter().map(post_upload), &columns)
+    // The exports go first, so that the node refuses an e-invoice that one of them shows as paid.
+    let (uploads, mut early_reports) = (build_uploads(&arguments, &client)?, BTreeMap::new());
+    let are_in_order = uploads.is_sorted_by_key(|upload| !upload.has_table);
+    for (index, upload) in uploads.iter().enumerate().filter(|(_, upload)| upload.has_table && !are_in_order) {
+        early_reports.insert(index, post_upload(upload).context("only some of the CSV files may have been processed")?);
+    }
+    let get_reports = |(index, upload)| early_reports.remove(&index).map_or_else(|| post_upload(upload), Ok);
+    input.print_results(uploads.iter().enumerate().map(get_reports), &columns)
 }
 
 /// Imports each bank statement in turn. A malformed one fails the command before anything is posted.
@@ -159,6 +168,7 @@ fn build_uploads(arguments: &Arguments, client: &Client) -> anyhow::Result<Vec<U
         upload.body.extend(bytes);
         upload.file_sizes.push(bytes.len().to_string());
         upload.document_count += document_count;
+        upload.has_table |= !file.is_e_invoice();
         Ok(())
     })?;
     ensure!(
@@ -166,6 +176,11 @@ fn build_uploads(arguments: &Arguments, client: &Client) -> anyhow::Result<Vec<U
         "--complete takes at most {MAX_REQUEST_FILE_COUNT} files with {MAX_FILE_BYTES} bytes and {MAX_DOCUMENT_COUNT} documents in all"
     );
     uploads.push(upload);
+    let table_count = uploads.iter().filter(|upload| upload.has_table).count();
+    ensure!(
+        !arguments.release || [0, uploads.len()].contains(&table_count),
+        "these files need several requests, in which an e-invoice would end a hold; use --release with the CSV files alone"
+    );
     Ok(uploads)
 }
 

@@ -1,13 +1,18 @@
-//! Holds debt for the credit notes that an import could not post.
+//! Holds debt for the credit notes that an import could not post, and for its receipts that the node lacks.
 //!
 //! Each has a note and holds of its own. What those must cover follows from the notes and the log alone, so they add up
-//! over any number of files, move to other invoices if theirs are paid, and end once the credit note is saved.
+//! over any number of files, move to other invoices if theirs are paid, and end once the document is saved.
+//!
+//! A receipt is first held like a difference of an invoice, because an export may show it as that. It needs holds of its
+//! own only for what that hold no longer covers.
 
 use std::collections::{BTreeMap, HashMap};
 
+use jiff::civil::Date;
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind, HoldReason, ReleaseTarget};
 
+use super::deductions::DEDUCTION_NUMBER_PREFIX;
 use super::notes::{DoubtfulCredit, Note, find_note_text};
 use super::outcome::{ImportState, Submission};
 use super::preview::Account;
@@ -24,23 +29,41 @@ const MAX_EXACT_HOLD_COUNT: usize = 50;
 #[derive(Default)]
 pub struct UncoveredCredits(Vec<(DoubtfulCredit, Amount)>);
 
-/// A doubtful credit that needs holds.
+/// What the holds of a doubtful credit must cover.
+#[derive(Clone, Copy)]
+struct RequiredAmount {
+    amount: Amount,
+    /// The trustline lacks a part of the credit, even if `amount` is zero.
+    is_open: bool,
+    /// It rests on saved documents alone.
+    is_final: bool,
+}
+
+/// An open doubtful credit that the owner has not released.
 struct Demand {
     credit: DoubtfulCredit,
     amount: Amount,
+    is_final: bool,
     /// The sum of its holds, by the number of the invoice.
     shares: BTreeMap<String, Amount>,
 }
 
-/// Returns whether `document` is the note of a doubtful credit.
+/// Returns whether `document` is a note that may require holds while there are none.
 pub fn is_doubtful_credit_note(document: &Document) -> bool {
-    matches!(find_note_text(document).and_then(|text| serde_json::from_str(text).ok()), Some(Note::DoubtfulCredit(_)))
+    matches!(
+        find_note_text(document).and_then(|text| serde_json::from_str(text).ok()),
+        Some(Note::DoubtfulCredit(_) | Note::DeferredHold(..))
+    )
 }
 
 /// Returns the id and the generation of the credit that the hold with `number` is for.
 fn parse_hold_number(number: &str) -> Option<(&str, u32)> {
     let (id, generation) = number.strip_prefix(HOLD_NUMBER_PREFIX)?.split(' ').next()?.split_once('.')?;
     Some((id, generation.parse().ok()?))
+}
+
+fn is_deduction(payment: &Receivable) -> bool {
+    payment.number.starts_with(DEDUCTION_NUMBER_PREFIX)
 }
 
 fn build_hold(credit: &DoubtfulCredit, invoice: &str, amount: Amount, ledger_version: u16) -> Document {
@@ -69,19 +92,17 @@ impl UncoveredCredits {
 }
 
 impl Account<'_> {
-    /// Notes that the credit note with `number`, which may name `invoice`, may lower the debt by `amount`. Only an
-    /// import that `may_lower` it replaces a higher amount. Returns the id of the credit.
+    /// Notes `credit`. Only an import that `may_lower` it replaces a higher amount. Returns its id.
     pub(super) fn plan_doubtful_credit(
         &mut self,
-        (number, amount, invoice): (&str, Amount, Option<&str>),
+        mut credit: DoubtfulCredit,
         may_lower: bool,
         submissions: &mut Vec<Submission>,
     ) -> Result<String, ReportError> {
-        let mut credit = DoubtfulCredit::new(number, amount, invoice);
         if let Some(noted) = self.notes.doubtful_credits.get(&credit.get_id()) {
-            if noted.amount == Amount::ZERO || self.is_released(noted) || (may_lower && amount < noted.amount) {
+            if noted.amount == Amount::ZERO || self.is_released(noted) || (may_lower && credit.amount < noted.amount) {
                 credit.generation = noted.generation + 1;
-            } else if amount > noted.amount {
+            } else if credit.amount > noted.amount {
                 credit.generation = noted.generation;
             } else {
                 return Ok(credit.get_id());
@@ -92,20 +113,40 @@ impl Account<'_> {
         Ok(id)
     }
 
-    /// Ends the doubtful credits that `is_selected` by their ids and the invoices that they hold.
+    /// Ends the doubtful credits that `is_selected` by their notes and their holds.
     pub(super) fn end_doubtful_credits(
         &mut self,
-        is_selected: impl Fn(&str, &[&String]) -> bool,
+        is_selected: impl Fn(&DoubtfulCredit, &[HeldShare]) -> bool,
         submissions: &mut Vec<Submission>,
     ) -> Result<(), ReportError> {
         let mut shares = self.group_credit_shares();
-        for (id, credit) in self.notes.doubtful_credits.clone() {
-            let shares = shares.remove(&id).unwrap_or_default();
-            if is_selected(&id, &Vec::from_iter(shares.iter().map(|share| &share.invoice)))
-                && self.find_required_amount(&credit)?.0 > Amount::ZERO
-            {
+        for (id, required) in self.list_required_amounts()? {
+            let credit = self.notes.doubtful_credits[&id].clone();
+            if required.is_open && is_selected(&credit, &shares.remove(&id).unwrap_or_default()) {
                 self.plan_note(&Note::DoubtfulCredit(DoubtfulCredit { amount: Amount::ZERO, ..credit }), submissions)?;
             }
+        }
+        Ok(())
+    }
+
+    /// Returns the ids of the receipts whose parts are noted and open, each with what its own holds must cover.
+    pub(super) fn list_open_receipts(&self) -> Result<HashMap<String, Amount>, ReportError> {
+        let mut amounts = HashMap::new();
+        for Demand { credit, amount, .. } in self.list_demands()? {
+            credit.find_receipt_id().into_iter().for_each(|id| *amounts.entry(id.into()).or_default() += amount);
+        }
+        Ok(amounts)
+    }
+
+    /// Notes that `payments` record the receipt with `id`, if all of them are saved.
+    pub(super) fn plan_recorded_receipt(
+        &mut self,
+        id: &str,
+        payments: &[Receivable],
+        submissions: &mut Vec<Submission>,
+    ) -> Result<(), ReportError> {
+        for payment in payments.iter().filter(|_| payments.iter().all(|payment| payment.sequence.is_some())) {
+            self.plan_note(&Note::Recorded(id.into(), hash_text(&payment.number)), submissions)?;
         }
         Ok(())
     }
@@ -124,18 +165,16 @@ impl Account<'_> {
 
     /// Returns whether a doubtful credit has holds, or may need some later.
     pub(super) fn has_doubtful_credits(&self) -> Result<bool, ReportError> {
-        for credit in self.notes.doubtful_credits.values() {
-            let (amount, is_final) = self.find_required_amount(credit)?;
-            if (amount > Amount::ZERO && !self.is_released(credit)) || !is_final {
-                return Ok(true);
-            }
-        }
-        Ok(!self.group_credit_shares().is_empty())
+        let is_pending = |(id, required): (&String, &RequiredAmount)| {
+            (required.is_open && !self.is_released(&self.notes.doubtful_credits[id])) || !required.is_final
+        };
+        Ok(self.list_required_amounts()?.iter().any(is_pending) || !self.group_credit_shares().is_empty())
     }
 
     /// Returns what the open invoices do not cover of the doubtful credits.
     pub fn list_uncovered_credits(&self) -> Result<UncoveredCredits, ReportError> {
-        let demands = self.list_demands()?;
+        let mut demands = self.list_demands()?;
+        demands.retain(|demand| demand.amount > Amount::ZERO);
         let invoices = if demands.is_empty() { Vec::new() } else { self.list_open_invoices()? };
         let rests = subtract_shares(&demands, &mut self.list_free_amounts(&invoices, &demands, |_| true));
         let credits = demands.into_iter().map(|demand| demand.credit).zip(rests);
@@ -144,7 +183,14 @@ impl Account<'_> {
 
     /// Plans the holds that the doubtful credits lack, and then the releases of those that they no longer need.
     pub(super) fn reconcile_doubtful_credits(&mut self, submissions: &mut Vec<Submission>) -> Result<(), ReportError> {
-        let mut demands = self.list_demands()?;
+        if self.notes.doubtful_credits.is_empty() {
+            return Ok(());
+        }
+        for (id, payments) in self.match_noted_receipts()? {
+            self.plan_recorded_receipt(&id, &payments, submissions)?;
+        }
+        let (mut demands, required_amounts) = (self.list_demands()?, self.list_required_amounts()?);
+        demands.retain(|demand| demand.amount > Amount::ZERO || !demand.shares.is_empty());
         let invoices = if demands.is_empty() { Vec::new() } else { self.list_open_invoices()? };
         self.renew_excessive_holds(&invoices, &mut demands, submissions)?;
         self.plan_credit_holds(&invoices, &mut demands, |_| true, submissions)?;
@@ -157,9 +203,9 @@ impl Account<'_> {
         for (id, shares) in self.group_credit_shares() {
             // A hold may precede its note in the outbox.
             let Some(credit) = self.notes.doubtful_credits.get(&id) else { continue };
-            let (amount, is_final) = self.find_required_amount(credit)?;
+            let RequiredAmount { is_open, is_final, .. } = required_amounts[&id];
             let is_replaced = can_overlap || rests.get(&id).is_none_or(|rest| *rest == Amount::ZERO);
-            let first_kept_generation = credit.generation + u32::from(amount == Amount::ZERO);
+            let first_kept_generation = credit.generation + u32::from(!is_open);
             for HeldShare { hold, .. } in shares.into_iter().filter(|_| is_final && is_replaced) {
                 if parse_hold_number(&hold).is_some_and(|(_, generation)| generation < first_kept_generation) {
                     let release = Document { number: hold, body: DocumentBody::Release(ReleaseTarget::Hold) };
@@ -170,10 +216,54 @@ impl Account<'_> {
         Ok(())
     }
 
-    /// Returns what the trustline lacks of `credit`, and whether that rests on saved documents alone.
-    fn find_required_amount(&self, credit: &DoubtfulCredit) -> Result<(Amount, bool), ReportError> {
-        if credit.amount == Amount::ZERO || self.notes.including_invoices.contains_key(&get_number_key(&credit.number))
-        {
+    /// Returns what the holds of each doubtful credit must cover, by its id.
+    fn list_required_amounts(&self) -> Result<BTreeMap<String, RequiredAmount>, ReportError> {
+        let (matches, mut difference_amounts) = (self.match_noted_receipts()?, self.sum_difference_holds());
+        let mut required_amounts = BTreeMap::new();
+        for (id, credit) in &self.notes.doubtful_credits {
+            let (mut amount, is_final) = match credit.find_receipt_id() {
+                _ if credit.amount == Amount::ZERO => (Amount::ZERO, true),
+                None => self.find_missing_amount(credit)?,
+                Some(id) if self.notes.recorded_receipts.contains(id) => (Amount::ZERO, true),
+                Some(id) => matches
+                    .get(id)
+                    .map_or((credit.amount, true), |payments| (Amount::ZERO, payments.iter().all(is_deduction))),
+            };
+            let is_open = amount > Amount::ZERO;
+            let invoice_hash = credit.receipt.and(credit.invoice_hash.as_ref());
+            if let Some(difference_amount) = invoice_hash.and_then(|hash| difference_amounts.get_mut(hash)) {
+                let covered_amount = amount.min(*difference_amount);
+                (amount, *difference_amount) = (amount - covered_amount, *difference_amount - covered_amount);
+            }
+            required_amounts.insert(id.clone(), RequiredAmount { amount, is_open, is_final });
+        }
+        Ok(required_amounts)
+    }
+
+    /// Returns the payments that record the open receipts, by their ids, unless a note has them already.
+    fn match_noted_receipts(&self) -> Result<BTreeMap<String, Vec<Receivable>>, ReportError> {
+        let credits = self.notes.doubtful_credits.values().filter(|credit| credit.amount > Amount::ZERO);
+        let mut receipts: BTreeMap<_, _> =
+            credits.filter_map(|credit| credit.find_receipt_id().zip(credit.receipt)).collect();
+        receipts.retain(|id, _| !self.notes.recorded_receipts.contains(*id));
+        let dated_amounts: Vec<_> = receipts.values().map(|(date, amount)| (Some(*date), *amount)).collect();
+        let matches = self.match_receipts(&dated_amounts, self.list_receipt_payments(&dated_amounts, true)?);
+        // An import that precedes a receipt has not deducted it.
+        let is_valid = |((_, (date, _)), payments): &((&str, (Date, Amount)), Vec<Receivable>)| {
+            let is_earlier = |payment: &Receivable| is_deduction(payment) && payment.booking_date < Some(*date);
+            !payments.is_empty() && !payments.iter().any(is_earlier)
+        };
+        Ok(receipts
+            .into_iter()
+            .zip(matches)
+            .filter(is_valid)
+            .map(|((id, _), payments)| (id.into(), payments))
+            .collect())
+    }
+
+    /// Returns what the trustline lacks of the credit note `credit`, and whether that rests on saved documents alone.
+    fn find_missing_amount(&self, credit: &DoubtfulCredit) -> Result<(Amount, bool), ReportError> {
+        if self.notes.including_invoices.contains_key(&get_number_key(&credit.number)) {
             return Ok((Amount::ZERO, true));
         }
         let kind = DocumentKind::CreditNote;
@@ -194,16 +284,16 @@ impl Account<'_> {
 
     fn list_demands(&self) -> Result<Vec<Demand>, ReportError> {
         let (mut demands, mut groups) = (Vec::new(), self.group_credit_shares());
-        for (id, credit) in &self.notes.doubtful_credits {
-            let (amount, _) = self.find_required_amount(credit)?;
-            if amount > Amount::ZERO && !self.is_released(credit) {
+        for (id, RequiredAmount { amount, is_open, is_final }) in self.list_required_amounts()? {
+            let (credit, id) = (&self.notes.doubtful_credits[&id], &id);
+            if is_open && !self.is_released(credit) {
                 let mut shares = BTreeMap::new();
                 for share in groups.remove(id).into_iter().flatten() {
                     if parse_hold_number(&share.hold) == Some((id, credit.generation)) {
                         *shares.entry(share.invoice).or_default() += share.amount;
                     }
                 }
-                demands.push(Demand { credit: credit.clone(), amount, shares });
+                demands.push(Demand { credit: credit.clone(), amount, is_final, shares });
             }
         }
         Ok(demands)
@@ -244,7 +334,7 @@ impl Account<'_> {
         let rests = subtract_shares(demands, &mut self.list_free_amounts(invoices, demands, |_| true));
         for (demand, _) in demands.iter_mut().zip(rests).filter(|(_, rest)| *rest < Amount::ZERO) {
             let is_exact = |invoice: &String| self.list_own_holds(invoice).count() <= MAX_EXACT_HOLD_COUNT;
-            if demand.shares.keys().all(is_exact) && self.find_required_amount(&demand.credit)?.1 {
+            if demand.is_final && (demand.amount == Amount::ZERO || demand.shares.keys().all(is_exact)) {
                 demand.credit.generation += 1;
                 demand.shares.clear();
                 self.plan_note(&Note::DoubtfulCredit(demand.credit.clone()), submissions)?;

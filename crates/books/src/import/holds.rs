@@ -2,7 +2,7 @@
 //!
 //! What they must cover follows from the log alone: their amount, less the later credits that name their invoice.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 
 use jiff::civil::Date;
 use sinbrook_protocol::Amount;
@@ -11,16 +11,20 @@ use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind, DocumentRe
 use super::outcome::{ImportState, Submission};
 use super::preview::{Account, IMPORT_NUMBER_PREFIX};
 use crate::calendar::to_civil_date;
+use crate::numbers::hash_text;
 use crate::report::ReportError;
 use crate::report::receivables::{AppliedCredit, HeldShare};
 
 /// The number of a hold quotes at most this much of the invoice's number, so that it stays valid.
 const MAX_QUOTED_NUMBER_BYTES: usize = 150;
 
+/// The most days by which a bank dates money after an accounting program has shown it.
+const MAX_VALUE_DELAY_DAYS: i32 = 5;
+
 /// The holds on `invoice` whose numbers start with `stem`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct HoldTarget {
-    invoice: String,
+    pub invoice: String,
     stem: String,
 }
 
@@ -42,6 +46,7 @@ impl Account<'_> {
     pub fn has_import_holds(&self) -> bool {
         // After an error the next review asks again.
         self.list_held_shares().any(|share| HoldTarget::from_share(share).is_some())
+            || !self.list_deferred_invoices().is_ok_and(|invoices| invoices.is_empty())
             || self.has_doubtful_credits().unwrap_or(true)
     }
 
@@ -50,12 +55,25 @@ impl Account<'_> {
         HoldReason::get_derived(self.get_ledger_version()) == HoldReason::Unreconciled
     }
 
+    /// Returns what the holds of differences cover, by the hash of the number of the invoice that the files list.
+    pub(super) fn sum_difference_holds(&self) -> HashMap<String, Amount> {
+        let mut amounts = HashMap::new();
+        for share in self.list_held_shares().filter(|share| HoldTarget::from_share(share).is_some()) {
+            let mut originals = self.notes.restored_parts.get(&share.invoice).into_iter().flatten();
+            let original = originals.find(|(number, _)| share.hold.starts_with(&HoldTarget::new("", number).stem));
+            *amounts.entry(hash_text(original.map_or(&share.invoice, |(number, _)| number))).or_default() +=
+                share.amount;
+        }
+        amounts
+    }
+
     fn sum_import_holds(&self, target: &HoldTarget) -> Amount {
         Amount::sum_capped(self.list_import_holds(target).iter().map(|share| share.amount))
     }
 
     /// Plans the documents after which imports hold `amount` for `target`, and returns the index of the last one. The
-    /// new hold precedes the releases. A peer of an earlier release may have no room for it, and then more stays held.
+    /// new hold precedes the releases. A peer of an earlier release may have no room for it, and then more stays held, or less
+    /// is added.
     pub(super) fn plan_import_hold(
         &mut self,
         target: &HoldTarget,
@@ -71,11 +89,12 @@ impl Account<'_> {
         let remainder = self.find_exact(DocumentKind::Invoice, &target.invoice)?.map(|invoice| invoice.remainder);
         let own_amount = Amount::sum_capped(self.list_own_holds(&target.invoice).map(|share| share.amount));
         let mut new_amount = amount;
-        let has_no_room = reason == HoldReason::Receivable && amount > remainder.unwrap_or_default() - own_amount;
+        let room = if self.can_overlap_holds() { Amount::MAX } else { remainder.unwrap_or_default() - own_amount };
+        let has_no_room = amount > room;
         // After a credit the holds are replaced, so that it does not lower the added part.
         if has_no_room || (amount > held_amount && !has_later_credits) {
             let mut excess = held_amount - amount;
-            new_amount = -excess;
+            new_amount = (-excess).min(room);
             shares.retain(|share| {
                 let is_released = share.amount <= excess;
                 excess -= if is_released { share.amount } else { Amount::ZERO };
@@ -100,8 +119,8 @@ impl Account<'_> {
     }
 
     /// Lowers each hold of an import by the payments and credit notes that have named its invoice since. It waits
-    /// while one of them is queued, because that may still be refused or withdrawn. Then it derives the holds of the
-    /// doubtful credits.
+    /// while one of them is queued, because that may still be refused or withdrawn. Then it derives the deferred holds,
+    /// and those of the doubtful credits.
     pub fn reconcile_import_holds(&mut self, submissions: &mut Vec<Submission>) -> Result<(), ReportError> {
         let targets: BTreeSet<_> = self.list_held_shares().filter_map(HoldTarget::from_share).collect();
         for target in targets {
@@ -112,6 +131,7 @@ impl Account<'_> {
                 self.plan_import_hold(&target, amount, submissions)?;
             }
         }
+        self.reconcile_deferred_holds(submissions)?;
         self.reconcile_doubtful_credits(submissions)
     }
 
@@ -122,7 +142,7 @@ impl Account<'_> {
         Ok(credits)
     }
 
-    /// Returns all credits that have named the invoice since it is held.
+    /// Returns all credits that have named the invoice since it is held, and may be the held money.
     fn list_named_credits(&self, target: &HoldTarget) -> Result<Vec<AppliedCredit>, ReportError> {
         let Some(first_sequence) = self.list_import_holds(target).iter().map(|share| share.hold_sequence).min() else {
             return Ok(Vec::new());
@@ -132,10 +152,39 @@ impl Account<'_> {
             self.list_applied_credits(&target.invoice).iter().filter(|credit| credit.sequence > first_sequence)
         {
             let document = self.find_document(credit.kind, &credit.number)?;
-            let is_named = document.is_some_and(|document| document.get_named_invoices().contains(&target.invoice));
-            credits.extend(is_named.then(|| credit.clone()));
+            if let Some(document) = document.filter(|document| document.get_named_invoices().contains(&target.invoice))
+                && !self.is_later_money(target, credit, &document)?
+            {
+                credits.push(credit.clone());
+            }
         }
         Ok(credits)
+    }
+
+    /// Returns whether `document` is dated too long after the holds to be what a file has shown. A credit note of exactly
+    /// their amount may have been issued for them.
+    fn is_later_money(
+        &self,
+        target: &HoldTarget,
+        credit: &AppliedCredit,
+        document: &Document,
+    ) -> Result<bool, ReportError> {
+        let Some(date) = document.get_date().map(to_civil_date) else { return Ok(false) };
+        let shares = self.list_import_holds(target);
+        let earlier_shares = shares.iter().filter(|share| share.hold_sequence < credit.sequence);
+        let hold = self.read_first_hold(earlier_shares.max_by_key(|share| share.hold_sequence).into_iter())?;
+        let is_later = |date: Date| {
+            let hold_date = hold.as_ref().map(|hold| to_civil_date(hold.booked_at.get_date()));
+            hold_date.is_some_and(|hold_date| (date - hold_date).get_days() > MAX_VALUE_DELAY_DAYS)
+        };
+        // Money that is recorded has arrived, whatever its date.
+        Ok(is_later(date)
+            && is_later(
+                self.find_exact(credit.kind, &credit.number)?
+                    .and_then(|saved| saved.booking_date)
+                    .unwrap_or(self.today),
+            )
+            && (credit.kind == DocumentKind::Payment || credit.paid_amount != self.sum_original_amounts(target)?))
     }
 
     /// Returns what imports hold for `target` once they are reconciled with the saved and the unsaved credits.
@@ -171,14 +220,18 @@ impl Account<'_> {
         Ok(date.zip(hold).is_none_or(|(date, hold)| date <= hold.booked_at.get_date()))
     }
 
-    /// Returns the day on which the oldest hold of an import was saved, if that has the reason of release 0.3.0.
+    /// Returns the day on which release 0.3.0 has first held an invoice that an import still holds.
     pub(super) fn find_legacy_hold_date(&self) -> Result<Option<Date>, ReportError> {
-        let shares = self.list_held_shares().filter(|share| HoldTarget::from_share(share).is_some());
-        let hold = self.read_first_hold(shares)?;
-        let is_legacy = |hold: &DocumentRecord| {
-            matches!(hold.document.body, DocumentBody::Hold { reason: HoldReason::Receivable, .. })
+        let targets: BTreeSet<_> = self.list_held_shares().filter_map(HoldTarget::from_share).collect();
+        let is_legacy = |DocumentRecord { document, .. }: &DocumentRecord| match &document.body {
+            DocumentBody::Hold { reason: HoldReason::Receivable, invoices, .. } => {
+                document.number.starts_with(IMPORT_NUMBER_PREFIX)
+                    && invoices.iter().any(|invoice| targets.contains(&HoldTarget::new(invoice, invoice)))
+            }
+            _ => false,
         };
-        Ok(hold.filter(is_legacy).map(|hold| to_civil_date(hold.booked_at.get_date())))
+        let hold = self.receivables.list_own_documents(self.link, DocumentKind::Hold)?.into_iter().find(is_legacy);
+        Ok(hold.map(|hold| to_civil_date(hold.booked_at.get_date())))
     }
 
     /// Returns the oldest saved hold of `shares`.

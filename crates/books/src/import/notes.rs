@@ -3,7 +3,8 @@
 //! A note is an `Amend` without settings, whose number is the note's text. So it is in the log: it outlives every loss
 //! of this node's files that its invoice outlives, and peers of earlier releases accept it.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::fmt;
 
 use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
@@ -37,9 +38,29 @@ pub(super) enum Note {
     Receipt(Option<Date>, Amount, String, usize),
     /// It replaces the earlier notes of the same credit.
     DoubtfulCredit(DoubtfulCredit),
+    /// The hash of the date, the amount and the number of a receipt, and that of its transaction's number. The order of
+    /// these notes gives equal receipts their ordinals.
+    Transaction(String, String),
+    /// The id of a receipt, and the hash of the number of a payment that records it.
+    Recorded(String, String),
+    /// The date of an import, and the text of each [`SkippedInvoice`] of it.
+    Skipped(Date, String),
+    /// The hash of the number of an invoice, and its hold. It replaces the earlier notes of that invoice.
+    DeferredHold(String, DeferredHold),
 }
 
-/// A credit note that an import could not post. The keys are short, because a note has 200 bytes.
+/// What imports must hold of an invoice once there is room.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct DeferredHold {
+    /// Zero once they hold it.
+    pub amount: Amount,
+    /// What the credits that name the invoice had paid of it. Later ones lower `amount`.
+    pub paid_amount: Amount,
+    /// It keeps the notes of one invoice distinct.
+    pub revision: u32,
+}
+
+/// A credit note that an import could not post, or a part of a receipt that the node lacks. The keys are short, because a note has 200 bytes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct DoubtfulCredit {
     #[serde(rename = "no")]
@@ -52,18 +73,75 @@ pub(super) struct DoubtfulCredit {
     /// It rises whenever the holds must be replaced.
     #[serde(rename = "gen")]
     pub generation: u32,
+    /// The date and the whole amount of the receipt. Its id is the start of `number`.
+    #[serde(rename = "of", default, skip_serializing_if = "Option::is_none")]
+    pub receipt: Option<(Date, Amount)>,
+}
+
+/// Why an import has not posted an invoice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u8)]
+pub(super) enum SkipCause {
+    Closed = b'c',
+    Unclear = b'u',
+    /// An unapplied payment covers it.
+    Receipt = b'r',
+}
+
+/// An invoice that a file lists and that is not posted. Hashes keep it short, and hide it from the peer.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct SkippedInvoice {
+    pub cause: SkipCause,
+    pub number_hash: String,
+    /// The last two digits of the year of its date.
+    pub year: Option<u8>,
+    /// That of its total.
+    pub amount_hash: String,
+}
+
+impl SkippedInvoice {
+    pub const NUMBER_HASH_BYTES: usize = 10;
+    pub const AMOUNT_HASH_BYTES: usize = 6;
+
+    fn parse_text(text: &str) -> Option<Self> {
+        let causes = [SkipCause::Closed, SkipCause::Unclear, SkipCause::Receipt];
+        let cause = causes.into_iter().find(|cause| text.starts_with(char::from(*cause as u8)))?;
+        let (number_hash, rest) = text[1..].split_at_checked(Self::NUMBER_HASH_BYTES)?;
+        let (amount_hash, year) = rest.split_at_checked(Self::AMOUNT_HASH_BYTES)?;
+        Some(Self { cause, number_hash: number_hash.into(), year: year.parse().ok(), amount_hash: amount_hash.into() })
+    }
+}
+
+impl fmt::Display for SkippedInvoice {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let year = self.year.map(|year| year.to_string()).unwrap_or_default();
+        write!(formatter, "{}{}{}{year} ", char::from(self.cause as u8), self.number_hash, self.amount_hash)
+    }
 }
 
 impl DoubtfulCredit {
     /// Returns the first generation. A `number` that is too long for a note is replaced by its hash.
     pub fn new(number: &str, amount: Amount, invoice: Option<&str>) -> Self {
-        let credit = Self { number: number.into(), amount, invoice_hash: invoice.map(hash_text), generation: 1 };
-        let invoice_hash = Some(hash_text(""));
-        let longest = Self { number: number.into(), amount: Amount::MAX, invoice_hash, generation: u32::MAX };
+        let invoice_hash = invoice.map(hash_text);
+        let credit = Self { number: number.into(), amount, invoice_hash, generation: 1, receipt: None };
+        let longest =
+            Self { amount: Amount::MAX, invoice_hash: Some(hash_text("")), generation: u32::MAX, ..credit.clone() };
         match Note::DoubtfulCredit(longest).to_document().validate() {
             Ok(()) => credit,
             Err(_) => Self { number: credit.get_id(), ..credit },
         }
+    }
+
+    /// Returns the part of `amount` of the receipt with `id` that an import has held on `invoice`, or on none.
+    pub fn from_receipt(id: &str, receipt: (Date, Amount), amount: Amount, invoice: Option<&str>) -> Self {
+        let invoice_hash = invoice.map(hash_text);
+        let number = format!("{id} {}", invoice_hash.as_ref().map_or("", |hash| &hash[..8]));
+        Self { number, amount, invoice_hash, generation: 1, receipt: Some(receipt) }
+    }
+
+    /// Returns the id of the receipt of which it is a part.
+    pub fn find_receipt_id(&self) -> Option<&str> {
+        self.receipt.and(self.number.split(' ').next())
     }
 
     /// Returns the hash that the spellings of its number share.
@@ -103,6 +181,18 @@ pub(super) struct NoteIndex {
     pub receipt_amount: Amount,
     /// By id.
     pub doubtful_credits: BTreeMap<String, DoubtfulCredit>,
+    /// By the hash of the number of the invoice.
+    pub deferred_holds: HashMap<String, DeferredHold>,
+    /// The hashes of the transactions' numbers of equal receipts, by the hash of what they share.
+    pub transactions: HashMap<String, Vec<String>>,
+    /// The ids of the receipts that payments record.
+    pub recorded_receipts: HashSet<String>,
+    /// The hashes of the numbers of those payments.
+    pub claimed_payments: HashSet<String>,
+    /// By the hash of the number.
+    pub skipped_invoices: HashMap<String, Vec<SkippedInvoice>>,
+    /// The dates of the imports that have skipped a closed invoice, by the hash of its total.
+    pub closing_dates: HashMap<String, Vec<Date>>,
 }
 
 impl Note {
@@ -159,6 +249,22 @@ impl NoteIndex {
                 self.including_invoices.insert(get_number_key(&credit_note), invoice);
             }
             Note::Receipt(_, amount, ..) => self.receipt_amount = Amount::sum_capped([self.receipt_amount, amount]),
+            Note::DeferredHold(invoice_hash, hold) => {
+                self.deferred_holds.insert(invoice_hash, hold);
+            }
+            Note::Transaction(key, transaction) => self.transactions.entry(key).or_default().push(transaction),
+            Note::Recorded(receipt, payment) => {
+                self.recorded_receipts.insert(receipt);
+                self.claimed_payments.insert(payment);
+            }
+            Note::Skipped(date, text) => {
+                for invoice in text.split(' ').filter_map(SkippedInvoice::parse_text) {
+                    if invoice.cause == SkipCause::Closed {
+                        self.closing_dates.entry(invoice.amount_hash.clone()).or_default().push(date);
+                    }
+                    self.skipped_invoices.entry(invoice.number_hash.clone()).or_default().push(invoice);
+                }
+            }
             Note::DoubtfulCredit(credit) => {
                 self.doubtful_credits.insert(credit.get_id(), credit);
             }

@@ -97,10 +97,10 @@ impl<'a> Account<'a> {
         receivables
             .list_own_documents(trustline.link, DocumentKind::Limit)?
             .iter()
-            .for_each(|document| account.notes.add_document(document));
+            .for_each(|record| account.notes.add_document(&record.document));
         if !account.notes.doubtful_credits.is_empty() {
             let releases = receivables.list_own_documents(trustline.link, DocumentKind::Release)?;
-            account.released_holds.extend(releases.into_iter().map(|release| release.number));
+            account.released_holds.extend(releases.into_iter().map(|release| release.document.number));
         }
         for document in queued_documents {
             // The rules refuse a document that the books have got since the outbox was read.
@@ -146,6 +146,12 @@ impl<'a> Account<'a> {
     /// Returns what the peer owes.
     pub fn get_balance(&self) -> Amount {
         self.copy.state.get_debt(self.trustline.side.get_opposite())
+    }
+
+    /// Returns whether this firm may have debt that a bilateral set-off could take.
+    pub(super) fn has_clearable_payables(&self) -> bool {
+        let (state, debtor) = (&self.copy.state, self.trustline.side.get_opposite());
+        state.get_held_amount(debtor) + state.get_immature_amount(debtor) > self.get_balance()
     }
 
     /// Returns the documents of `kind` whose numbers look like `number`.

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use jiff::civil::Date;
 use rusqlite::{Params, Row, params};
-use sinbrook_protocol::ledger::{Document, DocumentKind, TrustlineState};
+use sinbrook_protocol::ledger::{DocumentKind, DocumentRecord, TrustlineState};
 use sinbrook_protocol::{Amount, LinkId, Time};
 
 use super::database::{EntryId, HistoryEventKind, InvoiceStatus, ItemKind};
@@ -147,6 +147,13 @@ impl Receivables<'_> {
         self.query_receivables(filter, [link.0])
     }
 
+    /// Returns the open invoices of `link` that restore the debt of a returned payment.
+    pub(crate) fn list_open_returns(self, link: LinkId) -> Result<Vec<Receivable>, ReportError> {
+        let filter =
+            "+kind = 0 AND remainder > 0 AND id BETWEEN ? AND ? AND number GLOB 'return ????-??-?? *' ORDER BY id";
+        self.query_receivables(filter, EntryId::get_range(Some(link)))
+    }
+
     /// Returns the open invoices of all trustlines whose number keys end with exactly one of the digit `suffixes`.
     pub(crate) fn list_open_by_last_digits(self, suffixes: &HashSet<String>) -> Result<Vec<Receivable>, ReportError> {
         use InvoiceStatus::*;
@@ -167,12 +174,16 @@ impl Receivables<'_> {
     }
 
     /// Returns this firm's documents of `kind` on `link`, oldest first.
-    pub(crate) fn list_own_documents(self, link: LinkId, kind: DocumentKind) -> Result<Vec<Document>, ReportError> {
+    pub(crate) fn list_own_documents(
+        self,
+        link: LinkId,
+        kind: DocumentKind,
+    ) -> Result<Vec<DocumentRecord>, ReportError> {
         let trustline = self.snapshot.get_link_trustline(link);
         let mut entries = self.ledger.find_documents(link, kind, trustline.record.state.head.entry_count)?;
         entries.retain(|stored| stored.entry.get_author() == trustline.side);
         entries.sort_by_key(|stored| stored.sequence);
-        Ok(entries.into_iter().filter_map(|stored| Some(stored.into_document_record()?.document)).collect())
+        Ok(entries.into_iter().filter_map(|stored| stored.into_document_record()).collect())
     }
 
     /// Returns the number of each invoice that the credit in entry `sequence` of `link` has paid, with the amount.
@@ -249,6 +260,17 @@ impl Receivables<'_> {
             "kind = 2 AND id >> 40 = ? AND booked_at >= ? ORDER BY booked_at",
             params![link.0, first_time],
         )
+    }
+
+    /// Returns the day of the set-offs in the notice of `link` with `ordinal`.
+    pub(crate) fn find_notice_date(
+        self,
+        link: LinkId,
+        ordinal: u32,
+    ) -> Result<Option<sinbrook_protocol::Date>, ReportError> {
+        let sql = "SELECT date FROM notices WHERE link = ? AND ordinal = ?";
+        let dates = query_rows(&self.snapshot.connection, sql, [link.0, ordinal], |row| row.get(0))?;
+        Ok(dates.into_iter().next().map(sinbrook_protocol::Date))
     }
 
     /// Returns the time under which the accounting program gets the set-off of entry `id`.

@@ -163,6 +163,7 @@ fn can_release_holds(register: &Register) -> bool {
     let has_issued_credit = |transfer: &Transfer| transfer.state == TransferState::Issued && transfer.is_credit();
     register.has_caught_up()
         && !register.has_planned_payment
+        && !register.account.would_expose_deferred_hold()
         && !register.list_queued().iter().any(is_relevant)
         && !register.get_transfers().iter().any(has_issued_credit)
 }

@@ -31,3 +31,56 @@ fn sets_off_no_later_invoice_that_a_refused_credit_note_may_lower() {
         wait_until("the credit note has paid INV-1", || has_amounts("0.00"));
     }
 }
+
+#[test]
+fn posts_no_e_invoice_that_an_export_in_another_request_of_the_command_shows_as_paid() {
+    const UBL_INVOICE: &str = include_str!("../../../books/src/import/invoices/fixtures/ubl-invoice.xml");
+    for is_export_first in [true, false] {
+        let [mill, bakery] = ["Mill", "Bakery"].map(TestNode::launch);
+        let (trustline, directory) = (open_trustline(&mill, &bakery), tempfile::tempdir().unwrap());
+        let write_file = |name: &str, text: &str| {
+            let path = directory.path().join(name);
+            std::fs::write(&path, text).unwrap();
+            path.display().to_string()
+        };
+        let export = write_file("sales.csv", "counterparty,number,total,open_amount\nBakery,2027 / 17,240.50,0");
+        let invoice =
+            write_file("17.xml", &UBL_INVOICE.replace("Corner Bakery", "Mill").replace("Café Nord", "Bakery"));
+        let other = write_file("other.xml", UBL_INVOICE);
+        let mut arguments = [vec![&*export], vec![&*other; 500], vec![&*invoice]].concat();
+        if !is_export_first {
+            arguments.reverse();
+        }
+        arguments.insert(0, "import");
+        assert!(mill.run_failing(&arguments).contains("501 refused"));
+        assert_eq!(mill.get_trustline(trustline).unwrap().balance.to_string(), "0.00");
+        arguments.push("--release");
+        assert!(mill.run_failing(&arguments).contains("CSV files alone"));
+    }
+}
+
+#[test]
+fn sets_off_no_part_of_a_new_invoice_that_its_own_file_credits() {
+    let [mill, bakery] = ["Mill", "Bakery"].map(TestNode::launch);
+    let trustline = open_trustline(&mill, &bakery);
+    bakery.post_invoice(trustline, "B-1", "5000").unwrap();
+    wait_for_agreement(&mill, &bakery, trustline);
+    let file =
+        b"counterparty,number,amount,invoice\nBakery,1,1000,\nBakery,2,500,\nBakery,C-1,-400,\nBakery,C-2,-500,2";
+    mill.client.post_bytes::<Value>("/v1/imports", &[], file).unwrap();
+    let list_invoices = || {
+        let page: Value = mill.client.get("/v1/invoices", &[("direction", "receivable")]).unwrap();
+        page["items"].as_array().unwrap().clone()
+    };
+    wait_until("both invoices are closed", || {
+        list_invoices().iter().filter(|item| item["remainder"] == "0.00").count() == 2
+    });
+    let mut set_off_amounts = Vec::new();
+    for invoice in list_invoices() {
+        let path = format!("/v1/trustlines/{trustline}/documents/{}/history", invoice["sequence"]);
+        let history: Value = mill.client.get(&path, &[]).unwrap();
+        let set_offs = history["items"].as_array().unwrap().iter().filter(|event| event["kind"] == "set_off");
+        set_off_amounts.extend(set_offs.map(|event| event["amount"].as_str().unwrap().parse::<f64>().unwrap()));
+    }
+    assert_eq!(set_off_amounts.iter().sum::<f64>(), 600.0);
+}

@@ -1,15 +1,16 @@
 //! The state that the steps of one trustline's comparison share.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use sinbrook_protocol::ledger::Document;
-use sinbrook_protocol::{Amount, LinkId};
+use sinbrook_protocol::{Amount, Date, LinkId};
 
 use super::credit_notes::CreditNoteEvidence;
 use super::identity::{ListedNumbers, QueuedDocuments};
 use super::report::{CompareOptions, ImportedItem};
 use crate::import::firm::Firm;
-use crate::import::item::{ImportItem, ItemStatus};
+use crate::import::item::{ImportItem, ItemKind, ItemStatus};
+use crate::import::notes::SkippedInvoice;
 use crate::import::outcome::Submission;
 use crate::import::preview::Account;
 use crate::report::ReportError;
@@ -18,6 +19,8 @@ use crate::report::receivables::{Receivable, Reduction};
 pub(super) struct Comparison<'a> {
     pub firm: &'a Firm<'a>,
     pub options: &'a CompareOptions,
+    /// One of the files is no e-invoice. Only those then show what is unpaid.
+    pub has_tables: bool,
     pub listed_numbers: &'a ListedNumbers,
     pub queued: &'a QueuedDocuments,
     pub account: Account<'a>,
@@ -45,6 +48,16 @@ pub(super) struct IdentifiedRows<'r> {
     pub new_credit_notes: Vec<&'r mut ImportedItem>,
     /// The saved credit notes that name no invoice, each with the amount that the files show as unapplied.
     pub known_credit_notes: Vec<(Receivable, Amount)>,
+    /// The numbers of the other saved credit notes that the files show as unapplied.
+    pub unapplied_credit_notes: HashSet<String>,
+    /// The unlisted invoices that a row may stand for, each with what that shows as open.
+    pub ambiguous_invoices: HashMap<String, Amount>,
+    /// The new invoices that are closed or unclear. Other steps may still post those of `new_invoices`.
+    pub skipped_invoices: Vec<SkippedInvoice>,
+    /// The first day whose set-offs the files show as unapplied.
+    pub first_unapplied_set_off: Option<Date>,
+    /// The files have unapplied payments of this customer.
+    pub has_receipts: bool,
     pub evidence: CreditNoteEvidence,
 }
 
@@ -60,10 +73,34 @@ pub(super) struct KnownInvoice<'r> {
     pub reductions: Vec<Reduction>,
     /// What the file has deducted and the node has not. It may exceed the remainder.
     pub difference: Amount,
+    /// What the file has deducted of it, and the node of another invoice or of none.
+    pub explained_amount: Amount,
     /// What the node has applied to it and the file has not.
     pub surplus: Amount,
     /// The cause of `difference`, if the row alone does not show it.
     pub cause: Option<String>,
+}
+
+impl KnownInvoice<'_> {
+    /// Takes credit that the node has elsewhere as the cause of `amount` of the difference.
+    pub fn explain_amount(&mut self, amount: Amount) {
+        (self.difference, self.explained_amount) = (self.difference - amount, self.explained_amount + amount);
+    }
+}
+
+impl IdentifiedRows<'_> {
+    /// Records that `item`, which is refused, may be one of the invoices with `numbers`.
+    pub fn add_ambiguous_invoices(&mut self, item: &ImportItem, numbers: impl IntoIterator<Item = String>) {
+        let open_amount = match item.status {
+            ItemStatus::Open if item.total.map_or(!item.has_open_amount, |total| total <= item.amount) => return,
+            ItemStatus::Open => item.amount,
+            _ => Amount::ZERO,
+        };
+        for number in numbers.into_iter().filter(|_| item.kind == ItemKind::Invoice) {
+            let least_amount = self.ambiguous_invoices.entry(number).or_insert(open_amount);
+            *least_amount = open_amount.min(*least_amount);
+        }
+    }
 }
 
 impl Comparison<'_> {
@@ -74,7 +111,7 @@ impl Comparison<'_> {
 
     /// Returns whether `row` may end earlier imports' holds on its invoice.
     pub fn may_release(&self, row: &ImportedItem) -> bool {
-        self.options.release && !row.is_refused()
+        self.options.release && !row.is_refused() && !(row.is_e_invoice && self.has_tables)
     }
 
     /// Returns a row for an `invoice` that no file lists. It is open unless there is a `closing_reason`.

@@ -10,7 +10,7 @@ use super::doubts::Doubt;
 use super::report::ImportedItem;
 use crate::import::deductions::Deduction;
 use crate::import::item::{ImportItem, ItemKind, ItemStatus};
-use crate::import::notes::Note;
+use crate::import::notes::{DoubtfulCredit, Note};
 use crate::import::outcome::{ImportState, RowError};
 use crate::import::preview::is_near_date;
 use crate::numbers::get_number_key;
@@ -32,6 +32,8 @@ pub(super) struct CreditNoteEvidence {
     deductions: Option<Vec<Deduction>>,
     /// The refused credit notes that may lower the debt.
     pub doubts: Vec<Doubt>,
+    /// The parts of the receipts that the node lacks.
+    pub receipt_parts: Vec<DoubtfulCredit>,
 }
 
 impl CreditNoteEvidence {
@@ -85,6 +87,13 @@ impl Comparison<'_> {
         // A file with open amounts shows a credit note as open only while it is applied to no invoice.
         if item.has_open_amount {
             return Ok(true);
+        }
+        if item.invoice.is_none() && self.may_have_closed_invoice(item.amount, item.issue_date) {
+            let message = "it may be what has closed an invoice of the same amount that is not posted; \
+                           issue it by hand if it lowers the customer's other debt";
+            evidence.doubts.push(Doubt::new(row, None));
+            row.outcome.set_error(RowError::new("unclear", message));
+            return Ok(false);
         }
         let mut numbers: Vec<_> = invoices.into_iter().map(|invoice| invoice.number).collect();
         if item.invoice.is_none() {

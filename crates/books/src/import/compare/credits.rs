@@ -3,7 +3,7 @@
 //! The node applies such credit to the oldest invoice at once, and an accounting program to any, or not at all. So only
 //! the two totals can be compared. What the files have in excess is held, and what the node has explains lower amounts.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use jiff::ToSpan;
 use jiff::civil::Date;
@@ -13,8 +13,8 @@ use sinbrook_protocol::ledger::DocumentKind;
 use super::comparison::{Comparison, KnownInvoice};
 use super::report::ImportedItem;
 use crate::calendar::to_civil_date;
-use crate::import::item::{ImportItem, ItemStatus};
-use crate::import::notes::Note;
+use crate::import::item::{ImportItem, ItemStatus, SettlementKind};
+use crate::import::notes::{DoubtfulCredit, Note};
 use crate::import::outcome::RowError;
 use crate::import::preview::is_near_date;
 use crate::report::ReportError;
@@ -33,33 +33,57 @@ struct NodeCredit {
     has_unlisted_elsewhere: bool,
     /// The day on which the oldest part of it was saved.
     first_date: Date,
+    /// The parts of `unmatched` that are payments, by their numbers.
+    payments: BTreeMap<String, Amount>,
+    /// A credit note names an invoice that the files show without it, and they do not show it as unapplied.
+    has_displaced_credit_note: bool,
+    /// The amounts of the credits and exported set-offs that the files' invoices lack, and their sums.
+    displaced_amounts: HashSet<Amount>,
+}
+
+impl NodeCredit {
+    fn sum_payments(&self) -> Amount {
+        sum_capped(self.payments.values().copied())
+    }
+}
+
+/// The rows that may have credit which the node has elsewhere.
+pub(super) struct UnmatchedRows<'a, 'r> {
+    pub new_invoices: &'a mut Vec<&'r mut ImportedItem>,
+    /// The saved credit notes that name no invoice, each with the amount that the files show as unapplied.
+    pub credit_notes: &'a [(Receivable, Amount)],
+    /// The numbers of the other saved ones that the files show as unapplied.
+    pub unapplied_numbers: &'a HashSet<String>,
 }
 
 impl Comparison<'_> {
-    /// `credit_notes` and `payments` are those of the files, and `unapplied_credits` those of the node. Returns the notes
-    /// that must follow the holds.
+    /// `payments` are those of the files, and `unapplied_credits` those of the node. Returns the notes that must follow the
+    /// holds, and the parts of the receipts.
     pub(super) fn reconcile_credits(
         &mut self,
         known_invoices: &mut [KnownInvoice],
-        new_invoices: &mut Vec<&mut ImportedItem>,
-        credit_notes: &[(Receivable, Amount)],
+        UnmatchedRows { new_invoices, credit_notes, unapplied_numbers }: UnmatchedRows,
         payments: &[ImportItem],
         unapplied_credits: &[Receivable],
-    ) -> Result<Vec<Note>, ReportError> {
+    ) -> Result<(Vec<Note>, Vec<DoubtfulCredit>), ReportError> {
         new_invoices.retain(|row| !row.is_refused());
         let mut credit = self.locate_credit(known_invoices, credit_notes, unapplied_credits)?;
+        self.locate_displaced_credit(&mut credit, known_invoices, unapplied_numbers)?;
+        self.add_deposits(&mut credit, known_invoices, new_invoices)?;
         let open_amount = sum_capped(credit_notes.iter().map(|(_, open_amount)| *open_amount));
         let open_elsewhere = open_amount.min(credit.listed_elsewhere);
         credit.listed_elsewhere -= open_elsewhere;
         credit.unmatched -= open_amount - open_elsewhere;
         let new_payments = self.remove_recorded_payments(payments, known_invoices)?;
-        let missing_amount = sum_capped(new_payments.iter().map(|payment| payment.amount)) - credit.unmatched;
+        let missing_amount = sum_capped(new_payments.iter().map(|payment| payment.item.amount)) - credit.unmatched;
         credit.unmatched =
             (credit.unmatched - sum_capped(payments.iter().map(|payment| payment.amount))).max(Amount::ZERO);
         let applied_amount = sum_capped(credit_notes.iter().map(|(saved, open_amount)| saved.amount - *open_amount));
-        self.explain_reductions(&credit, applied_amount, known_invoices, new_invoices);
+        explain_paid_invoices(&mut credit, known_invoices);
+        let rest = self.explain_reductions(&credit, applied_amount, known_invoices, new_invoices);
+        self.report_unexplained_payments(&credit, rest)?;
         if missing_amount <= Amount::ZERO {
-            return Ok(Vec::new());
+            return Ok(Default::default());
         }
         self.hold_receipts(missing_amount, &new_payments, known_invoices, new_invoices)
     }
@@ -82,6 +106,11 @@ impl Comparison<'_> {
             first_date: (unapplied_credits.iter().chain(credit_notes.iter().map(|(saved, _)| saved)))
                 .filter_map(|saved| saved.booking_date)
                 .fold(self.firm.view.today, Date::min),
+            payments: (unapplied_credits.iter().filter(|saved| saved.kind == DocumentKind::Payment))
+                .map(|saved| (saved.number.clone(), saved.remainder))
+                .collect(),
+            has_displaced_credit_note: false,
+            displaced_amounts: HashSet::new(),
         };
         // An export has the remainder of a lift as a payment on account.
         for (booked_at, remainder) in self.account.receivables.list_unapplied_lifts(self.account.link)? {
@@ -106,6 +135,10 @@ impl Comparison<'_> {
                 }
                 let is_relevant = invoice.surplus > Amount::ZERO || !invoice.is_stated;
                 if is_relevant && !self.list_named_invoices(*kind, number)?.contains(&reduction.invoice) {
+                    let surplus = reduction.amount.min(invoice.surplus - unnamed_amount);
+                    if *kind == DocumentKind::Payment && invoice.row.item.has_open_amount && surplus > Amount::ZERO {
+                        *credit.payments.entry(number.clone()).or_default() += surplus;
+                    }
                     unnamed_amount += reduction.amount;
                     credit.first_date = credit.first_date.min(to_civil_date(reduction.booked_at.get_date()));
                     credit.has_unlisted_elsewhere |= !is_listed && !invoice.is_stated;
@@ -113,18 +146,128 @@ impl Comparison<'_> {
             }
             credit.unmatched = sum_capped([credit.unmatched, unnamed_amount.min(invoice.surplus)]);
         }
+        self.remove_overtaken_payments(&mut credit)?;
         Ok(credit)
+    }
+
+    /// Removes what a payment exceeds its invoices by only because of set-offs that the accounting program lacks.
+    fn remove_overtaken_payments(&self, credit: &mut NodeCredit) -> Result<(), ReportError> {
+        let mut set_off_amounts = HashMap::new();
+        for (number, amount) in &mut credit.payments {
+            for invoice in self.list_named_invoices(DocumentKind::Payment, number)? {
+                if !set_off_amounts.contains_key(&invoice) {
+                    let sequence =
+                        self.account.find_exact(DocumentKind::Invoice, &invoice)?.and_then(|saved| saved.sequence);
+                    let reductions =
+                        self.account.list_reductions(sequence.as_slice())?.remove(&invoice).unwrap_or_default();
+                    let unexported =
+                        reductions.iter().filter(|other| other.source.is_none() && !self.is_exported(other.booked_at));
+                    set_off_amounts.insert(invoice.clone(), sum_capped(unexported.map(|set_off| set_off.amount)));
+                }
+                let set_off_amount = set_off_amounts.entry(invoice).or_default();
+                let share = (*amount).min(*set_off_amount);
+                (*amount, *set_off_amount, credit.unmatched) =
+                    (*amount - share, *set_off_amount - share, credit.unmatched - share);
+                // The program may have got the set-off in another way.
+                credit.displaced_amounts.insert(share);
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds the credits that name one of `invoices`, and its exported set-offs, if its open amount in the files lacks
+    /// them. The accounting program may have applied them to another invoice.
+    fn locate_displaced_credit(
+        &self,
+        credit: &mut NodeCredit,
+        invoices: &[KnownInvoice],
+        unapplied_numbers: &HashSet<String>,
+    ) -> Result<(), ReportError> {
+        let mut sums = Vec::new();
+        for invoice in
+            invoices.iter().filter(|invoice| invoice.row.item.has_open_amount && invoice.surplus > Amount::ZERO)
+        {
+            let mut amounts = Vec::new();
+            for reduction in invoice.reductions.iter().filter(|reduction| reduction.amount <= invoice.surplus) {
+                let is_displaced = match &reduction.source {
+                    None => self.is_exported(reduction.booked_at),
+                    Some((DocumentKind::CreditNote, number)) if unapplied_numbers.contains(number) => false,
+                    Some((kind, number)) => self.list_named_invoices(*kind, number)?.contains(&reduction.invoice),
+                };
+                credit.has_displaced_credit_note |=
+                    is_displaced && matches!(reduction.source, Some((DocumentKind::CreditNote, _)));
+                amounts.extend(is_displaced.then_some(reduction.amount));
+            }
+            sums.push(sum_capped(amounts.iter().copied()).min(invoice.surplus));
+            credit.displaced_amounts.extend(amounts);
+        }
+        credit.displaced_amounts.insert(sum_capped(sums.iter().copied()));
+        credit.displaced_amounts.extend(sums);
+        Ok(())
+    }
+
+    /// Adds the recent payments that equal the reduction of one of `new_invoices`, and that the node has applied to an
+    /// invoice which they do not name and the files do not list.
+    fn add_deposits(
+        &self,
+        credit: &mut NodeCredit,
+        known_invoices: &[KnownInvoice],
+        new_invoices: &[&mut ImportedItem],
+    ) -> Result<(), ReportError> {
+        let today = self.firm.view.today;
+        let reduced = new_invoices.iter().map(|row| &row.item).filter(|item| {
+            item.status == ItemStatus::Open && get_reduction(item) > Amount::ZERO && !self.options.complete
+        });
+        let Some(first_date) = reduced.clone().map(|item| item.issue_date.unwrap_or(today)).min() else {
+            return Ok(());
+        };
+        let reductions: HashSet<_> = reduced.map(get_reduction).collect();
+        let known_numbers: HashSet<_> = known_invoices.iter().map(|invoice| &invoice.saved.number).collect();
+        let first_date = first_date.saturating_sub(MAX_REFUND_AGE_DAYS.days());
+        for (payment, _) in self.account.list_recorded_payments(first_date, today)? {
+            if reductions.contains(&payment.amount) {
+                let named = self.list_named_invoices(payment.kind, &payment.number)?;
+                let mut paid = self.account.list_paid_invoices(&payment.number)?.into_iter();
+                if paid.any(|(number, _)| !named.contains(&number) && !known_numbers.contains(&number)) {
+                    credit.displaced_amounts.insert(payment.amount);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Reports the payments of `credit` that name no invoice, up to the `rest` that a complete export does not explain.
+    fn report_unexplained_payments(&mut self, credit: &NodeCredit, rest: Amount) -> Result<(), ReportError> {
+        let mut amounts = Vec::new();
+        for (number, amount) in credit.payments.iter().filter(|_| self.options.complete) {
+            amounts.extend(self.list_named_invoices(DocumentKind::Payment, number)?.is_empty().then_some(*amount));
+        }
+        let amount = sum_capped(amounts).min(rest);
+        if amount <= Amount::ZERO {
+            return Ok(());
+        }
+        let message = format!(
+            "the node has {amount} of payments that name no invoice, and the complete export lacks them; if they have \
+             paid an invoice that was never imported, issue it or import an export with the paid invoices, and otherwise \
+             enter them in the accounting program"
+        );
+        let item = ImportItem { amount, counterparty: self.account.get_peer_name().into(), ..ImportItem::default() };
+        let mut row = ImportedItem::new(item, self.account.build_outcome());
+        row.outcome.set_error(RowError::new("unexplained_payment", message));
+        self.findings.unlisted_rows.push(row);
+        Ok(())
     }
 
     /// Takes `credit` as the cause of the files' reductions: a known invoice is not held, and a new one is posted without
     /// that reduction. Beyond the `applied_amount` of the files' credit notes, only an equal amount is evidence.
+    /// Returns the part of `credit` that has explained nothing, and that no refused row accounts for.
     fn explain_reductions(
         &mut self,
         credit: &NodeCredit,
         applied_amount: Amount,
         known_invoices: &mut [KnownInvoice],
         new_invoices: &mut [&mut ImportedItem],
-    ) {
+    ) -> Amount {
         let known = known_invoices.iter().map(|invoice| (&invoice.row.item, invoice.difference, true));
         let new = new_invoices.iter().map(|row| (&row.item, get_reduction(&row.item), false));
         let (total, proven_amount) = (credit.unmatched + credit.listed_elsewhere, credit.unmatched.min(applied_amount));
@@ -136,11 +279,11 @@ impl Comparison<'_> {
             })
             .unzip();
         // The credit may also have paid the whole of an invoice that the node has never had.
-        let may_be_paid_by_credit = |item: &ImportItem| {
+        let is_paid_after_credit = |item: &ImportItem| {
             item.is_paid()
-                && get_reduction(item) <= total
                 && item.issue_date.is_none_or(|date| date >= credit.first_date || is_near_date(credit.first_date, date))
         };
+        let may_be_paid_by_credit = |item: &ImportItem| is_paid_after_credit(item) && get_reduction(item) <= total;
         let mut all_reductions = partial_reductions.clone();
         for (row, reduction) in new_invoices.iter().zip(&mut all_reductions[known_invoices.len()..]) {
             *reduction = if may_be_paid_by_credit(&row.item) { get_reduction(&row.item) } else { *reduction };
@@ -151,14 +294,30 @@ impl Comparison<'_> {
         let shares = spread_amount(amount, &capacities, &[amount]);
         let rest = total - sum_capped(shares.iter().copied());
         let (known_shares, new_shares) = shares.split_at(known_invoices.len());
-        known_invoices.iter_mut().zip(known_shares).for_each(|(invoice, share)| invoice.difference -= *share);
+        known_invoices.iter_mut().zip(known_shares).for_each(|(invoice, share)| invoice.explain_amount(*share));
+        let open_items = new_invoices.iter().map(|row| &row.item).filter(|item| item.status == ItemStatus::Open);
+        let is_all_displaced = credit.displaced_amounts.contains(&sum_capped(open_items.map(get_reduction)));
+        let (mut unexplained_amount, payment_amount) = (rest, credit.sum_payments());
         for (row, &share) in new_invoices.iter_mut().zip(new_shares) {
             let reduction = get_reduction(&row.item);
+            let is_displaced = credit.displaced_amounts.contains(&(reduction - share));
             let is_doubtful = match row.item.status {
-                ItemStatus::Open => rest > Amount::ZERO || credit.has_unlisted_elsewhere,
-                _ => reduction <= rest && may_be_paid_by_credit(&row.item),
+                ItemStatus::Open if row.item.is_prepaid => {
+                    rest > Amount::ZERO || credit.has_unlisted_elsewhere || is_displaced
+                }
+                ItemStatus::Open => {
+                    rest > Amount::ZERO
+                        || is_displaced
+                        || (credit.has_unlisted_elsewhere || credit.has_displaced_credit_note || is_all_displaced)
+                }
+                // The customer may have paid less than the accounting program has closed.
+                _ => {
+                    is_paid_after_credit(&row.item)
+                        && (is_displaced || rest >= reduction || rest.min(payment_amount) > Amount::ZERO)
+                }
             };
             if is_doubtful && reduction > share {
+                unexplained_amount = Amount::ZERO;
                 let message = format!(
                     "the {reduction} that it shows as paid may include credit that the node has deducted already; \
                      export all open invoices and credit notes of this customer, or issue it by hand without that credit"
@@ -170,6 +329,31 @@ impl Comparison<'_> {
                 row.outcome.message = Some(format!("this includes {share} that a saved credit or overpayment deducts"));
             }
         }
+        unexplained_amount
+    }
+}
+
+/// Takes each payment of `credit` as the cause of a difference of exactly its amount that the files show as paid, and the
+/// others together as that of all other such differences if the sums are equal.
+fn explain_paid_invoices(credit: &mut NodeCredit, invoices: &mut [KnownInvoice]) {
+    let mut by_amount = BTreeMap::<_, Vec<_>>::new();
+    for invoice in invoices.iter_mut().rev().filter(|invoice| invoice.difference > Amount::ZERO) {
+        let item = &invoice.row.item;
+        if item.settlement == Some(SettlementKind::Payment) && !item.is_cancelled && invoice.cause.is_none() {
+            by_amount.entry(invoice.difference).or_default().push(invoice);
+        }
+    }
+    for amount in credit.payments.values_mut() {
+        if let Some(invoice) = by_amount.get_mut(amount).filter(|_| *amount <= credit.unmatched).and_then(Vec::pop) {
+            invoice.explain_amount(*amount);
+            credit.unmatched -= std::mem::take(amount);
+        }
+    }
+    let amount = sum_capped(by_amount.values().flatten().map(|invoice| invoice.difference));
+    if amount == credit.sum_payments() && amount <= credit.unmatched {
+        by_amount.into_values().flatten().for_each(|invoice| invoice.explain_amount(invoice.difference));
+        credit.unmatched -= amount;
+        credit.payments.clear();
     }
 }
 

@@ -7,7 +7,7 @@ use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::{DocumentBody, DocumentKind};
 
 use super::comparison::{Comparison, IdentifiedRows, KnownInvoice};
-use super::credits::spread_amount;
+use super::credits::{UnmatchedRows, spread_amount};
 use super::report::{Difference, ImportedItem, Remedy};
 use crate::calendar::to_protocol_date;
 use crate::import::holds::HoldTarget;
@@ -32,11 +32,14 @@ impl Comparison<'_> {
         }
         let is_partly_open = |item: &ImportItem, amount| (Amount(1)..amount).contains(&item.amount);
         let may_involve_credit = !(rows.known_credit_notes.is_empty() && payments.is_empty())
+            || self.options.complete
             || self.account.get_balance() < Amount::ZERO
             || listed.iter().any(|(row, saved, _)| is_partly_open(&row.item, saved.amount))
+            || listed.iter().any(|(row, saved, _)| row.item.is_paid() && saved.remainder > Amount::ZERO)
             || rows.new_invoices.iter().any(|row| row.item.amount < row.item.total.unwrap_or_default());
         // An invoice that nothing has paid matters only if it may get a hold.
-        let may_hold = self.options.complete || !(rows.known_credit_notes.is_empty() && payments.is_empty());
+        let may_hold = self.options.complete
+            || !(rows.known_credit_notes.is_empty() && payments.is_empty() && rows.ambiguous_invoices.is_empty());
         let documents =
             if may_involve_credit || may_hold { self.account.list_open_documents(may_hold)? } else { Vec::new() };
         let (mut unlisted, credits): (Vec<_>, Vec<_>) =
@@ -71,24 +74,40 @@ impl Comparison<'_> {
         let mut reductions = self.account.list_reductions(&sequences)?;
         let mut invoices = Vec::new();
         for (row, saved, is_stated) in pairs {
-            let (reductions, [difference, surplus]) =
-                (reductions.remove(&saved.number).unwrap_or_default(), [Amount::ZERO; 2]);
+            let (reductions, [difference, explained_amount, surplus]) =
+                (reductions.remove(&saved.number).unwrap_or_default(), [Amount::ZERO; 3]);
             let (restored_parts, cause) = Default::default();
-            let mut invoice =
-                KnownInvoice { row, saved, restored_parts, is_stated, reductions, difference, surplus, cause };
+            let mut invoice = KnownInvoice {
+                row,
+                saved,
+                restored_parts,
+                is_stated,
+                reductions,
+                difference,
+                explained_amount,
+                surplus,
+                cause,
+            };
             self.add_restored_parts(&mut invoice)?;
             invoices.push(invoice);
         }
-        self.compute_differences(&mut invoices)?;
+        self.compute_differences(&mut invoices, rows.first_unapplied_set_off)?;
+        for invoice in &mut invoices {
+            let open_amount = rows.ambiguous_invoices.get(&invoice.saved.number).filter(|_| !invoice.is_stated);
+            if let Some(open_amount) = open_amount.filter(|amount| **amount < invoice.saved.remainder) {
+                invoice.difference = invoice.saved.remainder - *open_amount;
+                invoice.cause = Some(format!("a row that may stand for it has {open_amount} open"));
+            }
+        }
         let mut receipt_notes = Vec::new();
         if may_involve_credit {
-            receipt_notes = self.reconcile_credits(
-                &mut invoices,
-                &mut rows.new_invoices,
-                &rows.known_credit_notes,
-                payments,
-                &credits,
-            )?;
+            let unmatched_rows = UnmatchedRows {
+                new_invoices: &mut rows.new_invoices,
+                credit_notes: &rows.known_credit_notes,
+                unapplied_numbers: &rows.unapplied_credit_notes,
+            };
+            (receipt_notes, rows.evidence.receipt_parts) =
+                self.reconcile_credits(&mut invoices, unmatched_rows, payments, &credits)?;
         }
         for mut invoice in invoices {
             let remedy = if self.check_due_date(&mut invoice)? { Remedy::Release } else { find_remedy(&invoice) };
@@ -120,9 +139,9 @@ impl Comparison<'_> {
     }
 
     fn hold_difference(&mut self, invoice: KnownInvoice, remedy: Remedy) -> Result<(), ReportError> {
-        let KnownInvoice { row, saved, restored_parts, difference, cause, .. } = invoice;
+        let KnownInvoice { row, saved, restored_parts, difference, explained_amount, cause, .. } = invoice;
         let amount = difference.min(saved.remainder);
-        self.update_holds(row, &saved, &restored_parts, amount)?;
+        self.update_holds(row, &saved, &restored_parts, amount, explained_amount)?;
         let is_hold_in_time = amount > Amount::ZERO && self.account.can_defer_set_offs();
         if saved.sequence.is_none()
             && !is_hold_in_time
@@ -158,13 +177,15 @@ impl Comparison<'_> {
     }
 
     /// Holds `difference` of `invoice`, whose remainder includes that of `restored_parts`. Earlier imports' holds beyond
-    /// it end only on request, because the file may be older than the one that caused them.
+    /// it end only on request, because the file may be older than the one that caused them, or if they
+    /// equal `explained_amount`.
     fn update_holds(
         &mut self,
         row: &mut ImportedItem,
         invoice: &Receivable,
         restored_parts: &[Receivable],
         difference: Amount,
+        explained_amount: Amount,
     ) -> Result<(), ReportError> {
         let own_remainder = invoice.remainder - restored_parts.iter().map(|part| part.remainder).sum();
         let parts = restored_parts.iter().map(|part| (&part.number, part.remainder));
@@ -175,18 +196,31 @@ impl Comparison<'_> {
             targets.iter().map(|target| account.derive_held_amount(target)).sum::<Result<Amount, _>>()
         };
         let held_amount = sum_holds(&self.account)?.min(invoice.remainder);
+        if self.may_release(row) {
+            self.account.plan_deferred_hold(&invoice.number, Amount::ZERO, &mut self.findings.submissions)?;
+        }
         let is_listed = self.listed_numbers.contains(&(Some(self.account.link), get_number_key(&row.item.number)));
-        if held_amount == difference || (held_amount > difference && (row.is_refused() || !is_listed)) {
+        let is_explained = held_amount == difference + explained_amount;
+        if held_amount == difference || (held_amount > difference && (row.is_refused() || !(is_listed || is_explained)))
+        {
             return Ok(());
         }
-        if held_amount > difference && !self.may_release(row) {
-            let advice = "if this file is the latest export, import it again with --release";
+        if held_amount > difference && !is_explained && !self.may_release(row) {
+            let advice = match row.is_e_invoice && self.has_tables {
+                true => "an e-invoice does not show that it is unpaid",
+                false => "if this file is the latest export, import it again with --release",
+            };
             row.outcome.set_state(ImportState::Held, format!("an earlier import holds {held_amount}; {advice}"));
             return Ok(());
         }
         for (target, amount) in targets.iter().zip(spread_amount(difference, &remainders, &[])) {
+            let number = &target.invoice;
             let index = self.account.plan_import_hold(target, amount, &mut self.findings.submissions)?;
             row.outcome.submission_index = index.or(row.outcome.submission_index);
+            let known_amount = self.account.derive_held_amount(target)?.max(self.account.find_deferred_amount(number)?);
+            if known_amount < amount && !self.account.can_overlap_holds() {
+                self.account.plan_deferred_hold(number, amount, &mut self.findings.submissions)?;
+            }
         }
         if held_amount > difference {
             row.outcome.set_state(ImportState::New, format!("the hold of {held_amount} is released"));

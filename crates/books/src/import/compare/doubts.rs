@@ -8,10 +8,12 @@ use sinbrook_protocol::ledger::DocumentKind;
 
 use super::comparison::Comparison;
 use super::report::{Difference, ImportedItem, Remedy};
-use crate::import::item::{ItemKind, SettlementKind};
+use crate::import::item::{ItemKind, ItemStatus, SettlementKind};
+use crate::import::notes::DoubtfulCredit;
 use crate::import::outcome::ImportState;
-use crate::numbers::append_year;
+use crate::numbers::{append_year, hash_text};
 use crate::report::ReportError;
+use crate::report::receivables::HeldShare;
 
 /// The most credit notes that the row of a held invoice names.
 const MAX_QUOTED_NUMBER_COUNT: usize = 5;
@@ -44,10 +46,30 @@ impl Doubt {
 }
 
 impl Comparison<'_> {
-    /// Holds debt for `doubts`, and for those of earlier imports unless these hold only `released_invoices`.
+    /// Holds debt for the open credit notes of `rows` until they are saved, because the new invoices that precede them would
+    /// be set off at once. Returns the ids of these doubtful credits.
+    pub(super) fn hold_for_credit_notes(&mut self, rows: &[&mut ImportedItem]) -> Result<HashSet<String>, ReportError> {
+        let (mut ids, submissions) = (HashSet::new(), &mut self.findings.submissions);
+        for row in rows.iter().filter(|row| row.item.status == ItemStatus::Open) {
+            let find_invoices = |number: &String| self.account.find_similar_documents(DocumentKind::Invoice, number);
+            let invoice = row.item.invoice.as_ref().map(find_invoices).transpose()?.unwrap_or_default().pop();
+            if invoice.is_some() || row.item.invoice.is_none() {
+                let invoice = invoice.as_ref().map(|invoice| &*invoice.number);
+                let credit = DoubtfulCredit::new(row.get_saved_number(), row.item.amount, invoice);
+                ids.insert(self.account.plan_doubtful_credit(credit, false, submissions)?);
+            }
+        }
+        self.account.reconcile_doubtful_credits(submissions)?;
+        Ok(ids)
+    }
+
+    /// Holds debt for `doubts` and `receipt_parts`, and for those of earlier imports unless these hold only `released_invoices`.
+    /// The credits of `awaited_ids` end if they are neither posted nor among `doubts`.
     pub(super) fn hold_doubts(
         &mut self,
         mut doubts: Vec<Doubt>,
+        receipt_parts: Vec<DoubtfulCredit>,
+        awaited_ids: &HashSet<String>,
         released_invoices: &HashSet<String>,
     ) -> Result<(), ReportError> {
         doubts.retain(|doubt| doubt.amount > Amount::ZERO);
@@ -64,13 +86,27 @@ impl Comparison<'_> {
             *count += 1;
             number.extend(is_unnumbered.then(|| format!(" #{count}")));
             if is_unnumbered || *count == 1 {
-                let credit = (&*number, amount, invoice.as_deref());
+                let credit = DoubtfulCredit::new(&number, amount, invoice.as_deref());
                 listed_ids.insert(self.account.plan_doubtful_credit(credit, self.options.release, submissions)?);
             }
         }
+        if !awaited_ids.is_empty() {
+            let is_unposted = |credit: &DoubtfulCredit, _: &_| {
+                awaited_ids.contains(&credit.get_id()) && !listed_ids.contains(&credit.get_id())
+            };
+            self.account.end_doubtful_credits(is_unposted, submissions)?;
+        }
+        let mut part_ids = HashSet::new();
+        for part in receipt_parts {
+            part_ids.insert(self.account.plan_doubtful_credit(part, false, submissions)?);
+        }
         if !released_invoices.is_empty() {
-            let is_released = |id: &str, invoices: &[&String]| {
-                !listed_ids.contains(id) && invoices.iter().all(|invoice| released_invoices.contains(*invoice))
+            let released_hashes: HashSet<_> = released_invoices.iter().map(|number| hash_text(number)).collect();
+            let is_released = |credit: &DoubtfulCredit, shares: &[HeldShare]| {
+                let (id, invoice_hash) = (credit.get_id(), credit.receipt.and(credit.invoice_hash.as_ref()));
+                !(listed_ids.contains(&id) || part_ids.contains(&id))
+                    && shares.iter().all(|share| released_invoices.contains(&share.invoice))
+                    && (!shares.is_empty() || invoice_hash.is_none_or(|hash| released_hashes.contains(hash)))
             };
             self.account.end_doubtful_credits(is_released, submissions)?;
         }
@@ -92,20 +128,28 @@ impl Comparison<'_> {
             {
                 let (amount, numbers, index) = invoices.entry(share.invoice).or_default();
                 *amount = Amount::sum_capped([*amount, share.amount]);
-                numbers.push(format!("{:?}", self.account.notes.doubtful_credits[&id].number));
+                let credit = &self.account.notes.doubtful_credits[&id];
+                numbers.push(match credit.receipt {
+                    Some((date, amount)) => (SettlementKind::Payment, format!("receipt of {amount} on {date}")),
+                    None => (SettlementKind::CreditNote, format!("refused credit note {:?}", credit.number)),
+                });
                 *index = indexes.get(&share.hold).copied().or(*index);
             }
         }
         for (number, (amount, mut numbers, index)) in invoices {
             let Some(invoice) = self.account.find_exact(DocumentKind::Invoice, &number)? else { continue };
-            let (amount, kind) = (amount.min(invoice.remainder), Some(SettlementKind::CreditNote));
-            let mut row = self.build_row(invoice, None);
+            let kind = Some(numbers[0].0).filter(|kind| numbers.iter().all(|(other, _)| other == kind));
+            let held_amount = Amount::sum_capped(self.account.list_own_holds(&number).map(|share| share.amount));
+            if kind == Some(SettlementKind::Payment) && held_amount - amount >= invoice.remainder {
+                continue;
+            }
+            let (amount, mut row) = (amount.min(invoice.remainder), self.build_row(invoice, None));
             numbers.dedup();
-            numbers.truncate(MAX_QUOTED_NUMBER_COUNT);
+            let labels: Vec<_> = numbers.into_iter().take(MAX_QUOTED_NUMBER_COUNT).map(|(_, label)| label).collect();
+            let end = if kind == Some(SettlementKind::Payment) { "recorded" } else { "saved under its own number" };
             let message = format!(
-                "the refused credit note {} may lower it, so {amount} is held until that is saved under its own number, \
-                 or until an import with --release lacks it",
-                numbers.join(" or ")
+                "the {} may lower it, so {amount} is held until that is {end}, or until an import with --release lacks it",
+                labels.join(" or ")
             );
             (row.difference, row.outcome.submission_index) =
                 (Some(Difference { amount, kind, remedy: Remedy::Document }), index);

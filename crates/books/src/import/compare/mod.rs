@@ -10,7 +10,9 @@ mod identity;
 mod prefixes;
 mod receipts;
 mod report;
+mod returns;
 mod set_offs;
+mod skipped;
 #[cfg(test)]
 mod tests;
 mod trustline;
@@ -44,14 +46,15 @@ pub fn compare_files(
         let message = format!("the files lack more than {MAX_DOCUMENT_COUNT} open invoices, too many to hold at once");
         return Err(ReportError::Invalid(message));
     }
-    let mut payments = Vec::new();
+    let (mut payments, has_tables) = (Vec::new(), files.iter().any(|file| !file.is_e_invoice()));
     let mut reports: Vec<_> = files.into_iter().map(|file| ImportReport::new(file, &mut payments)).collect();
     let queued = &index_queued_documents(firm);
     let (groups, listed_numbers) = group_rows(firm, queued, &mut reports, payments, options)?;
     let mut findings = Findings::default();
     let compare_rows = |link, rows: TrustlineRows, findings: &mut Findings| {
         let account = firm.load_account(link)?;
-        Comparison { firm, options, listed_numbers: &listed_numbers, queued, account, findings }.compare_rows(rows)
+        Comparison { firm, options, has_tables, listed_numbers: &listed_numbers, queued, account, findings }
+            .compare_rows(rows)
     };
     groups.into_iter().try_for_each(|(link, rows)| compare_rows(link, rows, &mut findings))?;
     for (link, mut rows) in std::mem::take(&mut findings.readdressed_rows) {

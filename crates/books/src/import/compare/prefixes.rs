@@ -51,12 +51,12 @@ impl Comparison<'_> {
     }
 
     /// Returns the documents of `index` that equal `item` except for a prefix. It fails for one of the same date that
-    /// has a row of its own too, or that a row without a total may show as partly paid.
+    /// has a row of its own too, or that a row without a total may show as partly paid, and returns its number with the error.
     pub(super) fn find_with_other_prefix(
         &self,
         item: &ImportItem,
         index: &PrefixIndex,
-    ) -> Result<Vec<Receivable>, RowError> {
+    ) -> Result<Vec<Receivable>, (RowError, Vec<String>)> {
         let (key, mut candidates) = (get_number_key(&item.number), Vec::new());
         for other in index.list_candidates(&key).filter(|other| other.kind == item.get_document_kind()) {
             let has_equal_date = other.issue_date.zip(item.issue_date).map(|(first, second)| first == second);
@@ -73,7 +73,7 @@ impl Comparison<'_> {
                      another document",
                     other.number
                 );
-                return Err(RowError::new("ambiguous_number", message));
+                return Err((RowError::new("ambiguous_number", message), vec![other.number.clone()]));
             }
         }
         Ok(candidates)

@@ -10,77 +10,132 @@ use super::credits::{spread_amount, sum_capped};
 use super::report::ImportedItem;
 use crate::import::holds::HoldTarget;
 use crate::import::item::{ImportItem, describe_unapplied_amount};
-use crate::import::notes::Note;
+use crate::import::notes::{DoubtfulCredit, Note};
 use crate::import::outcome::RowError;
-use crate::import::preview::is_near_date;
+use crate::import::receipts::{TRANSACTION_SEPARATOR, may_record};
 use crate::numbers::{get_number_key, hash_text};
 use crate::report::ReportError;
-use crate::report::notices::format_number_prefix;
 
-/// The most days by which an accounting program dates a receipt after the payment that records it on the node.
-const MAX_RECEIPT_DELAY_DAYS: i32 = 10;
+/// A payment of a file that the node lacks.
+pub(super) struct Receipt<'p> {
+    pub item: &'p ImportItem,
+    /// Its id and its note, if it is from a list of transactions. A file with open amounts has it again each time.
+    identity: Option<(String, Note)>,
+}
+
+/// A part of the missing credit, and the known invoice that is held for it, if any. It is `None` if new invoices are
+/// refused for it.
+type Placement = (Amount, Option<Option<String>>);
 
 impl Comparison<'_> {
-    /// Returns those `payments` that are neither a booked set-off notice nor equal to a payment on the node of about
-    /// that date. A file with open amounts must also show that this payment has not lowered its invoices.
+    /// Returns those `payments` that the node has no payments for. A file with open amounts must also show that such a
+    /// payment has not lowered its invoices.
     pub(super) fn remove_recorded_payments<'p>(
-        &self,
+        &mut self,
         payments: &'p [ImportItem],
         invoices: &[KnownInvoice],
-    ) -> Result<Vec<&'p ImportItem>, ReportError> {
-        let today = self.firm.view.today;
-        let dates = payments.iter().map(|payment| payment.issue_date.unwrap_or(today));
-        let Some(first_date) = dates.min() else { return Ok(Vec::new()) };
+    ) -> Result<Vec<Receipt<'p>>, ReportError> {
+        let dated_amounts: Vec<_> = payments.iter().map(|payment| (payment.issue_date, payment.amount)).collect();
+        let recorded = self.account.list_receipt_payments(&dated_amounts, false)?;
         let unreduced = invoices.iter().filter(|invoice| invoice.is_stated && invoice.surplus > Amount::ZERO);
         let sources =
             unreduced.flat_map(|invoice| &invoice.reductions).filter_map(|reduction| reduction.source.as_ref());
         let unapplied_numbers: HashSet<_> =
             sources.filter(|(kind, _)| *kind == DocumentKind::Payment).map(|(_, number)| number).collect();
-        let mut recorded = HashMap::<_, Vec<_>>::new();
-        for (payment, date) in self.account.list_recorded_payments(first_date, today)? {
-            let is_unapplied = payment.remainder > Amount::ZERO || unapplied_numbers.contains(&payment.number);
-            recorded.entry(payment.amount).or_default().push((date, is_unapplied));
-        }
-        let notice_prefix = format_number_prefix(self.account.id);
-        let is_unrecorded = |payment: &&ImportItem| {
-            if payment.number.starts_with(&notice_prefix) {
-                return false;
+        let mut unapplied_dates = HashMap::<_, Vec<_>>::new();
+        for (payment, date) in &recorded {
+            if payment.remainder > Amount::ZERO || unapplied_numbers.contains(&payment.number) {
+                unapplied_dates.entry(payment.amount).or_default().push(*date);
             }
-            let candidates = recorded.entry(payment.amount).or_default();
-            let index = candidates.iter().position(|&(recorded_date, is_unapplied)| {
-                (is_unapplied || !payment.has_open_amount)
-                    && is_near_date(recorded_date, payment.issue_date.unwrap_or(today))
-                    && payment.issue_date.is_none_or(|date| (date - recorded_date).get_days() <= MAX_RECEIPT_DELAY_DAYS)
-            });
-            index.map(|index| candidates.swap_remove(index)).is_none()
-        };
-        Ok(payments.iter().filter(is_unrecorded).collect())
+        }
+        let (mut missing, mut listed, mut counts) = (Vec::new(), Vec::new(), HashMap::new());
+        for item in payments {
+            if item.has_open_amount {
+                let dates = unapplied_dates.entry(item.amount).or_default();
+                let index = dates.iter().position(|date| may_record(*date, item.issue_date, self.firm.view.today));
+                let is_missing = index.map(|index| dates.swap_remove(index)).is_none();
+                missing.extend(is_missing.then_some(Receipt { item, identity: None }));
+            } else {
+                let (id, note) = self.identify_receipt(item, &mut counts)?;
+                listed.extend((!self.account.notes.recorded_receipts.contains(&id)).then_some((item, id, note)));
+            }
+        }
+        let dated_amounts: Vec<_> = listed.iter().map(|(item, ..)| (item.issue_date, item.amount)).collect();
+        for ((item, id, note), payments) in
+            listed.into_iter().zip(self.account.match_receipts(&dated_amounts, recorded))
+        {
+            self.account.plan_recorded_receipt(&id, &payments, &mut self.findings.submissions)?;
+            missing.extend(payments.is_empty().then_some(Receipt { item, identity: Some((id, note)) }));
+        }
+        Ok(missing)
     }
 
-    /// Holds the `amount` of credit that the files have and the node lacks, which includes `payments`. Returns the notes
-    /// that must follow the holds.
+    /// Returns the id and the note of the receipt `item`. `counts` has the number of earlier equal rows.
+    ///
+    /// Equal receipts differ by their ordinals, also if only some reports have the numbers of their transactions.
+    fn identify_receipt(
+        &mut self,
+        item: &ImportItem,
+        counts: &mut HashMap<(String, String), usize>,
+    ) -> Result<(String, Note), ReportError> {
+        let (number, transaction) = item.number.rsplit_once(TRANSACTION_SEPARATOR).unwrap_or((&item.number, ""));
+        // A note has too little room for every number.
+        let hash_number = |number| hash_text(&get_number_key(number));
+        let key = hash_text(&format!(
+            "{:?} {} {}",
+            item.issue_date.map(|date| date.to_string()),
+            item.amount,
+            hash_number(number)
+        ));
+        let count = counts.entry((key.clone(), transaction.into())).or_default();
+        *count += 1;
+        let mut ordinal = *count;
+        // An earlier version had the transaction's number in the note.
+        let earlier_note = Note::Receipt(item.issue_date, item.amount, hash_number(&item.number), ordinal);
+        if !transaction.is_empty() {
+            let hash = hash_text(&format!("{} {ordinal}", get_number_key(transaction)));
+            self.account.plan_note(&Note::Transaction(key.clone(), hash.clone()), &mut self.findings.submissions)?;
+            let hashes = self.account.notes.transactions.get(&key).into_iter().flatten();
+            ordinal = hashes.take_while(|other| **other != hash).count() + 1;
+        }
+        let note = Note::Receipt(item.issue_date, item.amount, hash_number(number), ordinal);
+        Ok((
+            hash_text(&format!("{key} {ordinal}")),
+            if self.account.has_note(&earlier_note)? { earlier_note } else { note },
+        ))
+    }
+
+    /// Holds the `amount` of credit that the files have and the node lacks, which includes `receipts`. Returns the notes
+    /// that must follow the holds, and the parts of the receipts whose holds must outlive their invoices.
     ///
     /// A list of transactions has only the receipts of its period, so a new one adds to what earlier imports hold.
     pub(super) fn hold_receipts(
         &mut self,
         mut amount: Amount,
-        payments: &[&ImportItem],
+        receipts: &[Receipt],
         known_invoices: &mut [KnownInvoice],
         new_invoices: &mut [&mut ImportedItem],
-    ) -> Result<Vec<Note>, ReportError> {
-        let (mut counts, mut notes, mut new_receipts) = (HashMap::new(), Vec::new(), Vec::new());
-        for &payment in payments.iter().filter(|payment| !payment.has_open_amount) {
-            // A note has too little room for every number.
-            let number_hash = hash_text(&get_number_key(&payment.number));
-            let count = counts.entry((payment.issue_date, payment.amount, number_hash.clone())).or_default();
-            *count += 1;
-            let note = Note::Receipt(payment.issue_date, payment.amount, number_hash, *count);
-            if !self.account.has_note(&note)? {
-                new_receipts.push(payment);
-                notes.push(note);
+    ) -> Result<(Vec<Note>, Vec<DoubtfulCredit>), ReportError> {
+        let cause = describe_unapplied_amount(self.account.get_peer_name(), amount);
+        let listed = receipts.iter().filter_map(|receipt| Some((receipt.item, receipt.identity.as_ref()?)));
+        let listed_ids: HashSet<_> = listed.clone().map(|(_, (id, _))| id.as_str()).collect();
+        if self.options.release {
+            let is_listed =
+                |credit: &DoubtfulCredit, _: &_| credit.find_receipt_id().is_some_and(|id| listed_ids.contains(id));
+            self.account.end_doubtful_credits(is_listed, &mut self.findings.submissions)?;
+        }
+        let open_receipts = self.account.list_open_receipts()?;
+        let (mut notes, mut new_receipts, mut unplaced_receipts) = (Vec::new(), Vec::new(), Vec::new());
+        for (item, (id, note)) in listed {
+            match open_receipts.get(id) {
+                Some(held_amount) => amount -= amount.min(*held_amount),
+                None => unplaced_receipts.push((id.as_str(), item)),
+            }
+            if !self.account.has_note(note)? {
+                new_receipts.push(item);
+                notes.push(note.clone());
             }
         }
-        let cause = describe_unapplied_amount(self.account.get_peer_name(), amount);
         if !self.options.release {
             let mut excesses = Vec::new();
             for invoice in known_invoices.iter() {
@@ -92,7 +147,7 @@ impl Comparison<'_> {
             let least_amount = amount.min(new_amount - covered_amount);
             for (invoice, excess) in known_invoices.iter_mut().zip(excesses) {
                 // Missing credit stays where an earlier import holds it.
-                let share = excess.min(if counts.is_empty() { amount } else { Amount::MAX });
+                let share = excess.min(if listed_ids.is_empty() { amount } else { Amount::MAX });
                 if share > Amount::ZERO {
                     amount = (amount - share).max(least_amount);
                     invoice.difference += share;
@@ -100,9 +155,45 @@ impl Comparison<'_> {
                 }
             }
         }
-        let amounts: Vec<_> = payments.iter().map(|payment| payment.amount).collect();
-        self.hold_missing_credit(amount, cause, &amounts, known_invoices, new_invoices);
-        Ok(notes)
+        let amounts: Vec<_> = receipts.iter().map(|receipt| receipt.item.amount).collect();
+        let placements = self.hold_missing_credit(amount, cause, &amounts, known_invoices, new_invoices);
+        Ok((notes, self.split_receipts(unplaced_receipts, placements)))
+    }
+
+    /// Returns the parts of `receipts` that `placements` hold, or have no invoice for.
+    fn split_receipts(
+        &self,
+        mut receipts: Vec<(&str, &ImportItem)>,
+        placements: Vec<Placement>,
+    ) -> Vec<DoubtfulCredit> {
+        let build_part = |(id, item): (&str, &ImportItem), amount, invoice: &Option<Option<String>>| {
+            let receipt = (item.issue_date.unwrap_or(self.firm.view.today), item.amount);
+            Some(DoubtfulCredit::from_receipt(id, receipt, amount, invoice.as_ref()?.as_deref()))
+        };
+        let (mut by_amount, mut parts, mut other_placements) = (HashMap::<_, Vec<_>>::new(), Vec::new(), Vec::new());
+        receipts.iter().for_each(|receipt| by_amount.entry(receipt.1.amount).or_default().push(*receipt));
+        let mut placed_ids = HashSet::new();
+        for (amount, invoice) in placements {
+            match by_amount.get_mut(&amount).and_then(Vec::pop) {
+                Some(receipt) => {
+                    placed_ids.insert(receipt.0);
+                    parts.extend(build_part(receipt, amount, &invoice));
+                }
+                None => other_placements.push((amount, invoice)),
+            }
+        }
+        receipts.retain(|(id, _)| !placed_ids.contains(id));
+        let mut other_placements = other_placements.into_iter().peekable();
+        for receipt in receipts {
+            let mut rest = receipt.1.amount;
+            while let Some((free_amount, invoice)) = other_placements.peek_mut().filter(|_| rest > Amount::ZERO) {
+                let amount = rest.min(*free_amount);
+                (rest, *free_amount) = (rest - amount, *free_amount - amount);
+                parts.extend(build_part(receipt, amount, invoice));
+                other_placements.next_if(|(free_amount, _)| *free_amount == Amount::ZERO);
+            }
+        }
+        parts
     }
 
     /// Returns how much of `receipts` release 0.3.0, which wrote no notes, has held. Of the `held_amount`, the part
@@ -133,7 +224,7 @@ impl Comparison<'_> {
         payments: &[Amount],
         known_invoices: &mut [KnownInvoice],
         new_invoices: &mut [&mut ImportedItem],
-    ) {
+    ) -> Vec<Placement> {
         let known =
             known_invoices.iter().map(|invoice| (invoice.saved.remainder - invoice.difference).max(Amount::ZERO));
         let open_amounts: Vec<_> = known.chain(new_invoices.iter().map(|row| row.item.amount)).collect();
@@ -148,5 +239,9 @@ impl Comparison<'_> {
             row.outcome.set_error(RowError::new("unapplied_payment", message));
         }
         self.findings.warnings.push(cause);
+        let invoices = known_invoices.iter().map(|invoice| Some(Some(invoice.saved.number.clone())));
+        let rest = (amount - sum_capped(shares.iter().copied()), Some(None));
+        let placements = shares.iter().copied().zip(invoices.chain(std::iter::repeat(None))).chain([rest]);
+        placements.filter(|(amount, _)| *amount > Amount::ZERO).collect()
     }
 }

@@ -67,6 +67,9 @@ pub struct ImportedItem {
     /// What is held or booked.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub difference: Option<Difference>,
+    /// It shows no payment that followed its issue.
+    #[serde(skip)]
+    pub(super) is_e_invoice: bool,
 }
 
 /// The result of importing one file, or its preview.
@@ -85,11 +88,20 @@ pub struct ImportReport {
     pub warnings: Vec<String>,
 }
 
+impl ParsedFile {
+    /// Returns whether it has e-invoices, which show no payment that followed their issue.
+    pub fn is_e_invoice(&self) -> bool {
+        matches!(self.layout, Layout::Ubl | Layout::Cii)
+    }
+}
+
 impl ImportReport {
     pub(super) fn new(file: ParsedFile, payments: &mut Vec<ImportItem>) -> Self {
+        let is_e_invoice = file.is_e_invoice();
         let ParsedFile { layout, items, skipped, column_layout, .. } = file;
         payments.extend(file.payments);
-        let items = items.into_iter().map(|item| ImportedItem::new(item, RowOutcome::default())).collect();
+        let build_row = |item| ImportedItem { is_e_invoice, ..ImportedItem::new(item, RowOutcome::default()) };
+        let items = items.into_iter().map(build_row).collect();
         Self { layout, items, skipped, column_layout, warnings: Vec::new() }
     }
 
@@ -116,7 +128,7 @@ impl ImportReport {
 
 impl ImportedItem {
     pub(super) fn new(item: ImportItem, outcome: RowOutcome) -> Self {
-        Self { item, outcome, saved_number: None, difference: None }
+        Self { item, outcome, saved_number: None, difference: None, is_e_invoice: false }
     }
 
     pub(super) fn get_saved_number(&self) -> &str {

@@ -1,10 +1,13 @@
 //! Finds the part of an invoice's reduction in a file that nothing on the trustline explains.
 
-use sinbrook_protocol::{Amount, Time};
+use sinbrook_protocol::{Amount, Date, Time};
 
 use super::comparison::{Comparison, KnownInvoice};
-use crate::import::item::ItemStatus;
+use super::trustline::TrustlineRows;
+use crate::import::item::{ImportItem, ItemStatus};
+use crate::numbers::get_number_key;
 use crate::report::ReportError;
+use crate::report::notices::format_number_prefix;
 use crate::report::receivables::Reduction;
 
 /// Of more credits that do not name an invoice, a program is taken to have applied all to it or none.
@@ -13,12 +16,18 @@ const MAX_UNNAMED_SUM_COUNT: usize = 16;
 impl Comparison<'_> {
     /// Sets the difference of each of `invoices`. A file shows only the sum of what has lowered an invoice, so a set-off
     /// explains that sum only if the accounting program can have it. Otherwise it would hide a payment.
-    pub(super) fn compute_differences(&mut self, invoices: &mut [KnownInvoice]) -> Result<(), ReportError> {
+    /// The files show the set-offs of `unapplied_date` as applied to no invoice.
+    pub(super) fn compute_differences(
+        &mut self,
+        invoices: &mut [KnownInvoice],
+        unapplied_date: Option<Date>,
+    ) -> Result<(), ReportError> {
         // An invoice that the file shows in full proves that the program lacks the set-offs of that day.
         let unreduced = invoices
             .iter()
             .filter(|KnownInvoice { row, saved, .. }| row.item.total.is_some() && row.item.amount == saved.amount);
-        let unbooked_date = unreduced.flat_map(list_set_offs).map(|set_off| set_off.booked_at.get_date()).min();
+        let unbooked_date =
+            unreduced.flat_map(list_set_offs).map(|set_off| set_off.booked_at.get_date()).chain(unapplied_date).min();
         let may_be_booked = |Reduction { source, booked_at, .. }: &&Reduction| {
             source.is_some()
                 || (self.is_exported(*booked_at) && unbooked_date.is_none_or(|date| booked_at.get_date() < date))
@@ -74,6 +83,25 @@ impl Comparison<'_> {
         }
         self.findings.warnings.extend(warnings);
         Ok(())
+    }
+
+    /// Skips the `rows` that are set-off notices of this trustline, which the node has deducted already. Returns the first
+    /// day whose notice the files show as unapplied.
+    pub(super) fn remove_notices(&self, rows: &mut TrustlineRows) -> Result<Option<Date>, ReportError> {
+        let (prefix, mut ordinals) = (get_number_key(&format_number_prefix(self.account.id)) + " ", Vec::new());
+        let mut is_notice = |item: &ImportItem| {
+            let key = get_number_key(&item.number);
+            let Some(rest) = key.strip_prefix(&prefix) else { return false };
+            let ordinal = rest.split(' ').next().and_then(|ordinal| ordinal.parse::<u32>().ok());
+            ordinals.extend(ordinal.filter(|_| item.has_open_amount && item.amount > Amount::ZERO));
+            true
+        };
+        rows.payments.retain(|payment| !is_notice(payment));
+        for row in rows.items.extract_if(.., |row| is_notice(&row.item)) {
+            row.item.status = ItemStatus::Closed("it is a set-off that the node has made".into());
+        }
+        let find_date = |ordinal| self.firm.receivables.find_notice_date(self.account.link, ordinal);
+        Ok(ordinals.into_iter().min().map(find_date).transpose()?.flatten())
     }
 
     /// Returns whether the accounting program can have the set-offs of `time`.

@@ -1,5 +1,7 @@
 mod credit_notes;
+mod displaced_credit;
 mod doubts;
+mod earlier_files;
 mod holds;
 mod identities;
 mod receipts;

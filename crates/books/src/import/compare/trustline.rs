@@ -8,6 +8,7 @@ use super::comparison::{Comparison, IdentifiedRows};
 use super::doubts::Doubt;
 use super::identity::{DocumentMatch, find_conflict, find_unlisted_document, identify_item, may_be_converted};
 use super::report::ImportedItem;
+use super::skipped::describe_skipped;
 use crate::calendar::to_protocol_date;
 use crate::import::item::{ImportItem, ItemKind, ItemStatus};
 use crate::import::matching::is_same_firm;
@@ -26,8 +27,12 @@ pub(super) struct TrustlineRows<'r> {
 
 impl Comparison<'_> {
     /// Sets the outcome of each row.
-    pub fn compare_rows(mut self, rows: TrustlineRows) -> Result<(), ReportError> {
-        let mut identified = self.identify_rows(rows.items)?;
+    pub fn compare_rows(mut self, mut rows: TrustlineRows) -> Result<(), ReportError> {
+        let first_unapplied_set_off = self.remove_notices(&mut rows)?;
+        let has_receipts = !rows.payments.is_empty();
+        let mut identified = IdentifiedRows { first_unapplied_set_off, has_receipts, ..IdentifiedRows::default() };
+        self.identify_rows(rows.items, &mut identified)?;
+        self.link_earlier_returns(&mut identified)?;
         // A credit note for a known invoice may explain that invoice's lower open amount.
         let (mut unchecked_rows, mut deferred_rows) = (Vec::new(), Vec::new());
         self.note_totals(identified.known_invoices.iter_mut().map(|row| &mut **row), false)?;
@@ -39,11 +44,14 @@ impl Comparison<'_> {
             }
         }
         self.resolve_differences(&mut identified, &rows.payments)?;
-        let IdentifiedRows { known_invoices, mut new_invoices, mut evidence, .. } = identified;
+        let IdentifiedRows { known_invoices, mut new_invoices, mut evidence, mut skipped_invoices, .. } = identified;
+        skipped_invoices.extend(new_invoices.iter().filter_map(|row| describe_skipped(row)));
+        self.note_skipped_invoices(skipped_invoices)?;
         let open_rows = known_invoices.iter().chain(&new_invoices).filter(|row| self.may_release(row));
         let released_invoices: HashSet<_> = open_rows.map(|row| row.get_saved_number().to_owned()).collect();
         new_invoices.retain(|row| row.item.status == ItemStatus::Open && !row.is_refused());
         self.note_totals(new_invoices.iter_mut().map(|row| &mut **row), true)?;
+        let may_be_set_off = !new_invoices.is_empty() && self.account.has_clearable_payables();
         // An invoice that is over the limit may fit after the credit notes.
         let mut deferred_invoices = Vec::new();
         for row in new_invoices {
@@ -51,14 +59,18 @@ impl Comparison<'_> {
                 deferred_invoices.push(row);
             }
         }
-        deferred_rows.into_iter().try_for_each(|row| self.plan_row(row))?;
+        deferred_rows.into_iter().try_for_each(|row| self.plan_credit_note(row, &mut evidence.doubts))?;
+        let mut awaited_ids = HashSet::new();
+        if may_be_set_off && self.account.can_defer_set_offs() {
+            awaited_ids = self.hold_for_credit_notes(&unchecked_rows)?;
+        }
         for row in unchecked_rows {
             if self.check_credit_note(row, &mut evidence)? {
-                self.plan_row(row)?;
+                self.plan_credit_note(row, &mut evidence.doubts)?;
             }
         }
         deferred_invoices.into_iter().try_for_each(|row| self.plan_row(row))?;
-        self.hold_doubts(evidence.doubts, &released_invoices)
+        self.hold_doubts(evidence.doubts, evidence.receipt_parts, &awaited_ids, &released_invoices)
     }
 
     /// Notes what the amounts of the invoices of `rows` are net of. If they `are_new`, the notes precede them, so that
@@ -106,24 +118,36 @@ impl Comparison<'_> {
         Ok(())
     }
 
-    fn identify_rows<'r>(&mut self, rows: Vec<&'r mut ImportedItem>) -> Result<IdentifiedRows<'r>, ReportError> {
-        let mut identified = IdentifiedRows::default();
-        for (row, identity) in self.list_distinct_rows(rows, &mut identified.evidence.doubts)? {
+    fn identify_rows<'r>(
+        &mut self,
+        rows: Vec<&'r mut ImportedItem>,
+        identified: &mut IdentifiedRows<'r>,
+    ) -> Result<(), ReportError> {
+        for (row, identity) in self.list_distinct_rows(rows, identified)? {
+            if row.item.kind == ItemKind::Invoice && row.item.status == ItemStatus::Open {
+                let is_missing = row.is_e_invoice && self.has_tables && self.options.complete;
+                let contradiction = match identity {
+                    _ if is_missing => Some("the complete export lacks it, and an e-invoice shows no payment".into()),
+                    DocumentMatch::New(_) => self.find_earlier_contradiction(row, identified.has_receipts),
+                    DocumentMatch::Known(_) => None,
+                };
+                row.item.status = contradiction.map_or(ItemStatus::Open, ItemStatus::Unclear);
+            }
             if let ItemStatus::Unclear(reason) = &row.item.status {
                 row.outcome.set_error(RowError::new("unclear", reason));
             }
             identified.evidence.add_row(row);
             match identity {
-                DocumentMatch::Known(known) => self.add_known_row(&mut identified, row, known)?,
-                DocumentMatch::New(_) => self.add_new_row(&mut identified, row)?,
+                DocumentMatch::Known(known) => self.add_known_row(identified, row, known)?,
+                DocumentMatch::New(_) => self.add_new_row(identified, row)?,
             }
         }
-        self.refuse_converted_numbers(&mut identified.new_invoices)?;
-        Ok(identified)
+        self.refuse_converted_numbers(identified)
     }
 
-    /// Refuses each of `new_invoices` that may be an unlisted open invoice whose number a spreadsheet has converted.
-    fn refuse_converted_numbers(&mut self, new_invoices: &mut [&mut ImportedItem]) -> Result<(), ReportError> {
+    /// Refuses each new invoice that may be an unlisted open invoice whose number a spreadsheet has converted.
+    fn refuse_converted_numbers(&mut self, identified: &mut IdentifiedRows) -> Result<(), ReportError> {
+        let mut new_invoices = std::mem::take(&mut identified.new_invoices);
         let rows: Vec<_> = new_invoices.iter_mut().filter(|row| may_be_converted(&row.item.number)).collect();
         let mut invoices = if rows.is_empty() { Vec::new() } else { self.account.list_open_invoices()? };
         invoices.retain(|saved| {
@@ -140,17 +164,19 @@ impl Comparison<'_> {
                      export the numbers as text, or issue it by hand if it is another invoice"
                 );
                 row.outcome.set_error(RowError::new("ambiguous_number", message));
+                identified.add_ambiguous_invoices(&row.item, [number.clone()]);
             }
         }
+        identified.new_invoices = new_invoices;
         Ok(())
     }
 
-    /// Returns the first row of each document. Several files, or several spellings, may list the same one. The credit notes
-    /// that it refuses are added to `doubts`.
+    /// Returns the first row of each document. Several files, or several spellings, may list the same one. What the
+    /// refused rows may be is added to `identified`.
     fn list_distinct_rows<'r>(
         &self,
         rows: Vec<&'r mut ImportedItem>,
-        doubts: &mut Vec<Doubt>,
+        identified: &mut IdentifiedRows,
     ) -> Result<Vec<(&'r mut ImportedItem, DocumentMatch)>, ReportError> {
         let get_key = |item: &ImportItem| (item.kind, get_number_key(&item.number));
         let listed_dates: HashSet<_> = rows.iter().map(|row| (get_key(&row.item), row.item.issue_date)).collect();
@@ -160,7 +186,7 @@ impl Comparison<'_> {
         // A row without a date may be the document of any year, so it is compared after those with one.
         let mut rows: Vec<_> = rows.into_iter().enumerate().collect();
         rows.sort_by_key(|(_, row)| row.item.issue_date.is_none());
-        for (row_index, row) in rows {
+        for (row_index, mut row) in rows {
             row.outcome = self.account.build_outcome();
             let (key, kind) = (get_key(&row.item), row.item.get_document_kind());
             let is_distinct = |date| self.options.yearly_numbers || listed_dates.contains(&(key.clone(), Some(date)));
@@ -169,19 +195,30 @@ impl Comparison<'_> {
             let is_used = !candidates.is_empty();
             let candidates =
                 if is_used { Ok(candidates) } else { self.find_with_other_prefix(&row.item, &prefix_index) };
-            let identity = candidates.and_then(|candidates| identify_item(&row.item, candidates, is_distinct));
-            let Ok(identity) = identity.map_err(|error| row.outcome.set_error(error)) else {
-                doubts.extend(Doubt::from_ambiguous_row(row, is_used));
-                continue;
+            let identify_row = |candidates: Vec<Receivable>| {
+                let numbers = candidates.iter().map(|candidate| candidate.number.clone()).collect();
+                identify_item(&row.item, candidates, is_distinct).map_err(|error| (error, numbers))
+            };
+            let identity = match candidates.and_then(identify_row) {
+                Ok(identity) => identity,
+                Err((error, numbers)) => {
+                    row.outcome.set_error(error);
+                    identified.add_ambiguous_invoices(&row.item, numbers);
+                    identified.evidence.doubts.extend(Doubt::from_ambiguous_row(row, is_used));
+                    continue;
+                }
             };
             let (DocumentMatch::Known(Receivable { number, .. }) | DocumentMatch::New(number)) = &identity;
             row.saved_number = Some(number.clone()).filter(|number| *number != row.item.number);
             let index = *indexes.entry((kind, number.clone())).or_insert(row_index);
             if let Some((first, _)) = distinct_rows.get_mut(&index) {
+                if first.is_e_invoice && !row.is_e_invoice && kind == DocumentKind::Invoice {
+                    std::mem::swap(first, &mut row);
+                }
                 mark_repeat(first, row);
                 let is_other_document = row.is_refused() || row.item.number.is_empty();
                 let is_doubtful = is_other_document && kind == DocumentKind::CreditNote && row.item.invoice.is_none();
-                doubts.extend(is_doubtful.then(|| Doubt::new(row, None)));
+                identified.evidence.doubts.extend(is_doubtful.then(|| Doubt::new(row, None)));
                 continue;
             }
             if let DocumentMatch::New(number) = &identity {
@@ -219,7 +256,10 @@ impl Comparison<'_> {
                 "credit note {:?} of {} is cancelled in the file but saved on the trustline; an invoice reverses it",
                 known.number, known.amount
             )),
-            ItemKind::CreditNote if !self.list_named_invoices(known.kind, &known.number)?.is_empty() => {}
+            ItemKind::CreditNote if !self.list_named_invoices(known.kind, &known.number)?.is_empty() => {
+                let is_unapplied = row.item.has_open_amount && row.item.amount == known.amount;
+                rows.unapplied_credit_notes.extend(is_unapplied.then_some(known.number));
+            }
             ItemKind::CreditNote => rows.known_credit_notes.push((known, row.item.amount)),
         }
         Ok(())
@@ -230,7 +270,7 @@ impl Comparison<'_> {
             match (row.item.kind, &row.item.status) {
                 (ItemKind::Invoice, _) if row.item.is_paid() => rows.new_invoices.push(row),
                 (ItemKind::CreditNote, ItemStatus::Unclear(_)) => rows.new_credit_notes.push(row),
-                _ => {}
+                _ => rows.skipped_invoices.extend(describe_skipped(row)),
             }
             return Ok(());
         }
@@ -299,6 +339,17 @@ impl Comparison<'_> {
         self.plan_document(row, document)
     }
 
+    /// Plans the credit note of `row`, and adds it to `doubts` if the ledger would refuse it.
+    fn plan_credit_note(&mut self, row: &mut ImportedItem, doubts: &mut Vec<Doubt>) -> Result<(), ReportError> {
+        self.plan_row(row)?;
+        if self.findings.submissions.last().is_some_and(|submission| submission.document.is_err()) {
+            let find_invoices = |number: &String| self.account.find_similar_documents(DocumentKind::Invoice, number);
+            let invoices = row.item.invoice.as_ref().map(find_invoices).transpose()?.unwrap_or_default();
+            doubts.push(Doubt::new(row, invoices.into_iter().next().map(|invoice| invoice.number)));
+        }
+        Ok(())
+    }
+
     /// Plans `row` and returns `true`, unless the ledger would refuse it now.
     fn try_plan_row(&mut self, row: &mut ImportedItem) -> Result<bool, ReportError> {
         self.plan_row(row)?;
@@ -310,8 +361,15 @@ impl Comparison<'_> {
 fn mark_repeat(first: &mut ImportedItem, repeat: &mut ImportedItem) {
     let summarize_item = |item: &ImportItem| (item.amount, std::mem::discriminant(&item.status));
     let has_other_date = first.item.issue_date.zip(repeat.item.issue_date).is_some_and(|(date, other)| date != other);
-    if summarize_item(&first.item) == summarize_item(&repeat.item) && !has_other_date {
-        repeat.item.status = ItemStatus::Closed("an earlier row has it too".into());
+    // An export shows what has happened to an invoice since its e-invoice was issued.
+    let is_later_state = (first.is_e_invoice, repeat.is_e_invoice) == (false, true)
+        && (repeat.item.kind, &repeat.item.status) == (ItemKind::Invoice, &ItemStatus::Open)
+        && first.item.total == Some(repeat.item.total.unwrap_or(repeat.item.amount))
+        && first.item.amount <= repeat.item.amount;
+    if (is_later_state || summarize_item(&first.item) == summarize_item(&repeat.item)) && !has_other_date {
+        first.item.issue_date = first.item.issue_date.or(repeat.item.issue_date);
+        first.item.due_date = first.item.due_date.or(repeat.item.due_date);
+        repeat.item.status = ItemStatus::Closed("another row has it too".into());
         return;
     }
     let reason = "another row has it with another open amount or date";

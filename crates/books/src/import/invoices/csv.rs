@@ -14,6 +14,7 @@ use crate::import::error::{ImportError, check_document_count};
 use crate::import::field::Layout;
 use crate::import::item::{ImportItem, ItemKind, ItemStatus, ParsedFile};
 use crate::import::layout::ColumnLayout;
+use crate::import::receipts::TRANSACTION_SEPARATOR;
 use crate::import::vocabulary::{VOCABULARY, WordList, fold_word};
 use crate::numbers::get_number_key;
 use crate::table::{Column, Row, TableError, fold_case};
@@ -77,7 +78,9 @@ pub(super) fn parse_csv(text: Cow<str>, mut mapping: ColumnMapping) -> Result<Pa
             RowContent::Payment(mut item) => {
                 merger.file.skipped.push(item.to_skipped("it is an unapplied payment"));
                 // Receipts may share a reference such as `BACS`.
-                item.number.extend(transaction_column.map(|column| format!(" {}", row.get_text(column))));
+                item.number.extend(
+                    transaction_column.map(|column| format!("{TRANSACTION_SEPARATOR}{}", row.get_text(column))),
+                );
                 merger.file.payments.push(item);
             }
             RowContent::Skipped(reason) => merger.file.skipped.push(reader.build_skipped_item(&row, reason)),

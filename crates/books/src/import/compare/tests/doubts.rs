@@ -172,3 +172,13 @@ fn adds_the_holds_of_unclear_rows_without_numbers() {
         assert_eq!(mill.get_debts(), (1000, 830));
     }
 }
+
+#[test]
+fn holds_a_credit_note_that_a_limit_refuses() {
+    let mut mill = Mill::with_invoices("Bakery,1,1000");
+    let terms = Terms { granted_limit: Amount(1_000_000), ..Terms::default() };
+    mill.issue_document("limit", DocumentBody::Limit(terms));
+    mill.issue_document("P-1", build_payment(100, &["1"], None));
+    let results = mill.import_file("counterparty,kind,number,amount,invoice\nBakery,credit_note,C-1,1000,1", "");
+    assert_eq!((results, mill.get_debts()), (vec!["C-1 rejected".into(), "1 held 900.00".into()], (900, 0)));
+}

@@ -190,22 +190,83 @@ fn holds_no_further_invoice_on_a_repeat_after_new_credit_notes() {
 }
 
 #[test]
-#[should_panic(expected = "bug 207")]
 fn holds_beside_another_hold_with_a_peer_of_ledger_version_3() {
+    for (held_units, open_units, paid_units) in [(500, 0, 0), (200, 0, 0), (400, 200, 0), (500, 200, 100)] {
+        let mut mill = Mill::with_invoices("Bakery,1,500");
+        mill.network.ledger_version = 3;
+        mill.issue_document("H-1", build_hold(held_units, HoldReason::Receivable, &["1"]));
+        for _ in 0..2 {
+            let results = mill.import_file(&build_export(&[&format!("1,500,{open_units}")]), "");
+            assert_eq!((results, mill.get_debts()), (vec![format!("1 held {}.00", 500 - open_units)], (500, 0)));
+        }
+        if paid_units > 0 {
+            mill.issue_document("P-1", build_payment(paid_units, &["1"], None));
+        }
+        mill.issue_document("H-1", DocumentBody::Release(ReleaseTarget::Hold));
+        assert_eq!(mill.get_debts(), (500 - paid_units, open_units), "{held_units} {open_units}");
+    }
+}
+
+/// Such a peer sets off after every entry, and accepts the import's hold only after the owner's release.
+#[test]
+#[should_panic(expected = "bug 207")]
+fn holds_without_a_gap_after_the_owners_release_with_a_peer_of_ledger_version_3() {
     let mut mill = Mill::with_invoices("Bakery,1,500");
     mill.network.ledger_version = 3;
     mill.issue_document("H-1", build_hold(500, HoldReason::Receivable, &["1"]));
-    assert_eq!(mill.import_file(&build_export(&["1,500,0"]), ""), ["1 rejected 500.00"]);
+    mill.network.issue_document(1, 0, "R-1", build_invoice(500, 0));
+    assert_eq!(mill.import_file(&build_export(&["1,500,0"]), ""), ["1 held 500.00"]);
     mill.issue_document("H-1", DocumentBody::Release(ReleaseTarget::Hold));
-    assert_eq!(mill.get_debts(), (500, 0), "bug 207: the paid invoice is clearable");
+    assert_eq!(mill.network.describe_invoices(0)[0], "1 500.00 500.00 held", "bug 207: the paid invoice is set off");
 }
 
 #[test]
-#[should_panic(expected = "bug 212")]
 fn holds_a_voided_invoice_whose_payment_an_earlier_release_has_returned() {
-    let mut mill = Mill::with_invoices("Bakery,1,300");
-    mill.issue_document("P-1", build_payment(300, &["1"], None));
-    mill.issue_document("return 2027-01-01 300.00 0123456789abcdef", build_invoice(300, 0));
-    mill.import_file(&build_export(&["1,300,0,Voided"]), "");
-    assert_eq!(mill.get_debts(), (300, 0), "bug 212: the restored debt is clearable");
+    for (numbers, exports, expected_units) in [
+        (&["1"][..], &[&["1,300,0,Voided"][..]][..], 0),
+        (&["1"], &[&["1,300,300"]], 300),
+        (&["1", "2"], &[&["1,300,300", "2,300,0"]], 300),
+        (&["1", "2"], &[&["1,300,300", "2,300,0"], &["1,300,100"]], 100),
+        (&["1", "2"], &[&["1,300,0,Voided", "2,300,0"]], 0),
+    ] {
+        let mut mill = Mill::new();
+        for number in numbers {
+            mill.issue_document(number, build_invoice(300, 0));
+            mill.issue_document(&format!("P-{number}"), build_payment(300, &[number], None));
+        }
+        mill.issue_document("return 2027-01-01 300.00 0123456789abcdef", build_invoice(300, 0));
+        exports.iter().for_each(|rows| drop(mill.import_file(&build_export(rows), "")));
+        assert_eq!(mill.get_debts(), (300, expected_units), "{exports:?}");
+    }
+}
+
+#[test]
+fn lowers_no_hold_by_a_payment_that_is_dated_long_after_the_import() {
+    for (day_count, units, expected_debts) in [(8, 588, (412, 12)), (8, 400, (600, 200)), (5, 400, (600, 600))] {
+        let mut mill = Mill::with_invoices("Bakery,1,1000");
+        mill.import_file(&build_export(&["1,1000,600"]), "");
+        mill.network.advance_days(day_count);
+        let (amount, value_date) = (Amount(units * 100), Some(mill.network.now.get_date()));
+        let payment = DocumentBody::Transfer { amount, invoices: vec!["1".into()], announcement: None, value_date };
+        mill.issue_document("P-1", payment);
+        assert_eq!(mill.get_debts(), expected_debts, "{day_count} {units}");
+    }
+}
+
+#[test]
+fn holds_the_invoice_that_a_row_with_an_ambiguous_number_may_be() {
+    for (saved_number, row, expected_units) in [
+        ("1", "1,2027-01-04,1000,0", 0),
+        ("1", "1,2027-01-04,1000,700", 700),
+        ("1", "1,2027-01-04,400,400", 1000),
+        ("1-27", "Jan-27,2026-12-30,1000,0", 0),
+        ("A-1", "1,2026-12-30,,700", 700),
+    ] {
+        let mut mill = Mill::new();
+        mill.import_file(&format!("counterparty,number,date,amount\nBakery,{saved_number},2026-12-30,1000"), "");
+        let total_column = if row.contains(",,") { "note" } else { "total" };
+        let results =
+            mill.import_file(&format!("counterparty,number,date,{total_column},open_amount\nBakery,{row}"), "");
+        assert_eq!(mill.get_debts(), (1000, expected_units), "{row}: {results:?}");
+    }
 }

@@ -18,7 +18,7 @@ fn recognizes_a_queued_or_partly_paid_invoice_without_its_prefix() {
     mill.view.queued_documents.insert(LinkId(0), vec![Document { number: "INV-2".into(), body: build_invoice(50, 0) }]);
     assert_eq!(mill.import_file(&build_export(&["1,1000,500", "2,50,50"]), ""), ["INV-1 held 100.00", "INV-2 queued"]);
     let text = "Customer,Number,Date,Open Balance\nBakery,1,2026-12-01,300";
-    assert_eq!(mill.import_file(text, ""), ["1 ambiguous_number"]);
+    assert_eq!(mill.import_file(text, ""), ["1 ambiguous_number", "INV-1 held 300.00"]);
 }
 
 #[test]

@@ -116,17 +116,15 @@ fn posts_or_holds_a_credit_note_with_a_means_of_payment() {
 }
 
 #[test]
-#[should_panic(expected = "bug 233")]
 fn holds_no_receipt_again_after_a_payment_has_lowered_the_hold_of_an_earlier_release() {
     let mut mill = create_upgraded_mill(700);
     mill.issue_document("P-1", build_payment(400, &["1"], None));
     assert_eq!(mill.get_debts(), (600, 300));
     mill.import_file(&build_day_book(&["2026-12-13,R-1,400", "2026-12-14,R-2,300"]), "");
-    assert_eq!(mill.get_debts(), (600, 300), "bug 233: the second receipt is held twice");
+    assert_eq!(mill.get_debts(), (600, 300));
 }
 
 #[test]
-#[should_panic(expected = "bug 234")]
 fn holds_a_sage_receipt_once_in_reports_with_and_without_its_transaction_number() {
     let mut mill = Mill::with_invoices("Bakery,1,1000");
     let (header, row) =
@@ -134,5 +132,103 @@ fn holds_a_sage_receipt_once_in_reports_with_and_without_its_transaction_number(
     mill.import_file(&format!("No,{header}\n101,{row}\n"), "");
     assert_eq!(mill.get_debts(), (1000, 800));
     mill.import_file(&format!("{header}\n{row}\n"), "");
-    assert_eq!(mill.get_debts(), (1000, 800), "bug 234: the receipt is held twice");
+    assert_eq!(mill.get_debts(), (1000, 800));
+}
+
+#[test]
+fn matches_the_equal_sage_receipts_of_reports_with_and_without_transaction_numbers() {
+    let (header, row) =
+        ("Type,Account Reference,Date,Reference,Net Amount,Tax Amount", "SR,Bakery,13/12/2026,BACS,200,0");
+    let mut mill = Mill::with_invoices("Bakery,1,1000");
+    for (file, expected_units) in [
+        (format!("{header}\n{row}\n"), 800),
+        (format!("No,{header}\n102,{row}\n"), 800),
+        (format!("No,{header}\n101,{row}\n"), 600),
+        (format!("{header}\n{row}\n{row}\n"), 600),
+        (format!("No,{header}\n101,{row}\n102,{row}\n103,{row}\n"), 400),
+    ] {
+        mill.import_file(&file, "");
+        assert_eq!(mill.get_debts(), (1000, expected_units), "{file}");
+    }
+}
+
+#[test]
+fn takes_a_payment_for_only_one_receipt() {
+    let [first, second] = ["2026-12-30,R-1,500", "2027-01-01,R-2,500"].map(|row| build_day_book(&[row]));
+    for is_paid_first in [true, false] {
+        let mut mill = Mill::with_invoices("Bakery,1,500\nBakery,2,500\nBakery,3,500");
+        if !is_paid_first {
+            mill.import_file(&first, "");
+        }
+        mill.issue_document("P-1", build_payment(500, &["1"], None));
+        if is_paid_first {
+            mill.import_file(&first, "");
+        }
+        assert_eq!(mill.get_debts(), (1000, 1000));
+        for day_book in [&second, &first, &second] {
+            mill.import_file(day_book, "");
+            assert_eq!(mill.get_debts(), (1000, 500), "{is_paid_first}");
+        }
+        mill.issue_document("P-2", build_payment(500, &["2"], None));
+        mill.import_files(&[&first, &second], "");
+        assert_eq!(mill.get_debts(), (500, 500));
+    }
+}
+
+#[test]
+fn takes_the_parts_of_one_day_for_their_sum() {
+    for (payment_units, rows, expected_units) in [
+        (&[1000][..], &["2026-12-30,BACS,600", "2026-12-30,BACS,400"][..], 1500),
+        (&[1000], &["2026-12-30,BACS,600", "2026-12-31,BACS,400"], 500),
+        (&[600, 400], &["2026-12-30,BACS,1000"], 1500),
+    ] {
+        let mut mill = Mill::with_invoices("Bakery,1,1000\nBakery,2,1500");
+        for units in payment_units {
+            mill.issue_document(&format!("P-{units}"), build_payment(*units, &["1"], None));
+        }
+        for _ in 0..2 {
+            mill.import_file(&build_day_book(rows), "");
+            assert_eq!(mill.get_debts(), (1500, expected_units), "{rows:?}");
+        }
+    }
+}
+
+#[test]
+fn moves_the_hold_of_a_receipt_whose_invoice_other_money_pays() {
+    let day_book = build_day_book(&["2026-12-30,R-1,500"]);
+    for (units, is_released) in [(1000, false), (300, false), (1000, true)] {
+        let mut mill = Mill::with_invoices("Bakery,1,1000\nBakery,2,2000");
+        mill.import_file(&day_book, "");
+        mill.issue_document("P-1", build_payment(units, &["1"], None));
+        for query in ["", "", "release=true"] {
+            assert_eq!(mill.get_debts(), (3000 - units, 2500 - units), "{units}");
+            mill.import_file(&day_book, query);
+        }
+        assert_eq!(mill.get_debts(), (3000 - units, 2500 - units), "{units}");
+        if is_released {
+            mill.import_file(&build_export(&["2,2000,2000"]), "release=true");
+            assert_eq!(mill.get_debts(), (2000, 2000));
+        } else {
+            mill.issue_document("P-2", build_payment(500, &[if units == 1000 { "2" } else { "1" }], None));
+            assert_eq!(mill.get_debts(), (2500 - units, 2500 - units), "{units}");
+        }
+    }
+}
+
+#[test]
+fn holds_a_later_invoice_for_a_receipt_unless_that_is_deducted() {
+    for (row, expected_debts) in [("1,800,800", (800, 300)), ("1,800,300", (300, 300))] {
+        let mut mill = Mill::new();
+        mill.import_file(&build_day_book(&["2026-12-30,R-1,500"]), "");
+        mill.import_file(&build_export(&[row]), "");
+        assert_eq!(mill.get_debts(), expected_debts, "{row}");
+    }
+}
+
+#[test]
+fn holds_a_receipt_once_that_an_export_shows_as_applied() {
+    let mut mill = Mill::with_invoices("Bakery,1,1000\nBakery,2,2000");
+    mill.import_file(&build_day_book(&["2026-12-30,R-1,500"]), "");
+    mill.import_file(&build_export(&["1,1000,500", "2,2000,2000"]), "");
+    assert_eq!(mill.get_debts(), (3000, 2500));
 }

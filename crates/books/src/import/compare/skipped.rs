@@ -1,0 +1,80 @@
+//! Remembers the invoices that a file shows but that are not posted, because another file may show them as open.
+
+use jiff::civil::Date;
+use sinbrook_protocol::Amount;
+
+use super::comparison::Comparison;
+use super::report::ImportedItem;
+use crate::import::item::{ImportItem, ItemKind, ItemStatus};
+use crate::import::notes::{Note, SkipCause, SkippedInvoice};
+use crate::import::preview::is_near_date;
+use crate::numbers::{get_number_key, hash_text};
+use crate::report::ReportError;
+
+/// As many as fit into a note.
+const MAX_INVOICES_PER_NOTE: usize = 8;
+
+fn hash_number(item: &ImportItem) -> String {
+    hash_text(&get_number_key(&item.number))[..SkippedInvoice::NUMBER_HASH_BYTES].into()
+}
+
+fn hash_amount(amount: Amount) -> String {
+    hash_text(&amount.to_string())[..SkippedInvoice::AMOUNT_HASH_BYTES].into()
+}
+
+/// Returns what a note would say about the new invoice of `row`, if it is not posted and may not be owed.
+pub(super) fn describe_skipped(row: &ImportedItem) -> Option<SkippedInvoice> {
+    let ImportedItem { item, outcome, is_e_invoice, .. } = row;
+    let cause = match &item.status {
+        _ if item.kind != ItemKind::Invoice || *is_e_invoice => return None,
+        ItemStatus::Closed(_) if item.is_paid() || item.is_cancelled => SkipCause::Closed,
+        ItemStatus::Unclear(_) => SkipCause::Unclear,
+        _ if outcome.error.as_ref().is_some_and(|error| error.code == "unapplied_payment") => SkipCause::Receipt,
+        _ => return None,
+    };
+    let (year, amount_hash) = (get_year(item), hash_amount(item.total.unwrap_or(item.amount)));
+    Some(SkippedInvoice { cause, number_hash: hash_number(item), year, amount_hash })
+}
+
+fn get_year(item: &ImportItem) -> Option<u8> {
+    item.issue_date.map(|date| date.year().rem_euclid(100) as u8)
+}
+
+impl Comparison<'_> {
+    /// Notes those of `invoices` that no note has yet.
+    pub(super) fn note_skipped_invoices(&mut self, mut invoices: Vec<SkippedInvoice>) -> Result<(), ReportError> {
+        let noted = &self.account.notes.skipped_invoices;
+        invoices.retain(|invoice| noted.get(&invoice.number_hash).is_none_or(|others| !others.contains(invoice)));
+        for chunk in invoices.chunks(MAX_INVOICES_PER_NOTE) {
+            let note = Note::Skipped(self.firm.view.today, chunk.iter().map(SkippedInvoice::to_string).collect());
+            self.account.plan_note(&note, &mut self.findings.submissions)?;
+        }
+        Ok(())
+    }
+
+    /// Returns why an earlier file contradicts `row`, which shows a new invoice as open. If the files `have_receipts`
+    /// of its customer, they decide whether those cover it.
+    pub(super) fn find_earlier_contradiction(&self, row: &ImportedItem, have_receipts: bool) -> Option<String> {
+        let (item, year) = (&row.item, get_year(&row.item));
+        let amount_hash = hash_amount(item.total.unwrap_or(item.amount));
+        let noted = self.account.notes.skipped_invoices.get(&hash_number(item)).filter(|_| !self.may_release(row))?;
+        let same_invoices = noted.iter().filter(|other| {
+            other.year.zip(year).map_or(other.amount_hash == amount_hash, |(noted, year)| noted == year)
+        });
+        let find_cause = |other: &SkippedInvoice| match other.cause {
+            SkipCause::Closed => Some("shows it as paid or cancelled"),
+            SkipCause::Unclear if row.is_e_invoice => Some("does not prove that it is owed"),
+            SkipCause::Receipt if !item.has_open_amount && !have_receipts => Some("has a payment that may cover it"),
+            _ => None,
+        };
+        let cause = same_invoices.filter_map(find_cause).next()?;
+        Some(format!("an earlier file {cause}; if it is open, import the latest export with --release"))
+    }
+
+    /// Returns whether a credit note of `amount` and `date` may be what has closed an invoice that was never posted.
+    pub(super) fn may_have_closed_invoice(&self, amount: Amount, date: Option<Date>) -> bool {
+        let date = date.unwrap_or(self.firm.view.today);
+        let mut import_dates = self.account.notes.closing_dates.get(&hash_amount(amount)).into_iter().flatten();
+        import_dates.any(|import_date| date <= *import_date && is_near_date(*import_date, date))
+    }
+}

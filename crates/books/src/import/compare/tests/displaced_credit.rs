@@ -1,0 +1,125 @@
+//! Credit and set-offs that an accounting program has elsewhere than the node.
+
+use super::*;
+use crate::report::notices::format_number_prefix;
+
+/// Returns a mill with an invoice of 1,000 of which 300 is set off, and the number of that notice.
+fn create_mill_with_set_off() -> (Mill, String) {
+    let mut mill = Mill::with_invoices("Bakery,1,1000");
+    mill.append_lift(300);
+    let number = format_number_prefix(mill.network.get_trustline_id(1)) + "1";
+    (mill, number)
+}
+
+#[test]
+fn refuses_a_new_invoice_that_may_be_net_of_a_credit_note_for_another_one() {
+    for (rows, expected) in [
+        (&["2,500,300", "1,1000,1000"][..], "2 unclear"),
+        (&["2,500,100", "1,1000,1000"], "2 unclear"),
+        (&["2,200,0", "1,1000,1000"], "2 unclear"),
+        (&["2,500,500", "1,1000,1000"], "2 new"),
+        (&["2,500,300", "1,1000,800"], "2 new"),
+        (&["2,500,300", "1,1000,1000", "C-1,-200,-200,,Sales credit note"], "2 new"),
+    ] {
+        let mut mill = Mill::with_invoices("Bakery,1,1000");
+        mill.issue_document("C-1", build_credit_note(200, Some("1")));
+        assert_eq!(mill.import_file(&build_export(rows), "")[0], expected, "{rows:?}");
+    }
+}
+
+#[test]
+fn refuses_a_new_invoice_that_may_be_net_of_the_set_off_of_another_one() {
+    for (rows, query, expected) in [
+        (["2,500,200", "1,1000,1000"], BOOKED, "2 unclear"),
+        (["2,500,200", "1,1000,1000"], "", "2 new"),
+        (["2,500,400", "1,1000,1000"], BOOKED, "2 new"),
+        (["2,500,200", "1,1000,700"], BOOKED, "2 new"),
+    ] {
+        assert_eq!(create_mill_with_set_off().0.import_file(&build_export(&rows), query)[0], expected, "{rows:?}");
+    }
+}
+
+#[test]
+fn refuses_a_new_invoice_that_may_be_net_of_a_deposit_on_a_closed_one() {
+    for (invoices, expected) in [(&[][..], "2 unclear"), (&["1"], "2 new")] {
+        let mut mill = Mill::with_invoices("Bakery,1,2000");
+        mill.issue_document("P-1", build_payment(300, invoices, None));
+        mill.append_lift(1700);
+        assert_eq!(mill.import_file(&build_export(&["2,1000,700"]), ""), [expected]);
+    }
+}
+
+#[test]
+fn reports_a_payment_whose_invoice_was_never_posted() {
+    for (units, rows, query, expected) in [
+        (980, &["1,1500,1500", "2,1000,0"][..], "", &["1 already_saved", "2 unclear"][..]),
+        (1000, &["1,1500,1500", "2,1000,0"], "complete=true", &["1 already_saved", "2 new"]),
+        (1000, &["1,1500,1500"], "complete=true", &["1 already_saved", " unexplained_payment"]),
+        (1000, &["1,1500,500"], "complete=true", &["1 already_saved"]),
+        (1000, &["1,1500,1500", "R-1,-1000,-1000,,Payment"], "complete=true", &["1 already_saved"]),
+    ] {
+        let mut mill = Mill::with_invoices("Bakery,1,1500");
+        mill.issue_document("P-1", build_payment(units, &[], None));
+        assert_eq!(mill.import_file(&build_export(rows), query), expected, "{rows:?}");
+    }
+}
+
+#[test]
+fn neither_posts_an_unapplied_notice_nor_takes_a_payment_for_it() {
+    for (open_units, row_type, expected_units) in [(1000, "", 700), (700, "", 400), (700, "Payment", 400)] {
+        let (mut mill, number) = create_mill_with_set_off();
+        let rows = [format!("1,1000,{open_units}"), format!("{},-300,-300,,{row_type}", number.to_uppercase())];
+        mill.import_file(&build_export(&[&rows[0], &rows[1]]), BOOKED);
+        assert_eq!(mill.get_debts(), (700, expected_units), "{open_units} {row_type}");
+    }
+}
+
+#[test]
+fn takes_a_payment_without_invoices_for_the_one_that_an_export_shows_as_paid() {
+    for (units, rows, expected_debts) in [
+        (400, ["1,5000,5000", "2,600,600", "3,400,0"], (5600, 5600)),
+        (1000, ["1,5000,5000", "2,600,0", "3,400,0"], (5000, 5000)),
+        (400, ["1,5000,5000", "2,600,0", "3,400,0"], (5600, 5000)),
+        (400, ["1,5000,4600", "2,600,600", "3,400,0"], (5600, 5200)),
+        (400, ["1,5000,5000", "2,600,600", "3,400,400,Voided"], (5600, 5200)),
+    ] {
+        for is_imported_first in [false, rows[0] == "1,5000,5000"] {
+            let mut mill = Mill::with_invoices("Bakery,1,5000\nBakery,2,600\nBakery,3,400");
+            if is_imported_first {
+                mill.import_file(&build_export(&rows), "");
+            }
+            mill.issue_document("P-1", build_payment(units, &[], None));
+            for _ in 0..2 {
+                mill.import_file(&build_export(&rows), "");
+                assert_eq!(mill.get_debts(), expected_debts, "{units} {rows:?} {is_imported_first}");
+            }
+        }
+    }
+}
+
+#[test]
+fn ends_the_hold_that_keeps_a_payment_without_invoices_unapplied() {
+    let (mut mill, export) = (Mill::with_invoices("Bakery,2,400"), build_export(&["1,400,0", "2,400,0"]));
+    mill.import_file(&export, "");
+    mill.issue_document("P-1", build_payment(400, &[], None));
+    mill.import_file(&export, "");
+    assert_eq!(mill.network.describe_invoices(0), ["2 0.00 0.00 paid"]);
+}
+
+#[test]
+fn posts_no_paid_invoice_for_a_payment_that_a_set_off_has_overtaken() {
+    let mut mill = Mill::with_invoices("Bakery,2,400");
+    mill.append_lift(400);
+    mill.issue_document("P-1", build_payment(400, &["2"], None));
+    mill.import_file(&build_export(&["1,400,0", "2,400,0"]), "");
+    assert_eq!(mill.get_debts().0, -400);
+}
+
+#[test]
+fn refuses_a_new_invoice_that_may_be_net_of_the_payment_of_another_one() {
+    for (row, expected) in [("2,1000,500", "2 unclear"), ("2,1000,600", "2 new")] {
+        let mut mill = Mill::with_invoices("Bakery,1,1000");
+        mill.issue_document("P-1", build_payment(500, &["1"], None));
+        assert_eq!(mill.import_file(&build_export(&[row, "1,1000,1000"]), "")[0], expected);
+    }
+}

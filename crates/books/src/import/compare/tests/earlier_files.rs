@@ -1,0 +1,111 @@
+//! What a file shows as open although another one has shown more.
+
+use super::*;
+
+/// Returns an e-invoice of the mill to the bakery, of which nothing is prepaid.
+fn build_e_invoice(number: &str, units: i64) -> String {
+    let (text, amount) =
+        (UBL_INVOICE.replace("Corner Bakery", "Mill").replace("Café Nord", "Bakery"), format!(">{units}<"));
+    text.replace(">100.00<", ">0<")
+        .replace(">240.50<", &amount)
+        .replace(">140.50<", &amount)
+        .replace("2027 / 17", number)
+}
+
+#[test]
+fn posts_no_invoice_that_an_earlier_file_has_shown_as_closed() {
+    let (e_invoice, open_export) = (build_e_invoice("INV-1", 1000), build_export(&["inv 01,1000,1000"]));
+    for (row, expected_results) in [
+        ("INV-1,1000,0", ["unclear", "unclear"]),
+        ("INV-1,1000,1000,Voided", ["unclear", "unclear"]),
+        ("INV-1,1000,1000,With lawyer", ["unclear", "new"]),
+        ("INV-1,1000,1000,Draft", ["new", "new"]),
+        ("INV-2,1000,0", ["new", "new"]),
+    ] {
+        for (file, expected) in [&e_invoice, &open_export].into_iter().zip(expected_results) {
+            let mut mill = Mill::new();
+            mill.import_file(&build_export(&[row]), "");
+            mill.import_file(&build_export(&[row]), "");
+            assert!(mill.documents.is_empty());
+            assert!(mill.import_file(file, "")[0].ends_with(expected), "{row}");
+            mill.import_file(&open_export, "release=true");
+            assert_eq!(mill.get_debts(), (1000, 1000));
+        }
+    }
+}
+
+#[test]
+fn remembers_each_of_many_closed_invoices_with_its_year() {
+    let build_file = |year, open_units| {
+        let rows: String = (0..30).map(|index| format!("\nBakery,{index},{year}-01-05,50,{open_units}")).collect();
+        format!("counterparty,number,date,total,open_amount{rows}")
+    };
+    let mut mill = Mill::new();
+    mill.import_file(&build_file(2026, 0), "");
+    for (year, expected_units) in [(2026, 0), (2027, 1500)] {
+        mill.import_file(&build_file(year, 50), "");
+        assert_eq!(mill.get_debts().0, expected_units);
+    }
+}
+
+#[test]
+fn posts_no_invoice_that_the_receipt_of_an_earlier_file_covers_until_that_is_recorded() {
+    let invoice = "Type,Customer,Date,Number,Amount\nInvoice,Bakery,2026-12-31,1,500";
+    let day_book = format!("{invoice}\nPayment,Bakery,2026-12-30,R-1,100");
+    let mut mill = Mill::new();
+    assert_eq!(mill.import_file(&day_book, ""), ["1 unapplied_payment"]);
+    assert_eq!(mill.import_file(invoice, ""), ["1 unclear"]);
+    mill.issue_document("P-1", build_payment(100, &[], None));
+    assert_eq!(mill.import_file(&day_book, ""), ["1 new"]);
+    assert_eq!(mill.get_debts(), (400, 400));
+}
+
+#[test]
+fn holds_a_credit_note_that_may_have_closed_a_skipped_invoice() {
+    for (row, expected_debts) in
+        [("-500,2026-12-20", (1000, 500)), ("-400,2026-12-20", (600, 600)), ("-500,2027-01-02", (500, 500))]
+    {
+        let mut mill = Mill::new();
+        mill.import_file(&build_export(&["1,1000,1000", "2,500,0"]), "");
+        mill.import_file(&format!("counterparty,number,amount,date\nBakery,C-1,{row}"), "");
+        assert_eq!(mill.get_debts(), expected_debts, "{row}");
+    }
+}
+
+#[test]
+fn takes_no_e_invoice_beside_an_export_as_proof_that_it_is_unpaid() {
+    let [first, second, third] =
+        [("1", 1000), ("2", 500), ("3", 70)].map(|(number, units)| build_e_invoice(number, units));
+    let export = build_export(&["2,500,500"]);
+    let mut mill = Mill::new();
+    mill.import_files(&[&first, &second], "");
+    mill.import_files(&[&second, &export, &first, &third], "complete=true");
+    assert_eq!(mill.get_debts(), (1500, 500));
+    mill.import_files(&[&first, &export, &second], "release=true");
+    assert_eq!(mill.get_debts(), (1500, 500));
+    mill.import_files(&[&first, &build_export(&["1,1000,1000"])], "release=true");
+    assert_eq!(mill.get_debts(), (1500, 1500));
+}
+
+#[test]
+fn takes_the_open_amount_of_an_export_over_that_of_its_e_invoice() {
+    let e_invoice = build_e_invoice("1", 1000);
+    for (row, is_known, expected_debts) in [
+        ("1,1000,600", true, (600, 600)),
+        ("1,1000,500", true, (600, 500)),
+        ("1,900,600", true, (600, 0)),
+        ("1,1000,600", false, (600, 600)),
+        ("1,1000,0", false, (0, 0)),
+    ] {
+        let export = build_export(&[row]);
+        for files in [[e_invoice.as_str(), &export], [&export, &e_invoice]] {
+            let mut mill = Mill::new();
+            if is_known {
+                mill.import_file(&e_invoice, "");
+                mill.issue_document("P-1", build_payment(400, &["1"], None));
+            }
+            mill.import_files(&files, "");
+            assert_eq!(mill.get_debts(), expected_debts, "{row} {is_known}");
+        }
+    }
+}

@@ -1,0 +1,13 @@
+# 243: A payment without invoices never ended the hold of the invoice that it had paid
+
+- **Status:** fixed for equal amounts. After a discount the hold stays.
+- **Found by:** the model test of payments and imports, written by a model. The fourth independent test found the same with a
+  payment run.
+- **Symptom:** The node had the payment on the oldest invoice or unapplied, and the export showed another one as paid. That stayed
+  held, and the printed command booked the money again.
+- **Cause:** Such credit explained only partly paid invoices, and only an import with `--release` lowered a hold.
+- **Fix:** A payment explains a difference of exactly its amount, and all of them the sum of all. A hold of exactly the explained
+  amount ends.
+- **Test:** `takes_a_payment_without_invoices_for_the_one_that_an_export_shows_as_paid`,
+  `ends_the_hold_that_keeps_a_payment_without_invoices_unapplied`.
+- **Cost:** If the program lacks that payment and has another one of the same amount, that one is not held until the next export.
