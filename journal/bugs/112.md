@@ -21,3 +21,6 @@ before the fix.
 
 **Cost:** A follower waits one round trip before a credit that may need a higher limit. If the peer's entries have made a rejected
 item valid just before the next one, it is still saved after that one.
+
+**Why the rest stays:** The follower cannot tell a lost refusal from a lost answer to wait, after which the item may follow in the same log.
+Refusing it could then list a saved document as refused, which is worse than its late position.

@@ -39,7 +39,8 @@ pub use party::{
     Consent, Party, Profile, ProfileV1, SET_OFF_CLAUSE, SET_OFF_CLAUSE_VERSION, SetOffTerms, Setting, Terms,
 };
 pub use replica::{
-    BackdatedInvoices, ClockProof, Clocks, KeyPolicy, PendingView, Replica, Violation, WaitReason, WithdrawError,
+    BackdatedInvoices, ClockProof, Clocks, KeyPolicy, PendingView, RefusedProposal, Replica, Violation, WaitReason,
+    WithdrawError,
 };
 pub use reservation::{MAX_HOP_COUNT, Outcome, Reserve, ReserveV1, RouteToken, Settle, Verdict};
 pub use side::{Side, Sides};
@@ -47,7 +48,8 @@ pub use state::{
     Applied, KeyReplacement, MAX_OPEN_RESERVATIONS, Rejection, Reservation, TrustlineRecordV2, TrustlineState,
 };
 pub use storage::{
-    Archive, OutboxRecord, Refusal, StoredEntry, TrustlineRecord, TrustlineRecordV3, UncoveredAnnouncement,
+    Archive, OutboxRecord, Refusal, StoredEntry, TrustlineRecord, TrustlineRecordV3, TrustlineRecordV4,
+    UncoveredAnnouncement,
 };
 pub use submission::{DocumentState, RequestId, Submission, SubmitError, SubmitOptions};
 pub use time::{Date, Time};

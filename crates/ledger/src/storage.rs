@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Amount, BackdatedInvoices, ClockProof, Digest, Document, DocumentKey, DocumentRecord, Entry, Head, LEDGER_VERSIONS,
-    LinkId, Operation, Position, PublicKey, Queue, Rejection, Row, Signature, SignedHead, Submission, Time,
-    TrustlineState,
+    LinkId, Operation, Position, PublicKey, Queue, RefusedProposal, Rejection, Row, Signature, SignedHead, Submission,
+    Time, TrustlineState,
 };
 
 /// An entry as a store keeps it.
@@ -62,6 +62,8 @@ pub struct TrustlineRecord {
     pub uncovered_announcements: Box<[UncoveredAnnouncement]>,
     /// At the sequencer, the invoices whose delay has started too early, oldest first.
     pub backdated_invoices: Vec<BackdatedInvoices>,
+    /// At the follower, the refused documents that the log could still accept, in the order of their nonces.
+    pub refused_proposals: Vec<RefusedProposal>,
 }
 
 impl TrustlineRecord {
@@ -76,6 +78,7 @@ impl TrustlineRecord {
             clock_proof: None,
             uncovered_announcements: Box::default(),
             backdated_invoices: Vec::new(),
+            refused_proposals: Vec::new(),
         }
     }
 }
@@ -102,6 +105,16 @@ impl From<TrustlineRecordV3> for TrustlineRecord {
             uncovered_announcements: record.uncovered_announcements,
             ..Self::new(record.peer_key, record.state)
         }
+    }
+}
+
+/// A [`TrustlineRecord`] as format 4 stored it.
+#[derive(Debug, Deserialize)]
+pub struct TrustlineRecordV4(TrustlineRecordV3, Vec<BackdatedInvoices>);
+
+impl From<TrustlineRecordV4> for TrustlineRecord {
+    fn from(TrustlineRecordV4(record, backdated_invoices): TrustlineRecordV4) -> Self {
+        Self { backdated_invoices, ..record.into() }
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind, Profile, SetOffTerms};
+use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind, Profile, SetOffTerms, Setting};
 use sinbrook_protocol::node::SubmitError;
 use sinbrook_protocol::{LinkId, Node, Time};
 
@@ -10,6 +10,7 @@ use crate::engine::EngineHandle;
 use crate::random::generate_random_bytes;
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+const CHANGE_KINDS: [DocumentKind; 3] = [DocumentKind::Open, DocumentKind::Limit, DocumentKind::Close];
 
 /// Returns the document that makes the change `body` to this firm's side of `link`, or `None` if that is saved already.
 pub fn build_change(node: &Node, link: LinkId, body: DocumentBody) -> Option<(LinkId, Document)> {
@@ -21,7 +22,7 @@ pub fn build_change(node: &Node, link: LinkId, body: DocumentBody) -> Option<(Li
         DocumentBody::Close => !party.is_open,
         _ => document.get_settings().iter().all(|setting| party.has_setting(setting)),
     };
-    match list_pending_changes(node, link).last() {
+    match list_preceding_changes(node, link, &document.get_settings()).last() {
         // On an old disk, the log may have the pending change, and a later one that undoes it.
         Some(pending) if node.is_log_complete(link) && pending.body == document.body => Some((link, pending.clone())),
         None if node.is_log_complete(link) && is_saved => None,
@@ -31,8 +32,21 @@ pub fn build_change(node: &Node, link: LinkId, body: DocumentBody) -> Option<(Li
 
 /// Returns the pending documents of `link` that change this firm's terms or open or close its side, in order.
 pub fn list_pending_changes(node: &Node, link: LinkId) -> impl Iterator<Item = &Document> {
-    let kinds = [DocumentKind::Open, DocumentKind::Limit, DocumentKind::Close];
-    node.get_pending_documents(link).filter(move |document| kinds.contains(&document.get_kind()))
+    list_preceding_changes(node, link, &[])
+}
+
+/// Returns the pending documents of `link` that may undo `settings` unless a new entry follows them, in order.
+pub fn list_preceding_changes<'a>(
+    node: &'a Node,
+    link: LinkId,
+    settings: &[Setting],
+) -> impl Iterator<Item = &'a Document> + use<'a> {
+    // A credit may raise the accepted limit when it is sent.
+    let has_accepted_limit = settings.iter().any(|setting| matches!(setting, Setting::AcceptedLimit(_)));
+    node.get_pending_documents(link).filter(move |document| match document.get_kind() {
+        DocumentKind::CreditNote | DocumentKind::Payment => has_accepted_limit,
+        kind => CHANGE_KINDS.contains(&kind),
+    })
 }
 
 /// Returns this firm's set-off terms on `link` after its pending changes, or `None` if it has yet to open its side.

@@ -55,7 +55,7 @@ impl Replica {
         }
         self.append_entry(entry, effects)?;
         if is_invoice {
-            self.record_backdating(booked_at, clocks);
+            self.note_backdating(booked_at, clocks, effects);
         }
         Ok(())
     }
@@ -66,9 +66,11 @@ impl Replica {
             && self.get_latest_state().get_reservations(debtor).count() >= MAX_VERSION_2_RESERVATIONS
     }
 
-    fn build_entry(&self, origin: Origin, operation: Operation, clocks: Clocks) -> Entry {
+    pub(super) fn build_entry(&self, origin: Origin, operation: Operation, clocks: Clocks) -> Entry {
         let booked_at = clocks.booking_time.max(self.get_latest_state().booked_at);
-        Entry { booked_at, origin, rules: self.get_entry_rules(), operation }
+        // A proposal may give the follower its first claim.
+        let may_set_off = origin != Origin::Sequencer || self.depends_on_hold_report();
+        Entry { booked_at, origin, rules: self.get_entry_rules(clocks.is_hold_report_stale && may_set_off), operation }
     }
 
     /// An empty log needs no upgrade, because its first entry sets its version.

@@ -9,12 +9,15 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::{Clocks, Replica};
-use crate::{Effects, LedgerEffect, Time};
+use crate::{Document, DocumentBody, Effects, Entry, LedgerEffect, Operation, Origin, Time};
 
 /// Clocks that differ by up to this count as equal.
 const MAX_IGNORED_LAG: Duration = Duration::from_mins(15);
 /// The oldest records are merged beyond this number, which can only lengthen a pause.
 const MAX_RECORD_COUNT: usize = 16;
+/// A note's number has this prefix, and the count of intervals on the later clock. So each interval gets one note.
+const NOTE_PREFIX: &str = "note clock lag ";
+const NOTE_INTERVAL_MICROSECONDS: i64 = 5 * 60 * 1_000_000;
 
 /// Invoices that were booked while one end's clock was behind the other's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,13 +41,31 @@ impl Replica {
         Duration::from_hours(self.get_latest_state().get_set_off_terms().delay_hours.into())
     }
 
-    /// Records an invoice that the sequencer has appended at `booked_at`, if that is behind a clock.
-    pub(super) fn record_backdating(&mut self, booked_at: Time, clocks: Clocks) {
-        let lag = clocks.later_time - booked_at;
-        if lag <= MAX_IGNORED_LAG || self.get_delay().is_zero() {
+    /// Records an invoice that the sequencer has appended at `booked_at`, if that is behind a clock. An entry without
+    /// effect notes it too, so that the follower's copy of the log returns the record after the loss of a disk.
+    pub(super) fn note_backdating(&mut self, booked_at: Time, clocks: Clocks, effects: &mut dyn Effects) {
+        if clocks.later_time - booked_at <= MAX_IGNORED_LAG || self.get_delay().is_zero() {
             return;
         }
-        let invoice = BackdatedInvoices { first_booked_at: booked_at, last_issued_at: clocks.later_time, lag };
+        self.record_backdating(booked_at, clocks.later_time);
+        let number = format!("{NOTE_PREFIX}{}", clocks.later_time.0 / NOTE_INTERVAL_MICROSECONDS + 1);
+        let note = Operation::Document(Document { number, body: DocumentBody::Amend(Vec::new()) });
+        let _interval_has_note = self.append_entry(self.build_entry(Origin::Sequencer, note, clocks), effects);
+    }
+
+    /// Records the invoices that `entry` notes, if it is such a note. The sequencer has fetched it from the follower.
+    pub(super) fn restore_backdating(&mut self, entry: &Entry) {
+        if let (Origin::Sequencer, Operation::Document(document)) = (entry.origin, &entry.operation)
+            && document.body == DocumentBody::Amend(Vec::new())
+            && let Some(Ok(interval)) = document.number.strip_prefix(NOTE_PREFIX).map(str::parse::<i64>)
+        {
+            self.record_backdating(entry.booked_at, Time(interval.saturating_mul(NOTE_INTERVAL_MICROSECONDS)));
+        }
+    }
+
+    fn record_backdating(&mut self, booked_at: Time, issued_at: Time) {
+        let lag = issued_at - booked_at;
+        let invoice = BackdatedInvoices { first_booked_at: booked_at, last_issued_at: issued_at, lag };
         let records = &mut self.record.backdated_invoices;
         match records.last_mut() {
             Some(last) if booked_at <= last.last_issued_at && lag + MAX_IGNORED_LAG >= last.lag => {

@@ -6,8 +6,8 @@
 use super::outbox::PendingDocument;
 use super::{Clocks, Phase, Replica};
 use crate::{
-    Document, DocumentBody, DocumentKind, DocumentState, Effects, LedgerEffect, OutboxRecord, Refusal, Rejection,
-    ReleaseTarget, RequestId, StoredEntry, Submission, SubmitError,
+    Document, DocumentBody, DocumentKind, DocumentRecord, DocumentState, Effects, LedgerEffect, OutboxRecord, Refusal,
+    Rejection, ReleaseTarget, RequestId, StoredEntry, Submission, SubmitError,
 };
 
 const MAX_PENDING_DOCUMENTS: usize = 100_000;
@@ -166,12 +166,21 @@ impl Replica {
             Rejection::Invalid(_) if self.names_passed_document(position, document) => {
                 return self.block_document(position, effects);
             }
+            Rejection::Invalid(_) | Rejection::OverLimit { .. }
+                if !has_peer_opened && self.has_blocked_predecessor(position) =>
+            {
+                return self.block_document(position, effects);
+            }
             Rejection::Duplicate | Rejection::Conflict => get_conflict(document),
             rejection => rejection,
         };
         // Only this node's own log proves that a document is saved.
         let result = self.find_pending_result(position, effects).unwrap_or(Err(rejection));
         self.resolve_document(position, result, clocks, effects);
+    }
+
+    fn has_blocked_predecessor(&self, position: u64) -> bool {
+        self.outbox.list_range(0..position).any(|(_, pending)| pending.is_blocked)
     }
 
     /// Returns whether `document` at `position` names an earlier one that it may have passed, and so must wait for.
@@ -232,7 +241,14 @@ impl Replica {
         position: u64,
         effects: &dyn Effects,
     ) -> Option<Result<DocumentState, Rejection>> {
-        self.find_saved_result(&self.outbox.get(position)?.record.submission, effects)
+        let pending = self.outbox.get(position)?;
+        let result = self.find_saved_result(&pending.record.submission, effects)?;
+        // Only an earlier release can have queued another spelling of a saved number, which it took for a new document.
+        let is_distinct = |record: DocumentRecord| record.document.number != pending.get_document().number;
+        if pending.is_stored && self.find_own_document(pending.get_document(), effects).is_some_and(is_distinct) {
+            return Some(Err(Rejection::Conflict));
+        }
+        Some(result)
     }
 
     fn find_saved_result(

@@ -105,6 +105,7 @@ impl Replica {
             self.handle_confirmed(&stored, applied, clocks, effects);
             effects.write_entry(link, stored);
         }
+        self.prune_refusals();
         for (position, rejection) in lost_rejections {
             self.handle_document_rejection(position, rejection, clocks, effects);
         }
@@ -146,6 +147,7 @@ impl Replica {
     fn check_authenticity(&self, entry: &Entry, clocks: Clocks, effects: &dyn Effects) -> Result<(), Violation> {
         self.check_booking_time(entry, clocks)?;
         self.check_key_policy(entry, effects)?;
+        self.check_revocation(entry)?;
         // Nothing can check the entries of a lost key. They precede the one that names the current key.
         let Some(signer) = self.find_logged_key_pair(effects) else { return Ok(()) };
         let is_authentic = match (entry.origin, &entry.operation) {
@@ -184,7 +186,7 @@ impl Replica {
 
     /// Proposals wait for the disk in order: a reservation must not leave before the upstream one is durable.
     pub(super) fn send_proposal(&mut self, operation: Operation, proposal: Proposal, effects: &mut dyn Effects) {
-        let nonce = self.last_nonce.max(self.record.state.follower_nonce) + 1;
+        let nonce = self.get_last_nonce() + 1;
         self.last_nonce = nonce;
         self.proposals.insert(nonce, proposal);
         let authenticator = self.authenticate_proposal(nonce, &operation, effects.get_signer());
@@ -216,7 +218,15 @@ impl Replica {
             return Err(Violation(format!("a rejection has over {MAX_CAUSE_BYTES} bytes or a control character")));
         }
         match self.take_proposal(nonce) {
-            Some(Proposal::Document(position)) => self.handle_document_rejection(position, rejection, clocks, effects),
+            Some(Proposal::Document(position)) if self.is_proposal_outdated(position, effects) => {
+                self.handle_document_rejection(position, Rejection::Blocked, clocks, effects)
+            }
+            Some(Proposal::Document(position)) => {
+                if let Some(pending) = self.outbox.get(position).filter(|_| rejection != Rejection::Blocked) {
+                    self.revoke_proposals(&pending.get_document().clone());
+                }
+                self.handle_document_rejection(position, rejection, clocks, effects)
+            }
             Some(Proposal::Reserve(lift_id)) => {
                 effects.emit(LedgerEffect::ReserveRefused(self.connection.link, lift_id))
             }

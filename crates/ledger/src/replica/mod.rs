@@ -16,6 +16,7 @@ mod history;
 mod keys;
 mod outbox;
 mod pending;
+mod refusals;
 mod rollback;
 mod sending;
 mod sequencer;
@@ -38,6 +39,7 @@ use follower::Proposal;
 pub use keys::KeyPolicy;
 use outbox::Outbox;
 pub use pending::{PendingView, WaitReason, WithdrawError};
+pub use refusals::RefusedProposal;
 use rollback::ROLLBACK_NOTICE_VERSION;
 use sequencer::TailEntry;
 use waiting_holds::HoldReport;
@@ -77,6 +79,8 @@ pub struct Clocks {
     pub booking_time: Time,
     /// The later of the two ends' wall clocks.
     pub later_time: Time,
+    /// The peer sent its last frame so long ago that it may have answered a hold as queued since.
+    pub is_hold_report_stale: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

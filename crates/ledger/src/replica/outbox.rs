@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::waiting_holds::{HoldScope, find_hold_scope};
 use crate::{Document, DocumentKind, OutboxRecord, RequestId, Time};
 
 #[derive(Debug)]
@@ -38,6 +39,8 @@ pub(super) struct Outbox {
     documents: BTreeMap<u64, PendingDocument>,
     /// The kind, the result of [`DocumentKind::get_identity`] and the position of each document.
     identities: BTreeSet<(DocumentKind, String, u64)>,
+    /// The result of [`find_hold_scope`] and the position of each document that has one.
+    possible_holds: BTreeSet<(HoldScope, u64)>,
     unsent: BTreeSet<u64>,
     blocked: Vec<u64>,
     next_position: u64,
@@ -56,13 +59,9 @@ impl Outbox {
         self.documents.values().map(PendingDocument::get_document)
     }
 
-    pub fn get_documents_of_kind(&self, kind: DocumentKind) -> impl Iterator<Item = &PendingDocument> {
-        self.list_positions_of_kind(kind).map(|position| &self.documents[&position])
-    }
-
-    pub fn list_positions_of_kind(&self, kind: DocumentKind) -> impl Iterator<Item = u64> {
-        let identities = self.identities.range((kind, String::new(), 0)..);
-        identities.take_while(move |(other, ..)| *other == kind).map(|&(.., position)| position)
+    /// Returns the documents that may keep the debt of `scope` out of set-offs, in order.
+    pub fn list_possible_holds(&self, scope: HoldScope) -> impl Iterator<Item = &PendingDocument> {
+        self.possible_holds.range((scope, 0)..=(scope, u64::MAX)).map(|(_, position)| &self.documents[position])
     }
 
     pub fn get(&self, position: u64) -> Option<&PendingDocument> {
@@ -115,6 +114,7 @@ impl Outbox {
         let position = stored_position.unwrap_or(self.next_position);
         self.next_position = self.next_position.max(position + 1);
         self.identities.insert(build_identity(&record.submission.document, position));
+        self.possible_holds.extend(find_hold_scope(&record.submission).map(|scope| (scope, position)));
         let is_stored = stored_position.is_some();
         if is_stored {
             self.restored_end = self.next_position;
@@ -149,6 +149,9 @@ impl Outbox {
     pub fn remove(&mut self, position: u64) -> Option<PendingDocument> {
         let pending = self.documents.remove(&position)?;
         self.identities.remove(&build_identity(pending.get_document(), position));
+        for scope in HoldScope::ALL {
+            self.possible_holds.remove(&(scope, position));
+        }
         self.unsent.remove(&position);
         if pending.was_blocked {
             // The documents that name it have waited for it.
@@ -192,6 +195,11 @@ impl Outbox {
         if let Some(pending) = self.documents.get_mut(&position) {
             (pending.unblock_count, pending.may_be_logged, pending.is_blocked) = (self.unblock_count, true, false);
         }
+    }
+
+    /// Returns whether an entry may have changed the result of the document at `position` since it was proposed.
+    pub fn has_entries_since_proposal(&self, position: u64) -> bool {
+        self.get(position).is_some_and(|pending| pending.unblock_count != self.unblock_count)
     }
 
     /// Blocks a document until [`Outbox::unblock_documents`], unless that was called since it was proposed.

@@ -1,7 +1,7 @@
 //! The owner's view of the outbox, and withdrawals from it.
 
 use super::{Phase, Replica};
-use crate::{Document, DocumentKind, Effects};
+use crate::{Document, DocumentKind, Effects, Side};
 
 /// A document that is not saved yet.
 #[derive(Clone, Copy, Debug)]
@@ -75,7 +75,12 @@ impl Replica {
             self.may_have_untracked_documents = true;
         }
         self.report_delayed_hold(position, effects);
-        self.outbox.remove(position);
+        let pending = self.outbox.remove(position);
+        if let Some(pending) = pending.filter(|pending| pending.was_blocked && !pending.may_be_logged)
+            && self.side == Side::Follower
+        {
+            self.revoke_proposals(pending.get_document());
+        }
         effects.delete_queued_document(self.connection.link, position);
         effects.require_sync();
         Ok(())

@@ -20,6 +20,11 @@ fn get_credit(document: &Document) -> Option<Amount> {
     document.get_amount().filter(|_| [DocumentKind::CreditNote, DocumentKind::Payment].contains(&document.get_kind()))
 }
 
+/// Returns whether the issuer may have computed the amount of `document`, or the limit that it needs, from its log.
+pub(super) fn depends_on_log(document: &Document) -> bool {
+    document.get_kind() == DocumentKind::Hold || get_credit(document).is_some()
+}
+
 /// Returns the fields of its issuer's side that `document` changes.
 fn list_changed_fields(document: &Document) -> Vec<std::mem::Discriminant<Setting>> {
     let closure = (document.body == DocumentBody::Close).then_some(Setting::Open);
@@ -75,6 +80,20 @@ impl Replica {
                 || options.has_default_direction
                 || (document.get_kind() == DocumentKind::Invoice && self.get_currency().is_none())
                 || (options.raises_limit && get_credit(document).is_some_and(may_exceed_limit)))
+    }
+
+    /// Returns whether entries have arrived since the follower proposed the document at `position`, after which it has
+    /// other defaults or needs a higher limit.
+    pub(super) fn is_proposal_outdated(&self, position: u64, effects: &dyn Effects) -> bool {
+        let Some(pending) = self.outbox.get(position).filter(|_| self.outbox.has_entries_since_proposal(position))
+        else {
+            return false;
+        };
+        let (proposed, mut submission) = (&pending.record.submission, pending.record.submission.clone());
+        depends_on_log(&proposed.document)
+            && self.complete_document(&mut submission, effects).is_ok()
+            && (submission != *proposed
+                || (proposed.options.raises_limit && self.find_required_limit(&proposed.document, effects).is_some()))
     }
 
     fn send_document(
@@ -160,7 +179,7 @@ impl Replica {
                 authenticator: Authenticator([0; 16]),
             },
         };
-        let (rules, operation) = (self.get_entry_rules(), Operation::Document(document.clone()));
+        let (rules, operation) = (self.get_entry_rules(false), Operation::Document(document.clone()));
         let entry = Entry { booked_at: state.booked_at, origin, rules, operation };
         state.apply(&entry, history).map(drop)
     }

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use super::history::StoredHistory;
 use super::rollback::ROLLBACK_NOTICE_VERSION;
+use super::sending::depends_on_log;
 use super::{Clocks, MAX_BATCH_ENTRIES, Phase, Replica, Violation, WINDOW_ENTRIES};
 use crate::{
     Applied, Authenticator, DocumentKey, DocumentRecord, Effects, Entry, LedgerEffect, LedgerMessage, LinkId,
@@ -112,14 +113,22 @@ impl Replica {
             return Err("the follower exceeded its window of proposals".into());
         }
         let origin = Origin::Follower { nonce, authenticator };
+        let may_be_outdated = matches!(&operation, Operation::Document(document) if depends_on_log(document));
         // The follower keeps the document queued, in case the block was a false alarm.
         let result = if self.is_blocked() {
             Err(Rejection::Blocked)
         } else {
             self.append_new_entry(origin, operation, clocks, effects)
         };
-        if let Err(rejection) = result {
-            self.send_message(LedgerMessage::Reject { nonce, rejection }, effects);
+        let Err(rejection) = result else { return Ok(()) };
+        let has_own_entries = || self.tail.iter().any(|entry| entry.stored.entry.origin == Origin::Sequencer);
+        let is_delayed = may_be_outdated && rejection != Rejection::Blocked && has_own_entries();
+        let effect = LedgerEffect::Send(self.connection, LedgerMessage::Reject { nonce, rejection });
+        // The follower needs the entries that caused the rejection to complete its document again.
+        if is_delayed {
+            effects.emit_when_durable(effect)
+        } else {
+            effects.emit(effect)
         }
         Ok(())
     }
@@ -227,6 +236,7 @@ impl Replica {
             }
             if self.tail.is_empty() {
                 last_booked_at.take().into_iter().for_each(|time| self.mark_outdated_documents(time, clocks, effects));
+                self.restore_backdating(&entry);
                 self.append_entry(entry, effects)?;
             }
             self.confirm_next_entry(clocks, effects);

@@ -5,14 +5,40 @@
 //! sequencer refuses new reservations of that debt and defers bilateral set-offs.
 
 use super::outbox::PendingDocument;
+use super::sending::depends_on_log;
 use super::{Phase, Replica};
 use crate::{
     Amount, DocumentBody, DocumentKind, Effects, EntryRules, LedgerMessage, SetOffTerms, Setting, Side, Sides,
+    Submission,
 };
 
-/// The kinds of the documents that can keep debt out of set-offs.
-const HOLDING_KINDS: [DocumentKind; 5] =
-    [DocumentKind::Hold, DocumentKind::CreditNote, DocumentKind::Payment, DocumentKind::Limit, DocumentKind::Open];
+/// Whose debt a pending document may keep out of set-offs. It spares each entry a scan of the outbox.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum HoldScope {
+    OwnDebt,
+    PeerDebt,
+    /// Both debts, or one that is not decided yet.
+    Either,
+}
+
+impl HoldScope {
+    pub const ALL: [Self; 3] = [Self::OwnDebt, Self::PeerDebt, Self::Either];
+}
+
+/// Returns the scope of `submission`, which no later completion of it exceeds, or `None` if it holds no debt.
+pub(super) fn find_hold_scope(Submission { document, options }: &Submission) -> Option<HoldScope> {
+    match &document.body {
+        DocumentBody::Hold { .. } if options.has_default_direction => Some(HoldScope::Either),
+        DocumentBody::Hold { reason, .. } if !reason.is_of_creditor() => Some(HoldScope::OwnDebt),
+        DocumentBody::Amend(settings) => settings.iter().any(is_restriction).then_some(HoldScope::Either),
+        _ => depends_on_log(document).then_some(HoldScope::PeerDebt),
+    }
+}
+
+fn is_restriction(setting: &Setting) -> bool {
+    matches!(setting, Setting::SetOffEnabled(_) | Setting::AfterDueDate(_) | Setting::DelayHours(_))
+        && !SetOffTerms::default().to_settings().contains(setting)
+}
 
 /// What the two ends of the current connection have exchanged about the follower's waiting holds.
 #[derive(Debug, Default)]
@@ -29,12 +55,6 @@ impl PendingDocument {
     /// Returns whether this document of `issuer` keeps debt of `debtor` out of set-offs once it is saved. Only a hold
     /// counts before its submission has had to wait, since any other is then concurrent with a set-off.
     fn holds_debt(&self, issuer: Side, debtor: Side) -> bool {
-        let is_restriction = |setting: &Setting| match *setting {
-            Setting::SetOffEnabled(_) | Setting::AfterDueDate(_) | Setting::DelayHours(_) => {
-                !SetOffTerms::default().to_settings().contains(setting)
-            }
-            _ => false,
-        };
         match &self.get_document().body {
             DocumentBody::Hold { reason, .. } => reason.get_creditor(issuer) != debtor,
             _ if !self.is_stored && !self.was_blocked => false,
@@ -54,11 +74,23 @@ impl PendingDocument {
 
 impl Replica {
     fn list_possible_holds(&self) -> impl Iterator<Item = &PendingDocument> {
-        HOLDING_KINDS.into_iter().flat_map(|kind| self.outbox.get_documents_of_kind(kind))
+        HoldScope::ALL.into_iter().flat_map(|scope| self.outbox.list_possible_holds(scope))
+    }
+
+    fn list_own_holds(&self, debtor: Side) -> impl Iterator<Item = &PendingDocument> {
+        let scopes = [if debtor == self.side { HoldScope::OwnDebt } else { HoldScope::PeerDebt }, HoldScope::Either];
+        let candidates = scopes.into_iter().flat_map(|scope| self.outbox.list_possible_holds(scope));
+        candidates.filter(move |pending| pending.holds_debt(self.side, debtor))
     }
 
     fn has_own_hold(&self, debtor: Side) -> bool {
-        self.list_possible_holds().any(|pending| pending.holds_debt(self.side, debtor))
+        self.list_own_holds(debtor).next().is_some()
+    }
+
+    /// Returns whether this is the follower, and has queued a hold on its own debt. A sequencer that reserves that debt
+    /// has not got the report yet.
+    pub fn has_queued_hold_on_own_debt(&self) -> bool {
+        self.side == Side::Follower && self.list_own_holds(self.side).any(|pending| pending.is_stored)
     }
 
     /// Returns whether a hold on the debt of `debtor` is on its way into the log. A new reservation would keep it
@@ -85,15 +117,17 @@ impl Replica {
     pub fn depends_on_hold_report(&self) -> bool {
         let state = self.get_latest_state();
         self.side == Side::Sequencer
-            && self.get_entry_rules() != EntryRules::Version3
+            && EntryRules::from_ledger_version(self.record.ledger_version) != EntryRules::Version3
             && (state.get_claims(Side::Follower) > Amount::ZERO || state.may_have_mutual_claims())
     }
 
-    /// Returns the rules for the sequencer's next entry.
-    pub(super) fn get_entry_rules(&self) -> EntryRules {
+    /// Returns the rules for the sequencer's next entry. It defers its set-offs if the follower `may_have_new_hold`.
+    pub(super) fn get_entry_rules(&self, may_have_new_hold: bool) -> EntryRules {
         match EntryRules::from_ledger_version(self.record.ledger_version) {
             EntryRules::Version3 => EntryRules::Version3,
-            EntryRules::Version4 { .. } => EntryRules::Version4 { is_set_off_deferred: self.is_set_off_deferred() },
+            EntryRules::Version4 { .. } => {
+                EntryRules::Version4 { is_set_off_deferred: may_have_new_hold || self.is_set_off_deferred() }
+            }
         }
     }
 

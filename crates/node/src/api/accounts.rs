@@ -20,7 +20,7 @@ use super::{ApiError, AppState, Batch, Json, Path, Query, Receipt, RequestEffect
 use crate::calendar::read_wall_clock;
 use crate::contacts::{Contacts, IssuedInvitation, OmittedLimits, validate_label};
 use crate::invitation::Draft;
-use crate::profile::{build_change, list_pending_changes};
+use crate::profile::{build_change, list_preceding_changes};
 
 /// The peer's code in this firm's accounting system, which the peer does not see.
 #[derive(Clone, Serialize, Deserialize, ToSchema)]
@@ -226,7 +226,7 @@ async fn change_limits(
                 (Vec::from_iter(settings.into_iter().flatten().flatten()), node.get_trustline(link));
             // While the peer is absent after a start, the stored terms count unless the ledger may be an old one.
             let is_saved = books.entry_counts.has_known_entries(&trustline)
-                && list_pending_changes(node, link).next().is_none()
+                && list_preceding_changes(node, link, &settings).next().is_none()
                 && settings.iter().all(|setting| trustline.record.state.parties[trustline.side].has_setting(setting));
             Ok(if is_saved || settings.is_empty() {
                 None

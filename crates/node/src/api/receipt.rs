@@ -134,14 +134,30 @@ struct Submission {
     was_pending: bool,
 }
 
+fn build_release_error(cause: &str) -> ApiError {
+    let message = format!("{cause} and its release is queued, so nothing changed; use a new number");
+    ApiError::new(StatusCode::CONFLICT, "hold_ended", message)
+}
+
 impl Submission {
     fn build_receipt(&self, node: &Node, result: SubmitResult) -> Result<Receipt, ApiError> {
         match result {
+            Ok(DocumentState::Queued) if self.is_release_queued(node) => {
+                Err(build_release_error(&format!("{:?} is queued already", self.document.number)))
+            }
             Ok(DocumentState::Queued) => Ok(self.describe_queued(node)),
             Ok(state) => self.describe_saved(node, state.into()),
             Err(SubmitError::Rejected(cause @ Rejection::NoEffect)) => Ok(Receipt::without_effect(cause)),
             Err(error) => Err(explain_refusal(&node.get_trustline(self.link), error)),
         }
+    }
+
+    /// Returns whether this repeats a queued hold that a later document of the outbox releases.
+    fn is_release_queued(&self, node: &Node) -> bool {
+        let find_position = |kind| Some(node.find_pending_document(self.link, kind, &self.document.number)?.position);
+        self.was_pending
+            && self.document.get_kind() == DocumentKind::Hold
+            && find_position(DocumentKind::Release) > find_position(DocumentKind::Hold)
     }
 
     fn describe_queued(&self, node: &Node) -> Receipt {
@@ -187,8 +203,7 @@ impl Submission {
                 format!("{cause} and has ended, so nothing changed and nothing is held; use a new number"),
             )),
             Some(_) if node.find_pending_document(*link, DocumentKind::Release, number).is_some() => {
-                let message = format!("{cause} and its release is queued, so nothing changed; use a new number");
-                Err(ApiError::new(StatusCode::CONFLICT, "hold_ended", message))
+                Err(build_release_error(&cause))
             }
             Some(_) if !node.is_log_complete(*link) => Err(ApiError::catching_up(format!(
                 "{cause}, and may have ended: the trustline has not caught up with the other firm's node"

@@ -14,6 +14,7 @@ use serde::de::DeserializeOwned;
 use sinbrook_protocol::identity::LiftId;
 use sinbrook_protocol::ledger::{
     Document, DocumentKey, DocumentKind, Head, Replay, Side, SignedHead, TrustlineRecordV2, TrustlineRecordV3,
+    TrustlineRecordV4,
 };
 use sinbrook_protocol::lift::{LiftRecord, LiftRecordV1};
 use sinbrook_protocol::storage::{Refusal, StoredEntry, TrustlineRecord, Write};
@@ -75,8 +76,7 @@ pub(super) fn migrate_tables(connection: &Connection) -> Result<(), StoreError> 
     };
     let mut statement = connection.prepare("DELETE FROM outbox RETURNING *")?;
     let writes: Vec<_> = statement.query_and_then([], build_write)?.collect::<Result<_, StoreError>>()?;
-    apply_writes(connection, writes)?;
-    Ok(connection.pragma_update(None, "user_version", FORMAT_VERSION)?)
+    apply_writes(connection, writes)
 }
 
 /// Applies the lift log `log_bytes` and converts the records of an earlier format, within the caller's transaction.
@@ -85,19 +85,26 @@ pub(super) fn migrate_records(
     format_version: i32,
     log_bytes: &[u8],
 ) -> Result<(), StoreError> {
-    if format_version == 1 {
-        connection.execute_batch(ROW_TABLE)?;
-        for (link, record) in migrate_lifts::<TrustlineRecordV1, LiftRecordV1>(connection, log_bytes)? {
-            migrate_trustline(connection, link, record)?;
+    match format_version {
+        1 => {
+            connection.execute_batch(ROW_TABLE)?;
+            for (link, record) in migrate_lifts::<TrustlineRecordV1, LiftRecordV1>(connection, log_bytes)? {
+                migrate_trustline(connection, link, record)?;
+            }
         }
-    } else if format_version == 3 {
-        let records = migrate_lifts::<TrustlineRecordV3, LiftRecord>(connection, log_bytes)?.into_iter();
-        apply_writes(connection, records.map(|(link, record)| Write::Trustline(link, Box::new(record.into()))))?;
-    } else {
-        let records = migrate_lifts::<TrustlineRecordV2, LiftRecord>(connection, log_bytes)?.into_iter();
-        apply_writes(connection, records.map(|(link, record)| Write::Trustline(link, Box::new(record.into()))))?;
+        2 => convert_records::<TrustlineRecordV2>(connection, log_bytes)?,
+        3 => convert_records::<TrustlineRecordV3>(connection, log_bytes)?,
+        _ => convert_records::<TrustlineRecordV4>(connection, log_bytes)?,
     }
-    Ok(())
+    Ok(connection.pragma_update(None, "user_version", FORMAT_VERSION)?)
+}
+
+fn convert_records<T: DeserializeOwned + Into<TrustlineRecord>>(
+    connection: &Connection,
+    log_bytes: &[u8],
+) -> Result<(), StoreError> {
+    let records = migrate_lifts::<T, LiftRecord>(connection, log_bytes)?.into_iter();
+    apply_writes(connection, records.map(|(link, record)| Write::Trustline(link, Box::new(record.into()))))
 }
 
 /// Refuses a ledger of format 1 in `data_directory` that has an open lift whose deadlines have not passed at `now`.

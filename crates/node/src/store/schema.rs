@@ -16,7 +16,7 @@ use super::log::Salt;
 pub const LEDGER_FILE_NAME: &str = "ledger.sqlite";
 
 /// The format that this release writes. It covers the tables, the lift log and the encoding of their records.
-pub const FORMAT_VERSION: i32 = 4;
+pub const FORMAT_VERSION: i32 = 5;
 
 /// "Sinb", which marks the file as a ledger.
 const APPLICATION_ID: i32 = 0x5369_6e62;

@@ -34,8 +34,10 @@ pub(super) fn recover_database(
     log_bytes: &[u8],
 ) -> Result<Salt, StoreError> {
     run_transaction(connection, || {
-        if format_version < FORMAT_VERSION {
+        if format_version < 4 {
             migrate_tables(connection)?;
+        }
+        if format_version < FORMAT_VERSION {
             return migrate_records(connection, format_version, log_bytes);
         }
         let mut overlay = Overlay::new(read_salt(connection)?);

@@ -65,7 +65,8 @@ impl Node {
     pub(super) fn handle_reserved(&mut self, now: Time, link: LinkId, reservation: Reservation) {
         let replica = &self.links[link.get_index()].replica;
         let reservation = replica.remove_unreadable_tag(reservation, &self.effects);
-        let is_blocked = replica.is_blocked() && replica.is_synced() && reservation.debtor == replica.side;
+        let is_new_payable = replica.is_synced() && reservation.debtor == replica.side;
+        let is_blocked = is_new_payable && (replica.is_blocked() || replica.has_queued_hold_on_own_debt());
         if is_blocked || self.check_backdating(now, link, &reservation) {
             return self.lifts.reject_reservation(link, reservation.reserve.lift_id);
         }

@@ -27,7 +27,7 @@ impl Node {
         let delay = if due_time > clocks.booking_time {
             (due_time - clocks.booking_time).min(MAX_TIMER_DELAY)
         } else if !state.replica.is_due_entry_deferred() {
-            if state.needs_hold_report(now) {
+            if clocks.is_hold_report_stale && state.replica.depends_on_hold_report() {
                 return self.send_ping(link);
             }
             // Its acknowledgement activates the link again.

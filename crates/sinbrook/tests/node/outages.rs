@@ -14,12 +14,13 @@ use crate::answers::{list_field, post_batch, restore_backup, stop_peer, write_ba
 use crate::support::{TestNode, launch_pair, wait_for_agreement};
 
 const DOCUMENTS: &str = "/v1/documents/batch";
+const RAISING_DOCUMENTS: &str = "/v1/documents/batch?raise_limit=true";
 
 /// Queues `items` at the follower and `peer_items` at the sequencer while they are apart, and connects them again.
 fn queue_at_both_ends(nodes: &mut [TestNode; 2], trustline: TrustlineId, items: Value, peer_items: Value) {
     let [sequencer, follower] = nodes;
     stop_peer(follower, sequencer);
-    assert!(post_batch(follower, DOCUMENTS, trustline, items).iter().all(|effect| effect == "new"));
+    assert!(post_batch(follower, RAISING_DOCUMENTS, trustline, items).iter().all(|effect| effect == "new"));
     follower.stop(Signal::TERM);
     sequencer.start();
     assert!(post_batch(sequencer, DOCUMENTS, trustline, peer_items).iter().all(|effect| effect == "new"));
@@ -46,7 +47,6 @@ fn queued_dispute_of_an_own_invoice_does_not_move_to_a_later_one_of_the_peer() {
 }
 
 #[test]
-#[should_panic(expected = "bug 129")]
 fn queued_announcement_of_a_follower_holds_what_the_queued_credit_note_of_the_peer_leaves() {
     let (mut nodes, trustline) = launch_pair();
     nodes[0].post_invoice(trustline, "A", "500").unwrap();
@@ -54,7 +54,45 @@ fn queued_announcement_of_a_follower_holds_what_the_queued_credit_note_of_the_pe
     let peer_items = json!([{"kind": "credit_note", "number": "C", "amount": "50", "invoice": "A"}]);
     queue_at_both_ends(&mut nodes, trustline, items, peer_items);
     let held_amount = nodes[1].get_trustline(trustline).unwrap().own.held;
-    assert_eq!(held_amount, Amount(45_000), "bug 129: the announcement was proposed as 500.00");
+    assert_eq!(held_amount, Amount(45_000), "the announcement was proposed as 500.00");
+}
+
+#[test]
+fn queued_credit_of_a_follower_raises_the_limit_that_the_queued_credit_of_the_peer_needs() {
+    let (mut nodes, trustline) = launch_pair();
+    nodes[1].run_json(&["limit", &trustline.to_string(), "--accepted-limit", "0"]);
+    nodes[1].post_invoice(trustline, "A", "500").unwrap();
+    let items = json!([{"kind": "credit_note", "number": "C", "amount": "500"}]);
+    let peer_items = json!([{"kind": "invoice", "number": "B", "amount": "200"}]);
+    queue_at_both_ends(&mut nodes, trustline, items, peer_items);
+    assert_eq!(list_field(&nodes[1], "/v1/refusals", "number"), json!([]));
+    assert_eq!(nodes[1].get_trustline(trustline).unwrap().balance, Amount(-20_000));
+}
+
+#[test]
+fn limit_that_follows_a_queued_credit_is_the_final_one_although_the_log_has_it_already() {
+    let ([mill, mut bakery], trustline) = launch_pair();
+    let arguments = ["limit", &trustline.to_string(), "--accepted-limit", "0"];
+    mill.run_json(&arguments);
+    stop_peer(&mill, &mut bakery);
+    let items = json!([{"kind": "credit_note", "number": "C", "amount": "500"}]);
+    assert_eq!(post_batch(&mill, RAISING_DOCUMENTS, trustline, items), ["new"]);
+    mill.run_json(&arguments);
+    bakery.start();
+    wait_for_agreement(&mill, &bakery, trustline);
+    let view = mill.get_trustline(trustline).unwrap();
+    assert_eq!([view.balance, view.own.accepted_limit], [Amount(-50_000), Amount::ZERO]);
+}
+
+#[test]
+fn repeat_of_a_queued_hold_whose_release_is_queued_is_refused() {
+    let ([mut mill, bakery], trustline) = launch_pair();
+    mill.post_invoice(trustline, "A", "500").unwrap();
+    stop_peer(&bakery, &mut mill);
+    let dispute = json!({"kind": "dispute", "number": "D", "invoices": ["A"]});
+    let post_item = |item: &Value| post_batch(&bakery, DOCUMENTS, trustline, json!([item])).remove(0);
+    let effects = [&dispute, &dispute, &json!({"kind": "release", "number": "D"}), &dispute].map(post_item);
+    assert_eq!(effects, ["new", "repeat", "new", "hold_ended"]);
 }
 
 #[test]
@@ -78,7 +116,13 @@ fn named_invoice_gets_its_spelling_from_the_log_that_the_document_joins() {
 
 #[test]
 fn second_of_two_look_alike_invoices_that_an_earlier_release_queued_is_listed_as_refused() {
+    check_queued_look_alike(&[], &["A-1", "A1"]);
+    check_queued_look_alike(&["A-1"], &["A1"]);
+}
+
+fn check_queued_look_alike(saved_numbers: &[&str], queued_numbers: &[&str]) {
     let ([mut mill, bakery], trustline) = launch_pair();
+    saved_numbers.iter().for_each(|number| assert_eq!(mill.post_invoice(trustline, number, "1").unwrap(), "saved"));
     mill.stop(Signal::TERM);
     let build_write = |(position, number): (u64, &str)| {
         let body = DocumentBody::Invoice { amount: Amount(100), issue_date: None, due_date: None };
@@ -88,7 +132,7 @@ fn second_of_two_look_alike_invoices_that_an_earlier_release_queued_is_listed_as
             record: Some(Box::new(Document { number: number.into(), body }.into())),
         }
     };
-    let writes = (read_wall_clock().0 as u64..).zip(["A-1", "A1"]).map(build_write).collect();
+    let writes = (read_wall_clock().0 as u64..).zip(queued_numbers.iter().copied()).map(build_write).collect();
     Store::open(&mill.data_directory).unwrap().commit(WriteBatch { writes }).unwrap();
     mill.start();
     wait_for_agreement(&mill, &bakery, trustline);

@@ -5,7 +5,10 @@ use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::sync::mpsc::{self, Receiver};
 
 use rustix::process::Signal;
+use serde_json::json;
+use sinbrook_node::api::entries::EntryContent;
 
+use crate::answers::list_field;
 use crate::support::{TestNode, create_pair, launch_pair, open_trustline, wait_for_agreement, wait_until};
 
 /// Forwards connections to `target`, but never closes one towards it. The receiver keeps those sockets open.
@@ -106,7 +109,12 @@ fn queues_invoices_while_one_end_is_isolated() {
     assert_eq!(sequencer.post_invoice(trustline, "1", "1.00").unwrap(), "queued");
     assert_eq!(follower.post_invoice(trustline, "1", "1.00").unwrap(), "queued");
     follower.send_signal(Signal::USR2);
-    assert_eq!(wait_for_agreement(&sequencer, &follower, trustline).len(), 2 + 2);
+    // The follower's proposal has stalled, so a `mature` entry makes its set-off.
+    let entries = wait_for_agreement(&sequencer, &follower, trustline);
+    assert_eq!(entries.iter().filter(|entry| entry.content != EntryContent::Mature).count(), 2 + 2);
+    wait_until("both invoices are set off", || {
+        list_field(&follower, "/v1/invoices", "remainder") == json!(["0.00", "0.00"])
+    });
 }
 
 #[test]

@@ -64,16 +64,15 @@ impl Account {
         self.items.0.iter_mut().for_each(|items| items.start_entry(booked_at, self.is_version_4));
     }
 
-    pub fn finish_entry(&mut self) {
+    /// Returns whether a bilateral set-off follows the entry.
+    pub fn finish_entry(&mut self) -> bool {
         let needs_reserved_debt = Side::ALL.into_iter().any(|debtor| {
             let surplus =
                 self.items[debtor.get_opposite()].sum_mature_amounts() - self.items[debtor].sum_mature_amounts();
             self.is_version_4 && self.reserved_amounts[debtor] > surplus.max(0)
         });
         let is_enabled = self.get_set_off_terms().is_enabled && !needs_reserved_debt;
-        if !self.is_deferred {
-            cancel_items(&mut self.items, is_enabled);
-        }
+        !self.is_deferred && cancel_items(&mut self.items, is_enabled)
     }
 
     pub fn update_maturities(&mut self) {

@@ -281,7 +281,9 @@ impl OpenItems {
 }
 
 /// Applies the unapplied credits. With `is_enabled` it then sets the two sides' invoices off against each other.
-pub(super) fn cancel_items(items: &mut Sides<OpenItems>, is_enabled: bool) {
+/// Returns whether it has set any off.
+pub(super) fn cancel_items(items: &mut Sides<OpenItems>, is_enabled: bool) -> bool {
+    let mut has_set_off = false;
     for side in Side::ALL {
         let credits: Vec<_> = items[side].open.range(..(Some(Date(i32::MIN)), 0)).map(|(&key, _)| key).collect();
         for key in credits {
@@ -297,5 +299,7 @@ pub(super) fn cancel_items(items: &mut Sides<OpenItems>, is_enabled: bool) {
         let amount = items.0[0].get_free_amount(first).min(items.0[1].get_free_amount(second));
         items.0[0].reduce_item(first, amount);
         items.0[1].reduce_item(second, amount);
+        has_set_off = true;
     }
+    has_set_off
 }

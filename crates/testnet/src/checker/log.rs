@@ -201,7 +201,7 @@ struct OpenReservation {
     edge_index: Option<usize>,
 }
 
-struct Replay<'a> {
+pub(super) struct Replay<'a> {
     end: LogEnd<'a>,
     account: Account,
     document_amounts: BTreeMap<DocumentKey, Amount>,
@@ -210,7 +210,7 @@ struct Replay<'a> {
 }
 
 impl<'a> Replay<'a> {
-    fn new(end: LogEnd<'a>) -> Self {
+    pub fn new(end: LogEnd<'a>) -> Self {
         let summary = LogSummary {
             firm: end.firm,
             peer: end.peer,
@@ -240,7 +240,8 @@ impl<'a> Replay<'a> {
         }
     }
 
-    fn apply_entry(&mut self, entry: &Entry) {
+    /// Returns whether a bilateral set-off follows `entry`.
+    pub fn apply_entry(&mut self, entry: &Entry) -> bool {
         self.summary.head = self.summary.head.chain_entry(entry);
         let earlier_exposures = Side::ALL.map(|debtor| self.account.get_exposure(debtor));
         self.account.start_entry(entry.booked_at, entry.rules);
@@ -259,7 +260,7 @@ impl<'a> Replay<'a> {
             Operation::Mature => self.account.update_maturities(),
             Operation::Upgrade { .. } => {}
         }
-        self.account.finish_entry();
+        let has_set_off = self.account.finish_entry();
         // A limit that was lowered below the exposure follows it down, so only a rise can break it.
         for (debtor, earlier_exposure) in Side::ALL.into_iter().zip(earlier_exposures) {
             let (exposure, limit) = (self.account.get_exposure(debtor), self.account.get_limit(debtor));
@@ -272,6 +273,7 @@ impl<'a> Replay<'a> {
                 );
             }
         }
+        has_set_off
     }
 
     fn apply_document(&mut self, entry: &Entry, document: &Document) {

@@ -10,6 +10,7 @@ mod items;
 mod log;
 #[cfg(test)]
 mod property_tests;
+mod queued_holds;
 mod shard;
 #[cfg(test)]
 mod tests;
@@ -22,6 +23,7 @@ use sinbrook_protocol::Time;
 
 pub use history::{FaultHistory, HistoryReport, SplitFirm, check_history, get_resolution_timeout};
 pub use log::{Answer, ClientRecord, LiftEdge, LiftKey, LogEnd, LogSummary, Settlement, summarize_log};
+pub use queued_holds::{QueuedHold, check_queued_holds};
 pub use shard::{LostFirms, Shard, ShardReport, split_summaries};
 
 /// No failures split a lift if all of them end within this time. The checker states it independently of the protocol.

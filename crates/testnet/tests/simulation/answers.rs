@@ -49,6 +49,23 @@ fn restart_alone(simulation: &mut Simulation, firm: u32, kind: CrashKind) {
 }
 
 #[test]
+fn no_document_passes_an_invoice_that_waits_for_the_peer_to_open() {
+    for firm in 0..2 {
+        let mut simulation = Simulation::new(2, Options { repeats_queued_documents: false, ..Options::default() });
+        simulation.open_trustline([0, 1], [LIMIT; 2]);
+        let documents =
+            [build_invoice("A", DEBT), build_payment("P", CENT, &[]), build_hold("H", CENT, HoldReason::Receivable)];
+        simulation.start_fault(FaultKind::Crash(1 - firm, CrashKind::Kill), MINUTE);
+        simulation.run_for(SECOND);
+        let get_replies = submit_batch(&mut simulation, firm, documents);
+        simulation.run_for(5 * SECOND);
+        assert_eq!(get_replies(&simulation), [QUEUED; 3]);
+        simulation.assert_promises(&[]);
+        assert_eq!(list_numbers(&simulation, firm)[2..], ["A", "P", "H"]);
+    }
+}
+
+#[test]
 fn kill_just_after_each_answer_hides_nothing() {
     let documents = [
         build_invoice("1", DEBT),

@@ -283,8 +283,11 @@ fn sequencer_that_books_days_in_the_past_is_paid_by_no_lift() {
 }
 
 #[test]
-#[should_panic(expected = "bug 804")]
 fn sequencer_cannot_save_a_document_that_it_has_refused() {
+    [false, true].into_iter().for_each(check_refused_document);
+}
+
+fn check_refused_document(is_restarted: bool) {
     let mut attack = Attack::new(Side::Sequencer);
     let entry = attack.collect_proposals().remove(0);
     let Origin::Follower { nonce, .. } = entry.origin else { unreachable!() };
@@ -292,9 +295,18 @@ fn sequencer_cannot_save_a_document_that_it_has_refused() {
     attack.send_messages(vec![Message::Ledger(LedgerMessage::Reject { nonce, rejection })]);
     attack.simulation.run_for(SECOND / 10);
     assert!(attack.simulation.get_submissions(attack.victim).iter().any(|submission| is_refusal(&submission.reply)));
+    if is_restarted {
+        // A later proposal in the log would make the nonce invalid by itself.
+        attack.simulation.withhold_messages(attack.victim, |_, message| {
+            matches!(message, Message::Ledger(LedgerMessage::Propose { .. }))
+        });
+        attack.simulation.start_fault(FaultKind::Crash(attack.victim, CrashKind::PowerLoss), SECOND);
+        attack.simulation.run_for(5 * SECOND);
+    }
     let head = attack.get_head();
     attack.send_messages(vec![attack.build_batch(head, vec![entry])]);
-    assert_eq!(attack.get_head(), head, "bug 804: the refused invoice is in the log");
+    assert_eq!(attack.get_head(), head, "the refused invoice is in the log");
+    assert!(attack.simulation.get_violation(attack.victim, attack.attacker).unwrap().contains("after its refusal"));
 }
 
 #[test]

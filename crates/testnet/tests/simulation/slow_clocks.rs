@@ -113,7 +113,6 @@ fn invoices_mature_after_two_clocks_that_were_ahead_are_corrected() {
 }
 
 #[test]
-#[should_panic(expected = "bug 230")]
 fn delay_lasts_its_hours_although_the_sequencer_loses_its_disk() {
     let (mut simulation, pair) = build_delayed_pair(Side::Follower, -72);
     let backup = simulation.take_backup(pair[1]);
@@ -123,5 +122,5 @@ fn delay_lasts_its_hours_although_the_sequencer_loses_its_disk() {
     assert!(has_open_claims(&simulation, pair));
     step_clock(&mut simulation, pair[0], 72);
     simulation.run_for(HOUR);
-    assert!(has_open_claims(&simulation, pair), "bug 230: the invoices are set off after 1 of 48 hours");
+    assert!(has_open_claims(&simulation, pair), "the invoices are set off after 1 of 48 hours");
 }

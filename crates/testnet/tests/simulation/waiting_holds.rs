@@ -158,6 +158,22 @@ fn hold_that_is_queued_behind_a_cut_link_precedes_the_set_off_of_a_sequencer_tha
 }
 
 #[test]
+fn hold_that_is_queued_behind_a_delayed_proposal_precedes_its_set_off() {
+    for (is_paused, seconds) in [(true, 30), (true, 5), (false, 5)] {
+        let (mut simulation, debtor, creditor) = build_pair(Side::Follower);
+        assert_eq!(simulation.post_document(creditor, debtor, build_invoice("A", DEBT)), SAVED);
+        simulation.run_for(SECOND / 10);
+        let kind = if is_paused { FaultKind::Pause(creditor) } else { FaultKind::CutLink(creditor, debtor) };
+        simulation.start_fault(kind, seconds * SECOND);
+        assert_eq!(simulation.post_document(debtor, creditor, build_invoice("X", DEBT)), QUEUED);
+        simulation.run_for(seconds * SECOND / 2 - 2 * SECOND);
+        queue_hold(&mut simulation, [creditor, debtor], HoldReason::Dispute, "A", DEBT);
+        simulation.assert_promises(&[]);
+        assert_eq!(get_state(&simulation, [creditor, debtor]), (DEBT, false), "{is_paused} {seconds}");
+    }
+}
+
+#[test]
 fn waiting_payment_keeps_new_lifts_from_its_debt() {
     const NEW_DEBT: Amount = Amount(2_000);
     for seed in 0..4 {

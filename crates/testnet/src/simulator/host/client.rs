@@ -22,6 +22,10 @@ pub struct Submission {
     pub document: Document,
     /// When it was first sent.
     pub sent_at: Time,
+    /// When the node got the last request that was not preceded by `queued_at`.
+    pub requested_at: Time,
+    /// When it was first answered as queued since the last loss of the disk.
+    pub queued_at: Option<Time>,
     /// When it was first answered as saved or refused.
     pub answered_at: Option<Time>,
     /// The last answer.
@@ -61,8 +65,18 @@ impl Host {
     /// Schedules the first request for `document`, and returns the index of its submission.
     pub fn add_submission(&mut self, sent_at: Time, slot: u32, document: Document) -> usize {
         let (index, peer) = (self.submissions.len(), self.neighbours[slot as usize].firm);
-        let reply = Reply::Unsent;
-        self.submissions.push(Submission { peer, document, sent_at, answered_at: None, reply, was_saved: false, slot });
+        let (reply, queued_at, answered_at) = (Reply::Unsent, None, None);
+        self.submissions.push(Submission {
+            peer,
+            document,
+            sent_at,
+            requested_at: sent_at,
+            queued_at,
+            answered_at,
+            reply,
+            was_saved: false,
+            slot,
+        });
         self.schedule(sent_at, Input::Submit(index));
         index
     }
@@ -75,6 +89,9 @@ impl Host {
         match (&mut self.node, self.neighbours[submission.slot as usize].link) {
             (Some(node), Some(link)) => {
                 (submission.reply, self.is_boosted) = (Reply::Pending, true);
+                if submission.queued_at.is_none() {
+                    submission.requested_at = self.now;
+                }
                 let now = self.now.shift(self.clock_offset);
                 node.submit_document(now, RequestId(index as u64), link, submission.document.clone());
             }
@@ -88,9 +105,8 @@ impl Host {
         submission.was_saved |= matches!(result, Ok(DocumentState::Saved | DocumentState::AlreadySaved));
         let is_queued = result == Ok(DocumentState::Queued);
         submission.reply = Reply::Answered(result);
-        if !is_queued {
-            submission.answered_at.get_or_insert(self.now);
-        } else if self.options.repeats_queued_documents {
+        if is_queued { &mut submission.queued_at } else { &mut submission.answered_at }.get_or_insert(self.now);
+        if is_queued && self.options.repeats_queued_documents {
             self.schedule_retry(request.0 as usize);
         }
     }
@@ -106,6 +122,7 @@ impl Host {
         let restored_outbox: Vec<Document> = self.disk.lock().get_outbox().map(|(_, queued)| queued.clone()).collect();
         for index in 0..self.submissions.len() {
             let submission = &mut self.submissions[index];
+            submission.queued_at.take_if(|_| kind.loses_disk());
             let is_queued_again = || restored_outbox.iter().any(|queued| submission.is_for(queued));
             match submission.reply {
                 Reply::Pending => {

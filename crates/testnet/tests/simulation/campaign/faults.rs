@@ -36,7 +36,7 @@ pub struct FaultInjector {
 }
 
 /// Returns whether every neighbour of `firm` has a complete copy of their log, and is not going to lose it.
-fn may_lose_disk(simulation: &Simulation, firm: u32) -> bool {
+pub fn may_lose_disk(simulation: &Simulation, firm: u32) -> bool {
     simulation.get_faults().iter().all(|fault| match fault.kind {
         FaultKind::Crash(peer, kind) if kind.loses_disk() && simulation.get_peers(firm).contains(&peer) => {
             let end = simulation.get_node(peer).zip(simulation.get_link(peer, firm));

@@ -3,9 +3,11 @@
 //! `FIRST_SEED` and `SEED_COUNT` select the seeds, and `LARGE_SEED_COUNT` those of large networks.
 //! With `TRACE=1`, every fault and frame is printed.
 
+mod answers;
 mod faults;
 mod histories;
 mod office_hours;
+mod queued_holds;
 mod recorder;
 mod resolution;
 mod splits;

@@ -21,6 +21,12 @@ pub fn is_tracing() -> bool {
     *IS_TRACING
 }
 
+pub fn trace_frame(time: Time, sender: u32, receiver: u32, frame: &Frame) {
+    if is_tracing() {
+        println!("{:.6} {sender} -> {receiver} {:?}", (time - START_TIME).as_secs_f64(), frame.messages);
+    }
+}
+
 impl Recorder {
     pub fn install(simulation: &mut Simulation) -> Self {
         let first_arrivals = Arc::new(Mutex::new(HashMap::new()));
@@ -30,9 +36,7 @@ impl Recorder {
                 if direction == Direction::Outgoing {
                     return;
                 }
-                if is_tracing() {
-                    println!("{:.6} {peer} -> {firm} {:?}", (time - START_TIME).as_secs_f64(), frame.messages);
-                }
+                trace_frame(time, peer, firm, frame);
                 assert_eq!(wire::decode::<Frame>(&wire::encode(frame)).as_ref(), Ok(&*frame));
                 for (lift, is_settlement) in frame.messages.iter().flat_map(list_lift_entries) {
                     let key = (lift, firm.min(peer), firm.max(peer), is_settlement);

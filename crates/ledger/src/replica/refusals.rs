@@ -1,0 +1,55 @@
+//! Keeps a dishonest sequencer from saving a proposal after it has refused it.
+//!
+//! A proposal stays authentic until the log has a later nonce. Until then the follower stores the refused ones. It
+//! compares their content, because a copy of this node or a thief of its key may have used the same nonces.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Replica, Violation};
+use crate::{Digest, Document, Entry, Operation, Origin, encoding};
+
+/// A document of the follower that was refused or withdrawn after it had been proposed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RefusedProposal {
+    /// No proposal of the document had a higher nonce. A new submission of it gets one.
+    max_nonce: u64,
+    digest: Digest,
+}
+
+fn compute_digest(document: &Document) -> Digest {
+    Digest::compute(&[b"sinbrook refusal 1", &encoding::encode(document)])
+}
+
+impl Replica {
+    /// Returns the highest nonce that the follower is known to have used.
+    pub(super) fn get_last_nonce(&self) -> u64 {
+        let refused_nonce = self.record.refused_proposals.last().map_or(0, |refused| refused.max_nonce);
+        self.last_nonce.max(self.record.state.follower_nonce).max(refused_nonce)
+    }
+
+    /// Makes all proposals of `document` so far invalid.
+    pub(super) fn revoke_proposals(&mut self, document: &Document) {
+        let refused = RefusedProposal { max_nonce: self.get_last_nonce(), digest: compute_digest(document) };
+        self.record.refused_proposals.push(refused);
+        self.is_dirty = true;
+    }
+
+    pub(super) fn check_revocation(&self, entry: &Entry) -> Result<(), Violation> {
+        let refused = &self.record.refused_proposals;
+        if let (Origin::Follower { nonce, .. }, Operation::Document(document)) = (entry.origin, &entry.operation)
+            && let candidates @ [_, ..] = &refused[refused.partition_point(|refused| refused.max_nonce < nonce)..]
+            && let digest = compute_digest(document)
+            && candidates.iter().any(|refused| refused.digest == digest)
+        {
+            return Err(Violation(format!("the sequencer has appended {:?} after its refusal", document.number)));
+        }
+        Ok(())
+    }
+
+    /// Drops the refusals that the nonce in the log has made final.
+    pub(super) fn prune_refusals(&mut self) {
+        let (refused, logged_nonce) = (&mut self.record.refused_proposals, self.record.state.follower_nonce);
+        refused.drain(..refused.partition_point(|refused| refused.max_nonce <= logged_nonce));
+        refused.shrink_to(2 * refused.len());
+    }
+}

@@ -1,0 +1,57 @@
+//! Checks that no set-off passes a hold from the time at which it is answered as queued.
+
+use sinbrook_protocol::Time;
+use sinbrook_protocol::identity::LiftId;
+use sinbrook_protocol::ledger::{DocumentKey, Entry, Operation, Outcome, Side};
+
+use super::log::Replay;
+use super::{LogEnd, Promise, Violation};
+
+/// A hold that a client submitted, and that was answered as queued.
+#[derive(Clone, Debug)]
+pub struct QueuedHold {
+    /// Its identity.
+    pub key: DocumentKey,
+    /// The side whose invoices it covers.
+    pub creditor: Side,
+    /// The booking time after which no set-off may start.
+    pub effective_at: Time,
+    /// The time of its refusal, if it was refused later.
+    pub refused_at: Option<Time>,
+    /// The lifts whose reservation its issuer had proposed already.
+    pub earlier_lifts: Vec<LiftId>,
+}
+
+/// Returns a violation for each bilateral set-off, and for each committed lift of the held side, that starts while one
+/// of `holds` is queued. `entries` is the whole log of `end`.
+pub fn check_queued_holds(end: LogEnd<'_>, entries: &[Entry], holds: &[QueuedHold]) -> Vec<Violation> {
+    let is_committed = |lift_id| {
+        entries.iter().any(|entry| {
+            matches!(entry.operation, Operation::Settle(settle) if settle.lift_id == lift_id && settle.outcome != Outcome::Aborted)
+        })
+    };
+    let (mut replay, mut unsaved_holds, mut violations) = (Replay::new(end), Vec::from_iter(holds), Vec::new());
+    for (sequence, entry) in (1..).zip(entries) {
+        let has_set_off = replay.apply_entry(entry);
+        if let Operation::Document(document) = &entry.operation {
+            unsaved_holds.retain(|hold| hold.key != document.get_key(entry.get_author()));
+        }
+        let is_lifted = |hold: &QueuedHold| {
+            let Operation::Reserve(reserve) = entry.operation else { return false };
+            entry.get_author() == hold.creditor
+                && is_committed(reserve.lift_id)
+                && !hold.earlier_lifts.contains(&reserve.lift_id)
+        };
+        let passed_holds = unsaved_holds.iter().filter(|hold| {
+            hold.effective_at < entry.booked_at
+                && hold.refused_at.is_none_or(|time| entry.booked_at < time)
+                && (has_set_off || is_lifted(hold))
+        });
+        violations.extend(passed_holds.map(|hold| {
+            let (firm, peer, number) = (end.firm, end.peer, &hold.key.number);
+            let message = format!("entry {sequence} of firm {firm} with firm {peer} passes the queued hold {number:?}");
+            Violation::new(Promise::P1, message)
+        }));
+    }
+    violations
+}
