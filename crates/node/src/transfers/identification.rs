@@ -73,7 +73,10 @@ pub(super) fn identify_transfers(
     for candidate in others.map(Candidate::Transfer).chain((0..candidates.payments.len()).map(Candidate::Payment)) {
         candidates.index.set_candidate(candidate, candidate.get_key(transfers, &candidates.payments), true);
     }
-    let unmatched_indexes = merge_known_rows(register, file_indexes, &mut candidates)?;
+    let (unmatched_indexes, target_indexes) = merge_known_rows(register, file_indexes, &mut candidates)?;
+    for index in target_indexes {
+        mark_deducted_transfer(register, index, &candidates)?;
+    }
     mark_repeated_references(register, &listed_indexes, &unmatched_indexes);
     for &index in &unmatched_indexes {
         if register.get_transfers()[index].duplicate_of.is_some() {
@@ -92,12 +95,14 @@ pub(super) fn identify_transfers(
     pair_returns(register, &candidates.payments, list_unassigned_returns(register, first_date)?)
 }
 
-/// Gives each row to the candidate that is the same money. Returns the indexes of the other transfers.
+/// Gives each row to the candidate that is the same money. Returns the indexes of the other transfers, and of those that
+/// have gained a row.
 fn merge_known_rows(
     register: &mut Register,
     file_indexes: Vec<&mut usize>,
     candidates: &mut Candidates,
-) -> Result<Vec<usize>, ReportError> {
+) -> Result<(Vec<usize>, Vec<usize>), ReportError> {
+    let mut target_indexes = Vec::new();
     // Rows that the owner has merged share a transfer, which is compared once and may then move to another index.
     let (mut unmatched_indexes, mut final_indexes) = (Vec::new(), HashMap::new());
     for transfer_index in file_indexes {
@@ -125,13 +130,30 @@ fn merge_known_rows(
                 }
                 register.merge_transfer(std::mem::replace(transfer_index, index), Some(index));
                 *final_index = index;
+                target_indexes.push(index);
             }
             Candidate::Payment(index) => {
                 register.change_transfer(*transfer_index).set_document(&candidates.payments[index].number)
             }
         }
     }
-    Ok(unmatched_indexes)
+    Ok((unmatched_indexes, target_indexes))
+}
+
+/// Compares the open transfer at `index` with the deductions, because an import may have followed its first row.
+fn mark_deducted_transfer(register: &mut Register, index: usize, candidates: &Candidates) -> Result<(), ReportError> {
+    let (transfer, payments) = (&register.get_transfers()[index], &candidates.payments);
+    let key = (&transfer.invoices[..], transfer.get_open_amount(), transfer.get_transaction().value_date);
+    for candidate in transfer.is_unpaired().then(|| candidates.index.list_neighbors(key)).into_iter().flatten() {
+        if let Candidate::Payment(payment_index) = candidate
+            && register.compare_with_deduction(transfer, &payments[payment_index], &candidates.row_sums)?
+                != Similarity::Different
+        {
+            mark_duplicate(register, index, candidate, payments);
+            break;
+        }
+    }
+    Ok(())
 }
 
 /// Returns the nearest of `candidates` that has at least `similarity` to the transfer at `index`.

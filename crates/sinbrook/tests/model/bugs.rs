@@ -74,7 +74,6 @@ fn holds_a_queued_invoice_that_an_export_without_totals_shows_as_paid() {
 }
 
 #[test]
-#[should_panic(expected = "bug 347")]
 fn counts_an_announced_payment_once_that_has_lowered_another_invoice() {
     let history = r#"
         0 {"Invoice":{"id":1,"total":1000}}
@@ -86,7 +85,6 @@ fn counts_an_announced_payment_once_that_has_lowered_another_invoice() {
 }
 
 #[test]
-#[should_panic(expected = "bug 360")]
 fn books_no_part_of_a_deduction_that_the_bank_dates_after_the_import() {
     let history = r#"
         0 {"Invoice":{"id":1,"total":1000}}
@@ -98,7 +96,6 @@ fn books_no_part_of_a_deduction_that_the_bank_dates_after_the_import() {
 }
 
 #[test]
-#[should_panic(expected = "bug 361")]
 fn asks_before_a_typed_payment_records_a_row_that_may_be_deducted() {
     let history = r#"
         0 {"Invoice":{"id":1,"total":400}}
@@ -110,7 +107,6 @@ fn asks_before_a_typed_payment_records_a_row_that_may_be_deducted() {
 }
 
 #[test]
-#[should_panic(expected = "bug 362")]
 fn asks_about_a_typed_credit_note_of_the_day_of_its_import() {
     let history = r#"
         0 {"Invoice":{"id":1,"total":1200}}
@@ -122,7 +118,6 @@ fn asks_about_a_typed_credit_note_of_the_day_of_its_import() {
 }
 
 #[test]
-#[should_panic(expected = "bug 363")]
 fn books_no_prepaid_amount_whose_row_was_open_before_its_e_invoice() {
     let history = r#"
         0 {"Invoice":{"id":1,"total":600}}

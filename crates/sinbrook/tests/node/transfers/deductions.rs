@@ -3,7 +3,7 @@
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use super::files::get_date;
+use super::files::{FIRST_ACCOUNT, Transaction, get_date, write_camt, write_csv};
 use super::fixture::Mill;
 use crate::support::wait_until;
 
@@ -398,4 +398,13 @@ fn asks_about_a_deduction_that_the_excess_over_the_named_invoices_may_include() 
     mill.node.post_invoice(mill.trustline, "INV-1000", "700").unwrap();
     assert_eq!(mill.import_rows(&[(5, 1100, "INV-1000 and others")]), "unmatched");
     assert_eq!(mill.record_transfer(&mill.list_transfers()[0], None), "possible_duplicate");
+}
+
+#[test]
+fn books_no_open_row_that_another_format_repeats_after_the_import_that_has_deducted_it() {
+    let (mill, rows) = (Mill::launch_with_invoices(&[("", 0); 0]), [Transaction::new(5, 400, "Invoice INV-1041")]);
+    assert_eq!(mill.import_file(&write_csv(&rows)), "unmatched");
+    assert_eq!(mill.import_export("total,open_amount", "1000,600", &[]), "saved");
+    assert_eq!(mill.import_file(&write_camt(FIRST_ACCOUNT, &rows)), "unmatched");
+    assert_eq!((mill.get_debts(), mill.list_open_amounts()), ((600, 200), vec![400]));
 }
