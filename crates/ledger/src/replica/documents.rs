@@ -46,7 +46,8 @@ impl Replica {
     fn add_document(&mut self, mut submission: Submission, effects: &mut dyn Effects) -> Result<u64, SubmitError> {
         let list_matches = || self.outbox.list_matches(submission.document.get_kind(), &submission.document.number);
         let repeated = list_matches().find(|(_, pending)| submission.is_repeat_of(pending.get_document()));
-        if let Some((position, _)) = repeated {
+        let repeated = repeated.map(|(position, _)| position);
+        if let Some(position) = repeated.or_else(|| self.outbox.find_yearly_match(&submission.document)) {
             let raises_limit = submission.options.raises_limit;
             self.update_record(position, effects, |record| record.submission.options.raises_limit |= raises_limit);
             return Ok(position);
@@ -244,7 +245,10 @@ impl Replica {
         let pending = self.outbox.get(position)?;
         let result = self.find_saved_result(&pending.record.submission, effects)?;
         // Only an earlier release can have queued another spelling of a saved number, which it took for a new document.
-        let is_distinct = |record: DocumentRecord| record.document.number != pending.get_document().number;
+        let is_distinct = |DocumentRecord { document, .. }| {
+            let (kind, number) = (document.get_kind(), &pending.get_document().number);
+            document.number != *number && kind.get_identity(&document.number) == kind.get_identity(number)
+        };
         if pending.is_stored && self.find_own_document(pending.get_document(), effects).is_some_and(is_distinct) {
             return Some(Err(Rejection::Conflict));
         }

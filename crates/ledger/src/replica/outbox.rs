@@ -83,6 +83,14 @@ impl Outbox {
         identities.map(|&(.., position)| (position, &self.documents[&position]))
     }
 
+    /// Returns the position of a document that equals `document`, except that its number has the suffix for a year.
+    pub fn find_yearly_match(&self, document: &Document) -> Option<u64> {
+        let (kind, identity, _) = build_identity(document, 0);
+        let candidates = self.identities.range((kind, format!("{identity} ("), 0)..(kind, format!("{identity} )"), 0));
+        let mut positions = candidates.filter(|_| kind.has_spellings()).map(|&(.., position)| position);
+        positions.find(|position| self.documents[position].get_document().body == document.body)
+    }
+
     /// Returns the first document with the identity of the one at `position`, unless it is that one.
     pub fn find_predecessor(&self, position: u64) -> Option<&PendingDocument> {
         let document = self.get(position)?.get_document();

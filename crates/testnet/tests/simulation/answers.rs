@@ -66,6 +66,20 @@ fn no_document_passes_an_invoice_that_waits_for_the_peer_to_open() {
 }
 
 #[test]
+fn number_without_its_year_repeats_an_equal_queued_invoice() {
+    for side in Side::ALL {
+        let (mut simulation, firm, _) = build_pair(side);
+        restart_alone(&mut simulation, firm, CrashKind::Kill);
+        for (number, amount) in [("417 (2027)", DEBT), ("0417", DEBT), ("418 (2027)", CENT), ("418", CENT + CENT)] {
+            assert_eq!(simulation.post_document(firm, 1 - firm, build_invoice(number, amount)), QUEUED);
+        }
+        simulation.run_for(2 * MINUTE);
+        assert_eq!(list_numbers(&simulation, firm)[2..], ["417 (2027)", "418 (2027)", "418"]);
+        assert!(list_refused_numbers(&simulation, firm).is_empty());
+    }
+}
+
+#[test]
 fn kill_just_after_each_answer_hides_nothing() {
     let documents = [
         build_invoice("1", DEBT),
