@@ -2,19 +2,30 @@
 //!
 //! Those stay paid on the trustline, but the accounting program and the customer go on using their numbers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 
 use sinbrook_protocol::Amount;
-use sinbrook_protocol::ledger::{DocumentKind, MAX_NAMED_INVOICES};
+use sinbrook_protocol::ledger::{DocumentKind, MAX_NAMED_INVOICES, Side};
 
 use super::deductions::DEDUCTION_NUMBER_PREFIX;
-use super::notes::Note;
+use super::notes::{Note, NoteIndex};
 use super::outcome::Submission;
 use super::preview::Account;
-use crate::report::ReportError;
 use crate::report::receivables::Receivable;
+use crate::report::{LedgerReader, ReportError, Trustline};
 
 impl Account<'_> {
+    /// Returns the original invoices and their amounts, by the number of each invoice of `creditor` that restores them.
+    pub(crate) fn read_restored_parts(
+        ledger: &dyn LedgerReader,
+        trustline: &Trustline,
+        creditor: Side,
+    ) -> Result<HashMap<String, Vec<(String, Amount)>>, ReportError> {
+        let mut notes = NoteIndex::default();
+        trustline.list_amendments(ledger, creditor)?.iter().for_each(|document| notes.add_document(document));
+        Ok(notes.restored_parts)
+    }
+
     /// Notes what the invoice `restoring`, which must follow in `submissions`, restores. `payments` are the numbers of the
     /// returned payments, each with the amount that is returned of it.
     pub fn plan_restoration(

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
-use sinbrook_protocol::ledger::{DocumentKey, DocumentRecord, Profile, Side};
+use sinbrook_protocol::ledger::{Document, DocumentKey, DocumentKind, DocumentRecord, Profile, Side};
 use sinbrook_protocol::storage::{StoredEntry, TrustlineRecord};
 use sinbrook_protocol::{LinkId, PublicKey, TrustlineId};
 use utoipa::ToSchema;
@@ -123,6 +123,18 @@ impl Trustline {
         key: &DocumentKey,
     ) -> Result<Option<DocumentRecord>, ReportError> {
         Ok(ledger.find_document(self.link, key)?.filter(|record| record.sequence <= self.record.state.head.entry_count))
+    }
+
+    /// Returns the changes of terms and the notes that `author` has written, oldest first.
+    pub(crate) fn list_amendments(
+        &self,
+        ledger: &dyn LedgerReader,
+        author: Side,
+    ) -> Result<Vec<Document>, ReportError> {
+        let mut entries = ledger.find_documents(self.link, DocumentKind::Limit, self.record.state.head.entry_count)?;
+        entries.retain(|stored| stored.entry.get_author() == author);
+        entries.sort_by_key(|stored| stored.sequence);
+        Ok(entries.into_iter().filter_map(|stored| Some(stored.into_document_record()?.document)).collect())
     }
 
     /// Returns whether the record covers a document with the identity of `key`, in any spelling.

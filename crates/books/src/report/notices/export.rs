@@ -3,7 +3,8 @@
 //! Each invoice of a notice is one payment: into the clearing account for a receivable, and out of it for a payable.
 //! `docs/accounting.md` has the source of each layout.
 
-use std::collections::HashSet;
+use std::collections::hash_map::Entry;
+use std::collections::{HashMap, HashSet};
 use std::io::Write;
 
 use jiff::civil;
@@ -16,9 +17,11 @@ use super::NoticeRow;
 use super::content::{NoticeLine, read_settled_claims};
 use super::parts::visit_notice_parts;
 use crate::calendar::to_civil_date;
+use crate::import::Account;
 use crate::numbers::{append_year, remove_year};
 use crate::report::closings::{Closings, ExportScope};
 use crate::report::database::{Direction, MovementKind};
+use crate::report::movement::AppliedAmounts;
 use crate::report::{LedgerReader, ReportError, Snapshot, Trustline, escape_formula};
 
 /// The longest account reference and nominal code of Sage 50.
@@ -29,6 +32,9 @@ const SAGE_DETAILS_LENGTH: usize = 60;
 
 /// The default tax code of Sage 50 for transactions outside the scope of VAT.
 const SAGE_TAX_CODE: &str = "T9";
+
+/// The original invoices and their amounts, by the number of the invoice that restores their debt.
+type RestoredParts = HashMap<String, Vec<(String, Amount)>>;
 
 /// The accounting system that imports the file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, ToSchema)]
@@ -90,10 +96,22 @@ pub fn export_notices(
     writer.write_record(options.layout.get_header().split(','))?;
     let customer_links =
         if options.layout == AccountingLayout::QuickBooks { list_customer_links(snapshot)? } else { HashSet::new() };
+    let mut restored_parts = HashMap::new();
     visit_notice_parts(snapshot, closings, link, period, |date, row| {
-        options.check_account_code(&snapshot.trustlines[row.link.get_index()])?;
+        let trustline = &snapshot.trustlines[row.link.get_index()];
+        options.check_account_code(trustline)?;
         let is_customer = customer_links.contains(&row.link.0);
-        visit_payments(snapshot, ledger, date, &row, |payment| options.write_payment(payment, is_customer, &mut writer))
+        let parts = match restored_parts.entry(row.link.0) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                let read_parts =
+                    |direction| Account::read_restored_parts(ledger, trustline, trustline.get_creditor_side(direction));
+                entry.insert([read_parts(Direction::Receivable)?, read_parts(Direction::Payable)?])
+            }
+        };
+        visit_payments(snapshot, ledger, date, &row, parts, |payment| {
+            options.write_payment(payment, is_customer, &mut writer)
+        })
     })?;
     Ok(writer.flush()?)
 }
@@ -104,23 +122,40 @@ fn list_customer_links(snapshot: &Snapshot) -> rusqlite::Result<HashSet<u32>> {
     snapshot.connection.prepare(sql)?.query_map([], |row| row.get(0))?.collect()
 }
 
-/// Returns the number of `line` as its issuer's accounting system has it. An import appends the year
+/// Returns the `number` of a document as its issuer's accounting system has it. An import appends the year
 /// of issue to a number that another year has used. Any other suffix is a part of the number.
 fn find_original_number<'a>(
     ledger: &dyn LedgerReader,
     trustline: &Trustline,
     direction: Direction,
-    line: &'a NoticeLine,
+    kind: MovementKind,
+    number: &'a str,
 ) -> Result<&'a str, ReportError> {
-    let number = remove_year(&line.number);
-    let Some(year) = line.issue_date.map(civil::Date::year).filter(|&year| line.number == append_year(number, year))
-    else {
-        return Ok(&line.number);
+    let kind = if kind == MovementKind::Invoice { DocumentKind::Invoice } else { DocumentKind::CreditNote };
+    let find_year = |number: &str| -> Result<_, ReportError> {
+        let key = DocumentKey { issuer: trustline.get_creditor_side(direction), kind, number: number.into() };
+        let date = trustline.find_document(ledger, &key)?.and_then(|record| record.document.get_date());
+        Ok(date.map(|date| to_civil_date(date).year()))
     };
-    let kind = if line.kind == MovementKind::Invoice { DocumentKind::Invoice } else { DocumentKind::CreditNote };
-    let key = DocumentKey { issuer: trustline.get_creditor_side(direction), kind, number: number.into() };
-    let first_date = trustline.find_document(ledger, &key)?.and_then(|record| record.document.get_date());
-    Ok(if first_date.is_some_and(|date| to_civil_date(date).year() != year) { number } else { &line.number })
+    let original = remove_year(number);
+    let year = if original == number { None } else { find_year(number)? };
+    let Some(year) = year.filter(|&year| number == append_year(original, year)) else { return Ok(number) };
+    Ok(if find_year(original)?.is_some_and(|first_year| first_year != year) { original } else { number })
+}
+
+/// Divides what is applied to `line` among the invoices whose debt it restores, which the accounting system has reopened.
+/// The first of `restored_parts` are paid first, and `line` keeps the rest.
+fn split_line<'a>(line: &'a NoticeLine, restored_parts: &'a [(String, Amount)]) -> Vec<(&'a str, Amount)> {
+    let AppliedAmounts { amount, mut applied, remainder } = line.amounts;
+    let (mut paid_amount, mut shares) = (amount - remainder - applied, Vec::new());
+    for (number, part) in restored_parts {
+        let paid_share = paid_amount.min(*part).max(Amount::ZERO);
+        let share = (*part - paid_share).min(applied).max(Amount::ZERO);
+        (paid_amount, applied) = (paid_amount - paid_share, applied - share);
+        shares.extend((share > Amount::ZERO).then_some((number.as_str(), share)));
+    }
+    shares.extend((applied != Amount::ZERO || shares.is_empty()).then_some((line.number.as_str(), applied)));
+    shares
 }
 
 fn visit_payments(
@@ -128,6 +163,7 @@ fn visit_payments(
     ledger: &dyn LedgerReader,
     date: Date,
     notice: &NoticeRow,
+    restored_parts: &[RestoredParts; 2],
     mut visit: impl FnMut(&Payment) -> csv::Result<()>,
 ) -> Result<(), ReportError> {
     let trustline = &snapshot.trustlines[notice.link.get_index()];
@@ -138,13 +174,16 @@ fn visit_payments(
     let (date, notice_number) = (to_civil_date(date), &notice.format_number(snapshot));
     let directions = [Direction::Receivable, Direction::Payable];
     for (claims, claim_direction) in read_settled_claims(snapshot, notice)?.iter().zip(directions) {
-        let lines = claims.documents.iter().map(|line| {
+        let mut lines = Vec::new();
+        for line in &claims.documents {
+            let is_invoice = line.kind == MovementKind::Invoice;
             // A refund belongs to the account that had the credit.
-            let direction =
-                if line.kind == MovementKind::Invoice { claim_direction } else { claim_direction.get_opposite() };
-            Ok((direction, find_original_number(ledger, trustline, direction, line)?, line.amounts.applied))
-        });
-        let lines = lines.collect::<Result<Vec<_>, ReportError>>()?;
+            let direction = if is_invoice { claim_direction } else { claim_direction.get_opposite() };
+            let parts = restored_parts[direction as usize].get(&line.number).filter(|_| is_invoice);
+            for (number, amount) in split_line(line, parts.map_or(&[], Vec::as_slice)) {
+                lines.push((direction, find_original_number(ledger, trustline, direction, line.kind, number)?, amount));
+            }
+        }
         let on_account = (claims.unapplied != Amount::ZERO).then_some((claim_direction, "", claims.unapplied));
         for (direction, document_number, amount) in lines.into_iter().chain(on_account) {
             let amount = if claim_direction == Direction::Receivable { amount } else { -amount };

@@ -205,3 +205,27 @@ fn an_absent_peer_blocks_only_periods_that_may_lack_entries() {
     assert_eq!(check_days(LinkStatus { has_known_entries: true, ..absent.clone() }), [Some(0), Some(1), None]);
     assert_eq!(check_days(LinkStatus { is_written_off: true, ..absent }), [Some(0), Some(1), Some(1)]);
 }
+
+#[test]
+fn exports_a_set_off_of_restored_debt_under_the_original_numbers() {
+    for (creditor, debtor, sign) in [(0, 1, ""), (1, 0, "-")] {
+        let mut network = Network::new(&NAMES);
+        for (original, amount) in [("S1", 30), ("S2", 60)] {
+            let note = format!(
+                "note {}",
+                serde_json::json!({"restores": ["return 1", original, sinbrook_protocol::Amount(amount * 100)]})
+            );
+            network.issue_document(creditor, debtor, &note, DocumentBody::Amend(Vec::new()));
+        }
+        network.issue_document(creditor, debtor, "return 1", build_invoice(100, 0));
+        network.issue_document(0, 2, "F1", build_invoice(1, 0));
+        for (index, amount) in [(1, 40), (2, 60)] {
+            network.append_lift(creditor, debtor, index, amount);
+            network.advance_days(1);
+        }
+        let rows = export_rows(&network, "layout=xero&allow_provisional=true").unwrap();
+        let cells = rows[1..].iter().map(|row| Vec::from_iter(row.split(',')));
+        let expected = ["30.00 S1", "10.00 S2", "50.00 S2", "10.00 return 1"].map(|text| format!("{sign}{text}"));
+        assert_eq!(Vec::from_iter(cells.map(|cells| format!("{} {}", cells[1], cells[4]))), expected);
+    }
+}
