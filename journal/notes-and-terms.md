@@ -39,6 +39,9 @@ The XML files of the public repositories ZUGFeRD/corpus, itplr-kosit/xrechnung-t
 have 47,883 distinct notes, few of them about payment. The wider rules stopped 13: 7 rightly and 6 needlessly, by a model's labels.
 36c208b stopped 3 and 2, and 992c475 stopped 1 and 2. Those notes are not in this repository.
 
+Reading 90,000 CSV rows with two notes each took 3.7, 5.3 and 5.2 s of CPU time in the dev profile, and 3.6, 3.3 and 4.9 s with
+36c208b, alternately on a busy machine.
+
 ## Mistakes on the way
 
 - The XML reader joined the lines of a note, so a condition in one line qualified `Paid by card` in the next. Notes keep their lines now.

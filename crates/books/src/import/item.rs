@@ -84,6 +84,9 @@ pub struct ImportItem {
     /// `total` exceeds `amount` only by what an e-invoice states as prepaid.
     #[serde(skip)]
     pub(super) is_prepaid: bool,
+    /// By its type, its total may include those of earlier invoices.
+    #[serde(skip)]
+    pub(super) may_be_cumulative: bool,
     #[serde(skip)]
     pub(super) status: ItemStatus,
     /// What has lowered the open amount, if the file shows that.

@@ -47,6 +47,19 @@ pub(super) enum Note {
     Skipped(Date, String),
     /// The hash of the number of an invoice, and its hold. It replaces the earlier notes of that invoice.
     DeferredHold(String, DeferredHold),
+    Construction(ConstructionInvoice),
+}
+
+/// A partial or final invoice of construction work, whose total may be that of all work so far.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct ConstructionInvoice {
+    /// The hash of its number key.
+    #[serde(rename = "no")]
+    pub number_hash: String,
+    pub date: Option<Date>,
+    pub total: Amount,
+    /// It deducts a prepaid amount.
+    pub has_deduction: bool,
 }
 
 /// What imports must hold of an invoice once there is room.
@@ -193,6 +206,7 @@ pub(super) struct NoteIndex {
     pub skipped_invoices: HashMap<String, Vec<SkippedInvoice>>,
     /// The dates of the imports that have skipped a closed invoice, by the hash of its total.
     pub closing_dates: HashMap<String, Vec<Date>>,
+    pub construction_invoices: Vec<ConstructionInvoice>,
 }
 
 impl Note {
@@ -268,6 +282,7 @@ impl NoteIndex {
             Note::DoubtfulCredit(credit) => {
                 self.doubtful_credits.insert(credit.get_id(), credit);
             }
+            Note::Construction(invoice) => self.construction_invoices.push(invoice),
             Note::Restores(restoring, original, amount) => {
                 self.restoring_invoices.entry(original.clone()).or_default().push(restoring.clone());
                 self.restored_parts.entry(restoring).or_default().push((original, amount));

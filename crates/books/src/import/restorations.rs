@@ -22,7 +22,10 @@ impl Account<'_> {
         creditor: Side,
     ) -> Result<HashMap<String, Vec<(String, Amount)>>, ReportError> {
         let mut notes = NoteIndex::default();
-        trustline.list_amendments(ledger, creditor)?.iter().for_each(|document| notes.add_document(document));
+        trustline
+            .list_documents(ledger, creditor, DocumentKind::Limit)?
+            .iter()
+            .for_each(|record| notes.add_document(&record.document));
         Ok(notes.restored_parts)
     }
 

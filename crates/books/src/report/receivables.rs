@@ -180,10 +180,7 @@ impl Receivables<'_> {
         kind: DocumentKind,
     ) -> Result<Vec<DocumentRecord>, ReportError> {
         let trustline = self.snapshot.get_link_trustline(link);
-        let mut entries = self.ledger.find_documents(link, kind, trustline.record.state.head.entry_count)?;
-        entries.retain(|stored| stored.entry.get_author() == trustline.side);
-        entries.sort_by_key(|stored| stored.sequence);
-        Ok(entries.into_iter().filter_map(|stored| stored.into_document_record()).collect())
+        trustline.list_documents(self.ledger, trustline.side, kind)
     }
 
     /// Returns the number of each invoice that the credit in entry `sequence` of `link` has paid, with the amount.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
-use sinbrook_protocol::ledger::{Document, DocumentKey, DocumentKind, DocumentRecord, Profile, Side};
+use sinbrook_protocol::ledger::{DocumentKey, DocumentKind, DocumentRecord, Profile, Side};
 use sinbrook_protocol::storage::{StoredEntry, TrustlineRecord};
 use sinbrook_protocol::{LinkId, PublicKey, TrustlineId};
 use utoipa::ToSchema;
@@ -125,16 +125,17 @@ impl Trustline {
         Ok(ledger.find_document(self.link, key)?.filter(|record| record.sequence <= self.record.state.head.entry_count))
     }
 
-    /// Returns the changes of terms and the notes that `author` has written, oldest first.
-    pub(crate) fn list_amendments(
+    /// Returns the documents of `kind` that `author` has written, oldest first.
+    pub(crate) fn list_documents(
         &self,
         ledger: &dyn LedgerReader,
         author: Side,
-    ) -> Result<Vec<Document>, ReportError> {
-        let mut entries = ledger.find_documents(self.link, DocumentKind::Limit, self.record.state.head.entry_count)?;
+        kind: DocumentKind,
+    ) -> Result<Vec<DocumentRecord>, ReportError> {
+        let mut entries = ledger.find_documents(self.link, kind, self.record.state.head.entry_count)?;
         entries.retain(|stored| stored.entry.get_author() == author);
         entries.sort_by_key(|stored| stored.sequence);
-        Ok(entries.into_iter().filter_map(|stored| Some(stored.into_document_record()?.document)).collect())
+        Ok(entries.into_iter().filter_map(|stored| stored.into_document_record()).collect())
     }
 
     /// Returns whether the record covers a document with the identity of `key`, in any spelling.

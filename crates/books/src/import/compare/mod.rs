@@ -4,6 +4,7 @@ mod comparison;
 mod counterparties;
 mod credit_notes;
 mod credits;
+mod cumulative;
 mod differences;
 mod doubts;
 mod identity;
@@ -51,10 +52,12 @@ pub fn compare_files(
     let queued = &index_queued_documents(firm);
     let (groups, listed_numbers) = group_rows(firm, queued, &mut reports, payments, options)?;
     let mut findings = Findings::default();
-    let compare_rows = |link, rows: TrustlineRows, findings: &mut Findings| {
+    let compare_rows = |link, mut rows: TrustlineRows, findings: &mut Findings| {
         let account = firm.load_account(link)?;
-        Comparison { firm, options, has_tables, listed_numbers: &listed_numbers, queued, account, findings }
-            .compare_rows(rows)
+        let mut comparison =
+            Comparison { firm, options, has_tables, listed_numbers: &listed_numbers, queued, account, findings };
+        comparison.check_cumulative_invoices(&mut rows.items)?;
+        comparison.compare_rows(rows)
     };
     groups.into_iter().try_for_each(|(link, rows)| compare_rows(link, rows, &mut findings))?;
     for (link, mut rows) in std::mem::take(&mut findings.readdressed_rows) {

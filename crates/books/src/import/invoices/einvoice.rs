@@ -94,8 +94,10 @@ fn add_document(file: &mut ParsedFile, root: Node, syntax: &Syntax, mapping: &Co
         file.skipped.push(item.to_skipped(&reason));
         return Ok(());
     }
-    let is_cumulative = CUMULATIVE_TYPE_CODES.contains(&&*code)
-        && (item.kind, item.total) == (ItemKind::Invoice, None)
+    item.may_be_cumulative =
+        CUMULATIVE_TYPE_CODES.contains(&&*code) && item.kind == ItemKind::Invoice && !mapping.is_given(Field::Kind);
+    let is_cumulative = item.may_be_cumulative
+        && item.total.is_none()
         && find_text(get_element(root, syntax.settlement)?, &[syntax.preceding_invoice]).is_some();
     let ambiguity = match document_type {
         DocumentType::Factored => Some(format!("its type {code} says that it is assigned to a factor")),
@@ -111,7 +113,7 @@ fn add_document(file: &mut ParsedFile, root: Node, syntax: &Syntax, mapping: &Co
         _ if item.status != ItemStatus::Open => None,
         _ if is_cumulative => Some(format!(
             "its type {code} may include the preceding invoices, but it deducts none as prepaid; \
-             issue the amount that it adds by hand"
+             issue the amount that it adds by hand, or set --columns kind= if it includes none"
         )),
         _ if mapping.is_given(Field::PaymentMethod) => None,
         _ => find_payment_ambiguity(root, syntax, &item, mapping)?,

@@ -183,16 +183,34 @@ fn counts_the_remainder_of_a_lift_once_that_the_export_applies_to_a_new_invoice(
     }
 }
 
-/// Two partial invoices that each have only their own work look the same.
+/// Returns a partial construction invoice of January's `day` that refers to no other.
+fn build_construction_invoice(number: &str, day: u8, total: i64, prepaid: i64) -> String {
+    let text = UBL_INVOICE.replace("Corner Bakery", "Mill").replace("Café Nord", "Bakery").replace(">380<", ">875<");
+    let text = text.replace(">100.00<", &format!(">{prepaid}<")).replace(">240.50<", &format!(">{total}<"));
+    let text = text.replace(">140.50<", &format!(">{}<", total - prepaid));
+    text.replace("2027 / 17", number).replace("2027-01-04", &format!("2027-01-{day:02}"))
+}
+
 #[test]
-#[should_panic(expected = "bug 410")]
 fn posts_no_cumulative_invoice_in_full_that_refers_to_no_earlier_one() {
-    let mut mill = Mill::new();
-    for (number, amount) in [("16", ">400<"), ("17", ">900<")] {
-        let text =
-            UBL_INVOICE.replace("Corner Bakery", "Mill").replace("Café Nord", "Bakery").replace(">380<", ">875<");
-        let text = text.replace(">100.00<", ">0<").replace(">240.50<", amount).replace(">140.50<", amount);
-        mill.import_file(&text.replace("2027 / 17", number), "");
+    let [first, second] = [build_construction_invoice("16", 4, 400, 0), build_construction_invoice("17", 8, 900, 0)];
+    let mut mill = Mill::with_invoices("Bakery,1,100");
+    assert_eq!(mill.plan_files(&[&second, &first], "").1, ["17 unclear", "16 new"]);
+    for (text, expected) in [(&first, "16 new"), (&second, "17 unclear"), (&first, "16 already_saved")] {
+        assert_eq!(mill.import_file(text, ""), [expected]);
     }
-    assert!(mill.get_debts().1 <= 900, "bug 410: the first 400 is owed twice");
+    assert_eq!(mill.get_debts(), (500, 500));
+    assert_eq!(mill.import_file(&second, "columns=kind="), ["17 new"]);
+    assert_eq!([&first, &second].map(|text| mill.import_file(text, "")), [["16 already_saved"], ["17 already_saved"]]);
+    let mut mill = Mill::new();
+    assert_eq!([&second, &first].map(|text| mill.import_file(text, "")), [["17 new"], ["16 unclear"]]);
+}
+
+#[test]
+fn posts_a_construction_invoice_that_deducts_the_earlier_one_or_is_smaller() {
+    let mut mill = Mill::new();
+    for (number, day, total, prepaid) in [("16", 4, 400, 0), ("17", 8, 900, 400), ("18", 9, 300, 0)] {
+        let text = build_construction_invoice(number, day, total, prepaid);
+        assert_eq!(mill.import_file(&text, ""), [format!("{number} new")]);
+    }
 }

@@ -232,3 +232,16 @@ fn holds_a_receipt_once_that_an_export_shows_as_applied() {
     mill.import_file(&build_export(&["1,1000,500", "2,2000,2000"]), "");
     assert_eq!(mill.get_debts(), (3000, 2500));
 }
+
+#[test]
+#[should_panic(expected = "bug 445")]
+fn holds_nothing_for_a_partly_allocated_receipt_that_the_node_has() {
+    let header = "No,Type,Account,Nominal,Date,Ref,Net,Tax,Paid,Amount Paid";
+    let mut mill = Mill::new();
+    mill.import_file(&format!("{header}\n1,SI,Bakery,4000,25/12/2026,1,1000,0,N,0\n"), "");
+    mill.issue_document("P-1", build_payment(600, &["1"], None));
+    assert_eq!(mill.get_debts(), (400, 400));
+    let rows = "1,SI,Bakery,4000,25/12/2026,1,1000,0,N,400\n2,SA,Bakery,1200,01/01/2027,BACS,600,0,N,400";
+    mill.import_file(&format!("{header}\n{rows}\n"), "");
+    assert_eq!(mill.get_debts(), (400, 400), "bug 445: debt that is owed is held");
+}
