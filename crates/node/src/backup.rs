@@ -4,17 +4,19 @@ use std::fs::{File, Permissions};
 use std::io::{self, Read, Seek, Write};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::{Mutex, PoisonError};
 
 use rusqlite::Connection;
+use rustix::fs::Access;
 use sinbrook_protocol::{Digest, PublicKey};
 use tempfile::{NamedTempFile, TempDir};
 
 use crate::config::{CONFIG_FILE_NAME, Config, ConfigError, IDENTITY_FILE_NAME, PEER_LIST_FILE_NAME};
-use crate::contacts::{CONTACTS_FILE_NAME, Contacts};
+use crate::contacts::{CONTACTS_FILE_NAME, Contacts, OPEN_OFFERS_FILE_NAME};
 use crate::files::{FileError, PARTIAL_PREFIX, attach_path, read_text_file};
 use crate::recovery::check_restore_finished;
-use crate::store::{self, StoreError};
-use crate::transfers::{TransferStoreError, back_up_transfers};
+use crate::store::{self, LEDGER_FILE_NAME, StoreError};
+use crate::transfers::{TRANSFERS_FILE_NAME, TransferStoreError, back_up_transfers};
 use crate::transport::PeerList;
 
 /// The checksum follows the last page, where SQLite ignores it.
@@ -22,6 +24,11 @@ const CHECKSUM_BYTES: usize = 32;
 const CHECKSUM_BLOCK_BYTES: u64 = 64 << 10;
 /// The size of an SQLite database is a multiple of this.
 const MIN_PAGE_BYTES: u64 = 512;
+/// The free space that a backup leaves to the node on their common disk.
+const RESERVED_BYTES: u64 = 8 << 20;
+
+/// Keeps two downloads from counting on the same free space.
+static COPY_LOCK: Mutex<()> = Mutex::new(());
 
 /// Why a backup cannot be written or restored.
 #[derive(Debug, thiserror::Error)]
@@ -41,6 +48,17 @@ pub enum BackupError {
     /// The backup cannot be written.
     #[error("cannot write the backup: {0}")]
     Write(#[from] rusqlite::Error),
+    /// The backup could take the space that the node needs.
+    #[error(
+        "the backup needs {required_bytes} free bytes on the node's disk, which has {free_bytes}; free some space, or \
+         write it to another disk with `sinbrook backup`"
+    )]
+    NoSpace {
+        /// The size of the databases, and a reserve.
+        required_bytes: u64,
+        /// What the disk has.
+        free_bytes: u64,
+    },
     /// The file to restore is incomplete, damaged or something else.
     #[error("the file is not an intact Sinbrook backup: {0}")]
     Damaged(String),
@@ -75,11 +93,19 @@ pub fn create_temporary_backup(data_directory: &Path, output_directory: &Path) -
 fn write_backup(data_directory: &Path, file: &NamedTempFile) -> Result<(), BackupError> {
     check_restore_finished(data_directory)?;
     Config::load(data_directory)?;
+    let copy_lock = COPY_LOCK.lock().unwrap_or_else(PoisonError::into_inner);
+    check_free_space(data_directory, file)?;
     store::copy_ledger(data_directory, file.path())?;
-    back_up_transfers(data_directory, file.path())?;
+    if rustix::fs::access(data_directory, Access::WRITE_OK).is_ok() {
+        back_up_transfers(data_directory, file.path())?;
+    } else {
+        back_up_read_only_transfers(data_directory, file.path())?;
+    }
+    drop(copy_lock);
 
     // An invitation that is unused now may be used later, and a restore must not make it valid again.
     let mut contacts = Contacts::load(data_directory)?;
+    let offers_text = serde_json::to_string(&contacts.collect_open_offers()).expect("it has no map");
     contacts.remove_unused_invitations();
     let connection = Connection::open(file.path())?;
     connection.execute_batch(
@@ -87,6 +113,7 @@ fn write_backup(data_directory: &Path, file: &NamedTempFile) -> Result<(), Backu
     )?;
     let add_file = |name: &str, content: String| connection.execute("INSERT INTO files VALUES (?, ?)", (name, content));
     add_file(CONTACTS_FILE_NAME, contacts.to_json())?;
+    add_file(OPEN_OFFERS_FILE_NAME, offers_text)?;
     add_file(PEER_LIST_FILE_NAME, PeerList::load(data_directory).to_text())?;
     // A replacement writes these in the opposite order, so no backup has the new key with the old tokens.
     for name in [IDENTITY_FILE_NAME, CONFIG_FILE_NAME] {
@@ -104,6 +131,48 @@ fn write_backup(data_directory: &Path, file: &NamedTempFile) -> Result<(), Backu
         file.rewind()
     };
     Ok(append_checksum(file.as_file()).map_err(attach_path(file.path()))?)
+}
+
+/// Fails if the backup in `file` could fill the disk of `data_directory`, since a node stops when a commit fails.
+fn check_free_space(data_directory: &Path, file: &NamedTempFile) -> Result<(), BackupError> {
+    let measure_space = || {
+        if data_directory.metadata()?.dev() != file.as_file().metadata()?.dev() {
+            return Ok(None);
+        }
+        let paths = [LEDGER_FILE_NAME, TRANSFERS_FILE_NAME].into_iter().flat_map(list_database_files);
+        let sizes = paths.filter_map(|name| Some(data_directory.join(name).metadata().ok()?.len()));
+        let disk = rustix::fs::fstatvfs(file)?;
+        // Some file systems report no size.
+        let free_bytes = (disk.f_blocks > 0).then(|| disk.f_bavail.saturating_mul(disk.f_frsize));
+        io::Result::Ok(free_bytes.map(|free_bytes| (sizes.sum::<u64>() + RESERVED_BYTES, free_bytes)))
+    };
+    match measure_space().map_err(attach_path(data_directory))? {
+        Some((required_bytes, free_bytes)) if free_bytes < required_bytes => {
+            Err(BackupError::NoSpace { required_bytes, free_bytes })
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Returns the files with the content of the SQLite database `name`.
+fn list_database_files(name: &str) -> [String; 2] {
+    [name.into(), format!("{name}-wal")]
+}
+
+/// Adds the transfers of a read-only snapshot, in which SQLite cannot create the index of a WAL, through a copy.
+fn back_up_read_only_transfers(data_directory: &Path, backup_path: &Path) -> Result<(), BackupError> {
+    // A running node has that index, and a copy of its files would be inconsistent.
+    if data_directory.join(format!("{TRANSFERS_FILE_NAME}-shm")).exists() {
+        return Ok(back_up_transfers(data_directory, backup_path)?);
+    }
+    let directory = TempDir::new_in(backup_path.parent().unwrap_or(backup_path)).map_err(attach_path(backup_path))?;
+    for name in list_database_files(TRANSFERS_FILE_NAME) {
+        let path = data_directory.join(&name);
+        if path.exists() {
+            std::fs::copy(&path, directory.path().join(name)).map_err(attach_path(&path))?;
+        }
+    }
+    Ok(back_up_transfers(directory.path(), backup_path)?)
 }
 
 /// Returns the checksum of the first `byte_count` bytes of `file`, and leaves its position after them.

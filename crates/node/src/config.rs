@@ -125,10 +125,13 @@ impl Config {
             io::ErrorKind::NotFound => ConfigError::NotInitialized(data_directory.into()),
             _ => attach_path(&path)(cause).into(),
         })?;
-        let config = toml::from_str::<Self>(&text).map_err(|error| error.to_string());
-        config
-            .and_then(|config| config.validate().map(|()| config))
-            .map_err(|message| ConfigError::Invalid { path, message })
+        Self::parse(&text).map_err(|message| ConfigError::Invalid { path, message })
+    }
+
+    /// Returns the valid settings in `text`.
+    pub(crate) fn parse(text: &str) -> Result<Self, String> {
+        let config = toml::from_str::<Self>(text).map_err(|error| error.to_string())?;
+        config.validate().map(|()| config)
     }
 
     /// Replaces `config.toml` in `data_directory` atomically and durably.

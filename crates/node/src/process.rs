@@ -200,10 +200,11 @@ async fn serve_node(data_directory: &Path, directory_lock: File, options: RunOpt
     if let Some(listener) = peer_listener {
         tokio::spawn(endpoint.clone().accept_peers(listener));
     }
-    // An empty log may be a lost one, which names another profile.
+    // An empty log may be a lost one, and a restored one may be old. Either can lack the latest profile.
     let has_empty_log =
         |node: &Node| node.iter_links().any(|link| node.get_trustline(link).record.state.head.entry_count == 0);
-    let must_catch_up = identity.get_signing_key() != public_key || handle.look_up(has_empty_log).await;
+    let must_catch_up =
+        identity.get_signing_key() != public_key || outbox_end.is_some() || handle.look_up(has_empty_log).await;
     tokio::spawn(announce_profile(handle.clone(), config.get_profile(), must_catch_up));
     tracing::info!(name = config.name, %public_key, api_url = config.get_api_url(), "the node is running");
     let state = AppState::new(handle.clone(), config, data_directory, identity, endpoint.clone(), recovery_end);

@@ -12,9 +12,10 @@ use tempfile::NamedTempFile;
 
 use crate::backup::{BackupError, persist_file, remove_checksum};
 use crate::config::{
-    CONFIG_FILE_NAME, Config, IDENTITY_FILE_NAME, PEER_LIST_FILE_NAME, generate_token, parse_identity, set_tokens,
+    CONFIG_FILE_NAME, Config, ConfigError, IDENTITY_FILE_NAME, PEER_LIST_FILE_NAME, generate_token, parse_identity,
+    set_tokens,
 };
-use crate::contacts::{CONTACTS_FILE_NAME, Contacts};
+use crate::contacts::{CONTACTS_FILE_NAME, Contacts, OPEN_OFFERS_FILE_NAME};
 use crate::entry_counts::EntryCounts;
 use crate::files::{attach_path, create_private_directory, read_text_file, remove_temporary_files, write_private_file};
 use crate::recovery::RESTORE_MARKER_FILE_NAME;
@@ -29,7 +30,8 @@ pub struct Restoration {
     pub conflicts: Vec<String>,
 }
 
-/// Restores the backup at `path` into `data_directory`. It adds to the files that are there, and removes nothing.
+/// Restores the backup at `path` into `data_directory`. A restriction of either stays. A token or an invitation of the
+/// directory stays unless it may have ended before the backup.
 ///
 /// From its first write to its last one, only another restore can use the directory, and a repeat completes it.
 pub fn restore_backup(path: &Path, data_directory: &Path) -> Result<Restoration, BackupError> {
@@ -66,24 +68,38 @@ pub fn restore_backup(path: &Path, data_directory: &Path) -> Result<Restoration,
     let backup_contacts = serde_json::from_str(get_content(CONTACTS_FILE_NAME)?);
     let backup_contacts: Contacts = backup_contacts.map_err(|error| BackupError::Damaged(error.to_string()))?;
     let mut contacts = Contacts::load(data_directory)?;
-    // The tokens and invitations of a replaced key stay invalid.
-    if key_order == KeyOrder::BackupIsNewer {
-        contacts.remove_unused_invitations();
-    }
-    let mut conflicts = contacts.merge_backup(backup_contacts);
-    contacts.unconfirmed_restore = Some(store::read_outbox_end(ledger.path())?);
+    let offers = files.get(OPEN_OFFERS_FILE_NAME).map(|text| serde_json::from_str(text)).transpose();
+    let offers = offers.map_err(|error| BackupError::Damaged(error.to_string()))?;
     let has_config = data_directory.join(CONFIG_FILE_NAME).exists();
     let mut document = match has_config {
         true => Config::read_document(data_directory)?,
         false => config_text.parse().expect("the text has been parsed as settings"),
     };
     document["clearing"] = toml_edit::value(false);
+    // The key file may be newer than the files beside it, so the tokens show which key those belong to.
+    let has_backup_tokens = [("api_token", &config.api_token), ("read_only_api_token", &config.read_only_api_token)]
+        .map(|(name, token)| document.get(name).and_then(toml_edit::Item::as_str) == Some(token));
+    let has_doubtful_tokens = match key_order {
+        KeyOrder::OwnIsNewer => has_backup_tokens.contains(&true),
+        KeyOrder::Same => has_backup_tokens == [false; 2] && identity.get_signing_key() != identity.get_public_key(),
+        KeyOrder::NoOwnKey | KeyOrder::BackupIsNewer => false,
+    };
+    if key_order == KeyOrder::BackupIsNewer || (key_order == KeyOrder::OwnIsNewer && has_config && has_doubtful_tokens)
+    {
+        contacts.remove_unused_invitations();
+    }
+    let mut conflicts = contacts.merge_backup(backup_contacts, offers.as_ref());
+    contacts.unconfirmed_restore = Some(store::read_outbox_end(ledger.path())?);
     if key_order == KeyOrder::BackupIsNewer {
         conflicts.push("The directory gets the backup's key and API tokens, and loses its unused invitations.".into());
         set_tokens(&mut document, &config.api_token, &config.read_only_api_token);
-    } else if key_order == KeyOrder::OwnIsNewer && !has_config {
+    } else if has_doubtful_tokens {
+        conflicts
+            .push(format!("{CONFIG_FILE_NAME} gets new API tokens, because its own may be those of a replaced key."));
         set_tokens(&mut document, &generate_token(), &generate_token());
     }
+    let own_config = Config::parse(&document.to_string())
+        .map_err(|message| ConfigError::Invalid { path: data_directory.join(CONFIG_FILE_NAME), message })?;
     if key_order == KeyOrder::OwnIsNewer {
         let backup_key = identity.get_signing_key();
         conflicts.push(format!(
@@ -97,7 +113,7 @@ pub fn restore_backup(path: &Path, data_directory: &Path) -> Result<Restoration,
     }
     contacts.save(data_directory)?;
     EntryCounts::mark_restored(data_directory)?;
-    if has_config && key_order != KeyOrder::BackupIsNewer && Config::load(data_directory).is_ok() {
+    if Config::load(data_directory).is_ok_and(|old| Config { clearing: false, ..old } == own_config) {
         Config::save_clearing(data_directory, false)?;
     } else {
         write_private_file(data_directory, CONFIG_FILE_NAME, &document.to_string())?;
@@ -125,7 +141,6 @@ pub fn restore_backup(path: &Path, data_directory: &Path) -> Result<Restoration,
     persist_file(ledger, data_directory, &ledger_path)?;
     fs::remove_file(&marker_path).and_then(|()| directory.sync_all()).map_err(attach_path(&marker_path))?;
 
-    let own_config = Config::load(data_directory)?;
     if has_config && own_config != (Config { clearing: false, ..config }) {
         conflicts.push(format!("The directory keeps its {CONFIG_FILE_NAME}, which differs from that of the backup."));
     }

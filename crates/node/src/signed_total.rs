@@ -16,6 +16,10 @@ pub struct FirmTotal {
     /// The firm's signing key.
     #[schema(value_type = String)]
     pub public_key: PublicKey,
+    /// The key that identifies the firm, if it has replaced it. Only the signer vouches for it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub first_key: Option<PublicKey>,
     /// The ISO 4217 code of `cleared`.
     pub currency: String,
     /// The booking dates.
@@ -56,7 +60,7 @@ pub enum TotalError {
     #[error("the signature does not match, so the total was altered")]
     Altered,
     /// The sum already has a total of this key.
-    #[error("an earlier total has the same public_key {0}")]
+    #[error("an earlier total has the same public_key or first_key {0}")]
     Duplicate(PublicKey),
     /// The currency or the period differs from that of the first total.
     #[error("it covers {0}, but the first total covers {1}")]
@@ -93,9 +97,11 @@ impl TotalSum {
         }
         let sum = self.cleared.0.checked_add(total.cleared.0).filter(|_| total.cleared >= Amount::ZERO);
         let sum = sum.ok_or(TotalError::OutOfRange(total.cleared))?;
-        if !self.keys.insert(total.public_key) {
-            return Err(TotalError::Duplicate(total.public_key));
+        let keys = [total.first_key.unwrap_or(total.public_key), total.public_key];
+        if let Some(key) = keys.into_iter().find(|key| self.keys.contains(key)) {
+            return Err(TotalError::Duplicate(key));
         }
+        self.keys.extend(keys);
         self.cleared = Amount(sum);
         self.items.push(total);
         Ok(())

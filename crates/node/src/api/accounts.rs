@@ -6,7 +6,6 @@ use axum::extract::State;
 use serde::{Deserialize, Serialize};
 use sinbrook_books::import::limits::{AccountLimits, parse_limits};
 use sinbrook_books::table::fold_case;
-use sinbrook_protocol::ledger::DocumentBody;
 use sinbrook_protocol::{Node, TrustlineId};
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
@@ -15,12 +14,11 @@ use utoipa_axum::routes;
 use super::extract::RawBody;
 use super::imports::PreviewQuery;
 use super::invitations::issue_invitations;
-use super::terms::{LimitChange, SetOffChange, submit_changes};
+use super::terms::{LimitChange, SetOffChange, build_amendment, plan_change, submit_changes};
 use super::{ApiError, AppState, Batch, Json, Path, Query, Receipt, RequestEffect, SaveState};
 use crate::calendar::read_wall_clock;
 use crate::contacts::{Contacts, IssuedInvitation, OmittedLimits, validate_label};
 use crate::invitation::Draft;
-use crate::profile::{build_change, list_preceding_changes};
 
 /// The peer's code in this firm's accounting system, which the peer does not see.
 #[derive(Clone, Serialize, Deserialize, ToSchema)]
@@ -87,7 +85,10 @@ async fn put_account_code(
     Json(request): Json<AccountCode>,
 ) -> Result<Json<AccountCode>, ApiError> {
     state.engine.look_up(move |node| state.links.find_link(node, id)).await?;
+    let own_key = state.endpoint.invitations.own_key;
     let set_code = move |contacts: &mut Contacts| {
+        let waiting = contacts.acceptances.iter_mut().filter(|(key, _)| TrustlineId::from_keys(own_key, **key) == id);
+        waiting.for_each(|(_, acceptance)| acceptance.account_code = None);
         contacts.set_account_code(id, request.account_code.clone()).map_err(ApiError::invalid)?;
         Ok(Json(request))
     };
@@ -120,10 +121,11 @@ async fn import_accounts(
     rows.iter().try_for_each(|row| validate_label("account_code", &row.account_code)).map_err(ApiError::invalid)?;
 
     let drafts = build_drafts(&contacts, rows.iter().filter(|row| find_id(row).is_none()));
-    let mut invitations = invite_firms(&state, drafts, dry_run).await?.into_iter();
     let changes: Vec<_> = rows.iter().filter_map(|row| Some((find_id(row)?, row.clone()))).collect();
     let mut peers = describe_peers(&state, &changes).await;
     let mut receipts = change_limits(&state, changes, dry_run).await.into_iter();
+    // The invitations follow the changes, which would supersede one for a firm that has a second code.
+    let mut invitations = invite_firms(&state, drafts, dry_run).await?.into_iter();
 
     let build_result = |row: AccountLimits| {
         let effect = if find_id(&row).is_some() { receipts.next() } else { invitations.next() };
@@ -217,36 +219,28 @@ async fn change_limits(
     changes: Vec<(TrustlineId, AccountLimits)>,
     is_preview: bool,
 ) -> Vec<Result<RowEffect, ApiError>> {
-    let (links, books) = (state.links, state.books.clone());
-    let build_documents = move |node: &Node| -> Vec<_> {
-        let build_document = |(id, row): (_, AccountLimits)| {
-            let link = links.find_link(node, id)?;
+    let links = state.links;
+    let build_changes = move |node: &Node| -> Vec<_> {
+        let build_change = |(id, row): (_, AccountLimits)| {
             let settings = [LimitChange::from(&row).list_settings(), SetOffChange::from(&row).list_settings()];
-            let (settings, trustline) =
-                (Vec::from_iter(settings.into_iter().flatten().flatten()), node.get_trustline(link));
-            // While the peer is absent after a start, the stored terms count unless the ledger may be an old one.
-            let is_saved = books.entry_counts.has_known_entries(&trustline)
-                && list_preceding_changes(node, link, &settings).next().is_none()
-                && settings.iter().all(|setting| trustline.record.state.parties[trustline.side].has_setting(setting));
-            Ok(if is_saved || settings.is_empty() {
-                None
-            } else {
-                build_change(node, link, DocumentBody::Amend(settings))
-            })
+            Ok((links.find_link(node, id)?, build_amendment(settings.into_iter().flatten())))
         };
-        changes.into_iter().map(build_document).collect()
+        changes.into_iter().map(build_change).collect()
     };
     let build_effect = |outcome, is_repeat| RowEffect { outcome, is_repeat, invitation: None, warning: None };
     if is_preview {
-        let documents = state.engine.look_up(build_documents).await.into_iter();
-        return documents.map(|document| Ok(build_effect(AccountOutcome::WouldChange, document?.is_none()))).collect();
+        let preview_changes = move |node: &Node| {
+            let preview_change =
+                |(link, body)| build_effect(AccountOutcome::WouldChange, plan_change(node, link, body).1.is_none());
+            build_changes(node).into_iter().map(|change| change.map(preview_change)).collect()
+        };
+        return state.engine.look_up(preview_changes).await;
     }
     let convert_receipt = |receipt: Receipt| match receipt.state {
         SaveState::Saved => build_effect(AccountOutcome::Saved, receipt.effect != RequestEffect::New),
         SaveState::Queued => build_effect(AccountOutcome::Queued, false),
     };
-    let receipts = submit_changes(state, build_documents).await;
-    state.books.save_entry_counts().await;
+    let receipts = submit_changes(state, build_changes).await;
     receipts.into_iter().map(|receipt| receipt.map(convert_receipt)).collect()
 }
 

@@ -8,9 +8,10 @@ use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use super::terms::plan_change;
 use super::{ApiError, AppState, Batch, BatchResult, Json, Receipt, RequestEffect, SaveState, UnparsedBatch};
 use crate::address::validate_peer_address;
-use crate::profile::build_change;
+use crate::invitation::Statement;
 
 /// This firm's side of a trustline.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -50,8 +51,7 @@ pub struct OpenReceipt {
 struct Opening {
     trustline_id: TrustlineId,
     document: Option<(LinkId, Document)>,
-    /// The document changes a side that was opened before.
-    is_change: bool,
+    statement: Statement,
 }
 
 pub(super) fn build_router() -> OpenApiRouter<AppState> {
@@ -74,8 +74,8 @@ async fn open_trustlines(
         requests.into_iter().map(|request| add_trustline(node, own_key, &profile, set_off, request?)).collect()
     };
     let openings = state.engine.update(add_all).await;
-    let changes = openings.iter().flatten().filter(|opening| opening.is_change);
-    state.endpoint.invitations.supersede_invitations(changes.map(|opening| opening.trustline_id).collect()).await?;
+    let statements = openings.iter().flatten().map(|opening| (opening.trustline_id, opening.statement.clone()));
+    state.endpoint.invitations.record_statements(statements.collect()).await?;
     let documents = openings.iter().flatten().filter_map(|opening| opening.document.clone()).collect();
     let mut results = state.engine.submit_all(documents).await.into_iter();
     let mut build_receipt = |opening: Opening| {
@@ -108,7 +108,6 @@ fn add_trustline(
     if !has_opened {
         settings.extend(default_set_off.list_restrictions());
     }
-    let document = build_change(node, link, DocumentBody::Amend(settings));
-    let is_change = document.is_some() && has_opened;
-    Ok(Opening { trustline_id: trustline.id, document, is_change })
+    let (statement, document) = plan_change(node, link, DocumentBody::Amend(settings));
+    Ok(Opening { trustline_id: trustline.id, document, statement })
 }

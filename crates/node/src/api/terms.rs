@@ -10,7 +10,8 @@ use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::{ApiError, AppState, Json, LinkFinder, Path, Receipt};
+use super::{ApiError, AppState, Json, Path, Receipt};
+use crate::invitation::Statement;
 use crate::profile::build_change;
 
 /// New limits. An omitted field stays as it is.
@@ -84,11 +85,6 @@ impl LimitChange {
         Some(format!("The other firm must raise its side too. Until then, {clauses}."))
     }
 
-    /// Returns the document that makes this change on trustline `id`, or `None` if the saved terms already have it.
-    pub fn build_document(self, node: &Node, links: LinkFinder, id: TrustlineId) -> Change {
-        Ok(build_amendment(node, links.find_link(node, id)?, self.list_settings()))
-    }
-
     pub fn list_settings(self) -> [Option<Setting>; 3] {
         [
             self.granted_limit.map(Setting::GrantedLimit),
@@ -98,34 +94,42 @@ impl LimitChange {
     }
 }
 
-/// Returns the document with the `settings` that are given, unless it would change nothing.
-fn build_amendment(node: &Node, link: LinkId, settings: [Option<Setting>; 3]) -> Option<(LinkId, Document)> {
-    let settings: Vec<_> = settings.into_iter().flatten().collect();
-    if settings.is_empty() { None } else { build_change(node, link, DocumentBody::Amend(settings)) }
+/// The side that a request names, and what it states about it.
+type Change = Result<(LinkId, DocumentBody), ApiError>;
+
+/// Returns the document body with the `settings` that are given.
+pub(super) fn build_amendment(settings: impl IntoIterator<Item = Option<Setting>>) -> DocumentBody {
+    DocumentBody::Amend(settings.into_iter().flatten().collect())
 }
 
-/// The document that makes a change, or `None` if the saved state already has it.
-type Change = Result<Option<(LinkId, Document)>, ApiError>;
+/// Returns what `body` states about this firm's side of `link`, and its document unless that would change nothing.
+pub(super) fn plan_change(node: &Node, link: LinkId, body: DocumentBody) -> (Statement, Option<(LinkId, Document)>) {
+    let DocumentBody::Amend(settings) = &body else { return (Statement::Change, build_change(node, link, body)) };
+    let (settings, view) = (settings.clone(), node.get_trustline(link));
+    let is_first_opening = settings.contains(&Setting::Open) && !view.record.state.parties[view.side].has_opened();
+    let document = if settings.is_empty() { None } else { build_change(node, link, body) };
+    (if document.is_none() || is_first_opening { Statement::Settings(settings) } else { Statement::Change }, document)
+}
 
 /// Derives changes from the current terms and issues them in one step, so that concurrent requests lose none.
 pub(super) async fn submit_changes(
     state: &AppState,
     build_changes: impl FnOnce(&Node) -> Vec<Change> + Clone + Send + 'static,
 ) -> Vec<Result<Receipt, ApiError>> {
-    // This comes first, so that no crash and no concurrent acceptance lets an earlier invitation undo a change.
     let list_changes = build_changes.clone();
-    let list_changed_ids = move |node: &Node| -> Vec<_> {
-        let get_id = |change: Change| change.ok().flatten().map(|(link, _)| node.get_trustline(link).id);
-        list_changes(node).into_iter().map(get_id).collect()
+    let list_statements = move |node: &Node| -> Vec<_> {
+        let build_statement = |(link, body)| (node.get_trustline(link).id, plan_change(node, link, body).0);
+        list_changes(node).into_iter().map(|change| change.ok().map(build_statement)).collect()
     };
-    let changed_ids = state.engine.look_up(list_changed_ids).await;
-    let supersede = state.endpoint.invitations.supersede_invitations(changed_ids.iter().flatten().copied().collect());
-    if let Err(error) = supersede.await {
-        return vec![Err(error.into()); changed_ids.len()];
+    let statements = state.engine.look_up(list_statements).await;
+    let change_count = statements.len();
+    if let Err(error) = state.endpoint.invitations.record_statements(statements.into_iter().flatten().collect()).await {
+        return vec![Err(error.into()); change_count];
     }
     let (flag_sender, unchanged_flags) = oneshot::channel::<Vec<_>>();
     let submit = state.submit_documents(move |node| {
-        let changes = build_changes(node);
+        let build_document = |change: Change| change.map(|(link, body)| plan_change(node, link, body).1);
+        let changes = Vec::from_iter(build_changes(node).into_iter().map(build_document));
         flag_sender.send(changes.iter().map(|change| matches!(change, Ok(None))).collect()).ok();
         changes.into_iter().filter_map(Result::transpose).collect()
     });
@@ -140,14 +144,15 @@ pub(super) async fn submit_changes(
     unchanged_flags.into_iter().map(take_result).collect()
 }
 
-/// Issues the change that `build_document` derives for trustline `id`.
+/// Issues the change that `build_body` derives for trustline `id`.
 async fn submit_change(
-    state: AppState,
+    state: &AppState,
     id: TrustlineId,
-    build_document: impl FnOnce(&Node, LinkId) -> Option<(LinkId, Document)> + Clone + Send + 'static,
+    build_body: impl FnOnce(&Node, LinkId) -> DocumentBody + Clone + Send + 'static,
 ) -> Result<Receipt, ApiError> {
-    let build_changes = move |node: &Node| vec![state.links.find_link(node, id).map(|link| build_document(node, link))];
-    submit_changes(&state, build_changes).await.remove(0)
+    let links = state.links;
+    let build_changes = move |node: &Node| vec![links.find_link(node, id).map(|link| (link, build_body(node, link)))];
+    submit_changes(state, build_changes).await.remove(0)
 }
 
 pub(super) fn build_router() -> OpenApiRouter<AppState> {
@@ -169,8 +174,7 @@ async fn put_limits(
     Path(id): Path<TrustlineId>,
     Json(change): Json<LimitChange>,
 ) -> Result<Receipt, ApiError> {
-    let mut receipt =
-        submit_changes(&state, move |node| vec![change.build_document(node, state.links, id)]).await.remove(0)?;
+    let mut receipt = submit_change(&state, id, move |_, _| build_amendment(change.list_settings())).await?;
     if let Some(warning) = state.engine.read(move |node| change.describe_lower_limits(node, node.find_link(id)?)).await
     {
         *receipt.message.get_or_insert("Saved.".into()) += &format!(" {warning}");
@@ -189,8 +193,7 @@ async fn put_set_off(
     Path(id): Path<TrustlineId>,
     Json(change): Json<SetOffChange>,
 ) -> Result<Receipt, ApiError> {
-    let settings = change.list_settings();
-    submit_change(state, id, |node, link| build_amendment(node, link, settings)).await
+    submit_change(&state, id, move |_, _| build_amendment(change.list_settings())).await
 }
 
 /// Record that this firm accepts the set-off clause with the current terms
@@ -202,9 +205,9 @@ async fn post_consent(State(state): State<AppState>, Path(id): Path<TrustlineId>
     let build_consent = |node: &Node, link| {
         let terms = node.get_trustline(link).record.state.get_set_off_terms();
         let consent = Setting::Consent { clause_version: SET_OFF_CLAUSE_VERSION, terms };
-        build_change(node, link, DocumentBody::Amend(vec![consent]))
+        DocumentBody::Amend(vec![consent])
     };
-    submit_change(state, id, build_consent).await
+    submit_change(&state, id, build_consent).await
 }
 
 /// Close this firm's side
@@ -213,9 +216,7 @@ async fn post_consent(State(state): State<AppState>, Path(id): Path<TrustlineId>
 #[utoipa::path(post, path = "/v1/trustlines/{id}/close", tag = "trustlines", params(("id" = String, Path)),
     responses((status = "2XX", description = "As for an invoice", body = Receipt)))]
 async fn close_trustline(State(state): State<AppState>, Path(id): Path<TrustlineId>) -> Result<Receipt, ApiError> {
-    // This comes first, so that no crash leaves a closure that an earlier invitation can undo.
-    state.endpoint.invitations.supersede_invitations(vec![id]).await?;
-    submit_change(state, id, |node, link| build_change(node, link, DocumentBody::Close)).await
+    submit_change(&state, id, |_, _| DocumentBody::Close).await
 }
 
 /// Reopen this firm's side
@@ -224,5 +225,5 @@ async fn close_trustline(State(state): State<AppState>, Path(id): Path<Trustline
 #[utoipa::path(post, path = "/v1/trustlines/{id}/reopen", tag = "trustlines", params(("id" = String, Path)),
     responses((status = "2XX", description = "As for an invoice", body = Receipt)))]
 async fn reopen_trustline(State(state): State<AppState>, Path(id): Path<TrustlineId>) -> Result<Receipt, ApiError> {
-    submit_change(state, id, |node, link| build_change(node, link, DocumentBody::Amend(vec![Setting::Open]))).await
+    submit_change(&state, id, |_, _| DocumentBody::Amend(vec![Setting::Open])).await
 }

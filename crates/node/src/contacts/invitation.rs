@@ -155,6 +155,14 @@ impl Invitation {
         Document { number: self.get_document_number(), body: DocumentBody::Amend(settings) }
     }
 
+    /// Returns the limits and set-off terms that a side gets which opens with `terms`.
+    pub(crate) fn list_offered_settings(&self, terms: Terms, omitted_limits: OmittedLimits) -> Vec<Setting> {
+        let settings = terms.to_settings().into_iter().chain(self.get_set_off_terms().list_restrictions());
+        let is_kept =
+            |setting: &Setting| omitted_limits.has_setting(setting) || *setting == Setting::DailyApprovalLimit(None);
+        settings.filter(|setting| !is_kept(setting)).collect()
+    }
+
     /// Checks the ranges of all fields.
     pub(crate) fn validate(&self) -> Result<(), String> {
         self.profile.address.as_deref().map_or(Ok(()), validate_dial_address)?;

@@ -8,6 +8,7 @@ use sinbrook_books::import::ExportedTimes;
 use sinbrook_books::table::fold_case;
 use sinbrook_protocol::TrustlineId;
 
+use super::offers::OpenOffers;
 use super::{Contacts, PeerKeys};
 
 const CONFLICT_NOTE: &str = "the restored backup and the data directory approve different keys";
@@ -15,7 +16,7 @@ const CONFLICT_NOTE: &str = "the restored backup and the data directory approve 
 impl Contacts {
     /// Adds the records of `backup`. Returns one sentence for each that contradicts a record of these contacts, and
     /// for each account code that is added to existing records.
-    pub(crate) fn merge_backup(&mut self, backup: Self) -> Vec<String> {
+    pub(crate) fn merge_backup(&mut self, backup: Self, offers: Option<&OpenOffers>) -> Vec<String> {
         let Self {
             account_codes,
             removed_account_codes,
@@ -57,6 +58,7 @@ impl Contacts {
         forced_withdrawals.into_iter().for_each(|withdrawal| self.add_forced_withdrawal(withdrawal));
         // This follows the invitations, because the backup may have used one that is unused here.
         conflicts.extend(self.merge_account_codes(account_codes, removed_account_codes, has_records));
+        conflicts.extend(self.remove_ended_offers(offers));
         conflicts
     }
 

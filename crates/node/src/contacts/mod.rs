@@ -7,6 +7,7 @@ mod book;
 mod invitation;
 mod keys;
 mod merge;
+mod offers;
 mod records;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -26,6 +27,7 @@ pub(crate) use self::book::ContactWriter;
 pub(crate) use self::invitation::get_invitation_id;
 pub use self::invitation::{Extension, Invitation};
 pub use self::keys::{Block, PeerKeys};
+pub(crate) use self::offers::OPEN_OFFERS_FILE_NAME;
 pub use self::records::{Acceptance, IssuedInvitation, OmittedLimits};
 use crate::config::ConfigError;
 use crate::files::{attach_path, write_private_file};

@@ -144,6 +144,11 @@ impl Invitations {
         let opening = Opening { peer_key, dial_address, invitation: invitation.clone(), terms, omitted_limits };
         self.open_side(opening, move |contacts| has_acceptance(contacts, &accepted)).await?;
         let finish = move |contacts: &mut Contacts| {
+            // The owner may have set another code meanwhile.
+            let account_code = match contacts.acceptances.get(&peer_key) {
+                Some(waiting) => waiting.account_code.clone(),
+                None => account_code.filter(|_| !contacts.account_codes.contains_key(&trustline)),
+            };
             assign_account_code(contacts, trustline, account_code);
             contacts.acceptances.retain(|_, other| other.invitation != invitation);
             record_expiry(&mut contacts.used_invitations, &invitation);

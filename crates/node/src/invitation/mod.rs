@@ -5,23 +5,25 @@
 //! Each end finishes an interrupted acceptance by itself, and a finished one is refused.
 
 mod acceptance;
+mod precedence;
 mod redemption;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use sinbrook_protocol::ledger::{
-    DocumentBody, DocumentKey, DocumentKind, Profile, Rejection, SetOffTerms, Side, Terms,
+    Document, DocumentBody, DocumentKey, DocumentKind, Profile, Rejection, SetOffTerms, Setting, Side, Terms,
 };
 use sinbrook_protocol::node::SubmitError;
-use sinbrook_protocol::{Node, PublicKey, Time, TrustlineId};
+use sinbrook_protocol::{LinkId, Node, PublicKey, Time, TrustlineId};
 
+pub(crate) use self::precedence::Statement;
 use crate::calendar::{read_wall_clock, to_timestamp};
 use crate::config::ConfigError;
 use crate::contacts::{ContactBook, Contacts, Extension, Invitation, IssuedInvitation, OmittedLimits, validate_label};
 use crate::engine::EngineHandle;
-use crate::profile::find_own_set_off;
+use crate::profile::{find_own_set_off, list_pending_changes};
 use crate::random::generate_random_bytes;
 use crate::transport::PeerTable;
 
@@ -186,28 +188,6 @@ impl Invitations {
         })
     }
 
-    /// Keeps the unused invitations and waiting acceptances from undoing a closure or a change of `trustlines`.
-    pub(crate) async fn supersede_invitations(&self, trustlines: Vec<TrustlineId>) -> Result<(), ConfigError> {
-        if trustlines.is_empty() {
-            return Ok(());
-        }
-        let own_key = self.own_key;
-        let supersede = move |contacts: &mut Contacts| {
-            let trustlines = BTreeSet::from_iter(trustlines);
-            let is_usable = |issued: &&IssuedInvitation| {
-                issued.accepted_by.is_none_or(|key| trustlines.contains(&TrustlineId::from_keys(own_key, key)))
-            };
-            if let Some(time) = contacts.invitations.values().filter(is_usable).map(|issued| issued.created_at).max() {
-                trustlines.iter().for_each(|&id| contacts.supersede_invitations(id, time));
-            }
-            contacts
-                .acceptances
-                .retain(|&peer_key, _| !trustlines.contains(&TrustlineId::from_keys(own_key, peer_key)));
-            Ok(())
-        };
-        self.contacts.update(supersede).await
-    }
-
     /// Returns whether the log with `peer_key` has the document with which `issuer_key` took up `invitation`.
     pub(crate) async fn is_logged(&self, invitation: &Invitation, peer_key: PublicKey, issuer_key: PublicKey) -> bool {
         let (id, side) = (TrustlineId::from_keys(self.own_key, peer_key), Side::from_keys(self.own_key, peer_key));
@@ -230,7 +210,11 @@ impl Invitations {
         let build_document = move |node: &Node| {
             // The inviter has put its default terms into the invitation, or has chosen others.
             let default = (invitation.inviter_key == peer_key).then(|| contacts.get().default_set_off);
-            let set_off = find_own_set_off(node, link).or(default).unwrap_or_default();
+            let set_off = match find_own_set_off(node, link) {
+                // The side keeps its restrictions, so none is copied from a log that may be an old one.
+                Some(_) => SetOffTerms { delay_hours: find_pending_delay(node, link), ..SetOffTerms::default() },
+                None => default.unwrap_or_default(),
+            };
             let mut document = invitation.build_open_document(profile, terms, set_off);
             if let DocumentBody::Amend(settings) = &mut document.body {
                 settings.retain(|setting| !omitted_limits.has_setting(setting));
@@ -255,6 +239,12 @@ struct Opening {
     invitation: Invitation,
     terms: Terms,
     omitted_limits: OmittedLimits,
+}
+
+/// Returns the last `delay_hours` among the pending changes of `link`, or 0. The ledger keeps a longer saved delay.
+fn find_pending_delay(node: &Node, link: LinkId) -> u16 {
+    let settings = list_pending_changes(node, link).flat_map(Document::get_settings);
+    settings.fold(0, |last_hours, setting| if let Setting::DelayHours(hours) = setting { hours } else { last_hours })
 }
 
 /// Returns the ids of the unused invitations that `issued` replaces or repeats. `code_owner` has its account code.

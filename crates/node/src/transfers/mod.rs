@@ -36,6 +36,8 @@ pub(crate) use register::Planner;
 pub(crate) use resolution::{Resolution, resolve_transfer, review_trustline};
 pub(crate) use statement::{BankReport, import_statement};
 pub use store::TransferStoreError;
-pub(crate) use store::{TransferStore, back_up_transfers, move_corrupt_transfers, restore_transfers};
+pub(crate) use store::{
+    FILE_NAME as TRANSFERS_FILE_NAME, TransferStore, back_up_transfers, move_corrupt_transfers, restore_transfers,
+};
 pub use typed::{PaymentDecision, PaymentRequest};
 pub(crate) use typed::{PaymentError, TypedPayment, plan_payments};

@@ -15,7 +15,7 @@ use super::record::{Transfer, TransferState};
 use crate::files::{FileError, attach_path, create_private_file};
 
 /// The file is absent until the firm's first payment or statement.
-const FILE_NAME: &str = "transfers.sqlite";
+pub const FILE_NAME: &str = "transfers.sqlite";
 const FORMAT_VERSION: i32 = 2;
 const TABLE_NAMES: [&str; 4] = ["transfers", "transfer_rows", "transfer_parts", "typed_payments"];
 

@@ -32,6 +32,7 @@ mod proxy;
 mod receipts;
 mod recovery;
 mod relays;
+mod restated_terms;
 mod restore_merges;
 mod restores;
 mod rollbacks;

@@ -1,10 +1,13 @@
 //! `restore` beside files that contradict the backup, are corrupt, or are symbolic links.
 
+use std::collections::BTreeSet;
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 
 use rustix::process::Signal;
 use sinbrook_node::config::{CONFIG_FILE_NAME, Config, IDENTITY_FILE_NAME};
 use sinbrook_node::contacts::Contacts;
+use sinbrook_node::signed_total::{TotalError, TotalSum};
 use sinbrook_protocol::TrustlineId;
 
 use crate::data_directory::{is_successful, read_files, read_signing_key, reset_directory, write_backup};
@@ -12,7 +15,7 @@ use crate::disk_faults::DiskFaults;
 use crate::invitations::create_invitation;
 use crate::keys::replace_key;
 use crate::recovery::take_ledger;
-use crate::support::{TestNode, launch_pair};
+use crate::support::{TestNode, launch_pair, wait_for_agreement, wait_until};
 
 /// Restores `backup` in place of the ledger of the stopped `node`, and returns the standard error.
 fn replace_ledger(node: &TestNode, backup: &str) -> String {
@@ -148,4 +151,130 @@ fn symbolic_link_to_the_settings_stays() {
     }
     assert!(link.is_symlink() && Config::load(&node.data_directory).unwrap().clearing);
     assert!(fs::read_to_string(&target).unwrap().contains(&node.config.api_token));
+}
+
+#[test]
+fn restore_keeps_only_the_invitations_that_had_not_ended_at_the_backup() {
+    let mut node = TestNode::launch("Mill");
+    let invite_firm = |node: &TestNode| node.run_json(&["invite"])["id"].as_str().unwrap().to_owned();
+    let [revoked, open] = [&node; 2].map(invite_firm);
+    let contacts = Contacts::load(&node.data_directory).unwrap();
+    node.run_json(&["revoke", &revoked]);
+    let backup = write_backup(&node, "backup");
+    let later = invite_firm(&node);
+    node.stop(Signal::TERM);
+    let mut merged = Contacts::load(&node.data_directory).unwrap();
+    merged.invitations.extend(contacts.invitations);
+    fs::write(node.data_directory.join("contacts.json"), merged.to_json()).unwrap();
+    assert!(replace_ledger(&node, &backup).contains(&format!("Invitation {revoked} is revoked")));
+    let ids = Contacts::load(&node.data_directory).unwrap().invitations.into_keys();
+    assert_eq!(BTreeSet::from_iter(ids), [open, later].into());
+}
+
+#[test]
+fn restore_beside_the_current_key_ends_the_tokens_and_invitations_of_a_replaced_one() {
+    let mut node = create_used_node();
+    let (old_config, old_backup) = (node.config.clone(), write_backup(&node, "old"));
+    let mut files = read_files(&node);
+    files.retain(|(path, _)| !path.ends_with(IDENTITY_FILE_NAME));
+    replace_key(&mut node, &[]);
+    files.extend(read_files(&node).into_iter().filter(|(path, _)| path.ends_with(IDENTITY_FILE_NAME)));
+    let (backup, current_config) = (write_backup(&node, "backup"), node.config.clone());
+    for backup in [&old_backup, &backup] {
+        replace_ledger(&node, backup);
+        assert_eq!(Config::load(&node.data_directory).unwrap().api_token, current_config.api_token);
+    }
+    for backup in [&old_backup, &backup] {
+        reset_directory(&node, &files);
+        assert!(replace_ledger(&node, backup).contains("API tokens"));
+        let config = Config::load(&node.data_directory).unwrap();
+        assert!(
+            config.api_token != old_config.api_token && config.read_only_api_token != old_config.read_only_api_token
+        );
+        assert!(Contacts::load(&node.data_directory).unwrap().invitations.is_empty());
+    }
+}
+
+#[test]
+fn restore_refuses_invalid_settings_before_its_first_write() {
+    let node = create_used_node();
+    let (backup, path) = (write_backup(&node, "backup"), node.data_directory.join(CONFIG_FILE_NAME));
+    take_ledger(&node);
+    fs::write(&path, "").unwrap();
+    let files = BTreeSet::from_iter(read_files(&node));
+    assert!(node.run_failing(&["restore", &backup]).contains(CONFIG_FILE_NAME));
+    assert!(BTreeSet::from_iter(read_files(&node)) == files);
+    fs::remove_file(&path).unwrap();
+    node.run_json(&["restore", &backup]);
+}
+
+#[test]
+fn restored_node_announces_the_profile_of_its_settings() {
+    let ([mut node, peer], trustline) = launch_pair();
+    let (backup, name) = (write_backup(&node, "backup"), node.config.name.clone());
+    let wait_for_name = |name: &str| {
+        wait_until("the peer has the name", || peer.get_trustline(trustline).unwrap().peer_name == name);
+    };
+    node.stop(Signal::TERM);
+    Config { name: "Other".into(), ..node.config.clone() }.save(&node.data_directory).unwrap();
+    node.start();
+    wait_for_name("Other");
+    node.stop(Signal::TERM);
+    reset_directory(&node, &[]);
+    node.run_json(&["restore", &backup]);
+    node.start();
+    wait_for_name(&name);
+}
+
+#[test]
+fn totals_from_before_and_after_a_key_replacement_do_not_add_up() {
+    let mut node = TestNode::launch("Mill");
+    let mut sum = TotalSum::default();
+    sum.add_total(node.client.get("/v1/cleared/signed-total", &[]).unwrap()).unwrap();
+    crate::keys::replace_running_key(&mut node);
+    let result = sum.add_total(node.client.get("/v1/cleared/signed-total", &[]).unwrap());
+    assert!(matches!(result, Err(TotalError::Duplicate(key)) if key == node.public_key), "{result:?}");
+}
+
+#[test]
+fn written_off_firm_blocks_no_statement_after_a_lost_key() {
+    let ([mut node, mut peer], trustline) = launch_pair();
+    [&node, &peer].into_iter().for_each(|issuer| drop(issuer.post_invoice(trustline, "1", "5.00").unwrap()));
+    wait_for_agreement(&node, &peer, trustline);
+    peer.stop(Signal::TERM);
+    node.run_json(&["write-off", &trustline.to_string()]);
+    node.stop(Signal::TERM);
+    fs::remove_file(node.data_directory.join(IDENTITY_FILE_NAME)).unwrap();
+    let first_key = node.public_key.to_string();
+    replace_key(&mut node, &["--lost-key", &first_key]);
+    node.start();
+    assert!(node.run_json(&["statement", "notices", "--allow-stale"]).to_string().contains(&peer.config.name));
+}
+
+#[test]
+fn backup_is_refused_if_it_could_fill_the_disk_of_the_node() {
+    let node = create_used_node();
+    let disk = rustix::fs::statvfs(&node.data_directory).unwrap();
+    // A sparse file stands for a database that is larger than the free space.
+    let file = fs::File::create(node.data_directory.join("transfers.sqlite-wal")).unwrap();
+    file.set_len((disk.f_bavail * disk.f_frsize * 2).min(1 << 43)).unwrap();
+    let path = node.data_directory.with_file_name("backup");
+    assert!(node.run_failing(&["backup", path.to_str().unwrap()]).contains("free bytes"));
+}
+
+#[test]
+fn backup_of_a_read_only_directory_has_its_transfers() {
+    let ([mut node, peer], trustline) = launch_pair();
+    node.post_invoice(trustline, "1", "5.00").unwrap();
+    let payment = serde_json::json!({"trustline_id": trustline, "number": "P", "amount": "1"});
+    node.client.post::<serde_json::Value>("/v1/payments", &payment).unwrap();
+    wait_for_agreement(&node, &peer, trustline);
+    node.stop(Signal::TERM);
+    let set_mode = |mode| fs::set_permissions(&node.data_directory, fs::Permissions::from_mode(mode)).unwrap();
+    set_mode(0o500);
+    let backup = write_backup(&node, "backup");
+    set_mode(0o700);
+    reset_directory(&node, &[]);
+    node.run_json(&["restore", &backup]);
+    assert!(node.data_directory.join("transfers.sqlite").exists());
 }

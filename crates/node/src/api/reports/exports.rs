@@ -120,8 +120,16 @@ async fn get_signed_total(
         .send_export(state, move |input, output| {
             let cleared = list_cleared(input.snapshot, &currency, Interval::Month, period, None, 0)?.cleared;
             let (public_key, signed_at) = (identity.get_signing_key(), to_timestamp(read_wall_clock()));
-            let total =
-                FirmTotal { name: name.clone(), public_key, currency: currency.clone(), period, cleared, signed_at };
+            let first_key = Some(identity.get_public_key()).filter(|&key| key != public_key);
+            let total = FirmTotal {
+                name: name.clone(),
+                public_key,
+                first_key,
+                currency: currency.clone(),
+                period,
+                cleared,
+                signed_at,
+            };
             Ok(writeln!(output, "{}", serde_json::to_string_pretty(&total.sign_total(&identity))?)?)
         })
         .await
@@ -189,7 +197,7 @@ async fn stream_statement(
         Format::Csv => (FileType::CSV, false),
         Format::Html => (FileType::HTML, false),
     };
-    let (profile, identity) = (state.config.get_profile(), state.identity.clone());
+    let (profile, identity, contacts) = (state.config.get_profile(), state.identity.clone(), state.contacts.get());
     let provisional_from = Some(get_first_provisional_date(read_wall_clock()));
     Download { trustline_id: query.trustline_id, ..Download::new(kind.get_title().into(), file_type, period, stale) }
         .send_export(state, move |&ExportInput { snapshot, ledger, scope }, output| {
@@ -199,7 +207,11 @@ async fn stream_statement(
             let scope = StatementScope { kind, link: scope.link, period, provisional_from };
             let statement =
                 Statement::prepare(snapshot, &profile, scope, |link| snapshot.read_firm_history(ledger, link))?;
-            let evidence = has_evidence.then(|| Evidence::collect(&statement, ledger, &identity)).transpose()?;
+            let evidence = match has_evidence.then(|| Evidence::collect(&statement, ledger, &identity)).transpose() {
+                // That firm will never sign a log that names the current key.
+                Err(ReportError::NotSigned(id)) if contacts.write_offs.contains_key(&id) => None,
+                result => result?,
+            };
             statement.write(query.format, evidence.as_ref(), output)
         })
         .await
