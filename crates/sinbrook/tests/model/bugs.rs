@@ -3,7 +3,6 @@
 use crate::runner::assert_history;
 
 #[test]
-#[should_panic(expected = "bug 237")]
 fn keeps_the_hold_of_an_export_after_a_later_payment() {
     let history = r#"
         0 {"Invoice":{"id":1,"total":1000}}
@@ -15,7 +14,6 @@ fn keeps_the_hold_of_an_export_after_a_later_payment() {
 }
 
 #[test]
-#[should_panic(expected = "bug 240")]
 fn posts_no_invoice_that_an_earlier_export_has_shown_as_paid() {
     let history = r#"
         0 {"Invoice":{"id":1,"total":400}}
@@ -26,7 +24,6 @@ fn posts_no_invoice_that_an_earlier_export_has_shown_as_paid() {
 }
 
 #[test]
-#[should_panic(expected = "bug 242")]
 fn posts_no_paid_invoice_because_another_one_is_overpaid() {
     let history = r#"
         0 {"Invoice":{"id":1,"total":400}}
@@ -39,7 +36,6 @@ fn posts_no_paid_invoice_because_another_one_is_overpaid() {
 }
 
 #[test]
-#[should_panic(expected = "bug 243")]
 fn ends_the_hold_of_an_invoice_whose_payment_has_lowered_another_one() {
     let history = r#"
         0 {"Invoice":{"id":1,"total":400}}
@@ -51,7 +47,6 @@ fn ends_the_hold_of_an_invoice_whose_payment_has_lowered_another_one() {
 }
 
 #[test]
-#[should_panic(expected = "bug 244")]
 fn sets_off_no_invoice_before_the_credit_note_in_its_file() {
     let history = r#"
         0 {"Invoice":{"id":1,"total":1000}}
@@ -62,7 +57,6 @@ fn sets_off_no_invoice_before_the_credit_note_in_its_file() {
 }
 
 #[test]
-#[should_panic(expected = "bug 245")]
 fn holds_a_queued_invoice_that_an_export_without_totals_shows_as_paid() {
     let history = r#"
         0 {"Invoice":{"id":1,"total":600}}

@@ -100,13 +100,17 @@ impl Comparison<'_> {
         for part in receipt_parts {
             part_ids.insert(self.account.plan_doubtful_credit(part, false, submissions)?);
         }
-        if !released_invoices.is_empty() {
+        let releases_all = self.options.release && self.options.complete;
+        if releases_all || !released_invoices.is_empty() {
+            let restoring =
+                released_invoices.iter().filter_map(|number| self.account.notes.restoring_invoices.get(number));
+            let released_invoices: HashSet<_> = restoring.flatten().chain(released_invoices).cloned().collect();
             let released_hashes: HashSet<_> = released_invoices.iter().map(|number| hash_text(number)).collect();
             let is_released = |credit: &DoubtfulCredit, shares: &[HeldShare]| {
                 let (id, invoice_hash) = (credit.get_id(), credit.receipt.and(credit.invoice_hash.as_ref()));
-                !(listed_ids.contains(&id) || part_ids.contains(&id))
-                    && shares.iter().all(|share| released_invoices.contains(&share.invoice))
-                    && (!shares.is_empty() || invoice_hash.is_none_or(|hash| released_hashes.contains(hash)))
+                let is_shown = shares.iter().all(|share| released_invoices.contains(&share.invoice))
+                    && (!shares.is_empty() || invoice_hash.is_none_or(|hash| released_hashes.contains(hash)));
+                (releases_all || is_shown) && !listed_ids.contains(&id) && !part_ids.contains(&id)
             };
             self.account.end_doubtful_credits(is_released, submissions)?;
         }

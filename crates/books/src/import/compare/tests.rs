@@ -357,8 +357,8 @@ fn shares_a_limit_between_files_and_the_outbox() {
     mill.view.queued_documents.insert(LinkId(0), vec![Document { number: "Q".into(), body }]);
     let files = [build_export(&["Q,30,30", "1,40,40"]), build_export(&["1,40,40", "2,40,40"])];
     assert_eq!(mill.import_files(&[&files[0], &files[1]], ""), ["Q queued", "1 new", "2 rejected"]);
-    for row in ["Q,20,20", "Q,31,31"] {
-        assert_eq!(mill.import_file(&build_export(&[row]), ""), ["Q conflict"]);
+    for (row, expected) in [("Q,20,20", &["Q conflict", "Q held 10.00"][..]), ("Q,31,31", &["Q conflict"])] {
+        assert_eq!(mill.plan_files(&[&build_export(&[row])], "").1, expected);
     }
 }
 

@@ -239,8 +239,9 @@ impl Comparison<'_> {
         known: Receivable,
     ) -> Result<(), ReportError> {
         let state = self.account.get_state(known.kind, &known.number);
-        let is_changed_in_outbox =
-            state == ImportState::Queued && row.item.total == Some(row.item.amount) && row.item.amount != known.amount;
+        let is_changed_in_outbox = (state, &row.item.status) == (ImportState::Queued, &ItemStatus::Open)
+            && row.item.total == Some(row.item.amount)
+            && row.item.amount != known.amount;
         let outbox_conflict = is_changed_in_outbox
             .then(|| RowError::new("conflict", format!("it is queued with the amount {}", known.amount)));
         match outbox_conflict.or_else(|| find_conflict(&row.item, &self.account.add_restored_deductions(&known))) {
@@ -249,7 +250,9 @@ impl Comparison<'_> {
             None => row.outcome.state = state,
         }
         match row.item.kind {
-            ItemKind::Invoice if is_changed_in_outbox => {}
+            ItemKind::Invoice if is_changed_in_outbox => {
+                rows.ambiguous_invoices.insert(known.number, row.item.amount);
+            }
             ItemKind::Invoice => rows.known_invoices.push(row),
             ItemKind::CreditNote if row.is_refused() => rows.evidence.doubts.push(Doubt::new(row, None)),
             ItemKind::CreditNote if row.item.is_cancelled => self.findings.warnings.push(format!(

@@ -182,3 +182,14 @@ fn holds_a_credit_note_that_a_limit_refuses() {
     let results = mill.import_file("counterparty,kind,number,amount,invoice\nBakery,credit_note,C-1,1000,1", "");
     assert_eq!((results, mill.get_debts()), (vec!["C-1 rejected".into(), "1 held 900.00".into()], (900, 0)));
 }
+
+#[test]
+fn releases_the_hold_of_an_unclear_credit_note_on_restored_debt() {
+    let mut mill = Mill::with_invoices("Bakery,1,300");
+    mill.issue_document("P-1", build_payment(300, &["1"], None));
+    mill.issue_document("return 2027-01-01 300.00 0123456789abcdef", build_invoice(300, 0));
+    import_voucher(&mut mill, "C-1", 100, "");
+    assert_eq!(mill.get_debts(), (300, 200));
+    mill.import_file(&build_export(&["1,300,300"]), "release=true");
+    assert_eq!(mill.get_debts(), (300, 300));
+}

@@ -270,3 +270,10 @@ fn holds_the_invoice_that_a_row_with_an_ambiguous_number_may_be() {
         assert_eq!(mill.get_debts(), (1000, expected_units), "{row}: {results:?}");
     }
 }
+
+#[test]
+fn holds_a_queued_invoice_that_an_export_without_totals_shows_as_paid() {
+    let mut mill = Mill::new();
+    mill.view.queued_documents.insert(LinkId(0), vec![Document { number: "1".into(), body: build_invoice(600, 0) }]);
+    assert_eq!(mill.plan_files(&["Customer,Number,Open Balance,Status\nBakery,1,0,Paid"], "").1, ["1 held 600.00"]);
+}
