@@ -266,8 +266,8 @@ fn backup_is_refused_if_it_could_fill_the_disk_of_the_node() {
 fn backup_of_a_read_only_directory_has_its_transfers() {
     let ([mut node, peer], trustline) = launch_pair();
     node.post_invoice(trustline, "1", "5.00").unwrap();
-    let payment = serde_json::json!({"trustline_id": trustline, "number": "P", "amount": "1"});
-    node.client.post::<serde_json::Value>("/v1/payments", &payment).unwrap();
+    let payment = serde_json::json!({"kind": "payment", "trustline_id": trustline, "number": "P", "amount": "1"});
+    node.client.post::<serde_json::Value>("/v1/documents", &payment).unwrap();
     wait_for_agreement(&node, &peer, trustline);
     node.stop(Signal::TERM);
     let set_mode = |mode| fs::set_permissions(&node.data_directory, fs::Permissions::from_mode(mode)).unwrap();
