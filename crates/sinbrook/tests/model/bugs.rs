@@ -121,3 +121,77 @@ fn books_no_prepaid_amount_whose_row_was_open_before_its_e_invoice() {
         22 {"Statement":{"format":"Camt","first":0,"last":8}}"#;
     assert_history("bug 363", history);
 }
+
+#[test]
+#[should_panic(expected = "bug 364")]
+fn holds_an_open_credit_in_full_beside_an_announcement() {
+    let history = r#"
+        0 {"Invoice":{"id":1,"total":600}}
+        0 {"Invoice":{"id":2,"total":1200}}
+        0 {"Export":{"made":0,"options":["Totals"]}}
+        2 {"Payment":{"id":3,"amount":200,"invoices":[1],"text":"Nothing"}}
+        6 {"Statement":{"format":"Camt","first":0,"last":6}}
+        12 {"Payment":{"id":4,"amount":1600,"invoices":[1,2],"text":"Invoices"}}
+        12 {"Announce":{"id":4,"has_invoices":true}}"#;
+    assert_history("bug 364", history);
+}
+
+#[test]
+#[should_panic(expected = "bug 243")]
+fn holds_no_restored_debt_whose_second_payment_has_lowered_another_invoice() {
+    let history = r#"
+        0 {"Invoice":{"id":1,"total":400}}
+        0 {"EInvoice":{"id":1,"made":0}}
+        2 {"Payment":{"id":2,"amount":400,"invoices":[1],"text":"Invoices"}}
+        4 {"Statement":{"format":"Camt","first":0,"last":4}}
+        6 {"Return":{"id":3,"payment":2}}
+        14 {"Payment":{"id":4,"amount":400,"invoices":[1],"text":"Invoices"}}
+        16 {"Invoice":{"id":5,"total":1200}}"#;
+    assert_history("bug 243", history);
+}
+
+#[test]
+#[should_panic(expected = "bug 246")]
+fn releases_the_receipt_of_an_invoice_that_is_never_posted() {
+    let history = r#"
+        2 {"Invoice":{"id":1,"total":400}}
+        2 {"Type":{"id":1,"has_date":true}}
+        2 {"Payment":{"id":2,"amount":400,"invoices":[1],"text":"Announcement"}}
+        2 {"Type":{"id":2,"has_date":false}}
+        4 {"Payment":{"id":3,"amount":300,"invoices":[5],"text":"Invoices"}}
+        4 {"Return":{"id":4,"payment":2}}
+        6 {"DayBook":{"first":0,"last":4}}
+        8 {"Invoice":{"id":5,"total":1200}}
+        14 {"Payment":{"id":6,"amount":900,"invoices":[5],"text":"Invoices"}}"#;
+    assert_history("bug 246", history);
+}
+
+#[test]
+#[should_panic(expected = "bug 347")]
+fn counts_a_deposit_once_that_lies_on_a_partly_paid_invoice() {
+    let history = r#"
+        0 {"Invoice":{"id":1,"total":600}}
+        6 {"Invoice":{"id":2,"total":600}}
+        12 {"Payment":{"id":3,"amount":300,"invoices":[5],"text":"Invoices"}}
+        14 {"Export":{"made":14,"options":["Totals","ClosedItems"]}}
+        20 {"Statement":{"format":"Camt","first":12,"last":20}}
+        20 {"Payment":{"id":4,"amount":400,"invoices":[2],"text":"Nothing"}}
+        20 {"Announce":{"id":4,"has_invoices":false}}
+        22 {"Decide":{"index":0,"answer":"Defaults"}}
+        22 {"Invoice":{"id":5,"total":1200}}"#;
+    assert_history("bug 347", history);
+}
+
+#[test]
+#[should_panic(expected = "bug 247")]
+fn remembers_the_open_amount_of_a_refused_invoice() {
+    let history = r#"
+        0 {"Invoice":{"id":1,"total":1200}}
+        2 {"Payment":{"id":2,"amount":400,"invoices":[1],"text":"Nothing"}}
+        2 {"Statement":{"format":"Camt","first":0,"last":2}}
+        2 {"Payment":{"id":3,"amount":400,"invoices":[1],"text":"Invoices"}}
+        4 {"Decide":{"index":0,"answer":"Defaults"}}
+        4 {"Export":{"made":4,"options":["Totals"]}}
+        12 {"EInvoice":{"id":1,"made":0}}"#;
+    assert_history("bug 247", history);
+}

@@ -59,10 +59,10 @@ pub struct Oracle {
     /// No further invoice will be posted.
     pub is_final: bool,
     pub was_restored: bool,
-    /// A day book has given the node credit that names no invoice.
+    /// A day book or an announcement has given the node credit that names no invoice.
     pub has_unnamed_credit: bool,
-    /// The payments that the owner has recorded before their invoices were posted.
-    pub early_payments: BTreeSet<Id>,
+    /// The events that may be booked without their invoices, or before those were posted.
+    pub unnamed_events: BTreeSet<Id>,
 }
 
 /// Returns the largest sum of some of `amounts` that is at most `limit`.
@@ -111,7 +111,7 @@ impl Oracle {
                 Route::Document => true,
                 _ => false,
             };
-            events.entry(id).or_insert(is_named && event.allocations.len() == 1 && !self.early_payments.contains(&id));
+            events.entry(id).or_insert(is_named && event.allocations.len() == 1 && !self.unnamed_events.contains(&id));
         }
         let events = events.into_iter().map(|(id, is_named)| (&accounts.events[&id], is_named));
         events.filter(|(event, _)| self.is_in_force(accounts, event)).collect()
@@ -122,15 +122,12 @@ impl Oracle {
         let get_amount = |OpenAmount { events, import_day, .. }: &OpenAmount| {
             let reduction = accounts
                 .sum_allocations(invoice, events.iter().filter(|id| self.is_in_force(accounts, &accounts.events[id])));
-            let earlier_events =
-                named_events.iter().filter(|event| !self.is_strict || event.day <= import_day + MAX_BANK_DELAY_DAYS);
-            let amounts = earlier_events.map(|event| event.get_allocation(invoice));
-            // Bug 237.
-            if self.is_strict {
-                reduction - find_largest_sum(amounts, reduction)
-            } else {
-                (reduction - amounts.sum::<i64>()).max(0)
-            }
+            let earlier_events = named_events.iter().filter(|event| event.day <= import_day + MAX_BANK_DELAY_DAYS);
+            // The file may be older than a return, and the node may have applied the returned payment to any invoice.
+            let returns = accounts.events.values().filter(|event| event.amount < 0);
+            let returned_amounts = returns.flat_map(|event| [-event.amount, -event.get_allocation(invoice)]);
+            let amounts = earlier_events.map(|event| event.get_allocation(invoice)).chain(returned_amounts);
+            reduction - find_largest_sum(amounts, reduction)
         };
         self.open_amounts.iter().filter(|amount| amount.invoice == invoice).map(get_amount).max().unwrap_or(0)
     }
@@ -151,7 +148,7 @@ impl Oracle {
         // The node may apply other credit to another invoice than the accounting program does.
         let is_all_named = accounts.events.values().all(|event| {
             let is_vague = matches!(event.kind, EventKind::Payment(text) if text != Remittance::Invoices);
-            event.allocations.len() == 1 && !is_vague && !self.has_unnamed_credit && self.early_payments.is_empty()
+            event.allocations.len() == 1 && !is_vague && !self.has_unnamed_credit && self.unnamed_events.is_empty()
         });
         let (mut total_bound, mut unexplained_total, mut unnamed_total) = (0, 0, 0);
         for invoice in accounts.invoices.values() {
@@ -180,9 +177,13 @@ impl Oracle {
                 ));
             }
             total_bound += bound;
-            // Bug 239.
-            let has_receipts = self.messages.iter().any(|(route, _)| *route == Route::Receipt);
-            unnamed_total += if self.is_strict || !has_receipts { sum_events(false).min(named_bound) } else { 0 };
+            // Bug 364.
+            let has_announcement = self.messages.iter().any(|(route, _)| *route == Route::Announcement);
+            unnamed_total += if self.is_strict || !has_announcement || view.transfers.is_empty() {
+                sum_events(false).min(named_bound)
+            } else {
+                0
+            };
         }
         let unposted_returns =
             accounts.events.values().filter(|event| event.amount < 0).flat_map(|event| &event.allocations);

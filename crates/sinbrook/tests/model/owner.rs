@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 
 use crate::accounts::{Event, EventKind};
 use crate::files::{format_date, format_event_number, list_invoice_numbers};
-use crate::history::{Action, Answer, BankFormat, ExportOption, Id, Step};
+use crate::history::{Action, Answer, ExportOption, Id, Remittance, Step};
 use crate::nodes::poll_with_timeout;
 use crate::oracle::{Route, Violation};
 use crate::run::{REVIEW_TIMEOUT, Run};
@@ -17,12 +17,16 @@ use crate::view::{get_text, list_matching_events, parse_units};
 const MAX_DECISION_COUNT: usize = 60;
 
 impl Run {
-    /// Returns the part of `event` that is neither booked nor deducted. It is negative if some is both.
-    fn get_uncounted_amount(&self, event: &Event) -> i64 {
+    /// Returns the part of `event` that the posted invoices are net of, unless they also have its return.
+    fn get_net_deducted_amount(&self, event: &Event) -> i64 {
         let return_amount =
             self.accounts.find_return(event.id).map_or(0, |debit| self.oracle.get_deducted_amount(debit));
-        let deducted_amount = self.oracle.get_deducted_amount(event) + return_amount;
-        event.amount - self.view.sum_booked_amounts(&self.accounts)[&event.id] - deducted_amount
+        self.oracle.get_deducted_amount(event) + return_amount
+    }
+
+    /// Returns the part of `event` that is neither booked nor deducted. It is negative if some is both.
+    fn get_uncounted_amount(&self, event: &Event) -> i64 {
+        event.amount - self.view.sum_booked_amounts(&self.accounts)[&event.id] - self.get_net_deducted_amount(event)
     }
 
     /// Returns how much of `event` the owner must record. The node may have taken one of two payments of equal amounts
@@ -54,7 +58,8 @@ impl Run {
     /// Returns whether the `message` of an open transfer names a row, a payment or a deduction that has `event`.
     fn is_mentioned(&self, event: &Event, message: &str) -> bool {
         if message.contains("deducted") {
-            return self.oracle.get_deducted_amount(event) != 0;
+            let is_named = list_invoice_numbers(event).iter().any(|number| message.contains(number));
+            return is_named && self.get_net_deducted_amount(event) > 0;
         }
         if message.contains("TX-") {
             return message.contains(&format_event_number(event));
@@ -131,9 +136,10 @@ impl Run {
         let prefix = if surplus_amount > 0 { "surplus" } else { "recorded" };
         let number = format!("{prefix} {} {}", format_event_number(&event), self.view.entries.len());
         let mut fields = json!({"number": number, "transfer": transfer["id"], "decision": "record"});
-        self.oracle
-            .early_payments
-            .extend((!event.allocations.keys().all(|invoice| self.view.is_posted(*invoice))).then_some(event.id));
+        let is_named = answer != Answer::Defaults || event.kind == EventKind::Payment(Remittance::Invoices);
+        if !is_named || !event.allocations.keys().all(|invoice| self.view.is_posted(*invoice)) {
+            self.oracle.unnamed_events.insert(event.id);
+        }
         if amount < open_amount || answer != Answer::Defaults {
             let is_deducted =
                 |invoice: &Id| self.oracle.deductions.get(invoice).is_some_and(|events| events.contains(&event.id));
@@ -165,9 +171,11 @@ impl Run {
     }
 
     /// Issues a document that the node must accept, with a decision if it asks for one.
-    fn force_document(&mut self, kind: &str, mut fields: Value, decision: &str) -> Result<(), Violation> {
+    fn force_document(&mut self, kind: &str, mut fields: Value) -> Result<(), Violation> {
         if self.issue_document(kind, &fields)?.is_err() {
-            fields["decision"] = json!(decision);
+            fields["decision"] = json!("record");
+            // A credit note that exceeds the posted amount of its invoice must name none.
+            fields.as_object_mut().unwrap().remove("invoice");
             self.issue_document(kind, &fields)?.map_err(|(_, message)| ("decision is refused", message))?;
         }
         self.check_node(Duration::ZERO)
@@ -191,14 +199,16 @@ impl Run {
             .map(|event| event.day)
             .collect();
         if let Some((&first, &last)) = unsent_days.first().zip(unsent_days.last()) {
-            self.apply_action(Action::Statement { format: self.bank_format.unwrap_or(BankFormat::Camt), first, last })?;
+            self.apply_action(Action::Statement { format: self.bank_format, first, last })?;
         }
         self.import_all_items(ExportOption::Complete)?;
         self.type_missing_documents()?;
         self.oracle.is_final = true;
         self.decide_all_transfers()?;
         self.correct_decisions()?;
-        let expected_debt = self.accounts.get_balance() - self.oracle.surplus_amount;
+        // What was wrongly recorded may stand for a later payment.
+        let true_debt = self.accounts.get_balance();
+        let expected_debt = self.view.debt.clamp(true_debt - self.oracle.surplus_amount, true_debt);
         if self.view.debt != expected_debt {
             return Err(("final debt is wrong", format!("it is {}, expected {expected_debt}", self.view.debt)));
         }
@@ -232,7 +242,7 @@ impl Run {
                 self.oracle.bookable_events.insert(event.id);
                 let (number, invoice) = (format_event_number(event), &list_invoice_numbers(event)[0]);
                 let fields = json!({"number": number, "amount": amount.to_string(), "invoice": invoice, "issue_date": format_date(event.day)});
-                self.force_document("credit_note", fields, "record")?;
+                self.force_document("credit_note", fields)?;
             }
         }
         Ok(())
@@ -263,10 +273,10 @@ impl Run {
         for id in self.oracle.rejected_payments.clone() {
             let event = self.accounts.events[&id].clone();
             let amount = self.get_missing_amount(&event);
-            if amount > 0 {
+            if amount > 0 && self.accounts.find_return(id).is_none() {
                 let number = format!("corrected {}", format_event_number(&event));
                 let fields = json!({"number": number, "amount": amount.to_string(), "invoices": list_invoice_numbers(&event), "decision": "record"});
-                self.force_document("payment", fields, "record")?;
+                self.force_document("payment", fields)?;
             }
         }
         for hold in
@@ -285,12 +295,10 @@ impl Run {
             .accounts
             .iter_payments()
             .any(|event| debit.kind == EventKind::Return(event.id) && self.oracle.get_deducted_amount(event) > 0);
-        if (is_deducted || self.oracle.is_return_dismissed) && (1..=-debit.amount).contains(&amount) {
-            self.force_document(
-                "invoice",
-                json!({"number": "returned payment", "amount": amount.to_string()}),
-                "record",
-            )?;
+        if (is_deducted || self.oracle.is_return_dismissed || !self.oracle.rejected_payments.is_empty())
+            && (1..=-debit.amount).contains(&amount)
+        {
+            self.force_document("invoice", json!({"number": "returned payment", "amount": amount.to_string()}))?;
         }
         Ok(())
     }
@@ -301,12 +309,7 @@ impl Run {
         poll_with_timeout(REVIEW_TIMEOUT / 10, || {
             holds = self.nodes.creditor.list_items("/v1/holds");
             holds.retain(|hold| !get_text(hold, "number").starts_with("remainder"));
-            // Bug 243.
-            holds.retain(|hold| {
-                self.oracle.is_strict
-                    || !get_text(hold, "number").starts_with("import")
-                    || !self.has_misapplied_credit()
-            });
+            holds.retain(|hold| !self.is_hold_excluded(get_text(hold, "number")));
             holds.is_empty().then_some(())
         });
         match holds.first() {

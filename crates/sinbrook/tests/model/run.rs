@@ -38,7 +38,7 @@ pub struct Run {
     /// The statements that the node has imported.
     pub statements: Vec<File>,
     /// The format of the last of them.
-    pub bank_format: Option<BankFormat>,
+    pub bank_format: BankFormat,
     /// The invoices that were queued since `view`.
     pub queued_invoices: BTreeSet<Id>,
     /// The invoices that an export without totals may have posted.
@@ -62,7 +62,7 @@ pub fn run_history(steps: &[Step], preload_directory: &Path, is_strict: bool) ->
         outcome: Outcome::default(),
         day: 0,
         statements: Vec::new(),
-        bank_format: None,
+        bank_format: BankFormat::Camt,
         queued_invoices: BTreeSet::new(),
         invoices_without_totals: BTreeSet::new(),
         is_view_outdated: false,
@@ -98,7 +98,7 @@ impl Run {
                 self.import_invoices(file, "", Route::Document)?
             }
             Action::Statement { format, first, last } => {
-                self.bank_format = Some(format);
+                self.bank_format = format;
                 self.import_statement(files::write_statement(&self.accounts, format, first..=last))?
             }
             Action::Type { id, .. } if self.accounts.invoices.contains_key(&id) => {
@@ -254,28 +254,34 @@ impl Run {
         if file.invoices.is_empty() && file.events.is_empty() {
             return Ok(());
         }
+        let booked_amounts = self.view.sum_booked_amounts(&self.accounts);
         for (&invoice, events) in &file.invoices {
             if !self.is_sent(invoice) {
-                self.oracle.deductions.insert(invoice, events.clone());
+                // The node must post the invoice without the reductions that it has booked.
+                let is_booked = |id: &Id| {
+                    let id = if let EventKind::Return(payment) = self.accounts.events[id].kind { payment } else { *id };
+                    booked_amounts[&id] > 0 || (self.is_view_outdated && self.oracle.unnamed_events.contains(&id))
+                };
+                let events: BTreeSet<_> = events.iter().copied().filter(|id| !is_booked(id)).collect();
+
+                self.oracle.deductions.insert(invoice, events);
             }
         }
         self.oracle.has_unnamed_credit |= route == Route::Receipt && !file.events.is_empty();
-        self.oracle.bookable_events.extend(file.events.iter().filter(|id| !self.accounts.events[id].is_payment()));
+        let credit_notes = file.events.iter().filter(|id| !self.accounts.events[id].is_payment());
+        self.oracle.unnamed_events.extend(credit_notes.clone().filter(|_| route == Route::Receipt));
+        self.oracle.bookable_events.extend(credit_notes);
         let report = self
             .send_request(&format!("/v1/imports{query}"), &file.text)?
             .map_err(|(_, message)| ("file is refused", message))?;
         for (invoice, events) in file.invoices {
-            let is_queued =
-                |item: &Value| item["number"] == format_invoice_number(invoice) && item["state"] == "queued";
-            self.queued_invoices.extend(report["items"].as_array().unwrap().iter().any(is_queued).then_some(invoice));
-            // Bug 240.
-            let is_saved = report["items"]
-                .as_array()
-                .unwrap()
-                .iter()
-                .any(|item| item["number"] == format_invoice_number(invoice) && item["state"] == "saved");
-            let events =
-                if self.oracle.is_strict || self.is_sent(invoice) || is_saved { events } else { BTreeSet::new() };
+            let (items, number) = (report["items"].as_array().unwrap(), format_invoice_number(invoice));
+            let has_state = |state: &str| items.iter().any(|item| item["number"] == number && item["state"] == state);
+            self.queued_invoices.extend(has_state("queued").then_some(invoice));
+
+            // Bug 247.
+            let is_forgotten = !self.oracle.is_strict && !self.is_sent(invoice) && has_state("refused");
+            let events = if is_forgotten { BTreeSet::new() } else { events };
             self.oracle.open_amounts.push(OpenAmount { invoice, events, import_day: self.day });
         }
         self.oracle.messages.extend(file.events.iter().map(|id| (route, *id)));
@@ -351,6 +357,8 @@ impl Run {
         let response = self.nodes.debtor.post("/v1/documents", &self.format_document("announcement", fields));
         self.outcome.trace.extend(response.as_ref().err().map(|(_, message)| format!("    {message}")));
         self.oracle.messages.extend(response.is_ok().then_some((Route::Announcement, id)));
+        self.oracle.has_unnamed_credit |= response.is_ok() && !has_invoices;
+        self.oracle.unnamed_events.extend((response.is_ok() && !has_invoices).then_some(id));
     }
 
     /// The outbox is emptied first, because a lost disk loses it by design. So are the later bank rows.

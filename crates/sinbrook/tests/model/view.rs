@@ -103,16 +103,13 @@ impl View {
 
 /// Returns the events whose bank row the open `transfer` may be. They differ in nothing that it shows.
 pub fn list_matching_events<'a>(accounts: &'a Accounts, transfer: &Value) -> Vec<&'a Event> {
-    let amount = parse_units(&transfer["amount"]);
     let is_matching = |event: &&Event| {
         (event.is_payment() || event.amount < 0)
             && Some(event.day) == parse_value_day(transfer)
             && format_remittance(accounts, event) == get_text(transfer, "reference")
-            && event.amount.abs() >= amount.abs()
+            && get_text(transfer, "number").contains(&format!(" {}.00", event.amount.abs()))
     };
-    let mut events: Vec<_> = accounts.events.values().filter(is_matching).collect();
-    let least_amount = events.iter().map(|event| event.amount.abs()).min();
-    events.retain(|event| Some(event.amount.abs()) == least_amount);
+    let events: Vec<_> = accounts.events.values().filter(is_matching).collect();
     assert!(!events.is_empty(), "unknown transfer {transfer}");
     events
 }
