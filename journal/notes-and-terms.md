@@ -47,3 +47,4 @@ Reading 90,000 CSV rows with two notes each took 3.7, 5.3 and 5.2 s of CPU time 
 - The XML reader joined the lines of a note, so a condition in one line qualified `Paid by card` in the next. Notes keep their lines now.
 - Without its accent, the French `payée` is the English `payee`.
 - `Fee for March paid` passed as a term about fees, until the link had to be a phrase such as `for payment`.
+- An offer or a condition reached across `and`, as in `available online and will be collected by direct debit`. It ends there now.

@@ -56,6 +56,7 @@ struct Qualifiers {
     other_subjects: WordList,
     homographs: WordList,
     conjunctions: WordList,
+    coordinators: WordList,
     fillers: WordList,
     negations: WordList,
     auxiliaries: WordList,
@@ -173,7 +174,7 @@ impl Remark {
     fn is_qualified(&self, kind: StatementKind, span: &Span) -> bool {
         let (lists, clause) = (&GRAMMAR.qualifiers, self.get_scope(span, Boundary::Clause));
         let is_negated = self.is_governed(span, &lists.negations);
-        let is_conditional = self.has_phrase(&lists.conditions, clause.start..span.start);
+        let is_conditional = self.has_phrase(&lists.conditions, self.get_predicate(span).start..span.start);
         let is_question = self.words[clause.end - 1].boundary == Boundary::Question;
         match kind {
             StatementKind::Payment | StatementKind::FullPayment => {
@@ -183,7 +184,7 @@ impl Remark {
                 is_negated != is_future
                     || is_conditional
                     || is_question
-                    || self.has_zero_amount(span)
+                    || (kind == StatementKind::Payment && self.has_zero_amount(span))
                     || self.is_alternative(span)
                     || self.is_any_payment(span)
             }
@@ -195,7 +196,7 @@ impl Remark {
                     || self.is_option(span)
                     || self.has_phrase(&lists.consequences, span.end..clause.end)
             }
-            StatementKind::Collection => is_negated || self.has_phrase(&lists.offers, clause),
+            StatementKind::Collection => is_negated || self.has_phrase(&lists.offers, self.get_predicate(span)),
             StatementKind::Assignment => {
                 let is_resale = self.has_phrase(&lists.resales, self.get_scope(span, Boundary::Sentence))
                     && self.find_overlapping_phrases(&lists.assignments_to_seller, span).next().is_some();
@@ -234,7 +235,7 @@ impl Remark {
     fn is_option(&self, span: &Span) -> bool {
         let (lists, sentence) = (&GRAMMAR.qualifiers, self.get_scope(span, Boundary::Sentence));
         let is_list_item = [&lists.alternatives, &lists.conjunctions].iter().any(|list| self.is_governed(span, list));
-        self.has_phrase(&lists.offers, self.get_scope(span, Boundary::Clause))
+        self.has_phrase(&lists.offers, self.get_predicate(span))
             || (is_list_item && self.has_phrase(&lists.offers, sentence.start..span.start))
             || self.is_alternative(span)
     }
@@ -278,6 +279,15 @@ impl Remark {
         };
         let start = span.start - count_joined(&mut self.words[..span.start].iter().rev());
         start..span.end + count_joined(&mut self.words[span.end - 1..self.words.len() - 1].iter())
+    }
+
+    /// Returns the part of the clause of `span` that no word such as `and` separates from it. One directly before it
+    /// joins only words, as in `until delivered and paid`.
+    fn get_predicate(&self, span: &Span) -> Span {
+        let (list, clause) = (&GRAMMAR.qualifiers.coordinators, self.get_scope(span, Boundary::Clause));
+        let before = self.find_phrases(list, clause.start..span.start).filter(|word| word.end < span.start).last();
+        let after = self.find_phrases(list, span.end..clause.end).next();
+        before.map_or(clause.start, |word| word.end)..after.map_or(clause.end, |word| word.start)
     }
 
     fn has_phrase(&self, list: &WordList, scope: Span) -> bool {
