@@ -34,4 +34,13 @@ These rows were skipped or booked, and now need one decision. All concern an inv
 | A typed part payment without a date, in the next 45 days | Booked, unless it had about the deducted amount |
 
 An invoice that is imported before its first payment, from a file with totals, never causes a question. The four months of
-`tests/node/month.rs` have none, as before. Speed was not measured.
+`tests/node/month.rs` have none, as before.
+
+One run each on a busy machine, with 4,000 partly paid invoices and then 4,000 open credits that name none. These credits held nothing
+before, and now hold their amounts ([345](bugs/345.md)).
+
+| Seconds | Before | After |
+|---|---|---|
+| The import | 2.0 | 1.9 |
+| The statement | 0.9 | 3.0 |
+| A typed payment after it | 0.5 | 0.95 |

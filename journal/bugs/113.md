@@ -9,9 +9,12 @@
 **Cause:** The replica compared whole documents.
 
 **Fix:** A payment that omits the invoices, the announcement or the date of the saved one is its repeat, as it already was in the
-API.
+API. The refused hold of an open transfer is no longer listed either, because the next review derives it again. That hold, and not the
+payment, was what the test of the open part had shown.
 
-**Test:** simulation `answers::repeats_that_an_old_disk_queues_are_neither_saved_nor_refused`. It failed before the fix.
+**Test:** simulation `answers::repeats_that_an_old_disk_queues_are_neither_saved_nor_refused`. It failed before the fix, and so did
+the first case of `lists_neither_the_retry_of_a_saved_payment_nor_the_hold_of_its_row_as_refused`.
 `retry_of_a_saved_payment_is_not_refused_although_a_statement_gives_it_more_defaults` shows the rest, and is expected to fail.
 
-**Cost:** None. A retry that has more defaults than the original is still listed as a conflict, and books nothing.
+**Cost:** None. If `transfers.sqlite` is lost too, a retry can get more defaults than the original. It is then listed as a conflict, and
+books nothing. To tell it from another payment under that number, the outbox would have to store which fields are defaults.

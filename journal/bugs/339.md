@@ -8,6 +8,8 @@
   money.
 - **Fix:** The payment, and the form of the page, name only the invoices that the payer has named. A presumed invoice also no
   longer links a typed payment to the credit.
-- **Test:** `compares_the_payment_of_an_unnamed_credit_with_payments_of_other_invoices_than_the_presumed_one`,
+  The row of an announcement without invoices had the same fault: its payment named the oldest ones, which the announcement held.
+- **Test:** `names_no_invoice_in_the_payment_of_an_announcement_that_names_none`,
+  `compares_the_payment_of_an_unnamed_credit_with_payments_of_other_invoices_than_the_presumed_one`,
   `confirms_no_announcement_after_its_unnamed_credit_is_recorded`, and the reproductions `presumed_invoice_*`.
 - **Cost:** Such a payment pays the oldest invoices, unless the owner names one. The API lists `named_invoices`.

@@ -41,16 +41,15 @@ impl Deduction {
         self.amount.is_none_or(|deducted| amount <= deducted - self.paid_amount)
     }
 
-    /// Returns whether a document of `kind` that has its amount and names its invoice is proven to be the deducted money
-    /// by its `date`. The file may be older than its import, so the amount is no proof if later money would have it too:
-    /// the next of equal instalments, or a credit note for the rest. No file is older than its invoice.
-    pub fn is_proven_by(&self, kind: DocumentKind, date: Date) -> bool {
-        let may_recur = |amount: Amount| match kind {
-            DocumentKind::Payment => self.invoice.amount.0 % amount.0 == 0,
-            _ => self.invoice.amount == amount,
-        };
-        let precedes_invoice = self.invoice.issue_date.is_some_and(|issue_date| date < issue_date);
-        date < self.date && self.amount.is_some_and(|amount| precedes_invoice || !may_recur(amount))
+    /// Returns whether a credit note that has its amount and names its invoice is proven to be the deducted one by its
+    /// `date`. The file may be older than its import, so the amount is no proof if a credit note for the rest has it too.
+    pub(super) fn is_proven_by(&self, date: Date) -> bool {
+        date < self.date && (self.precedes_invoice(date) || self.amount != Some(self.invoice.amount))
+    }
+
+    /// Returns whether `date` precedes its invoice, and so every file that has that invoice.
+    pub(super) fn precedes_invoice(&self, date: Date) -> bool {
+        self.invoice.issue_date.is_some_and(|issue_date| date < issue_date)
     }
 
     /// Returns the payment that stands for it, if its amount is known.

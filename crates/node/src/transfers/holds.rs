@@ -43,7 +43,7 @@ impl Demand {
     }
 }
 
-pub(super) fn is_transfer_hold(number: &str) -> bool {
+pub(crate) fn is_transfer_hold(number: &str) -> bool {
     number.starts_with(HOLD_NUMBER_PREFIX)
 }
 

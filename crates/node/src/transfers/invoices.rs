@@ -98,8 +98,15 @@ pub(super) fn assign_invoices(register: &mut Register) -> Result<Vec<Claims>, Re
         let transfer = &register.get_transfers()[index];
         let announcement = register.announcements.find_named(transfer);
         let mut claims = Claims { index, shares: Vec::new(), rest: transfer.get_holdable_amount() };
+        let mut remainders = Vec::new();
         for number in transfer.invoices.iter().chain(announcement.iter().flat_map(|open| &open.invoices)) {
-            allocation.add_claim(&mut claims, number, get_remainder(register, number)?);
+            let remainder = get_remainder(register, number)?;
+            allocation.add_claim(&mut claims, number, allocation.get_unheld_amount(number, remainder));
+            remainders.push((number, remainder));
+        }
+        // Another hold of its own invoices may well be about the same money.
+        for (number, remainder) in remainders {
+            allocation.add_claim(&mut claims, number, remainder);
         }
         let announcement = announcement.map(|announcement| announcement.number.clone());
         if announcement != transfer.announcement {

@@ -31,6 +31,7 @@ mod typed;
 mod verification;
 
 pub(crate) use awaited::AwaitedInvoices;
+pub(crate) use holds::is_transfer_hold;
 pub(crate) use record::Transfer;
 pub(crate) use register::Planner;
 pub(crate) use resolution::{Resolution, resolve_transfer, review_trustline};

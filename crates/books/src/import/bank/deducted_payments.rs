@@ -19,11 +19,10 @@ impl Account<'_> {
         unbooked_amount: Amount,
     ) -> Result<bool, ReportError> {
         let (invoice, Some(amount)) = (&deduction.invoice, deduction.amount) else { return Ok(false) };
-        // No file is older than its invoice.
-        let precedes_invoice = invoice.issue_date.is_some_and(|issue_date| value_date < issue_date);
         // The claim of a typed payment without a value date has the day of typing, which is never before the import.
         if value_date < deduction.date
-            && (precedes_invoice || self.has_note(&Note::Paid(invoice.number.clone(), amount, value_date))?)
+            && (deduction.precedes_invoice(value_date)
+                || self.has_note(&Note::Paid(invoice.number.clone(), amount, value_date))?)
         {
             return Ok(true);
         }

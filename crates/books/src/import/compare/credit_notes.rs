@@ -148,7 +148,7 @@ impl Comparison<'_> {
         let (amount, invoice) = (row.item.amount, &deduction.invoice);
         let open_amount = evidence.open_amounts.get(&get_number_key(&invoice.number)).copied();
         let is_earlier = self.account.get_state(DocumentKind::Invoice, &invoice.number) == ImportState::New
-            || row.item.issue_date.is_some_and(|date| deduction.is_proven_by(DocumentKind::CreditNote, date));
+            || row.item.issue_date.is_some_and(|date| deduction.is_proven_by(date));
         let is_included = (deduction.amount == Some(amount) && row.item.invoice.is_some() && is_earlier)
             || (self.options.release && open_amount.is_some_and(|open_amount| open_amount >= invoice.remainder));
         if is_included && deduction.has_room_for(amount) {

@@ -1,5 +1,8 @@
 //! What the node only presumes about a credit holds debt, but is never recorded as a fact.
 
+use std::fs;
+
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use super::files::{FIRST_ACCOUNT, Transaction, get_date, write_camt};
@@ -190,4 +193,39 @@ fn names_no_invoice_in_the_payment_of_an_announcement_that_names_none() {
     assert_eq!(mill.import_rows(&[(TODAY, 400, "TX-77")]), "saved");
     assert_eq!(mill.type_payment("P-2", json!({"amount": "400", "invoices": ["INV-2"]})), "possible_duplicate");
     assert_eq!(mill.get_debts(), (400, 400));
+}
+
+#[test]
+fn holds_other_debt_for_an_open_credit_whose_invoice_an_announcement_covers() {
+    for (text, is_announced_first) in [("Thanks", false), ("Thanks", true), ("INV-1", true)] {
+        let mill = Mill::launch_with_invoices(&[("INV-1", 600), ("INV-2", 1200)]);
+        let announce = || {
+            let fields = json!({"amount": "1600", "invoices": ["INV-1", "INV-2"]});
+            assert_eq!(mill.issue_document(&mill.bakery, "announcement", "TX-77", fields), "new");
+            crate::support::wait_for_agreement(&mill.node, &mill.bakery, mill.trustline);
+        };
+        is_announced_first.then(announce);
+        assert_eq!(mill.import_rows(&[(TODAY - 2, 200, text)]), "unmatched");
+        (!is_announced_first).then(announce);
+        wait_until("all debt is held", || mill.get_debts() == (1800, 0));
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 346")]
+fn books_no_typed_payment_whose_row_a_rollback_of_the_directory_has_hidden() {
+    let mut mill = Mill::launch();
+    mill.node.stop(Signal::TERM);
+    let paths = fs::read_dir(&mill.node.data_directory).unwrap().map(|file| file.unwrap().path());
+    let snapshot: Vec<_> = paths.map(|path| (fs::read(&path).unwrap(), path)).collect();
+    mill.node.start();
+    mill.get_debts();
+    assert_eq!(mill.import_rows(&[(5, 500, "Invoice INV-1041")]), "saved");
+    mill.stop_bakery();
+    mill.delete_files("");
+    snapshot.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    mill.node.start();
+    mill.type_payment("P-1", json!({"amount": "500", "invoices": ["INV-1041"], "value_date": get_date(6)}));
+    mill.bakery.start();
+    assert_eq!(mill.get_debts().0, 1200, "bug 346: the typed payment repeats the booked row");
 }
