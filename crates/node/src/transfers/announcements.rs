@@ -43,6 +43,15 @@ impl Announcement {
     pub fn find_equal_amount(&self, transfer: &Transfer) -> Option<Amount> {
         [self.amount, self.held_amount].into_iter().filter(|amount| transfer.has_open_amount(*amount)).max()
     }
+
+    /// Returns whether more than an invoice and an amount, which an earlier payment may have too, connects `transfer`
+    /// with it.
+    pub fn is_confirmed_by(&self, transfer: &Transfer) -> bool {
+        let transaction = transfer.get_transaction();
+        let is_named = list_clear_number_keys(&transaction.reference).contains(&get_number_key(&self.number));
+        (is_named && self.find_equal_amount(transfer).is_some())
+            || (transfer.has_open_amount(self.amount) && transaction.value_date > self.date)
+    }
 }
 
 impl Announcements {

@@ -61,7 +61,7 @@ impl Money<'_> {
 impl Register<'_, '_> {
     fn describe_transfer<'a>(&'a self, transfer: &'a Transfer) -> Money<'a> {
         let announcement = self.announcements.find_named(transfer);
-        let announcement = announcement.filter(|announcement| announcement.find_equal_amount(transfer).is_some());
+        let announcement = announcement.filter(|announcement| announcement.is_confirmed_by(transfer));
         let announced = announcement.filter(|announcement| announcement.names_invoices && transfer.invoices.is_empty());
         Money {
             amount: (!transfer.is_foreign).then(|| transfer.get_open_amount()),

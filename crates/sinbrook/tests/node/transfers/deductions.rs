@@ -146,10 +146,12 @@ fn books_an_announced_payment_of_the_amount_of_a_deduction() {
 
 #[test]
 fn confirms_no_announcement_by_a_deducted_row_that_precedes_it() {
-    let mill = Mill::launch_with_export("total,open_amount", "1000,500");
-    mill.announce_payment("TX-77", 500, "INV-1041");
-    assert_eq!(mill.import_rows(&[(TODAY - 2, 500, "Invoice INV-1041")]), "unmatched");
-    assert_eq!(mill.get_debts(), (500, 0));
+    for day in [TODAY - 2, TODAY - 1] {
+        let mill = Mill::launch_with_export("total,open_amount", "1000,500");
+        mill.announce_payment("TX-77", 500, "INV-1041");
+        assert_eq!(mill.import_rows(&[(day, 500, "Invoice INV-1041")]), "unmatched", "{day}");
+        assert_eq!(mill.get_debts(), (500, 0));
+    }
 }
 
 #[test]
