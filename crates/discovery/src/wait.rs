@@ -3,7 +3,8 @@
 //! The [gate](crate::gate) of a node opens after a silence that it measures on its own links. A slow, paused or absent
 //! firm looks like a converged plan from a distance, so its neighbours flood a short wait, and renew it while they miss it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use rand::RngExt;
@@ -15,20 +16,28 @@ use crate::{Context, DiscoveryMessage, Magnitude, Wait};
 /// The number of a node's last waits that it recognises when they return.
 const MAX_SEEN_ID_COUNT: usize = 32;
 
-/// A neighbour that has to act on the plan, and has sent nothing since.
-#[derive(Debug)]
+/// A neighbour that has to act on the plan, and has not acknowledged that.
+#[derive(Debug, Default)]
 struct UnansweredLink {
     weight: Magnitude,
-    /// When the node asks for an acknowledgement, unless it has.
+    /// When the node asks for an acknowledgement, unless it has since its last push.
     request_at: Option<Time>,
+    /// The end of the wait for an unanswered request. The next one follows only after its answer.
+    expires_at: Option<Time>,
 }
 
 /// The reasons of one node to flood a wait, and the series of waits that it has taken.
 #[derive(Debug, Default)]
 pub struct WaitFlood {
     unanswered_links: BTreeMap<LinkId, UnansweredLink>,
+    /// The links whose peers get an acknowledgement once the planner has acted on their earlier messages.
+    requesting_links: BTreeSet<LinkId>,
     /// By link with debt that has failed: the end of the wait for it, and its weight.
     failed_links: BTreeMap<LinkId, (Time, Magnitude)>,
+    /// By link with debt that has not been connected since the node's start: its weight. Its peer may just have failed.
+    missing_links: BTreeMap<LinkId, Magnitude>,
+    /// The period in which the node waits for those, which begins shortly after its first link has come up.
+    missing_period: Option<Range<Time>>,
     /// By link with a document since the last batch: the weight of the debt that its debtor has to plan in the next one.
     invoiced_links: BTreeMap<LinkId, Magnitude>,
     /// When the node next looks at those reasons.
@@ -86,14 +95,45 @@ impl WaitFlood {
         !self.invoiced_links.is_empty() || !self.failed_links.is_empty()
     }
 
-    /// Takes any frame on `link`.
-    pub fn handle_answer(&mut self, link: LinkId) {
+    /// Takes an acknowledgement on `link`. No other frame counts, because it can have crossed a push, or passed a paced one.
+    pub fn handle_ack(&mut self, link: LinkId) {
+        match self.unanswered_links.get_mut(&link) {
+            Some(UnansweredLink { request_at: Some(_), expires_at, .. }) => *expires_at = None,
+            _ => self.forget_link(link),
+        }
+    }
+
+    /// Stops awaiting an answer on `link`.
+    pub fn forget_link(&mut self, link: LinkId) {
         self.unanswered_links.remove(&link);
+    }
+
+    pub fn handle_ack_request(&mut self, link: LinkId) {
+        self.requesting_links.insert(link);
+    }
+
+    /// Answers the requests after a round of the planner, whose pushes have then started this node's own wait.
+    pub fn send_acks(&mut self, context: &mut Context) {
+        if !context.planner.is_joining() {
+            for link in std::mem::take(&mut self.requesting_links) {
+                context.send_message(link, DiscoveryMessage::Ack);
+            }
+        }
+    }
+
+    pub fn set_missing_debt(&mut self, link: LinkId, debt: Option<Amount>) {
+        match debt {
+            // A trustline that opens later has no debt before it connects.
+            Some(debt) if self.missing_period.is_none() => _ = self.missing_links.insert(link, get_weight(debt, 0)),
+            Some(_) => {}
+            None => _ = self.missing_links.remove(&link),
+        }
     }
 
     /// Takes the end of the epoch of `link`. The wait for its `awaited_debt` begins, if it has one.
     pub fn handle_link_down(&mut self, now: Time, link: LinkId, awaited_debt: Option<Amount>) {
         self.unanswered_links.remove(&link);
+        self.requesting_links.remove(&link);
         if let Some(debt) = awaited_debt {
             self.failed_links.insert(link, (now + ABSENCE_WAIT, get_weight(debt, 0)));
             self.check_at = Some(now);
@@ -103,8 +143,12 @@ impl WaitFlood {
     /// Takes a link that has come up, whose peer has to plan its debt of `receivable`. A restarted one moves no excess at first.
     pub fn handle_link_up(&mut self, context: &Context, link: LinkId, receivable: Amount) {
         let now = context.now;
+        if self.missing_period.is_none() {
+            self.check_at = Some(now);
+        }
+        let is_late = self.missing_period.get_or_insert(now + LINK_UP_DELAY..now + ABSENCE_WAIT).start <= now;
         // At a node's start all of its links are new, and a request on each would delay the invoices of a busy host.
-        if receivable > Amount::ZERO && !self.failed_links.contains_key(&link) && !context.planner.is_starting(now) {
+        if receivable > Amount::ZERO && !self.failed_links.contains_key(&link) && is_late {
             self.await_answer(context, link, get_weight(receivable, 0));
         }
         if let Some((end, _)) = self.failed_links.get_mut(&link).filter(|(end, _)| now < *end) {
@@ -143,31 +187,52 @@ impl WaitFlood {
     pub fn poll_wait(&mut self, context: &mut Context, batch_time: Option<Time>) -> Option<Wait> {
         let now = context.now;
         self.check_at.take_if(|time| *time <= now)?;
-        self.unanswered_links.retain(|_, link| batch_time.is_some() && is_significant(context, link.weight));
+        self.unanswered_links.retain(|_, link| {
+            batch_time.is_some()
+                && is_significant(context, link.weight)
+                && link.expires_at.is_none_or(|time| now < time)
+        });
         // The documents that were queued for a failed link enter the plan with the next batch.
         self.failed_links.retain(|_, (end, _)| now < *end || (now < *end + ABSENCE_WAIT && Some(now) < batch_time));
         let mut duration = 2 * context.get_flood_time();
         for (&link, unanswered) in &mut self.unanswered_links {
             duration = duration.max(WAIT_ROUND_TRIP_COUNT * context.congestion.get_round_trip(link));
-            if unanswered.request_at.take_if(|time| *time <= now).is_some() {
+            if unanswered.expires_at.is_none() && unanswered.request_at.take_if(|time| *time <= now).is_some() {
+                unanswered.expires_at = Some(now + ACK_TIMEOUT);
                 context.send_message(link, DiscoveryMessage::AckRequest);
             }
         }
         // As the wait of one node for its absent links, this one is limited by the age of the plan.
         let absence_end = self.plan_start + ABSENCE_WAIT;
         let failed_links = self.failed_links.values().filter(|_| batch_time.is_some() && now < absence_end);
-        let weights = self.unanswered_links.values().map(|link| link.weight);
-        let weight = weights.chain(failed_links.map(|&(_, weight)| weight)).max()?;
+        let missing_period = self.missing_period.clone().unwrap_or_default();
+        self.check_at = (now < missing_period.start && !self.missing_links.is_empty()).then_some(missing_period.start);
+        let missing_links =
+            self.missing_links.values().filter(|_| batch_time.is_some() && missing_period.contains(&now));
+        let absent_weight = failed_links.map(|(_, weight)| weight).chain(missing_links).max().copied();
+        let weight = self.unanswered_links.values().map(|link| link.weight).max().max(absent_weight)?;
         if !is_significant(context, weight) {
             return None;
         }
+        let min_duration = duration;
         if now < context.flooded_wait_end {
-            let max_duration = if self.unanswered_links.is_empty() { absence_end - now } else { Duration::MAX };
+            // A wait that grew with the series alone would outlast the next return of a flapping link.
+            let max_duration = match absent_weight {
+                Some(_) => absence_end.max(missing_period.end) - now,
+                None => context.gate.get_closed_duration() / CONVERGENCE_DIVISOR,
+            };
             duration = duration.max(((now - self.series_start) / CONVERGENCE_DIVISOR).min(max_duration));
         }
         self.check_at = Some(now + duration / 8);
-        (context.flooded_wait_end - now < duration * 2 / 3).then(|| Wait {
-            id: context.random.random(),
+        // A silent firm can cut the overlay, which in a small network has few other paths anyway.
+        let is_overdue =
+            |link: &UnansweredLink| link.expires_at.is_some_and(|end| end - now < ACK_TIMEOUT - MIN_FLOOD_TIME / 2);
+        let is_gossiped = self.unanswered_links.values().any(is_overdue)
+            || (context.planner.is_small_network() && now < context.flooded_wait_end);
+        // Only gossip needs several renewals within one long wait.
+        let margin = (duration * 2 / 3).min(if is_gossiped { duration } else { min_duration * 2 / 3 + duration / 6 });
+        (context.flooded_wait_end - now < margin).then(|| Wait {
+            id: context.random.random::<u32>() << 1 | u32::from(is_gossiped),
             duration_ms: duration.as_millis() as u32,
             weight,
         })
@@ -191,8 +256,13 @@ impl WaitFlood {
         // In the first seconds of a backlog, every push seems significant, and on a busy host every peer seems silent.
         let is_busy_start = context.planner.is_starting(context.now) && context.congestion.is_busy();
         if context.planner.is_up(link) && !is_busy_start && is_significant(context, weight) {
-            let request_at = Some(context.now + context.get_flood_time() / 2 + context.congestion.get_round_trip(link));
-            let unanswered = self.unanswered_links.entry(link).or_insert(UnansweredLink { weight, request_at });
+            // A saturated host takes any frame for an answer, which spares it most requests.
+            let delay = match context.is_saturated() {
+                true => context.get_flood_time() / 2 + context.congestion.get_round_trip(link),
+                false => (context.flooded_wait_end - context.now) / 16,
+            };
+            let unanswered = self.unanswered_links.entry(link).or_default();
+            unanswered.request_at.get_or_insert(context.now + delay);
             unanswered.weight = unanswered.weight.max(weight);
             self.check_at = Some(context.now);
         }

@@ -118,7 +118,11 @@ impl BatchScheduler {
     /// Adopts and forwards a `wait` that is new. In steady trade no lift waits.
     pub fn handle_wait(&mut self, context: &mut Context, source: Option<LinkId>, wait: Wait) {
         if !self.lease.is_steady(context.now) && self.waits.adopt_wait(context, wait) {
-            self.overlay.flood_message(context, source, &DiscoveryMessage::Wait(wait));
+            let message = DiscoveryMessage::Wait(wait);
+            self.overlay.flood_message(context, source, &message);
+            if wait.is_gossiped() && !context.is_saturated() {
+                self.overlay.gossip_message(context, source, &message);
+            }
         }
     }
 
@@ -298,6 +302,9 @@ impl BatchScheduler {
         }
         if self.get_period_end(context).is_some_and(|time| time <= now) {
             self.handle_batch(context, None, BatchKind::Periodic);
+        }
+        if self.lease.is_steady(now) {
+            context.steady_trade_end = now;
         }
         // A repair would admit the invoices of steady trade outside a batch.
         self.repair_at.take_if(|_| self.lease.is_steady(now));

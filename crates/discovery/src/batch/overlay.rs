@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use rand::seq::IteratorRandom;
-use sinbrook_ledger::{LinkId, Time};
+use sinbrook_ledger::{Amount, LinkId, Time};
 
 use crate::config::*;
 use crate::{Context, DiscoveryMessage};
@@ -73,6 +73,16 @@ impl Overlay {
     /// Sends `message` on each link of the overlay except `source`.
     pub fn flood_message(&self, context: &mut Context, source: Option<LinkId>, message: &DiscoveryMessage) {
         for &link in self.links.iter().filter(|&&link| Some(link) != source) {
+            context.send_message(link, message.clone());
+        }
+    }
+
+    /// Sends `message` on some random links with debt outside the overlay, except `source`.
+    pub fn gossip_message(&self, context: &mut Context, source: Option<LinkId>, message: &DiscoveryMessage) {
+        let Context { planner, random, .. } = context;
+        let is_candidate = |link: &LinkId| !self.links.contains(link) && planner.get_debt(*link) > Amount::ZERO;
+        let candidates = planner.iter_links().filter(|&link| Some(link) != source).filter(is_candidate);
+        for link in candidates.sample(random, SUBSCRIPTION_COUNT) {
             context.send_message(link, message.clone());
         }
     }

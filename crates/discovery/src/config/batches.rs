@@ -38,5 +38,7 @@ pub const MAX_FLOODED_WAIT: Duration = Duration::from_secs(150);
 pub const MAX_FINE_STEP_WAIT: Duration = Duration::from_secs(330);
 /// A flooded wait assumes that a push or an absent debt lies on a loop of this many edges, or of the age of older excess.
 pub const WAIT_HOP_COUNT: u16 = 256;
+/// A peer that has not answered a request after this time withholds its answer. The connection of a silent one fails sooner.
+pub const ACK_TIMEOUT: Duration = Duration::from_secs(12);
 /// A flooded wait lasts for this many round trips of each link whose answer it awaits.
 pub const WAIT_ROUND_TRIP_COUNT: u32 = 4;

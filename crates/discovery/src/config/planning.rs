@@ -59,6 +59,12 @@ pub const RENEWAL_REDUNDANCY: u32 = 3;
 /// A renewal lasts for this time, and at least for the planning time so far divided by this.
 pub const CONVERGENCE_HOPS: u32 = 24;
 pub const CONVERGENCE_DIVISOR: u32 = 5;
+/// A renewal that replaces a flooded wait skips this many numbers, because the receiver's can be ahead of the sender's.
+pub const LEGACY_RENEWAL_INCREASE: u64 = 32;
+/// For this many least durations of a renewal after the wait has ended, a push renews it with its usual probability divided by
+/// the second number.
+pub const PROVISIONAL_DURATION_COUNT: u32 = 32;
+pub const RECLOSING_DIVISOR: f64 = 4.0;
 /// Each unit by which the step is finer adds at least this time, which covers the spread of a batch.
 pub const SMALL_NETWORK_WAIT: Duration = Duration::from_millis(150);
 /// Lifts start after this time of planning, which leaves them five sixths of the promised 600 s.

@@ -40,7 +40,7 @@ impl Search {
     pub(super) fn expire_unconfirmed_releases(&mut self, context: &mut Context) {
         let expired = Vec::from_iter(self.unconfirmed_releases.0.extract_if(.., |_, time| *time <= context.now));
         for ((link, _), _) in expired {
-            self.interrupt_epoch(context, link, MIN_FLOOD_TIME);
+            self.interrupt_epoch(context, link, MIN_FLOOD_TIME..=MIN_FLOOD_TIME);
         }
     }
 }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::discovery::{DiscoveryMessage, Magnitude, Wait};
+use sinbrook_protocol::ledger::{Document, DocumentBody, HoldReason};
 use sinbrook_protocol::wire::Message;
 use sinbrook_testnet::simulator::{CrashKind, Fault, FaultKind, Simulation};
 
@@ -72,6 +73,63 @@ fn lifts_wait_for_a_debtor_that_is_paused_after_its_invoice() {
         simulation.start_fault(FaultKind::Pause(5), 5 * SECOND);
         measure_score(&mut simulation)
     });
+}
+
+#[test]
+fn lifts_wait_for_a_paused_firm_whose_customer_queues_a_hold() {
+    assert_scores(&[(3, 5), (5, 5), (5, 60), (7, 20)], 3, |(firm, seconds), seed| {
+        let mut simulation = build_ring_with_shortcut(seed, 0, (0, 1));
+        simulation.start_fault(FaultKind::Pause(firm), seconds * SECOND);
+        let body = DocumentBody::Hold { amount: Amount(100), reason: HoldReason::Dispute, invoices: Vec::new() };
+        simulation.submit(simulation.get_time(), firm - 1, firm, Document { number: "hold".into(), body });
+        post_invoice(&mut simulation, (0, 1), DEBT);
+        measure_score(&mut simulation)
+    });
+}
+
+#[test]
+fn lifts_wait_for_a_firm_whose_neighbours_have_restarted() {
+    let neighbours = [0, 0, 0, 0, 3, 25, 3, 0];
+    let whole_network = [3, 6, 9, 12, 15, 18, 21, 24];
+    let cases = [CrashKind::Shutdown, CrashKind::Kill].map(|kind| [(kind, neighbours), (kind, whole_network)]);
+    assert_scores(cases.as_flattened(), 3, |(kind, outage_seconds), seed| {
+        let mut simulation = build_ring_with_shortcut(seed, 0, (0, 1));
+        post_invoice(&mut simulation, (0, 1), DEBT);
+        for (firm, seconds) in (0..).zip(outage_seconds).filter(|&(_, seconds)| seconds > 0) {
+            simulation.start_fault(FaultKind::Crash(firm, kind), seconds * SECOND);
+        }
+        measure_score(&mut simulation)
+    });
+}
+
+#[test]
+fn lifts_wait_for_a_restart_or_a_pause_beside_nodes_with_version_3() {
+    let faults: [fn(u32) -> FaultKind; 2] = [|firm| FaultKind::Crash(firm, CrashKind::Shutdown), FaultKind::Pause];
+    let cases = [0, 1].map(|parity| [4, 5].map(|firm| faults.map(|build_fault| (parity, firm, build_fault))));
+    assert_scores(cases.as_flattened().as_flattened(), 3, |(parity, firm, build_fault), seed| {
+        let mut simulation = build_ring_with_shortcut(seed, 0, (0, 1));
+        (parity..RING_LENGTH).step_by(2).for_each(|firm| set_discovery_version(&mut simulation, firm, 3));
+        simulation.run_for(REST_TIMEOUT);
+        post_invoice(&mut simulation, (0, 1), DEBT);
+        simulation.start_fault(build_fault(firm), 5 * SECOND);
+        measure_score(&mut simulation)
+    });
+}
+
+#[test]
+fn flapping_link_of_a_leaf_delays_a_loop_no_longer_than_an_absent_one() {
+    for interval_ms in [5_100, 7_300, 10_200, 11_300] {
+        let mut simulation = build_ring_with_shortcut(0, 1, (0, 1));
+        for index in 0..100 {
+            let start = simulation.get_time() + Duration::from_millis(index * interval_ms);
+            let kind = FaultKind::ResetConnection(2, RING_LENGTH);
+            simulation.add_fault(Fault { start, duration: Duration::ZERO, kind });
+        }
+        simulation.run_for(SECOND);
+        post_invoice(&mut simulation, (0, 1), DEBT);
+        simulation.run_for(150 * SECOND);
+        assert_eq!(simulation.get_debt(4, 5), Amount::ZERO, "interval_ms {interval_ms}");
+    }
 }
 
 #[test]

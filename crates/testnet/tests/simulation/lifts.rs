@@ -277,14 +277,20 @@ fn lift_resolves_on_a_trustline_that_closes_at_any_step() {
 
 #[test]
 fn silent_neighbour_leaves_the_plan() {
+    // After 25 ms it has not acknowledged its part of the plan, so the other loop first waits 120 s for it.
+    assert_silent_neighbour_leaves_the_plan(Duration::from_millis(25), 130 * SECOND);
+    assert_silent_neighbour_leaves_the_plan(Duration::from_millis(50), 60 * SECOND);
+}
+
+fn assert_silent_neighbour_leaves_the_plan(delay: Duration, timeout: Duration) {
     let mut simulation = Simulation::new(5, Options::default());
     add_loop(&mut simulation, &[0, 1, 2]);
     add_loop(&mut simulation, &[0, 3, 4]);
     simulation.run_until_idle(REST_TIMEOUT);
     simulation.switch_clearing(true);
-    simulation.run_for(Duration::from_millis(25));
+    simulation.run_for(delay);
     simulation.start_fault(FaultKind::Partition([1].into()), LONG_OUTAGE);
-    simulation.run_for(60 * SECOND);
+    simulation.run_for(timeout);
     assert_eq!((simulation.get_debt(3, 0), simulation.get_debt(1, 0)), (Amount::ZERO, DEBT));
     assert!(!simulation.get_view(0, 1).is_connected);
     let history = simulation.assert_promises(&[]);

@@ -1,7 +1,7 @@
 //! Random networks with the histories of ordinary firms, whose last debts must then be cleared as P5 demands.
 //!
 //! A history has restarts, nights, groups that join and unequal links. The last debts arrive as invoices, or become clearable
-//! without one, and a firm may fail for some seconds just then.
+//! without one, and a firm may fail for some seconds just then. `MIN_FIRM_COUNT` and `MAX_FIRM_COUNT` skip the seeds of other sizes.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -10,13 +10,14 @@ use std::time::Duration;
 use anyhow::ensure;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
+use rayon::prelude::*;
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::{Document, DocumentBody, HoldReason, ReleaseTarget};
-use sinbrook_testnet::simulator::{CrashKind, Fault, FaultKind, Simulation, build_invoice};
+use sinbrook_testnet::simulator::{CrashKind, Fault, FaultKind, START_TIME, Simulation, build_invoice};
 
 use super::faults::add_fault;
-use super::recorder::Recorder;
-use super::{Counts, Random, assert_seeds_pass, choose_value, draw_duration, get_seeds};
+use super::recorder::{Recorder, is_tracing};
+use super::{Counts, Random, assert_seeds_pass, choose_value, draw_duration, get_seeds, read_variable};
 use crate::debt_graph::{Edge, build_network, measure_score, open_trustlines, post_invoice};
 use crate::invariants::{REST_TIMEOUT, compute_optimum, has_resolved_all};
 use crate::support::{HOUR, MINUTE, SECOND, SimulationExt};
@@ -30,6 +31,10 @@ struct History {
     cycles: Vec<Vec<Edge>>,
     /// The firms on them. The others have one trustline each.
     core_firms: Range<u32>,
+}
+
+fn draw_firm_count(random: &mut Random) -> u32 {
+    choose_value(random, &[8, 12, 12, 24, 24, 80, 150, 400])
 }
 
 /// Returns a loop through `length` random ones of `firms`.
@@ -49,7 +54,7 @@ impl History {
     /// Opens the trustlines within two groups, and then those between them.
     fn new(seed: u64) -> Self {
         let mut random = Random::seed_from_u64(seed);
-        let firm_count = choose_value(&mut random, &[8, 12, 12, 24, 24, 80, 150, 400]);
+        let firm_count = draw_firm_count(&mut random);
         let core_count = random.random_range(6..=firm_count).min(choose_value(&mut random, &[12, 40, 400]));
         let boundary = random.random_range(3..=core_count - 3);
         let mut cycles = Vec::new();
@@ -207,6 +212,16 @@ impl History {
         }
     }
 
+    fn print_debts(&self) {
+        let Self { simulation, .. } = self;
+        println!("{:.6} SCORE with {:?}", (simulation.get_time() - START_TIME).as_secs_f64(), simulation.get_options());
+        for debtor in self.core_firms.clone() {
+            let debts =
+                simulation.get_peers(debtor).into_iter().map(|peer| (peer, simulation.get_debt(debtor, peer).0));
+            println!("{debtor} owes {:?}", Vec::from_iter(debts.filter(|&(_, debt)| debt > 0)));
+        }
+    }
+
     fn run(&mut self) -> anyhow::Result<Counts> {
         (0..self.random.random_range(0..8)).for_each(|_| self.run_event());
         ensure!(self.simulation.run_until_idle(REST_TIMEOUT), "silence: the network is not idle after its history");
@@ -220,6 +235,9 @@ impl History {
         let has_fault = self.random.random();
         if has_fault {
             self.add_short_fault();
+        }
+        if is_tracing() {
+            self.print_debts();
         }
         let percent = measure_score(&mut self.simulation);
         let (firm_count, fault) = (self.simulation.get_firm_count(), self.simulation.get_faults().last());
@@ -235,12 +253,17 @@ impl History {
 
 #[test]
 fn ordinary_histories_leave_no_stale_state_that_breaks_p5() {
-    assert!(!assert_seeds_pass(get_seeds(), |seed| History::new(seed).run()).is_empty());
+    let firm_counts = read_variable("MIN_FIRM_COUNT", 0)..=read_variable("MAX_FIRM_COUNT", u64::MAX);
+    let is_selected = |seed| firm_counts.contains(&draw_firm_count(&mut Random::seed_from_u64(seed)).into());
+    let run_history = |seed| if is_selected(seed) { History::new(seed).run() } else { Ok(Counts::new()) };
+    assert!(!assert_seeds_pass(get_seeds(), run_history).is_empty());
 }
 
 #[test]
-#[should_panic(expected = "bug 510")]
-fn history_of_an_open_seed_keeps_every_promise() {
-    let result = History::new(2114).run();
-    assert!(result.is_ok(), "bug 510: {result:?}");
+fn histories_of_regression_seeds_keep_every_promise() {
+    // A route that has become slower, four with paced waits or answers, and two in which a failure cuts the overlay.
+    let seeds = [2114, 900_404, 1_000_581, 1_012_782, 1_017_308, 1_003_330, 1_011_724];
+    seeds.into_par_iter().for_each(|seed| {
+        History::new(seed).run().unwrap_or_else(|error| panic!("seed {seed}: {error}"));
+    });
 }

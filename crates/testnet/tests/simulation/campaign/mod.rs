@@ -18,7 +18,7 @@ use std::ops::Range;
 use std::panic::RefUnwindSafe;
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rayon::prelude::*;
@@ -103,7 +103,14 @@ fn run_until_time(simulation: &mut Simulation, end: Time) -> anyhow::Result<()> 
         let runs = (0..simulation.get_firm_count()).flat_map(|firm| simulation.get_statistics(firm));
         let frame_count: u64 = runs.map(|run| run.sent_frame_count).sum();
         let max_frame_count = MAX_FRAME_COUNT * u64::from(simulation.get_firm_count().div_ceil(MAX_SMALL_FIRM_COUNT));
-        ensure!(frame_count <= max_frame_count, "traffic: the network has sent {frame_count} frames");
+        if frame_count > max_frame_count {
+            let mut counts = Counts::new();
+            let runs = (0..simulation.get_firm_count()).flat_map(|firm| simulation.get_statistics(firm));
+            for (&kind, count) in runs.flat_map(|run| &run.sent_messages) {
+                *counts.entry(kind.into()).or_default() += count;
+            }
+            bail!("traffic: the network has sent {frame_count} frames with {counts:?}");
+        }
     }
     Ok(())
 }
