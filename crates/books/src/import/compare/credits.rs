@@ -35,6 +35,8 @@ struct NodeCredit {
     first_date: Date,
     /// The parts of `unmatched` that are payments, by their numbers.
     payments: BTreeMap<String, Amount>,
+    /// Those that are credit notes and have lowered an invoice.
+    credit_notes: BTreeMap<String, Amount>,
     /// A credit note names an invoice that the files show without it, and they do not show it as unapplied.
     has_displaced_credit_note: bool,
     /// The amounts of the credits and exported set-offs that the files' invoices lack, and their sums.
@@ -69,16 +71,21 @@ impl Comparison<'_> {
         new_invoices.retain(|row| !row.is_refused());
         let mut credit = self.locate_credit(known_invoices, credit_notes, unapplied_credits)?;
         self.locate_displaced_credit(&mut credit, known_invoices, unapplied_numbers)?;
-        self.add_deposits(&mut credit, known_invoices, new_invoices)?;
+        self.add_deposits(&mut credit, new_invoices)?;
         let open_amount = sum_capped(credit_notes.iter().map(|(_, open_amount)| *open_amount));
         let open_elsewhere = open_amount.min(credit.listed_elsewhere);
         credit.listed_elsewhere -= open_elsewhere;
         credit.unmatched -= open_amount - open_elsewhere;
-        let new_payments = self.remove_recorded_payments(payments, known_invoices)?;
-        let missing_amount = sum_capped(new_payments.iter().map(|payment| payment.item.amount)) - credit.unmatched;
+        let (new_payments, used_numbers) = self.remove_recorded_payments(payments, known_invoices)?;
+        // A payment that records one receipt cannot stand for another one too.
+        let used_payments = credit.payments.iter().filter(|(number, _)| used_numbers.contains(*number));
+        let used_amount = sum_capped(used_payments.map(|(_, amount)| *amount)).min(credit.unmatched.max(Amount::ZERO));
+        let missing_amount =
+            sum_capped(new_payments.iter().map(|payment| payment.item.amount)) - (credit.unmatched - used_amount);
         credit.unmatched =
             (credit.unmatched - sum_capped(payments.iter().map(|payment| payment.amount))).max(Amount::ZERO);
         let applied_amount = sum_capped(credit_notes.iter().map(|(saved, open_amount)| saved.amount - *open_amount));
+        self.explain_restored_debt(&mut credit, known_invoices)?;
         explain_paid_invoices(&mut credit, known_invoices);
         let rest = self.explain_reductions(&credit, applied_amount, known_invoices, new_invoices);
         self.report_unexplained_payments(&credit, rest)?;
@@ -109,6 +116,7 @@ impl Comparison<'_> {
             payments: (unapplied_credits.iter().filter(|saved| saved.kind == DocumentKind::Payment))
                 .map(|saved| (saved.number.clone(), saved.remainder))
                 .collect(),
+            credit_notes: BTreeMap::new(),
             has_displaced_credit_note: false,
             displaced_amounts: HashSet::new(),
         };
@@ -136,8 +144,13 @@ impl Comparison<'_> {
                 let is_relevant = invoice.surplus > Amount::ZERO || !invoice.is_stated;
                 if is_relevant && !self.list_named_invoices(*kind, number)?.contains(&reduction.invoice) {
                     let surplus = reduction.amount.min(invoice.surplus - unnamed_amount);
-                    if *kind == DocumentKind::Payment && invoice.row.item.has_open_amount && surplus > Amount::ZERO {
-                        *credit.payments.entry(number.clone()).or_default() += surplus;
+                    if invoice.row.item.has_open_amount && surplus > Amount::ZERO {
+                        let amounts = if *kind == DocumentKind::Payment {
+                            &mut credit.payments
+                        } else {
+                            &mut credit.credit_notes
+                        };
+                        *amounts.entry(number.clone()).or_default() += surplus;
                     }
                     unnamed_amount += reduction.amount;
                     credit.first_date = credit.first_date.min(to_civil_date(reduction.booked_at.get_date()));
@@ -148,6 +161,27 @@ impl Comparison<'_> {
         }
         self.remove_overtaken_payments(&mut credit)?;
         Ok(credit)
+    }
+
+    /// Takes the credits that name an invoice, but have lowered another one while a returned payment had closed it, as the
+    /// cause of its difference.
+    fn explain_restored_debt(&self, credit: &mut NodeCredit, invoices: &mut [KnownInvoice]) -> Result<(), ReportError> {
+        let restored =
+            invoices.iter_mut().filter(|invoice| !invoice.restored_parts.is_empty() && invoice.cause.is_none());
+        let mut restored: HashMap<_, _> = restored.map(|invoice| (invoice.saved.number.clone(), invoice)).collect();
+        let amounts =
+            [(DocumentKind::Payment, &mut credit.payments), (DocumentKind::CreditNote, &mut credit.credit_notes)];
+        for (kind, amounts) in amounts.into_iter().filter(|_| !restored.is_empty()).collect::<Vec<_>>() {
+            for (number, amount) in amounts {
+                for named in self.list_named_invoices(kind, number)? {
+                    let Some(invoice) = restored.get_mut(&named) else { continue };
+                    let share = (*amount).min(invoice.difference).min(credit.unmatched);
+                    invoice.explain_amount(share);
+                    (*amount, credit.unmatched) = (*amount - share, credit.unmatched - share);
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Removes what a payment exceeds its invoices by only because of set-offs that the accounting program lacks.
@@ -207,28 +241,21 @@ impl Comparison<'_> {
     }
 
     /// Adds the recent payments that equal the reduction of one of `new_invoices`, and that the node has applied to an
-    /// invoice which they do not name and the files do not list.
-    fn add_deposits(
-        &self,
-        credit: &mut NodeCredit,
-        known_invoices: &[KnownInvoice],
-        new_invoices: &[&mut ImportedItem],
-    ) -> Result<(), ReportError> {
+    /// invoice which they do not name. The files may show other money there.
+    fn add_deposits(&self, credit: &mut NodeCredit, new_invoices: &[&mut ImportedItem]) -> Result<(), ReportError> {
         let today = self.firm.view.today;
-        let reduced = new_invoices.iter().map(|row| &row.item).filter(|item| {
-            item.status == ItemStatus::Open && get_reduction(item) > Amount::ZERO && !self.options.complete
-        });
+        let items = new_invoices.iter().map(|row| &row.item);
+        let reduced = items.filter(|item| item.status == ItemStatus::Open && get_reduction(item) > Amount::ZERO);
         let Some(first_date) = reduced.clone().map(|item| item.issue_date.unwrap_or(today)).min() else {
             return Ok(());
         };
         let reductions: HashSet<_> = reduced.map(get_reduction).collect();
-        let known_numbers: HashSet<_> = known_invoices.iter().map(|invoice| &invoice.saved.number).collect();
         let first_date = first_date.saturating_sub(MAX_REFUND_AGE_DAYS.days());
         for (payment, _) in self.account.list_recorded_payments(first_date, today)? {
             if reductions.contains(&payment.amount) {
                 let named = self.list_named_invoices(payment.kind, &payment.number)?;
                 let mut paid = self.account.list_paid_invoices(&payment.number)?.into_iter();
-                if paid.any(|(number, _)| !named.contains(&number) && !known_numbers.contains(&number)) {
+                if paid.any(|(number, _)| !named.contains(&number)) {
                     credit.displaced_amounts.insert(payment.amount);
                 }
             }
@@ -350,7 +377,8 @@ fn explain_paid_invoices(credit: &mut NodeCredit, invoices: &mut [KnownInvoice])
         }
     }
     let amount = sum_capped(by_amount.values().flatten().map(|invoice| invoice.difference));
-    if amount == credit.sum_payments() && amount <= credit.unmatched {
+    // The files may show the rest of the payments as unapplied.
+    if amount == credit.sum_payments().min(credit.unmatched) {
         by_amount.into_values().flatten().for_each(|invoice| invoice.explain_amount(invoice.difference));
         credit.unmatched -= amount;
         credit.payments.clear();

@@ -31,11 +31,16 @@ impl Comparison<'_> {
             listed.extend(saved.map(|saved| (&mut **row, saved, true)));
         }
         let is_partly_open = |item: &ImportItem, amount| (Amount(1)..amount).contains(&item.amount);
+        let is_misapplied = |item: &ImportItem, saved: &Receivable| {
+            let has_debt =
+                saved.remainder > Amount::ZERO || self.account.notes.restoring_invoices.contains_key(&saved.number);
+            item.is_paid() && has_debt
+        };
         let may_involve_credit = !(rows.known_credit_notes.is_empty() && payments.is_empty())
             || self.options.complete
             || self.account.get_balance() < Amount::ZERO
             || listed.iter().any(|(row, saved, _)| is_partly_open(&row.item, saved.amount))
-            || listed.iter().any(|(row, saved, _)| row.item.is_paid() && saved.remainder > Amount::ZERO)
+            || listed.iter().any(|(row, saved, _)| is_misapplied(&row.item, saved))
             || rows.new_invoices.iter().any(|row| row.item.amount < row.item.total.unwrap_or_default());
         // An invoice that nothing has paid matters only if it may get a hold.
         let may_hold = self.options.complete
@@ -91,7 +96,7 @@ impl Comparison<'_> {
             self.add_restored_parts(&mut invoice)?;
             invoices.push(invoice);
         }
-        self.compute_differences(&mut invoices, rows.first_unapplied_set_off)?;
+        self.compute_differences(&mut invoices, rows.first_unapplied_set_off, payments)?;
         for invoice in &mut invoices {
             let open_amount = rows.ambiguous_invoices.get(&invoice.saved.number).filter(|_| !invoice.is_stated);
             if let Some(open_amount) = open_amount.filter(|amount| **amount < invoice.saved.remainder) {

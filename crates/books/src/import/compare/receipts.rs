@@ -27,14 +27,19 @@ pub(super) struct Receipt<'p> {
 /// refused for it.
 type Placement = (Amount, Option<Option<String>>);
 
+/// Returns the amount of `receipt` before a part of it was applied.
+pub(super) fn get_whole_amount(receipt: &ImportItem) -> Amount {
+    receipt.total.unwrap_or_default().abs().max(receipt.amount)
+}
+
 impl Comparison<'_> {
     /// Returns those `payments` that the node has no payments for. A file with open amounts must also show that such a
-    /// payment has not lowered its invoices.
+    /// payment has not lowered its invoices. Also returns the numbers of the payments that record the others.
     pub(super) fn remove_recorded_payments<'p>(
         &mut self,
         payments: &'p [ImportItem],
         invoices: &[KnownInvoice],
-    ) -> Result<Vec<Receipt<'p>>, ReportError> {
+    ) -> Result<(Vec<Receipt<'p>>, HashSet<String>), ReportError> {
         let dated_amounts: Vec<_> = payments.iter().map(|payment| (payment.issue_date, payment.amount)).collect();
         let recorded = self.account.list_receipt_payments(&dated_amounts, false)?;
         let unreduced = invoices.iter().filter(|invoice| invoice.is_stated && invoice.surplus > Amount::ZERO);
@@ -45,29 +50,37 @@ impl Comparison<'_> {
         let mut unapplied_dates = HashMap::<_, Vec<_>>::new();
         for (payment, date) in &recorded {
             if payment.remainder > Amount::ZERO || unapplied_numbers.contains(&payment.number) {
-                unapplied_dates.entry(payment.amount).or_default().push(*date);
+                unapplied_dates.entry(payment.amount).or_default().push((*date, payment.number.clone()));
             }
         }
         let (mut missing, mut listed, mut counts) = (Vec::new(), Vec::new(), HashMap::new());
+        let mut used_numbers = HashSet::new();
         for item in payments {
             if item.has_open_amount {
-                let dates = unapplied_dates.entry(item.amount).or_default();
-                let index = dates.iter().position(|date| may_record(*date, item.issue_date, self.firm.view.today));
-                let is_missing = index.map(|index| dates.swap_remove(index)).is_none();
+                let is_missing = ![get_whole_amount(item), item.amount].into_iter().any(|amount| {
+                    let dates = unapplied_dates.entry(amount).or_default();
+                    let index =
+                        dates.iter().position(|(date, _)| may_record(*date, item.issue_date, self.firm.view.today));
+                    index.map(|index| used_numbers.insert(dates.swap_remove(index).1)).is_some()
+                });
                 missing.extend(is_missing.then_some(Receipt { item, identity: None }));
             } else {
                 let (id, note) = self.identify_receipt(item, &mut counts)?;
                 listed.extend((!self.account.notes.recorded_receipts.contains(&id)).then_some((item, id, note)));
             }
         }
-        let dated_amounts: Vec<_> = listed.iter().map(|(item, ..)| (item.issue_date, item.amount)).collect();
+        let is_claimed =
+            |number: &&String| !listed.is_empty() && self.account.notes.claimed_payments.contains(&hash_text(number));
+        used_numbers.extend(recorded.iter().map(|(payment, _)| &payment.number).filter(is_claimed).cloned());
+        let dated_amounts: Vec<_> = listed.iter().map(|(item, ..)| (item.issue_date, get_whole_amount(item))).collect();
         for ((item, id, note), payments) in
             listed.into_iter().zip(self.account.match_receipts(&dated_amounts, recorded))
         {
             self.account.plan_recorded_receipt(&id, &payments, &mut self.findings.submissions)?;
             missing.extend(payments.is_empty().then_some(Receipt { item, identity: Some((id, note)) }));
+            used_numbers.extend(payments.into_iter().map(|payment| payment.number));
         }
-        Ok(missing)
+        Ok((missing, used_numbers))
     }
 
     /// Returns the id and the note of the receipt `item`. `counts` has the number of earlier equal rows.
@@ -79,26 +92,27 @@ impl Comparison<'_> {
         counts: &mut HashMap<(String, String), usize>,
     ) -> Result<(String, Note), ReportError> {
         let (number, transaction) = item.number.rsplit_once(TRANSACTION_SEPARATOR).unwrap_or((&item.number, ""));
+        let amount = get_whole_amount(item);
         // A note has too little room for every number.
         let hash_number = |number| hash_text(&get_number_key(number));
         let key = hash_text(&format!(
             "{:?} {} {}",
             item.issue_date.map(|date| date.to_string()),
-            item.amount,
+            amount,
             hash_number(number)
         ));
         let count = counts.entry((key.clone(), transaction.into())).or_default();
         *count += 1;
         let mut ordinal = *count;
         // An earlier version had the transaction's number in the note.
-        let earlier_note = Note::Receipt(item.issue_date, item.amount, hash_number(&item.number), ordinal);
+        let earlier_note = Note::Receipt(item.issue_date, amount, hash_number(&item.number), ordinal);
         if !transaction.is_empty() {
             let hash = hash_text(&format!("{} {ordinal}", get_number_key(transaction)));
             self.account.plan_note(&Note::Transaction(key.clone(), hash.clone()), &mut self.findings.submissions)?;
             let hashes = self.account.notes.transactions.get(&key).into_iter().flatten();
             ordinal = hashes.take_while(|other| **other != hash).count() + 1;
         }
-        let note = Note::Receipt(item.issue_date, item.amount, hash_number(number), ordinal);
+        let note = Note::Receipt(item.issue_date, amount, hash_number(number), ordinal);
         Ok((
             hash_text(&format!("{key} {ordinal}")),
             if self.account.has_note(&earlier_note)? { earlier_note } else { note },
@@ -167,7 +181,7 @@ impl Comparison<'_> {
         placements: Vec<Placement>,
     ) -> Vec<DoubtfulCredit> {
         let build_part = |(id, item): (&str, &ImportItem), amount, invoice: &Option<Option<String>>| {
-            let receipt = (item.issue_date.unwrap_or(self.firm.view.today), item.amount);
+            let receipt = (item.issue_date.unwrap_or(self.firm.view.today), get_whole_amount(item));
             Some(DoubtfulCredit::from_receipt(id, receipt, amount, invoice.as_ref()?.as_deref()))
         };
         let (mut by_amount, mut parts, mut other_placements) = (HashMap::<_, Vec<_>>::new(), Vec::new(), Vec::new());

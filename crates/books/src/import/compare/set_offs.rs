@@ -1,8 +1,12 @@
 //! Finds the part of an invoice's reduction in a file that nothing on the trustline explains.
 
+use std::collections::HashMap;
+
+use sinbrook_protocol::ledger::DocumentKind;
 use sinbrook_protocol::{Amount, Date, Time};
 
 use super::comparison::{Comparison, KnownInvoice};
+use super::receipts::get_whole_amount;
 use super::trustline::TrustlineRows;
 use crate::import::item::{ImportItem, ItemStatus};
 use crate::numbers::get_number_key;
@@ -16,12 +20,16 @@ const MAX_UNNAMED_SUM_COUNT: usize = 16;
 impl Comparison<'_> {
     /// Sets the difference of each of `invoices`. A file shows only the sum of what has lowered an invoice, so a set-off
     /// explains that sum only if the accounting program can have it. Otherwise it would hide a payment.
-    /// The files show the set-offs of `unapplied_date` as applied to no invoice.
+    /// The files show the set-offs of `unapplied_date` as applied to no invoice, and the amounts of `receipts`.
     pub(super) fn compute_differences(
         &mut self,
         invoices: &mut [KnownInvoice],
         unapplied_date: Option<Date>,
+        receipts: &[ImportItem],
     ) -> Result<(), ReportError> {
+        let partial_receipts = receipts.iter().filter(|receipt| get_whole_amount(receipt) > receipt.amount);
+        let mut unapplied_parts: HashMap<_, _> =
+            partial_receipts.map(|receipt| (get_whole_amount(receipt), receipt.amount)).collect();
         // An invoice that the file shows in full proves that the program lacks the set-offs of that day.
         let unreduced = invoices
             .iter()
@@ -57,7 +65,15 @@ impl Comparison<'_> {
                     }
                     .push(reduction);
                 }
-                let credit_sums = list_credit_sums(&named, &unnamed);
+                let mut credit_sums = list_credit_sums(&named, &unnamed);
+                // The program may have applied only a part of a payment that the node has applied here in full.
+                let payments = named.iter().filter(|credit| matches!(credit.source, Some((DocumentKind::Payment, _))));
+                let unapplied_amount: Amount =
+                    payments.filter_map(|payment| unapplied_parts.remove(&payment.amount)).sum();
+                if unapplied_amount > Amount::ZERO {
+                    let lower_sums = credit_sums.iter().map(|sum| *sum - unapplied_amount);
+                    credit_sums = lower_sums.filter(|sum| *sum > Amount::ZERO).chain([Amount::ZERO]).collect();
+                }
                 invoice.difference = get_unexplained_amount(saved.amount - open_amount, &credit_sums, &set_offs);
                 invoice.cause = Some(if list_set_offs(invoice).all(|set_off| self.is_exported(set_off.booked_at)) {
                     "the file has a reduction that equals no booked set-off, payment or credit note".into()

@@ -1,6 +1,7 @@
 //! Credit and set-offs that an accounting program has elsewhere than the node.
 
 use super::*;
+use crate::import::notes::Note;
 use crate::report::notices::format_number_prefix;
 
 /// Returns a mill with an invoice of 1,000 of which 300 is set off, and the number of that notice.
@@ -122,4 +123,35 @@ fn refuses_a_new_invoice_that_may_be_net_of_the_payment_of_another_one() {
         mill.issue_document("P-1", build_payment(500, &["1"], None));
         assert_eq!(mill.import_file(&build_export(&[row, "1,1000,1000"]), "")[0], expected);
     }
+}
+
+#[test]
+fn refuses_a_new_invoice_that_may_be_net_of_a_deposit_where_the_export_has_other_money() {
+    let mut mill = Mill::with_invoices("Bakery,1,600");
+    mill.issue_document("P-1", build_payment(300, &[], None));
+    let results = mill.import_file(&build_export(&["2,1200,900", "1,600,200"]), "complete=true");
+    assert_eq!(results, ["2 unclear", "1 held 100.00"]);
+}
+
+#[test]
+fn holds_no_restored_debt_whose_second_credit_has_lowered_another_invoice() {
+    for credit in [build_payment(400, &["1"], None), build_credit_note(400, Some("1"))] {
+        let mut mill = Mill::with_invoices("Bakery,1,400\nBakery,2,900");
+        mill.issue_document("P-1", build_payment(400, &["1"], None));
+        mill.issue_document("P-2", credit);
+        let Document { number, body } = Note::Restores("R".into(), "1".into(), Amount(40000)).to_document();
+        mill.issue_document(&number, body);
+        mill.issue_document("R", build_invoice(400, 0));
+        mill.import_file(&build_export(&["1,400,0", "2,900,900"]), "");
+        assert_eq!(mill.get_debts(), (900, 900));
+    }
+}
+
+#[test]
+fn ends_the_hold_that_keeps_an_overpayment_unapplied() {
+    let (mut mill, export) = (Mill::with_invoices("Bakery,1,600"), build_export(&["1,600,0", "R-1,-70,-70,,Payment"]));
+    mill.import_file(&export, "");
+    mill.issue_document("P-1", build_payment(670, &[], None));
+    mill.import_file(&export, "complete=true");
+    assert_eq!(mill.network.describe_invoices(0), ["1 0.00 0.00 paid"]);
 }

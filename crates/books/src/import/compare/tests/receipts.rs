@@ -234,7 +234,6 @@ fn holds_a_receipt_once_that_an_export_shows_as_applied() {
 }
 
 #[test]
-#[should_panic(expected = "bug 445")]
 fn holds_nothing_for_a_partly_allocated_receipt_that_the_node_has() {
     let header = "No,Type,Account,Nominal,Date,Ref,Net,Tax,Paid,Amount Paid";
     let mut mill = Mill::new();
@@ -243,5 +242,31 @@ fn holds_nothing_for_a_partly_allocated_receipt_that_the_node_has() {
     assert_eq!(mill.get_debts(), (400, 400));
     let rows = "1,SI,Bakery,4000,25/12/2026,1,1000,0,N,400\n2,SA,Bakery,1200,01/01/2027,BACS,600,0,N,400";
     mill.import_file(&format!("{header}\n{rows}\n"), "");
-    assert_eq!(mill.get_debts(), (400, 400), "bug 445: debt that is owed is held");
+    assert_eq!(mill.get_debts(), (400, 400));
+}
+
+#[test]
+fn holds_a_receipt_once_that_a_later_file_shows_as_partly_allocated() {
+    let mut mill = Mill::new();
+    let header = "No,Type,Account,Nominal,Date,Ref,Net,Tax,Paid,Amount Paid";
+    mill.import_file(&format!("{header}\n1,SI,Bakery,4000,25/12/2026,1,1000,0,N,0\n"), "");
+    for units in [0, 400, 400] {
+        let rows =
+            format!("1,SI,Bakery,4000,25/12/2026,1,1000,0,N,{units}\n2,SA,Bakery,1200,01/01/2027,BACS,600,0,N,{units}");
+        mill.import_file(&format!("{header}\n{rows}\n"), "");
+        assert_eq!(mill.get_debts(), (1000, 400), "{units}");
+    }
+}
+
+#[test]
+fn takes_an_unapplied_payment_for_only_one_receipt() {
+    let day_book = build_day_book(&["2026-12-30,R-1,400", "2026-12-31,R-2,400"]);
+    let export = build_export(&["R-1,-400,-400,,Payment", "R-2,-400,-400,,Payment"]);
+    for file in [format!("{day_book}Invoice,Bakery,2026-12-29,1,1200"), format!("{export}Bakery,1,1200,1200\n")] {
+        let mut mill = Mill::new();
+        mill.issue_document("P-1", build_payment(400, &[], None));
+        for _ in 0..2 {
+            assert_eq!(mill.import_file(&file, ""), ["1 unapplied_payment"], "{file}");
+        }
+    }
 }
