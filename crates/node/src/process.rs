@@ -25,12 +25,12 @@ use crate::calendar::read_wall_clock;
 use crate::config::{Config, ConfigError, load_identity};
 use crate::contacts::ContactBook;
 use crate::descriptors::{MIN_FILE_LIMIT, get_file_limit};
-use crate::engine::{Engine, EngineError, ThreadPriority};
+use crate::engine::{Engine, EngineError, LogLengths, ThreadPriority};
 use crate::files::remove_temporary_files;
 use crate::invitation::Invitations;
 use crate::peer::{self, Endpoint, Relay};
 use crate::profile::announce_profile;
-use crate::recovery::{check_restore_finished, find_recovery_end};
+use crate::recovery::{check_restore_finished, find_recovery_end, record_rollback};
 use crate::store::{Store, StoreError, check_conversion, is_ledger_owner, lock_directory};
 use crate::transport::PeerTable;
 use crate::withdrawals::{REFUSED_FILE_NAME, load_positions, load_withdrawals};
@@ -163,7 +163,8 @@ async fn serve_node(data_directory: &Path, directory_lock: File, options: RunOpt
     let peers = Arc::new(PeerTable::open(data_directory, public_key, &config));
     let (dial_sender, dial_requests) = mpsc::unbounded_channel();
     let is_clearing = config.get_clearing_schedule().is_active();
-    let (engine, handle) = Engine::new(peers.clone(), store, identity.clone(), is_clearing, dial_sender)?;
+    let log_lengths = LogLengths::open(data_directory, contacts.get().unconfirmed_restore.is_some());
+    let (engine, handle) = Engine::new(peers.clone(), store, log_lengths, identity.clone(), is_clearing, dial_sender)?;
     let (result_sender, engine_result) = oneshot::channel();
     thread::Builder::new().name("engine".into()).spawn(move || result_sender.send(engine.run()))?;
     let _boost = ThreadPriority::get_current().start_boost();
@@ -188,8 +189,13 @@ async fn serve_node(data_directory: &Path, directory_lock: File, options: RunOpt
     };
     handle.update(restrict_outbox).await;
 
-    let invitations =
-        Invitations { own_key: public_key, profile: config.get_profile(), contacts, peers, engine: handle.clone() };
+    let invitations = Invitations {
+        own_key: public_key,
+        profile: config.get_profile(),
+        contacts: contacts.clone(),
+        peers,
+        engine: handle.clone(),
+    };
     let endpoint = Arc::new(Endpoint::new(&identity, handle.clone(), invitations, config.relay.then(Relay::default)));
     tokio::spawn(endpoint.clone().resume_invitations(withdrawn_trustlines));
     tokio::spawn(endpoint.clone().dial_own_addresses());
@@ -226,7 +232,10 @@ async fn serve_node(data_directory: &Path, directory_lock: File, options: RunOpt
         state.books.save_entry_counts().await;
         handle.shut_down().await;
     });
-    engine_result.await.map_err(|_| io::Error::other("the engine thread panicked"))??;
+    match engine_result.await.map_err(|_| io::Error::other("the engine thread panicked"))? {
+        Err(EngineError::RolledBack { outbox_end }) => record_rollback(data_directory, &contacts, outbox_end).await?,
+        result => result?,
+    }
     tracing::info!("the node has stopped");
     Ok(exit_signal.now_or_never().is_none())
 }

@@ -9,7 +9,8 @@ use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use crate::config::{ConfigError, PEER_LIST_FILE_NAME};
-use crate::contacts::Contacts;
+use crate::contacts::{ContactBook, ContactWriter, Contacts};
+use crate::entry_counts::EntryCounts;
 use crate::files::build_private_options;
 use crate::store::LEDGER_FILE_NAME;
 
@@ -26,6 +27,25 @@ pub(crate) fn require_confirmation(data_directory: &Path, outbox_end: u64) -> Re
     let mut contacts = Contacts::load(data_directory)?;
     contacts.unconfirmed_restore = contacts.unconfirmed_restore.max(Some(outbox_end));
     contacts.save(data_directory)
+}
+
+/// Makes the next run treat `data_directory`, which was rolled back, like a restored backup. Its engine has stopped.
+pub(crate) async fn record_rollback(
+    data_directory: &Path,
+    contacts: &ContactBook,
+    outbox_end: u64,
+) -> Result<(), ConfigError> {
+    tracing::warn!("a peer has proved that the data directory was rolled back, so the node restarts as a restored one");
+    EntryCounts::mark_restored(data_directory)?;
+    let require_confirmation = move |writer: &mut ContactWriter| {
+        writer.close();
+        writer.apply_change(|contacts| {
+            contacts.remove_unused_invitations();
+            contacts.unconfirmed_restore = contacts.unconfirmed_restore.max(Some(outbox_end));
+            Ok(())
+        })
+    };
+    contacts.run_exclusively(require_confirmation).await
 }
 
 /// Fails if a restore into `data_directory` has started and not ended.

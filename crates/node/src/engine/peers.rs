@@ -202,6 +202,10 @@ impl Engine {
             Control::Heartbeat => self.send_packet(link, &Packet::Control(Control::HeartbeatReply)),
             Control::HeartbeatReply => {}
             Control::Call(call) => self.handle_call(link, call),
+            Control::Credential(credential) => {
+                self.count_announcement(link)?;
+                self.handle_credential(link, credential);
+            }
             Control::RelayShutdown => {
                 self.count_announcement(link)?;
                 self.drain_relayed_links(peer_key);

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::PublicKey;
+use sinbrook_protocol::ledger::SignedHead;
 use sinbrook_protocol::wire::Frame;
 
 use crate::address::AddressAnnouncement;
@@ -32,6 +33,8 @@ pub enum Control {
     HeartbeatReply,
     /// The sender is a relay that is about to stop. Only a peer with [`RELAY_SHUTDOWN_VERSION`] can decode it.
     RelayShutdown,
+    /// The receiver's own signature on a log of which it has lost entries. It needs ledger version 5.
+    Credential(SignedHead),
 }
 
 /// A relay's request that its partner dial it for a new session.

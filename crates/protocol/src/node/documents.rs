@@ -29,6 +29,11 @@ impl Node {
         self.links[link.get_index()].replica.is_log_complete()
     }
 
+    /// Returns the number of entries of `link` at this end, confirmed or not.
+    pub fn get_log_length(&self, link: LinkId) -> u64 {
+        self.links[link.get_index()].replica.get_latest_state().head.entry_count
+    }
+
     /// See [`Replica::store_documents`](sinbrook_ledger::Replica::store_documents).
     pub fn store_documents(&mut self, link: LinkId) {
         self.links[link.get_index()].replica.store_documents(&mut self.effects);
