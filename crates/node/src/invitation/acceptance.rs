@@ -140,7 +140,12 @@ impl Invitations {
         let Acceptance { invitation: accepted, terms, omitted_limits, account_code, .. } =
             self.contacts.update(supersede).await?;
         self.peers.set_invitation_relays(peer_key, invitation.get_relays());
-        let dial_address = address.or(invitation.profile.address.clone());
+        // The address in the invitation is untested, so it replaces no stored one.
+        let has_address = move |node: &Node| {
+            node.find_link(trustline).is_some_and(|link| node.get_trustline(link).record.dial_address.is_some())
+        };
+        let has_address = self.engine.look_up(has_address).await;
+        let dial_address = address.or(invitation.profile.address.clone().filter(|_| !has_address));
         let opening = Opening { peer_key, dial_address, invitation: invitation.clone(), terms, omitted_limits };
         self.open_side(opening, move |contacts| has_acceptance(contacts, &accepted)).await?;
         let finish = move |contacts: &mut Contacts| {

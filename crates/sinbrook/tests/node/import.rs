@@ -221,11 +221,14 @@ fn applies_the_terms_of_an_accounts_file_and_queues_nothing_for_its_repeat() {
     assert_eq!((entry["delay_hours"].as_u64(), entry["after_due_date"].as_bool()), (Some(48), Some(true)));
 
     bakery.stop(Signal::TERM);
-    mill.stop(Signal::KILL);
-    mill.start();
     assert_eq!(run_import(mill.build_command(&["accounts", "--dry-run"]), text).1, ["unchanged"; 2]);
     assert_eq!(run_import(mill.build_command(&["accounts"]), text).1, ["saved", "invited"]);
     assert_eq!(mill.get_trustline(trustline).unwrap().pending_count, 0);
+
+    // After a kill, the absent peer may have a change that this node has no record of.
+    mill.stop(Signal::KILL);
+    mill.start();
+    assert_eq!(run_import(mill.build_command(&["accounts"]), text).1, ["queued", "invited"]);
 }
 
 #[test]

@@ -127,3 +127,20 @@ fn acceptance_of_a_trustline_that_the_backup_lacks_adds_no_default_restriction()
     open_trustline(&peer, &node);
     assert!(reconnect_by_invitation(&mut node, &mut peer, &backup), "bug 648: the default has replaced the terms");
 }
+
+#[test]
+fn acceptance_keeps_a_dial_address_in_place_of_one_that_has_failed() {
+    let (mut inviter, node) = (TestNode::create("Mill"), TestNode::launch("Bakery"));
+    let closed_address = format!("{}:1", crate::support::allocate_loopback_address());
+    let working_address = inviter.config.advertised_address.replace(closed_address);
+    inviter.config.save(&inviter.data_directory).unwrap();
+    inviter.start();
+    inviter.open_side(&node, None);
+    let trustline = node.open_side(&inviter, working_address.as_deref());
+    let own_address = node.config.advertised_address.as_deref().unwrap();
+    node.run_json(&["accept", &create_invitation(&inviter, &["--peer-address", own_address]), "--yes"]);
+    wait_until("no acceptance waits", || Contacts::load(&node.data_directory).unwrap().acceptances.is_empty());
+    wait_for_agreement(&node, &inviter, trustline);
+    let peer_list = std::fs::read_to_string(node.data_directory.join("peers.txt")).unwrap();
+    assert!(peer_list.lines().last().unwrap().contains(&working_address.unwrap()), "{peer_list}");
+}

@@ -278,3 +278,47 @@ fn backup_of_a_read_only_directory_has_its_transfers() {
     node.run_json(&["restore", &backup]);
     assert!(node.data_directory.join("transfers.sqlite").exists());
 }
+
+#[test]
+#[should_panic(expected = "bug 638")]
+fn restore_does_not_return_a_code_that_an_earlier_release_has_removed() {
+    let ([mut node, _peer], trustline) = launch_pair();
+    node.run_json(&["account", &trustline.to_string(), "C-7"]);
+    let backup = write_backup(&node, "backup");
+    node.stop(Signal::TERM);
+    let mut contacts = Contacts::load(&node.data_directory).unwrap();
+    contacts.account_codes.clear();
+    fs::write(node.data_directory.join("contacts.json"), contacts.to_json()).unwrap();
+    replace_ledger(&node, &backup);
+    let codes = Contacts::load(&node.data_directory).unwrap().account_codes;
+    assert!(codes.is_empty(), "bug 638: the removed code has returned");
+}
+
+#[test]
+#[should_panic(expected = "bug 640")]
+fn restore_does_not_keep_the_key_of_an_abandoned_recovery() {
+    let mut node = create_used_node();
+    let (first_key, first_files) = (node.public_key.to_string(), read_files(&node));
+    fs::remove_file(node.data_directory.join(IDENTITY_FILE_NAME)).unwrap();
+    replace_key(&mut node, &["--lost-key", &first_key]);
+    let abandoned_files = read_files(&node);
+    reset_directory(&node, &first_files);
+    let (key, backup) = (replace_key(&mut node, &[]), write_backup(&node, "backup"));
+    reset_directory(&node, &abandoned_files);
+    take_ledger(&node);
+    let is_refused = !is_successful(&node, &["restore", &backup]);
+    assert!(is_refused || read_signing_key(&node).to_string() == key, "bug 640: the abandoned key stays");
+}
+
+#[test]
+#[should_panic(expected = "bug 646")]
+fn restore_ends_the_tokens_of_settings_that_are_two_keys_old() {
+    let mut node = create_used_node();
+    let first_config = node.config.clone();
+    replace_key(&mut node, &[]);
+    let backup = write_backup(&node, "backup");
+    replace_key(&mut node, &[]);
+    first_config.save(&node.data_directory).unwrap();
+    replace_ledger(&node, &backup);
+    assert!(Config::load(&node.data_directory).unwrap().api_token != first_config.api_token, "bug 646: it is valid");
+}
