@@ -212,7 +212,6 @@ fn holds_other_debt_for_an_open_credit_whose_invoice_an_announcement_covers() {
 }
 
 #[test]
-#[should_panic(expected = "bug 346")]
 fn books_no_typed_payment_whose_row_a_rollback_of_the_directory_has_hidden() {
     let mut mill = Mill::launch();
     mill.node.stop(Signal::TERM);
@@ -227,5 +226,6 @@ fn books_no_typed_payment_whose_row_a_rollback_of_the_directory_has_hidden() {
     mill.node.start();
     mill.type_payment("P-1", json!({"amount": "500", "invoices": ["INV-1041"], "value_date": get_date(6)}));
     mill.bakery.start();
-    assert_eq!(mill.get_debts().0, 1200, "bug 346: the typed payment repeats the booked row");
+    assert_eq!(mill.get_debts().0, 1200);
+    assert_eq!(mill.node.run_json(&["refusals"])["items"][0]["number"], "P-1");
 }
