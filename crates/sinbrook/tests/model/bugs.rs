@@ -123,7 +123,6 @@ fn books_no_prepaid_amount_whose_row_was_open_before_its_e_invoice() {
 }
 
 #[test]
-#[should_panic(expected = "bug 364")]
 fn holds_an_open_credit_in_full_beside_an_announcement() {
     let history = r#"
         0 {"Invoice":{"id":1,"total":600}}
@@ -151,22 +150,6 @@ fn holds_no_restored_debt_whose_second_payment_has_lowered_another_invoice() {
 }
 
 #[test]
-#[should_panic(expected = "bug 246")]
-fn releases_the_receipt_of_an_invoice_that_is_never_posted() {
-    let history = r#"
-        2 {"Invoice":{"id":1,"total":400}}
-        2 {"Type":{"id":1,"has_date":true}}
-        2 {"Payment":{"id":2,"amount":400,"invoices":[1],"text":"Announcement"}}
-        2 {"Type":{"id":2,"has_date":false}}
-        4 {"Payment":{"id":3,"amount":300,"invoices":[5],"text":"Invoices"}}
-        4 {"Return":{"id":4,"payment":2}}
-        6 {"DayBook":{"first":0,"last":4}}
-        8 {"Invoice":{"id":5,"total":1200}}
-        14 {"Payment":{"id":6,"amount":900,"invoices":[5],"text":"Invoices"}}"#;
-    assert_history("bug 246", history);
-}
-
-#[test]
 #[should_panic(expected = "bug 347")]
 fn counts_a_deposit_once_that_lies_on_a_partly_paid_invoice() {
     let history = r#"
@@ -183,15 +166,73 @@ fn counts_a_deposit_once_that_lies_on_a_partly_paid_invoice() {
 }
 
 #[test]
+#[should_panic(expected = "bug 237")]
+fn keeps_the_hold_of_an_export_after_a_larger_payment_of_the_next_days() {
+    let history = r#"
+        0 {"Invoice":{"id":1,"total":600}}
+        0 {"Type":{"id":1,"has_date":true}}
+        4 {"Payment":{"id":2,"amount":130,"invoices":[1],"text":"Invoices"}}
+        10 {"Export":{"made":10,"options":["ClosedItems"]}}
+        14 {"Payment":{"id":3,"amount":410,"invoices":[1],"text":"Invoices"}}
+        16 {"Type":{"id":3,"has_date":true}}"#;
+    assert_history("bug 237", history);
+}
+
+#[test]
+#[should_panic(expected = "bug 248")]
+fn holds_a_receipt_beside_one_that_was_recorded_before_its_invoice() {
+    let history = r#"
+        0 {"Invoice":{"id":1,"total":600}}
+        0 {"Payment":{"id":2,"amount":400,"invoices":[1],"text":"Invoices"}}
+        0 {"Statement":{"format":"Csv","first":0,"last":0}}
+        6 {"Decide":{"index":0,"answer":"Defaults"}}
+        20 {"Payment":{"id":3,"amount":200,"invoices":[1],"text":"Nothing"}}
+        22 {"DayBook":{"first":0,"last":22}}"#;
+    assert_history("bug 248", history);
+}
+
+#[test]
+#[should_panic(expected = "bug 249")]
+fn holds_restored_debt_that_an_earlier_export_has_shown_as_credited() {
+    let history = r#"
+        0 {"Invoice":{"id":1,"total":400}}
+        0 {"Export":{"made":0,"options":["Totals"]}}
+        2 {"Payment":{"id":2,"amount":400,"invoices":[1],"text":"Invoices"}}
+        6 {"Statement":{"format":"Camt","first":0,"last":6}}
+        12 {"Return":{"id":3,"payment":2}}
+        12 {"CreditNote":{"id":4,"amount":200,"invoice":1}}
+        14 {"Statement":{"format":"Camt","first":0,"last":14}}
+        20 {"Export":{"made":20,"options":["Totals"]}}
+        26 {"Decide":{"index":0,"answer":"Truth"}}"#;
+    assert_history("bug 249", history);
+}
+
+#[test]
+fn confirms_no_announcement_by_a_prepayment_that_equals_its_remainder() {
+    let history = r#"
+        0 {"Invoice":{"id":1,"total":1000}}
+        8 {"Payment":{"id":2,"amount":300,"invoices":[3],"text":"Invoices"}}
+        8 {"Invoice":{"id":3,"total":1200}}
+        8 {"EInvoice":{"id":3,"made":8}}
+        8 {"Payment":{"id":4,"amount":400,"invoices":[1],"text":"Invoices"}}
+        8 {"Announce":{"id":4,"has_invoices":false}}
+        8 {"Payment":{"id":5,"amount":600,"invoices":[3],"text":"Invoices"}}
+        14 {"EInvoice":{"id":1,"made":0}}
+        16 {"Return":{"id":6,"payment":4}}
+        28 {"Type":{"id":5,"has_date":true}}"#;
+    assert_history("bug 366", history);
+}
+
+#[test]
 #[should_panic(expected = "bug 247")]
 fn remembers_the_open_amount_of_a_refused_invoice() {
     let history = r#"
         0 {"Invoice":{"id":1,"total":1200}}
-        2 {"Payment":{"id":2,"amount":400,"invoices":[1],"text":"Nothing"}}
-        2 {"Statement":{"format":"Camt","first":0,"last":2}}
+        0 {"Payment":{"id":2,"amount":400,"invoices":[1],"text":"Nothing"}}
+        0 {"Statement":{"format":"Camt","first":0,"last":0}}
         2 {"Payment":{"id":3,"amount":400,"invoices":[1],"text":"Invoices"}}
         4 {"Decide":{"index":0,"answer":"Defaults"}}
         4 {"Export":{"made":4,"options":["Totals"]}}
-        12 {"EInvoice":{"id":1,"made":0}}"#;
+        12 {"DayBook":{"first":0,"last":0}}"#;
     assert_history("bug 247", history);
 }

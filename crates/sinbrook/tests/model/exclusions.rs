@@ -2,7 +2,7 @@
 
 use crate::accounts::Event;
 use crate::files::format_invoice_number;
-use crate::history::{Action, ExportOption, Id, Step};
+use crate::history::{Action, Day, ExportOption, Id, Step};
 use crate::run::Run;
 use crate::view::parse_units;
 
@@ -10,31 +10,30 @@ impl Run {
     /// Returns the open bug that `step` may trigger. A seed ends before that step.
     pub fn find_open_bug(&self, step: &Step) -> Option<u32> {
         match step.action {
-            Action::Export { ref options, .. }
-                if !options.contains(&ExportOption::Totals) && !self.queued_invoices.is_empty() =>
-            {
-                Some(245)
+            Action::Export { made, ref options } => {
+                self.may_deduct_twice(made, options.contains(&ExportOption::Totals)).then_some(347)
             }
-            Action::Export { made, .. } | Action::EInvoice { made, .. } => {
-                let accounts = self.accounts.rewind_to(made);
-                let is_reduced = |id: &Id| !self.is_sent(*id) && !accounts.list_events_of(*id).is_empty();
-                let is_misapplied = self.list_misapplied_amounts().any(|amount| amount != 0) || self.is_view_outdated;
-                (is_misapplied && !self.oracle.unnamed_events.is_empty() && accounts.invoices.keys().any(is_reduced))
-                    .then_some(347)
-            }
+            Action::EInvoice { made, .. } => self.may_deduct_twice(made, true).then_some(347),
             _ => None,
         }
     }
 
+    /// Returns whether a file of the day `made` may post an invoice net of credit that the node has applied elsewhere.
+    fn may_deduct_twice(&self, made: Day, has_totals: bool) -> bool {
+        let accounts = self.accounts.rewind_to(made);
+        let is_reduced = |id: &Id| !self.is_sent(*id) && !accounts.list_events_of(*id).is_empty();
+        let is_hidden =
+            !has_totals || self.is_view_outdated || self.list_misapplied_amounts().any(|amount| amount != 0);
+        is_hidden && !self.oracle.unnamed_events.is_empty() && accounts.invoices.keys().any(is_reduced)
+    }
+
     /// Returns whether an open bug may have left the hold with `number` at the end of a seed.
     pub fn is_hold_excluded(&self, number: &str) -> bool {
-        let has_unposted_payment = || {
-            let mut payments = self.accounts.iter_payments();
-            payments.any(|event| !event.allocations.keys().all(|id| self.view.is_posted(*id)))
-        };
-        let has_bug_243 = number.starts_with("import") && self.list_misapplied_amounts().any(|amount| amount != 0);
-        let has_bug_246 = number.starts_with("doubtful credit") && has_unposted_payment();
-        !self.oracle.is_strict && (has_bug_243 || has_bug_246)
+        let has_unnamed_return = self.view.get_restored_amount() > 0 && !self.oracle.unnamed_events.is_empty();
+        let has_bug_243 = number.starts_with("import")
+            && (has_unnamed_return || self.list_misapplied_amounts().any(|amount| amount != 0));
+
+        !self.oracle.is_strict && has_bug_243
     }
 
     /// Returns, for each posted invoice, by how much the node's credit on it exceeds what the accounts apply to it.

@@ -82,6 +82,25 @@ impl Oracle {
         event.allocations.iter().filter(|(invoice, _)| is_deducted(invoice)).map(|(_, amount)| amount).sum()
     }
 
+    /// Corrects the deductions of the invoices that the node has posted without a part of their reductions, because it
+    /// has taken saved credit for that part. The owner sees that, and books those events.
+    pub fn correct_deductions(&mut self, accounts: &Accounts, view: &View) {
+        for (&invoice, events) in &mut self.deductions {
+            let Some(posted) = view.invoices.get(&format_invoice_number(invoice)) else { continue };
+            let amount = accounts.invoices[&invoice].total - parse_units(&posted["amount"]);
+            let select_events = |mask: u32| {
+                events.iter().enumerate().filter(|(index, _)| mask >> index & 1 == 1).map(|(_, id)| *id).collect()
+            };
+            let subset: Option<BTreeSet<Id>> = (0..1 << events.len())
+                .rev()
+                .map(select_events)
+                .find(|subset| accounts.sum_allocations(invoice, subset) == amount);
+            if let Some(subset) = subset {
+                *events = subset;
+            }
+        }
+    }
+
     /// Returns whether `event` lowers the debt, and the owner has not said otherwise. A decision may apply to any
     /// payment of that amount.
     fn is_in_force(&self, accounts: &Accounts, event: &Event) -> bool {
@@ -127,7 +146,13 @@ impl Oracle {
             let returns = accounts.events.values().filter(|event| event.amount < 0);
             let returned_amounts = returns.flat_map(|event| [-event.amount, -event.get_allocation(invoice)]);
             let amounts = earlier_events.map(|event| event.get_allocation(invoice)).chain(returned_amounts);
-            reduction - find_largest_sum(amounts, reduction)
+            // Bugs 237 and 249.
+            reduction
+                - if self.is_strict {
+                    find_largest_sum(amounts, reduction)
+                } else {
+                    amounts.sum::<i64>().min(reduction)
+                }
         };
         self.open_amounts.iter().filter(|amount| amount.invoice == invoice).map(get_amount).max().unwrap_or(0)
     }
@@ -177,13 +202,10 @@ impl Oracle {
                 ));
             }
             total_bound += bound;
-            // Bug 364.
-            let has_announcement = self.messages.iter().any(|(route, _)| *route == Route::Announcement);
-            unnamed_total += if self.is_strict || !has_announcement || view.transfers.is_empty() {
-                sum_events(false).min(named_bound)
-            } else {
-                0
-            };
+            // Bug 248.
+            let has_route = |route| self.messages.iter().any(|(other, _)| *other == route);
+            let is_excluded = has_route(Route::Receipt) && !self.unnamed_events.is_empty();
+            unnamed_total += if self.is_strict || !is_excluded { sum_events(false).min(named_bound) } else { 0 };
         }
         let unposted_returns =
             accounts.events.values().filter(|event| event.amount < 0).flat_map(|event| &event.allocations);

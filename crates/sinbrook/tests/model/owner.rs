@@ -82,6 +82,7 @@ impl Run {
         let event = events
             .max_by_key(|event| {
                 (
+                    self.oracle.bookable_events.contains(&event.id),
                     self.accounts.find_return(event.id).is_some() == is_offered("returned"),
                     self.get_uncounted_amount(event),
                 )

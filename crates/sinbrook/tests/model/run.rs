@@ -47,6 +47,8 @@ pub struct Run {
     pub is_view_outdated: bool,
     pub billed_amount: i64,
     fault: Option<Fault>,
+    /// A review in the background may still be due.
+    has_restarted: bool,
     /// The messages at the time of the last backup.
     backup_messages: Option<BTreeSet<(Route, Id)>>,
 }
@@ -68,6 +70,7 @@ pub fn run_history(steps: &[Step], preload_directory: &Path, is_strict: bool) ->
         is_view_outdated: false,
         billed_amount: 0,
         fault: None,
+        has_restarted: false,
         backup_messages: None,
     };
     let result = steps.iter().try_for_each(|step| run.apply_step(step)).and_then(|()| run.reconcile_accounts());
@@ -128,8 +131,12 @@ impl Run {
             Action::Restore if self.backup_messages.is_some() => self.restore_backup()?,
             _ => return Ok(()),
         }
-        let has_reconnected = [Action::StartDebtor, Action::Restart, Action::Restore].contains(&step.action);
-        self.check_node(if has_reconnected { REVIEW_TIMEOUT } else { Duration::ZERO })
+        self.has_restarted |= step.fault.is_some() || [Action::Restart, Action::Restore].contains(&step.action);
+        self.check_node(if self.has_restarted || matches!(step.action, Action::StartDebtor | Action::Announce { .. }) {
+            REVIEW_TIMEOUT
+        } else {
+            Duration::ZERO
+        })
     }
 
     /// Reads and checks the node, unless its peer is absent. Its holds may take `timeout`.
@@ -163,6 +170,7 @@ impl Run {
         });
         self.view = view.ok_or_else(|| result.unwrap_err())?;
         self.outcome.questions.extend(self.view.transfers.iter().map(|transfer| get_text(transfer, "id").to_owned()));
+        self.oracle.correct_deductions(&self.accounts, &self.view);
         self.queued_invoices.clear();
         self.is_view_outdated = false;
         Ok(())
