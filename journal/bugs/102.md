@@ -1,6 +1,6 @@
 # A refused invoice is saved after an interrupted catch-up
 
-**Status:** fixed
+**Status:** fixed, except with a sequencer of 0.3.0
 
 **Found by:** core, operator (models)
 
@@ -18,3 +18,4 @@ reset, a power loss or the peer's kill at each step). It failed before the fix.
 
 **Cost:** One message of ledger version 4, and the outbox record of format 4. With a sequencer of 0.3.0, a reset can still lose
 the news after the rollback of a whole directory, or if the owner confirms a restore before the catch-up.
+`refused_invoice_stays_refused_after_a_reset_with_a_sequencer_of_ledger_version_3` shows that, and is expected to fail.

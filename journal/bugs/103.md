@@ -17,4 +17,7 @@ before a catch-up, on a directory that was then rolled back whole (row 805). See
 `answers::old_ledger_does_not_send_a_refused_document_although_the_log_has_not_grown_before`. Both failed before the fix.
 `invoice_that_was_queued_before_a_catch_up_stays_refused_after_a_step_of_the_clock` shows the rest, and is expected to fail.
 
+A real node now [detects that rollback](../rollback-detection.md) and refuses the document without a clock, unless its sequencer
+is of an earlier release. The simulator has no side files, so its test stands for that case.
+
 **Cost:** Two further syncs for each transaction with a late refusal.

@@ -8,12 +8,14 @@
 
 **Cause:** A block is in no log, so it is lost with the disk.
 
-**Fix:** None. No code was tried; these designs were rejected. The restored node has the same files and gets the same messages
-whether or not the key was blocked later, so it must treat both cases alike. Refusing all documents of peers until the
-confirmation breaks the promise that a restored node saves new documents, and a follower cannot refuse entries without stalling
-its own. Depositing blocks with other partners needs a new protocol, fails with one partner, and races with the thief. What limits
-the harm: clearing is off until the confirmation, a surviving `contacts.json` is merged, and the old key is blocked as soon as its
-owner connects with the new one.
+**Fix:** None. A prototype refused the documents of all peers until the owner confirmed the restore: the sequencer answered
+`Blocked`, and the follower ended the connection. The thief's invoice then stayed queued. But so did those of every honest
+partner, against the promise that a restored node saves new documents: 2 of the 28 other tests of keys, restores and recovery
+timed out, among them the documented recovery from a theft. It was reverted. The restored node has the same files and gets the
+same messages whether or not the key was blocked later, so it must treat both cases alike. Depositing blocks with other partners
+was not built: it needs a new protocol, fails with one partner, and races with the thief. What limits the harm: clearing is off
+until the confirmation, a surviving `contacts.json` is merged, and the old key is blocked as soon as its owner connects with the
+new one.
 
 **Test:** `restored_node_refuses_a_key_that_was_blocked_after_its_backup`, expected to fail.
 

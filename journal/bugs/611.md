@@ -10,10 +10,12 @@ log.
 **Cause:** A firm without any file knows only its first public key. It cannot tell a `replace_key` entry that it made from one
 that the partner made.
 
-**Fix:** None. No code was tried; these designs were rejected. Checking the fetched heads under the keys that the log names stops
-nothing, because the forger adds a key. Refusing every unknown key needs the owner to list the lost keys, and a follower also
-needs the sequencer to show the follower's signature, which is a new message. What limits the harm: clearing is now off until the
-owner confirms the recovery.
+**Fix:** None. A prototype refused every key of this firm that the node does not have, and made a sequencer check the fetched
+heads under the first key and the keys that it has. The forged log was then refused. But so was the log of an honest firm that had
+lost a later key, and the trustline never connected again: 2 of the 8 other tests of keys timed out, both documented recoveries.
+It was reverted. To tell the two apart, the owner would have to list the lost public keys, which is a new option. Even then a
+dishonest sequencer could forge a follower's entries under the first key, because only the lost key can check their codes. What
+limits the harm: clearing is off until the owner confirms the recovery.
 
 **Test:** `firm_with_a_lost_key_refuses_entries_that_its_partner_has_forged`, expected to fail.
 

@@ -1,6 +1,6 @@
 # A restore gave a moved account code back to its former firm
 
-**Status:** Fixed.
+**Status:** Fixed, except for the case whose test is expected to fail.
 
 **Found by:** The second independent test of the operator's tools (by models).
 
@@ -19,3 +19,4 @@ Seen to fail with the program from before the fix.
 
 **Cost:** One more optional field in `contacts.json`. A code that a release before 0.4.0 removed, and that nothing else has, still
 returns; `restore` prints it.
+`restore_does_not_return_a_code_that_an_earlier_release_has_removed` shows that, and is expected to fail.

@@ -1,6 +1,6 @@
 # A restore kept a replaced key instead of the backup's later one
 
-**Status:** Fixed.
+**Status:** Fixed, except for the case whose test is expected to fail.
 
 **Found by:** The second independent test of the operator's tools (by models).
 
@@ -18,3 +18,4 @@ Seen to fail with the program from before the fix.
 
 **Cost:** One manual step for such keys. The exception rests on the file's marker, not on the logs, so it is wrong if the
 `--lost-key` was abandoned and the original key replaced later.
+`restore_does_not_keep_the_key_of_an_abandoned_recovery` shows that, and is expected to fail.

@@ -14,4 +14,7 @@ flight.
 
 **Test:** `accounts_file_follows_a_change_that_only_the_peer_has`. It failed before the fix.
 
+`applies_the_terms_of_an_accounts_file_and_queues_nothing_for_its_repeat` asserted `saved` after a kill. It now asserts that with
+an absent peer in the same run, and `queued` after the kill.
+
 **Cost:** Between a start and the first connection of a peer, its row is `queued` and adds an entry, even if it changes nothing.

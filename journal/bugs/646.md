@@ -1,6 +1,6 @@
 # A restore beside the current key kept the tokens of a replaced one
 
-**Status:** Fixed.
+**Status:** Fixed, except for the case whose test is expected to fail.
 
 **Found by:** The independent test of the operator's tools (by a model).
 
@@ -14,5 +14,7 @@ owner may have changed them after a leak. Invitations follow [647](647.md). File
 key file, in that order) are not recognized.
 
 **Test:** `restore_beside_the_current_key_ends_the_tokens_and_invitations_of_a_replaced_one`. It failed before the fix.
+
+`restore_ends_the_tokens_of_settings_that_are_two_keys_old` is expected to fail.
 
 **Cost:** After a key replacement, tokens that were edited by hand since the backup are replaced. `restore` prints that.

@@ -1,15 +1,19 @@
 # A rollback of the whole directory undoes decisions, and lost disks lose documents
 
-**Status:** Open. No code was tried for any part.
+**Status:** Partly fixed. A rollback is detected once a peer whose log has grown connects. The rest is open.
 
 **Found by:** The documents (by models).
 
 | Symptom | Cause | Analysis of a fix | Test, expected to fail |
 |---|---|---|---|
-| After a snapshot is restored, a block or a write-off is gone, a withdrawn document is sent, and nothing asks for a confirmation | Those decisions are in no log | If no log has grown since the snapshot, none exists: files and messages equal those of an ordinary restart, and a question after each restart would stop unattended nodes. Otherwise a peer's log that is ahead of what this node can have signed shows the rollback, and the node could require the confirmation of a restore. The other trustlines can clear before that peer connects, so this narrows the bug without ending it | `rollback_does_not_silently_undo_a_block`, `rollback_does_not_silently_undo_a_write_off`, `rollback_does_not_send_a_withdrawn_document` |
+| After a snapshot is restored, a block or a write-off is gone, a withdrawn document is sent, and nothing asks for a confirmation | Those decisions are in no log | [Fixed](../rollback-detection.md) from the connection of a peer whose log has grown. If no log has grown, files and messages equal those of an ordinary restart. Until that connection, the other trustlines run with the old decisions | `rollback_does_not_silently_undo_a_block`, `rollback_does_not_silently_undo_a_write_off`, `rollback_does_not_send_a_withdrawn_document` |
 | A `queued` document is lost with its issuer's disk | The peer was away, so there was one copy | None exists without a third holder. The brief promises only saved invoices | `queued_document_outlasts_the_disk_of_its_issuer` |
 | Both ends return to old disks, and a saved invoice is gone | Both copies are destroyed | None exists without a third holder, and the brief lets each firm see only its own trustlines. Encrypted copies at other partners would be a new feature | `saved_invoice_outlasts_the_disks_of_both_ends` |
 
 [610](610.md) is the same loss after a restore.
 
-**Cost:** None.
+**Test of the fix:** `rollback_needs_a_confirmation_once_a_log_has_grown` and
+`old_ledger_moved_directory_and_power_loss_need_no_confirmation`, on both sides of a trustline. Both were written with the fix.
+The test of [346](346.md) failed before it.
+
+**Cost:** Ledger version 5, one more file, and one write without a sync for each commit with entries (not measured).

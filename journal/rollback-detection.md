@@ -1,0 +1,24 @@
+# Detecting the rollback of a whole directory
+
+A snapshot brings back old blocks, write-offs and queued documents ([805](bugs/805.md)). The node must ask its owner then, but not
+after a restart, a move to another machine, or the return of an old ledger beside current files.
+
+**Chosen.** `log-lengths` records the length of each log ahead of each commit, so it is never behind a signature that has left the
+node. A peer with this node's signature on a longer log therefore proves that the side files are old. A sequencer gets that proof
+with the entries that it fetches. A follower gets it in a new control message, ahead of `RolledBack`. The engine then stops before
+it writes or sends anything more, and the node restarts as a restored one. So the rules of a restore apply unchanged, and a crash
+before the mark is durable leaves the evidence with the peer.
+
+The file is not synced, which would add a sync to each commit. After a power loss it may be behind, and the ledger's length
+counts. Only a power loss together with an old or lost ledger can ask for a confirmation without need.
+
+These options were rejected by reasoning, without code:
+
+| Option | Why not |
+|---|---|
+| Ask after every catch-up that finds lost entries | An old ledger alone must need no confirmation |
+| Compare with `entry-counts.json` | It is written seconds later and only with books, so a kill and an old ledger would look like a rollback |
+| Trust `RolledBack` without a signature | A dishonest sequencer could switch its neighbour's clearing off after each restart |
+| Inode numbers or change times | A snapshot of a disk keeps them, and a move or a copy changes them |
+| A counter of decisions outside the data directory | It shows a rollback without log growth, but not that of a whole machine, and the node would write outside its directory |
+| A counter of decisions at the peers | It also covers logs that have not grown, if a peer was connected. It needs a stored field at both ends, and is the next thing to try |
