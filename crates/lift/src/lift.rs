@@ -38,6 +38,7 @@ pub(crate) struct Lift {
     pub is_stored: bool,
     /// Its entry in the table's timers.
     pub timeout: Option<Time>,
+    pub gaps: crate::participant::Gaps,
 }
 
 impl Lift {
@@ -58,6 +59,7 @@ impl Lift {
             is_dirty: false,
             is_stored: false,
             timeout: None,
+            gaps: Default::default(),
         }
     }
 
@@ -75,6 +77,8 @@ impl Lift {
     pub fn handle_signal(&mut self, direction: Direction, signal: Signal) {
         if signal == Signal::Shutdown {
             self.is_early_window_closed = true;
+        } else if let Signal::Gap(has_gap) = signal {
+            self.gaps.received[direction as usize] = has_gap;
         } else {
             self.is_stalled |= (direction, signal) == (Direction::Downstream, Signal::Poll);
             self.received_signals[direction as usize] = Some(signal);
