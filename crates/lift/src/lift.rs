@@ -38,7 +38,6 @@ pub(crate) struct Lift {
     pub is_stored: bool,
     /// Its entry in the table's timers.
     pub timeout: Option<Time>,
-    pub gaps: crate::participant::Gaps,
 }
 
 impl Lift {
@@ -59,7 +58,6 @@ impl Lift {
             is_dirty: false,
             is_stored: false,
             timeout: None,
-            gaps: Default::default(),
         }
     }
 
@@ -77,8 +75,6 @@ impl Lift {
     pub fn handle_signal(&mut self, direction: Direction, signal: Signal) {
         if signal == Signal::Shutdown {
             self.is_early_window_closed = true;
-        } else if let Signal::Gap(has_gap) = signal {
-            self.gaps.received[direction as usize] = has_gap;
         } else {
             self.is_stalled |= (direction, signal) == (Direction::Downstream, Signal::Poll);
             self.received_signals[direction as usize] = Some(signal);

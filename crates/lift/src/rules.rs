@@ -25,8 +25,6 @@ pub enum Signal {
     Decided(Verdict, Option<Authenticator>),
     /// The sender shuts down, so its silence is no failure. This does not replace the previous signal.
     Shutdown,
-    /// Whether the loop has a gap on the sender's side. This does not replace the previous signal.
-    Gap(bool),
 }
 
 impl Signal {
@@ -35,7 +33,7 @@ impl Signal {
         match self {
             Self::Reveal(secret) => Some(secret),
             Self::Decided(verdict, _) => verdict.get_secret(),
-            Self::Poll | Self::Cancel | Self::Shutdown | Self::Gap(_) => None,
+            Self::Poll | Self::Cancel | Self::Shutdown => None,
         }
     }
 }

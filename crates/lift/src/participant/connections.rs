@@ -62,7 +62,6 @@ impl Participant {
         for lift_id in reservations.iter().map(|reservation| reservation.reserve.lift_id) {
             if let Some((lift, direction)) = self.modify_edge(link, lift_id, EdgeStage::Reserved) {
                 (lift.received_signals[direction as usize], lift.sent_signals[direction as usize]) = (None, None);
-                (lift.gaps.received[direction as usize], lift.gaps.sent[direction as usize]) = (false, false);
                 lift.is_evictable = true;
             } else {
                 self.reject_reservation(link, lift_id);

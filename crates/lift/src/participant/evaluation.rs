@@ -25,7 +25,6 @@ impl Participant {
                 self.outputs.extend(split.map(|split| LiftOutput::Split(Box::new(split))));
                 self.table.finish_lift(lift_id, &lift);
             } else {
-                self.signal_gaps(now, lift_id, &mut lift);
                 self.age_lift(now, &mut lift);
                 self.ping_neighbours(now, &mut lift);
                 self.decide_lift(now, &mut lift);
@@ -57,7 +56,6 @@ impl Participant {
     fn age_lift(&self, now: Time, lift: &mut Lift) {
         if self.clock.is_running(now) {
             let previous_age = lift.update_age(now, &self.clock);
-            lift.limit_age(previous_age);
             let has_quorum = self.clock.has_quorum(self.neighbours.len());
             lift.update_reachability(previous_age, has_quorum, self.get_caught_up_times(lift));
         }
@@ -126,12 +124,12 @@ impl Participant {
     }
 
     /// Returns the link of the open reservation in `direction`, if its trustline is synced.
-    pub(super) fn get_synced_link(&self, lift: &Lift, direction: Direction) -> Option<LinkId> {
+    fn get_synced_link(&self, lift: &Lift, direction: Direction) -> Option<LinkId> {
         lift.record.get_reserved_link(direction).filter(|link| self.neighbours[link.get_index()].is_synced)
     }
 
     /// Returns whether the trustline in `direction` is known, and has caught up in this run.
-    pub(super) fn has_caught_up(&self, lift: &Lift, direction: Direction) -> bool {
+    fn has_caught_up(&self, lift: &Lift, direction: Direction) -> bool {
         if let Some(neighbour) = self.get_neighbours(lift)[direction as usize] {
             return neighbour.has_caught_up;
         }
@@ -151,7 +149,7 @@ impl Participant {
     }
 
     /// Returns the neighbours on the known edges of `lift`, indexed by [`Direction`].
-    pub(super) fn get_neighbours(&self, lift: &Lift) -> [Option<&Neighbour>; 2] {
+    fn get_neighbours(&self, lift: &Lift) -> [Option<&Neighbour>; 2] {
         lift.record.edges.map(|edge| Some(&self.neighbours[edge?.link.get_index()]))
     }
 }

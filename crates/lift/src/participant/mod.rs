@@ -2,14 +2,12 @@
 
 mod connections;
 mod evaluation;
-mod gaps;
 mod reservations;
 mod status;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-pub(crate) use gaps::Gaps;
 pub use reservations::{LiftRequest, NextHop};
 use sinbrook_ledger::{Authenticator, LiftId, LinkId, Outcome, Reserve, RouteToken, Settle, Signer, Time};
 pub use status::ReservationStatus;

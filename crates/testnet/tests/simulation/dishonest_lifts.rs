@@ -71,7 +71,6 @@ fn run_attacker(seed: u64) {
         Verdict::ConfirmedCommit(secret),
     ];
     let mut signals = vec![Signal::Reveal(secret), Signal::Cancel, Signal::Poll, Signal::Shutdown];
-    signals.push(Signal::Gap(true));
     signals.extend(verdicts.map(|verdict| Signal::Decided(verdict, None)));
     let mut time = draw_time(&mut random, ring.start, schedule);
     for _ in 0..random.random_range(1..=4) {
@@ -128,19 +127,4 @@ fn attacker_can_split_only_a_firm_that_pauses_for_two_seconds_at_that_moment() {
 fn lying_initiator_takes_nothing_from_a_firm_that_pauses_for_three_seconds() {
     let positions = equivocate_during_pause(3 * SECOND);
     assert!(positions.is_empty(), "bug 802: the nodes {positions:?} have lost the amount");
-}
-
-#[test]
-fn initiator_that_reports_a_gap_holds_no_edge_between_honest_firms() {
-    let mut ring = Ring::start(HOP_COUNT, Options::default());
-    ring.drop_signals(0);
-    ring.run_until_reserved(HOP_COUNT - 1);
-    ring.simulation.switch_clearing(false);
-    let (now, lift_id) = (ring.simulation.get_time(), ring.find_reservation(0).unwrap().reserve.lift_id);
-    for receiver in [1, HOP_COUNT - 1] {
-        send_signal(&mut ring, now, [0, receiver], lift_id, Signal::Gap(true));
-    }
-    ring.simulation.run_for(52 * RECOVERY_PERIOD);
-    let edges: Vec<u16> = (1..HOP_COUNT - 1).filter(|&edge| ring.find_reservation(edge).is_some()).collect();
-    assert!(edges.is_empty(), "{edges:?}");
 }
