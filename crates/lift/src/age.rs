@@ -104,6 +104,11 @@ impl AgeClock {
         self.grace_end.is_some_and(|end| now >= end)
     }
 
+    /// Returns the time since a connection caught up at `caught_up_at`, or since the last grace ended if that is shorter.
+    pub fn get_connected_time(&self, now: Time, caught_up_at: Option<Time>) -> Option<Duration> {
+        Some(now - self.grace_end?.max(caught_up_at?))
+    }
+
     /// Returns when to update an age of `elapsed` next, so that it is updated at each of `thresholds`.
     ///
     /// The timer also fires one grace before a threshold, and so detects a pause that ends just before it.

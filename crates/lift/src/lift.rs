@@ -15,6 +15,8 @@ pub(crate) struct Lift {
     pub record: LiftRecord,
     /// When this run took part in reserving the lift. It is `None` for a recovered lift.
     pub reserved_at: Option<Time>,
+    /// The booking time of the downstream reservation, once a sync has shown it as open.
+    pub booked_at: Option<Time>,
     /// When this run last updated the age in `record`.
     pub age_updated_at: Option<Time>,
     /// The token of the downstream offer that this run made.
@@ -46,6 +48,7 @@ impl Lift {
         Self {
             record,
             reserved_at: None,
+            booked_at: None,
             age_updated_at: None,
             token: None,
             secret: None,
@@ -103,6 +106,29 @@ impl Lift {
     pub fn update_age(&mut self, now: Time, clock: &AgeClock) -> Duration {
         let age = clock.advance_age(now, self.record.age, self.age_updated_at.replace(now));
         std::mem::replace(&mut self.record.age, age).elapsed
+    }
+
+    /// Adds the periods that the age has left out, once a neighbour aborts that has been connected since before this
+    /// node's real deadline. The node was reachable then, so the split must not fall on it.
+    ///
+    /// Among honest nodes, an abort meets a commit only after the recovery period, so a wrong clock splits no further lift.
+    pub fn correct_age(&mut self, now: Time, clock: &AgeClock, caught_up_times: [Option<Time>; 2]) {
+        for direction in Direction::ALL {
+            let real_age = match (self.reserved_at, direction) {
+                (Some(start), _) => Some(now - start),
+                (None, Direction::Downstream) => self.booked_at.map(|start| clock.get_wall_time(now) - start),
+                // With a wrong wall clock, a dishonest creditor could make the node abort before its debtor's deadline.
+                (None, Direction::Upstream) => None,
+            };
+            if self.record.verdict.is_none()
+                && self.has_peer_aborted(direction)
+                && let Some(real_age) = real_age
+                && let Some(connected_time) = clock.get_connected_time(now, caught_up_times[direction as usize])
+                && real_age.saturating_sub(connected_time) < self.record.schedule.get_deadline()
+            {
+                self.record.age.elapsed = self.record.age.elapsed.max(real_age);
+            }
+        }
     }
 
     /// Returns when the result of a rule can next change without an input.

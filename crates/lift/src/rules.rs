@@ -212,7 +212,7 @@ impl Lift {
         self.get_peer_signal(direction) == Some(Signal::Poll)
     }
 
-    fn has_peer_aborted(&self, direction: Direction) -> bool {
+    pub fn has_peer_aborted(&self, direction: Direction) -> bool {
         matches!(self.get_peer_signal(direction), Some(Signal::Decided(verdict, _)) if verdict.get_secret().is_none())
     }
 

@@ -59,10 +59,14 @@ impl Participant {
         for lift_id in offers.map(|(lift_id, _)| lift_id).collect::<Vec<_>>() {
             self.handle_refused(link, lift_id);
         }
-        for lift_id in reservations.iter().map(|reservation| reservation.reserve.lift_id) {
+        for reservation in reservations {
+            let lift_id = reservation.reserve.lift_id;
             if let Some((lift, direction)) = self.modify_edge(link, lift_id, EdgeStage::Reserved) {
                 (lift.received_signals[direction as usize], lift.sent_signals[direction as usize]) = (None, None);
                 lift.is_evictable = true;
+                if direction == Direction::Downstream {
+                    lift.booked_at = Some(reservation.booked_at);
+                }
             } else {
                 self.reject_reservation(link, lift_id);
             }

@@ -56,6 +56,7 @@ impl Participant {
     fn age_lift(&self, now: Time, lift: &mut Lift) {
         if self.clock.is_running(now) {
             let previous_age = lift.update_age(now, &self.clock);
+            lift.correct_age(now, &self.clock, self.get_caught_up_times(lift));
             let has_quorum = self.clock.has_quorum(self.neighbours.len());
             lift.update_reachability(previous_age, has_quorum, self.get_caught_up_times(lift));
         }

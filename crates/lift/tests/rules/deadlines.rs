@@ -94,6 +94,42 @@ fn downtime_counts_only_up_to_three_days_and_with_a_confirmed_clock() {
 }
 
 #[test]
+fn abort_corrects_the_age_only_of_a_node_that_was_back_before_its_real_deadline() {
+    for (absence, is_corrected) in [(DEADLINE - 2 * MINUTE - SECOND, true), (DEADLINE - 2 * MINUTE, false)] {
+        for link in [UPSTREAM, DOWNSTREAM] {
+            let mut node = Fixture::start_lift(2);
+            node.pause_for(absence);
+            node.run_for(30 * MINUTE);
+            assert_eq!(node.verdict, None);
+            node.receive_signal(link, FINAL_ABORT);
+            let is_final = match link {
+                UPSTREAM => node.has_aborted(),
+                _ => node.signals[&UPSTREAM] == FINAL_ABORT,
+            };
+            assert_eq!(is_final, is_corrected, "{absence:?}, {link:?}");
+        }
+    }
+}
+
+#[test]
+fn abort_from_upstream_does_not_let_a_wrong_clock_end_a_lift_early() {
+    for is_restarted in [false, true] {
+        let mut node = Fixture::start_lift(2);
+        if is_restarted {
+            // The clock jumps during the restart, and the peers confirm it.
+            node.restart_node(6 * DAY);
+            node.connect_links(&ALL_LINKS);
+        } else {
+            node.participant.set_wall_clock_offset((6 * DAY).as_micros() as i64);
+        }
+        node.receive_signal(UPSTREAM, FINAL_ABORT);
+        node.run_for(WEEK);
+        node.receive_signal(DOWNSTREAM, node.build_commit());
+        assert_eq!(node.settlements[&DOWNSTREAM], Outcome::Committed(node.secret));
+    }
+}
+
+#[test]
 fn node_that_was_cut_off_from_its_loop_at_the_deadline_commits_only_with_both_neighbours() {
     for delay in [2 * MINUTE - MICROSECOND, 2 * MINUTE] {
         let mut node = Fixture::start_lift(2);

@@ -197,3 +197,20 @@ fn neighbour_causes_a_bounded_number_of_records_but_history_is_kept() {
     }
     assert_eq!(count_stored_records(lift_count, true, true), lift_count);
 }
+
+/// Both fixtures have the same key, seed and inputs until they part, as two clones of a running virtual machine do.
+#[test]
+#[should_panic(expected = "bug 803")]
+fn clones_of_a_running_initiator_that_each_reach_one_neighbour_settle_both_edges_alike() {
+    let [mut upstream_clone, mut downstream_clone] = [0, 0].map(Fixture::start_lift);
+    upstream_clone.disconnect_links(&[DOWNSTREAM]);
+    downstream_clone.disconnect_links(&[UPSTREAM]);
+    upstream_clone.reserve_edge(UPSTREAM);
+    let commit = upstream_clone.build_commit();
+    upstream_clone.receive_signal(UPSTREAM, commit);
+    // The commit travels upstream around the loop, and reaches the other clone after its reveal timeout.
+    downstream_clone.run_for(REVEAL_TIMEOUT);
+    downstream_clone.receive_signal(DOWNSTREAM, commit);
+    let outcomes = [upstream_clone.settlements[&UPSTREAM], downstream_clone.settlements[&DOWNSTREAM]];
+    assert_eq!(outcomes[0], outcomes[1], "bug 803: the firm is split");
+}

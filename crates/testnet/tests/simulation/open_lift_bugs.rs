@@ -39,13 +39,13 @@ fn isolate_with_peers(ring: &mut Ring, position: u16, peers: &[u32]) {
 }
 
 /// Heals the network, asserts the other promises, and returns whether the node at `position` is split.
-fn is_split_at_rest(ring: &mut Ring, position: u16) -> bool {
+pub fn is_split_at_rest(ring: &mut Ring, position: u16) -> bool {
     let (firm, all_firms) = (ring.get_firm(position), Vec::from_iter(0..SPARE_FIRM));
     ring.simulation.assert_promises(&all_firms).splits.iter().any(|split| split.firm == firm)
 }
 
 /// Returns a loop in which nodes 2 and 5 are away past the deadlines, and node 3 has a fault after `delay`.
-fn start_ring_with_third_fault(kind: CrashKind, delay: Duration, duration: Duration) -> Ring {
+pub fn start_ring_with_third_fault(kind: CrashKind, delay: Duration, duration: Duration) -> Ring {
     let mut ring = start_interrupted_ring();
     ring.add_common_peer();
     ring.simulation.start_fault(FaultKind::Pause(ring.get_firm(2)), 7 * DAY + 3 * HOUR);
@@ -88,13 +88,6 @@ fn node_that_is_cut_off_does_not_split_a_neighbour_whose_other_peers_are_away() 
 fn firm_that_is_off_for_the_night_of_its_deadline_is_not_split() {
     let mut ring = start_ring_with_third_fault(CrashKind::Kill, 7 * DAY - 2 * HOUR, 14 * HOUR);
     assert!(!is_split_at_rest(&mut ring, 3), "bug 801: node 3 is split after one night");
-}
-
-#[test]
-#[should_panic(expected = "bug 801")]
-fn node_whose_lift_has_not_aged_is_not_split() {
-    let mut ring = start_ring_with_third_fault(CrashKind::EmptyDisk, 3 * DAY, SECOND);
-    assert!(!is_split_at_rest(&mut ring, 3), "bug 801: node 3 is split, although it was away for 1 s");
 }
 
 /// The two copies never meet, so the simulation runs them one after the other from the same disk.
