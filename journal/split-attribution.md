@@ -3,9 +3,9 @@
 ## Problem
 
 Failures that outlast the deadlines can split a reachable firm ([801](bugs/801.md)), and a lying initiator can split a firm that
-pauses for 3 s ([802](bugs/802.md)). No change below is in the product.
+pauses for 3 s ([802](bugs/802.md)). Of the changes below, only the correction of ages is in the product.
 
-## Attempts at 801
+## Other grades of verdict
 
 Each variant was a switch in `crates/lift`, run against five directed cases, `outages`, and seeds 95,000,000 to 95,002,999 of the
 campaign with failures of up to three weeks. No seed failed a check with any variant.
@@ -27,21 +27,83 @@ They move the loss between firms, so none was kept.
 Only the variant without a reachable deadline removes splits. It keeps the brief's bound, which counts from the healing. But a
 dishonest node then freezes a connected loop for 20 weeks, and a longer constant only moves the bug.
 
-## The design that is left to try
+## Ageing only while the loop is connected
 
-A lift should age only while its loop is connected.
+The prototype is the commit "Try stopping the age of a lift while its loop has a gap", which the next commit removes.
 
-1. A node that lacks a verdict and has lost a neighbour on the loop signals that, and the others pass it on in both directions.
-2. No node's lift ages while that signal stands. Honest failures of any length then end by messages, without a split.
-3. A dishonest node that stays connected and silent still meets the deadline.
+- From the age of a day, an undecided node pings both neighbours every hour, because a paused one keeps its connection.
+- A neighbour that is disconnected or silent is a *gap*. A new signal reports it, and each undecided node passes that on.
+- While a node knows of a gap, its age is at most 6 days. All nodes of an arc continue from that age, so their deadlines stay in order.
 
-What is unsolved:
+| | Before | With the gap signal |
+|---|---|---|
+| The five directed cases of 801, and the disk copy of [803](bugs/803.md) | Split | None is split |
+| Split firms in seeds 96,000,000 to 96,009,999, with failures of up to three weeks | 504 | 0, and no seed fails a check |
+| Tests in `outages` and `lifts` that expect two split firms | Pass | 10 fail, 8 of them by counting no split |
+| An initiator of a 6-hop loop sends the signal once to each neighbour, and stays connected | No such signal. The 4 edges between honest firms are free after one deadline period | All 4 are still reserved after 52 weeks |
+| `lying_initiator_or_intermediary_takes_nothing_...`, with the signal among the attacker's | Passes | Fails: the attacker holds an edge between honest firms |
 
-- A dishonest node can send the signal, or disconnect, and two firms can leave for good. The amount is then frozen without end, so
-  the owners need a way to give a lift up. That decision can split a firm again.
-- Ages then pause at different times, and the 10 minutes between two deadlines must absorb the difference.
-- A node of 0.3.0 keeps ageing, and a loop with one is worse off than today. The reservation must say that all nodes have the new rule.
-- The tests in `outages` assert that the two absent nodes are split, and would have to assert that none is.
+So it is a complete fix among honest nodes, and breaks P4 against one dishonest node. Today that node freezes its own two edges for
+good, and the others for one deadline period. With the signal it freezes every edge of the loop for good, on a healthy network.
+Two firms that close down during a lift would do the same by accident. The pings also end the silence of a waiting lift. Loops with
+nodes of earlier releases were not tried, since the design had already failed.
+
+A cap on the wait would restore P4. It then equals a longer deadline: the same splits follow longer failures, and a dishonest node
+freezes a loop for longer.
+
+## Why no protocol keeps both promises
+
+Take an arc of honest, connected nodes that have reserved and lack the secret. Compare two runs:
+
+- **Failures.** Two links outside the arc are cut. The nodes beyond them have committed, and cannot know that the arc has not.
+- **A liar.** No link is cut. The initiator poses as all nodes outside the arc, which it can because it chooses the loop's length and no
+  node learns of a third firm. It sends what the nodes next to the arc send in the first run, and never the secret.
+
+The arc receives the same messages in both runs. In the second, P4 makes it abort within two deadline periods. So it aborts in the
+first one too, if the cuts last that long, and each cut link then has a commit at one end and an abort at the other. One end is split.
+
+Each end sees only that the other is gone, and which of its own peers are left. The same two views arise if the first end and its
+peers are cut off from the rest of the network, and if the second end and its peers are. So whichever end a rule chooses, it is the
+reachable one in some run. That covers the three cases with a cut: more peers, a later commit or absent peers change only which run fails.
+
+If the brief counts both ends of a cut link as unreachable, it allows these splits. If it counts one as reachable, no protocol keeps
+both promises against a dishonest initiator. The product keeps P4, because one message is far cheaper than two failures of a week.
+The same two runs show that a silent initiator can freeze a loop for as long as failures may last without a split ([806](bugs/806.md)).
+
+## Correcting the age
+
+A node's age leaves out an absence of over 3 days, and the time before it lost its disk. Such a node was split although it was back
+before the loop's deadlines, and no link was cut. The argument above does not cover that. The campaign excuses these firms as away, so a
+temporary counter took those that had no fault from 5 minutes before the seventh day's end until after the last deadline.
+
+| Seeds 96,000,000 to 96,009,999 | Split firms | With no fault around the deadlines | At the reachable end of a cut |
+|---|---|---|---|
+| No change | 504 | 9 | 8 |
+| Correct it when a connected neighbour aborts. After a restart, only if that is the downstream one (chosen) | 502 | 8 | 8 |
+| The same for both neighbours after a restart, with a confirmed clock | 500 | 7 | 8 |
+| Always take the real age, if the node is back before its deadline | 668 | 6 | 13 |
+
+The chosen rule acts only where the arc has already aborted, so it decides who bears a split, and wrong clocks alone split no further
+lift. It needs no message and no stored field. It fixes the directed cases, but only 1 of the campaign's 9: in most others, the node's neighbours
+on the loop were away or late themselves. The last variant also aborts arcs that today wait and commit, which adds a third more splits.
+
+The third variant would save a restarted node whose downstream neighbour is away, and was not kept. No rule can do that safely:
+
+- **First run.** N and its debtor V are down, N for 4 days and V for 8. N's creditor aborts at its deadline, and V returns with a commit. N must refuse it.
+- **Second run.** N is down for a second and V for 4 days, and both clocks jump 4 days ahead at the restart. N's creditor is the
+  initiator, confirms that clock, aborts on the third day, and gives the secret to the far end of the loop. V has two honest
+  neighbours and is back within the week, so N must accept its commit.
+
+N and V see the same in both. Only monotonic time tells them apart, so only a node that kept running corrects its age after an abort from upstream.
+`abort_from_upstream_does_not_let_a_wrong_clock_end_a_lift_early` guards that.
+
+Two directed cases remain in which the node gains the amount: a commit that arrives in the hours between its neighbour's cutoff and
+deadline, and a disk that is lost after the deadline. The last variant fixes the first, at the cost above. Reports of the age from
+downstream, or the time of the `settle` entry, might fix one each, and were not built. They would move a gain to another firm, and save none from a loss.
+
+What a dishonest node can take or freeze is unchanged. A dishonest debtor that backdates its reservation can make a restarted creditor's
+abort final early. The gain, which is that debtor's own loss, then falls on the next node upstream. Where two neighbours both have ages that are too
+low, the correction at the first can move the split to the second.
 
 ## Attempt at 802
 

@@ -9,16 +9,18 @@ node that is away past the deadline, because a copy trusts nothing that its disk
 
 **Cause:** Each copy holds the whole key and reaches one neighbour. Neither copy, and no peer, can see the other.
 
-**Fix:** None, and no code was tried. Excluding a second copy needs a witness that both must reach before a verdict, such as a
+**Fix:** None. Excluding a second copy needs a witness that both must reach before a verdict, such as a
 majority of the firm's peers. A firm with two peers could then not decide while one is paused, which breaks the release of the
 other edges. Without a witness, each copy's run equals that of a single node with one cut link, which must decide at its deadline.
-The design in [split-attribution.md](../split-attribution.md) would remove the tested case, but not the clones.
+The gap signal of [split-attribution.md](../split-attribution.md) removed the case of the disk copy, but broke the bound on
+reservations. It cannot help the clones, which split within the reveal timeout.
 
 A lift of 0.1.0 has a deadline of about two minutes, which that program enforces. A node that is stopped for longer is unreachable
 past its deadline. This release refuses to convert the ledger until then, so the owner can start the old program again in time.
 It cannot change what the other nodes of 0.1.0 do. The reproduction was not run again.
 
-**Test:** `two_copies_that_each_reach_one_neighbour_do_not_split_their_firm`, expected to fail. The clones and the upgrade have no
-test that shows a split: the simulator can neither copy a running node nor run the rules of 0.1.0.
+**Test:** Expected to fail: `two_copies_that_each_reach_one_neighbour_do_not_split_their_firm`, and
+`clones_of_a_running_initiator_that_each_reach_one_neighbour_settle_both_edges_alike` in `crates/lift/tests/rules`. The upgrade has no
+test that shows a split, because the simulator cannot run the rules of 0.1.0.
 
 **Cost:** None.
