@@ -39,7 +39,7 @@ The prototype is the commit "Try stopping the age of a lift while its loop has a
 |---|---|---|
 | The five directed cases of 801, and the disk copy of [803](bugs/803.md) | Split | None is split |
 | Split firms in seeds 96,000,000 to 96,009,999, with failures of up to three weeks | 504 | 0, and no seed fails a check |
-| Tests in `outages` and `lifts` that expect two split firms | Pass | 10 fail, 8 of them by counting no split |
+| Tests in `outages` and `lifts` that expect two split firms | Pass | 10 fail, each by counting no split |
 | An initiator of a 6-hop loop sends the signal once to each neighbour, and stays connected | No such signal. The 4 edges between honest firms are free after one deadline period | All 4 are still reserved after 52 weeks |
 | `lying_initiator_or_intermediary_takes_nothing_...`, with the signal among the attacker's | Passes | Fails: the attacker holds an edge between honest firms |
 
@@ -86,6 +86,8 @@ temporary counter took those that had no fault from 5 minutes before the seventh
 The chosen rule acts only where the arc has already aborted, so it decides who bears a split, and wrong clocks alone split no further
 lift. It needs no message and no stored field. It fixes the directed cases, but only 1 of the campaign's 9: in most others, the node's neighbours
 on the loop were away or late themselves. The last variant also aborts arcs that today wait and commit, which adds a third more splits.
+
+With it, 10,000 seeds from 97,000,000 of each of the campaign's three sets have one failure: seed 97,004,998 with blocked keys misses P5, as it does without the rule.
 
 The third variant would save a restarted node whose downstream neighbour is away, and was not kept. No rule can do that safely:
 
