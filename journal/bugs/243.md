@@ -8,6 +8,7 @@
 - **Cause:** Such credit explained only partly paid invoices, and only an import with `--release` lowered a hold.
 - **Fix:** A payment explains a difference of exactly its amount, and all of them the sum of all. A hold of exactly the explained
   amount ends.
+  A credit that names the invoice but has spilled over before a return explains the restored debt.
 - **Test:** `takes_a_payment_without_invoices_for_the_one_that_an_export_shows_as_paid`,
   `ends_the_hold_that_keeps_a_payment_without_invoices_unapplied`.
 - **Cost:** If the program lacks that payment and has another one of the same amount, that one is not held until the next export.

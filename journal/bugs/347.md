@@ -7,5 +7,6 @@
 - **Cause:** Only unnamed credit on open or listed invoices was compared with the new rows.
 - **Fix:** Such a row is `unclear`: after a credit note whatever its reduction, and otherwise if the amounts are equal. Posting it
   in full was rejected, because its reduction may be a payment.
+  A row without a total is `unclear` while the export lacks credit of the node that names no invoice.
 - **Test:** `refuses_a_new_invoice_that_may_be_net_of_*` in `compare/tests/displaced_credit.rs`.
 - **Cost:** A question if the program lacks a payment or a set-off that equals a new invoice's reduction.

@@ -6,5 +6,6 @@
   the balance was too low.
 - **Cause:** No import reported credit that its files lack.
 - **Fix:** A paid new row is `unclear` while the node has such a payment. `--complete` reports the rest as `unexplained_payment`.
+  It is posted instead only if no other paid row could include that payment.
 - **Test:** `reports_a_payment_whose_invoice_was_never_posted`.
 - **Cost:** `--complete` fails while the program lacks a payment that names no invoice.

@@ -2,6 +2,7 @@
 //!
 //! What they must cover follows from the log alone: their amount, less the later credits that name their invoice.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeSet, HashMap};
 
 use jiff::civil::Date;
@@ -162,7 +163,7 @@ impl Account<'_> {
     }
 
     /// Returns whether `document` is dated too long after the holds to be what a file has shown. A credit note of exactly
-    /// their amount may have been issued for them.
+    /// their amount may have been issued for them, and no larger credit that follows them is the held money.
     fn is_later_money(
         &self,
         target: &HoldTarget,
@@ -173,18 +174,15 @@ impl Account<'_> {
         let shares = self.list_import_holds(target);
         let earlier_shares = shares.iter().filter(|share| share.hold_sequence < credit.sequence);
         let hold = self.read_first_hold(earlier_shares.max_by_key(|share| share.hold_sequence).into_iter())?;
-        let is_later = |date: Date| {
-            let hold_date = hold.as_ref().map(|hold| to_civil_date(hold.booked_at.get_date()));
-            hold_date.is_some_and(|hold_date| (date - hold_date).get_days() > MAX_VALUE_DELAY_DAYS)
-        };
+        let Some(hold_date) = hold.map(|hold| to_civil_date(hold.booked_at.get_date())) else { return Ok(false) };
+        let booking_date = self.find_exact(credit.kind, &credit.number)?.and_then(|saved| saved.booking_date);
         // Money that is recorded has arrived, whatever its date.
-        Ok(is_later(date)
-            && is_later(
-                self.find_exact(credit.kind, &credit.number)?
-                    .and_then(|saved| saved.booking_date)
-                    .unwrap_or(self.today),
-            )
-            && (credit.kind == DocumentKind::Payment || credit.paid_amount != self.sum_original_amounts(target)?))
+        let day_count = (date.min(booking_date.unwrap_or(self.today)) - hold_date).get_days();
+        Ok(match credit.paid_amount.cmp(&self.sum_original_amounts(target)?) {
+            Ordering::Greater => day_count > 0,
+            Ordering::Equal if credit.kind == DocumentKind::CreditNote => false,
+            _ => day_count > MAX_VALUE_DELAY_DAYS,
+        })
     }
 
     /// Returns what imports hold for `target` once they are reconciled with the saved and the unsaved credits.

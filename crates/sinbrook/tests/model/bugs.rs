@@ -136,7 +136,6 @@ fn holds_an_open_credit_in_full_beside_an_announcement() {
 }
 
 #[test]
-#[should_panic(expected = "bug 243")]
 fn holds_no_restored_debt_whose_second_payment_has_lowered_another_invoice() {
     let history = r#"
         0 {"Invoice":{"id":1,"total":400}}
@@ -150,7 +149,6 @@ fn holds_no_restored_debt_whose_second_payment_has_lowered_another_invoice() {
 }
 
 #[test]
-#[should_panic(expected = "bug 347")]
 fn counts_a_deposit_once_that_lies_on_a_partly_paid_invoice() {
     let history = r#"
         0 {"Invoice":{"id":1,"total":600}}
@@ -166,7 +164,6 @@ fn counts_a_deposit_once_that_lies_on_a_partly_paid_invoice() {
 }
 
 #[test]
-#[should_panic(expected = "bug 237")]
 fn keeps_the_hold_of_an_export_after_a_larger_payment_of_the_next_days() {
     let history = r#"
         0 {"Invoice":{"id":1,"total":600}}
@@ -179,7 +176,6 @@ fn keeps_the_hold_of_an_export_after_a_larger_payment_of_the_next_days() {
 }
 
 #[test]
-#[should_panic(expected = "bug 248")]
 fn holds_a_receipt_beside_one_that_was_recorded_before_its_invoice() {
     let history = r#"
         0 {"Invoice":{"id":1,"total":600}}

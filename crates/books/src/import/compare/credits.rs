@@ -311,8 +311,13 @@ impl Comparison<'_> {
                 && item.issue_date.is_none_or(|date| date >= credit.first_date || is_near_date(credit.first_date, date))
         };
         let may_be_paid_by_credit = |item: &ImportItem| is_paid_after_credit(item) && get_reduction(item) <= total;
-        let mut all_reductions = partial_reductions.clone();
-        for (row, reduction) in new_invoices.iter().zip(&mut all_reductions[known_invoices.len()..]) {
+        // An equal amount proves nothing if the credit may as well be part of another paid invoice.
+        let rivals =
+            new_invoices.iter().filter(|row| is_paid_after_credit(&row.item) && get_reduction(&row.item) >= total);
+        let (is_unique, mut all_reductions) = (rivals.count() <= 1, partial_reductions.clone());
+        for (row, reduction) in
+            new_invoices.iter().zip(&mut all_reductions[known_invoices.len()..]).filter(|_| is_unique)
+        {
             *reduction = if may_be_paid_by_credit(&row.item) { get_reduction(&row.item) } else { *reduction };
         }
         let is_exact = |amounts: &Vec<Amount>| amounts.contains(&total) || sum_capped(amounts.iter().copied()) == total;
@@ -343,10 +348,16 @@ impl Comparison<'_> {
                         && (is_displaced || rest >= reduction || rest.min(payment_amount) > Amount::ZERO)
                 }
             };
-            if is_doubtful && reduction > share {
+            let may_be_net = has_unknown_reduction(&row.item) && rest > Amount::ZERO;
+            if may_be_net || (is_doubtful && reduction > share) {
                 unexplained_amount = Amount::ZERO;
+                let subject = if may_be_net {
+                    "the file has no totals, and what".into()
+                } else {
+                    format!("the {reduction} that")
+                };
                 let message = format!(
-                    "the {reduction} that it shows as paid may include credit that the node has deducted already; \
+                    "{subject} it shows as paid may include credit that the node has deducted already; \
                      export all open invoices and credit notes of this customer, or issue it by hand without that credit"
                 );
                 row.item.status = ItemStatus::Unclear(message.clone());
@@ -383,6 +394,11 @@ fn explain_paid_invoices(credit: &mut NodeCredit, invoices: &mut [KnownInvoice])
         credit.unmatched -= amount;
         credit.payments.clear();
     }
+}
+
+/// Returns whether the file has the open amount of a new invoice, but not its total.
+pub(super) fn has_unknown_reduction(item: &ImportItem) -> bool {
+    item.status == ItemStatus::Open && item.has_open_amount && item.total.is_none()
 }
 
 /// Returns how much of a new invoice the file shows as paid.

@@ -7,7 +7,7 @@ use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::{DocumentBody, DocumentKind};
 
 use super::comparison::{Comparison, IdentifiedRows, KnownInvoice};
-use super::credits::{UnmatchedRows, spread_amount};
+use super::credits::{UnmatchedRows, has_unknown_reduction, spread_amount};
 use super::report::{Difference, ImportedItem, Remedy};
 use crate::calendar::to_protocol_date;
 use crate::import::holds::HoldTarget;
@@ -38,6 +38,7 @@ impl Comparison<'_> {
         };
         let may_involve_credit = !(rows.known_credit_notes.is_empty() && payments.is_empty())
             || self.options.complete
+            || rows.new_invoices.iter().any(|row| has_unknown_reduction(&row.item))
             || self.account.get_balance() < Amount::ZERO
             || listed.iter().any(|(row, saved, _)| is_partly_open(&row.item, saved.amount))
             || listed.iter().any(|(row, saved, _)| is_misapplied(&row.item, saved))

@@ -56,6 +56,7 @@ fn reports_a_payment_whose_invoice_was_never_posted() {
         (980, &["1,1500,1500", "2,1000,0"][..], "", &["1 already_saved", "2 unclear"][..]),
         (1000, &["1,1500,1500", "2,1000,0"], "complete=true", &["1 already_saved", "2 new"]),
         (1000, &["1,1500,1500"], "complete=true", &["1 already_saved", " unexplained_payment"]),
+        (400, &["1,1500,1500", "2,1200,0", "3,400,0"], "", &["1 already_saved", "2 unclear", "3 unclear"]),
         (1000, &["1,1500,500"], "complete=true", &["1 already_saved"]),
         (1000, &["1,1500,1500", "R-1,-1000,-1000,,Payment"], "complete=true", &["1 already_saved"]),
     ] {
@@ -154,4 +155,15 @@ fn ends_the_hold_that_keeps_an_overpayment_unapplied() {
     mill.issue_document("P-1", build_payment(670, &[], None));
     mill.import_file(&export, "complete=true");
     assert_eq!(mill.network.describe_invoices(0), ["1 0.00 0.00 paid"]);
+}
+
+#[test]
+fn refuses_a_new_invoice_without_a_total_while_the_export_lacks_credit_of_the_node() {
+    for (invoices, open_units, expected) in [(&[][..], 1000, "2 unclear"), (&[], 800, "2 new"), (&["1"], 1000, "2 new")]
+    {
+        let mut mill = Mill::with_invoices("Bakery,1,1000");
+        mill.issue_document("P-1", build_payment(200, invoices, None));
+        let file = format!("Customer,Number,Open Balance\nBakery,2,800\nBakery,1,{open_units}");
+        assert_eq!(mill.import_file(&file, "")[0], expected, "{invoices:?} {open_units}");
+    }
 }

@@ -242,7 +242,9 @@ fn holds_a_voided_invoice_whose_payment_an_earlier_release_has_returned() {
 
 #[test]
 fn lowers_no_hold_by_a_payment_that_is_dated_long_after_the_import() {
-    for (day_count, units, expected_debts) in [(8, 588, (412, 12)), (8, 400, (600, 200)), (5, 400, (600, 600))] {
+    for (day_count, units, expected_debts) in
+        [(8, 588, (412, 12)), (8, 400, (600, 200)), (5, 400, (600, 600)), (4, 410, (590, 190))]
+    {
         let mut mill = Mill::with_invoices("Bakery,1,1000");
         mill.import_file(&build_export(&["1,1000,600"]), "");
         mill.network.advance_days(day_count);
