@@ -232,3 +232,43 @@ fn remembers_the_open_amount_of_a_refused_invoice() {
         12 {"DayBook":{"first":0,"last":0}}"#;
     assert_history("bug 247", history);
 }
+
+#[test]
+#[should_panic(expected = "bug 243")]
+fn holds_nothing_after_a_combined_payment_that_follows_a_returned_one() {
+    let history = r#"
+        0 {"Invoice":{"id":1,"total":1200}}
+        14 {"Export":{"made":14,"options":["Complete"]}}
+        16 {"Payment":{"id":2,"amount":200,"invoices":[1],"text":"Invoices"}}
+        20 {"Invoice":{"id":3,"total":1200}}
+        20 {"EInvoice":{"id":3,"made":20}}
+        20 {"Payment":{"id":4,"amount":1900,"invoices":[1,3],"text":"Nothing"}}
+        30 {"Return":{"id":5,"payment":2}}"#;
+    assert_history("bug 243", history);
+}
+
+#[test]
+fn holds_a_receipt_in_full_beside_an_announcement() {
+    let history = r#"
+        2 {"Payment":{"id":1,"amount":400,"invoices":[2],"text":"Invoices"}}
+        6 {"DayBook":{"first":0,"last":6}}
+        6 {"Invoice":{"id":2,"total":1000}}
+        6 {"Type":{"id":2,"has_date":true}}
+        6 {"Invoice":{"id":3,"total":1200}}
+        6 {"EInvoice":{"id":3,"made":6}}
+        8 {"Payment":{"id":4,"amount":1200,"invoices":[3],"text":"Announcement"}}
+        8 {"Announce":{"id":4,"has_invoices":false}}"#;
+    assert_history("bug 248", history);
+}
+
+#[test]
+#[should_panic(expected = "bug 347")]
+fn counts_a_recorded_payment_once_that_an_export_without_totals_has_deducted() {
+    let history = r#"
+        0 {"Invoice":{"id":1,"total":1000}}
+        2 {"Payment":{"id":2,"amount":200,"invoices":[1],"text":"Nothing"}}
+        4 {"Statement":{"format":"Csv","first":0,"last":2}}
+        6 {"Decide":{"index":0,"answer":"Defaults"}}
+        28 {"Export":{"made":28,"options":["Complete"]}}"#;
+    assert_history("bug 347", history);
+}

@@ -12,6 +12,11 @@
 //! | `SINBROOK_MODEL_REDUCTIONS` | How many failing histories are reduced and printed; 3 by default |
 //! | `SINBROOK_MODEL_HISTORY` | A file with a printed history, which runs instead of the seeds |
 //!
+//! No program could tell these from ordinary work, so the seeds lack them: a statement between two equal payments of one
+//! day, an undated typed payment that is a part of a deduction or of an unknown one, and what only a lost disk had. The
+//! exclusions for open bugs are in `exclusions.rs`, or have a comment such as `Bug 247`. `journal/payment-model.md`
+//! lists both kinds.
+//!
 //! `TMPDIR=/dev/shm` keeps the nodes' directories in memory. `preload.c` sets their date, and needs x86-64.
 
 #![cfg(target_arch = "x86_64")]

@@ -202,10 +202,7 @@ impl Oracle {
                 ));
             }
             total_bound += bound;
-            // Bug 248.
-            let has_route = |route| self.messages.iter().any(|(other, _)| *other == route);
-            let is_excluded = has_route(Route::Receipt) && !self.unnamed_events.is_empty();
-            unnamed_total += if self.is_strict || !is_excluded { sum_events(false).min(named_bound) } else { 0 };
+            unnamed_total += sum_events(false).min(named_bound);
         }
         let unposted_returns =
             accounts.events.values().filter(|event| event.amount < 0).flat_map(|event| &event.allocations);

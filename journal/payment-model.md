@@ -1,0 +1,82 @@
+# The model test of payments and imports
+
+## Problem
+
+Each round fixed the examples that it was given, and each fresh test found as many again. `transfers/property.rs` draws only bank
+rows and typed payments of posted invoices, answers truthfully, and interrupts nothing.
+
+## Design
+
+`crates/sinbrook/tests/model` draws a history from a seed: the true accounts with one customer, and what the node is sent. Two real
+processes run it. `main.rs` lists the variables. The oracle imports nothing of the product; the harness uses its HTTP client and
+its readers of the settings and the key.
+
+| After | Invariant |
+|---|---|
+| Each step with a present peer | What is clearable or newly set off is at most what the messages leave, for each invoice and in total |
+| | The debt is at least the posted totals less each sent event once, less what the owner has wrongly recorded |
+| | The bank rows have lowered the debt or are open. This compares sums, so opposite errors can cancel until the end |
+| Truthful decisions | The debt is the true one, no transfer is open, and a repeat of all statements changes nothing |
+| A last export with `release` | No hold is left, except that of a remainder of up to 5%. The debtor releases unconfirmed announcements |
+| Every fifth seed, a plain month | No row is open, held or refused, and no request needs a decision |
+
+| Choice | What lost, and why |
+|---|---|
+| A preloaded library sets the date | With one real date, all imports fall on one day, and no rule about weeks is reached. It replaces a function of the vDSO, so the test needs x86-64 |
+| It also advances the boot clock | A step of only the wall clock ends the connection. 100 seeds took 12.7 s, and 8.8 s with both clocks; one run each |
+| A kill or a disconnect follows a SIGSTOP at a numbered write | A delay would hit another point in each run. The order of writes between threads still varies. Two runs of 100 seeds gave the same failures and the same count of questions |
+| Each seed has its own pair of nodes | Many trustlines on one pair would share its date and its faults, and could not be reduced alone |
+| The bounds use the reading of the messages that leaves the most debt | The truth as the bound fails on inputs that an ordinary history also produces |
+
+About half of the first reduced failures were errors of the model's owner, such as `duplicate` for a question that named other money,
+or the dismissal of a row whose invoice the node had posted in full. The owner now reads the message and the posted amount.
+
+## What no program could tell
+
+| Left out | The other truth with the same inputs |
+|---|---|
+| A statement that is made between two equal payments of one day, in a format without identifiers | One payment in two files (314) |
+| A typed payment without a date that is only a part of a deduction, or whose export had no totals | A new payment |
+| The bound counts a dated event as part of an export's reduction if it fits, up to 5 days after the import | The export has that event |
+| It counts an announcement, an undated payment or a receipt as an equal payment that came by another route | They are one payment |
+| After a restore it forgets the later bank rows, and the outbox is emptied first | The disk had the only copy |
+
+## Open bugs that the seeds leave out
+
+`SINBROOK_MODEL_STRICT` includes them. `bugs.rs` has an expected failure for each. The exclusions are wider than their bugs.
+
+| Bug | Exclusion |
+|---|---|
+| 347 | A seed ends before a file that posts a reduced invoice, if booked credit may lie on another invoice or the file has no totals. That is 10% of the seeds |
+| 243 | An import's hold may remain if the node has applied credit to another invoice than the accounts do |
+| 237, 249 | Events of any amount, up to 5 days after an import, and returns may explain its reduction |
+| 247 | The open amount of a refused, unposted invoice is not counted as told |
+
+## Not covered
+
+Loops (set-offs are bilateral), exported set-offs, bank charges, discounts, other payers, a second customer, a second return, and peers
+of earlier releases. `transfers/property.rs` stays, because it has charges and other payers.
+
+## Results
+
+Dev profile, 8 shared cores of a loaded machine, data in `/dev/shm`. The 100 default seeds and the reduced histories take 15 to 20 s.
+
+| First broken invariant | 992c475, seeds 0..200 | 4f3de04, seeds 200000..210000 |
+|---|---|---|
+| Money is booked twice | 16 | 25 |
+| Paid debt is clearable, in total | 10 | 28 |
+| A paid invoice is clearable | 8 | 24 |
+| The final debt is wrong | 6 | 18 |
+| A repeat has an effect | 0 | 11 |
+| A hold is left over | 2 | 9 |
+| A bank row is lost | 3 | 4 |
+| A file is refused | 2 | 0 |
+| The creditor's process was gone during a fault (seed 209320) | 0 | 1 |
+| All | 47 (23.5%) | 120 (1.2%) |
+
+Both runs had further exclusions, and precede the fixes of 248 and of parts of 243 and 347. The old release's failures were not reduced, so only their invariants are known. The 10,000
+seeds took 740 s, raised 34,483 questions, none in a plain history, and 1,053 of them ended early at the exclusion of 347.
+Their failures are not reduced either: each may be a bug of the product or an error of the model. The first ones are 200074, 200272,
+200402, 200443, 200578, 200591, 200606 and 200644.
+
+The model found bugs 242 to 245, 247 to 249, 360 to 364 and 366, and remainders of 237 and 347.
