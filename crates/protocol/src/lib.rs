@@ -11,6 +11,7 @@
 mod connection;
 mod instance;
 pub mod node;
+mod peer_activity;
 pub mod storage;
 pub mod wire;
 

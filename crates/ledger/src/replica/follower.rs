@@ -21,6 +21,8 @@ pub(super) enum Proposal {
     Reserve(LiftId),
     /// The limit that the next proposal needs, which its rejection also reports.
     RaisedLimit,
+    /// An entry without effect.
+    Note,
 }
 
 impl Replica {
@@ -105,7 +107,12 @@ impl Replica {
             self.handle_confirmed(&stored, applied, clocks, effects);
             effects.write_entry(link, stored);
         }
+        let refusal_count = self.record.refused_proposals.len();
         self.prune_refusals();
+        // Documents may have been refused while a note was on its way.
+        if self.is_synced() && self.record.refused_proposals.len() < refusal_count {
+            self.limit_refusals(effects);
+        }
         for (position, rejection) in lost_rejections {
             self.handle_document_rejection(position, rejection, clocks, effects);
         }
@@ -224,13 +231,14 @@ impl Replica {
             Some(Proposal::Document(position)) => {
                 if let Some(pending) = self.outbox.get(position).filter(|_| rejection != Rejection::Blocked) {
                     self.revoke_proposals(&pending.get_document().clone());
+                    self.limit_refusals(effects);
                 }
                 self.handle_document_rejection(position, rejection, clocks, effects)
             }
             Some(Proposal::Reserve(lift_id)) => {
                 effects.emit(LedgerEffect::ReserveRefused(self.connection.link, lift_id))
             }
-            Some(Proposal::RaisedLimit) => {}
+            Some(Proposal::RaisedLimit | Proposal::Note) => {}
             None => return Err(Violation(format!("the sequencer rejected nonce {nonce}, which is not pending"))),
         }
         Ok(())

@@ -5,8 +5,12 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::follower::Proposal;
 use super::{Replica, Violation};
-use crate::{Digest, Document, Entry, Operation, Origin, encoding};
+use crate::{Digest, Document, DocumentBody, Effects, Entry, Operation, Origin, encoding};
+
+/// Each write of the trustline's record has all stored refusals.
+const MAX_REFUSAL_COUNT: usize = 256;
 
 /// A document of the follower that was refused or withdrawn after it had been proposed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,8 +34,20 @@ impl Replica {
     /// Makes all proposals of `document` so far invalid.
     pub(super) fn revoke_proposals(&mut self, document: &Document) {
         let refused = RefusedProposal { max_nonce: self.get_last_nonce(), digest: compute_digest(document) };
+        self.record.refused_proposals.retain(|earlier| earlier.digest != refused.digest);
         self.record.refused_proposals.push(refused);
         self.is_dirty = true;
+    }
+
+    /// Proposes an entry without effect if many refusals are stored. Its nonce makes them final.
+    pub(super) fn limit_refusals(&mut self, effects: &mut dyn Effects) {
+        if self.record.refused_proposals.len() >= MAX_REFUSAL_COUNT
+            && !self.proposals.values().any(|proposal| matches!(proposal, Proposal::Note))
+        {
+            let number = format!("note refusals up to {}", self.get_last_nonce());
+            let note = Document { number, body: DocumentBody::Amend(Vec::new()) };
+            self.send_proposal(Operation::Document(note), Proposal::Note, effects);
+        }
     }
 
     pub(super) fn check_revocation(&self, entry: &Entry) -> Result<(), Violation> {

@@ -66,7 +66,7 @@ impl Replica {
     fn depends_on_proposals(&self, Submission { document, options }: &Submission) -> bool {
         let find_document = |proposal: &Proposal| match proposal {
             Proposal::Document(position) => Some(self.outbox.get(*position)?.get_document()),
-            Proposal::Reserve(_) | Proposal::RaisedLimit => None,
+            Proposal::Reserve(_) | Proposal::RaisedLimit | Proposal::Note => None,
         };
         let list_proposed = || self.proposals.values().filter_map(find_document);
         let state = &self.record.state;
@@ -78,6 +78,9 @@ impl Replica {
         list_proposed().next().is_some()
             && (options.has_default_amount
                 || options.has_default_direction
+                // A credit may be proposed again, and then raise the limit.
+                || (document.get_settings().iter().any(|setting| matches!(setting, Setting::AcceptedLimit(_)))
+                    && list_proposed().any(|proposed| get_credit(proposed).is_some()))
                 || (document.get_kind() == DocumentKind::Invoice && self.get_currency().is_none())
                 || (options.raises_limit && get_credit(document).is_some_and(may_exceed_limit)))
     }

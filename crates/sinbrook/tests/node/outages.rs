@@ -70,6 +70,30 @@ fn queued_credit_of_a_follower_raises_the_limit_that_the_queued_credit_of_the_pe
 }
 
 #[test]
+fn credit_that_is_proposed_again_does_not_undo_a_later_limit() {
+    let (mut nodes, trustline) = launch_pair();
+    let arguments = ["limit", &trustline.to_string(), "--accepted-limit", "0"];
+    nodes[1].run_json(&arguments);
+    nodes[1].post_invoice(trustline, "A", "500").unwrap();
+    let [sequencer, follower] = &mut nodes;
+    stop_peer(follower, sequencer);
+    post_batch(
+        follower,
+        RAISING_DOCUMENTS,
+        trustline,
+        json!([{"kind": "credit_note", "number": "C", "amount": "500"}]),
+    );
+    follower.run_json(&arguments);
+    follower.stop(Signal::TERM);
+    sequencer.start();
+    assert_eq!(sequencer.post_invoice(trustline, "B", "200").unwrap(), "queued");
+    follower.start();
+    wait_for_agreement(sequencer, follower, trustline);
+    let view = follower.get_trustline(trustline).unwrap();
+    assert_eq!([view.balance, view.own.accepted_limit], [Amount(-20_000), Amount::ZERO]);
+}
+
+#[test]
 fn limit_that_follows_a_queued_credit_is_the_final_one_although_the_log_has_it_already() {
     let ([mill, mut bakery], trustline) = launch_pair();
     let arguments = ["limit", &trustline.to_string(), "--accepted-limit", "0"];

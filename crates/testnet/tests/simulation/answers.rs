@@ -80,6 +80,21 @@ fn number_without_its_year_repeats_an_equal_queued_invoice() {
 }
 
 #[test]
+fn stored_refusals_of_a_follower_are_bounded() {
+    let (mut simulation, firm, peer) = build_pair(Side::Follower);
+    let count_refusals = |simulation: &Simulation| simulation.get_view(firm, peer).record.refused_proposals.len();
+    for _ in 0..3 {
+        assert!(is_refusal(&simulation.post_document(firm, peer, build_invoice("retry", LIMIT + CENT))));
+    }
+    assert_eq!(count_refusals(&simulation), 1);
+    for number in 0..3_000 {
+        simulation.submit(simulation.get_time(), firm, peer, build_invoice(number, LIMIT + CENT));
+    }
+    simulation.assert_promises(&[]);
+    assert!(count_refusals(&simulation) < 256, "{}", count_refusals(&simulation));
+}
+
+#[test]
 fn kill_just_after_each_answer_hides_nothing() {
     let documents = [
         build_invoice("1", DEBT),

@@ -159,17 +159,30 @@ fn hold_that_is_queued_behind_a_cut_link_precedes_the_set_off_of_a_sequencer_tha
 
 #[test]
 fn hold_that_is_queued_behind_a_delayed_proposal_precedes_its_set_off() {
-    for (is_paused, seconds) in [(true, 30), (true, 5), (false, 5)] {
+    for (is_paused, seconds, idle_hours) in [(true, 30., 0), (true, 5., 0), (false, 5., 0), (false, 4.3, 11)] {
         let (mut simulation, debtor, creditor) = build_pair(Side::Follower);
         assert_eq!(simulation.post_document(creditor, debtor, build_invoice("A", DEBT)), SAVED);
-        simulation.run_for(SECOND / 10);
+        simulation.run_for(SECOND / 10 + idle_hours * HOUR);
         let kind = if is_paused { FaultKind::Pause(creditor) } else { FaultKind::CutLink(creditor, debtor) };
-        simulation.start_fault(kind, seconds * SECOND);
+        simulation.start_fault(kind, SECOND.mul_f64(seconds));
         assert_eq!(simulation.post_document(debtor, creditor, build_invoice("X", DEBT)), QUEUED);
-        simulation.run_for(seconds * SECOND / 2 - 2 * SECOND);
+        simulation.run_for(SECOND.mul_f64(seconds) / 2 - 2 * SECOND);
         queue_hold(&mut simulation, [creditor, debtor], HoldReason::Dispute, "A", DEBT);
         simulation.assert_promises(&[]);
-        assert_eq!(get_state(&simulation, [creditor, debtor]), (DEBT, false), "{is_paused} {seconds}");
+        assert_eq!(get_state(&simulation, [creditor, debtor]), (DEBT, false), "{is_paused} {seconds} {idle_hours}");
+    }
+}
+
+#[test]
+fn set_offs_continue_after_the_delay_of_a_connection_has_risen() {
+    for side in Side::ALL {
+        let (mut simulation, firm, peer) = build_pair(side);
+        assert_eq!(simulation.post_document(peer, firm, build_invoice("A", DEBT)), SAVED);
+        simulation.set_extra_delay([firm, peer], 3 * SECOND / 2);
+        simulation.post_document(firm, peer, build_invoice("X", DEBT));
+        simulation.run_for(30 * SECOND);
+        assert_eq!(simulation.get_view(firm, peer).record.state.get_claims(side), Amount::ZERO, "{side:?}");
+        simulation.assert_promises(&[]);
     }
 }
 
