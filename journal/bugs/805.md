@@ -17,3 +17,5 @@
 The test of [346](346.md) failed before it.
 
 **Cost:** Ledger version 5, one more file, and one write without a sync for each commit with entries (not measured).
+An original that wakes after a copy has saved entries and stopped needs a confirmation too, because it lacks the copy's decisions.
+Under load that happened after 3 of 3 such faults, and never in 45 s with kills, power losses, restores, and old or lost ledgers.
