@@ -43,13 +43,14 @@ or the dismissal of a row whose invoice the node had posted in full. The owner n
 
 ## Open bugs that the seeds leave out
 
-`SINBROOK_MODEL_STRICT` includes them. `bugs.rs` has an expected failure for each. The exclusions are wider than their bugs.
+`SINBROOK_MODEL_STRICT` includes them. `bugs.rs` has an expected failure for each but 347, whose known histories now
+pass; its exclusion is still to be removed. The exclusions are wider than their bugs.
 
 | Bug | Exclusion |
 |---|---|
 | 347 | A seed ends before a file that posts a reduced invoice, if booked credit may lie on another invoice or the file has no totals. That is 10% of the seeds |
 | 243 | An import's hold may remain if the node has applied credit to another invoice than the accounts do |
-| 237, 249 | Events of any amount, up to 5 days after an import, and returns may explain its reduction |
+| 249 | Events of any amount, up to 5 days after an import, and returns may explain its reduction |
 | 247 | The open amount of a refused, unposted invoice is not counted as told |
 
 ## Not covered
@@ -74,7 +75,7 @@ Dev profile, 8 shared cores of a loaded machine, data in `/dev/shm`. The 100 def
 | The creditor's process was gone during a fault (seed 209320) | 0 | 1 |
 | All | 47 (23.5%) | 120 (1.2%) |
 
-Both runs had further exclusions, and precede the fixes of 248 and of parts of 243 and 347. The old release's failures were not reduced, so only their invariants are known. The 10,000
+Both runs had further exclusions, and precede further fixes of 237, 243, 248 and 347. The old release's failures were not reduced, so only their invariants are known. The 10,000
 seeds took 740 s, raised 34,483 questions, none in a plain history, and 1,053 of them ended early at the exclusion of 347.
 Their failures are not reduced either: each may be a bug of the product or an error of the model. The first ones are 200074, 200272,
 200402, 200443, 200578, 200591, 200606 and 200644.

@@ -8,5 +8,3 @@
   Nor does a larger one that is dated after the hold.
 - **Test:** `lowers_no_hold_by_a_payment_that_is_dated_long_after_the_import`.
 - **Cost:** The hold of a cheque that clears over 5 days after the import needs `--release`.
-- **Open:** The model test found that a larger payment that is dated within 5 days after the import still ends the hold.
-  `keeps_the_hold_of_an_export_after_a_larger_payment_of_the_next_days` is expected to fail.

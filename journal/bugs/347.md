@@ -10,5 +10,3 @@
   A row without a total is `unclear` while the export lacks credit of the node that names no invoice.
 - **Test:** `refuses_a_new_invoice_that_may_be_net_of_*` in `compare/tests/displaced_credit.rs`.
 - **Cost:** A question if the program lacks a payment or a set-off that equals a new invoice's reduction.
-- **Open:** The model test found that a payment that is recorded before its invoice counts twice if the export has no totals.
-  `counts_a_recorded_payment_once_that_an_export_without_totals_has_deducted` is expected to fail.

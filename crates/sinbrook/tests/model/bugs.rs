@@ -262,7 +262,6 @@ fn holds_a_receipt_in_full_beside_an_announcement() {
 }
 
 #[test]
-#[should_panic(expected = "bug 347")]
 fn counts_a_recorded_payment_once_that_an_export_without_totals_has_deducted() {
     let history = r#"
         0 {"Invoice":{"id":1,"total":1000}}

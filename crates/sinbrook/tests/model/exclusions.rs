@@ -1,4 +1,4 @@
-//! The situations that the seeds leave out because of an open bug. `bugs.rs` has a failing history for each.
+//! The situations that the seeds leave out because of an open bug. `bugs.rs` has their histories.
 
 use crate::accounts::Event;
 use crate::files::format_invoice_number;

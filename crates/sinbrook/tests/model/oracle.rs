@@ -146,7 +146,7 @@ impl Oracle {
             let returns = accounts.events.values().filter(|event| event.amount < 0);
             let returned_amounts = returns.flat_map(|event| [-event.amount, -event.get_allocation(invoice)]);
             let amounts = earlier_events.map(|event| event.get_allocation(invoice)).chain(returned_amounts);
-            // Bugs 237 and 249.
+            // Bug 249.
             reduction
                 - if self.is_strict {
                     find_largest_sum(amounts, reduction)
