@@ -17,7 +17,7 @@ Rows and typed payments now share one test for other money, and one for the same
 | An e-invoice was written on its issue date | Dropped. Programs write the file on demand, with the payments up to then |
 | An announcement follows the import | Replaced by the order of the two entries in the log |
 | The row precedes the invoice | Kept |
-| The invoice's other payments leave no debt | New. Skipping is then right in both cases. A set-off does not count, because the payer did not know of it |
+| The other payments that name the invoice leave no debt | New. Skipping is then right in both cases. Unnamed ones do not count ([371](bugs/371.md)). A set-off does not count, because the payer did not know of it |
 | The log notes a claim with this amount and date | New. It keeps the owner's decision after the loss of `transfers.sqlite` |
 
 ## Cost

@@ -12,4 +12,4 @@
 - **Test:** `names_no_invoice_in_the_payment_of_an_announcement_that_names_none`,
   `compares_the_payment_of_an_unnamed_credit_with_payments_of_other_invoices_than_the_presumed_one`,
   `confirms_no_announcement_after_its_unnamed_credit_is_recorded`, and the reproductions `presumed_invoice_*`.
-- **Cost:** Such a payment pays the oldest invoices, unless the owner names one. The API lists `named_invoices`.
+- **Cost:** The API lists `named_invoices`. This fix made the payment skip the invoices that its credit held, until [370](370.md).

@@ -71,7 +71,7 @@ impl Account<'_> {
     }
 
     /// Returns what the payments and credit notes that name `invoice` have paid of it.
-    fn sum_named_credits(&self, invoice: &Receivable) -> Result<Amount, ReportError> {
+    pub fn sum_named_credits(&self, invoice: &Receivable) -> Result<Amount, ReportError> {
         let mut sum = Amount::ZERO;
         for reduction in self.list_reductions(invoice.sequence.as_slice())?.remove(&invoice.number).unwrap_or_default()
         {

@@ -48,6 +48,8 @@ pub(super) enum Note {
     /// The hash of the number of an invoice, and its hold. It replaces the earlier notes of that invoice.
     DeferredHold(String, DeferredHold),
     Construction(ConstructionInvoice),
+    /// The hash of the number and the invoices of a payment, and how many of those are named. The others are presumed.
+    Presumed(String, usize),
 }
 
 /// A partial or final invoice of construction work, whose total may be that of all work so far.
@@ -207,6 +209,8 @@ pub(super) struct NoteIndex {
     /// The dates of the imports that have skipped a closed invoice, by the hash of its total.
     pub closing_dates: HashMap<String, Vec<Date>>,
     pub construction_invoices: Vec<ConstructionInvoice>,
+    /// The content of each [`Note::Presumed`].
+    pub named_invoice_counts: HashMap<String, usize>,
 }
 
 impl Note {
@@ -281,6 +285,9 @@ impl NoteIndex {
             }
             Note::DoubtfulCredit(credit) => {
                 self.doubtful_credits.insert(credit.get_id(), credit);
+            }
+            Note::Presumed(payment_hash, named_count) => {
+                self.named_invoice_counts.insert(payment_hash, named_count);
             }
             Note::Construction(invoice) => self.construction_invoices.push(invoice),
             Note::Restores(restoring, original, amount) => {

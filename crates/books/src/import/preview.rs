@@ -172,8 +172,13 @@ impl<'a> Account<'a> {
         Ok(self.find_similar_documents(kind, number)?.into_iter().find(|document| document.number == number))
     }
 
-    /// Returns the content of a saved or unsaved document of this firm.
+    /// Returns the content of a saved or unsaved document of this firm, without the presumed invoices of a payment.
     pub fn find_document(&self, kind: DocumentKind, number: &str) -> Result<Option<Document>, ReportError> {
+        Ok(self.find_issued_document(kind, number)?.map(|document| self.remove_presumed_invoices(document)))
+    }
+
+    /// Returns the same document as the ledger has it, which a repeat must equal.
+    pub fn find_issued_document(&self, kind: DocumentKind, number: &str) -> Result<Option<Document>, ReportError> {
         if let Some(deduction) = self.resolve_deduction(kind, number)? {
             return Ok(deduction.to_document());
         }
@@ -195,7 +200,8 @@ impl<'a> Account<'a> {
         let runs = sequences.chunk_by(|first, second| first + 1 == *second);
         let ranges = runs.map(|run| (self.link, run[0]..=run[run.len() - 1])).collect();
         let entries = self.receivables.ledger.read_entry_ranges(ranges)?;
-        contents.extend(entries.into_iter().filter_map(|stored| Some(stored.into_document_record()?.document)));
+        let records = entries.into_iter().filter_map(|stored| stored.into_document_record());
+        contents.extend(records.map(|record| self.remove_presumed_invoices(record.document)));
         Ok(contents.into_iter().map(|document| (document.number.clone(), document)).collect())
     }
 
@@ -309,6 +315,22 @@ impl<'a> Account<'a> {
             .into_iter()
             .find(is_other)
             .map(|hold| hold.reason))
+    }
+
+    /// Returns the invoices on which `payment` would lower a hold, apart from this firm's whose number `is_excluded`.
+    pub fn list_invoices_losing_holds(
+        &self,
+        payment: &Document,
+        is_excluded: fn(&str) -> bool,
+    ) -> Result<Vec<String>, ReportError> {
+        let mut numbers = Vec::new();
+        for (hold, sequence) in self.copy.preview_payment(self.trustline.side, payment)?.0 {
+            let Some(Receivable { number, .. }) = self.find_by_sequence(sequence)? else { continue };
+            if !self.list_own_holds(&number).any(|own| own.hold_sequence == hold.sequence && is_excluded(&own.hold)) {
+                numbers.push(number);
+            }
+        }
+        Ok(numbers)
     }
 
     /// Adds `document` to `submissions`, and to this account unless the ledger would refuse it. Returns its index.

@@ -4,8 +4,8 @@ use std::collections::HashMap;
 
 use sinbrook_protocol::LinkId;
 use sinbrook_protocol::ledger::{
-    Authenticator, Document, DocumentKey, DocumentRecord, Entry, EntryRules, History, HoldId, ItemEvent, Operation,
-    Origin, Position, Queue, Rejection, Row, RowTable, Side, TrustlineState,
+    Authenticator, Document, DocumentKey, DocumentRecord, Entry, EntryRules, History, HoldId, Item, ItemEvent,
+    Operation, Origin, Position, Queue, Rejection, Row, RowTable, Side, TrustlineState,
 };
 
 use crate::calendar::read_wall_clock;
@@ -15,6 +15,9 @@ use crate::row_store::read_rows;
 
 /// The number of buffered rows of open items at which they move to a table, where an insertion takes logarithmic time.
 const MAX_BUFFERED_ROWS: usize = 2048;
+
+/// Each lowered hold with the sequence number of its invoice, and the changed items by their sequence numbers.
+type PaymentEffects = (Vec<(HoldId, u64)>, HashMap<u64, Item>);
 
 pub(super) struct StateCopy<'a> {
     pub state: TrustlineState,
@@ -76,9 +79,8 @@ impl<'a> StateCopy<'a> {
         }))
     }
 
-    /// Returns the holds that `payment` of `author` would lower beyond what no longer fits in their invoices, or at all
-    /// if it refers to nothing. It changes nothing.
-    pub fn list_erased_holds(&self, author: Side, payment: &Document) -> Result<Vec<HoldId>, ReportError> {
+    /// Returns what `payment` of `author` would do, and changes nothing.
+    pub fn preview_payment(&self, author: Side, payment: &Document) -> Result<PaymentEffects, ReportError> {
         let (mut lowered_shares, mut items) = (Vec::new(), HashMap::new());
         let observe_event = &mut |event: ItemEvent| match event {
             ItemEvent::Held { hold, invoice, .. } => lowered_shares.push((hold, invoice.sequence)),
@@ -90,6 +92,13 @@ impl<'a> StateCopy<'a> {
         let entry = self.build_entry(author, Operation::Document(payment.clone()));
         self.state.clone().apply(&entry, &mut ObservedStore(&self.store, observe_event)).ok();
         self.store.error.take_result()?;
+        Ok((lowered_shares, items))
+    }
+
+    /// Returns the holds that `payment` of `author` would lower beyond what no longer fits in their invoices, or at all
+    /// if it refers to nothing. It changes nothing.
+    pub fn list_erased_holds(&self, author: Side, payment: &Document) -> Result<Vec<HoldId>, ReportError> {
+        let (lowered_shares, items) = self.preview_payment(author, payment)?;
         let is_unnamed = payment.get_named_invoices().is_empty() && payment.get_announcement().is_none();
         let is_erased = |(hold, sequence): &(HoldId, u64)| {
             is_unnamed

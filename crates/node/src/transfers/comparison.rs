@@ -41,6 +41,9 @@ pub(super) struct Payment {
     pub number: String,
     pub amount: Amount,
     pub invoices: Vec<String>,
+    /// The further invoices that its entry lists, because its transfers have held them. No comparison uses them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub presumed_invoices: Vec<String>,
     pub announcement: Option<String>,
     /// The value date, or else the day on which it was recorded.
     pub date: Date,

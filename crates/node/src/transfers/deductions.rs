@@ -163,8 +163,8 @@ impl Register<'_, '_> {
         }
         let posted_amount = Amount::sum_capped(deductions.iter().map(|deduction| deduction.invoice.amount));
         let remainder = Amount::sum_capped(deductions.iter().map(|deduction| deduction.invoice.remainder));
-        // The payer knew of a set-off or a credit that followed the import.
-        if payment.amount == remainder && remainder != posted_amount {
+        // The payer knew of a set-off or a credit that followed the import. A value date may disprove that.
+        if money.value_date.is_none() && payment.amount == remainder && remainder != posted_amount {
             return Ok(None);
         }
         let may_precede_import = |deduction: &Deduction| match money.value_date {

@@ -1,10 +1,13 @@
 //! Completes a typed payment from its announcement and its open transfers.
 
+use std::collections::HashSet;
+
 use sinbrook_books::report::ReportError;
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::{DocumentBody, DocumentKind, DocumentRecord, HoldReason, MAX_NAMED_INVOICES};
 
 use super::comparison::{MAX_TYPING_DELAY_DAYS, Payment, count_days, is_similar_amount, share_invoice};
+use super::holds::{is_transfer_hold, sum_transfer_holds};
 use super::record::{Transfer, TransferState};
 use super::register::Register;
 use super::typed::{PaymentError, PaymentRequest};
@@ -114,7 +117,43 @@ pub(super) fn fill_defaults(
         }
     }
     register.account.add_restoring_invoices(&mut payment.invoices)?;
+    add_presumed_invoices(register, &mut payment, &transfer_indexes)?;
     Ok(Draft { payment, announced_amount, transfer_indexes, row_limit })
+}
+
+/// Makes `payment` pay the further invoices that the transfers at `indexes` hold. The ledger would skip them, because
+/// the holds are released only after it is saved.
+fn add_presumed_invoices(register: &Register, payment: &mut Payment, indexes: &[usize]) -> Result<(), ReportError> {
+    let (account, mut rest) = (&register.account, payment.amount);
+    for number in &payment.invoices {
+        let remainder = register.sum_invoices(std::slice::from_ref(number))?.open_amount;
+        // The ledger pays held parts first, so a presumed invoice would take the money of this one.
+        if sum_transfer_holds(account, number) < remainder {
+            return Ok(());
+        }
+        rest -= remainder;
+    }
+    let transfers = indexes.iter().map(|index| &register.get_transfers()[*index]);
+    let transfers = transfers.filter(|transfer| transfer.trustline_id == account.id && payment.announcement.is_none());
+    let mut numbers: Vec<_> = transfers.flat_map(Transfer::list_invoices).collect();
+    let mut listed_numbers: HashSet<_> = payment.invoices.iter().collect();
+    numbers.retain(|number| listed_numbers.insert(number) && sum_transfer_holds(account, number) > Amount::ZERO);
+    // Only the last invoice can be paid up to another hold and no further.
+    numbers.sort_by_key(|number| account.list_own_holds(number).any(|share| !is_transfer_hold(&share.hold)));
+    for number in numbers.into_iter().take(MAX_NAMED_INVOICES.saturating_sub(payment.invoices.len())) {
+        if rest > Amount::ZERO {
+            rest -= sum_transfer_holds(account, number);
+            payment.presumed_invoices.push(number.clone());
+        }
+    }
+    // A guess must not end a dispute, an announcement or the hold of an import.
+    while !payment.presumed_invoices.is_empty() {
+        let held = account.list_invoices_losing_holds(&register.build_document(payment.clone()), is_transfer_hold)?;
+        if payment.presumed_invoices.extract_if(.., |number| held.contains(number)).count() == 0 {
+            break;
+        }
+    }
+    Ok(())
 }
 
 /// Returns the invoices that the payer has named, in the text of `transfer` or else in its announcement.

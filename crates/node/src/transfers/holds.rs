@@ -52,6 +52,12 @@ pub(super) fn is_derived_hold(number: &str) -> bool {
     is_transfer_hold(number) || number.starts_with(DEDUCTION_HOLD_PREFIX)
 }
 
+/// Returns what the holds of transfers cover of `invoice`.
+pub(super) fn sum_transfer_holds(account: &Account, invoice: &str) -> Amount {
+    let shares = account.list_own_holds(invoice).filter(|share| is_transfer_hold(&share.hold));
+    Amount::sum_capped(shares.map(|share| share.amount))
+}
+
 /// Returns whether the log or the outbox has a hold of a transfer, or a release of one.
 pub(super) fn has_transfer_holds(register: &Register) -> bool {
     let planned = register.planner.submissions.iter().rev().take_while(|other| other.link == register.account.link);

@@ -84,7 +84,7 @@ pub struct Transfer {
     pub is_from_peer: bool,
     /// The invoices that its text names.
     pub invoices: Vec<String>,
-    /// The further invoices that it holds. They are a guess, so no payment names them.
+    /// The further invoices that it holds. Its payment pays them, but they are a guess, so no comparison uses them.
     pub presumed_invoices: Vec<String>,
     /// The announcement that its text refers to.
     pub announcement: Option<String>,

@@ -191,13 +191,16 @@ impl<'p, 'a> Register<'p, 'a> {
         if sums.open_amount > Amount::ZERO || sums.total - amount < amount {
             return Ok(sums.open_amount == Amount::ZERO);
         }
-        let credits = transfer.invoices.iter().map(|number| self.account.sum_credits(number));
+        let find_invoice = |number: &String| self.account.find_exact(DocumentKind::Invoice, number).transpose();
+        let invoices = transfer.invoices.iter().filter_map(find_invoice);
+        let credits = invoices.map(|invoice| self.account.sum_named_credits(&invoice?));
         Ok(sums.total - Amount::sum_capped(credits.collect::<Result<Vec<_>, _>>()?) < amount)
     }
 
     /// Returns the document of `payment`, in the latest kind that the peer's node knows.
     pub fn build_document(&self, payment: Payment) -> Document {
-        let Payment { number, amount, invoices, announcement, date, has_value_date, .. } = payment;
+        let invoices = [payment.invoices, payment.presumed_invoices].concat();
+        let Payment { number, amount, announcement, date, has_value_date, .. } = payment;
         let body = match has_value_date.then(|| to_protocol_date(date)) {
             value_date if self.has_transfer_entries() => {
                 DocumentBody::Transfer { amount, invoices, announcement, value_date }

@@ -169,6 +169,8 @@ fn plan_payment(
     let number = choose_number(register, request)?;
     if let Some(document) = find_original(register, request, &number)? {
         link_repeat(register, request, &document)?;
+        let document =
+            register.account.find_issued_document(DocumentKind::Payment, &document.number)?.unwrap_or(document);
         return Ok(TypedPayment { document, transfers: Vec::new() });
     }
     let draft = fill_defaults(register, request, number, payments)?;
@@ -194,6 +196,8 @@ fn plan_payment(
     // The ledger may accept it although the account does not, after other documents of its batch. Otherwise the next
     // review undoes the links.
     register.plan_document(document.clone(), &[])?;
+    let (named_count, submissions) = (draft.payment.invoices.len(), &mut register.planner.submissions);
+    register.account.plan_presumed_invoices(&document, named_count, submissions)?;
     let transfers = link_transfers(register, &draft)?;
     let claimed_amount = if transfers.is_empty() { Amount::ZERO } else { draft.payment.amount };
     let payment = Payment { claimed_amount, is_unverified: !register.has_caught_up(), ..draft.payment };
@@ -205,7 +209,7 @@ fn plan_payment(
 /// Returns the payment that `request` repeats, under `number` or another spelling of it. Fails if `number` is that of
 /// another payment.
 fn find_original(
-    register: &Register,
+    register: &mut Register,
     request: &PaymentRequest,
     number: &str,
 ) -> Result<Option<Document>, PaymentError> {
@@ -222,8 +226,15 @@ fn find_original(
     let is_linked = transfers.any(|transfer| transfer.list_payments().any(|(other, _)| other == number));
     if is_linked || !register.has_caught_up() {
         let typed = register.planner.store.find_typed_payment(register.account.id, number)?;
-        match typed.map(|payment| register.build_document(payment)).filter(|document| is_repeat(request, document)) {
-            Some(document) if is_linked || request.transfer.is_none() => return Ok(Some(document)),
+        let is_repeated = |payment: &Payment| {
+            is_repeat(request, &register.build_document(Payment { presumed_invoices: Vec::new(), ..payment.clone() }))
+        };
+        match typed.filter(is_repeated) {
+            Some(payment) if is_linked || request.transfer.is_none() => {
+                let (named_count, document) = (payment.invoices.len(), register.build_document(payment));
+                register.account.plan_presumed_invoices(&document, named_count, &mut register.planner.submissions)?;
+                return Ok(Some(document));
+            }
             _ if is_linked && register.has_caught_up() => return Err(PaymentError::Conflict),
             _ if is_linked => return Err(PaymentError::CatchingUp),
             _ => {}
@@ -304,7 +315,7 @@ fn plan_acknowledgement(
     // A deduction is no document of its own, but a part of its invoice.
     let original = match duplicate.get_deducted_invoice() {
         Some(invoice) => register.account.find_document(DocumentKind::Invoice, invoice)?,
-        None => register.account.find_document(DocumentKind::Payment, &duplicate.number)?,
+        None => register.account.find_issued_document(DocumentKind::Payment, &duplicate.number)?,
     };
     let original = original.ok_or(PaymentError::CatchingUp)?;
     let document = match payment.announcement {

@@ -2,7 +2,6 @@
 
 use jiff::civil::Date;
 use sinbrook_protocol::Amount;
-use sinbrook_protocol::ledger::DocumentKind;
 
 use crate::import::deductions::Deduction;
 use crate::import::notes::Note;
@@ -26,21 +25,13 @@ impl Account<'_> {
         {
             return Ok(true);
         }
-        // If the other payments leave no debt, this one has nothing left to pay but the deduction.
-        Ok(Amount::sum_capped([self.sum_credits(&invoice.number)?, unbooked_amount]) == invoice.amount + amount)
+        // If the other credits that name the invoice leave no debt, this one has nothing left to pay but the deduction.
+        Ok(Amount::sum_capped([self.sum_named_credits(invoice)?, unbooked_amount]) == invoice.amount + amount)
     }
 
     /// Returns the number of an invoice of the latest import that had open amounts but no totals.
     pub fn find_last_without_total(&self) -> Option<&String> {
         let invoices = self.notes.invoices.iter().filter(|(_, notes)| notes.total.is_none());
         invoices.max_by_key(|(number, notes)| (notes.import_date, *number)).map(|(number, _)| number)
-    }
-
-    /// Returns what payments and credit notes, but not set-offs, have paid of `invoice`.
-    pub fn sum_credits(&self, invoice: &str) -> Result<Amount, ReportError> {
-        let sequence = self.find_exact(DocumentKind::Invoice, invoice)?.and_then(|invoice| invoice.sequence);
-        let reductions = self.list_reductions(sequence.as_slice())?.remove(invoice).unwrap_or_default();
-        let credits = reductions.iter().filter(|reduction| reduction.source.is_some());
-        Ok(Amount::sum_capped(credits.map(|credit| credit.amount)))
     }
 }

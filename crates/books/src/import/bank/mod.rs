@@ -11,6 +11,7 @@ mod direction;
 mod evidence_tests;
 mod history;
 mod payers;
+mod presumed_invoices;
 #[cfg(test)]
 mod spelling_tests;
 mod statement;
