@@ -57,7 +57,9 @@ The 4,000-process benchmark was not run.
 In that run of `chains`, lifts start after 3.6 s instead of 74 s, on a plan that has not converged. Of 42 simulator seeds on that workload, one does so within 7 s
 before these changes (seed 22, 11% lifted) and one after them (seed 7101, 16%). So the bug is older, and the new random numbers moved it. It is not traced, and has no test.
 
-## What still misses
+## What still missed
+
+[Acknowledged pushes](acknowledged-pushes.md) traces these.
 
 | Check | Seeds | Misses |
 |---|---|---|

@@ -1,15 +1,15 @@
-# Campaign seeds end at 80 to 90%
+# Honest networks end at 70 to 90%
 
 **Status:** partly fixed
 
 **Found by:** earlier journal entries, written by models, and fresh campaign seeds.
 
-**Symptom:** Seeds 73104172, 81012781, 81013467 and 91001499 ended at 79.6, 89.6, 88.4 and 89.9%.
+**Symptom:** Campaign seeds, 7 of 17,000 fresh seeds of `histories`, and the workload `chains` with seed 7101 missed P5.
 
-**Cause:** Three causes. In the first seed, excess on links of 200 to 400 ms needed 230 s to converge, and lifts began after 100 s. In the next two, a part of the network ended a shorter lease and lifted before the others planned; that fits an overlay in two parts ([504](504.md)), which I did not confirm. In the last, a flush overtook the other invoices of its burst.
+**Cause:** Lifts started before the plan was complete, for the seven reasons in [acknowledged pushes](../acknowledged-pushes.md) and the three in [flooded waits](../flooded-waits.md).
 
-**Fix:** Below about 300 firms, [flooded waits](../flooded-waits.md) last for up to 330 s. Floods cross between groups. A flush waits for one flood time, and in a small network it admits all deferred debt of the nodes that it passes; that alone left the seed at 88.7%. **Open:** a plan that needs longer than those waits, as long loops do on links of several hundred milliseconds, is still lifted unconverged. A coarser step for old excess was not tried. About 1 in 500 seeds of `histories` still misses, and so does a rare seed of `chains`; [flooded waits](../flooded-waits.md#what-still-misses) lists them.
+**Fix:** Those entries have each fix, and what failed. **Open:** above about 300 firms, the step can prefer a loop of 7 hops to one of 8. Long loops on slow links need longer than the waits last. A batch of steady trade has no flooded waits.
 
-**Test:** `campaign::regression_seeds_of_p5_and_of_endless_traffic_break_no_promise` has the four seeds, which failed before. A change of timing redraws their faults, so the new campaign `histories` is the stronger check. `open_clearing_bugs::long_loops_on_very_slow_links_converge_in_time` is expected to fail (77%).
+**Test:** `histories_of_regression_seeds_keep_every_promise` and `regression_seeds_of_p5_and_of_endless_traffic_break_no_promise` have the seeds, which failed before. A change of timing redraws them. `chains` was checked only with `testnet suite`. `step_of_a_large_network_keeps_the_longer_of_two_loops` (87.5%) and `long_loops_on_very_slow_links_converge_in_time` are expected to fail.
 
-**Cost:** Lifts in such a network can start after 330 s instead of 100 s, also because of false waits.
+**Cost:** Lifts can start after 330 s instead of 100 s. [Acknowledged pushes](../acknowledged-pushes.md#cost) has the messages.

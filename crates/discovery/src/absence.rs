@@ -4,6 +4,7 @@
 //! the loop, and not by the age of the outage. The waits of different nodes then overlap and never add up.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use sinbrook_ledger::{LinkId, Time};
 
@@ -24,6 +25,9 @@ pub struct AbsenceWait {
     /// When the last failed link returned, and whether no batch has started since.
     returned_at: Time,
     awaits_batch: bool,
+    /// The start of the last batch, and for how long its debt can have waited since the last invoice.
+    batch_at: Time,
+    deferral: Duration,
     /// The resulting end of the wait.
     pub end: Time,
 }
@@ -58,8 +62,9 @@ impl AbsenceWait {
         }
     }
 
-    /// Takes the start of a batch, which makes a new plan.
-    pub fn handle_batch(&mut self) {
+    /// Takes the start of a batch at `now`, which makes a new plan of debt that has waited for up to `deferral`.
+    pub fn handle_batch(&mut self, now: Time, deferral: Duration) {
+        (self.batch_at, self.deferral) = (now, deferral);
         (self.plan_start, self.awaits_batch) = (None, false);
     }
 
@@ -72,7 +77,9 @@ impl AbsenceWait {
         self.end = Time::default();
         let Some(batch_time) = burst_batch_time else { return };
         if planner.lacks_many_links(self.awaited_links.len()) {
-            self.end = self.failure_end.min(plan_start + ABSENCE_WAIT).max(self.start_end.min(plan_start + MAX_WAIT));
+            let deferral = if plan_start - self.batch_at < ABSENCE_WAIT { self.deferral } else { Duration::ZERO };
+            let max_end = plan_start + (MAX_WAIT - deferral).max(ABSENCE_WAIT);
+            self.end = self.failure_end.min(plan_start + ABSENCE_WAIT).max(self.start_end.min(max_end));
         }
         // A restarted peer moves no excess at first, and the documents that were queued for it enter the plan with the next
         // batch. Only in a large network are its loops a negligible share.

@@ -49,6 +49,7 @@ pub struct BatchScheduler {
     /// The time of each link's last document, and its change of the payable.
     last_documents: BTreeMap<LinkId, (Time, Amount)>,
     last_flush_at: Time,
+    flooded_flush_at: Time,
     /// The flushes that leave at `flush_at`, by when the other invoices of the same burst are saved.
     flush_at: Option<Time>,
     pending_flushes: BTreeMap<LinkId, Flush>,
@@ -205,6 +206,9 @@ impl BatchScheduler {
 
     /// Forwards `flush` to the creditors, which share its budget. Without a lease, no debt is deferred.
     pub fn handle_flush(&mut self, context: &mut Context, flush: Flush) {
+        if flush == Flush::FLOODED {
+            return self.flood_flush(context);
+        }
         if context.now - self.last_flush_at < context.get_flood_time() || self.lease.end <= context.now {
             return;
         }
@@ -215,6 +219,16 @@ impl BatchScheduler {
         let links = planner.iter_links().filter(is_large).sample(random, link_budget.into());
         for &link in &links {
             self.send_flush(context, link, Flush { link_budget: link_budget / links.len() as u8 - 1, ..flush });
+        }
+    }
+
+    /// Admits all deferred debt of a small network, whose flush would otherwise plan loops without the firms that it misses.
+    fn flood_flush(&mut self, context: &mut Context) {
+        let is_new = context.now - self.flooded_flush_at >= context.get_flood_time().max(MIN_FLUSH_LEASE_AGE);
+        if is_new && context.now < self.lease.end && context.planner.is_small_network() {
+            self.flooded_flush_at = context.now;
+            self.deferred_links.iter().for_each(|&link| context.planner.admit_deferred_debt(link));
+            self.overlay.flood_message(context, None, &DiscoveryMessage::Flush(Flush::FLOODED));
         }
     }
 
@@ -317,6 +331,7 @@ impl BatchScheduler {
         if self.flush_at.take_if(|time| *time <= now).is_some() {
             for (link, flush) in std::mem::take(&mut self.pending_flushes) {
                 self.send_flush(context, link, flush);
+                self.flood_flush(context);
             }
         }
         // The plan lacks the other nodes' deferred debt until the next batch.
@@ -393,7 +408,7 @@ impl BatchScheduler {
         let wait = if is_periodic { Duration::ZERO } else { self.lease.get_end_tolerance(context) };
         (context.planning_end, self.has_partial_plan) = (self.period_start + wait, false);
         let was_steady = self.lease.is_steady(self.period_start.shift(-1));
-        context.absence.handle_batch();
+        context.absence.handle_batch(self.period_start, self.lease.get_duration().min(MAX_LEASE));
         context.start_batch(match was_steady {
             false => Phase::Burst,
             true if is_periodic && !is_forced => Phase::Periodic,

@@ -117,6 +117,26 @@ fn lifts_wait_for_a_restart_or_a_pause_beside_nodes_with_version_3() {
 }
 
 #[test]
+fn firms_that_start_one_by_one_after_a_long_lease_do_not_delay_a_loop_beyond_p5() {
+    assert_scores(&Vec::from_iter(14..30), 2, |invoice_count, seed| {
+        let (triangle, leaf_edges) = (list_ring_edges(0..3), list_hub_edges(3..18, 0));
+        let mut simulation = build_network(seed, LOOPBACK, &[&triangle[..], &leaf_edges].concat());
+        post_invoices(&mut simulation, &[&triangle[1..], &leaf_edges[1..]].concat());
+        for leaf in 4..18 {
+            simulation.start_fault(FaultKind::Crash(leaf, CrashKind::Shutdown), (250 + 100 * leaf) * SECOND);
+        }
+        simulation.run_for(REST_TIMEOUT);
+        // Each interval is short enough for its invoice to renew the lease.
+        for index in 0..invoice_count {
+            post_invoice(&mut simulation, (3, 0), Amount(1));
+            simulation.run_for((SECOND / 5).mul_f64(1.4_f64.powi(index)).min(30 * SECOND));
+        }
+        post_invoice(&mut simulation, triangle[0], DEBT);
+        measure_score(&mut simulation)
+    });
+}
+
+#[test]
 fn flapping_link_of_a_leaf_delays_a_loop_no_longer_than_an_absent_one() {
     for interval_ms in [5_100, 7_300, 10_200, 11_300] {
         let mut simulation = build_ring_with_shortcut(0, 1, (0, 1));

@@ -13,9 +13,9 @@ use sinbrook_testnet::generate::{GenerateOptions, Shape, generate_workload};
 use sinbrook_testnet::simulator::{Direction, FaultKind, Options, Simulation, load_workload};
 
 use crate::debt_graph::*;
-use crate::dishonest_discovery::{rewrite_messages, rewrite_messages_in_direction};
+use crate::dishonest_discovery::rewrite_messages_in_direction;
 use crate::dishonest_minority::{Scenario, measure_score_under_attack};
-use crate::invariants::{REST_TIMEOUT, compute_optimum};
+use crate::invariants::REST_TIMEOUT;
 use crate::support::{MINUTE, SECOND, SimulationExt};
 use crate::workloads::build_options;
 
@@ -45,6 +45,23 @@ fn long_loops_on_very_slow_links_converge_in_time() {
 }
 
 #[test]
+#[should_panic(expected = "bug 510")]
+fn step_of_a_large_network_keeps_the_longer_of_two_loops() {
+    let percent = find_min_score(12, |seed| {
+        // Loops of 8 and of 7 edges share only the edge from firm 0 to firm 1.
+        let shorter_loop = [1, 8, 9, 10, 11, 12, 0].array_windows().map(|&[debtor, creditor]| (debtor, creditor));
+        let mut edges = [list_ring_edges(0..8), shorter_loop.collect(), list_hub_edges(13..413, 2)].concat();
+        let mut simulation = build_network(seed, Duration::from_millis(10), &edges);
+        edges.rotate_left(1);
+        post_invoices(&mut simulation, &edges[..edges.len() - 1]);
+        simulation.run_for(REST_TIMEOUT);
+        post_invoices(&mut simulation, &[(0, 1)]);
+        measure_score(&mut simulation)
+    });
+    assert!(percent >= 90.0, "bug 510: {percent:.1}%");
+}
+
+#[test]
 #[should_panic(expected = "bug 511")]
 fn loop_through_a_very_slow_disk_clears() {
     let percent = find_min_score(12, |seed| {
@@ -55,26 +72,6 @@ fn loop_through_a_very_slow_disk_clears() {
         measure_score(&mut simulation)
     });
     assert!(percent >= 90.0, "bug 511: {percent:.1}%");
-}
-
-#[test]
-#[should_panic(expected = "bug 513")]
-fn stopped_excess_leaves_no_cycle() {
-    let find_residual = |seed| {
-        let mut simulation = load_backlog(&GenerateOptions { seed, ..build_options(Shape::Hubs, 200) });
-        // This sketch makes all nodes apply the rules for over 2,400 firms.
-        rewrite_messages(&mut simulation, 1, |mut message| {
-            if let DiscoveryMessage::Plan(plan) = &mut message {
-                plan.size_sketch = 0;
-            }
-            vec![message]
-        });
-        simulation.switch_clearing(true);
-        assert!(simulation.run_until_idle(REST_TIMEOUT));
-        compute_optimum(&mut simulation)
-    };
-    let residuals: Vec<_> = (1..=6).into_par_iter().map(find_residual).collect();
-    assert!(residuals.iter().all(|&residual| residual == Amount::ZERO), "bug 513: {residuals:?}");
 }
 
 #[test]

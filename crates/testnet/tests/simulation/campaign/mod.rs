@@ -302,12 +302,14 @@ fn regression_seeds_break_no_promise() {
 #[test]
 fn regression_seeds_of_p5_and_of_endless_traffic_break_no_promise() {
     let (overdue, blocked): (&[_], &[_]) = (&[Severity::Overdue], &[Severity::BlockedKeys]);
-    // Slow convergence, two with separate leases, a flush, and two with slow disks.
+    // Slow convergence, two with separate leases, three with a flush, and two with slow disks.
     let cases = [
         (73_104_172, overdue),
         (81_012_781, overdue),
         (81_013_467, overdue),
         (91_001_499, blocked),
+        (4_027_036, blocked),
+        (97_004_998, blocked),
         (81_002_518, overdue),
         (91_001_629, WORKING_WEEK),
     ];

@@ -1,0 +1,15 @@
+# A clean restart beside nodes of release 0.3.0 gives 38%
+
+**Status:** partly fixed
+
+**Found by:** an independent test on real processes, by a model.
+
+**Symptom:** With every second node of a ring on 0.3.0, a restart of 5 s let a triangle take the ring's edges.
+
+**Cause:** Version 3 of loop detection has no wait, no acknowledgement and no announcement of a shutdown.
+
+**Fix:** Toward such a peer, a node sends a renewal in place of a wait or of its shutdown, and a ping in place of a request. It takes the peer's switch to off for an outage, and does not announce its own switch at a shutdown. One of eight cases still failed on real nodes until the last renewal was unpaced and withdrew the pruning, since 0.3.0 forwards renewals only over unpruned debt. **Open:** a node of 0.3.0 floods no wait, so a firm with only such neighbours is awaited for 20 s after a shutdown, and not at all after a crash. The remedy is the upgrade.
+
+**Test:** `early_lifts::lifts_wait_for_a_restart_or_a_pause_beside_nodes_with_version_3`, which I ran only after the fix. Its nodes run today's code with version 3, so it cannot show the open part. With the binary of 0.3.0 on every second node, restarts and pauses of an old and of a new node reach 100%.
+
+**Cost:** A node of 0.3.0 that switches clearing off can delay lifts by 120 s.
