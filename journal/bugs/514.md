@@ -15,4 +15,4 @@
 **Cost:** None.
 
 Seed 95,104,444 of the campaign's first set exceeds even that set's allowance of 10 s and two syncs. With syncs of 2.5 s, a retried lift
-has the longer reveal timeout of [511](511.md), and holds another edge for 15.5 s.
+has the longer reveal timeout of [511](511.md), and holds another edge for 15.5 s. That seed has passed since a change of timing, which is no fix.

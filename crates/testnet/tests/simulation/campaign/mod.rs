@@ -320,6 +320,13 @@ fn regression_seeds_of_p5_and_of_endless_traffic_break_no_promise() {
 }
 
 #[test]
+#[should_panic(expected = "bug 527")]
+fn frozen_node_that_returns_during_the_pings_holds_the_other_edges_for_at_most_ten_seconds() {
+    let error = Scenario::new(4_003_788, NetworkSize::Small, WORKING_WEEK, 1).run().err();
+    assert!(error.is_none(), "bug 527: {error:?}");
+}
+
+#[test]
 fn random_faults_past_the_deadlines_split_only_firms_that_were_away() {
     assert!(run_campaign(NetworkSize::Small, &[Severity::Overdue])["committed lifts"] > 0);
 }
