@@ -15,7 +15,8 @@ direction had made the other worse. A missed statement sets off money that is no
 | Many phrases, each a statement unless its own clause qualifies it | Chosen |
 
 A qualifier has a position. A negation or an auxiliary verb must govern the phrase, with only function words between them, and both
-together (`not to be paid`) are an instruction. A condition must precede it in its clause. Offers apply only to means of payment.
+together (`not to be paid`) are an instruction. A condition must precede a payment in its clause. An offer applies only to a means of
+payment, through a closed list of words, and never in a sentence with a date or an amount. Only a negation cancels a collection.
 An unknown construction therefore asks. The notes of CSV files use the same rules.
 
 ## Measurements
@@ -35,6 +36,16 @@ that, and led to classes of phrases, such as any word for money with any verb of
 estimates the errors on new text. Its wording was then added too, so today's rules have no such estimate. All sets are fixtures now,
 but for one term that may as well be a statement.
 
+An independent tester, a model, then wrote and labelled two more sets. The second aims at the rules, so it is no error rate.
+
+| Notes (statements, terms) | 992c475 | 36c208b | Wider rules | Governing offers, after tuning on them |
+|---|---|---|---|---|
+| Before reading the rules (50, 60) | 43, 4 | 32, 9 | **1, 5** | 0, 5 |
+| After reading them (34, 53) | 18, 0 | 8, 0 | 24, 27 | 1, 4 |
+
+The wider rules were a gain on ordinary text, but posted 18 statements that 36c208b had stopped (rows 446 and 447). These sets are
+fixtures too, and the last rules have no independent estimate.
+
 The XML files of the public repositories ZUGFeRD/corpus, itplr-kosit/xrechnung-testsuite and ConnectingEurope/eInvoicing-EN16931
 have 47,883 distinct notes, few of them about payment. The wider rules stopped 13: 7 rightly and 6 needlessly, by a model's labels.
 36c208b stopped 3 and 2, and 992c475 stopped 1 and 2. Those notes are not in this repository.
@@ -48,3 +59,5 @@ Reading 90,000 CSV rows with two notes each took 3.7, 5.3 and 5.2 s of CPU time 
 - Without its accent, the French `payée` is the English `payee`.
 - `Fee for March paid` passed as a term about fees, until the link had to be a phrase such as `for payment`.
 - An offer or a condition reached across `and`, as in `available online and will be collected by direct debit`. It ends there now.
+- That was still too far: `would`, `ensure` or `information on` anywhere in a clause hid a notice of a direct debit. A list of the
+  words that may stand in between fails toward a question, and a list of those that end the reach fails toward a set-off.

@@ -57,6 +57,7 @@ pub(super) struct Words {
     pub gross: WordList,
     pub transactions: WordList,
     pub returns: WordList,
+    pub debit_returns: WordList,
     pub return_columns: WordList,
     pub refunds: WordList,
     pub banks: WordList,

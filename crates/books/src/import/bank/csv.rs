@@ -89,7 +89,9 @@ pub(super) fn parse_csv(text: Cow<str>, options: &FormatOptions) -> Result<BankS
             transaction.reference += &format!(", {}", join_cells(&cells, &next, &TEXT_FIELDS));
         }
         let kind = cells.find_text(&row, Field::Kind).unwrap_or_default();
-        transaction.is_reversal |= words.returns.has_phrase_of(&format!("{kind} {}", transaction.reference));
+        let text = format!("{kind} {}", transaction.reference);
+        transaction.is_reversal |= words.returns.has_phrase_of(&text)
+            || (transaction.amount < Amount::ZERO && words.debit_returns.has_phrase_of(&text));
         let is_unchanged = balances.unchanged_rows.contains(&row.number);
         let status_ambiguity = find_status_ambiguity(&cells, &row, &unread_columns);
         transaction.has_doubtful_status = status_ambiguity.is_some();

@@ -46,6 +46,15 @@ fn recognizes_the_abbreviations_of_a_return() {
 }
 
 #[test]
+fn takes_the_payment_of_an_unpaid_invoice_for_no_return() {
+    for text in ["Reglement impayes facture 1001", "facture impayée 1001", "recibo impagado", "1001 less return item"]
+    {
+        let items = parse_items(&format!("Date,Description,Amount\n2027-01-05,{text},5\n2027-01-06,{text},-5\n"));
+        assert_eq!(Vec::from_iter(items.unwrap().iter().map(|item| item.is_reversal)), [false, true], "{text}");
+    }
+}
+
+#[test]
 fn finds_the_number_after_the_name_of_a_sales_invoice() {
     let rate_text = |text| {
         let numbers = find_numbers::<_, ()>(text, |phrase| Ok(Vec::from_iter((phrase == "1001").then_some(()))));
@@ -53,6 +62,14 @@ fn finds_the_number_after_the_name_of_a_sales_invoice() {
     };
     for text in ["Facture client 1001", "FACTURE CLIENT N° 1001", "Fattura cliente n. 1001", "Factura cliente 1001"] {
         assert_eq!(rate_text(text), Some(Confidence::Medium), "{text}");
+    }
+    for (text, expected) in [
+        ("Facture client 1001 n 1002", None),
+        ("Facture client 1001 facture F-1002", None),
+        ("Facture client 1001 du 05/01/2027 500,00", Some(Confidence::Medium)),
+        ("Facture client 1001 facture client 1002", Some(Confidence::Medium)),
+    ] {
+        assert_eq!(rate_text(text), expected, "{text}");
     }
     for text in ["Client 1001", "Facture 7 client 1001", "Facture, client 1001", "Rechnung Kunde 1001"] {
         assert_eq!(rate_text(text), None, "{text}");

@@ -89,7 +89,8 @@ pub(super) fn find_numbers<T, E>(
         let counts = (1..=rest.len().min(MAX_NUMBER_WORD_COUNT)).rev();
         let phrases = counts.map(|count| (count, previous, rest[..count].join(" ")));
         let is_bare = !word.contains(char::is_alphabetic);
-        let is_sales_invoice = is_bare && follows_sales_invoice_label(&words[..index]);
+        let is_sales_invoice =
+            is_bare && follows_sales_invoice_label(&words[..index]) && !has_next_number(&words, index);
         if is_bare && !is_sales_invoice && has_label(&words[..index], &VOCABULARY.words.party_numbers) {
             index += 1;
             continue;
@@ -168,6 +169,17 @@ fn follows_sales_invoice_label(words: &[&str]) -> bool {
     let ends_with_no =
         words.last().is_some_and(|word| fold_word(word) == "n" || VOCABULARY.words.generic_numbers.contains(word));
     words[..words.len() - usize::from(ends_with_no)].last_chunk::<2>().is_some_and(|pair| is_label(pair))
+}
+
+/// Returns whether another number closely follows the one at `index`, which is then the customer's, as in
+/// `Facture client 17 n 1002`.
+fn has_next_number(words: &[&str], index: usize) -> bool {
+    (index + 1..words.len()).take(MAX_NUMBER_WORD_COUNT).any(|index| {
+        let word = words[index].trim_end_matches([',', ';']);
+        word.contains(char::is_numeric)
+            && rate_number(word, "", false) > Confidence::Low
+            && !(is_informal_date(word) || has_two_decimals(word) || follows_sales_invoice_label(&words[..index]))
+    })
 }
 
 /// Returns how many of `words` are a number with a thousands separator, such as `1,041`, and that number without it.

@@ -38,6 +38,8 @@ struct RowMerger<'a> {
     file: ParsedFile,
     /// That of Sage's transaction numbers, of which each line has its own.
     transaction_column: Option<Column<'a>>,
+    /// Each split shows its paid amount. A flag alone hides a part payment of an open split.
+    has_paid_splits: bool,
     /// The hash of each row's cells, or of its transaction number and total, together with its document's index.
     row_hashes: HashSet<u64>,
     documents: Vec<DocumentRows>,
@@ -57,7 +59,8 @@ pub(super) fn parse_csv(text: Cow<str>, mut mapping: ColumnMapping) -> Result<Pa
     let is_transaction_column =
         |column: &Column| layout == Layout::Sage && VOCABULARY.words.transaction_numbers.contains(column.name);
     let transaction_column = table.get_header().list_columns().find(is_transaction_column);
-    let mut merger = RowMerger { file, transaction_column, ..RowMerger::default() };
+    let has_paid_splits = layout == Layout::Sage && reader.amounts.shows_payments;
+    let mut merger = RowMerger { file, transaction_column, has_paid_splits, ..RowMerger::default() };
     for row in table.read_rows() {
         let row = row?;
         let content = reader.read_row(&row)?;
@@ -167,7 +170,7 @@ impl RowMerger<'_> {
         let is_line = has_line_scope && !is_repeat;
         let may_be_line = scope == AmountScope::Unknown
             || (scope == AmountScope::DocumentOrLine && document.scope != AmountScope::Document);
-        if self.file.layout == Layout::Sage && has_equal_terms && is_line {
+        if self.has_paid_splits && has_equal_terms && is_line {
             reopen_paid_split(first, &item);
             reopen_paid_split(&mut item, first);
         }

@@ -19,6 +19,8 @@ pub(super) struct HeadingReader {
     purchase_title: Option<String>,
     /// A heading such as `Paid` or `Credit notes`, until one such as `Open` or `Invoices` follows.
     section_heading: Option<String>,
+    /// The one that a heading such as `Direct debit` has replaced.
+    previous_heading: Option<String>,
     has_kind_column: bool,
     own_name: String,
 }
@@ -58,10 +60,18 @@ impl HeadingReader {
             _ => (VOCABULARY.get_status(&heading), RowType::Invoice),
         };
         if is_relevant_remark(&heading, true) {
-            self.section_heading = Some(heading);
+            self.previous_heading = self.section_heading.replace(heading);
         } else if status != RowStatus::Unknown {
             let is_other_type = row_type != RowType::Invoice && !self.has_kind_column;
+            self.previous_heading = None;
             self.section_heading = (status >= RowStatus::Paid || is_other_type).then_some(heading);
+        }
+    }
+
+    /// Ends the section if its heading is only the name of the `counterparty` of a row below it.
+    pub fn read_counterparty(&mut self, counterparty: &str) {
+        if self.section_heading.as_deref() == Some(counterparty) {
+            self.section_heading = self.previous_heading.take();
         }
     }
 

@@ -48,6 +48,7 @@ struct Statement {
     kind: StatementKind,
     phrases: WordList,
     after: Option<WordList>,
+    except_before: Option<WordList>,
 }
 
 /// The lists of the section `qualifiers`, which describes them.
@@ -63,11 +64,28 @@ struct Qualifiers {
     trailing_auxiliaries: WordList,
     possibilities: WordList,
     conditions: WordList,
+    times: WordList,
+    past_copulas: WordList,
+    inversions: WordList,
+    demands: WordList,
+    copulas: WordList,
+    requests: WordList,
+    presumptions: WordList,
+    restrictions: WordList,
+    dismissals: WordList,
     topics: WordList,
     links: WordList,
+    general_links: WordList,
+    deadlines: WordList,
+    general_subjects: WordList,
     consequences: WordList,
     assertions: WordList,
     offers: WordList,
+    imperatives: WordList,
+    trailing_offers: WordList,
+    offer_links: WordList,
+    determiners: WordList,
+    means: WordList,
     alternatives: WordList,
     transfers: WordList,
     resales: WordList,
@@ -88,6 +106,8 @@ struct Word {
     bytes: Range<usize>,
     /// It had no accents.
     is_ascii: bool,
+    /// A colon follows it, so it governs no later word.
+    is_label: bool,
     /// The strongest punctuation between it and the next word.
     boundary: Boundary,
 }
@@ -115,7 +135,7 @@ impl Remark {
             remark.letters += &fold_word(word);
             if remark.letters.len() > start {
                 let (bytes, is_ascii) = (start..remark.letters.len(), word.is_ascii());
-                remark.words.push(Word { bytes, is_ascii, boundary: Boundary::None });
+                remark.words.push(Word { bytes, is_ascii, is_label: false, boundary: Boundary::None });
             }
             let next = parts.peek().copied().unwrap_or_default();
             let is_in_number = word.ends_with(char::is_numeric) && next.starts_with(char::is_numeric);
@@ -139,6 +159,7 @@ impl Remark {
             };
             if let Some(last) = remark.words.last_mut() {
                 last.boundary = last.boundary.max(boundary);
+                last.is_label |= part.ends_with(':');
             }
         }
         remark
@@ -147,17 +168,30 @@ impl Remark {
     /// Returns whether the text makes a statement of a kind that `is_relevant`.
     pub fn has_statement(&self, is_relevant: impl Fn(StatementKind) -> bool) -> bool {
         let mut statements = GRAMMAR.statements.iter().filter(|statement| is_relevant(statement.kind));
-        statements.any(|Statement { kind, phrases, after }| self.states_phrase(*kind, phrases, after.as_ref()))
+        statements.any(|Statement { kind, phrases, after, except_before }| {
+            let mut spans = self.find_statements(*kind, phrases, after.as_ref());
+            spans.any(|span| except_before.as_ref().is_none_or(|exceptions| !self.precedes(&span, exceptions)))
+        })
     }
 
-    /// Returns whether one of `phrases`, after one of `subjects` if there are any, is a statement of `kind`.
-    pub fn states_phrase(&self, kind: StatementKind, phrases: &WordList, subjects: Option<&WordList>) -> bool {
-        self.find_phrases(phrases, 0..self.words.len()).any(|span| {
-            let before = self.get_scope(&span, Boundary::Clause).start..span.start;
+    /// Returns whether one of `phrases` is a statement of `kind`.
+    pub fn states_phrase(&self, kind: StatementKind, phrases: &WordList) -> bool {
+        self.find_statements(kind, phrases, None).next().is_some()
+    }
+
+    /// Returns those of `phrases`, after one of `subjects` if there are any, that are statements of `kind`.
+    fn find_statements(
+        &self,
+        kind: StatementKind,
+        phrases: &WordList,
+        subjects: Option<&WordList>,
+    ) -> impl Iterator<Item = Span> {
+        self.find_phrases(phrases, 0..self.words.len()).filter(move |span| {
+            let before = self.get_scope(span, Boundary::Clause).start..span.start;
             let is_asserted = |subject: Span| !self.is_governed(&subject, &GRAMMAR.qualifiers.negations);
             subjects.is_none_or(|subjects| self.find_phrases(subjects, before).any(is_asserted))
-                && !self.has_other_meaning(&span)
-                && !self.is_qualified(kind, &span)
+                && !self.has_other_meaning(span)
+                && !self.is_qualified(kind, span)
         })
     }
 
@@ -172,31 +206,24 @@ impl Remark {
 
     /// Returns whether the phrase in `span` is denied, hypothetical, or about invoices in general.
     fn is_qualified(&self, kind: StatementKind, span: &Span) -> bool {
-        let (lists, clause) = (&GRAMMAR.qualifiers, self.get_scope(span, Boundary::Clause));
+        let lists = &GRAMMAR.qualifiers;
         let is_negated = self.is_governed(span, &lists.negations);
-        let is_conditional = self.has_phrase(&lists.conditions, self.get_predicate(span).start..span.start);
-        let is_question = self.words[clause.end - 1].boundary == Boundary::Question;
         match kind {
             StatementKind::Payment | StatementKind::FullPayment => {
-                let is_future =
-                    self.is_governed(span, &lists.auxiliaries) || self.precedes(span, &lists.trailing_auxiliaries);
+                let is_future = self.is_governed(span, &lists.auxiliaries)
+                    || (self.precedes(span, &lists.trailing_auxiliaries) && !self.follows(span, &lists.assertions));
                 // With both, as in `not to be paid`, it is an instruction.
                 is_negated != is_future
-                    || is_conditional
-                    || is_question
+                    || self.is_conditional(span)
+                    || self.is_demanded(span)
+                    || self.is_dismissed_question(span)
                     || (kind == StatementKind::Payment && self.has_zero_amount(span))
                     || self.is_alternative(span)
                     || self.is_any_payment(span)
             }
-            StatementKind::Instruction => is_conditional,
-            StatementKind::Method => {
-                is_negated
-                    || is_conditional
-                    || is_question
-                    || self.is_option(span)
-                    || self.has_phrase(&lists.consequences, span.end..clause.end)
-            }
-            StatementKind::Collection => is_negated || self.has_phrase(&lists.offers, self.get_predicate(span)),
+            StatementKind::Instruction => self.is_conditional(span),
+            StatementKind::Method => is_negated || self.is_offered(span) || self.is_alternative(span),
+            StatementKind::Collection => is_negated,
             StatementKind::Assignment => {
                 let is_resale = self.has_phrase(&lists.resales, self.get_scope(span, Boundary::Sentence))
                     && self.find_overlapping_phrases(&lists.assignments_to_seller, span).next().is_some();
@@ -206,6 +233,33 @@ impl Remark {
                     || self.follows(span, &lists.conditions)
             }
         }
+    }
+
+    /// Returns whether the phrase in `span` is part of a condition, or is presumed only under one.
+    fn is_conditional(&self, span: &Span) -> bool {
+        let (lists, before) = (&GRAMMAR.qualifiers, self.get_predicate(span).start..span.start);
+        self.has_phrase(&lists.conditions, before.clone())
+            || (self.has_phrase(&lists.times, before.clone())
+                && !self.has_phrase(&lists.past_copulas, before.start..span.end))
+            || self.find_phrases(&lists.inversions, before).any(|inversion| self.starts_clause(&inversion))
+            || (self.follows(span, &lists.presumptions)
+                && self.has_phrase(&lists.restrictions, self.get_scope(span, Boundary::Sentence)))
+    }
+
+    /// Returns whether the payment in `span` is asked for, as in `Please ensure that it is paid`.
+    fn is_demanded(&self, span: &Span) -> bool {
+        let lists = &GRAMMAR.qualifiers;
+        let is_present_tense = self.is_governed(span, &lists.copulas) || self.precedes(span, &lists.copulas);
+        self.follows(span, &lists.requests)
+            || (is_present_tense && self.has_phrase(&lists.demands, self.get_predicate(span).start..span.start))
+    }
+
+    /// Returns whether the payment in `span` is a question to the customer, as in `Already paid? Please disregard this`.
+    fn is_dismissed_question(&self, span: &Span) -> bool {
+        let end = self.get_scope(span, Boundary::Clause).end;
+        self.words[end - 1].boundary == Boundary::Question
+            && end < self.words.len()
+            && self.has_phrase(&GRAMMAR.qualifiers.dismissals, self.get_scope(&(end..end + 1), Boundary::Sentence))
     }
 
     /// Returns whether the payment in `span` has the value zero or `no`, as in `Paid to date: EUR 0.00`.
@@ -223,38 +277,68 @@ impl Remark {
     /// Returns whether the payment in `span` is the condition of a term, as in `Discount for invoices paid early`.
     fn is_any_payment(&self, span: &Span) -> bool {
         let (lists, clause) = (&GRAMMAR.qualifiers, self.get_scope(span, Boundary::Clause));
-        let mut topics = self.find_phrases(&lists.topics, clause.start..span.start);
-        let is_adjacent =
-            |link: Span| (link.end..span.start).all(|index| self.is_in(&lists.fillers, &(index..index + 1)));
+        let follows_topic = |links: &WordList| {
+            let is_adjacent = |link: Span| self.has_only_words(&[&lists.fillers], link.end..span.start);
+            let mut topics = self.find_phrases(&lists.topics, clause.start..span.start);
+            topics.any(|topic| self.find_phrases(links, topic.end..span.start).any(is_adjacent))
+        };
+        let rest = span.end..self.get_predicate(span).end;
+        let has_consequence = || {
+            self.has_phrase(&lists.consequences, rest.clone())
+                && (self.follows(span, &lists.general_subjects) || self.has_phrase(&lists.topics, rest.clone()))
+        };
         !self.follows(span, &lists.assertions)
-            && (topics.any(|topic| self.find_phrases(&lists.links, topic.end..span.start).any(is_adjacent))
-                || self.has_phrase(&lists.consequences, span.end..clause.end))
+            && (follows_topic(&lists.general_links)
+                || (self.has_phrase(&lists.deadlines, rest.clone())
+                    && (follows_topic(&lists.links) || has_consequence())))
     }
 
-    /// Returns whether the means of payment in `span` is offered, or is an alternative to a transfer.
-    fn is_option(&self, span: &Span) -> bool {
+    /// Returns whether the means of payment in `span` is the object of an offer or of a condition, as in `You can also
+    /// pay by direct debit`. Any unknown word between the two, and any date or amount, makes it a statement.
+    fn is_offered(&self, span: &Span) -> bool {
         let (lists, sentence) = (&GRAMMAR.qualifiers, self.get_scope(span, Boundary::Sentence));
-        let is_list_item = [&lists.alternatives, &lists.conjunctions].iter().any(|list| self.is_governed(span, list));
-        self.has_phrase(&lists.offers, self.get_predicate(span))
-            || (is_list_item && self.has_phrase(&lists.offers, sentence.start..span.start))
-            || self.is_alternative(span)
+        let before = sentence.start..span.start;
+        let links = [&lists.offer_links, &lists.means, &lists.transfers, &lists.alternatives];
+        let imperatives = self.find_phrases(&lists.imperatives, before.clone()).filter(|verb| self.starts_clause(verb));
+        let mut offers = self.find_phrases(&lists.offers, before.clone()).chain(imperatives);
+        let is_value = |index: usize| {
+            let word = self.get_letters(&(index..index + 1));
+            let is_date = |next| VOCABULARY.find_month(self.get_letters(&(next..next + 1))).is_some();
+            word.starts_with(char::is_numeric) && (word.len() > 1 || (index + 1..sentence.end).take(1).any(is_date))
+        };
+        let is_offered = offers.any(|offer| self.has_only_words(&links, offer.end..span.start))
+            || (self.precedes(span, &lists.trailing_offers) && !self.has_phrase(&lists.determiners, before));
+        is_offered && !sentence.clone().any(is_value)
     }
 
-    /// Returns whether a word such as `or` joins `span` with another part of a sentence that mentions a transfer.
+    /// Returns whether a word such as `or` joins `span`, or a list that it starts, with another part of a sentence that
+    /// mentions a transfer.
     fn is_alternative(&self, span: &Span) -> bool {
-        let lists = &GRAMMAR.qualifiers;
-        (self.is_governed(span, &lists.alternatives) || self.precedes(span, &lists.alternatives))
-            && self.has_phrase(&lists.transfers, self.get_scope(span, Boundary::Sentence))
+        let (lists, sentence) = (&GRAMMAR.qualifiers, self.get_scope(span, Boundary::Sentence));
+        let ends_list = |word: Span| self.has_only_words(&[&lists.means, &lists.transfers], span.end..word.start);
+        let starts_list = self.precedes(span, &lists.alternatives)
+            || (self.is_in(&lists.means, span)
+                && self.find_phrases(&lists.alternatives, span.end..sentence.end).any(ends_list));
+        (starts_list || self.is_governed(span, &lists.alternatives)) && self.has_phrase(&lists.transfers, sentence)
     }
 
     /// Returns whether a word of `list` stands before `span` in its clause, with only function words between them.
     fn is_governed(&self, span: &Span, list: &WordList) -> bool {
         let lists = &GRAMMAR.qualifiers;
         let is_function_word = |word: &Span| {
-            [&lists.fillers, &lists.auxiliaries, &lists.negations, list].iter().any(|list| self.is_in(list, word))
+            !self.words[word.start].is_label
+                && self.has_only_words(&[&lists.fillers, &lists.auxiliaries, &lists.negations, list], word.clone())
         };
         let words = (self.get_scope(span, Boundary::Clause).start..span.start).rev().map(|index| index..index + 1);
         words.take_while(is_function_word).any(|word| self.is_in(list, &word))
+    }
+
+    fn has_only_words(&self, lists: &[&WordList], mut scope: Span) -> bool {
+        scope.all(|index| lists.iter().any(|list| self.is_in(list, &(index..index + 1))))
+    }
+
+    fn starts_clause(&self, span: &Span) -> bool {
+        self.words[..span.start].last().is_none_or(|word| word.is_label || word.boundary > Boundary::None)
     }
 
     /// Returns whether `span` directly follows a phrase of `list` in its clause.
@@ -281,13 +365,15 @@ impl Remark {
         start..span.end + count_joined(&mut self.words[span.end - 1..self.words.len() - 1].iter())
     }
 
-    /// Returns the part of the clause of `span` that no word such as `and` separates from it. One directly before it
-    /// joins only words, as in `until delivered and paid`.
+    /// Returns the part of the clause of `span` that no colon before it and no word such as `and` separates from it.
+    /// Such a word directly before it joins only words, as in `until delivered and paid`.
     fn get_predicate(&self, span: &Span) -> Span {
         let (list, clause) = (&GRAMMAR.qualifiers.coordinators, self.get_scope(span, Boundary::Clause));
         let before = self.find_phrases(list, clause.start..span.start).filter(|word| word.end < span.start).last();
         let after = self.find_phrases(list, span.end..clause.end).next();
-        before.map_or(clause.start, |word| word.end)..after.map_or(clause.end, |word| word.start)
+        let label = (clause.start..span.start).rfind(|index| self.words[*index].is_label);
+        let start = before.map(|word| word.end).max(label.map(|index| index + 1));
+        start.unwrap_or(clause.start)..after.map_or(clause.end, |word| word.start)
     }
 
     fn has_phrase(&self, list: &WordList, scope: Span) -> bool {

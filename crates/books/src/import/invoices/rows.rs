@@ -49,7 +49,7 @@ pub(super) enum AmountScope {
 /// Reads the rows of one file, in order.
 pub(super) struct RowReader<'a> {
     pub cells: CellReader<'a>,
-    amounts: AmountReader,
+    pub amounts: AmountReader,
     converted_columns: Vec<[Column<'a>; 2]>,
     pub headings: HeadingReader,
     totals: TotalTracker,
@@ -108,6 +108,7 @@ impl<'a> RowReader<'a> {
         let is_payment = row_type == Ok(RowType::Payment);
         let amounts = self.amounts.read_amounts(&self.cells, row, is_payment)?;
         let mut item = self.read_item(row, &amounts)?;
+        self.headings.read_counterparty(&item.counterparty);
         if is_payment {
             item.amount = self.amounts.get_unapplied_amount(&self.cells, row, &amounts, status);
             return if item.amount > Amount::ZERO { Ok(RowContent::Payment(item)) } else { skip_type() };

@@ -91,7 +91,7 @@ fn grants_credit(terms: &str) -> bool {
 pub(super) fn is_relevant_remark(text: &str, has_settled_amounts: bool) -> bool {
     let remark = Remark::parse(text);
     remark.has_statement(|kind| matches!(kind, Method | Collection | Assignment))
-        || (!has_settled_amounts && remark.states_phrase(Payment, &VOCABULARY.words.settlement_phrases, None))
+        || (!has_settled_amounts && remark.states_phrase(Payment, &VOCABULARY.words.settlement_phrases))
 }
 
 /// Returns whether the `note` of an e-invoice says that it is assigned, collected, or paid beyond what `is_prepaid`.

@@ -29,11 +29,34 @@ fn reads_the_unallocated_part_of_a_receipt() {
 fn adds_the_paid_and_the_open_splits_of_an_invoice() {
     let (paid, open) = ("SI,1,600,Y,600", "SI,1,400,N,50");
     for (rows, expected_total) in [(&[paid, open][..], 1000), (&[open, paid], 1000), (&[paid, paid, open], 1600)] {
-        for query in ["", "columns=paid_amount=,ignore=Amount Paid"] {
-            let file = list_file(build_audit_trail(rows), query).unwrap();
-            let amounts = Vec::from_iter(file.items.iter().map(|item| (item.amount.0, item.total.unwrap().0)));
-            assert_eq!(amounts, [(if query.is_empty() { 35_000 } else { 40_000 }, expected_total * 100)], "{rows:?}");
-        }
+        let file = list_file(build_audit_trail(rows), "").unwrap();
+        let amounts = Vec::from_iter(file.items.iter().map(|item| (item.amount.0, item.total.unwrap().0)));
+        assert_eq!(amounts, [(35_000, expected_total * 100)], "{rows:?}");
     }
     assert!(list_file(build_audit_trail(&[paid, paid]), "").unwrap().items.is_empty());
+}
+
+const WITHOUT_PAID_AMOUNTS: &str = "columns=paid_amount=,ignore=Amount Paid";
+
+#[test]
+fn refuses_paid_and_open_splits_without_paid_amounts() {
+    let (paid, open) = ("SI,1,600,Y,600", "SI,1,400,N,100");
+    for rows in [[paid, open], [open, paid]] {
+        let file = list_file(build_audit_trail(&rows), WITHOUT_PAID_AMOUNTS).unwrap();
+        assert_eq!((file.items.len(), file.refused.len()), (0, 1), "{rows:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 449")]
+fn notices_a_part_payment_that_only_an_allocated_receipt_shows() {
+    let file = list_file(build_audit_trail(&["SI,1,1000,N,700", "SR,1,700,Y,700"]), WITHOUT_PAID_AMOUNTS).unwrap();
+    assert!(file.items.is_empty() || !file.warnings.is_empty(), "bug 449: all of the invoice is open");
+}
+
+#[test]
+#[should_panic(expected = "bug 451")]
+fn takes_a_receipt_with_an_empty_paid_amount_as_applied_if_an_invoice_shows_it() {
+    let amounts = list_unapplied_amounts(&build_audit_trail(&["SI,1,1000,N,600", "SR,1,600,N,"]));
+    assert!(amounts.is_empty(), "bug 451: {amounts:?} is unapplied");
 }

@@ -62,15 +62,46 @@ fn refuses_an_e_invoice_with_the_subject_code_of_an_assignment() {
 fn reads_the_note_of_a_row_by_the_same_rules() {
     let count_items =
         |note| list_file(format!("Customer,Number,Amount,Memo\nNord,7,5,\"{note}\""), "").unwrap().items.len();
-    for note in
-        ["Paid, do not chase", "Assigned to River Finance, not payable to us", "Fee for March paid", "Not to be paid"]
-    {
+    for note in [
+        "Paid, do not chase",
+        "Assigned to River Finance, not payable to us",
+        "Fee for March paid",
+        "Not to be paid",
+        "Paid? check with Ann",
+        "duplicate?",
+        "considered bad debt",
+        "deemed void",
+        "ensure direct debit is taken",
+        "Info: Lastschrift auf Wunsch",
+    ] {
         assert_eq!(count_items(note), 0, "{note}");
     }
     for note in
         ["No direct debit", "To be paid by Friday", "Pay by credit card or transfer", "Payee changed", "RIBA stage 3"]
     {
         assert_eq!(count_items(note), 1, "{note}");
+    }
+}
+
+#[test]
+fn lets_no_offer_or_condition_hide_a_collection() {
+    let qualifiers =
+        ["We would", "If you wish", "You can also see", "Ask us why", "On request", "Please ensure", "No:"];
+    for qualifier in qualifiers {
+        for statement in ["your direct debit", "the amount is debited", "pay by direct debit on 15 January"] {
+            for note in [format!("{qualifier} {statement}"), format!("{statement} {qualifier}?")] {
+                assert!(!is_posted(&note, "0"), "{note}");
+            }
+        }
+    }
+}
+
+#[test]
+fn takes_a_heading_with_the_name_of_a_customer_for_no_remark() {
+    let rows = "Autopay Systems Ltd,,\nAutopay Systems Ltd,7,5\nNord,,\nNord,8,5\n";
+    for (heading, expected_count) in [("", 2), ("Direct debit,,\n", 0)] {
+        let file = list_file(format!("Customer,Number,Amount\n{heading}{rows}"), "").unwrap();
+        assert_eq!(file.items.len(), expected_count, "{heading}");
     }
 }
 
@@ -83,5 +114,14 @@ fn reads_a_wrapped_sentence_as_one() {
 #[test]
 #[should_panic(expected = "bug 439")]
 fn refuses_an_e_invoice_whose_note_only_implies_a_payment() {
-    assert!(!is_posted("Your driver left the money with us on Monday", "0"), "bug 439: it is posted");
+    let notes =
+        ["Your driver left the money with us on Monday", "Do not send a cheque or direct debit will duplicate it"];
+    assert!(!notes.iter().any(|note| is_posted(note, "0")), "bug 439: it is posted");
+}
+
+#[test]
+#[should_panic(expected = "bug 447")]
+fn posts_an_e_invoice_whose_terms_have_the_words_of_a_statement() {
+    let notes = list_misread_notes(include_str!("../fixtures/notes-owed-but-refused.txt"), true);
+    assert!(notes.is_empty(), "bug 447: {notes:?} stop it");
 }
