@@ -1,6 +1,6 @@
 # 430: Ordinary terms refused an e-invoice
 
-- **Status:** fixed for the reported kinds. Other wording can still cause a question: 2 of 40 new terms did.
+- **Status:** fixed for the reported kinds. Other wording can still cause a question: 2 of 40 new terms did. See [447](447.md).
 - **Found by:** the second and the fourth independent test of payments and imports, by models.
 - **Symptom:** `2% discount for payment received within 10 days`, `No direct debit`, `Bereits bezahlt: 0,00 EUR` and the
   German extended retention of title refused each invoice of a firm.

@@ -87,6 +87,9 @@ pub struct ImportItem {
     /// By its type, its total may include those of earlier invoices.
     #[serde(skip)]
     pub(super) may_be_cumulative: bool,
+    /// By its type, the total of a later invoice may include it.
+    #[serde(skip)]
+    pub(super) is_advance: bool,
     #[serde(skip)]
     pub(super) status: ItemStatus,
     /// What has lowered the open amount, if the file shows that.

@@ -60,8 +60,10 @@ pub(super) struct ConstructionInvoice {
     pub number_hash: String,
     pub date: Option<Date>,
     pub total: Amount,
-    /// It deducts a prepaid amount.
-    pub has_deduction: bool,
+    /// What it deducts as prepaid.
+    pub prepaid: Amount,
+    /// By its type, it may include others. An advance invoice can only be included.
+    pub is_cumulative: bool,
 }
 
 /// What imports must hold of an invoice once there is room.

@@ -1,5 +1,7 @@
 //! Stops a construction invoice that may include another one of its trustline, or be included in one.
 
+use std::collections::HashSet;
+
 use sinbrook_protocol::ledger::DocumentKind;
 
 use super::comparison::Comparison;
@@ -12,8 +14,18 @@ use crate::report::ReportError;
 impl Comparison<'_> {
     /// Marks those of the new construction invoices in `rows` as unclear, and notes the others for later imports.
     pub(super) fn check_cumulative_invoices(&mut self, rows: &mut [&mut ImportedItem]) -> Result<(), ReportError> {
+        let is_checked = |row: &ImportedItem| row.item.may_be_cumulative || row.item.is_advance;
+        if !rows.iter().any(|row| is_checked(row)) {
+            return Ok(());
+        }
+        // An export says how much of an invoice is open.
+        let exported_keys: HashSet<_> = rows
+            .iter()
+            .filter(|row| !row.is_e_invoice && row.item.has_open_amount)
+            .map(|row| get_number_key(&row.item.number))
+            .collect();
         let mut items = Vec::new();
-        for item in rows.iter_mut().map(|row| &mut row.item).filter(|item| item.may_be_cumulative) {
+        for item in rows.iter_mut().filter(|row| is_checked(row)).map(|row| &mut row.item) {
             let saved = self.account.find_similar_documents(DocumentKind::Invoice, &item.number)?;
             items.push((
                 saved.iter().all(|saved| saved.issue_date.is_some_and(|date| Some(date) != item.issue_date)),
@@ -26,10 +38,12 @@ impl Comparison<'_> {
                 number_hash: hash_text(&get_number_key(&item.number)),
                 date: item.issue_date,
                 total: item.total.unwrap_or(item.amount),
-                has_deduction: item.is_prepaid,
+                prepaid: item.total.unwrap_or(item.amount) - item.amount,
+                is_cumulative: item.may_be_cumulative,
             };
-            let mut others = self.account.notes.construction_invoices.iter().filter(|_| is_new);
-            match others.find(|other| may_include(&invoice, other) || may_include(other, &invoice)) {
+            let is_doubtful = is_new && !exported_keys.contains(&get_number_key(&item.number));
+            let others = &self.account.notes.construction_invoices;
+            match is_doubtful.then(|| find_overlapping_invoice(&invoice, others)).flatten() {
                 _ if is_new && item.status != ItemStatus::Open => {}
                 Some(other) => {
                     let reason = format!(
@@ -46,9 +60,23 @@ impl Comparison<'_> {
     }
 }
 
-/// Returns whether the total of `later` may contain that of `earlier`, and nothing is deducted for that.
+/// Returns one of `others` that may include `invoice` or be included in it, if the including one deducts less than the
+/// invoices that it may include have asked for. A prepaid amount is often only what has been paid of those.
+fn find_overlapping_invoice<'a>(
+    invoice: &ConstructionInvoice,
+    others: &'a [ConstructionInvoice],
+) -> Option<&'a ConstructionInvoice> {
+    let deducts_too_little = |later: &ConstructionInvoice| {
+        let included = others.iter().chain([invoice]).filter(|earlier| may_include(later, earlier));
+        included.map(|earlier| i128::from((earlier.total - earlier.prepaid).0)).sum::<i128>() > later.prepaid.0.into()
+    };
+    let earlier = others.iter().rfind(|other| may_include(invoice, other)).filter(|_| deducts_too_little(invoice));
+    earlier.or_else(|| others.iter().find(|other| may_include(other, invoice) && deducts_too_little(other)))
+}
+
+/// Returns whether the total of `later` may contain that of `earlier`.
 fn may_include(later: &ConstructionInvoice, earlier: &ConstructionInvoice) -> bool {
-    !later.has_deduction
+    later.is_cumulative
         && later.total >= earlier.total
         && later.date.zip(earlier.date).is_none_or(|(later, earlier)| later >= earlier)
         && (&later.number_hash, later.date) != (&earlier.number_hash, earlier.date)

@@ -19,6 +19,8 @@ use crate::import::xml::{
 const MAX_PARTY_NAME_COUNT: usize = 32;
 /// The types of the partial and final invoices of construction work, whose totals may be those of all work so far.
 const CUMULATIVE_TYPE_CODES: [&str; 3] = ["875", "876", "877"];
+/// The types of other partial invoices and of prepayment invoices, which those may include.
+const ADVANCE_TYPE_CODES: [&str; 2] = ["326", "386"];
 /// The business processes by which France marks an invoice of goods, services or both as paid.
 const PAID_PROCESS_CODES: [&str; 3] = ["B2", "S2", "M2"];
 /// The subject of UNTDID 4451 that marks a note as a factor's assignment clause.
@@ -94,8 +96,8 @@ fn add_document(file: &mut ParsedFile, root: Node, syntax: &Syntax, mapping: &Co
         file.skipped.push(item.to_skipped(&reason));
         return Ok(());
     }
-    item.may_be_cumulative =
-        CUMULATIVE_TYPE_CODES.contains(&&*code) && item.kind == ItemKind::Invoice && !mapping.is_given(Field::Kind);
+    [item.may_be_cumulative, item.is_advance] = [&CUMULATIVE_TYPE_CODES[..], &ADVANCE_TYPE_CODES]
+        .map(|codes| codes.contains(&&*code) && item.kind == ItemKind::Invoice && !mapping.is_given(Field::Kind));
     let is_cumulative = item.may_be_cumulative
         && item.total.is_none()
         && find_text(get_element(root, syntax.settlement)?, &[syntax.preceding_invoice]).is_some();

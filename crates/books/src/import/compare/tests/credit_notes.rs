@@ -214,3 +214,79 @@ fn posts_a_construction_invoice_that_deducts_the_earlier_one_or_is_smaller() {
         assert_eq!(mill.import_file(&text, ""), [format!("{number} new")]);
     }
 }
+
+#[test]
+fn posts_only_one_of_two_construction_invoices_of_one_day() {
+    let [first, second] = [build_construction_invoice("16", 4, 400, 0), build_construction_invoice("17", 4, 900, 0)];
+    for (texts, expected, debt) in
+        [([&first, &second], [["16 new"], ["17 unclear"]], 400), ([&second, &first], [["17 new"], ["16 unclear"]], 900)]
+    {
+        let mut mill = Mill::new();
+        assert_eq!(
+            mill.plan_files(&texts.map(String::as_str), "").1.iter().filter(|row| *row == "17 unclear").count(),
+            1
+        );
+        assert_eq!(texts.map(|text| mill.import_file(text, "")), expected);
+        assert_eq!(mill.get_debts(), (debt, debt));
+    }
+}
+
+#[test]
+fn posts_no_construction_invoice_that_deducts_only_a_part_of_the_earlier_ones() {
+    // The second invoice includes the first one, or has only its own work.
+    for (total, prepaid, sum) in [(900, 400, 900), (300, 0, 700)] {
+        let mut mill = Mill::new();
+        let texts = [build_construction_invoice("16", 4, 400, 0), build_construction_invoice("17", 8, total, prepaid)];
+        assert_eq!(texts.map(|text| mill.import_file(&text, "")), [["16 new"], ["17 new"]]);
+        for (prepaid, expected) in [(400, "18 unclear"), (sum - 1, "18 unclear"), (sum, "18 new")] {
+            assert_eq!(mill.import_file(&build_construction_invoice("18", 9, 1500, prepaid), ""), [expected]);
+        }
+        assert_eq!(mill.get_debts(), (1500, 1500));
+    }
+}
+
+#[test]
+fn posts_no_construction_invoice_in_full_after_an_advance_invoice() {
+    for code in [">326<", ">386<"] {
+        let mut mill = Mill::new();
+        for (number, day) in [("15", 3), ("16", 4)] {
+            let text = build_construction_invoice(number, day, 400, 0).replace(">875<", code);
+            assert_eq!(mill.import_file(&text, ""), [format!("{number} new")]);
+        }
+        for (prepaid, expected) in [(0, "17 unclear"), (800, "17 new")] {
+            assert_eq!(mill.import_file(&build_construction_invoice("17", 8, 900, prepaid), ""), [expected]);
+        }
+    }
+}
+
+#[test]
+fn takes_the_open_amounts_of_construction_invoices_from_an_export_beside_them() {
+    let [first, second] = [build_construction_invoice("16", 4, 400, 0), build_construction_invoice("17", 8, 900, 0)];
+    for (row, debt) in [("17,900,900", 1300), ("17,900,500", 900)] {
+        let mut mill = Mill::new();
+        mill.import_files(&[&build_export(&["16,400,400", row]), &first, &second], "");
+        assert_eq!(mill.get_debts(), (debt, debt), "{row}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 452")]
+fn posts_a_construction_invoice_that_replaces_a_credited_one() {
+    let mut mill = Mill::new();
+    mill.import_file(&build_construction_invoice("16", 4, 400, 0), "");
+    mill.import_file(&build_credit_notes(&["C-1,400,16,2027-01-05"]), "");
+    assert_eq!(mill.get_debts(), (0, 0));
+    assert_eq!(mill.import_file(&build_construction_invoice("17", 8, 410, 0), ""), ["17 new"], "bug 452");
+}
+
+#[test]
+#[should_panic(expected = "bug 453")]
+fn sets_off_no_queued_construction_invoice_that_includes_one_from_after_the_backup() {
+    let (queued, _) = Mill::new().plan_files(&[&build_construction_invoice("17", 8, 900, 0)], "");
+    let mut mill = Mill::new();
+    assert_eq!(mill.import_file(&build_construction_invoice("16", 4, 400, 0), ""), ["16 new"]);
+    for Document { number, body } in queued.into_iter().map(|submission| submission.document.unwrap()) {
+        mill.issue_document(&number, body);
+    }
+    assert!(mill.get_debts().1 <= 900, "bug 453: the first 400 can be set off twice");
+}
