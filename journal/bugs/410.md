@@ -1,7 +1,7 @@
 # 410: The wrong amount of an invoice was posted
 
 - **Status:** fixed. A construction invoice that an earlier release has posted counts once its file is imported again.
-  See also [448](448.md), and the open [452](452.md) and [453](453.md).
+  See also [448](448.md), [453](453.md) and the open [452](452.md).
 - **Found by:** files, journal (all models).
 - **Symptom:** Equal gross lines counted once. A direct debit in the terms, the process code for paid, a note `200` and a
   cumulative invoice were ignored.

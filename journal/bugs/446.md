@@ -1,6 +1,7 @@
 # 446: A notice of a direct debit was posted
 
 - **Status:** fixed for the reported kinds. It was a regression of the fix of 430.
+  An offer still hides a statement without a listed phrase, as in `We offer direct debit, and you are enrolled` (row 439).
 - **Found by:** the fifth independent test of the file readers, by a model.
 - **Symptom:** `Please ensure sufficient funds are available for the direct debit on 15 January` was posted and set off, and
   so was a row with the note `Paid? check with Ann`.

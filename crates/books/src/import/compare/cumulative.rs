@@ -33,6 +33,7 @@ impl Comparison<'_> {
             ));
         }
         items.sort_by_key(|(is_new, item)| (*is_new, item.issue_date, item.amount));
+        let is_stale = self.firm.view.stale_links.contains(&self.account.link);
         for (is_new, item) in items {
             let invoice = ConstructionInvoice {
                 number_hash: hash_text(&get_number_key(&item.number)),
@@ -52,6 +53,11 @@ impl Comparison<'_> {
                         other.total
                     );
                     (item.status, item.settlement) = (ItemStatus::Unclear(reason), None);
+                }
+                None if is_doubtful && item.may_be_cumulative && is_stale => {
+                    let reason = "it may include a construction invoice that only the customer's node has; \
+                                  import it again when that has connected";
+                    (item.status, item.settlement) = (ItemStatus::Unclear(reason.into()), None);
                 }
                 _ => drop(self.account.plan_note(&Note::Construction(invoice), &mut self.findings.submissions)?),
             }

@@ -222,7 +222,9 @@ impl Remark {
                     || self.is_any_payment(span)
             }
             StatementKind::Instruction => self.is_conditional(span),
-            StatementKind::Method => is_negated || self.is_offered(span) || self.is_alternative(span),
+            StatementKind::Method => {
+                (is_negated && !self.precedes_number(span)) || self.is_offered(span) || self.is_alternative(span)
+            }
             StatementKind::Collection => is_negated,
             StatementKind::Assignment => {
                 let is_resale = self.has_phrase(&lists.resales, self.get_scope(span, Boundary::Sentence))
@@ -306,8 +308,16 @@ impl Remark {
             let is_date = |next| VOCABULARY.find_month(self.get_letters(&(next..next + 1))).is_some();
             word.starts_with(char::is_numeric) && (word.len() > 1 || (index + 1..sentence.end).take(1).any(is_date))
         };
+        let ends_sentence = |offer: Span| {
+            let mut words = (offer.end..sentence.end).map(|index| index..index + 1);
+            offer.start == span.end
+                && words.all(|word| {
+                    self.is_in(&lists.topics, &word) || self.get_letters(&word).starts_with(char::is_numeric)
+                })
+        };
+        let mut trailing_offers = self.find_phrases(&lists.trailing_offers, span.end..sentence.end);
         let is_offered = offers.any(|offer| self.has_only_words(&links, offer.end..span.start))
-            || (self.precedes(span, &lists.trailing_offers) && !self.has_phrase(&lists.determiners, before));
+            || (trailing_offers.any(ends_sentence) && !self.has_phrase(&lists.determiners, before));
         is_offered && !sentence.clone().any(is_value)
     }
 
@@ -335,6 +345,12 @@ impl Remark {
 
     fn has_only_words(&self, lists: &[&WordList], mut scope: Span) -> bool {
         scope.all(|index| lists.iter().any(|list| self.is_in(list, &(index..index + 1))))
+    }
+
+    /// Returns whether one of the next two words of the clause of `span` is a number, such as a date or a mandate.
+    fn precedes_number(&self, span: &Span) -> bool {
+        let mut indexes = (span.end..self.get_scope(span, Boundary::Clause).end).take(2);
+        indexes.any(|index| self.get_letters(&(index..index + 1)).starts_with(char::is_numeric))
     }
 
     fn starts_clause(&self, span: &Span) -> bool {

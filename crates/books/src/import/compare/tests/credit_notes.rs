@@ -280,13 +280,12 @@ fn posts_a_construction_invoice_that_replaces_a_credited_one() {
 }
 
 #[test]
-#[should_panic(expected = "bug 453")]
-fn sets_off_no_queued_construction_invoice_that_includes_one_from_after_the_backup() {
-    let (queued, _) = Mill::new().plan_files(&[&build_construction_invoice("17", 8, 900, 0)], "");
-    let mut mill = Mill::new();
-    assert_eq!(mill.import_file(&build_construction_invoice("16", 4, 400, 0), ""), ["16 new"]);
-    for Document { number, body } in queued.into_iter().map(|submission| submission.document.unwrap()) {
-        mill.issue_document(&number, body);
-    }
-    assert!(mill.get_debts().1 <= 900, "bug 453: the first 400 can be set off twice");
+fn queues_no_construction_invoice_while_the_log_may_lack_an_earlier_one() {
+    let (mut mill, text) = (Mill::new(), build_construction_invoice("17", 8, 900, 0));
+    mill.view.stale_links.insert(LinkId(0));
+    assert_eq!(mill.import_file(&text, ""), ["17 unclear"]);
+    mill.view.stale_links.clear();
+    assert_eq!(mill.import_file(&text, ""), ["17 new"]);
+    mill.view.stale_links.insert(LinkId(0));
+    assert_eq!(mill.import_file(&text, ""), ["17 already_saved"]);
 }

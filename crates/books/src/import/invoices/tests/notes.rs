@@ -114,8 +114,11 @@ fn reads_a_wrapped_sentence_as_one() {
 #[test]
 #[should_panic(expected = "bug 439")]
 fn refuses_an_e_invoice_whose_note_only_implies_a_payment() {
-    let notes =
-        ["Your driver left the money with us on Monday", "Do not send a cheque or direct debit will duplicate it"];
+    let notes = [
+        "Your driver left the money with us on Monday",
+        "Do not send a cheque or direct debit will duplicate it",
+        "We offer direct debit, and you are enrolled",
+    ];
     assert!(!notes.iter().any(|note| is_posted(note, "0")), "bug 439: it is posted");
 }
 
