@@ -31,6 +31,13 @@ I read the frames of each failing seed.
 A build with the first five fixes missed in 4 of about 7,500 larger networks. Two were not silent after 600 s, and one lifted long loops when its waits had ended, at 87.6%.
 One ended at 85% in a forced batch, which has no waits.
 
+| Check | Build | Seeds | Failures |
+|---|---|---|---|
+| `histories`, from 5,000,000 | All fixes | 6,000 | One was not silent after 600 s |
+| Blocked keys, from 4,000,000 | Without the flooded flush | 30,000 | One, which that fixes |
+| Past the deadlines, likewise | The same | 30,000 | None |
+| Within a week, likewise | The same | 30,000 | Two late releases ([527](bugs/527.md)) |
+
 ## Cost
 
 `sinbrook testnet suite --firms 2000 --seed 7101`, one run each. The figures before are those of [flooded waits](flooded-waits.md#cost). The 4,000-process benchmark was not run.

@@ -2,7 +2,7 @@
 
 **Status:** open
 
-**Found by:** seed 4,003,788 of the campaign's first set, run by a model. It fails in the same way on commit 36c208b.
+**Found by:** seed 4,003,788 of the campaign's first set, run by a model. It fails in the same way on commit 36c208b. Seed 4,019,419 holds an edge for as long, and was not traced.
 
 **Symptom:** A node of a loop of four is frozen for 7.1 s just before its reservation arrives. An edge between two other firms stays reserved for 11.2 s.
 
