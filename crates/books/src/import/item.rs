@@ -90,6 +90,9 @@ pub struct ImportItem {
     /// By its type, the total of a later invoice may include it.
     #[serde(skip)]
     pub(super) is_advance: bool,
+    /// The user has declared that it has only its own work, and that no saved invoice includes it.
+    #[serde(skip)]
+    pub(super) is_separate: bool,
     #[serde(skip)]
     pub(super) status: ItemStatus,
     /// What has lowered the open amount, if the file shows that.

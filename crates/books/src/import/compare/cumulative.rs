@@ -14,8 +14,7 @@ use crate::report::ReportError;
 impl Comparison<'_> {
     /// Marks those of the new construction invoices in `rows` as unclear, and notes the others for later imports.
     pub(super) fn check_cumulative_invoices(&mut self, rows: &mut [&mut ImportedItem]) -> Result<(), ReportError> {
-        let is_checked = |row: &ImportedItem| row.item.may_be_cumulative || row.item.is_advance;
-        if !rows.iter().any(|row| is_checked(row)) {
+        if !rows.iter().any(|row| row.item.is_advance) {
             return Ok(());
         }
         // An export says how much of an invoice is open.
@@ -25,7 +24,7 @@ impl Comparison<'_> {
             .map(|row| get_number_key(&row.item.number))
             .collect();
         let mut items = Vec::new();
-        for item in rows.iter_mut().filter(|row| is_checked(row)).map(|row| &mut row.item) {
+        for item in rows.iter_mut().filter(|row| row.item.is_advance).map(|row| &mut row.item) {
             let saved = self.account.find_similar_documents(DocumentKind::Invoice, &item.number)?;
             items.push((
                 saved.iter().all(|saved| saved.issue_date.is_some_and(|date| Some(date) != item.issue_date)),
@@ -42,8 +41,11 @@ impl Comparison<'_> {
                 prepaid: item.total.unwrap_or(item.amount) - item.amount,
                 is_cumulative: item.may_be_cumulative,
             };
-            let is_doubtful = is_new && !exported_keys.contains(&get_number_key(&item.number));
+            let is_doubtful = is_new && !item.is_separate && !exported_keys.contains(&get_number_key(&item.number));
             let others = &self.account.notes.construction_invoices;
+            if !is_new && others.iter().any(|other| is_same_invoice(other, &invoice)) {
+                continue;
+            }
             match is_doubtful.then(|| find_overlapping_invoice(&invoice, others)).flatten() {
                 _ if is_new && item.status != ItemStatus::Open => {}
                 Some(other) => {
@@ -85,5 +87,9 @@ fn may_include(later: &ConstructionInvoice, earlier: &ConstructionInvoice) -> bo
     later.is_cumulative
         && later.total >= earlier.total
         && later.date.zip(earlier.date).is_none_or(|(later, earlier)| later >= earlier)
-        && (&later.number_hash, later.date) != (&earlier.number_hash, earlier.date)
+        && !is_same_invoice(later, earlier)
+}
+
+fn is_same_invoice(first: &ConstructionInvoice, second: &ConstructionInvoice) -> bool {
+    (&first.number_hash, first.date) == (&second.number_hash, second.date)
 }

@@ -96,8 +96,10 @@ fn add_document(file: &mut ParsedFile, root: Node, syntax: &Syntax, mapping: &Co
         file.skipped.push(item.to_skipped(&reason));
         return Ok(());
     }
-    [item.may_be_cumulative, item.is_advance] = [&CUMULATIVE_TYPE_CODES[..], &ADVANCE_TYPE_CODES]
-        .map(|codes| codes.contains(&&*code) && item.kind == ItemKind::Invoice && !mapping.is_given(Field::Kind));
+    let has_type = |codes: &[&str]| codes.contains(&&*code) && item.kind == ItemKind::Invoice;
+    item.is_separate = mapping.is_given(Field::Kind);
+    item.is_advance = has_type(&ADVANCE_TYPE_CODES) || has_type(&CUMULATIVE_TYPE_CODES);
+    item.may_be_cumulative = has_type(&CUMULATIVE_TYPE_CODES) && !item.is_separate;
     let is_cumulative = item.may_be_cumulative
         && item.total.is_none()
         && find_text(get_element(root, syntax.settlement)?, &[syntax.preceding_invoice]).is_some();

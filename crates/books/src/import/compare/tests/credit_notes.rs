@@ -260,6 +260,15 @@ fn posts_no_construction_invoice_in_full_after_an_advance_invoice() {
 }
 
 #[test]
+fn compares_a_construction_invoice_with_one_that_the_option_has_accepted() {
+    let (mut mill, first) = (Mill::new(), build_construction_invoice("16", 4, 400, 0));
+    assert_eq!(mill.import_file(&first, "columns=kind="), ["16 new"]);
+    assert_eq!(mill.import_file(&build_construction_invoice("17", 8, 900, 0), ""), ["17 unclear"]);
+    assert_eq!(mill.import_file(&first, ""), ["16 already_saved"]);
+    assert_eq!(mill.import_file(&build_construction_invoice("17", 8, 900, 400), ""), ["17 new"]);
+}
+
+#[test]
 fn takes_the_open_amounts_of_construction_invoices_from_an_export_beside_them() {
     let [first, second] = [build_construction_invoice("16", 4, 400, 0), build_construction_invoice("17", 8, 900, 0)];
     for (row, debt) in [("17,900,900", 1300), ("17,900,500", 900)] {
