@@ -16,5 +16,4 @@ the nonce alone was rejected: a thief or a copy of the node uses the same nonces
 
 **Test:** `sequencer_cannot_save_a_document_that_it_has_refused`, which failed before, also across a restart.
 
-**Cost:** Store format 5, and one sync for each refusal at a follower. If an owner restores a disk that has a refusal, after another disk
-has had the same document saved with the same nonce, the trustline stops until the node starts without that ledger.
+**Cost:** Store format 5, and one sync for each refusal at a follower. It caused [141](141.md) and [142](142.md).

@@ -167,9 +167,7 @@ impl Replica {
             Rejection::Invalid(_) if self.names_passed_document(position, document) => {
                 return self.block_document(position, effects);
             }
-            Rejection::Invalid(_) | Rejection::OverLimit { .. }
-                if !has_peer_opened && self.has_blocked_predecessor(position) =>
-            {
+            Rejection::Invalid(_) | Rejection::OverLimit { .. } if self.waits_for_opening(position) => {
                 return self.block_document(position, effects);
             }
             Rejection::Duplicate | Rejection::Conflict => get_conflict(document),
@@ -180,8 +178,10 @@ impl Replica {
         self.resolve_document(position, result, clocks, effects);
     }
 
-    fn has_blocked_predecessor(&self, position: u64) -> bool {
-        self.outbox.list_range(0..position).any(|(_, pending)| pending.is_blocked)
+    /// Returns whether a document before `position` waits for the peer to open its side.
+    pub(super) fn waits_for_opening(&self, position: u64) -> bool {
+        !self.record.state.parties[self.side.get_opposite()].has_opened()
+            && self.outbox.list_range(0..position).any(|(_, pending)| pending.is_blocked)
     }
 
     /// Returns whether `document` at `position` names an earlier one that it may have passed, and so must wait for.

@@ -349,6 +349,7 @@ impl Replica {
             let is_follower_rolled_back = std::mem::take(&mut self.is_follower_rolled_back);
             self.send_message(LedgerMessage::Synced { head: self.record.state.head, is_follower_rolled_back }, effects);
         }
+        self.skip_lost_nonces(clocks.wall_time);
         self.check_restored_documents(clocks, effects);
         self.fix_queued_directions(effects);
         self.may_have_untracked_documents = false;

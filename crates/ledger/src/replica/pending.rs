@@ -56,6 +56,12 @@ impl Replica {
         self.get_pending_view(self.outbox.list_matches(kind, number).next()?.0)
     }
 
+    /// Returns the pending document that a submission of `document` repeats or conflicts with.
+    pub fn find_pending_match(&self, document: &Document) -> Option<PendingView<'_>> {
+        (self.find_pending_document(document.get_kind(), &document.number))
+            .or_else(|| self.get_pending_view(self.outbox.find_yearly_match(document)?))
+    }
+
     /// Deletes a queued document that the peer cannot have. With `is_forced` it also deletes one that an absent peer may
     /// have, which then still appears in the log.
     pub fn withdraw_document(

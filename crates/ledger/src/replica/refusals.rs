@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::follower::Proposal;
 use super::{Replica, Violation};
-use crate::{Digest, Document, DocumentBody, Effects, Entry, Operation, Origin, encoding};
+use crate::{Digest, Document, DocumentBody, Effects, Entry, Operation, Origin, Time, encoding};
 
 /// Each write of the trustline's record has all stored refusals.
 const MAX_REFUSAL_COUNT: usize = 256;
@@ -29,6 +29,12 @@ impl Replica {
     pub(super) fn get_last_nonce(&self) -> u64 {
         let refused_nonce = self.record.refused_proposals.last().map_or(0, |refused| refused.max_nonce);
         self.last_nonce.max(self.record.state.follower_nonce).max(refused_nonce)
+    }
+
+    /// Skips the nonces that a lost disk may have used, so that its refusals cannot match a new proposal. It has used
+    /// fewer than one for each millisecond up to `wall_time`.
+    pub(super) fn skip_lost_nonces(&mut self, wall_time: Time) {
+        self.last_nonce = self.last_nonce.max((wall_time.0 / 1_000).try_into().unwrap_or(0));
     }
 
     /// Makes all proposals of `document` so far invalid.

@@ -56,6 +56,9 @@ impl Replica {
                 self.resolve_document(position, Err(Rejection::Conflict), clocks, effects);
             } else if is_taken.is_some() || self.depends_on_proposals(&submission) {
                 return;
+            } else if depends_on_log(&submission.document) && self.waits_for_opening(position) {
+                self.outbox.mark_sent(position);
+                self.handle_document_rejection(position, Rejection::Blocked, clocks, effects);
             } else if let Err(rejection) = self.send_document(position, submission, clocks, effects) {
                 self.handle_document_rejection(position, rejection, clocks, effects);
             }

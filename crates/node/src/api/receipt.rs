@@ -161,7 +161,7 @@ impl Submission {
     }
 
     fn describe_queued(&self, node: &Node) -> Receipt {
-        let pending = node.find_pending_document(self.link, self.document.get_kind(), &self.document.number);
+        let pending = node.find_pending_match(self.link, &self.document);
         let reason = pending.map_or(WaitReason::Answer, |pending| pending.reason);
         let reason = QueueReason::new(reason, &node.get_trustline(self.link));
         let event = match reason {
@@ -231,7 +231,7 @@ impl AppState {
                 let submission = submission.into();
                 let document = submission.document.clone();
                 documents.push(Ok((link, submission)));
-                let was_pending = node.find_pending_document(link, document.get_kind(), &document.number).is_some();
+                let was_pending = node.find_pending_match(link, &document).is_some();
                 Submission { link, document, was_pending }
             };
             let submissions: Vec<_> = build(node).into_iter().map(|item| item.map(&mut add_document)).collect();

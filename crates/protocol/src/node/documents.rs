@@ -49,6 +49,11 @@ impl Node {
         self.links[link.get_index()].replica.find_pending_document(kind, number)
     }
 
+    /// Returns the pending document of `link` that a submission of `document` repeats or conflicts with.
+    pub fn find_pending_match(&self, link: LinkId, document: &Document) -> Option<PendingView<'_>> {
+        self.links[link.get_index()].replica.find_pending_match(document)
+    }
+
     /// Returns what this node's hold with `number` still covers.
     pub fn get_hold_amount(&self, link: LinkId, number: &str) -> Amount {
         self.links[link.get_index()].replica.get_hold_amount(number, &self.effects)

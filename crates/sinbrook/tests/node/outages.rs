@@ -109,6 +109,15 @@ fn limit_that_follows_a_queued_credit_is_the_final_one_although_the_log_has_it_a
 }
 
 #[test]
+fn number_without_its_year_is_answered_as_a_repeat_of_a_queued_invoice() {
+    let ([mill, mut bakery], trustline) = launch_pair();
+    stop_peer(&mill, &mut bakery);
+    let post_number =
+        |number| post_batch(&mill, DOCUMENTS, trustline, json!([{"kind": "invoice", "number": number, "amount": "5"}]));
+    assert_eq!(["417 (2027)", "417"].map(post_number), [["new"], ["repeat"]]);
+}
+
+#[test]
 fn repeat_of_a_queued_hold_whose_release_is_queued_is_refused() {
     let ([mut mill, bakery], trustline) = launch_pair();
     mill.post_invoice(trustline, "A", "500").unwrap();

@@ -112,6 +112,7 @@ fn queues_invoices_while_one_end_is_isolated() {
     // The follower's proposal has stalled, so a `mature` entry makes its set-off.
     let entries = wait_for_agreement(&sequencer, &follower, trustline);
     assert_eq!(entries.iter().filter(|entry| entry.content != EntryContent::Mature).count(), 2 + 2);
+    assert!(entries.len() <= 2 + 2 + 1);
     wait_until("both invoices are set off", || {
         list_field(&follower, "/v1/invoices", "remainder") == json!(["0.00", "0.00"])
     });

@@ -49,7 +49,7 @@ fn restart_alone(simulation: &mut Simulation, firm: u32, kind: CrashKind) {
 }
 
 #[test]
-fn no_document_passes_an_invoice_that_waits_for_the_peer_to_open() {
+fn no_credit_or_hold_passes_an_invoice_that_waits_for_the_peer_to_open() {
     for firm in 0..2 {
         let mut simulation = Simulation::new(2, Options { repeats_queued_documents: false, ..Options::default() });
         simulation.open_trustline([0, 1], [LIMIT; 2]);
@@ -92,6 +92,22 @@ fn stored_refusals_of_a_follower_are_bounded() {
     }
     simulation.assert_promises(&[]);
     assert!(count_refusals(&simulation) < 256, "{}", count_refusals(&simulation));
+}
+
+#[test]
+fn old_disk_with_a_refusal_catches_up_after_an_empty_one_has_saved_that_document() {
+    let (mut simulation, firm, peer) = build_pair(Side::Follower);
+    let invoice = build_invoice("X", LIMIT + CENT);
+    assert!(is_refusal(&simulation.post_document(firm, peer, invoice.clone())));
+    let backup = simulation.take_backup(firm);
+    simulation.start_fault(FaultKind::Crash(firm, CrashKind::EmptyDisk), SECOND);
+    simulation.run_for(MINUTE);
+    assert_eq!(simulation.post_document(peer, firm, build_invoice("A", DEBT)), SAVED);
+    assert_eq!(simulation.post_document(firm, peer, invoice), SAVED);
+    simulation.start_fault(FaultKind::Crash(firm, CrashKind::OldDisk(backup)), SECOND);
+    simulation.run_for(MINUTE);
+    assert_eq!(simulation.get_violation(firm, peer), None);
+    assert_eq!(list_numbers(&simulation, firm)[2..], ["A", "X"]);
 }
 
 #[test]

@@ -38,6 +38,10 @@ impl Attack {
         self.simulation.get_view(self.victim, self.attacker).record.state.head
     }
 
+    fn get_next_nonce(&self) -> u64 {
+        self.simulation.get_view(self.victim, self.attacker).record.state.follower_nonce + 1
+    }
+
     fn read_log(&self) -> Vec<StoredEntry> {
         self.simulation.get_disk(self.victim).read_entries(LinkId(0), 1).collect()
     }
@@ -371,7 +375,11 @@ fn neighbour_can_hold_only_the_quota_of_reservations_of_its_ledger_version() {
         let propose = |index: u16| {
             let operation =
                 attack.build_reserve(Secret(std::array::from_fn(|at| index.to_le_bytes()[at % 2])), Amount(1));
-            Message::Ledger(LedgerMessage::Propose { nonce: 10 + u64::from(index), authenticator, operation })
+            Message::Ledger(LedgerMessage::Propose {
+                nonce: attack.get_next_nonce() + u64::from(index),
+                authenticator,
+                operation,
+            })
         };
         attack.send_messages((0..700).map(propose).collect());
         attack.simulation.run_for(SECOND);
