@@ -235,6 +235,11 @@ impl<'a> Account<'a> {
         self.held_shares.values().flatten()
     }
 
+    /// Returns the parts of invoices that the peer's disputes cover in the saved entries.
+    pub fn list_disputed_shares(&self) -> Result<Vec<HeldShare>, ReportError> {
+        self.receivables.list_disputed_shares(self.link)
+    }
+
     /// Returns the saved and unsaved documents that have a remainder, oldest first. Without `includes_unreduced` it may
     /// omit the invoices that nothing has paid.
     pub(super) fn list_open_documents(&self, includes_unreduced: bool) -> Result<Vec<Receivable>, ReportError> {

@@ -297,10 +297,21 @@ impl Receivables<'_> {
 
     /// Returns what this firm's holds and the peer's announcements cover on `link`.
     pub(crate) fn list_held_shares(self, link: LinkId) -> Result<Vec<HeldShare>, ReportError> {
+        self.query_held_shares(link, "is_payment OR is_own")
+    }
+
+    /// Returns what the peer's disputes cover on `link`.
+    pub(crate) fn list_disputed_shares(self, link: LinkId) -> Result<Vec<HeldShare>, ReportError> {
+        self.query_held_shares(link, "NOT is_payment AND NOT is_own")
+    }
+
+    fn query_held_shares(self, link: LinkId, filter: &str) -> Result<Vec<HeldShare>, ReportError> {
         // The plus sign drops the affinity of `holds.id`, with which SQLite could not use the key of `held_items`.
-        let sql = "SELECT holds.number, items.number, held_items.amount, is_payment, holds.id
+        let sql = &format!(
+            "SELECT holds.number, items.number, held_items.amount, is_payment, holds.id
                    FROM holds CROSS JOIN held_items ON hold_id = +holds.id CROSS JOIN items ON items.id = item_id
-                   WHERE holds.id BETWEEN ? AND ? AND holds.direction = 0 AND (is_payment OR is_own)";
+                   WHERE holds.id BETWEEN ? AND ? AND holds.direction = 0 AND ({filter})"
+        );
         let decode_row = |row: &Row<'_>| {
             Ok(HeldShare {
                 hold: row.get(0)?,

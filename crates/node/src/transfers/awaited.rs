@@ -10,7 +10,7 @@ use sinbrook_books::report::ReportError;
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::{Document, DocumentKind};
 
-use super::holds::{HeldAmount, build_first_hold};
+use super::holds::build_first_hold;
 use super::register::Register;
 
 /// A shorter number in a text is more likely a count than the end of an invoice's number.
@@ -27,36 +27,40 @@ pub struct AwaitedInvoices {
     /// The credits that hold less than their amount, each with the difference.
     uncovered: Credits,
     /// Those that an import has noted.
-    pub noted_credits: UncoveredCredits,
+    noted_credits: UncoveredCredits,
 }
 
 impl AwaitedInvoices {
-    pub(super) fn collect(
-        register: &Register,
-        held_amounts: &HashMap<String, HeldAmount>,
-    ) -> Result<Self, ReportError> {
+    /// `uncovered_amounts` has the index of each open credit, and what it would hold of any new invoice.
+    pub(super) fn collect(register: &Register, uncovered_amounts: Vec<(usize, Amount)>) -> Result<Self, ReportError> {
         let mut awaited = Self { noted_credits: register.account.list_uncovered_credits()?, ..Self::default() };
-        for transfer in register.list_open_indexes().into_iter().map(|index| &register.get_transfers()[index]) {
+        for (index, rest) in uncovered_amounts {
+            let transfer = &register.get_transfers()[index];
+            awaited.uncovered.extend((rest > Amount::ZERO).then(|| (transfer.id.clone(), rest)));
             let amount = if transfer.is_foreign { Amount::MAX } else { transfer.get_open_amount() };
-            if !transfer.is_credit() || register.sum_invoices(&transfer.invoices)?.open_amount >= amount {
+            if register.sum_invoices(&transfer.invoices)?.open_amount >= amount {
                 continue;
             }
             for key in transfer.rows.iter().flat_map(|row| list_number_keys(&row.transaction.reference)) {
                 awaited.by_number_key.entry(key).or_default().push((transfer.id.clone(), amount));
             }
-            let held_amount = held_amounts.get(&transfer.id).map_or(Amount::ZERO, |held| held.0);
-            let rest = transfer.get_holdable_amount() - held_amount;
-            if rest > Amount::ZERO && (!transfer.is_foreign || transfer.invoices.is_empty()) {
-                awaited.uncovered.push((transfer.id.clone(), rest));
-            }
         }
         Ok(awaited)
     }
 
-    /// Returns the hold that must follow `document` if that `is_new`. The next review corrects one that is too large.
-    pub fn take_hold(
+    /// Returns the holds that must follow `document` if that `is_new`. The next review corrects one that is too large.
+    pub fn take_holds(&mut self, document: &Document, ledger_version: u16, is_new: impl Fn() -> bool) -> Vec<Document> {
+        let mut holds = self.noted_credits.take_holds(document, ledger_version, &is_new);
+        let noted_amount = Amount::sum_capped(holds.iter().filter_map(Document::get_amount));
+        holds.extend(self.take_transfer_hold(document, noted_amount, ledger_version, is_new));
+        holds
+    }
+
+    /// Returns the one of the transfers. `noted_amount` of the invoice is held for other money, and covers none of them.
+    fn take_transfer_hold(
         &mut self,
         document: &Document,
+        noted_amount: Amount,
         ledger_version: u16,
         is_new: impl Fn() -> bool,
     ) -> Option<Document> {
@@ -72,11 +76,11 @@ impl AwaitedInvoices {
         credits.dedup();
         let mut held_amount = Amount::sum_capped(credits.iter().map(|(_, amount)| *amount)).min(amount);
         let mut first_id = credits.first().map(|(id, _)| id.clone());
-        while held_amount < amount
+        while held_amount < amount - noted_amount
             && let Some((id, rest)) = self.uncovered.pop()
         {
             if credits.binary_search_by_key(&&id, |(other, _)| other).is_err() {
-                let share = rest.min(amount - held_amount);
+                let share = rest.min(amount - noted_amount - held_amount);
                 held_amount += share;
                 self.uncovered.extend((share < rest).then(|| (id.clone(), rest - share)));
                 first_id.get_or_insert(id);

@@ -51,10 +51,12 @@ impl Payment {
 }
 
 impl Money<'_> {
-    /// Returns its announcement, if the payer has made that after the invoice of `deduction` was saved.
-    fn find_later_announcement(&self, deduction: &Deduction) -> Option<&Announcement> {
-        let sequence = deduction.invoice.sequence?;
-        self.announcement.filter(|announcement| announcement.sequence > sequence)
+    /// Returns whether the payer has announced it after the invoice of `deduction` was saved. Money is sent after its
+    /// announcement, unless its value date shows that the announcement was late.
+    fn is_announced_after(&self, deduction: &Deduction) -> bool {
+        self.announcement.zip(deduction.invoice.sequence).is_some_and(|(announcement, sequence)| {
+            announcement.sequence > sequence && self.value_date.is_none_or(|date| date >= announcement.date)
+        })
     }
 }
 
@@ -104,10 +106,7 @@ impl Register<'_, '_> {
         if !is_in_doubt || money.announcement.is_none() {
             return Ok(is_in_doubt);
         }
-        // Money is sent after its announcement, unless its value date shows that the announcement was late.
-        let announcement =
-            self.account.find_deduction(invoice)?.and_then(|found| money.find_later_announcement(&found));
-        Ok(announcement.is_none_or(|announcement| money.value_date.is_some_and(|date| date < announcement.date)))
+        Ok(self.account.find_deduction(invoice)?.is_none_or(|found| !money.is_announced_after(&found)))
     }
 
     /// Compares `transfer` with the part of `deduction` that records no other transfer.
@@ -175,7 +174,7 @@ impl Register<'_, '_> {
                     && (money.announcement.is_some() || payment.amount != remainder)
             }
         };
-        deductions.retain(|deduction| money.find_later_announcement(deduction).is_none());
+        deductions.retain(|deduction| !money.is_announced_after(deduction));
         let deduction = deductions.into_iter().find(may_precede_import);
         Ok(deduction.map(|deduction| format!("it may be part of {}", deduction.format_label())))
     }

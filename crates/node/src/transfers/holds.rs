@@ -204,9 +204,9 @@ fn plan_hold(
     for &(index, invoice_index, claimed_amount) in &demand.claims {
         let transfer = &register.get_transfers()[index];
         match choose_number(register, transfer, invoice, invoice_index)? {
-            Some(number) => last_claim = Some((transfer.id.clone(), number)),
-            None if is_replacement => return Ok(()),
-            None => {
+            Ok(number) => last_claim = Some((transfer.id.clone(), number)),
+            Err(_) if is_replacement => return Ok(()),
+            Err(_) => {
                 held_amounts.entry(transfer.id.clone()).or_default().0 -= claimed_amount;
                 amount -= claimed_amount;
             }
@@ -219,14 +219,31 @@ fn plan_hold(
     Ok(())
 }
 
-/// Returns an unused number for a hold of `transfer` on `invoice`, unless the owner has released such a hold. Release
-/// 0.3 numbered them by `invoice_index`, and itself released that of a transfer whose payment was then lost.
+/// Returns the invoices of `transfer` on which the owner has released its hold, each with the amount of that.
+pub(super) fn list_released_amounts<'a>(
+    register: &Register,
+    transfer: &'a Transfer,
+) -> Result<Vec<(&'a String, Amount)>, ReportError> {
+    let mut released_amounts = Vec::new();
+    for (invoice_index, invoice) in transfer.list_invoices().enumerate() {
+        if sum_transfer_holds(&register.account, invoice) == Amount::ZERO
+            && let Err(amount) = choose_number(register, transfer, invoice, invoice_index)?
+        {
+            released_amounts.push((invoice, amount));
+        }
+    }
+    Ok(released_amounts)
+}
+
+/// Returns an unused number for a hold of `transfer` on `invoice`, or else the amount of such a hold that the owner has
+/// released. Release 0.3 numbered them by `invoice_index`, and itself released that of a transfer whose payment was
+/// then lost.
 fn choose_number(
     register: &Register,
     transfer: &Transfer,
     invoice: &str,
     invoice_index: usize,
-) -> Result<Option<String>, ReportError> {
+) -> Result<Result<String, Amount>, ReportError> {
     let (mut number, own_stem) = (String::new(), format_stem(&transfer.id, invoice));
     for stem in [format!("{HOLD_NUMBER_PREFIX}{} {}", transfer.id, invoice_index + 1), own_stem.clone()] {
         for count in 1.. {
@@ -237,9 +254,9 @@ fn choose_number(
                 && (stem == own_stem || !transfer.message.ends_with(LOST_MESSAGE_END))
                 && register.account.find_document(DocumentKind::Release, &number)?.is_some()
             {
-                return Ok(None);
+                return Ok(Err(hold.get_amount().unwrap_or_default()));
             }
         }
     }
-    Ok(Some(number))
+    Ok(Ok(number))
 }

@@ -7,11 +7,13 @@ use sinbrook_books::import::bank::attribute_transactions;
 use sinbrook_books::report::ReportError;
 use sinbrook_books::report::receivables::Receivable;
 use sinbrook_protocol::Amount;
+use sinbrook_protocol::ledger::HoldReason;
 
-use super::holds::is_transfer_hold;
+use super::holds::{is_transfer_hold, list_released_amounts, sum_transfer_holds};
 use super::register::Register;
 
 /// What one open credit holds.
+#[derive(Default)]
 pub(super) struct Claims {
     /// The index of its transfer.
     pub index: usize,
@@ -19,6 +21,10 @@ pub(super) struct Claims {
     pub shares: Vec<(String, Amount)>,
     /// What these leave of its amount.
     rest: Amount,
+    /// What a new invoice would take: `rest`, and the shares that only overlap other holds.
+    pub uncovered_amount: Amount,
+    /// The invoices whose holds the owner has released.
+    released_invoices: Vec<String>,
 }
 
 /// Divides the open amounts of the invoices among the open credits.
@@ -31,12 +37,13 @@ struct Allocation {
 }
 
 impl Allocation {
-    fn new(account: &Account) -> Self {
+    fn load(account: &Account) -> Result<Self, ReportError> {
         let mut allocation = Self::default();
-        for share in account.list_held_shares().filter(|share| share.is_announced || !is_transfer_hold(&share.hold)) {
+        let shares = account.list_held_shares().filter(|share| share.is_announced || !is_transfer_hold(&share.hold));
+        for share in shares.chain(&account.list_disputed_shares()?) {
             *allocation.held_amounts.entry(share.invoice.clone()).or_default() += share.amount;
         }
-        allocation
+        Ok(allocation)
     }
 
     /// Returns what no other hold covers of the `remainder` of `invoice`.
@@ -84,8 +91,11 @@ impl Allocation {
 pub(super) fn assign_invoices(register: &mut Register) -> Result<Vec<Claims>, ReportError> {
     let mut indexes = register.list_open_indexes();
     indexes.retain(|index| register.get_transfers()[*index].is_credit());
-    add_named_invoices(register, &indexes)?;
-    let (mut allocation, mut credits) = (Allocation::new(&register.account), Vec::new());
+    if indexes.is_empty() {
+        return Ok(Vec::new());
+    }
+    let unrelated_indexes = add_named_invoices(register, &indexes)?;
+    let (mut allocation, mut credits) = (Allocation::load(&register.account)?, Vec::new());
     let get_remainder = |register: &Register, number: &String| {
         register.sum_invoices(std::slice::from_ref(number)).map(|sums| sums.open_amount)
     };
@@ -97,7 +107,8 @@ pub(super) fn assign_invoices(register: &mut Register) -> Result<Vec<Claims>, Re
         }
         let transfer = &register.get_transfers()[index];
         let announcement = register.announcements.find_named(transfer);
-        let mut claims = Claims { index, shares: Vec::new(), rest: transfer.get_holdable_amount() };
+        let mut claims = Claims { index, rest: transfer.get_holdable_amount(), ..Claims::default() };
+        subtract_released_amounts(register, &mut claims)?;
         let mut remainders = Vec::new();
         for number in transfer.invoices.iter().chain(announcement.iter().flat_map(|open| &open.invoices)) {
             let remainder = get_remainder(register, number)?;
@@ -117,6 +128,7 @@ pub(super) fn assign_invoices(register: &mut Register) -> Result<Vec<Claims>, Re
     // The amount of a credit in another currency is the total of its invoices, and it pays no others.
     let mut uncovered: Vec<_> = credits.iter_mut().collect();
     uncovered.retain(|claims| !register.get_transfers()[claims.index].is_foreign || claims.shares.is_empty());
+    uncovered.retain(|claims| !unrelated_indexes.contains(&claims.index));
     for claims in &mut uncovered {
         for number in &register.get_transfers()[claims.index].presumed_invoices {
             let limit = allocation.get_unheld_amount(number, get_remainder(register, number)?);
@@ -131,18 +143,27 @@ pub(super) fn assign_invoices(register: &mut Register) -> Result<Vec<Claims>, Re
             invoices.iter().map(|open| (&*open.number, allocation.get_unheld_amount(&open.number, open.remainder)));
         let unheld = unheld.collect();
         allocation.claim_oldest_invoices(&mut uncovered, unheld);
-        // The peer can release an announcement at any time.
+        uncovered.iter_mut().for_each(|claims| claims.uncovered_amount = claims.rest);
+        // The peer can release an announcement or a dispute at any time.
         let subtract_own_holds = |open: &Receivable| {
             let shares = register.account.list_own_holds(&open.number).filter(|share| !is_transfer_hold(&share.hold));
             open.remainder - shares.map(|share| share.amount).sum()
         };
         let announced = invoices.iter().map(|open| (&*open.number, subtract_own_holds(open))).collect();
         allocation.claim_oldest_invoices(&mut uncovered, announced);
+        // So can the owner or an import, but before ledger version 4 this firm's holds cannot overlap.
+        if HoldReason::get_derived(register.account.get_ledger_version()) == HoldReason::Unreconciled {
+            let whole = invoices.iter().map(|open| (&*open.number, open.remainder)).collect();
+            allocation.claim_oldest_invoices(&mut uncovered, whole);
+        }
     }
     for claims in &credits {
         let transfer = &register.get_transfers()[claims.index];
         let mut numbers: HashSet<_> = transfer.invoices.iter().collect();
-        let presumed = claims.shares.iter().map(|(number, _)| number).filter(|number| numbers.insert(number));
+        let claimed = claims.shares.iter().map(|(number, _)| number);
+        let kept_numbers: HashSet<_> = claimed.clone().chain(&claims.released_invoices).collect();
+        let kept = transfer.presumed_invoices.iter().filter(|number| kept_numbers.contains(number));
+        let presumed = kept.chain(claimed).filter(|number| numbers.insert(number));
         let presumed_invoices: Vec<_> = presumed.cloned().collect();
         if presumed_invoices != transfer.presumed_invoices {
             register.change_transfer(claims.index).presumed_invoices = presumed_invoices;
@@ -151,8 +172,26 @@ pub(super) fn assign_invoices(register: &mut Register) -> Result<Vec<Claims>, Re
     Ok(credits)
 }
 
-/// Searches the texts of the credits at `indexes` again, for invoices that were posted after their statement.
-fn add_named_invoices(register: &mut Register, indexes: &[usize]) -> Result<(), ReportError> {
+/// Takes from `claims` what the owner has released of invoices that have since been paid or set off, so that it does
+/// not move to other invoices.
+fn subtract_released_amounts(register: &Register, claims: &mut Claims) -> Result<(), ReportError> {
+    let transfer = &register.get_transfers()[claims.index];
+    // A released hold may also have covered other credits, so this one's part is at most what it no longer holds.
+    let held_amounts = transfer.list_invoices().map(|number| sum_transfer_holds(&register.account, number));
+    let mut unheld_amount = (claims.rest - Amount::sum_capped(held_amounts)).max(Amount::ZERO);
+    for (number, released_amount) in list_released_amounts(register, transfer)? {
+        let own_amount = released_amount.min(unheld_amount);
+        let remainder = register.sum_invoices(std::slice::from_ref(number))?.open_amount;
+        unheld_amount -= own_amount;
+        claims.rest -= (own_amount - remainder).max(Amount::ZERO);
+        claims.released_invoices.push(number.clone());
+    }
+    Ok(())
+}
+
+/// Searches the texts of the credits at `indexes` again, for invoices that were posted after their statement. Returns
+/// the indexes of those whose excess over their invoices is no money of this trustline.
+fn add_named_invoices(register: &mut Register, indexes: &[usize]) -> Result<HashSet<usize>, ReportError> {
     let (mut row_indexes, mut transactions) = (Vec::new(), Vec::new());
     for &index in indexes {
         let transfer = &register.get_transfers()[index];
@@ -162,10 +201,14 @@ fn add_named_invoices(register: &mut Register, indexes: &[usize]) -> Result<(), 
         }
     }
     if transactions.is_empty() {
-        return Ok(());
+        return Ok(HashSet::new());
     }
+    let mut unrelated_indexes: HashSet<_> = row_indexes.iter().copied().collect();
     for (index, parts) in row_indexes.into_iter().zip(attribute_transactions(register.planner.firm, &transactions)?) {
         let link = register.account.link;
+        if !parts.iter().any(|(other, part)| *other == link && part.has_unrelated_excess) {
+            unrelated_indexes.remove(&index);
+        }
         for number in parts.into_iter().filter(|(other, _)| *other == link).flat_map(|(_, part)| part.invoices) {
             if !register.get_transfers()[index].invoices.contains(&number) {
                 let total = register.sum_invoices(std::slice::from_ref(&number))?.total;
@@ -177,5 +220,5 @@ fn add_named_invoices(register: &mut Register, indexes: &[usize]) -> Result<(), 
             }
         }
     }
-    Ok(())
+    Ok(unrelated_indexes)
 }

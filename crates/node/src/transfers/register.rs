@@ -240,6 +240,7 @@ impl<'p, 'a> Register<'p, 'a> {
             }
         }
         let claims = assign_invoices(self)?;
+        let uncovered_amounts = claims.iter().map(|claims| (claims.index, claims.uncovered_amount)).collect();
         let held_amounts = update_holds(self, claims)?;
         if self.has_caught_up() {
             self.account.reconcile_import_holds(&mut self.planner.submissions)?;
@@ -253,7 +254,7 @@ impl<'p, 'a> Register<'p, 'a> {
                 .transfers
                 .iter()
                 .any(|transfer| matches!(transfer.state, TransferState::Open | TransferState::Issued));
-        let awaited_invoices = needs_review.then(|| AwaitedInvoices::collect(self, &held_amounts)).transpose()?;
+        let awaited_invoices = needs_review.then(|| AwaitedInvoices::collect(self, uncovered_amounts)).transpose()?;
         self.planner.trustlines.insert(self.account.id, awaited_invoices);
         Ok(held_amounts)
     }

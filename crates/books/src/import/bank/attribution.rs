@@ -30,6 +30,8 @@ pub struct Attribution {
     pub certain_invoices: Vec<String>,
     /// The other party is the peer, and the text names no other trustline's invoice.
     pub is_from_peer: bool,
+    /// What exceeds `invoices` is no money of this trustline: the payer is another firm, and names unknown invoices.
+    pub has_unrelated_excess: bool,
 }
 
 struct InvoiceFinder<'a> {
@@ -114,7 +116,9 @@ impl InvoiceFinder<'_> {
             });
         }
         // The amount may belong to an invoice that the node lacks, so it proves no instalment of another one.
-        if names_other_invoice(&transaction.reference, invoices.iter().map(|(invoice, _)| &*invoice.number)) {
+        let has_unknown_invoice =
+            names_other_invoice(&transaction.reference, invoices.iter().map(|(invoice, _)| &*invoice.number));
+        if has_unknown_invoice {
             invoices.iter_mut().for_each(|(_, confidence)| *confidence = Confidence::Medium.min(*confidence));
         }
         let (mut invoices_by_link, mut numbers) = (BTreeMap::<_, NamedInvoices>::new(), HashSet::new());
@@ -137,6 +141,7 @@ impl InvoiceFinder<'_> {
                 invoices: list_numbers(Confidence::Low),
                 certain_invoices: list_numbers(Confidence::High),
                 is_from_peer: peer == Some(link) && !is_split,
+                has_unrelated_excess: has_unknown_invoice && !payer.links.contains(&link),
             };
             (link, attribution)
         };

@@ -79,8 +79,7 @@ impl TransferWatch {
                 node.find_pending_document(link, DocumentKind::Invoice, &document.number).is_none()
                     && node.find_own_document(link, document).is_none()
             };
-            let mut holds = awaited_invoices.noted_credits.take_holds(document, view.record.ledger_version, is_new);
-            holds.extend(awaited_invoices.take_hold(document, view.record.ledger_version, is_new));
+            let holds = awaited_invoices.take_holds(document, view.record.ledger_version, is_new);
             Some(holds.into_iter().map(move |hold| (link, hold)))
         };
         documents.filter_map(find_holds).flatten().collect()

@@ -410,3 +410,42 @@ fn books_no_open_row_that_another_format_repeats_after_the_import_that_has_deduc
     assert_eq!(mill.import_file(&write_camt(FIRST_ACCOUNT, &rows)), "unmatched");
     assert_eq!((mill.get_debts(), mill.list_open_amounts()), ((600, 200), vec![400]));
 }
+
+#[test]
+fn books_no_row_from_before_its_late_announcement_after_an_import_without_totals() {
+    let mill = Mill::launch_with_export("open_amount", "600");
+    mill.announce_payment("TX-77", 400, "INV-1041");
+    assert_eq!(mill.import_rows(&[(TODAY - 3, 400, "TX-77")]), "unmatched");
+    assert_eq!(mill.get_debts().0, 600);
+}
+
+#[test]
+#[should_panic(expected = "bug 378")]
+fn confirms_no_late_announcement_of_deducted_money_without_a_date() {
+    // The invoice was for 1,000, and the announced 400 arrived before the export.
+    let mill = Mill::launch_with_export("open_amount", "600");
+    assert_eq!(mill.announce_payment("TX-77", 400, "INV-1041"), "new");
+    mill.type_payment("TX-77", json!({"announcement": "TX-77"}));
+    assert_eq!(mill.get_debts().0, 600, "bug 378: the deducted payment is booked again");
+}
+
+#[test]
+#[should_panic(expected = "bug 378")]
+fn books_no_undated_deducted_payment_that_equals_the_open_amount() {
+    // The invoice was for 1,000, and the typed 500 arrived before the export.
+    let mill = Mill::launch_with_export("open_amount", "500");
+    mill.type_payment("P-1", json!({"amount": "500", "invoices": ["INV-1041"]}));
+    assert_eq!(mill.get_debts().0, 500, "bug 378: the deducted payment is booked again");
+}
+
+#[test]
+#[should_panic(expected = "bug 379")]
+fn holds_an_earlier_credit_note_that_only_equals_the_deduction() {
+    // The deduction is a payment, and the export lacks the credit note.
+    let mill = Mill::launch_with_export("total,open_amount", "1000,600");
+    let header = "counterparty,kind,number,invoice,issue_date,amount";
+    let states =
+        mill.import_documents(&format!("{header}\nCorner Bakery,credit_note,CN-1,INV-1041,{},400", get_date(5)), &[]);
+    assert!(!states.contains("refused") && !states.is_empty(), "{states}");
+    assert_eq!(mill.get_debts().1, 200, "bug 379: the credited debt is clearable");
+}

@@ -2,6 +2,7 @@
 
 use serde_json::{Value, json};
 
+use super::files::{Transaction, get_date, write_csv};
 use super::fixture::{Mill, parse_units};
 use crate::support::{wait_for_agreement, wait_until};
 
@@ -119,4 +120,57 @@ fn books_no_row_from_before_an_import_without_totals_that_equals_the_lowered_rem
     wait_until("200 is set off", || mill.list_remainders(1) == [400]);
     assert_eq!(mill.import_rows(&[(1, 400, "Invoice INV-1")]), "unmatched");
     assert_eq!((mill.list_remainders(1), mill.get_debts()), (vec![400], (400, 0)));
+}
+
+#[test]
+fn holds_an_undisputed_invoice_for_an_unnamed_credit() {
+    let mill = Mill::launch_with_amounts(&[500, 500]);
+    mill.bakery.run_json(&["dispute", "Stone Mill", "D-1", "--amount", "500", "--invoice", "INV-1"]);
+    wait_for_agreement(&mill.node, &mill.bakery, mill.trustline);
+    assert_eq!(mill.import_rows(&[(5, 500, "Thanks")]), "unmatched");
+    assert_eq!((&mill.list_transfers()[0]["invoices"], mill.get_debts()), (&json!(["INV-2"]), (1000, 0)));
+}
+
+#[test]
+fn sets_off_no_invoice_of_an_open_credit_after_the_release_of_an_own_dispute() {
+    for has_new_invoice in [false, true] {
+        let mill = Mill::launch_with_amounts(&[500]);
+        mill.node.run_json(&["dispute", "Corner Bakery", "D-1", "--amount", "500", "--invoice", "INV-1"]);
+        assert_eq!(mill.import_rows(&[(5, 500, "Thanks")]), "unmatched");
+        mill.post_bill(900);
+        if has_new_invoice {
+            mill.node.post_invoice(mill.trustline, "INV-2", "700").unwrap();
+            wait_until("only 200 is set off", || mill.list_remainders(2) == [500, 500]);
+        } else {
+            assert_eq!(mill.issue_document(&mill.node, "release", "D-1", json!({})), "new");
+            assert_eq!(mill.list_remainders(1), [500]);
+        }
+    }
+}
+
+#[test]
+fn holds_new_invoices_for_both_an_open_credit_and_a_receipt() {
+    let mill = Mill::launch_with_amounts(&[]);
+    mill.post_bill(2000);
+    let day_book = format!("counterparty,kind,date,number,amount\nCorner Bakery,payment,{},Cash,200\n", get_date(15));
+    mill.node.client.post_bytes::<Value>("/v1/imports", &[], day_book.as_bytes()).unwrap();
+    assert_eq!(mill.import_rows(&[(TODAY - 2, 500, "Deposit")]), "unmatched");
+    mill.import_open_items(&[("INV-1", 600, 600), ("INV-2", 400, 400)]);
+    wait_until("only 300 is set off", || mill.list_remainders(2) == [600, 100]);
+}
+
+#[test]
+fn holds_only_the_named_invoice_for_another_payer_that_also_names_unknown_ones() {
+    for (party, text, expected_clearable) in [
+        ("Hill Hotels", "INV-0990 INV-0995 INV-1001", 5000),
+        ("Central Purchasing", "INV-1001 and others", 2100),
+        ("Corner Bakery", "INV-0990 INV-0995 INV-1001", 2100),
+    ] {
+        let mill = Mill::launch_with_invoices(&[("INV-1001", 100), ("INV-1002", 5000)]);
+        assert_eq!(
+            mill.import_file(&write_csv(&[Transaction { party, ..Transaction::new(5, 3000, text) }])),
+            "unmatched"
+        );
+        assert_eq!(mill.get_debts(), (5100, expected_clearable), "{party}");
+    }
 }

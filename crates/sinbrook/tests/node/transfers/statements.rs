@@ -142,14 +142,26 @@ fn holds_the_sum_of_unmatched_instalments_until_each_is_recorded() {
 
 #[test]
 fn repeat_issues_neither_a_queued_nor_a_released_hold_again() {
-    let mut mill = Mill::launch();
-    mill.bakery.stop(Signal::TERM);
-    assert_eq!([(); 2].map(|()| mill.import_rows(&[(1, 300, "thanks")])), ["unmatched"; 2]);
-    let [hold] = &mill.list_items("/v1/outbox")[..] else { panic!("expected one queued document") };
-    mill.bakery.start();
-    assert_eq!(mill.get_debts(), (1700, 1400));
-    mill.issue_document(&mill.node, "release", hold["number"].as_str().unwrap(), json!({}));
-    assert_eq!((mill.import_rows(&[(1, 300, "thanks")]).as_str(), mill.get_debts()), ("unmatched", (1700, 1700)));
+    for (row, expected_invoices) in
+        [((1, 310, "INV-1042"), &["INV-1041", "INV-1042"][..]), ((1, 300, "thanks"), &["INV-1042"])]
+    {
+        let mut mill = Mill::launch();
+        mill.bakery.stop(Signal::TERM);
+        assert_eq!([(); 2].map(|()| mill.import_rows(&[row])), ["unmatched"; 2]);
+        let holds = mill.list_items("/v1/outbox");
+        assert_eq!(holds.iter().map(|hold| &hold["invoices"][0]).collect::<Vec<_>>(), expected_invoices);
+        mill.bakery.start();
+        assert_eq!(mill.get_debts(), (1700, 1700 - row.1));
+        for hold in holds {
+            mill.issue_document(&mill.node, "release", hold["number"].as_str().unwrap(), json!({}));
+        }
+        assert_eq!((mill.import_rows(&[row]).as_str(), mill.get_debts()), ("unmatched", (1700, 1700)));
+        // Neither the set-off of its invoices nor a new invoice brings the hold back.
+        mill.post_bill(800);
+        assert_eq!((mill.import_rows(&[row]).as_str(), mill.get_debts()), ("unmatched", (900, 900)));
+        mill.node.post_invoice(mill.trustline, "INV-1043", "400").unwrap();
+        assert_eq!((mill.import_rows(&[row]).as_str(), mill.get_debts()), ("unmatched", (1300, 1300)));
+    }
 }
 
 #[test]

@@ -1,0 +1,11 @@
+# An open credit held nothing behind this firm's other holds
+
+- **Status:** fixed. It was a remaining case of [345](345.md).
+- **Found by:** the fifth independent test of payments and imports, by a model.
+- **Symptom:** The only invoice was held by the owner or an import when an unnamed credit arrived. The release of that hold set
+  the paid invoice off.
+- **Cause:** The credit's hold never overlapped this firm's other holds.
+- **Fix:** What no other debt covers overlaps them. A new invoice still gets its hold at once. With a peer before 0.4.0 the ledger
+  allows no overlap, so the hold follows the release at the next review.
+- **Test:** `sets_off_no_invoice_of_an_open_credit_after_the_release_of_an_own_dispute`.
+- **Cost:** One more hold in that case.
