@@ -162,9 +162,16 @@ impl Register<'_, '_> {
         }
         let posted_amount = Amount::sum_capped(deductions.iter().map(|deduction| deduction.invoice.amount));
         let remainder = Amount::sum_capped(deductions.iter().map(|deduction| deduction.invoice.remainder));
-        // The payer knew of a set-off or a credit that followed the import. A value date may disprove that.
-        if money.value_date.is_none() && payment.amount == remainder && remainder != posted_amount {
-            return Ok(None);
+        // The payer knew of a set-off or a credit that followed the import, unless the money is older than that. On the
+        // day of the import only a set-off counts, because an instalment may equal what another one has left.
+        if payment.amount == remainder && remainder != posted_amount {
+            let Some(date) = money.value_date else { return Ok(None) };
+            let credits = deductions.iter().map(|deduction| self.account.sum_named_credits(&deduction.invoice));
+            if deductions.iter().all(|deduction| deduction.date <= date)
+                && Amount::sum_capped(credits.collect::<Result<Vec<_>, _>>()?) == Amount::ZERO
+            {
+                return Ok(None);
+            }
         }
         let may_precede_import = |deduction: &Deduction| match money.value_date {
             Some(date) if payment.amount == remainder => date <= deduction.date,

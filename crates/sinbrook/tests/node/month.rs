@@ -45,6 +45,10 @@ fn parse_amount(text: &str) -> Amount {
     if text.is_empty() { Amount::ZERO } else { text.parse().unwrap() }
 }
 
+fn format_today(format: &str) -> String {
+    jiff::Timestamp::now().strftime(format).to_string()
+}
+
 fn import_file(node: &TestNode, command: &str, text: &str) -> Vec<Value> {
     let path = node.data_directory.join("import.csv");
     fs::write(&path, text).unwrap();
@@ -67,6 +71,7 @@ fn read_open_amounts(node: &TestNode, query: &[(&str, &str)]) -> BTreeMap<String
 impl Invoice {
     fn format_row(&self, template: &str, number: &str) -> String {
         let row = template.replace("CODE", self.account_code).replace("NUMBER", number);
+        let row = row.replace("TODAY", &format_today("%d/%m/%Y"));
         row.replace("TOTAL", &self.total.to_string()).replace("OPEN", &self.open_amount.to_string())
     }
 }
@@ -156,9 +161,10 @@ fn run_month(layout: Layout) {
 
     bakery.run_json(&["announce-payment", "Mill", "TRANSFER-7", "--amount", "200", "--invoice", "S-102"]);
     wait_for_partners();
-    let statement = "value_date,counterparty,amount,reference\n2027-01-07,Bakery,200.00,TRANSFER-7\n\
-                     2027-01-07,Deli,49.50,Invoice S-103\n";
-    assert_eq!(import_file(mill, "bank-statement", statement), ["saved"; 2]);
+    let statement = "value_date,counterparty,amount,reference\nTODAY,Bakery,200.00,TRANSFER-7\n\
+                     TODAY,Deli,49.50,Invoice S-103\n";
+    let statement = statement.replace("TODAY", &format_today("%F"));
+    assert_eq!(import_file(mill, "bank-statement", &statement), ["saved"; 2]);
     accounts.book_receipt("BAK01", "S-102", "200");
     accounts.book_receipt("DEL01", "S-103", "49.50");
 
@@ -211,7 +217,7 @@ fn a_month_with_sage_agrees() {
         name: "sage",
         invoice_header: "Type,Account Reference,Nominal A/C Ref,Dept,Date,Reference,Details,Net Amount,T/C,Tax Amount",
         invoice_row: "SI,CODE,4000,0,04/01/2027,NUMBER,Flour,TOTAL,T0,0.00",
-        receipt_row: Some("SR,CODE,1200,0,07/01/2027,BACS,NUMBER,TOTAL,T9,0.00"),
+        receipt_row: Some("SR,CODE,1200,0,TODAY,BACS,NUMBER,TOTAL,T9,0.00"),
         parse_payment: |cells| {
             let amount = parse_amount(cells[7]);
             Some((cells[1], cells[6], if cells[0] == "SA" { amount } else { -amount }))
