@@ -11,7 +11,7 @@ became 50,000.
 
 **Fix:** A request without a document, and a first opening by key, end those that have another value for a stated setting. Ending
 all of them was rejected: a repeated accounts file would end invitations that agree with it. An accounts file now changes limits
-before it renews its invitations.
+before it renews its invitations. [657](657.md) extends this to a restatement after a start.
 
 **Test:** `restated_limit_ends_a_waiting_acceptance_on_each_route`, `restated_limit_ends_only_an_invitation_with_another_limit`.
 Both failed before the fix.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind, Profile, SetOffTerms, Setting};
+use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind, Party, Profile, SetOffTerms, Setting};
 use sinbrook_protocol::node::SubmitError;
 use sinbrook_protocol::{LinkId, Node, Time};
 
@@ -51,12 +51,19 @@ pub fn list_preceding_changes<'a>(
 
 /// Returns this firm's set-off terms on `link` after its pending changes, or `None` if it has yet to open its side.
 pub fn find_own_set_off(node: &Node, link: LinkId) -> Option<SetOffTerms> {
+    let party = build_own_party(node, link);
+    party.has_opened().then_some(party.set_off)
+}
+
+/// Returns this firm's side of `link` after its pending changes.
+pub fn build_own_party(node: &Node, link: LinkId) -> Party {
     let trustline = node.get_trustline(link);
     let mut party = trustline.record.state.parties[trustline.side].clone();
-    for setting in list_pending_changes(node, link).flat_map(Document::get_settings) {
-        party.apply_setting(setting, Time::default());
+    for document in list_pending_changes(node, link) {
+        party.is_open &= document.body != DocumentBody::Close;
+        document.get_settings().into_iter().for_each(|setting| party.apply_setting(setting, Time::default()));
     }
-    party.has_opened().then_some(party.set_off)
+    party
 }
 
 /// Enters `profile` into the log of every open trustline that has another one.

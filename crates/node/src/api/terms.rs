@@ -12,7 +12,7 @@ use utoipa_axum::routes;
 
 use super::{ApiError, AppState, Json, Path, Receipt};
 use crate::invitation::Statement;
-use crate::profile::build_change;
+use crate::profile::{build_change, build_own_party};
 
 /// New limits. An omitted field stays as it is.
 #[derive(Clone, Copy, Debug, Default, Deserialize, ToSchema)]
@@ -108,7 +108,10 @@ pub(super) fn plan_change(node: &Node, link: LinkId, body: DocumentBody) -> (Sta
     let (settings, view) = (settings.clone(), node.get_trustline(link));
     let is_first_opening = settings.contains(&Setting::Open) && !view.record.state.parties[view.side].has_opened();
     let document = if settings.is_empty() { None } else { build_change(node, link, body) };
-    (if document.is_none() || is_first_opening { Statement::Settings(settings) } else { Statement::Change }, document)
+    // A restatement also gets a document while the log may be incomplete.
+    let party = build_own_party(node, link);
+    let is_restatement = document.is_none() || settings.iter().all(|setting| party.has_setting(setting));
+    (if is_restatement || is_first_opening { Statement::Settings(settings) } else { Statement::Change }, document)
 }
 
 /// Derives changes from the current terms and issues them in one step, so that concurrent requests lose none.

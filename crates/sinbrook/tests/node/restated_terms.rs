@@ -16,16 +16,27 @@ fn import_opening_limit(node: &TestNode) -> Value {
     node.client.post_bytes::<Value>("/v1/accounts/import", &[], text).unwrap()["items"][0]["result"].clone()
 }
 
+/// Returns an invitation of `node` that has only the limits in `options`.
+fn invite_peer(node: &TestNode, options: &[&str]) -> String {
+    node.run_json(&[&["invite"], options].concat())["invitation"].as_str().unwrap().to_owned()
+}
+
 /// Returns a firm whose acceptance of lower limits waits for the stopped inviter.
 fn prepare_waiting_acceptance() -> ([TestNode; 2], TrustlineId) {
+    let (nodes, trustline, _) = prepare_acceptance(&["--granted-limit", "500", "--accepted-limit", "7"]);
+    (nodes, trustline)
+}
+
+/// Returns a firm whose acceptance waits for the stopped inviter, and the invitation, which has `options`.
+fn prepare_acceptance(options: &[&str]) -> ([TestNode; 2], TrustlineId, String) {
     let (mut inviter, node) = (launch_without_listener("Mill"), TestNode::launch("Bakery"));
     let trustline = open_trustline(&node, &inviter);
     node.run_json(&["account", &trustline.to_string(), "C-1"]);
     let address = node.config.advertised_address.as_deref().unwrap();
-    let invitation = create_invitation(&inviter, &["--accepted-limit", "7", "--peer-address", address]);
+    let invitation = invite_peer(&inviter, &[options, &["--peer-address", address]].concat());
     inviter.stop(Signal::TERM);
     assert_eq!(node.run_json(&["accept", &invitation, "--yes", "--account-code", "C-2"])["state"], "waiting");
-    ([node, inviter], trustline)
+    ([node, inviter], trustline, invitation)
 }
 
 fn finish_acceptance(node: &TestNode, inviter: &mut TestNode, trustline: TrustlineId) {
@@ -61,11 +72,58 @@ fn waiting_acceptance_outlasts_other_terms_and_keeps_a_later_account_code() {
 #[test]
 fn restated_limit_ends_only_an_invitation_with_another_limit() {
     let ([node, peer], trustline) = launch_pair();
-    let invite_peer = |limit| node.run_json(&["invite", "--granted-limit", limit])["invitation"].clone();
-    let [other, equal] = ["5", "1000000"].map(invite_peer);
+    let [other, equal] = ["5", "1000000"].map(|limit| invite_peer(&node, &["--granted-limit", limit]));
     node.run_json(&["limit", &trustline.to_string(), "--granted-limit", "1000000"]);
-    assert!(peer.run_failing(&["accept", other.as_str().unwrap(), "--yes"]).contains("closed or changed after"));
-    peer.run_json(&["accept", equal.as_str().unwrap(), "--yes"]);
+    assert!(peer.run_failing(&["accept", &other, "--yes"]).contains("closed or changed after"));
+    peer.run_json(&["accept", &equal, "--yes"]);
+}
+
+/// Restarts `node` while its peer is offline, and imports the stored limit twice.
+fn repeat_import_after_restart(node: &mut TestNode) {
+    node.stop(Signal::TERM);
+    node.start();
+    (0..2).for_each(|_| assert_eq!(import_opening_limit(node), "queued"));
+}
+
+#[test]
+fn unchanged_accounts_file_after_a_restart_ends_only_an_invitation_with_another_limit() {
+    let ([mut node, mut peer], trustline) = launch_pair();
+    node.run_json(&["account", &trustline.to_string(), "C-1"]);
+    let [other, equal] = ["5", "1000000"].map(|limit| invite_peer(&node, &["--granted-limit", limit]));
+    peer.stop(Signal::TERM);
+    repeat_import_after_restart(&mut node);
+    peer.start();
+    assert!(peer.run_failing(&["accept", &other, "--yes"]).contains("closed or changed after"));
+    peer.run_json(&["accept", &equal, "--yes"]);
+}
+
+#[test]
+fn unchanged_accounts_file_after_a_restart_ends_only_an_acceptance_with_another_limit() {
+    for (offered_limit, expected_limit) in [("1000000", Amount(700)), ("5", OPENING_LIMIT)] {
+        let ([mut node, mut inviter], trustline, _) =
+            prepare_acceptance(&["--accepted-limit", offered_limit, "--granted-limit", "7"]);
+        repeat_import_after_restart(&mut node);
+        finish_acceptance(&node, &mut inviter, trustline);
+        let terms = node.get_trustline(trustline).unwrap().own;
+        assert_eq!((terms.granted_limit, terms.accepted_limit), (OPENING_LIMIT, expected_limit));
+    }
+}
+
+#[test]
+fn restore_keeps_a_waiting_acceptance_only_with_the_terms_that_it_had_at_the_backup() {
+    let ([mut node, _inviter], _, invitation) = prepare_acceptance(&["--accepted-limit", "7"]);
+    let older_contacts = Contacts::load(&node.data_directory).unwrap();
+    node.run_json(&["accept", &invitation, "--yes", "--account-code", "C-2", "--granted-limit", "3"]);
+    let backup = write_backup(&node, "backup");
+    node.stop(Signal::TERM);
+    let current_contacts = Contacts::load(&node.data_directory).unwrap();
+    for (contacts, expected_count) in [(current_contacts, 1), (older_contacts, 0)] {
+        std::fs::write(node.data_directory.join("contacts.json"), contacts.to_json()).unwrap();
+        crate::recovery::take_ledger(&node);
+        let notes = String::from_utf8(node.build_command(&["restore", &backup]).output().unwrap().stderr).unwrap();
+        assert_eq!(Contacts::load(&node.data_directory).unwrap().acceptances.len(), expected_count);
+        assert_eq!(notes.contains("The waiting acceptance"), expected_count == 0, "{notes}");
+    }
 }
 
 #[test]
