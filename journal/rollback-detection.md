@@ -12,6 +12,14 @@ before the mark is durable leaves the evidence with the peer.
 The file is not synced, which would add a sync to each commit. After a power loss it may be behind, and the ledger's length
 counts. Only a power loss together with an old or lost ledger can ask for a confirmation without need.
 
+A trustline that has caught up in this run is not checked. At first it was, which also found a resumed snapshot of memory, but
+switched clearing off at an original that woke after its copy had stopped ([659](bugs/659.md)).
+
+A second model checked the design on real nodes, in 25 cases on each side of a trustline: kills, nine kinds of missing or damaged
+`log-lengths`, old ledgers, restores, key replacements, and upgrades from and peers of 0.3.0 and 36c208b. Only the real rollback
+asked for a confirmation. A proof cannot be forged without the node's key, and names its trustline (read, not tried). An old one can be
+presented after a restore ([660](bugs/660.md)).
+
 These options were rejected by reasoning, without code:
 
 | Option | Why not |

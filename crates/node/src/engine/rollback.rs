@@ -120,8 +120,16 @@ impl Engine {
     }
 
     fn check_signed_length(&mut self, link: LinkId, signed_length: u64) {
-        let id = self.node.get_trustline(link).id;
-        self.is_rolled_back |= self.log_lengths.find_length(id).is_some_and(|length| length < signed_length);
+        let trustline = self.node.get_trustline(link);
+        // After a catch-up in this run, the entries are those of a copy that ran while this process was paused, and an
+        // original continues without a confirmation.
+        if trustline.has_caught_up {
+            return;
+        }
+        if let Some(length) = self.log_lengths.find_length(trustline.id).filter(|&length| length < signed_length) {
+            tracing::warn!(trustline = %trustline.id, "this node has signed {signed_length} entries, but recorded {length}");
+            self.is_rolled_back = true;
+        }
     }
 
     /// Returns an outbox position that follows every pending document, and those that this turn has resolved.

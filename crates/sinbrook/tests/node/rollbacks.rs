@@ -4,10 +4,11 @@ use std::fs;
 
 use rustix::process::Signal;
 use serde_json::Value;
+use sinbrook_node::config::CONFIG_FILE_NAME;
 use sinbrook_node::contacts::Contacts;
 use sinbrook_protocol::TrustlineId;
 
-use crate::data_directory::{read_files, reset_directory};
+use crate::data_directory::{read_files, reset_directory, write_backup};
 use crate::recovery::{has_attention_item, list_invoice_numbers, put_ledger, take_ledger};
 use crate::support::{TestNode, launch_pair, wait_for_agreement, wait_until};
 
@@ -28,8 +29,12 @@ fn roll_back_command(node: &mut TestNode, arguments: &[&str]) {
 fn is_kept_or_questioned(command: &str, field: &str) -> bool {
     let ([mut node, _peer], trustline) = launch_pair();
     roll_back_command(&mut node, &[command, &trustline.to_string()]);
+    has_field_or_question(&node, trustline, field)
+}
+
+fn has_field_or_question(node: &TestNode, trustline: TrustlineId, field: &str) -> bool {
     let view: Value = node.client.get(&format!("/v1/trustlines/{trustline}"), &[]).unwrap();
-    !view.get(field).unwrap().is_null() || has_attention_item(&node, "restored")
+    !view.get(field).unwrap().is_null() || has_attention_item(node, "restored")
 }
 
 #[test]
@@ -128,4 +133,80 @@ fn old_ledger_moved_directory_and_power_loss_need_no_confirmation() {
             assert!(!has_attention_item(&node, "restored"), "{case}");
         }
     }
+}
+
+/// Pauses `original` while a copy of its directory saves an invoice and writes `trustline` off. Returns once the
+/// copy has stopped and the original has that invoice.
+fn resume_after_copy(original: &TestNode, peer: &TestNode, trustline: TrustlineId) {
+    let mut copy = TestNode::create(&original.config.name);
+    original.send_signal(Signal::STOP);
+    for (path, bytes) in read_files(original).iter().filter(|(path, _)| !path.ends_with(CONFIG_FILE_NAME)) {
+        fs::write(copy.data_directory.join(path.file_name().unwrap()), bytes).unwrap();
+    }
+    copy.config.advertised_address = original.config.advertised_address.clone();
+    copy.config.save(&copy.data_directory).unwrap();
+    copy.start();
+    copy.post_invoice(trustline, "copy", "1.00").unwrap();
+    wait_for_agreement(&copy, peer, trustline);
+    copy.run_json(&["write-off", &trustline.to_string()]);
+    copy.stop(Signal::KILL);
+    original.send_signal(Signal::CONT);
+    wait_for_invoice(original, trustline, "copy");
+}
+
+fn wait_for_invoice(node: &TestNode, trustline: TrustlineId, number: &str) {
+    wait_until("the node has the invoice", || {
+        node.list_entries(trustline).is_ok_and(|entries| list_invoice_numbers(&entries) == [number])
+    });
+}
+
+#[test]
+fn original_that_resumes_after_its_copy_needs_no_confirmation() {
+    for ([mut original, peer], trustline) in launch_both_sides() {
+        resume_after_copy(&original, &peer, trustline);
+        assert!(!has_attention_item(&original, "restored"));
+        original.stop(Signal::KILL);
+        original.start();
+        wait_for_agreement(&original, &peer, trustline);
+        assert!(!has_attention_item(&original, "restored"));
+    }
+}
+
+/// For the original, this is the same as the rollback of a snapshot with its memory.
+#[test]
+#[should_panic(expected = "bug 805")]
+fn rollback_does_not_silently_undo_a_write_off_in_a_resumed_process() {
+    let ([original, peer], trustline) = launch_pair();
+    resume_after_copy(&original, &peer, trustline);
+    assert!(has_field_or_question(&original, trustline, "write_off"), "bug 805: the write-off is gone");
+}
+
+/// The follower shows an entry that it withheld during the catch-up of the restored sequencer.
+#[test]
+#[should_panic(expected = "bug 660")]
+fn signature_from_before_a_confirmed_restore_proves_no_rollback() {
+    let ([mut node, mut peer], trustline) = launch_pair();
+    let backup = write_backup(&node, "backup");
+    peer.stop(Signal::TERM);
+    let shorter_log = read_files(&peer);
+    peer.start();
+    node.post_invoice(trustline, "withheld", "1.00").unwrap();
+    wait_for_agreement(&node, &peer, trustline);
+    peer.stop(Signal::TERM);
+    node.stop(Signal::TERM);
+    let longer_log = read_files(&peer);
+    reset_directory(&peer, &shorter_log);
+    take_ledger(&node);
+    node.run_json(&["restore", &backup]);
+    node.start();
+    peer.start();
+    wait_for_agreement(&node, &peer, trustline);
+    node.run_json(&["clearing", "on"]);
+    peer.stop(Signal::TERM);
+    node.stop(Signal::TERM);
+    reset_directory(&peer, &longer_log);
+    node.start();
+    peer.start();
+    wait_for_invoice(&node, trustline, "withheld");
+    assert!(!has_attention_item(&node, "restored"), "bug 660: the node asks again");
 }
