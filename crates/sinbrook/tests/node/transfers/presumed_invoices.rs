@@ -174,3 +174,13 @@ fn holds_only_the_named_invoice_for_another_payer_that_also_names_unknown_ones()
         assert_eq!(mill.get_debts(), (5100, expected_clearable), "{party}");
     }
 }
+
+#[test]
+#[should_panic(expected = "bug 380")]
+fn pays_all_invoices_of_a_credit_that_holds_more_than_a_payment_can_list() {
+    let mill = Mill::launch_with_amounts(&[&[10; 101][..], &[5000]].concat());
+    mill.record_row(1010, "Thanks");
+    let remainders = mill.list_remainders(102);
+    assert_eq!((remainders[..100].iter().sum(), mill.get_debts().0), (0, 5000));
+    assert_eq!(remainders[100..], [0, 5000], "bug 380: the payment has skipped an invoice that its credit held");
+}
