@@ -16,6 +16,7 @@ use super::deductions::DEDUCTION_NUMBER_PREFIX;
 use super::notes::{DoubtfulCredit, Note, find_note_text};
 use super::outcome::{ImportState, Submission};
 use super::preview::Account;
+use super::receipt_parts::ReceiptMatches;
 use crate::numbers::{get_number_key, hash_text};
 use crate::report::ReportError;
 use crate::report::receivables::{HeldShare, Receivable};
@@ -186,7 +187,13 @@ impl Account<'_> {
         if self.notes.doubtful_credits.is_empty() {
             return Ok(());
         }
-        for (id, payments) in self.match_noted_receipts()? {
+        let mut matches = self.match_noted_receipts()?;
+        let groups = self.group_part_matches(self.match_receipt_parts(&matches)?);
+        // Receipts may share a payment, and a note would take it from an incomplete one.
+        if groups.values().all(|group| group.is_complete) {
+            matches.extend(groups.into_iter().map(|(id, group)| (id, group.payments)));
+        }
+        for (id, payments) in matches {
             self.plan_recorded_receipt(&id, &payments, submissions)?;
         }
         let (mut demands, required_amounts) = (self.list_demands()?, self.list_required_amounts()?);
@@ -219,10 +226,10 @@ impl Account<'_> {
     /// Returns what the holds of each doubtful credit must cover, by its id.
     fn list_required_amounts(&self) -> Result<BTreeMap<String, RequiredAmount>, ReportError> {
         let (matches, mut difference_amounts) = (self.match_noted_receipts()?, self.sum_difference_holds());
-        let mut required_amounts = BTreeMap::new();
+        let (part_matches, mut required_amounts) = (self.match_receipt_parts(&matches)?, BTreeMap::new());
         for (id, credit) in &self.notes.doubtful_credits {
             let (mut amount, is_final) = match credit.find_receipt_id() {
-                _ if credit.amount == Amount::ZERO => (Amount::ZERO, true),
+                _ if credit.amount == Amount::ZERO || part_matches.contains_key(id) => (Amount::ZERO, true),
                 None => self.find_missing_amount(credit)?,
                 Some(id) if self.notes.recorded_receipts.contains(id) => (Amount::ZERO, true),
                 Some(id) => matches
@@ -241,7 +248,7 @@ impl Account<'_> {
     }
 
     /// Returns the payments that record the open receipts, by their ids, unless a note has them already.
-    fn match_noted_receipts(&self) -> Result<BTreeMap<String, Vec<Receivable>>, ReportError> {
+    pub(super) fn match_noted_receipts(&self) -> Result<ReceiptMatches, ReportError> {
         let credits = self.notes.doubtful_credits.values().filter(|credit| credit.amount > Amount::ZERO);
         let mut receipts: BTreeMap<_, _> =
             credits.filter_map(|credit| credit.find_receipt_id().zip(credit.receipt)).collect();

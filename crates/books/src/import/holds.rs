@@ -5,6 +5,7 @@
 use std::cmp::Ordering;
 use std::collections::{BTreeSet, HashMap};
 
+use jiff::ToSpan;
 use jiff::civil::Date;
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind, DocumentRecord, HoldReason, ReleaseTarget};
@@ -105,7 +106,8 @@ impl Account<'_> {
         let mut last_index = None;
         if new_amount > Amount::ZERO {
             let body = DocumentBody::Hold { amount: new_amount, reason, invoices: vec![target.invoice.clone()] };
-            let number = self.choose_hold_number(target, new_amount)?;
+            let import_date = self.find_import_date(target, u64::MAX)?.filter(|_| amount < held_amount);
+            let number = self.choose_hold_number(target, new_amount, import_date)?;
             let index = self.plan_document(Document { number, body }, submissions)?;
             if submissions[index].document.is_err() {
                 return Ok(Some(index));
@@ -171,10 +173,7 @@ impl Account<'_> {
         document: &Document,
     ) -> Result<bool, ReportError> {
         let Some(date) = document.get_date().map(to_civil_date) else { return Ok(false) };
-        let shares = self.list_import_holds(target);
-        let earlier_shares = shares.iter().filter(|share| share.hold_sequence < credit.sequence);
-        let hold = self.read_first_hold(earlier_shares.max_by_key(|share| share.hold_sequence).into_iter())?;
-        let Some(hold_date) = hold.map(|hold| to_civil_date(hold.booked_at.get_date())) else { return Ok(false) };
+        let Some(hold_date) = self.find_import_date(target, credit.sequence)? else { return Ok(false) };
         let booking_date = self.find_exact(credit.kind, &credit.number)?.and_then(|saved| saved.booking_date);
         // Money that is recorded has arrived, whatever its date.
         let day_count = (date.min(booking_date.unwrap_or(self.today)) - hold_date).get_days();
@@ -183,6 +182,23 @@ impl Account<'_> {
             Ordering::Equal if credit.kind == DocumentKind::CreditNote => false,
             _ => day_count > MAX_VALUE_DELAY_DAYS,
         })
+    }
+
+    /// Returns the day of the last import that has raised the holds of `target` before entry `sequence`. A hold that
+    /// replaces a higher one has it at the end of its number.
+    fn find_import_date(&self, target: &HoldTarget, sequence: u64) -> Result<Option<Date>, ReportError> {
+        let shares = self.list_import_holds(target);
+        let last = shares.iter().filter(|share| share.hold_sequence < sequence).max_by_key(|share| share.hold_sequence);
+        if let Some(date) = last.and_then(|share| share.hold.rsplit_once(' ')?.1.parse().ok()) {
+            return Ok(Some(date));
+        }
+        Ok(self.read_first_hold(last.into_iter())?.map(|hold| to_civil_date(hold.booked_at.get_date())))
+    }
+
+    /// Returns the last date that a payment can have which an import has seen when it held `invoice`.
+    pub(super) fn find_last_value_date(&self, invoice: &str) -> Result<Option<Date>, ReportError> {
+        let date = self.find_import_date(&HoldTarget::new(invoice, invoice), u64::MAX)?;
+        Ok(date.map(|date| date.saturating_add(MAX_VALUE_DELAY_DAYS.days())))
     }
 
     /// Returns what imports hold for `target` once they are reconciled with the saved and the unsaved credits.
@@ -256,9 +272,15 @@ impl Account<'_> {
     }
 
     /// The amount keeps it apart from a hold that an old disk lacks.
-    fn choose_hold_number(&self, target: &HoldTarget, amount: Amount) -> Result<String, ReportError> {
+    fn choose_hold_number(
+        &self,
+        target: &HoldTarget,
+        amount: Amount,
+        import_date: Option<Date>,
+    ) -> Result<String, ReportError> {
+        let suffix = import_date.filter(|date| *date < self.today).map(|date| format!(" {date}")).unwrap_or_default();
         for count in self.count_entries().. {
-            let number = format!("{}{count} {amount}", target.stem);
+            let number = format!("{}{count} {amount}{suffix}", target.stem);
             if self.find_document(DocumentKind::Hold, &number)?.is_none() {
                 return Ok(number);
             }

@@ -27,6 +27,7 @@ mod matching;
 mod notes;
 mod outcome;
 mod preview;
+mod receipt_parts;
 mod receipts;
 mod restorations;
 mod state_copy;

@@ -39,8 +39,8 @@ pub(super) enum Note {
     /// It replaces the earlier notes of the same credit.
     DoubtfulCredit(DoubtfulCredit),
     /// The hash of the date, the amount and the number of a receipt, and that of its transaction's number. The order of
-    /// these notes gives equal receipts their ordinals.
-    Transaction(String, String),
+    /// these notes gives equal receipts their ordinals. The date and the amount identify the transaction after a correction.
+    Transaction(String, String, #[serde(default)] Option<(Date, Amount)>),
     /// The id of a receipt, and the hash of the number of a payment that records it.
     Recorded(String, String),
     /// The date of an import, and the text of each [`SkippedInvoice`] of it.
@@ -198,10 +198,14 @@ pub(super) struct NoteIndex {
     pub receipt_amount: Amount,
     /// By id.
     pub doubtful_credits: BTreeMap<String, DoubtfulCredit>,
+    /// The sequence number of the first saved note of each doubtful credit, by its id.
+    pub credit_sequences: HashMap<String, u64>,
     /// By the hash of the number of the invoice.
     pub deferred_holds: HashMap<String, DeferredHold>,
     /// The hashes of the transactions' numbers of equal receipts, by the hash of what they share.
     pub transactions: HashMap<String, Vec<String>>,
+    /// The ids and the dates of the receipts, by the hash of the transaction's number and the amount.
+    pub transaction_receipts: HashMap<(String, Amount), Vec<(String, Date)>>,
     /// The ids of the receipts that payments record.
     pub recorded_receipts: HashSet<String>,
     /// The hashes of the numbers of those payments.
@@ -240,14 +244,19 @@ impl Note {
     }
 }
 
+/// Returns the id of the receipt with `ordinal` among the equal ones of `key`.
+pub(super) fn build_receipt_id(key: &str, ordinal: usize) -> String {
+    hash_text(&format!("{key} {ordinal}"))
+}
+
 /// Returns the text of `document` if it is a note.
 pub fn find_note_text(document: &Document) -> Option<&str> {
     document.number.strip_prefix(NOTE_PREFIX).filter(|_| document.body == DocumentBody::Amend(Vec::new()))
 }
 
 impl NoteIndex {
-    /// Adds this firm's next `document`, if it is a note.
-    pub fn add_document(&mut self, document: &Document) {
+    /// Adds this firm's next `document`, if it is a note. It has a `sequence` number once it is saved.
+    pub fn add_document(&mut self, document: &Document, sequence: Option<u64>) {
         let Some(note) = find_note_text(document).and_then(|text| serde_json::from_str(text).ok()) else { return };
         let is_prepaid = matches!(note, Note::PrepaidTotal(..));
         match note {
@@ -272,7 +281,17 @@ impl NoteIndex {
             Note::DeferredHold(invoice_hash, hold) => {
                 self.deferred_holds.insert(invoice_hash, hold);
             }
-            Note::Transaction(key, transaction) => self.transactions.entry(key).or_default().push(transaction),
+            Note::Transaction(key, transaction, dated_amount) => {
+                let hashes = self.transactions.entry(key.clone()).or_default();
+                let index = hashes.iter().position(|other| *other == transaction).unwrap_or(hashes.len());
+                if index == hashes.len() {
+                    hashes.push(transaction.clone());
+                }
+                if let Some((date, amount)) = dated_amount {
+                    let receipts = self.transaction_receipts.entry((transaction, amount)).or_default();
+                    receipts.push((build_receipt_id(&key, index + 1), date));
+                }
+            }
             Note::Recorded(receipt, payment) => {
                 self.recorded_receipts.insert(receipt);
                 self.claimed_payments.insert(payment);
@@ -286,6 +305,9 @@ impl NoteIndex {
                 }
             }
             Note::DoubtfulCredit(credit) => {
+                if let Some(sequence) = sequence {
+                    self.credit_sequences.entry(credit.get_id()).or_insert(sequence);
+                }
                 self.doubtful_credits.insert(credit.get_id(), credit);
             }
             Note::Presumed(payment_hash, named_count) => {

@@ -94,10 +94,9 @@ impl<'a> Account<'a> {
                 account.applied_credits.entry(invoice).or_default().push(credit);
             }
         }
-        receivables
-            .list_own_documents(trustline.link, DocumentKind::Limit)?
-            .iter()
-            .for_each(|record| account.notes.add_document(&record.document));
+        for record in receivables.list_own_documents(trustline.link, DocumentKind::Limit)? {
+            account.notes.add_document(&record.document, Some(record.sequence));
+        }
         if !account.notes.doubtful_credits.is_empty() {
             let releases = receivables.list_own_documents(trustline.link, DocumentKind::Release)?;
             account.released_holds.extend(releases.into_iter().map(|release| release.document.number));
@@ -417,7 +416,7 @@ impl<'a> Account<'a> {
             return Ok(Err(rejection));
         }
         let (kind, number, sequence) = (document.get_kind(), &document.number, self.count_entries());
-        self.notes.add_document(document);
+        self.notes.add_document(document, None);
         self.released_holds.extend((kind == DocumentKind::Release).then(|| number.clone()));
         self.is_planned.insert((kind, number.clone()), is_planned);
         if let Some(amount) = document.get_amount().filter(|_| kind != DocumentKind::Hold) {

@@ -42,9 +42,12 @@ impl Account<'_> {
         let mut open_receipts = Vec::from_iter(0..receipts.len());
         open_receipts.sort_by_key(|index| receipts[*index].0);
         let mut open_payments = Vec::from_iter(0..payments.len());
-        for (part_count, is_match) in
-            [(1, &is_same_day as &dyn Fn(usize, usize) -> bool), (1, &is_near), (MAX_PART_COUNT, &is_near)]
-        {
+        for (part_count, is_match) in [
+            (1, &is_same_day as &dyn Fn(usize, usize) -> bool),
+            (MAX_PART_COUNT, &is_same_day),
+            (1, &is_near),
+            (MAX_PART_COUNT, &is_near),
+        ] {
             let sums = find_sums((receipts, &open_receipts), (&dated_amounts, &open_payments), part_count, is_match);
             for (parts, payment) in sums {
                 parts.into_iter().for_each(|receipt| matches[receipt].push(payment));

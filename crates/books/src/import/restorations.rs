@@ -25,7 +25,7 @@ impl Account<'_> {
         trustline
             .list_documents(ledger, creditor, DocumentKind::Limit)?
             .iter()
-            .for_each(|record| notes.add_document(&record.document));
+            .for_each(|record| notes.add_document(&record.document, Some(record.sequence)));
         Ok(notes.restored_parts)
     }
 

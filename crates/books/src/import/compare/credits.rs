@@ -13,6 +13,7 @@ use sinbrook_protocol::ledger::DocumentKind;
 use super::comparison::{Comparison, KnownInvoice};
 use super::report::ImportedItem;
 use crate::calendar::to_civil_date;
+use crate::import::holds::HoldTarget;
 use crate::import::item::{ImportItem, ItemStatus, SettlementKind};
 use crate::import::notes::{DoubtfulCredit, Note};
 use crate::import::outcome::RowError;
@@ -35,6 +36,10 @@ struct NodeCredit {
     first_date: Date,
     /// The parts of `unmatched` that are payments, by their numbers.
     payments: BTreeMap<String, Amount>,
+    /// The value dates of those that have one.
+    payment_dates: HashMap<String, Date>,
+    /// The last value date of money that an earlier import can have seen, by the number of the invoice that it holds.
+    last_value_dates: HashMap<String, Date>,
     /// Those that are credit notes and have lowered an invoice.
     credit_notes: BTreeMap<String, Amount>,
     /// A credit note names an invoice that the files show without it, and they do not show it as unapplied.
@@ -46,6 +51,21 @@ struct NodeCredit {
 impl NodeCredit {
     fn sum_payments(&self) -> Amount {
         sum_capped(self.payments.values().copied())
+    }
+
+    /// Returns whether the payment with `number` is dated too long after the hold of `invoice` to be the held money.
+    fn is_later_payment(&self, number: &str, invoice: &KnownInvoice) -> bool {
+        let dates = self.payment_dates.get(number).zip(self.last_value_dates.get(&invoice.saved.number));
+        dates.is_some_and(|(date, last_date)| date > last_date)
+    }
+
+    /// Returns the sum of the payments that cannot be the held money of `invoice`.
+    fn sum_later_payments(&self, invoice: &KnownInvoice) -> Amount {
+        if !self.last_value_dates.contains_key(&invoice.saved.number) {
+            return Amount::ZERO;
+        }
+        let later = self.payments.iter().filter(|(number, _)| self.is_later_payment(number, invoice));
+        sum_capped(later.map(|(_, amount)| *amount))
     }
 }
 
@@ -87,7 +107,7 @@ impl Comparison<'_> {
         let applied_amount = sum_capped(credit_notes.iter().map(|(saved, open_amount)| saved.amount - *open_amount));
         self.explain_restored_debt(&mut credit, known_invoices)?;
         explain_paid_invoices(&mut credit, known_invoices);
-        let rest = self.explain_reductions(&credit, applied_amount, known_invoices, new_invoices);
+        let rest = self.explain_reductions(&credit, applied_amount, known_invoices, new_invoices)?;
         self.report_unexplained_payments(&credit, rest)?;
         if missing_amount <= Amount::ZERO {
             return Ok(Default::default());
@@ -116,6 +136,8 @@ impl Comparison<'_> {
             payments: (unapplied_credits.iter().filter(|saved| saved.kind == DocumentKind::Payment))
                 .map(|saved| (saved.number.clone(), saved.remainder))
                 .collect(),
+            payment_dates: HashMap::new(),
+            last_value_dates: HashMap::new(),
             credit_notes: BTreeMap::new(),
             has_displaced_credit_note: false,
             displaced_amounts: HashSet::new(),
@@ -160,7 +182,23 @@ impl Comparison<'_> {
             credit.unmatched = sum_capped([credit.unmatched, unnamed_amount.min(invoice.surplus)]);
         }
         self.remove_overtaken_payments(&mut credit)?;
+        self.add_dates(&mut credit, invoices)?;
         Ok(credit)
+    }
+
+    /// Adds the dates that tell the payments of `credit` from the money for which `invoices` are held.
+    fn add_dates(&self, credit: &mut NodeCredit, invoices: &[KnownInvoice]) -> Result<(), ReportError> {
+        for number in credit.payments.keys() {
+            let Some(payment) = self.account.find_exact(DocumentKind::Payment, number)? else { continue };
+            // Money that is recorded has arrived, whatever its date.
+            let booking_date = payment.booking_date.unwrap_or(self.firm.view.today);
+            credit.payment_dates.extend(payment.issue_date.map(|date| (number.clone(), date.min(booking_date))));
+        }
+        for KnownInvoice { saved, .. } in invoices.iter().filter(|_| !credit.payment_dates.is_empty()) {
+            let date = self.account.find_last_value_date(&saved.number)?;
+            credit.last_value_dates.extend(date.map(|date| (saved.number.clone(), date)));
+        }
+        Ok(())
     }
 
     /// Takes the credits that name an invoice, but have lowered another one while a returned payment had closed it, as the
@@ -294,7 +332,7 @@ impl Comparison<'_> {
         applied_amount: Amount,
         known_invoices: &mut [KnownInvoice],
         new_invoices: &mut [&mut ImportedItem],
-    ) -> Amount {
+    ) -> Result<Amount, ReportError> {
         let known = known_invoices.iter().map(|invoice| (&invoice.row.item, invoice.difference, true));
         let new = new_invoices.iter().map(|row| (&row.item, get_reduction(&row.item), false));
         let (total, proven_amount) = (credit.unmatched + credit.listed_elsewhere, credit.unmatched.min(applied_amount));
@@ -323,7 +361,18 @@ impl Comparison<'_> {
         let is_exact = |amounts: &Vec<Amount>| amounts.contains(&total) || sum_capped(amounts.iter().copied()) == total;
         let exact_reductions = [partial_reductions, all_reductions].into_iter().find(is_exact);
         let (amount, capacities) = exact_reductions.map_or((proven_amount, reductions), |amounts| (total, amounts));
-        let shares = spread_amount(amount, &capacities, &[amount]);
+        let mut shares = spread_amount(amount, &capacities, &[amount]);
+        for (invoice, share) in known_invoices.iter().zip(&mut shares) {
+            // A later payment explains only what the difference has grown by.
+            let later_amount = credit.sum_later_payments(invoice);
+            if later_amount > Amount::ZERO && !self.options.release {
+                let new_amount = invoice.difference
+                    - self
+                        .account
+                        .derive_held_amount(&HoldTarget::new(&invoice.saved.number, &invoice.saved.number))?;
+                *share = (*share).min((total - later_amount).max(Amount::ZERO) + new_amount.max(Amount::ZERO));
+            }
+        }
         let rest = total - sum_capped(shares.iter().copied());
         let (known_shares, new_shares) = shares.split_at(known_invoices.len());
         known_invoices.iter_mut().zip(known_shares).for_each(|(invoice, share)| invoice.explain_amount(*share));
@@ -367,7 +416,7 @@ impl Comparison<'_> {
                 row.outcome.message = Some(format!("this includes {share} that a saved credit or overpayment deducts"));
             }
         }
-        unexplained_amount
+        Ok(unexplained_amount)
     }
 }
 
@@ -381,15 +430,24 @@ fn explain_paid_invoices(credit: &mut NodeCredit, invoices: &mut [KnownInvoice])
             by_amount.entry(invoice.difference).or_default().push(invoice);
         }
     }
-    for amount in credit.payments.values_mut() {
-        if let Some(invoice) = by_amount.get_mut(amount).filter(|_| *amount <= credit.unmatched).and_then(Vec::pop) {
-            invoice.explain_amount(*amount);
-            credit.unmatched -= std::mem::take(amount);
+    for (number, amount) in credit.payments.clone() {
+        let Some(equal) = by_amount.get_mut(&amount).filter(|_| amount <= credit.unmatched) else { continue };
+        if let Some(index) = equal.iter().rposition(|invoice| !credit.is_later_payment(&number, invoice)) {
+            equal.remove(index).explain_amount(amount);
+            credit.unmatched -= amount;
+            credit.payments.remove(&number);
         }
+    }
+    let payment_amount = credit.sum_payments();
+    for equal in by_amount.values_mut() {
+        equal.retain(|invoice| {
+            let later_amount = credit.sum_later_payments(invoice);
+            later_amount == Amount::ZERO || invoice.difference <= payment_amount - later_amount
+        });
     }
     let amount = sum_capped(by_amount.values().flatten().map(|invoice| invoice.difference));
     // The files may show the rest of the payments as unapplied.
-    if amount == credit.sum_payments().min(credit.unmatched) {
+    if amount == payment_amount.min(credit.unmatched) {
         by_amount.into_values().flatten().for_each(|invoice| invoice.explain_amount(invoice.difference));
         credit.unmatched -= amount;
         credit.payments.clear();

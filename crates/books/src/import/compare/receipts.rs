@@ -10,8 +10,9 @@ use super::credits::{spread_amount, sum_capped};
 use super::report::ImportedItem;
 use crate::import::holds::HoldTarget;
 use crate::import::item::{ImportItem, describe_unapplied_amount};
-use crate::import::notes::{DoubtfulCredit, Note};
+use crate::import::notes::{DoubtfulCredit, Note, build_receipt_id};
 use crate::import::outcome::RowError;
+use crate::import::preview::is_near_date;
 use crate::import::receipts::{TRANSACTION_SEPARATOR, may_record};
 use crate::numbers::{get_number_key, hash_text};
 use crate::report::ReportError;
@@ -19,8 +20,16 @@ use crate::report::ReportError;
 /// A payment of a file that the node lacks.
 pub(super) struct Receipt<'p> {
     pub item: &'p ImportItem,
-    /// Its id and its note, if it is from a list of transactions. A file with open amounts has it again each time.
-    identity: Option<(String, Note)>,
+    /// `None` unless it is from a list of transactions. A file with open amounts has it again each time.
+    identity: Option<ReceiptIdentity>,
+}
+
+struct ReceiptIdentity {
+    id: String,
+    /// `None` if it corrects a receipt that an earlier file had.
+    note: Option<Note>,
+    /// The ids that its transaction had with another reference or date.
+    earlier_ids: Vec<String>,
 }
 
 /// A part of the missing credit, and the known invoice that is held for it, if any. It is `None` if new invoices are
@@ -65,32 +74,48 @@ impl Comparison<'_> {
                 });
                 missing.extend(is_missing.then_some(Receipt { item, identity: None }));
             } else {
-                let (id, note) = self.identify_receipt(item, &mut counts)?;
-                listed.extend((!self.account.notes.recorded_receipts.contains(&id)).then_some((item, id, note)));
+                listed.push((item, self.identify_receipt(item, &mut counts)?));
             }
         }
+        self.restore_corrected_ids(listed.iter_mut().map(|(_, identity)| identity).collect());
+        listed.retain(|(_, identity)| !self.account.notes.recorded_receipts.contains(&identity.id));
         let is_claimed =
             |number: &&String| !listed.is_empty() && self.account.notes.claimed_payments.contains(&hash_text(number));
         used_numbers.extend(recorded.iter().map(|(payment, _)| &payment.number).filter(is_claimed).cloned());
         let dated_amounts: Vec<_> = listed.iter().map(|(item, ..)| (item.issue_date, get_whole_amount(item))).collect();
-        for ((item, id, note), payments) in
+        for ((item, identity), payments) in
             listed.into_iter().zip(self.account.match_receipts(&dated_amounts, recorded))
         {
-            self.account.plan_recorded_receipt(&id, &payments, &mut self.findings.submissions)?;
-            missing.extend(payments.is_empty().then_some(Receipt { item, identity: Some((id, note)) }));
+            self.account.plan_recorded_receipt(&identity.id, &payments, &mut self.findings.submissions)?;
+            missing.extend(payments.is_empty().then_some(Receipt { item, identity: Some(identity) }));
             used_numbers.extend(payments.into_iter().map(|payment| payment.number));
         }
         Ok((missing, used_numbers))
     }
 
-    /// Returns the id and the note of the receipt `item`. `counts` has the number of earlier equal rows.
+    /// Gives each new one of `identities` the id under which its transaction is recorded or held, unless another row has that.
+    fn restore_corrected_ids(&self, identities: Vec<&mut ReceiptIdentity>) {
+        let notes = &self.account.notes;
+        let held_ids: HashSet<_> =
+            notes.doubtful_credits.values().filter_map(DoubtfulCredit::find_receipt_id).collect();
+        let is_known = |id: &String| notes.recorded_receipts.contains(id) || held_ids.contains(id.as_str());
+        let mut used_ids: HashSet<_> = identities.iter().map(|identity| identity.id.clone()).collect();
+        for identity in identities.into_iter().filter(|identity| !is_known(&identity.id)) {
+            if let Some(id) = identity.earlier_ids.iter().find(|id| is_known(id) && !used_ids.contains(*id)) {
+                used_ids.insert(id.clone());
+                (identity.id, identity.note) = (id.clone(), None);
+            }
+        }
+    }
+
+    /// Returns the identity of the receipt `item`. `counts` has the number of earlier equal rows.
     ///
     /// Equal receipts differ by their ordinals, also if only some reports have the numbers of their transactions.
     fn identify_receipt(
         &mut self,
         item: &ImportItem,
         counts: &mut HashMap<(String, String), usize>,
-    ) -> Result<(String, Note), ReportError> {
+    ) -> Result<ReceiptIdentity, ReportError> {
         let (number, transaction) = item.number.rsplit_once(TRANSACTION_SEPARATOR).unwrap_or((&item.number, ""));
         let amount = get_whole_amount(item);
         // A note has too little room for every number.
@@ -103,20 +128,23 @@ impl Comparison<'_> {
         ));
         let count = counts.entry((key.clone(), transaction.into())).or_default();
         *count += 1;
-        let mut ordinal = *count;
+        let (mut ordinal, mut earlier_ids) = (*count, Vec::new());
         // An earlier version had the transaction's number in the note.
         let earlier_note = Note::Receipt(item.issue_date, amount, hash_number(&item.number), ordinal);
         if !transaction.is_empty() {
             let hash = hash_text(&format!("{} {ordinal}", get_number_key(transaction)));
-            self.account.plan_note(&Note::Transaction(key.clone(), hash.clone()), &mut self.findings.submissions)?;
+            let earlier = self.account.notes.transaction_receipts.get(&(hash.clone(), amount)).into_iter().flatten();
+            // A program may number its transactions anew.
+            let near = earlier.filter(|(_, date)| item.issue_date.is_some_and(|other| is_near_date(*date, other)));
+            earlier_ids.extend(near.map(|(id, _)| id.clone()));
+            let note = Note::Transaction(key.clone(), hash.clone(), item.issue_date.map(|date| (date, amount)));
+            self.account.plan_note(&note, &mut self.findings.submissions)?;
             let hashes = self.account.notes.transactions.get(&key).into_iter().flatten();
             ordinal = hashes.take_while(|other| **other != hash).count() + 1;
         }
         let note = Note::Receipt(item.issue_date, amount, hash_number(number), ordinal);
-        Ok((
-            hash_text(&format!("{key} {ordinal}")),
-            if self.account.has_note(&earlier_note)? { earlier_note } else { note },
-        ))
+        let note = Some(if self.account.has_note(&earlier_note)? { earlier_note } else { note });
+        Ok(ReceiptIdentity { id: build_receipt_id(&key, ordinal), note, earlier_ids })
     }
 
     /// Holds the `amount` of credit that the files have and the node lacks, which includes `receipts`. Returns the notes
@@ -132,7 +160,7 @@ impl Comparison<'_> {
     ) -> Result<(Vec<Note>, Vec<DoubtfulCredit>), ReportError> {
         let cause = describe_unapplied_amount(self.account.get_peer_name(), amount);
         let listed = receipts.iter().filter_map(|receipt| Some((receipt.item, receipt.identity.as_ref()?)));
-        let listed_ids: HashSet<_> = listed.clone().map(|(_, (id, _))| id.as_str()).collect();
+        let listed_ids: HashSet<_> = listed.clone().map(|(_, identity)| identity.id.as_str()).collect();
         if self.options.release {
             let is_listed =
                 |credit: &DoubtfulCredit, _: &_| credit.find_receipt_id().is_some_and(|id| listed_ids.contains(id));
@@ -140,12 +168,17 @@ impl Comparison<'_> {
         }
         let open_receipts = self.account.list_open_receipts()?;
         let (mut notes, mut new_receipts, mut unplaced_receipts) = (Vec::new(), Vec::new(), Vec::new());
-        for (item, (id, note)) in listed {
+        let part_matches = self.account.match_receipt_parts(&self.account.match_noted_receipts()?)?;
+        let recorded_parts = self.account.group_part_matches(part_matches);
+        for (item, ReceiptIdentity { id, note, .. }) in listed {
+            amount -= recorded_parts.get(id).map_or(Amount::ZERO, |parts| amount.min(parts.amount));
             match open_receipts.get(id) {
                 Some(held_amount) => amount -= amount.min(*held_amount),
                 None => unplaced_receipts.push((id.as_str(), item)),
             }
-            if !self.account.has_note(note)? {
+            if let Some(note) = note
+                && !self.account.has_note(note)?
+            {
                 new_receipts.push(item);
                 notes.push(note.clone());
             }

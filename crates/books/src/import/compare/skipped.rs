@@ -27,6 +27,8 @@ pub(super) fn describe_skipped(row: &ImportedItem) -> Option<SkippedInvoice> {
     let ImportedItem { item, outcome, is_e_invoice, .. } = row;
     let cause = match &item.status {
         _ if item.kind != ItemKind::Invoice || *is_e_invoice => return None,
+        // It may get its lines later.
+        ItemStatus::Closed(_) if item.total == Some(Amount::ZERO) && !item.is_cancelled => return None,
         ItemStatus::Closed(_) if item.is_paid() || item.is_cancelled => SkipCause::Closed,
         ItemStatus::Unclear(_) => SkipCause::Unclear,
         _ if outcome.error.as_ref().is_some_and(|error| error.code == "unapplied_payment") => SkipCause::Receipt,

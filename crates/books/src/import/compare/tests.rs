@@ -1,3 +1,4 @@
+mod corrections;
 mod credit_notes;
 mod displaced_credit;
 mod doubts;

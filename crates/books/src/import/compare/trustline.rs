@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
+use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind};
 
 use super::comparison::{Comparison, IdentifiedRows};
@@ -126,7 +127,14 @@ impl Comparison<'_> {
         for (row, identity) in self.list_distinct_rows(rows, identified)? {
             if row.item.kind == ItemKind::Invoice && row.item.status == ItemStatus::Open {
                 let is_missing = row.is_e_invoice && self.has_tables && self.options.complete;
-                let contradiction = match identity {
+                let contradiction = match &identity {
+                    DocumentMatch::Known(known)
+                        if is_missing
+                            && known.remainder == Amount::ZERO
+                            && !self.account.notes.restoring_invoices.contains_key(&known.number) =>
+                    {
+                        None
+                    }
                     _ if is_missing => Some("the complete export lacks it, and an e-invoice shows no payment".into()),
                     DocumentMatch::New(_) => self.find_earlier_contradiction(row, identified.has_receipts),
                     DocumentMatch::Known(_) => None,
