@@ -22,9 +22,14 @@ pub fn build_change(node: &Node, link: LinkId, body: DocumentBody) -> Option<(Li
         DocumentBody::Close => !party.is_open,
         _ => document.get_settings().iter().all(|setting| party.has_setting(setting)),
     };
+    let is_from_this_run = |pending: &Document| {
+        node.find_pending_document(link, pending.get_kind(), &pending.number).is_some_and(|view| view.is_from_this_run)
+    };
     match list_preceding_changes(node, link, &document.get_settings()).last() {
         // On an old disk, the log may have the pending change, and a later one that undoes it.
-        Some(pending) if node.is_log_complete(link) && pending.body == document.body => Some((link, pending.clone())),
+        Some(pending) if pending.body == document.body && (node.is_log_complete(link) || is_from_this_run(pending)) => {
+            Some((link, pending.clone()))
+        }
         None if node.is_log_complete(link) && is_saved => None,
         _ => Some((link, document)),
     }

@@ -112,6 +112,11 @@ impl Outbox {
         self.next_position = self.next_position.max(time.0.try_into().unwrap_or(0));
     }
 
+    /// Returns whether the document at `position` comes from the disk.
+    pub fn is_restored_position(&self, position: u64) -> bool {
+        position < self.restored_end
+    }
+
     /// Returns the positions of the documents from the disk.
     pub fn list_restored_positions(&self) -> Vec<u64> {
         self.documents.range(..self.restored_end).map(|(&position, _)| position).collect()

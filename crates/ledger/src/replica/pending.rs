@@ -14,6 +14,8 @@ pub struct PendingView<'a> {
     pub reason: WaitReason,
     /// It is certain that the log does not have it, and no submission waits for its result.
     pub can_withdraw: bool,
+    /// It was first submitted in this run, so no entry of an earlier run follows it.
+    pub is_from_this_run: bool,
 }
 
 /// What a pending document waits for.
@@ -106,6 +108,7 @@ impl Replica {
             WaitReason::Opening
         };
         let can_withdraw = !pending.may_be_logged && pending.requests.is_empty();
-        Some(PendingView { position, document: pending.get_document(), reason, can_withdraw })
+        let is_from_this_run = !self.outbox.is_restored_position(position) && !pending.record.is_outdated;
+        Some(PendingView { position, document: pending.get_document(), reason, can_withdraw, is_from_this_run })
     }
 }

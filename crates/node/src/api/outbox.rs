@@ -178,7 +178,7 @@ async fn list_outbox(
                 kinds.invoices != Some(false) || pending.document.get_kind() != DocumentKind::Invoice
             })
             .filter(|(trustline, pending)| filter.is_match(trustline, pending.document));
-        page.select_page(documents, |(trustline, PendingView { position, document, reason, can_withdraw })| {
+        page.select_page(documents, |(trustline, PendingView { position, document, reason, can_withdraw, .. })| {
             let document = UnsavedDocument::new(position, &trustline, &contacts, document);
             QueuedDocument { document, reason: QueueReason::new(reason, &trustline), can_withdraw }
         })

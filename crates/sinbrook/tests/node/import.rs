@@ -228,7 +228,10 @@ fn applies_the_terms_of_an_accounts_file_and_queues_nothing_for_its_repeat() {
     // After a kill, the absent peer may have a change that this node has no record of.
     mill.stop(Signal::KILL);
     mill.start();
-    assert_eq!(run_import(mill.build_command(&["accounts"]), text).1, ["queued", "invited"]);
+    for _ in 0..2 {
+        assert_eq!(run_import(mill.build_command(&["accounts"]), text).1, ["queued", "invited"]);
+        assert_eq!(mill.get_trustline(trustline).unwrap().pending_count, 1);
+    }
 }
 
 #[test]
