@@ -7,6 +7,5 @@
 - **Cause:** A match was not remembered, and only equal amounts matched.
 - **Fix:** A note records each match, also for a payment that follows the import. Consecutive parts of one day match their sum.
   Letting any payment absorb any receipt was rejected: that is 239 again.
-  A payment that records one receipt also no longer counts as unapplied credit for another (248, found by the model test).
 - **Test:** `takes_a_payment_for_only_one_receipt`, `takes_the_parts_of_one_day_for_their_sum`.
-- **Cost:** One entry for each matched receipt. A booked receipt whose reference is changed later is held.
+- **Cost:** One entry for each matched receipt. See also [252](252.md).

@@ -127,6 +127,8 @@ pub struct ParsedFile {
     pub(super) items: Vec<ImportItem>,
     /// Customers' payments that no open amount in the file accounts for.
     pub(super) payments: Vec<ImportItem>,
+    /// The receipts of an audit trail that are allocated in full. Only their totals are not zero.
+    pub(super) allocated_payments: Vec<ImportItem>,
     pub(super) skipped: Vec<SkippedItem>,
     /// How its columns were read.
     pub column_layout: ColumnLayout,

@@ -270,6 +270,12 @@ impl Receivables<'_> {
         Ok(dates.into_iter().next().map(sinbrook_protocol::Date))
     }
 
+    /// Returns what the set-offs in the notice of `link` with `ordinal` have taken from this firm's receivables.
+    pub(crate) fn find_notice_amount(self, link: LinkId, ordinal: u32) -> Result<Option<Amount>, ReportError> {
+        let sql = "SELECT receivable + bilateral FROM notices WHERE link = ? AND ordinal = ?";
+        Ok(query_rows(&self.snapshot.connection, sql, [link.0, ordinal], |row| Ok(Amount(row.get(0)?)))?.pop())
+    }
+
     /// Returns the time under which the accounting program gets the set-off of entry `id`.
     fn get_export_time(self, id: EntryId, booked_at: Time) -> Time {
         self.snapshot.get_link_trustline(id.get_link()).export_closings.get_export_time(id.get_sequence(), booked_at)

@@ -13,6 +13,7 @@ use crate::import::item::{ImportItem, ItemKind, ItemStatus};
 use crate::import::notes::SkippedInvoice;
 use crate::import::outcome::Submission;
 use crate::import::preview::Account;
+use crate::import::receipts::DatedAmount;
 use crate::report::ReportError;
 use crate::report::receivables::{Receivable, Reduction};
 
@@ -58,6 +59,8 @@ pub(super) struct IdentifiedRows<'r> {
     pub first_unapplied_set_off: Option<Date>,
     /// The files have unapplied payments of this customer.
     pub has_receipts: bool,
+    /// The payments that the files show as allocated in full.
+    pub allocated_receipts: Vec<DatedAmount>,
     pub evidence: CreditNoteEvidence,
 }
 

@@ -18,6 +18,7 @@ use crate::import::item::{ImportItem, ItemStatus, SettlementKind};
 use crate::import::notes::{DoubtfulCredit, Note};
 use crate::import::outcome::RowError;
 use crate::import::preview::is_near_date;
+use crate::import::receipts::DatedAmount;
 use crate::report::ReportError;
 use crate::report::receivables::Receivable;
 
@@ -76,6 +77,7 @@ pub(super) struct UnmatchedRows<'a, 'r> {
     pub credit_notes: &'a [(Receivable, Amount)],
     /// The numbers of the other saved ones that the files show as unapplied.
     pub unapplied_numbers: &'a HashSet<String>,
+    pub allocated_receipts: &'a [DatedAmount],
 }
 
 impl Comparison<'_> {
@@ -84,7 +86,7 @@ impl Comparison<'_> {
     pub(super) fn reconcile_credits(
         &mut self,
         known_invoices: &mut [KnownInvoice],
-        UnmatchedRows { new_invoices, credit_notes, unapplied_numbers }: UnmatchedRows,
+        UnmatchedRows { new_invoices, credit_notes, unapplied_numbers, allocated_receipts }: UnmatchedRows,
         payments: &[ImportItem],
         unapplied_credits: &[Receivable],
     ) -> Result<(Vec<Note>, Vec<DoubtfulCredit>), ReportError> {
@@ -96,7 +98,8 @@ impl Comparison<'_> {
         let open_elsewhere = open_amount.min(credit.listed_elsewhere);
         credit.listed_elsewhere -= open_elsewhere;
         credit.unmatched -= open_amount - open_elsewhere;
-        let (new_payments, used_numbers) = self.remove_recorded_payments(payments, known_invoices)?;
+        let (new_payments, used_numbers) =
+            self.remove_recorded_payments(payments, allocated_receipts, known_invoices)?;
         // A payment that records one receipt cannot stand for another one too.
         let used_payments = credit.payments.iter().filter(|(number, _)| used_numbers.contains(*number));
         let used_amount = sum_capped(used_payments.map(|(_, amount)| *amount)).min(credit.unmatched.max(Amount::ZERO));

@@ -34,6 +34,16 @@ impl Doubt {
         Self { number: row.get_saved_number().into(), amount, issue_date, invoice }
     }
 
+    /// Returns the doubt of a credit note whose number another one of `other_date` has. With a date of its own it may be
+    /// further credit, which needs that date in its number.
+    pub fn from_conflict(row: &ImportedItem, other_date: Option<Date>) -> Self {
+        let mut doubt = Self::new(row, None);
+        if let Some((date, _)) = doubt.issue_date.zip(other_date).filter(|(date, other)| date != other) {
+            doubt.number = format!("{} {date}", doubt.number);
+        }
+        doubt
+    }
+
     /// Returns the doubt of a credit note that may or may not be a saved one. If its number `is_used`, it would be saved
     /// with its year.
     pub fn from_ambiguous_row(row: &ImportedItem, is_used: bool) -> Option<Self> {

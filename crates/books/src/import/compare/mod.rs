@@ -1,5 +1,6 @@
 //! Compares files of invoices with the node, so that only what is really open can be cleared.
 
+mod allocations;
 mod comparison;
 mod counterparties;
 mod credit_notes;

@@ -13,7 +13,7 @@ use crate::import::item::{ImportItem, describe_unapplied_amount};
 use crate::import::notes::{DoubtfulCredit, Note, build_receipt_id};
 use crate::import::outcome::RowError;
 use crate::import::preview::is_near_date;
-use crate::import::receipts::{TRANSACTION_SEPARATOR, may_record};
+use crate::import::receipts::{DatedAmount, TRANSACTION_SEPARATOR, may_record};
 use crate::numbers::{get_number_key, hash_text};
 use crate::report::ReportError;
 
@@ -47,6 +47,7 @@ impl Comparison<'_> {
     pub(super) fn remove_recorded_payments<'p>(
         &mut self,
         payments: &'p [ImportItem],
+        allocated_receipts: &[DatedAmount],
         invoices: &[KnownInvoice],
     ) -> Result<(Vec<Receipt<'p>>, HashSet<String>), ReportError> {
         let dated_amounts: Vec<_> = payments.iter().map(|payment| (payment.issue_date, payment.amount)).collect();
@@ -82,10 +83,25 @@ impl Comparison<'_> {
         let is_claimed =
             |number: &&String| !listed.is_empty() && self.account.notes.claimed_payments.contains(&hash_text(number));
         used_numbers.extend(recorded.iter().map(|(payment, _)| &payment.number).filter(is_claimed).cloned());
-        let dated_amounts: Vec<_> = listed.iter().map(|(item, ..)| (item.issue_date, get_whole_amount(item))).collect();
-        for ((item, identity), payments) in
-            listed.into_iter().zip(self.account.match_receipts(&dated_amounts, recorded))
-        {
+        let mut dated_amounts: Vec<_> =
+            listed.iter().map(|(item, ..)| (item.issue_date, get_whole_amount(item))).collect();
+        if !listed.is_empty() {
+            dated_amounts.extend(self.list_unclaimed_receipts(allocated_receipts, &recorded));
+        }
+        let mut matches = self.account.match_receipts(&dated_amounts, recorded);
+        // The payment of an allocated receipt records no other one. It needs a note only beside a missing receipt.
+        for payment in matches.split_off(listed.len()).into_iter().flatten() {
+            if matches.iter().any(Vec::is_empty) {
+                let id = hash_text(&format!("allocated {}", payment.number));
+                self.account.plan_recorded_receipt(
+                    &id,
+                    std::slice::from_ref(&payment),
+                    &mut self.findings.submissions,
+                )?;
+            }
+            used_numbers.insert(payment.number);
+        }
+        for ((item, identity), payments) in listed.into_iter().zip(matches) {
             self.account.plan_recorded_receipt(&identity.id, &payments, &mut self.findings.submissions)?;
             missing.extend(payments.is_empty().then_some(Receipt { item, identity: Some(identity) }));
             used_numbers.extend(payments.into_iter().map(|payment| payment.number));

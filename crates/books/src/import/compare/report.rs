@@ -99,7 +99,7 @@ impl ImportReport {
     pub(super) fn new(file: ParsedFile, payments: &mut Vec<ImportItem>) -> Self {
         let is_e_invoice = file.is_e_invoice();
         let ParsedFile { layout, items, skipped, column_layout, .. } = file;
-        payments.extend(file.payments);
+        payments.extend(file.payments.into_iter().chain(file.allocated_payments));
         let build_row = |item| ImportedItem { is_e_invoice, ..ImportedItem::new(item, RowOutcome::default()) };
         let items = items.into_iter().map(build_row).collect();
         Self { layout, items, skipped, column_layout, warnings: Vec::new() }

@@ -1,6 +1,6 @@
 //! Finds the part of an invoice's reduction in a file that nothing on the trustline explains.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use sinbrook_protocol::ledger::DocumentKind;
 use sinbrook_protocol::{Amount, Date, Time};
@@ -105,14 +105,27 @@ impl Comparison<'_> {
     /// day whose notice the files show as unapplied.
     pub(super) fn remove_notices(&self, rows: &mut TrustlineRows) -> Result<Option<Date>, ReportError> {
         let (prefix, mut ordinals) = (get_number_key(&format_number_prefix(self.account.id)) + " ", Vec::new());
-        let mut is_notice = |item: &ImportItem| {
+        let parse_ordinal = |item: &ImportItem| {
             let key = get_number_key(&item.number);
-            let Some(rest) = key.strip_prefix(&prefix) else { return false };
-            let ordinal = rest.split(' ').next().and_then(|ordinal| ordinal.parse::<u32>().ok());
+            Some(key.strip_prefix(&prefix)?.split(' ').next().and_then(|ordinal| ordinal.parse::<u32>().ok()))
+        };
+        let find_key = |item: &ImportItem| Some((parse_ordinal(item)??, get_whole_amount(item)));
+        let items = rows.payments.iter().chain(rows.items.iter().map(|row| &row.item));
+        let listed_amounts: HashSet<_> = items.filter_map(find_key).collect();
+        // A customer may quote a notice. That receipt exceeds it, or has another amount than the row of the notice itself.
+        let mut receipt_amounts = HashSet::new();
+        for &(ordinal, amount) in &listed_amounts {
+            let notice_amount = self.firm.receivables.find_notice_amount(self.account.link, ordinal)?;
+            let is_other = |total| amount > total || (amount < total && listed_amounts.contains(&(ordinal, total)));
+            receipt_amounts.extend(notice_amount.is_some_and(is_other).then_some((ordinal, amount)));
+        }
+        let mut is_notice = |item: &ImportItem| {
+            let Some(ordinal) = parse_ordinal(item) else { return false };
             ordinals.extend(ordinal.filter(|_| item.has_open_amount && item.amount > Amount::ZERO));
             true
         };
-        rows.payments.retain(|payment| !is_notice(payment));
+        let is_receipt = |payment: &ImportItem| find_key(payment).is_some_and(|key| receipt_amounts.contains(&key));
+        rows.payments.retain(|payment| is_receipt(payment) || !is_notice(payment));
         for row in rows.items.extract_if(.., |row| is_notice(&row.item)) {
             row.item.status = ItemStatus::Closed("it is a set-off that the node has made".into());
         }

@@ -30,8 +30,10 @@ impl Comparison<'_> {
     /// Sets the outcome of each row.
     pub fn compare_rows(mut self, mut rows: TrustlineRows) -> Result<(), ReportError> {
         let first_unapplied_set_off = self.remove_notices(&mut rows)?;
+        let allocated_receipts = self.extract_allocated_receipts(&mut rows)?;
         let has_receipts = !rows.payments.is_empty();
-        let mut identified = IdentifiedRows { first_unapplied_set_off, has_receipts, ..IdentifiedRows::default() };
+        let mut identified =
+            IdentifiedRows { first_unapplied_set_off, has_receipts, allocated_receipts, ..IdentifiedRows::default() };
         self.identify_rows(rows.items, &mut identified)?;
         self.link_earlier_returns(&mut identified)?;
         // A credit note for a known invoice may explain that invoice's lower open amount.
@@ -226,7 +228,8 @@ impl Comparison<'_> {
                 mark_repeat(first, row);
                 let is_other_document = row.is_refused() || row.item.number.is_empty();
                 let is_doubtful = is_other_document && kind == DocumentKind::CreditNote && row.item.invoice.is_none();
-                identified.evidence.doubts.extend(is_doubtful.then(|| Doubt::new(row, None)));
+                let other_date = first.item.issue_date.filter(|_| !row.item.number.is_empty());
+                identified.evidence.doubts.extend(is_doubtful.then(|| Doubt::from_conflict(row, other_date)));
                 continue;
             }
             if let DocumentMatch::New(number) = &identity {
@@ -262,7 +265,9 @@ impl Comparison<'_> {
                 rows.ambiguous_invoices.insert(known.number, row.item.amount);
             }
             ItemKind::Invoice => rows.known_invoices.push(row),
-            ItemKind::CreditNote if row.is_refused() => rows.evidence.doubts.push(Doubt::new(row, None)),
+            ItemKind::CreditNote if row.is_refused() => {
+                rows.evidence.doubts.push(Doubt::from_conflict(row, known.issue_date))
+            }
             ItemKind::CreditNote if row.item.is_cancelled => self.findings.warnings.push(format!(
                 "credit note {:?} of {} is cancelled in the file but saved on the trustline; an invoice reverses it",
                 known.number, known.amount

@@ -79,12 +79,16 @@ pub(super) fn parse_csv(text: Cow<str>, mut mapping: ColumnMapping) -> Result<Pa
             RowContent::Document(item) if item.number.is_empty() => merger.file.items.push(item.normalize_sign()),
             RowContent::Document(item) => merger.add_row(reader.get_amount_scope(&row, &item), item, &row)?,
             RowContent::Payment(mut item) => {
-                merger.file.skipped.push(item.to_skipped("it is an unapplied payment"));
+                let (reason, payments) = match item.amount {
+                    Amount::ZERO => ("it is an allocated payment", &mut merger.file.allocated_payments),
+                    _ => ("it is an unapplied payment", &mut merger.file.payments),
+                };
+                merger.file.skipped.push(item.to_skipped(reason));
                 // Receipts may share a reference such as `BACS`.
                 item.number.extend(
                     transaction_column.map(|column| format!("{TRANSACTION_SEPARATOR}{}", row.get_text(column))),
                 );
-                merger.file.payments.push(item);
+                payments.push(item);
             }
             RowContent::Skipped(reason) => merger.file.skipped.push(reader.build_skipped_item(&row, reason)),
             RowContent::UnnumberedLine => merger

@@ -111,7 +111,12 @@ impl<'a> RowReader<'a> {
         self.headings.read_counterparty(&item.counterparty);
         if is_payment {
             item.amount = self.amounts.get_unapplied_amount(&self.cells, row, &amounts, status);
-            return if item.amount > Amount::ZERO { Ok(RowContent::Payment(item)) } else { skip_type() };
+            let is_allocated = self.layout == Layout::Sage && !item.has_open_amount && status == RowStatus::Paid;
+            return if item.amount > Amount::ZERO || is_allocated {
+                Ok(RowContent::Payment(item))
+            } else {
+                skip_type()
+            };
         }
         if status >= RowStatus::Paid && (item.number.is_empty() || item.counterparty.is_empty()) {
             return Ok(RowContent::Skipped(cause));

@@ -109,3 +109,12 @@ fn takes_the_open_amount_of_an_export_over_that_of_its_e_invoice() {
         }
     }
 }
+
+#[test]
+fn accepts_the_e_invoice_of_a_paid_invoice_beside_a_complete_export() {
+    let (mut mill, e_invoice) = (Mill::with_invoices("Bakery,2,500"), build_e_invoice("INV-1", 1000));
+    mill.import_file(&e_invoice, "");
+    mill.issue_document("P-1", build_payment(1000, &["INV-1"], None));
+    let results = mill.import_files(&[&build_export(&["2,500,500"]), &e_invoice], "complete=true");
+    assert_eq!(results, ["2 already_saved", "INV-1 already_saved"]);
+}

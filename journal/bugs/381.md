@@ -1,0 +1,8 @@
+# 381: A refused credit note stays held if it is issued under another number
+
+- **Status:** open. It is a regression that holds owed debt.
+- **Found by:** the fifth independent test of payments and imports, by a model.
+- **Symptom:** The import prints `credit-note NUMBER`. With any other number than the one in the row's message, the hold stays
+  until `--release`.
+- **Cause:** The hold ends by the number, and the report has no field from which the command could take it.
+- **Test:** `ends_the_hold_of_a_refused_credit_note_that_is_issued_under_another_number` is expected to fail.

@@ -1,0 +1,8 @@
+# 383: An overpayment after an unexported set-off is held on another invoice
+
+- **Status:** open. It is a regression that holds owed debt.
+- **Found by:** the fifth independent test of payments and imports, by a model.
+- **Symptom:** 300 of an invoice is set off and booked by hand, and the customer pays all of it. The program applies the 300 to
+  another invoice than the node, and the import holds that one.
+- **Cause:** Without an export or `--set-offs-booked`, the program is taken to lack the set-off, and thus the overpayment.
+- **Test:** `holds_nothing_for_an_overpayment_after_a_set_off_that_the_program_lacks` is expected to fail.
