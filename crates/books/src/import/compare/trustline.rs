@@ -103,6 +103,8 @@ impl Comparison<'_> {
                     let saved = self.account.find_exact(DocumentKind::Invoice, number)?;
                     saved.filter(|saved| total > saved.amount).map(|saved| saved.booking_date.unwrap_or(today))
                 }
+                // A closed row of a file without totals has its open amount as its total.
+                (false, Some(_)) if total == Amount::ZERO => None,
                 (false, Some(notes)) => notes.total.is_none().then_some(notes.import_date),
             };
             let build_note = if item.is_prepaid { Note::PrepaidTotal } else { Note::Total };

@@ -118,3 +118,17 @@ fn accepts_the_e_invoice_of_a_paid_invoice_beside_a_complete_export() {
     let results = mill.import_files(&[&build_export(&["2,500,500"]), &e_invoice], "complete=true");
     assert_eq!(results, ["2 already_saved", "INV-1 already_saved"]);
 }
+
+#[test]
+fn notes_no_total_for_a_paid_row_of_a_file_without_totals() {
+    let mut mill = Mill::new();
+    for open_units in [800, 0] {
+        mill.import_file(&format!("Customer,Number,Open Balance\nBakery,1,{open_units}"), "");
+    }
+    assert_eq!(mill.get_debts(), (800, 0));
+    assert!(
+        mill.documents.iter().all(|document| !document.number.starts_with("note {\"total\"")),
+        "{:?}",
+        mill.documents
+    );
+}
