@@ -83,14 +83,15 @@ impl Comparison<'_> {
         let is_claimed =
             |number: &&String| !listed.is_empty() && self.account.notes.claimed_payments.contains(&hash_text(number));
         used_numbers.extend(recorded.iter().map(|(payment, _)| &payment.number).filter(is_claimed).cloned());
-        let mut dated_amounts: Vec<_> =
-            listed.iter().map(|(item, ..)| (item.issue_date, get_whole_amount(item))).collect();
-        if !listed.is_empty() {
-            dated_amounts.extend(self.list_unclaimed_receipts(allocated_receipts, &recorded));
-        }
-        let mut matches = self.account.match_receipts(&dated_amounts, recorded);
+        // Of equal receipts of one day, the allocated ones go first.
+        let mut dated_amounts =
+            self.list_unclaimed_receipts(if listed.is_empty() { &[] } else { allocated_receipts }, &recorded);
+        let allocated_count = dated_amounts.len();
+        dated_amounts.extend(listed.iter().map(|(item, ..)| (item.issue_date, get_whole_amount(item))));
+        let mut allocated_matches = self.account.match_receipts(&dated_amounts, recorded);
+        let matches = allocated_matches.split_off(allocated_count);
         // The payment of an allocated receipt records no other one. It needs a note only beside a missing receipt.
-        for payment in matches.split_off(listed.len()).into_iter().flatten() {
+        for payment in allocated_matches.into_iter().flatten() {
             if matches.iter().any(Vec::is_empty) {
                 let id = hash_text(&format!("allocated {}", payment.number));
                 self.account.plan_recorded_receipt(

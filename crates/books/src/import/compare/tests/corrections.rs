@@ -265,3 +265,28 @@ fn holds_no_refused_credit_note_again_that_an_earlier_version_has_held() {
     mill.import_file("Type,Customer,Number,Amount\nCredit note,Bakery,C-1,150", "");
     assert_eq!(mill.get_debts(), (600, 450), "bug 384: the credit note is held twice");
 }
+
+/// Returns the debts after a file with an allocated receipt of 300 of `allocated_date`, and one on account of 31 December.
+fn import_equal_receipts(payment_age_days: i64, allocated_date: &str) -> (i64, i64) {
+    let mut mill = Mill::with_invoices("Bakery,1,1000");
+    issue_dated_payment(&mut mill, 300, &["1"], payment_age_days);
+    let allocated = format!("2,SR,{allocated_date},1,300,Y,300");
+    mill.import_file(
+        &build_audit_trail(&["1,SI,07/12/2026,1,1000,N,300", &allocated, "3,SA,31/12/2026,BACS,300,N,0"]),
+        "",
+    );
+    mill.get_debts()
+}
+
+#[test]
+fn takes_a_payment_for_the_allocated_one_of_two_receipts_of_one_day() {
+    for payment_age_days in [1, 8] {
+        assert_eq!(import_equal_receipts(payment_age_days, "31/12/2026"), (700, 400));
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 258")]
+fn holds_an_allocated_receipt_whose_invoice_has_the_payment_of_an_unallocated_one() {
+    assert_eq!(import_equal_receipts(1, "24/12/2026"), (700, 400), "bug 258: paid debt is clearable");
+}
