@@ -2,31 +2,10 @@
 
 use crate::accounts::Event;
 use crate::files::format_invoice_number;
-use crate::history::{Action, Day, ExportOption, Id, Step};
 use crate::run::Run;
 use crate::view::parse_units;
 
 impl Run {
-    /// Returns the open bug that `step` may trigger. A seed ends before that step.
-    pub fn find_open_bug(&self, step: &Step) -> Option<u32> {
-        match step.action {
-            Action::Export { made, ref options } => {
-                self.may_deduct_twice(made, options.contains(&ExportOption::Totals)).then_some(347)
-            }
-            Action::EInvoice { made, .. } => self.may_deduct_twice(made, true).then_some(347),
-            _ => None,
-        }
-    }
-
-    /// Returns whether a file of the day `made` may post an invoice net of credit that the node has applied elsewhere.
-    fn may_deduct_twice(&self, made: Day, has_totals: bool) -> bool {
-        let accounts = self.accounts.rewind_to(made);
-        let is_reduced = |id: &Id| !self.is_sent(*id) && !accounts.list_events_of(*id).is_empty();
-        let is_hidden =
-            !has_totals || self.is_view_outdated || self.list_misapplied_amounts().any(|amount| amount != 0);
-        is_hidden && !self.oracle.unnamed_events.is_empty() && accounts.invoices.keys().any(is_reduced)
-    }
-
     /// Returns whether an open bug may have left the hold with `number` at the end of a seed.
     pub fn is_hold_excluded(&self, number: &str) -> bool {
         let has_unnamed_return = self.view.get_restored_amount() > 0 && !self.oracle.unnamed_events.is_empty();

@@ -10,6 +10,7 @@
 //! | `SINBROOK_MODEL_PROGRAM` | Another `sinbrook` program |
 //! | `SINBROOK_MODEL_STRICT` | If it is set, the seeds include the open bugs |
 //! | `SINBROOK_MODEL_REDUCTIONS` | How many failing histories are reduced and printed; 3 by default |
+//! | `SINBROOK_MODEL_REVIEW_SECONDS` | The timeout for holds that follow in the background; 30 by default. A lower one speeds up reductions |
 //! | `SINBROOK_MODEL_HISTORY` | A file with a printed history, which runs instead of the seeds |
 //!
 //! No program could tell these from ordinary work, so the seeds lack them: a statement between two equal payments of one
@@ -19,7 +20,7 @@
 //!
 //! `TMPDIR=/dev/shm` keeps the nodes' directories in memory. `preload.c` sets their date, and needs x86-64.
 
-#![cfg(target_arch = "x86_64")]
+#![cfg(all(target_arch = "x86_64", target_os = "linux"))]
 
 mod accounts;
 mod bugs;

@@ -22,8 +22,9 @@ use crate::support::allocate_loopback_address;
 /// Only bounds a failing history.
 const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
 /// The offsets of the fields in the control file of `preload.c`.
-const CLOCK_OFFSET: u64 = 0;
+const DAY_OFFSET: u64 = 0;
 const WRITE_COUNT_OFFSET: u64 = 8;
+const FIRST_TIME_OFFSET: u64 = 16;
 
 /// A response, or the code and the message of an error.
 pub type Response = Result<Value, (String, String)>;
@@ -94,13 +95,31 @@ impl Node {
 
     pub fn start(&mut self) {
         if !self.is_running() {
-            let process = self.build_command(&["run"]).stdout(Stdio::null()).stderr(Stdio::null()).spawn();
-            self.process = Some(process.unwrap());
-            wait_for("the API answers", || self.client.get::<Value>("/health", &[]).ok());
+            let log = File::create(self.get_log_path()).unwrap();
+            self.process = Some(self.build_command(&["run"]).stdout(Stdio::null()).stderr(log).spawn().unwrap());
+            wait_for("the API answers", || {
+                self.assert_no_exit();
+                self.client.get::<Value>("/health", &[]).ok()
+            });
+        }
+    }
+
+    fn get_log_path(&self) -> PathBuf {
+        self.data_directory.with_extension("log")
+    }
+
+    /// Panics with the exit status and the log if the process has ended by itself.
+    fn assert_no_exit(&mut self) {
+        if let Some(status) = self.process.as_mut().and_then(|process| process.try_wait().unwrap()) {
+            self.process = None;
+            panic!("the node has exited with {status}: {}", fs::read_to_string(self.get_log_path()).unwrap());
         }
     }
 
     pub fn kill(&mut self) {
+        if !std::thread::panicking() {
+            self.assert_no_exit();
+        }
         if let Some(mut process) = self.process.take() {
             process.kill().unwrap();
             process.wait().unwrap();
@@ -130,8 +149,6 @@ pub struct Nodes {
     pub debtor: Node,
     pub trustline: String,
     control: File,
-    /// The offset of the wall clock on day 0.
-    first_offset_seconds: i64,
     day: Option<Day>,
     root: TempDir,
 }
@@ -141,9 +158,9 @@ impl Nodes {
     pub fn launch(preload_directory: &Path, is_debtor_sequencer: bool) -> Self {
         let root = tempfile::tempdir().unwrap();
         let control = File::create_new(root.path().join("control")).unwrap();
-        control.set_len(WRITE_COUNT_OFFSET + 8).unwrap();
         let first_time: jiff::Timestamp = format!("{FIRST_DATE}T08:00:00Z").parse().unwrap();
         let first_offset_seconds = first_time.as_second() - jiff::Timestamp::now().as_second();
+        control.write_all_at(&first_offset_seconds.to_ne_bytes(), FIRST_TIME_OFFSET).unwrap();
         let create_node = |role, name| Node::create(root.path().join(role), preload_directory.join("preload.so"), name);
         let (creditor, debtor) = (create_node("creditor", CREDITOR), create_node("debtor", DEBTOR));
         let read_key = |node: &Node| load_identity(&node.data_directory).unwrap().get_public_key();
@@ -153,8 +170,7 @@ impl Nodes {
             let keys = paths.clone().map(|path| fs::read(path).unwrap());
             paths.iter().zip(keys.iter().rev()).for_each(|(path, key)| fs::write(path, key).unwrap());
         }
-        let mut nodes =
-            Self { creditor, debtor, trustline: String::new(), control, first_offset_seconds, day: None, root };
+        let mut nodes = Self { creditor, debtor, trustline: String::new(), control, day: None, root };
         nodes.set_day(0);
         nodes.creditor.start();
         nodes.debtor.start();
@@ -177,7 +193,7 @@ impl Nodes {
     /// The nodes reconnect after a step of the clock, which they notice in the turn that a request causes.
     pub fn set_day(&mut self, day: Day) {
         if self.day.replace(day) != Some(day) {
-            self.write_control(CLOCK_OFFSET, self.first_offset_seconds + day * 86_400);
+            self.write_control(DAY_OFFSET, day * 86_400);
             for node in [&self.creditor, &self.debtor].into_iter().filter(|node| node.is_running()) {
                 node.client.get::<Value>("/health", &[]).unwrap();
             }
@@ -221,20 +237,23 @@ impl Nodes {
         stream.write_all(format!("POST {path} HTTP/1.1\r\n{headers}\r\n\r\n{body}").as_bytes()).unwrap();
         stream.set_nonblocking(true).unwrap();
         let pid = Pid::from_child(self.creditor.process.as_ref().unwrap());
-        let is_stopped = || waitid(WaitId::Pid(pid), WaitIdOptions::STOPPED | WaitIdOptions::NOHANG).unwrap().is_some();
-        wait_for("the node stops or answers", || (is_stopped() || stream.read(&mut [0]).is_ok()).then_some(()));
+        wait_for("the node stops or answers", || {
+            self.creditor.assert_no_exit();
+            let status = waitid(WaitId::Pid(pid), WaitIdOptions::STOPPED | WaitIdOptions::NOHANG);
+            (matches!(status, Ok(Some(_))) || stream.read(&mut [0]).is_ok()).then_some(())
+        });
         self.write_control(WRITE_COUNT_OFFSET, 0);
         drop(stream);
         if let Fault::Kill(_) = fault {
             self.creditor.kill();
             return self.creditor.start();
         }
-        // A write in the background may stop the process just after the answer.
-        let client = self.creditor.client.with_timeout(Duration::from_secs(1));
+        // A write in the background may stop the process just after the answer. It holds the lock until it continues.
         wait_for("the node continues", || {
             kill_process(pid, Signal::CONT).unwrap();
-            client.get::<Value>("/health", &[]).ok()
+            self.control.try_lock().ok()
         });
+        self.control.unlock().unwrap();
     }
 
     fn get_backup_path(&self) -> String {

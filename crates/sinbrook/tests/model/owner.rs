@@ -307,7 +307,7 @@ impl Run {
     /// The owner releases the hold of a small remainder, which is documented as a possible discount.
     fn check_holds(&mut self) -> Result<(), Violation> {
         let mut holds = Vec::new();
-        poll_with_timeout(REVIEW_TIMEOUT / 10, || {
+        poll_with_timeout(*REVIEW_TIMEOUT, || {
             holds = self.nodes.creditor.list_items("/v1/holds");
             holds.retain(|hold| !get_text(hold, "number").starts_with("remainder"));
             holds.retain(|hold| !self.is_hold_excluded(get_text(hold, "number")));

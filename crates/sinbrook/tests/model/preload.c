@@ -9,20 +9,25 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
 #include <time.h>
 #include <unistd.h>
 
 static struct control {
-    int64_t wall_clock_offset_seconds;
+    // It is added to the wall clock and the boot clock.
+    int64_t day_offset_seconds;
     // The write to the creditor's ledger or transfers that takes this from 1 to 0 sends SIGSTOP first.
     int64_t remaining_write_count;
+    // It is added only to the wall clock, because it may be negative.
+    int64_t first_offset_seconds;
 } *control;
 
 int clock_gettime(clockid_t clock, struct timespec *time) {
     int result = syscall(SYS_clock_gettime, clock, time);
-    if (control && (clock == CLOCK_REALTIME || clock == CLOCK_BOOTTIME)) time->tv_sec += control->wall_clock_offset_seconds;
+    if (control && (clock == CLOCK_REALTIME || clock == CLOCK_BOOTTIME)) time->tv_sec += control->day_offset_seconds;
+    if (control && clock == CLOCK_REALTIME) time->tv_sec += control->first_offset_seconds;
     return result;
 }
 
@@ -34,6 +39,11 @@ __attribute__((constructor)) static void install_clock(void) {
     void *target = clock_gettime;
     unsigned char code[12] = {0x48, 0xb8, [10] = 0xff, 0xe0};
     memcpy(code + 2, &target, sizeof target);
+    // A debugger's way to write code. Unlike `mprotect`, it does not depend on the size of the vDSO or on its seal.
+    int memory = open("/proc/self/mem", O_WRONLY | O_CLOEXEC);
+    long written_count = function ? syscall(SYS_pwrite64, memory, code, sizeof code, function) : 0;
+    close(memory);
+    if (control != MAP_FAILED && written_count == sizeof code) return;
     Dl_info vdso;
     if (control == MAP_FAILED || !dladdr(function, &vdso) ||
         mprotect(vdso.dli_fbase, 8192, PROT_READ | PROT_WRITE | PROT_EXEC)) {
@@ -49,8 +59,12 @@ ssize_t pwrite64(int descriptor, const void *bytes, size_t count, off64_t offset
         snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
         int is_counted = readlink(link, path, sizeof path - 1) > 0 &&
                          (strstr(path, "creditor/ledger.sqlite") || strstr(path, "creditor/transfers.sqlite"));
-        if (is_counted && __atomic_sub_fetch(&control->remaining_write_count, 1, __ATOMIC_SEQ_CST) == 0) {
-            raise(SIGSTOP);
+        if (is_counted) {
+            // The lock shows the test that a SIGSTOP may still follow.
+            int lock_descriptor = open(getenv("MODEL_CONTROL_PATH"), O_RDONLY | O_CLOEXEC);
+            flock(lock_descriptor, LOCK_SH);
+            if (__atomic_sub_fetch(&control->remaining_write_count, 1, __ATOMIC_SEQ_CST) == 0) raise(SIGSTOP);
+            close(lock_descriptor);
         }
     }
     return syscall(SYS_pwrite64, descriptor, bytes, count, offset);

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::path::Path;
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use serde_json::{Value, json};
@@ -11,16 +12,16 @@ use crate::files::{self, File, format_date, format_event_number, format_invoice_
 use crate::history::{Action, BankFormat, Day, ExportOption, Fault, Id, Step};
 use crate::nodes::{Nodes, Response, poll_with_timeout};
 use crate::oracle::{OpenAmount, Oracle, Route, Violation};
+use crate::runner::read_variable;
 use crate::view::{View, get_text, list_matching_events};
 
 /// How long a node may take for the holds of a request that has no answer. It only bounds a failing history.
-pub const REVIEW_TIMEOUT: Duration = Duration::from_secs(10);
+pub static REVIEW_TIMEOUT: LazyLock<Duration> =
+    LazyLock::new(|| Duration::from_secs(read_variable("REVIEW_SECONDS").map_or(30, |text| text.parse().unwrap())));
 
 #[derive(Default)]
 pub struct Outcome {
     pub violation: Option<Violation>,
-    /// The bug before which the history has ended.
-    pub open_bug: Option<u32>,
     /// The distinct rows and documents that were open, held or refused, or needed a decision.
     pub questions: BTreeSet<String>,
     /// The requests and their results.
@@ -74,7 +75,7 @@ pub fn run_history(steps: &[Step], preload_directory: &Path, is_strict: bool) ->
         backup_messages: None,
     };
     let result = steps.iter().try_for_each(|step| run.apply_step(step)).and_then(|()| run.reconcile_accounts());
-    Outcome { violation: result.err().filter(|_| run.outcome.open_bug.is_none()), ..run.outcome }
+    Outcome { violation: result.err(), ..run.outcome }
 }
 
 impl Run {
@@ -83,10 +84,6 @@ impl Run {
         self.accounts.apply_step(step);
         if step.action.is_event() {
             return Ok(());
-        }
-        self.outcome.open_bug = self.find_open_bug(step).filter(|_| !self.oracle.is_strict);
-        if self.outcome.open_bug.is_some() {
-            return Err(Violation::default());
         }
         self.nodes.set_day(step.day);
         self.outcome.trace.push(format!("day {}: {:?}", step.day, step.action));
@@ -133,7 +130,7 @@ impl Run {
         }
         self.has_restarted |= step.fault.is_some() || [Action::Restart, Action::Restore].contains(&step.action);
         self.check_node(if self.has_restarted || matches!(step.action, Action::StartDebtor | Action::Announce { .. }) {
-            REVIEW_TIMEOUT
+            *REVIEW_TIMEOUT
         } else {
             Duration::ZERO
         })
@@ -186,7 +183,7 @@ impl Run {
             let listed =
                 self.view.transfers.iter().map(|transfer| list_matching_events(&self.accounts, transfer)[0].id);
             self.oracle.messages.extend(listed.map(|id| (Route::BankRow, id)));
-            self.check_node(REVIEW_TIMEOUT)?;
+            self.check_node(*REVIEW_TIMEOUT)?;
             self.is_view_outdated |= !self.nodes.debtor.is_running();
         }
         let response = self.nodes.creditor.post(path, body);
@@ -373,7 +370,7 @@ impl Run {
     fn restore_backup(&mut self) -> Result<(), Violation> {
         let was_debtor_running = self.nodes.debtor.is_running();
         self.nodes.debtor.start();
-        self.check_node(REVIEW_TIMEOUT)?;
+        self.check_node(*REVIEW_TIMEOUT)?;
         if !was_debtor_running {
             self.nodes.stop_debtor();
         }

@@ -12,9 +12,11 @@ use crate::run::{Outcome, run_history};
 
 const DEFAULT_SEEDS: &str = "0..100";
 /// A history mostly waits for its nodes.
-const THREADS_PER_CORE: usize = 12;
+const THREADS_PER_CORE: usize = 6;
+/// Keeps the processes and the open files below the default limits of a machine with many cores.
+const MAX_THREAD_COUNT: usize = 48;
 
-fn read_variable(name: &str) -> Option<String> {
+pub fn read_variable(name: &str) -> Option<String> {
     std::env::var(format!("SINBROOK_MODEL_{name}")).ok()
 }
 
@@ -26,7 +28,7 @@ fn map_in_parallel<T: Send, R: Send>(
     let (items, results) = (Mutex::new(items), Mutex::new(Vec::new()));
     let take_item = || items.lock().unwrap().next();
     std::thread::scope(|scope| {
-        for _ in 0..THREADS_PER_CORE * std::thread::available_parallelism().unwrap().get() {
+        for _ in 0..MAX_THREAD_COUNT.min(THREADS_PER_CORE * std::thread::available_parallelism().unwrap().get()) {
             scope.spawn(|| {
                 std::iter::from_fn(take_item).map(&function).for_each(|result| results.lock().unwrap().push(result))
             });
@@ -100,12 +102,6 @@ pub fn check_seeds() {
     outcomes.sort_by_key(|(seed, _)| *seed);
     let (seed_count, question_count) =
         (outcomes.len(), outcomes.iter().map(|(_, outcome)| outcome.questions.len()).sum::<usize>());
-    let mut counts_by_bug = BTreeMap::<_, usize>::new();
-    outcomes
-        .iter()
-        .filter_map(|(_, outcome)| outcome.open_bug)
-        .for_each(|bug| *counts_by_bug.entry(bug).or_default() += 1);
-    println!("seeds that end before an open bug: {counts_by_bug:?}");
     outcomes.retain(|(_, outcome)| outcome.violation.is_some());
     let mut seeds_by_name = BTreeMap::<_, Vec<_>>::new();
     for (seed, outcome) in &outcomes {
