@@ -9,7 +9,7 @@
 //! | `SINBROOK_MODEL_SEEDS` | Seeds and ranges, such as `7,1000..11000` |
 //! | `SINBROOK_MODEL_PROGRAM` | Another `sinbrook` program |
 //! | `SINBROOK_MODEL_STRICT` | If it is set, the seeds include the open bugs |
-//! | `SINBROOK_MODEL_REDUCTIONS` | How many failing histories are reduced and printed; 3 by default |
+//! | `SINBROOK_MODEL_REDUCTIONS` | How many failing histories are reduced and printed. Each may take minutes, so it is 0 by default |
 //! | `SINBROOK_MODEL_REVIEW_SECONDS` | The timeout for holds that follow in the background; 30 by default. A lower one speeds up reductions |
 //! | `SINBROOK_MODEL_HISTORY` | A file with a printed history, which runs instead of the seeds |
 //!
@@ -29,6 +29,7 @@ mod files;
 mod generator;
 mod history;
 mod nodes;
+mod open_bugs;
 mod oracle;
 mod owner;
 mod run;

@@ -132,8 +132,30 @@ impl Oracle {
             };
             events.entry(id).or_insert(is_named && event.allocations.len() == 1 && !self.unnamed_events.contains(&id));
         }
+        self.remove_split_receipts(accounts, &mut events);
         let events = events.into_iter().map(|(id, is_named)| (&accounts.events[&id], is_named));
         events.filter(|(event, _)| self.is_in_force(accounts, event)).collect()
+    }
+
+    /// Removes two consecutive receipts of one day from `events` if their sum is a payment that has no receipt. An
+    /// accounting program that splits this payment by invoice writes the same rows.
+    fn remove_split_receipts(&self, accounts: &Accounts, events: &mut BTreeMap<Id, bool>) {
+        let (receipts, others): (Vec<_>, Vec<_>) = (accounts.iter_payments())
+            .filter(|event| events.contains_key(&event.id))
+            .partition(|event| self.has_message(Route::Receipt, event.id));
+        let has_other_route =
+            |event: &&Event| self.messages.iter().any(|(route, id)| *id == event.id && *route != Route::Receipt);
+        for payment in others {
+            let is_split = |parts: &&[&Event]| {
+                parts[0].day == parts[1].day
+                    && parts[0].amount + parts[1].amount == payment.amount
+                    && (parts[0].day - payment.day).abs() <= MAX_RECEIPT_DELAY_DAYS
+                    && parts.iter().all(|part| events.contains_key(&part.id) && !has_other_route(part))
+            };
+            for part in receipts.windows(2).find(is_split).into_iter().flatten() {
+                events.remove(&part.id);
+            }
+        }
     }
 
     /// Returns how much more than `named_events` the open amounts prove to have lowered `invoice`.

@@ -99,9 +99,16 @@ impl Run {
                 .iter()
                 .any(|other| list_matching_events(&self.accounts, other).iter().any(|event| event.id == payment));
             let is_paired = self.is_mentioned(&self.accounts.events[&payment], message);
+            let payment_event = &self.accounts.events[&payment];
+            let has_equal_row = self.accounts.iter_payments().any(|other| {
+                other.id != payment && (other.day, other.amount) == (payment_event.day, payment_event.amount)
+            });
+            // The node may have paired it with the other of two equal rows, which must stay booked.
+            let is_neutral = has_equal_row && self.get_uncounted_amount(payment_event) == payment_event.amount;
             return match () {
                 () if is_duplicate || is_restored => self.resolve_transfer(transfer, rejection),
                 () if is_credit_open || !self.oracle.has_message(Route::BankRow, payment) => Ok(false),
+                () if is_neutral => self.resolve_transfer(transfer, "dismiss"),
                 () if is_offered("returned") && is_paired => self.resolve_transfer(transfer, "returned"),
                 () => {
                     self.oracle.is_return_dismissed = true;
@@ -214,7 +221,11 @@ impl Run {
             return Err(("final debt is wrong", format!("it is {}, expected {expected_debt}", self.view.debt)));
         }
         self.import_statements_again()?;
-        self.import_all_items(ExportOption::Release)?;
+        let (invoice_count, result) = (self.view.invoices.len(), self.import_all_items(ExportOption::Release));
+        if self.is_new_invoice_excluded(invoice_count) {
+            return Ok(());
+        }
+        result?;
         if self.view.debt != expected_debt || !self.view.transfers.is_empty() {
             return Err((
                 "repeat has an effect",

@@ -11,6 +11,8 @@ use crate::nodes::compile_preload;
 use crate::run::{Outcome, run_history};
 
 const DEFAULT_SEEDS: &str = "0..100";
+/// So many failing histories are printed, also without a reduction.
+const MIN_PRINTED_COUNT: usize = 3;
 /// A history mostly waits for its nodes.
 const THREADS_PER_CORE: usize = 6;
 /// Keeps the processes and the open files below the default limits of a machine with many cores.
@@ -111,12 +113,16 @@ pub fn check_seeds() {
     for (name, seeds) in &seeds_by_name {
         println!("{name}: {} seeds, the first are {:?}", seeds.len(), &seeds[..seeds.len().min(20)]);
     }
-    let reduction_count = read_variable("REDUCTIONS").map_or(3, |count| count.parse().unwrap());
-    map_in_parallel(outcomes.into_iter().take(reduction_count), |(seed, outcome)| {
+    let reduction_count = read_variable("REDUCTIONS").map_or(0, |count| count.parse().unwrap());
+    let printed = outcomes.into_iter().take(reduction_count.max(MIN_PRINTED_COUNT));
+    map_in_parallel(printed.enumerate(), |(index, (seed, outcome))| {
         // A plain history that lacks a step is no longer plain.
         let steps = draw_history(seed);
-        let (steps, outcome) =
-            if is_plain(seed) { (steps, outcome) } else { reduce_history(steps, outcome, preload_directory.path()) };
+        let (steps, outcome) = if is_plain(seed) || index >= reduction_count {
+            (steps, outcome)
+        } else {
+            reduce_history(steps, outcome, preload_directory.path())
+        };
         println!("=== seed {seed}: {}", describe_failure(&steps, &outcome));
     });
     assert!(seeds_by_name.is_empty(), "some of the seeds {seeds} fail");

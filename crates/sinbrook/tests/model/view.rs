@@ -92,7 +92,8 @@ impl View {
             let dated = accounts.iter_payments().filter(|event| Some(event.day) == parse_value_day(entry));
             let get_rank = |event: &&Event| {
                 let shares_invoice = list_invoice_numbers(event).iter().any(|number| entry["invoices"][0] == *number);
-                (event.amount != amount, !shares_invoice, amounts[&event.id])
+                let is_announced = get_text(entry, "announcement") == format_event_number(event);
+                (event.amount != amount, !is_announced, !shares_invoice, amounts[&event.id])
             };
             let event = named.or_else(|| dated.min_by_key(get_rank)).unwrap_or_else(|| panic!("unknown entry {entry}"));
             *amounts.entry(event.id).or_default() += amount;

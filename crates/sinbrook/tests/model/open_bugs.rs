@@ -1,0 +1,283 @@
+//! Reduced histories of open bugs. Each is expected to break one invariant; a fix moves it to `bugs.rs`.
+
+use crate::runner::assert_history;
+
+#[test]
+#[should_panic(expected = "bug 390: money is booked twice")]
+fn books_no_half_that_the_bank_books_a_day_after_an_import_without_totals() {
+    let history = r#"
+        0 {"Invoice":{"id":2,"total":400}}
+        0 {"Payment":{"id":4,"amount":200,"invoices":[2],"text":"Invoices"}}
+        0 {"Export":{"made":0,"options":[]}}
+        0 {"Statement":{"format":"Csv","first":-8,"last":0}}"#;
+    assert_history("bug 390", history);
+}
+
+#[test]
+#[should_panic(expected = "bug 391: money is booked twice")]
+fn books_no_credit_note_of_a_day_book_that_an_export_without_totals_has_deducted() {
+    let history = r#"
+        0 {"Invoice":{"id":2,"total":1200}}
+        0 {"CreditNote":{"id":3,"amount":400,"invoice":2}}
+        12 {"Export":{"made":12,"options":[]}}
+        34 {"DayBook":{"first":-2,"last":34}}"#;
+    assert_history("bug 391", history);
+}
+
+#[test]
+#[should_panic(expected = "bug 392: money is booked twice")]
+fn asks_about_a_deducted_credit_note_while_its_invoice_is_held() {
+    let history = r#"
+        2 {"Invoice":{"id":8,"total":600}}
+        10 {"CreditNote":{"id":14,"amount":130,"invoice":8}}
+        14 {"Export":{"made":14,"options":["Totals"]}}
+        16 {"Payment":{"id":20,"amount":270,"invoices":[8],"text":"Invoices"}}
+        16 {"Export":{"made":16,"options":["Totals","ClosedItems","Complete"]}}
+        18 {"Type":{"id":14,"has_date":true}}"#;
+    assert_history("bug 392", history);
+}
+
+#[test]
+#[should_panic(expected = "bug 393: money is booked twice")]
+fn counts_a_recorded_payment_once_that_lies_on_a_paid_invoice() {
+    let history = r#"
+        0 {"Invoice":{"id":2,"total":1000}}
+        0 {"Payment":{"id":3,"amount":130,"invoices":[2],"text":"Invoices"}}
+        0 {"Payment":{"id":4,"amount":500,"invoices":[2],"text":"Invoices"}}
+        0 {"Invoice":{"id":5,"total":600}}
+        6 {"Invoice":{"id":6,"total":400}}
+        12 {"Payment":{"id":9,"amount":370,"invoices":[2],"text":"Invoices"}}
+        12 {"Statement":{"format":"Camt","first":-6,"last":10}}
+        18 {"Statement":{"format":"DetailedCsv","first":2,"last":18}}
+        18 {"Return":{"id":13,"payment":9}}
+        20 {"Decide":{"index":1,"answer":"Defaults"}}
+        20 {"CreditNote":{"id":15,"amount":130,"invoice":5}}
+        26 {"Payment":{"id":21,"amount":400,"invoices":[6],"text":"Invoices"}}
+        26 {"Export":{"made":18,"options":["Totals"]}}"#;
+    assert_history("bug 393", history);
+}
+
+#[test]
+#[should_panic(expected = "bug 393: money is booked twice")]
+fn counts_a_credit_note_once_that_lies_on_a_void_invoice() {
+    let history = r#"
+        0 {"Invoice":{"id":1,"total":600}}
+        0 {"Invoice":{"id":2,"total":400}}
+        0 {"Void":{"id":4,"invoice":2}}
+        2 {"CreditNote":{"id":5,"amount":200,"invoice":1}}
+        4 {"Payment":{"id":7,"amount":300,"invoices":[1],"text":"Invoices"}}
+        14 {"DayBook":{"first":-2,"last":14}}"#;
+    assert_history("bug 393", history);
+}
+
+#[test]
+#[should_panic(expected = "bug 394: final debt is wrong")]
+fn gives_a_deposit_to_its_own_invoice_among_two_equal_reductions() {
+    let history = r#"
+        0 {"Invoice":{"id":4,"total":600}}
+        6 {"Payment":{"id":5,"amount":200,"invoices":[105],"text":"Invoices"}}
+        12 {"Payment":{"id":6,"amount":600,"invoices":[4],"text":"Invoices"}}
+        32 {"Invoice":{"id":105,"total":400}}
+        36 {"Statement":{"format":"DetailedCsv","first":-8,"last":28}}
+        36 {"Invoice":{"id":26,"total":400}}
+        36 {"Decide":{"index":0,"answer":"Defaults"}}
+        36 {"Payment":{"id":29,"amount":200,"invoices":[26],"text":"Nothing"}}"#;
+    assert_history("bug 394", history);
+}
+
+#[test]
+#[should_panic(expected = "bug 395: repeat has an effect")]
+fn posts_no_paid_invoice_that_equals_a_credit_note_on_a_set_off_invoice() {
+    let history = r#"
+        10 {"Invoice":{"id":14,"total":400}}
+        14 {"Invoice":{"id":17,"total":400}}
+        14 {"EInvoice":{"id":17,"made":14}}
+        16 {"Payment":{"id":19,"amount":400,"invoices":[14],"text":"Nothing"}}
+        16 {"Bill":{"amount":5000}}
+        28 {"CreditNote":{"id":28,"amount":400,"invoice":17}}"#;
+    assert_history("bug 395", history);
+}
+
+#[test]
+#[should_panic(expected = "bug 395: repeat has an effect")]
+fn posts_no_credited_invoice_that_equals_the_credit_note_of_another_one() {
+    let history = r#"
+        0 {"Invoice":{"id":1,"total":1200}}
+        0 {"EInvoice":{"id":1,"made":0}}
+        2 {"CreditNote":{"id":3,"amount":1200,"invoice":1}}
+        2 {"Invoice":{"id":4,"total":1200}}
+        2 {"EInvoice":{"id":4,"made":2}}
+        4 {"Payment":{"id":9,"amount":1200,"invoices":[4],"text":"Announcement"}}
+        4 {"Announce":{"id":9,"has_invoices":false}}
+        8 {"Invoice":{"id":14,"total":1200}}
+        10 {"CreditNote":{"id":15,"amount":1200,"invoice":14}}"#;
+    assert_history("bug 395", history);
+}
+
+#[test]
+#[should_panic(expected = "bug 395: bank row is lost")]
+fn posts_no_paid_invoice_that_equals_the_excess_after_a_set_off() {
+    let history = r#"
+        0 {"Invoice":{"id":1,"total":600}}
+        6 {"EInvoice":{"id":1,"made":0}}
+        6 {"Payment":{"id":3,"amount":600,"invoices":[1],"text":"Invoices"}}
+        8 {"Invoice":{"id":4,"total":400}}
+        10 {"Payment":{"id":5,"amount":130,"invoices":[4],"text":"Invoices"}}
+        10 {"Bill":{"amount":400}}
+        10 {"Invoice":{"id":7,"total":600}}
+        10 {"EInvoice":{"id":7,"made":10}}
+        12 {"Payment":{"id":11,"amount":870,"invoices":[4,7],"text":"Invoices"}}"#;
+    assert_history("bug 395", history);
+}
+
+#[test]
+#[should_panic(expected = "bug 396: money is booked twice")]
+fn books_no_deducted_payment_after_a_second_export_without_totals() {
+    let history = r#"
+        14 {"Invoice":{"id":17,"total":1000}}
+        14 {"Payment":{"id":19,"amount":200,"invoices":[17],"text":"Invoices"}}
+        16 {"Export":{"made":16,"options":[]}}
+        16 {"CreditNote":{"id":22,"amount":800,"invoice":17}}
+        18 {"Export":{"made":18,"options":["ClosedItems"]}}"#;
+    assert_history("bug 396", history);
+}
+
+#[test]
+#[should_panic(expected = "bug 397: hold is left over")]
+fn restores_a_returned_prepayment_whose_row_was_open_before_its_e_invoice() {
+    let history = r#"
+        0 {"Invoice":{"id":2,"total":600}}
+        0 {"Payment":{"id":3,"amount":130,"invoices":[2],"text":"Announcement"}}
+        8 {"CreditNote":{"id":9,"amount":400,"invoice":2}}
+        10 {"Statement":{"format":"DetailedCsv","first":0,"last":8}}
+        10 {"EInvoice":{"id":2,"made":0}}
+        12 {"Return":{"id":14,"payment":3}}"#;
+    assert_history("bug 397", history);
+}
+
+#[test]
+#[should_panic(expected = "bug 398: hold is left over")]
+fn ends_the_hold_of_a_row_that_comes_in_another_format_after_a_restore() {
+    let history = r#"
+        0 {"Invoice":{"id":1,"total":1000}}
+        0 {"Payment":{"id":3,"amount":200,"invoices":[1],"text":"Invoices"}}
+        2 "Backup"
+        2 {"Invoice":{"id":102,"total":1200}}
+        2 {"Type":{"id":102,"has_date":true}}
+        10 {"Payment":{"id":11,"amount":800,"invoices":[1],"text":"Invoices"}}
+        12 {"Statement":{"format":"Csv","first":-24,"last":12}}
+        14 "Restore"
+        16 {"Statement":{"format":"Camt","first":6,"last":14}}"#;
+    assert_history("bug 398", history);
+}
+
+#[test]
+#[should_panic(expected = "bug 265: paid debt is clearable")]
+fn remembers_the_receipt_of_a_refused_invoice_for_an_older_export() {
+    let history = r#"
+        0 {"Invoice":{"id":2,"total":1200}}
+        4 {"Payment":{"id":5,"amount":600,"invoices":[2],"text":"Invoices"}}
+        4 {"DayBook":{"first":-4,"last":4}}
+        8 {"Export":{"made":0,"options":["Totals","ClosedItems","Complete"]}}"#;
+    assert_history("bug 265", history);
+}
+
+#[test]
+#[should_panic(expected = "bug 266: paid debt is clearable")]
+fn holds_a_receipt_beside_an_earlier_announcement_with_invoices() {
+    let history = r#"
+        20 {"Invoice":{"id":18,"total":1200}}
+        20 {"EInvoice":{"id":18,"made":20}}
+        22 {"Payment":{"id":23,"amount":1070,"invoices":[18],"text":"Invoices"}}
+        32 {"Invoice":{"id":27,"total":400}}
+        32 {"Type":{"id":27,"has_date":true}}
+        34 {"Payment":{"id":29,"amount":200,"invoices":[27],"text":"Invoices"}}
+        34 {"Announce":{"id":29,"has_invoices":true}}
+        34 {"DayBook":{"first":-10,"last":26}}"#;
+    assert_history("bug 266", history);
+}
+
+#[test]
+#[should_panic(expected = "bug 266: paid debt is clearable")]
+fn holds_a_receipt_beside_a_later_announcement_with_invoices() {
+    let history = r#"
+        0 {"Invoice":{"id":1,"total":400}}
+        2 {"Export":{"made":2,"options":["Totals"]}}
+        2 {"Payment":{"id":6,"amount":300,"invoices":[106],"text":"Nothing"}}
+        2 {"Invoice":{"id":106,"total":1200}}
+        2 {"DayBook":{"first":-14,"last":2}}
+        8 {"Payment":{"id":13,"amount":400,"invoices":[1],"text":"Announcement"}}
+        8 {"Announce":{"id":13,"has_invoices":true}}"#;
+    assert_history("bug 266", history);
+}
+
+#[test]
+#[should_panic(expected = "bug 267: paid debt is clearable")]
+fn holds_an_announcement_in_full_after_a_credit_note_on_its_presumed_invoice() {
+    let history = r#"
+        0 {"Invoice":{"id":1,"total":400}}
+        0 {"EInvoice":{"id":1,"made":0}}
+        0 {"CreditNote":{"id":3,"amount":200,"invoice":1}}
+        8 {"Invoice":{"id":8,"total":400}}
+        8 {"EInvoice":{"id":8,"made":8}}
+        10 {"Payment":{"id":14,"amount":400,"invoices":[8],"text":"Announcement"}}
+        10 {"Announce":{"id":14,"has_invoices":false}}
+        16 {"EInvoice":{"id":3,"made":0}}"#;
+    assert_history("bug 267", history);
+}
+
+#[test]
+#[should_panic(expected = "bug 268: paid debt is clearable")]
+fn holds_a_receipt_in_full_beside_one_that_an_unnamed_payment_records() {
+    let history = r#"
+        0 {"Invoice":{"id":1,"total":400}}
+        0 {"EInvoice":{"id":1,"made":0}}
+        0 {"Payment":{"id":3,"amount":200,"invoices":[1],"text":"Announcement"}}
+        0 {"Announce":{"id":3,"has_invoices":false}}
+        4 {"Invoice":{"id":7,"total":1000}}
+        4 {"EInvoice":{"id":7,"made":4}}
+        6 {"Statement":{"format":"DetailedCsv","first":-32,"last":4}}
+        6 {"Payment":{"id":10,"amount":1000,"invoices":[7],"text":"Invoices"}}
+        24 {"DayBook":{"first":0,"last":16}}"#;
+    assert_history("bug 268", history);
+}
+
+#[test]
+#[should_panic(expected = "bug 269: paid invoice is clearable")]
+fn keeps_a_queued_hold_after_a_later_payment() {
+    let history = r#"
+        0 {"Invoice":{"id":2,"total":400}}
+        6 {"DayBook":{"first":-2,"last":6}}
+        8 "StopDebtor"
+        16 {"CreditNote":{"id":10,"amount":200,"invoice":2}}
+        16 {"Export":{"made":16,"options":["Totals","Release"]}}
+        32 {"Payment":{"id":15,"amount":200,"invoices":[2],"text":"Invoices"}}"#;
+    assert_history("bug 269", history);
+}
+
+#[test]
+#[should_panic(expected = "bug 271: paid invoice is clearable")]
+fn holds_the_difference_of_an_export_between_a_restore_and_the_catch_up() {
+    let history = r#"
+        2 "Backup"
+        10 {"Invoice":{"id":6,"total":1000}}
+        10 {"Type":{"id":6,"has_date":true}}
+        28 "StopDebtor"
+        36 "Restore"
+        36 {"Payment":{"id":27,"amount":200,"invoices":[6],"text":"Invoices"}}
+        36 {"Export":{"made":36,"options":["Totals"]}}"#;
+    assert_history("bug 271", history);
+}
+
+#[test]
+#[should_panic(expected = "bug 273: paid debt is clearable")]
+fn posts_no_credited_part_because_another_invoice_was_set_off() {
+    let history = r#"
+        10 {"Invoice":{"id":7,"total":600}}
+        12 {"CreditNote":{"id":9,"amount":400,"invoice":7}}
+        12 {"DayBook":{"first":4,"last":12}}
+        12 {"Invoice":{"id":12,"total":400}}
+        14 {"CreditNote":{"id":13,"amount":200,"invoice":12}}
+        28 {"Bill":{"amount":150}}"#;
+    assert_history("bug 273", history);
+}
