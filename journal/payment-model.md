@@ -22,7 +22,7 @@ its readers of the settings and the key.
 
 | Choice | What lost, and why |
 |---|---|
-| A preloaded library sets the date | With one real date, all imports fall on one day, and no rule about weeks is reached. It replaces a function of the vDSO, so the test needs x86-64 |
+| A preloaded library sets the date | With one real date, all imports fall on one day, and no rule about weeks is reached. It replaces a function of the vDSO, so the test exists only on x86-64 Linux, and needs a writable `/proc/self/mem` or vDSO |
 | It also advances the boot clock | A step of only the wall clock ends the connection. 100 seeds took 12.7 s, and 8.8 s with both clocks; one run each |
 | A kill or a disconnect follows a SIGSTOP at a numbered write | A delay would hit another point in each run. The order of writes between threads still varies. Two runs of 100 seeds gave the same failures and the same count of questions |
 | Each seed has its own pair of nodes | Many trustlines on one pair would share its date and its faults, and could not be reduced alone |
@@ -39,16 +39,17 @@ or the dismissal of a row whose invoice the node had posted in full. The owner n
 | A typed payment without a date that is only a part of a deduction, or whose export had no totals | A new payment |
 | The bound counts a dated event as part of an export's reduction if it fits, up to 5 days after the import | The export has that event |
 | It counts an announcement, an undated payment or a receipt as an equal payment that came by another route | They are one payment |
+| It counts two consecutive receipts of one day as a payment of their sum that has no receipt | The accounting program has split that payment |
 | After a restore it forgets the later bank rows, and the outbox is emptied first | The disk had the only copy |
 
 ## Open bugs that the seeds leave out
 
-`SINBROOK_MODEL_STRICT` includes them. `bugs.rs` has an expected failure for each but 347, whose known histories now
-pass; its exclusion is still to be removed. The exclusions are wider than their bugs.
+`SINBROOK_MODEL_STRICT` includes them. `bugs.rs` or `open_bugs.rs` has an expected failure for each. The exclusions are wider than their
+bugs. The other open bugs have none, so fresh seeds still hit them.
 
 | Bug | Exclusion |
 |---|---|
-| 347 | A seed ends before a file that posts a reduced invoice, if booked credit may lie on another invoice or the file has no totals. That is 10% of the seeds |
+| 395 | A seed passes if its last export posts an invoice. The default seed 86 has this bug, which the exclusion of 347 had hidden |
 | 243 | An import's hold may remain if the node has applied credit to another invoice than the accounts do |
 | 249 | Events of any amount, up to 5 days after an import, and returns may explain its reduction |
 | 247 | The open amount of a refused, unposted invoice is not counted as told |
@@ -77,7 +78,37 @@ Dev profile, 8 shared cores of a loaded machine, data in `/dev/shm`. The 100 def
 
 Both runs had further exclusions, and precede further fixes of 237, 243, 248 and 347. The old release's failures were not reduced, so only their invariants are known. The 10,000
 seeds took 740 s, raised 34,483 questions, none in a plain history, and 1,053 of them ended early at the exclusion of 347.
-Their failures are not reduced either: each may be a bug of the product or an error of the model. The first ones are 200074, 200272,
-200402, 200443, 200578, 200591, 200606 and 200644.
+Their failures were not reduced; the next section does that for a fifth of the seeds.
 
 The model found bugs 242 to 245, 247 to 249, 360 to 364 and 366, and remainders of 237 and 347.
+
+## Second reading
+
+Another model reviewed the test, removed the exclusion of 347, and ran the seeds 200000..202000 on 3d13ece, with 2 s for background
+holds and without the exclusion of 395. 33 failed (1.65%), and all were reduced.
+
+| Cause | Seeds | Bugs |
+|---|---|---|
+| Money is booked twice | 8 | 390 to 394, 396 |
+| A paid invoice is posted | 4 | 395 |
+| Paid debt is clearable | 11 | 265 to 271 |
+| A return is not restored, or a hold is left over | 2 | 397, 398 |
+| The model was wrong | 4 | Two equal rows with one return (200836, 201636), a booked row that it gave to the wrong one of two equal payments (200761), split receipts (200443) |
+| A hold comes late | 2 | A row is read between a restore and the catch-up. Its invoice is held only some seconds after the catch-up (200118, 201986). No set-off was shown in that gap |
+| It passes on a later commit | 1 | 201354: two named payments ended the holds of open transfers. 20 runs passed |
+| Not traced | 1 | 201572: 10 too much is clearable, after 17 steps |
+
+Seed 209320 passed 324 runs, so the exit of its node has no known cause. The test discarded the node's log then. It now fails with the
+exit status and the log.
+
+Weaknesses of the oracle that remain:
+
+- After a fault or a restart, each later check of that history waits for holds. It counts a set-off in that time, but no gap without one.
+- The owner issues an invoice for what is missing after some returns, which hides a wrong debt up to the returned amount (397).
+- `correct_deductions` accepts any subset of events that explains a posted amount, so only the final debt shows a wrong choice (394).
+- A request's own holds are checked at once, without a wait. A seed whose holds only follow in the background would depend on timing.
+
+For CI, a left-over hold now gets 30 s instead of 1 s, and at most 48 histories run at once. A lock ends the race between a late SIGSTOP
+and the last SIGCONT. The boot clock no longer gets the offset of the first day, which is negative from 2031. An expected failure names its
+invariant, and 12 of those that are checked at once also failed after a wait of 8 s. A failing seed is reduced only on request, because one
+reduction took 6 minutes.

@@ -188,7 +188,7 @@ fn holds_a_receipt_beside_one_that_was_recorded_before_its_invoice() {
 }
 
 #[test]
-#[should_panic(expected = "bug 249")]
+#[should_panic(expected = "bug 249: paid ")]
 fn holds_restored_debt_that_an_earlier_export_has_shown_as_credited() {
     let history = r#"
         0 {"Invoice":{"id":1,"total":400}}
@@ -220,7 +220,7 @@ fn confirms_no_announcement_by_a_prepayment_that_equals_its_remainder() {
 }
 
 #[test]
-#[should_panic(expected = "bug 247")]
+#[should_panic(expected = "bug 247: paid ")]
 fn remembers_the_open_amount_of_a_refused_invoice() {
     let history = r#"
         0 {"Invoice":{"id":1,"total":1200}}
@@ -270,4 +270,15 @@ fn counts_a_recorded_payment_once_that_an_export_without_totals_has_deducted() {
         6 {"Decide":{"index":0,"answer":"Defaults"}}
         28 {"Export":{"made":28,"options":["Complete"]}}"#;
     assert_history("bug 347", history);
+}
+
+#[test]
+fn books_no_deducted_payment_after_a_second_export_without_totals() {
+    let history = r#"
+        14 {"Invoice":{"id":17,"total":1000}}
+        14 {"Payment":{"id":19,"amount":200,"invoices":[17],"text":"Invoices"}}
+        16 {"Export":{"made":16,"options":[]}}
+        16 {"CreditNote":{"id":22,"amount":800,"invoice":17}}
+        18 {"Export":{"made":18,"options":["ClosedItems"]}}"#;
+    assert_history("bug 396", history);
 }

@@ -131,18 +131,6 @@ fn posts_no_paid_invoice_that_equals_the_excess_after_a_set_off() {
 }
 
 #[test]
-#[should_panic(expected = "bug 396: money is booked twice")]
-fn books_no_deducted_payment_after_a_second_export_without_totals() {
-    let history = r#"
-        14 {"Invoice":{"id":17,"total":1000}}
-        14 {"Payment":{"id":19,"amount":200,"invoices":[17],"text":"Invoices"}}
-        16 {"Export":{"made":16,"options":[]}}
-        16 {"CreditNote":{"id":22,"amount":800,"invoice":17}}
-        18 {"Export":{"made":18,"options":["ClosedItems"]}}"#;
-    assert_history("bug 396", history);
-}
-
-#[test]
 #[should_panic(expected = "bug 397: hold is left over")]
 fn restores_a_returned_prepayment_whose_row_was_open_before_its_e_invoice() {
     let history = r#"
@@ -256,7 +244,7 @@ fn keeps_a_queued_hold_after_a_later_payment() {
 }
 
 #[test]
-#[should_panic(expected = "bug 271: paid invoice is clearable")]
+#[should_panic(expected = "bug 270: paid invoice is clearable")]
 fn holds_the_difference_of_an_export_between_a_restore_and_the_catch_up() {
     let history = r#"
         2 "Backup"
@@ -266,11 +254,11 @@ fn holds_the_difference_of_an_export_between_a_restore_and_the_catch_up() {
         36 "Restore"
         36 {"Payment":{"id":27,"amount":200,"invoices":[6],"text":"Invoices"}}
         36 {"Export":{"made":36,"options":["Totals"]}}"#;
-    assert_history("bug 271", history);
+    assert_history("bug 270", history);
 }
 
 #[test]
-#[should_panic(expected = "bug 273: paid debt is clearable")]
+#[should_panic(expected = "bug 271: paid debt is clearable")]
 fn posts_no_credited_part_because_another_invoice_was_set_off() {
     let history = r#"
         10 {"Invoice":{"id":7,"total":600}}
@@ -279,5 +267,5 @@ fn posts_no_credited_part_because_another_invoice_was_set_off() {
         12 {"Invoice":{"id":12,"total":400}}
         14 {"CreditNote":{"id":13,"amount":200,"invoice":12}}
         28 {"Bill":{"amount":150}}"#;
-    assert_history("bug 273", history);
+    assert_history("bug 271", history);
 }
