@@ -10,6 +10,6 @@
 
 **Fix:** A wait for an acknowledgement lasts at most a fifth of the planning time, which starts anew after each return.
 
-**Test:** `early_lifts::flapping_link_of_a_leaf_delays_a_loop_no_longer_than_an_absent_one`, which I ran only after the fix. The reproduction `flapping_link_delays_other_loop` takes 122 s on real nodes. A flapping link of the ring itself was not run.
+**Test:** `early_lifts::flapping_link_of_a_leaf_delays_a_loop_no_longer_than_an_absent_one`, which I ran only after the fix. The reproduction `flapping_link_delays_other_loop` takes 122 s on real nodes. With a flapping link of the ring itself, five runs took about 120 s, and one on an overloaded machine 332 s. `flapping_link_of_a_loop_delays_lifts_no_longer_than_an_absent_one` has that case.
 
 **Cost:** Not measured.

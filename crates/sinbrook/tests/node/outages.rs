@@ -94,6 +94,20 @@ fn credit_that_is_proposed_again_does_not_undo_a_later_limit() {
 }
 
 #[test]
+#[should_panic(expected = "bug 143")]
+fn invoice_that_needs_an_earlier_credit_is_saved_although_that_is_proposed_again() {
+    let (mut nodes, trustline) = launch_pair();
+    let id = trustline.to_string();
+    nodes[1].run_json(&["limit", &id, "--accepted-limit", "0", "--granted-limit", "500"]);
+    nodes[1].post_invoice(trustline, "A", "500").unwrap();
+    let credit_note = json!({"kind": "credit_note", "number": "C", "amount": "500"});
+    let items = json!([credit_note, {"kind": "invoice", "number": "D", "amount": "600"}]);
+    queue_at_both_ends(&mut nodes, trustline, items, json!([{"kind": "invoice", "number": "B", "amount": "200"}]));
+    let refusals = list_field(&nodes[1], "/v1/refusals", "number");
+    assert_eq!(refusals, json!([]), "bug 143: the invoice has passed the credit note");
+}
+
+#[test]
 fn limit_that_follows_a_queued_credit_is_the_final_one_although_the_log_has_it_already() {
     let ([mill, mut bakery], trustline) = launch_pair();
     let arguments = ["limit", &trustline.to_string(), "--accepted-limit", "0"];

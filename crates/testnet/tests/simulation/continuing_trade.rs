@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use sinbrook_protocol::Amount;
+use sinbrook_protocol::discovery::{DiscoveryMessage, Flush, Magnitude};
+use sinbrook_protocol::wire::Message;
 use sinbrook_testnet::simulator::{CrashKind, Fault, FaultKind, Simulation, build_invoice};
 
 use crate::debt_graph::*;
-use crate::support::{LIMIT, MINUTE, SECOND};
+use crate::support::{LIMIT, MINUTE, SECOND, SimulationExt};
 
 const LOOPBACK: Duration = Duration::from_micros(200);
 
@@ -34,6 +36,33 @@ fn flush_frees_credit_at_any_age_of_the_lease() {
         simulation.run_for(10 * SECOND);
         assert_eq!(simulation.get_debt(0, 1), Amount::ZERO, "trade_seconds {trade_seconds}");
     }
+}
+
+/// Release 0.3.0 takes a flush without a budget for the real one, and then drops that.
+#[test]
+fn node_with_version_3_of_loop_detection_gets_only_flushes_that_follow_a_payable() {
+    let edges = [(1, 2), (2, 0), (2, 3), (3, 4)];
+    let mut simulation = build_network(0, LOOPBACK, &edges);
+    simulation.open_trustline([0, 1], [LIMIT; 2]);
+    (0..5).for_each(|firm| set_discovery_version(&mut simulation, firm, 3));
+    simulation.run_for(10 * MINUTE);
+    let flushes = [0, 1].map(|firm| {
+        simulation
+            .withhold_messages(firm, |_, message| matches!(message, Message::Discovery(DiscoveryMessage::Flush(_))))
+    });
+    [(1, 2), (2, 0)].into_iter().for_each(|edge| post_invoice(&mut simulation, edge, LIMIT));
+    simulation.run_for(5 * SECOND);
+    add_trade(&mut simulation, &[(3, 4)], SECOND / 2, 600);
+    simulation.run_for(140 * SECOND);
+    for _ in 0..2 {
+        post_invoice(&mut simulation, (0, 1), Amount(LIMIT.0 * 45 / 100));
+        simulation.run_for(SECOND);
+    }
+    simulation.run_for(10 * SECOND);
+    let messages = Vec::from_iter(flushes.iter().flat_map(|flushes| flushes.lock().unwrap().clone()));
+    assert!(!messages.is_empty());
+    let flooded = Message::Discovery(DiscoveryMessage::Flush(Flush { min_payable: Magnitude::ZERO, link_budget: 0 }));
+    assert!(messages.iter().all(|(_, message)| *message != flooded), "{messages:?}");
 }
 
 #[test]

@@ -140,16 +140,51 @@ fn firms_that_start_one_by_one_after_a_long_lease_do_not_delay_a_loop_beyond_p5(
 fn flapping_link_of_a_leaf_delays_a_loop_no_longer_than_an_absent_one() {
     for interval_ms in [5_100, 7_300, 10_200, 11_300] {
         let mut simulation = build_ring_with_shortcut(0, 1, (0, 1));
-        for index in 0..100 {
-            let start = simulation.get_time() + Duration::from_millis(index * interval_ms);
-            let kind = FaultKind::ResetConnection(2, RING_LENGTH);
-            simulation.add_fault(Fault { start, duration: Duration::ZERO, kind });
-        }
-        simulation.run_for(SECOND);
-        post_invoice(&mut simulation, (0, 1), DEBT);
-        simulation.run_for(150 * SECOND);
+        run_with_flapping_link(&mut simulation, (2, RING_LENGTH), interval_ms);
         assert_eq!(simulation.get_debt(4, 5), Amount::ZERO, "interval_ms {interval_ms}");
     }
+}
+
+/// Posts the last invoice, and runs for 150 s.
+fn run_with_flapping_link(simulation: &mut Simulation, (firm, peer): Edge, interval_ms: u64) {
+    for index in 0..100 {
+        let start = simulation.get_time() + Duration::from_millis(index * interval_ms);
+        simulation.add_fault(Fault { start, duration: Duration::ZERO, kind: FaultKind::ResetConnection(firm, peer) });
+    }
+    simulation.run_for(SECOND);
+    post_invoice(simulation, (0, 1), DEBT);
+    simulation.run_for(150 * SECOND);
+}
+
+#[test]
+fn flapping_link_of_a_loop_delays_lifts_no_longer_than_an_absent_one() {
+    let debts = [5_100, 7_300, 10_200].map(|interval_ms| {
+        let edges = list_ring_edges(0..RING_LENGTH);
+        let mut simulation = build_network(0, LOOPBACK, &edges);
+        post_invoices(&mut simulation, &edges[1..]);
+        simulation.run_for(REST_TIMEOUT);
+        run_with_flapping_link(&mut simulation, (4, 5), interval_ms);
+        simulation.get_debt(0, 1)
+    });
+    assert_eq!(debts, [Amount::ZERO; 3]);
+}
+
+#[test]
+#[should_panic(expected = "bug 529")]
+fn restarts_of_a_firm_with_a_long_absent_customer_do_not_add_up_their_waits() {
+    let triangle = list_ring_edges(0..3);
+    let mut simulation = build_network(0, LOOPBACK, &[&triangle[..], &[(3, 2), (4, 3)]].concat());
+    post_invoices(&mut simulation, &[(3, 2), (4, 3)]);
+    simulation.start_fault(FaultKind::Crash(4, CrashKind::Shutdown), 60 * MINUTE);
+    simulation.run_for(10 * MINUTE);
+    for index in 0..10 {
+        let start = simulation.get_time() + index * MINUTE;
+        simulation.add_fault(Fault { start, duration: SECOND, kind: FaultKind::Crash(3, CrashKind::Shutdown) });
+    }
+    simulation.run_for(5 * SECOND);
+    post_invoices(&mut simulation, &triangle);
+    simulation.run_for(150 * SECOND);
+    assert_eq!(simulation.get_debt(0, 1), Amount::ZERO, "bug 529: the triangle is not lifted after 150 s");
 }
 
 #[test]
