@@ -112,3 +112,11 @@ For CI, a left-over hold now gets 30 s instead of 1 s, and at most 48 histories 
 and the last SIGCONT. The boot clock no longer gets the offset of the first day, which is negative from 2031. An expected failure names its
 invariant, and 12 of those that are checked at once also failed after a wait of 8 s. A failing seed is reduced only on request, because one
 reduction took 6 minutes.
+
+On 8 overloaded cores, the default seeds passed 20 runs with equal counts of questions, and the reduced histories 12 runs. The whole test
+also passed on 2 loaded cores.
+
+After the corrections and the fix of 396, 24 of the same 2,000 seeds failed, with 8 s for background holds. Three were new: 200784 is
+bug 272, 201736 is bug 269, and 200013 is a race of the model that remains. A review in the background can release a hold between a check
+and the next request. The oracle then counts that set-off as one that followed the request. It needs a bill, and a transfer whose
+hold moves. Seed 200013 passed when it ran again.
