@@ -24,3 +24,6 @@ disk, and the second check of the ring's last raise and of the wait in a90c3aa. 
 and `random_faults_past_the_deadlines_do_not_split_the_reachable_end_of_a_cut_link`, which is expected to fail.
 
 **Cost:** None.
+
+**Loosened since:** `silent_neighbour_leaves_the_plan` allows 130 s instead of 60 s for one input, because lifts now wait for a silent firm's
+acknowledgement. A second reader (a model) found that within the promised 120 s of waiting, but less strict.
