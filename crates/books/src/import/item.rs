@@ -162,7 +162,9 @@ impl ImportItem {
             self.status = ItemStatus::Closed("nothing is left to pay".into());
         }
         if let ItemStatus::Closed(_) = self.status {
-            self.total.get_or_insert(std::mem::take(&mut self.amount));
+            // An open amount of zero says nothing about the total.
+            let amount = std::mem::take(&mut self.amount);
+            self.total = self.total.or((amount != Amount::ZERO || !self.has_open_amount).then_some(amount));
         }
         self.invoice.take_if(|_| self.kind == ItemKind::Invoice);
         Self { amount: self.amount.abs(), total: self.total.map(Amount::abs), ..self }

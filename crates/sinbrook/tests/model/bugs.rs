@@ -282,3 +282,13 @@ fn books_no_deducted_payment_after_a_second_export_without_totals() {
         18 {"Export":{"made":18,"options":["ClosedItems"]}}"#;
     assert_history("bug 396", history);
 }
+
+#[test]
+fn posts_no_invoice_that_an_export_without_totals_has_shown_as_paid() {
+    let history = r#"
+        0 {"Invoice":{"id":1,"total":1000}}
+        14 {"Payment":{"id":7,"amount":1000,"invoices":[1],"text":"Invoices"}}
+        16 {"Export":{"made":14,"options":["ClosedItems"]}}
+        16 {"Export":{"made":12,"options":["ClosedItems"]}}"#;
+    assert_history("bug 272", history);
+}

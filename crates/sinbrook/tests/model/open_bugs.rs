@@ -269,14 +269,3 @@ fn posts_no_credited_part_because_another_invoice_was_set_off() {
         28 {"Bill":{"amount":150}}"#;
     assert_history("bug 271", history);
 }
-
-#[test]
-#[should_panic(expected = "bug 272: paid invoice is clearable")]
-fn posts_no_invoice_that_an_export_without_totals_has_shown_as_paid() {
-    let history = r#"
-        0 {"Invoice":{"id":1,"total":1000}}
-        14 {"Payment":{"id":7,"amount":1000,"invoices":[1],"text":"Invoices"}}
-        16 {"Export":{"made":14,"options":["ClosedItems"]}}
-        16 {"Export":{"made":12,"options":["ClosedItems"]}}"#;
-    assert_history("bug 272", history);
-}

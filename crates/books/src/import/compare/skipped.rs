@@ -4,6 +4,7 @@ use jiff::civil::Date;
 use sinbrook_protocol::Amount;
 
 use super::comparison::Comparison;
+use super::credits::has_unknown_reduction;
 use super::report::ImportedItem;
 use crate::import::item::{ImportItem, ItemKind, ItemStatus};
 use crate::import::notes::{Note, SkipCause, SkippedInvoice};
@@ -58,11 +59,14 @@ impl Comparison<'_> {
     /// of its customer, they decide whether those cover it.
     pub(super) fn find_earlier_contradiction(&self, row: &ImportedItem, have_receipts: bool) -> Option<String> {
         let (item, year) = (&row.item, get_year(&row.item));
-        let amount_hash = hash_amount(item.total.unwrap_or(item.amount));
+        // A paid row of a file without totals is noted with a total of zero.
+        let amount_hashes = [item.total.unwrap_or(item.amount), Amount::ZERO].map(hash_amount);
+        let may_have_total =
+            |other: &SkippedInvoice| has_unknown_reduction(item) || amount_hashes.contains(&other.amount_hash);
         let noted = self.account.notes.skipped_invoices.get(&hash_number(item)).filter(|_| !self.may_release(row))?;
-        let same_invoices = noted.iter().filter(|other| {
-            other.year.zip(year).map_or(other.amount_hash == amount_hash, |(noted, year)| noted == year)
-        });
+        let same_invoices = noted
+            .iter()
+            .filter(|other| other.year.zip(year).map_or(may_have_total(other), |(noted, year)| noted == year));
         let find_cause = |other: &SkippedInvoice| match other.cause {
             SkipCause::Closed => Some("shows it as paid or cancelled"),
             SkipCause::Unclear if row.is_e_invoice => Some("does not prove that it is owed"),

@@ -103,7 +103,7 @@ impl Comparison<'_> {
                     let saved = self.account.find_exact(DocumentKind::Invoice, number)?;
                     saved.filter(|saved| total > saved.amount).map(|saved| saved.booking_date.unwrap_or(today))
                 }
-                // A closed row of a file without totals has its open amount as its total.
+                // QuickBooks voids an invoice by setting its total to zero.
                 (false, Some(_)) if total == Amount::ZERO => None,
                 (false, Some(notes)) => notes.total.is_none().then_some(notes.import_date),
             };

@@ -132,3 +132,17 @@ fn notes_no_total_for_a_paid_row_of_a_file_without_totals() {
         mill.documents
     );
 }
+
+#[test]
+fn posts_no_invoice_that_an_earlier_file_has_shown_as_paid_if_either_lacks_totals() {
+    let build_file = |has_totals, open_units| match has_totals {
+        true => build_export(&[&format!("1,1000,{open_units}")]),
+        false => format!("Customer,Number,Open Balance\nBakery,1,{open_units}"),
+    };
+    for (first_has_totals, second_has_totals) in [(false, false), (false, true), (true, false)] {
+        let mut mill = Mill::new();
+        mill.import_file(&build_file(first_has_totals, 0), "");
+        assert_eq!(mill.import_file(&build_file(second_has_totals, 600), ""), ["1 unclear"]);
+        assert_eq!(mill.import_file(&build_file(second_has_totals, 600), "release=true"), ["1 new"]);
+    }
+}
