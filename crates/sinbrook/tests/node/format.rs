@@ -16,7 +16,7 @@ use tempfile::TempDir;
 
 use crate::support::{TestNode, build_command, wait_for_agreement, wait_until};
 
-const FORMAT_VERSIONS: std::ops::RangeInclusive<u8> = 1..=4;
+const FORMAT_VERSIONS: std::ops::RangeInclusive<u8> = 1..=5;
 
 fn get_fixture_path(file_name: &str) -> String {
     format!("{}/tests/fixtures/{file_name}", env!("CARGO_MANIFEST_DIR"))
@@ -221,7 +221,7 @@ fn check_change_feed(format_version: u8) {
 
 #[test]
 fn keeps_set_off_terms_own_holds_and_write_offs_from_format_2_on() {
-    (2..=4).for_each(check_set_off_terms);
+    FORMAT_VERSIONS.skip(1).for_each(check_set_off_terms);
 }
 
 fn check_set_off_terms(format_version: u8) {
@@ -242,7 +242,9 @@ fn check_set_off_terms(format_version: u8) {
 
 #[test]
 fn keeps_transfers_import_holds_withdrawals_and_keys_from_format_3_on() {
-    for (format_version, source) in (3..=4).flat_map(|version| [(version, "directory"), (version, "brewery.backup")]) {
+    for (format_version, source) in
+        FORMAT_VERSIONS.skip(2).flat_map(|version| [(version, "directory"), (version, "brewery.backup")])
+    {
         let archive = extract_archive(format_version);
         verify_statement(&archive.path().join("brewery.json"));
         let mut nodes = ["brewery", "inn"].map(|name| load_node(&archive, name));
@@ -255,13 +257,15 @@ fn keeps_transfers_import_holds_withdrawals_and_keys_from_format_3_on() {
         start_nodes(&mut nodes);
         let [brewery, inn] = &nodes;
         brewery.run_json(&["clearing", "off"]);
-        // The open credit, which held nothing in those releases, now holds its amount.
+        // The open credit, which held nothing before format 5, now holds its amount.
         let find_new_hold = || {
             let holds = list_fields(brewery, &["holds"], &["number", "amount"]);
             holds.as_array().unwrap().iter().find(|hold| hold[1] == "33.00").map(|hold| hold[0].clone())
         };
         wait_until("the open credit is held", || find_new_hold().is_some());
-        brewery.run_json(&["release", "inn", find_new_hold().unwrap().as_str().unwrap()]);
+        if format_version < 5 {
+            brewery.run_json(&["release", "inn", find_new_hold().unwrap().as_str().unwrap()]);
+        }
         wait_for_agreement(brewery, inn, TrustlineId::from_keys(brewery.public_key, inn.public_key));
 
         for (list, fields) in [
@@ -286,8 +290,12 @@ fn keeps_transfers_import_holds_withdrawals_and_keys_from_format_3_on() {
 }
 
 #[test]
-fn keeps_the_deductions_and_receipts_that_imports_of_format_4_have_noted() {
-    let archive = extract_archive(4);
+fn keeps_the_deductions_and_receipts_that_imports_have_noted_from_format_4_on() {
+    FORMAT_VERSIONS.skip(3).for_each(check_deductions_and_receipts);
+}
+
+fn check_deductions_and_receipts(format_version: u8) {
+    let archive = extract_archive(format_version);
     verify_statement(&archive.path().join("winery.json"));
     let mut nodes = ["winery", "bar"].map(|name| load_node(&archive, name));
     start_nodes(&mut nodes);
@@ -302,6 +310,26 @@ fn keeps_the_deductions_and_receipts_that_imports_of_format_4_have_noted() {
     fs::write(archive.path().join("deducted.csv"), statement).unwrap();
     assert_eq!(import_file("bank-statement", "deducted.csv")[0][0], "470.00");
     verify_log(winery, "bar");
+}
+
+#[test]
+fn keeps_the_paid_invoices_and_unknown_deductions_that_imports_of_format_5_have_noted() {
+    let archive = extract_archive(5);
+    let mut nodes = ["orchard", "grocer"].map(|name| load_node(&archive, name));
+    start_nodes(&mut nodes);
+    let [orchard, grocer] = &nodes;
+    wait_for_agreement(orchard, grocer, TrustlineId::from_keys(orchard.public_key, grocer.public_key));
+    for (command, text) in [
+        ("import", "counterparty,number,issue_date,total,open_amount\ngrocer,O-1,2026-11-02,300.00,300.00\n"),
+        ("bank-statement", "date,counterparty,amount,currency,text\n2026-11-20,grocer,230.00,EUR,O-2\n"),
+    ] {
+        let path = archive.path().join("older.csv");
+        fs::write(&path, text).unwrap();
+        orchard.build_command(&[command, path.to_str().unwrap()]).output().unwrap();
+        assert_eq!(list_fields(orchard, &["invoices"], &["number", "remainder"]), json!([["O-2", "500.00"]]));
+    }
+    assert_eq!(list_fields(orchard, &["transfers"], &["amount"]), json!([["230.00"]]));
+    verify_log(orchard, "grocer");
 }
 
 #[test]
