@@ -30,7 +30,7 @@ knows both that the file is the one that is booked, and that a later entry is re
 | Journals close their periods | A journal is also a view, and the node cannot tell a view from the file that is kept | Journals use booking dates, and have no state |
 | A period through today gets a provisional closing, which the next request replaces or makes final | The result depended on the order of unrelated requests | Only a period that has ended closes |
 | The read-only token closes, since an accounting program may use it | A reader changed the owner's files | It reads the closings, and writes none |
-| A stale log closes if `entry-counts.json` confirms it | That file is rolled back with the directory | Only a log that was compared with the peer's in this run |
+| A stale log closes if `entry-counts.json` confirms it | That file is rolled back with the directory | Its closing is marked, and the proof of a rollback removes it. With a peer that sends no proof, it closes nothing |
 | A trustline that is opened later inherits the closings, at length 0 | One that returns after a restore looks the same, and its history was exported again | It inherits them only if both logs were empty at their first comparison. That is known only in that run, so the node saves it with the entry counts |
 
 ## Files that close nothing
@@ -43,7 +43,8 @@ state of the links and the request. It saves nothing.
 | Refuse it, unless `allow_provisional` is set | **Chosen,** although it was rejected at first because a job that overwrites the month's file needs that option. The job fails loudly, once |
 | Refuse a journal without `to` | Rejected. It is the usual view, and has no last day from which another could continue |
 | Refuse while a peer's clock shows the period, or this node has an unconfirmed entry of it | **Chosen.** The node knows that the period grows |
-| Refuse while a sequencer has been away since before the period's end | Rejected. One absent peer would block every journal, also the one that accrues the lift which awaits it. It counts in the warning |
+| Refuse while a sequencer has been away since before the period's end | Rejected. One absent peer would block every journal. It counts in the warning |
+| Refuse only the period in which its connection ended | **Chosen.** A sequencer appends only while it is connected, so its entries in flight are of that period |
 | Date each entry by its arrival at this node | Rejected. It needs no reader, but journals would differ between the two ends, and a restore loses the dates |
 | Book an entry that was in flight again, at the new connection | Rejected in [clock-proofs.md](clock-proofs.md): the follower may have shown it |
 

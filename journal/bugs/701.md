@@ -7,17 +7,23 @@
 **Cause:** Exports and journals took a day as complete at 00:10 UTC. `add_wrong_clock` never compared the two clocks.
 
 **Fix:** An accounting export with the full token closes a period that has ended, and a later entry of that period is in the next one, also on a trustline that is opened later. A journal, or an
-export that closes nothing, is refused while a peer's clock shows its period or an entry of it is unconfirmed
+export that closes nothing, is refused while a peer's clock shows its period or an entry of it is unconfirmed, or the sequencer has been away since that period. A stale trustline is closed too, if a rollback would be proved
 ([export-closings.md](../export-closings.md)). `attention` lists a connected peer whose wall clock differs by over a day.
 
 **Test:** `report/tests/closings.rs`, `report/tests/completeness.rs`, `only_a_confirmed_export_with_the_full_token_moves_late_set_offs`,
 `backdated_set_off_of_a_new_trustline_is_in_the_next_export_after_a_restart`, `journal_is_refused_while_an_entry_of_its_period_is_in_flight`, `wrong_clocks_need_attention`, and the reproduction `slow_peer_clock`.
-They use the new interface, so only the reproduction ran before the fix.
+They use the new interface, so only the reproduction ran before the fix. `late_entry_is_in_one_of_two_consecutive_journals` and
+`late_entry_is_exported_after_an_export_of_a_stale_trustline` were expected to fail before the last two rules;
+`export_of_a_stale_trustline_moves_late_set_offs_unless_a_rollback_has_lost_them` was written with them.
 
 **Cost:** An export writes `contacts.json`, which has the new optional field `export_closings.initial`, and accounting exports run one at a time. A file of a period that has ended costs one more query for each
-trustline without a later entry; not measured. A peer's slow clock delays journals by as much.
+trustline without a later entry; not measured. A peer's slow clock delays journals by as much. The journal of the period in which a sequencer left
+waits for its return, a write-off or `allow_provisional`. After a restart, so does each journal since the last entry with an absent sequencer.
 
-**Open:** Where nothing closes and the node has no sign of a late entry, that entry is only in a repeat of its own period. An absent sequencer or a
-stale trustline gives a warning. A slow clock that appears after the file was written gives only `wrong_clock`.
-Expected to fail: `late_entry_is_in_one_of_two_consecutive_journals`, `late_entry_is_exported_after_an_export_of_a_stale_trustline`
-and `late_entry_is_exported_after_a_restore_that_loses_the_closing`.
+**Open:** A late entry is only in a repeat of its own period in three cases.
+
+| Case | Why it stays | Test, expected to fail |
+|---|---|---|
+| A sequencer resumes from a pause, appends an entry before it notices the lost connection, and stays away until a journal of that day is written | Only refusing every journal during any absence covers it. Jobs would then always set `allow_provisional`, which turns off the other checks. It gives a warning | `late_entry_of_a_resumed_sequencer_is_in_one_of_two_consecutive_journals` |
+| A restore loses the closing | The restored node has the same files and logs whether the entry arrived before the export or after it, and the two need different answers | `late_entry_is_exported_after_a_restore_that_loses_the_closing` |
+| A slow clock appears after a journal was written | A journal closes nothing. It gives `wrong_clock` | None of its own |

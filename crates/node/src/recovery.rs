@@ -41,6 +41,7 @@ pub(crate) async fn record_rollback(
         writer.close();
         writer.apply_change(|contacts| {
             contacts.remove_unused_invitations();
+            contacts.export_closings.remove_unconfirmed_closings();
             contacts.unconfirmed_restore = contacts.unconfirmed_restore.max(Some(outbox_end));
             Ok(())
         })
@@ -60,6 +61,11 @@ pub(crate) fn check_restore_finished(data_directory: &Path) -> Result<(), Config
 pub(crate) fn has_node_data(data_directory: &Path) -> bool {
     let has_peers = data_directory.join(PEER_LIST_FILE_NAME).metadata().is_ok_and(|metadata| metadata.len() > 0);
     has_peers || data_directory.join(LEDGER_FILE_NAME).exists()
+}
+
+/// Returns whether a node has ever started in `data_directory` from a backup or from the key alone.
+pub(crate) fn was_recovered(data_directory: &Path) -> bool {
+    data_directory.join(MARKER_FILE_NAME).exists()
 }
 
 /// Returns the end of the time in which the node may have trustlines that it does not know. That time starts now if the

@@ -3,7 +3,8 @@
 //! That is the booking date, unless the entry arrived after its day was exported, because it was in flight or a clock
 //! was wrong. No node can rule that out. So an export *closes* its period at the length that each log has, and a later
 //! entry of that period gets the date that follows the period. A closing is permanent, so it needs a period that has
-//! ended, and a log that the peer has confirmed: the entries that return to an old disk are not late.
+//! ended, and a current log: the entries that return to an old disk are not late. Until the peer has confirmed the log,
+//! the closing is *unconfirmed*, and the proof of a rollback removes it.
 
 use std::collections::BTreeMap;
 
@@ -22,6 +23,9 @@ struct Closing {
     last_date: Date,
     /// The length of the log at the export.
     entry_count: u64,
+    /// The trustline had not caught up, so the whole data directory may have been an old one.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_unconfirmed: bool,
 }
 
 /// The closings of one trustline, ordered by `first_date`.
@@ -78,8 +82,9 @@ impl TrustlineClosings {
         self.0.push(closing);
         self.0.sort_by_key(|closing| closing.first_date);
         self.0.dedup_by(|next, previous| {
-            let is_continuation =
-                next.entry_count == previous.entry_count && next.first_date.0 <= previous.last_date.0 + 1;
+            let is_continuation = (next.entry_count, next.is_unconfirmed)
+                == (previous.entry_count, previous.is_unconfirmed)
+                && next.first_date.0 <= previous.last_date.0 + 1;
             previous.last_date =
                 if is_continuation { next.last_date.max(previous.last_date) } else { previous.last_date };
             is_continuation
@@ -104,6 +109,17 @@ impl TrustlineClosings {
         }
         self.0 = kept;
         Ok(())
+    }
+}
+
+impl Trustline {
+    /// Returns whether an export can close a period at the current length of the log, which has `status`.
+    pub(super) fn can_close_period(&self, status: &LinkStatus) -> bool {
+        let entry_count = self.record.state.head.entry_count;
+        status.has_caught_up
+            || (status.has_known_entries
+                && status.has_rollback_proofs
+                && self.export_closings.list_entry_counts().all(|closed_count| closed_count <= entry_count))
     }
 }
 
@@ -139,6 +155,11 @@ impl Closings {
         backup.trustlines.into_iter().for_each(|(id, other)| keep_later(self.trustlines.entry(id).or_default(), other));
     }
 
+    /// Removes the closings that may have been made after a rollback, which a peer has now proved.
+    pub fn remove_unconfirmed_closings(&mut self) {
+        self.trustlines.values_mut().for_each(|closings| closings.0.retain(|closing| !closing.is_unconfirmed));
+    }
+
     /// Returns whether trustline `id`, which no export has covered, has a `state` that is dated in a closed period or before.
     pub fn is_backdated(&self, id: TrustlineId, state: &TrustlineState) -> bool {
         state.head.entry_count > 0
@@ -172,7 +193,7 @@ impl Closings {
         }
     }
 
-    /// Records an export of `snapshot`, if its period has ended, on each trustline that has caught up in this run.
+    /// Records an export of `snapshot`, if its period has ended, on each trustline whose log is current.
     /// This changes the export date of no entry of `snapshot`.
     pub fn close_period(
         &mut self,
@@ -185,18 +206,20 @@ impl Closings {
             return Ok(());
         }
         if scope.link.is_none() {
-            self.initial.insert_closing(Closing { first_date, last_date, entry_count: 0 });
+            self.initial.insert_closing(Closing { first_date, last_date, entry_count: 0, is_unconfirmed: false });
             // The export has the entries of these, so they must not get that closing later.
             let covered = snapshot.trustlines.iter().filter(|trustline| trustline.record.state.head.entry_count > 0);
             covered.for_each(|trustline| _ = self.trustlines.entry(trustline.id).or_default());
         }
         for (trustline, status) in snapshot.trustlines.iter().zip(scope.statuses) {
-            if status.has_caught_up && scope.link.is_none_or(|link| link == trustline.link) {
+            if trustline.can_close_period(status) && scope.link.is_none_or(|link| link == trustline.link) {
                 let (closings, state) = (self.trustlines.entry(trustline.id).or_default(), &trustline.record.state);
+                let (entry_count, is_unconfirmed) = (state.head.entry_count, !status.has_caught_up);
+                closings.0.iter_mut().for_each(|closing| closing.is_unconfirmed &= is_unconfirmed);
                 closings.remove_obsolete_closings(trustline, ledger)?;
                 // Booking dates never decrease, so a log with a later entry gets no late one.
                 if state.booked_at.get_date() <= last_date {
-                    closings.insert_closing(Closing { first_date, last_date, entry_count: state.head.entry_count });
+                    closings.insert_closing(Closing { first_date, last_date, entry_count, is_unconfirmed });
                 }
             }
         }

@@ -2,14 +2,20 @@
 //!
 //! The check saves nothing, so no reader changes a later answer.
 
+use std::time::Duration;
+
 use sinbrook_protocol::Time;
 use sinbrook_protocol::ledger::{Operation, Side};
 
 use super::closings::ExportScope;
 use super::notices::{FINALITY_DELAY, get_first_provisional_date};
 use super::period::get_day_start;
-use super::{LedgerReader, LinkStatus, ReportError, Snapshot, Trustline};
+use super::{Absence, LedgerReader, LinkStatus, ReportError, Snapshot, Trustline};
 use crate::calendar::{to_civil_date, to_timestamp};
+
+/// How long after the end of a connection its last entries may be dated. A booking time leads this node's clock by up to an
+/// hour, and the sequencer notices the end within minutes.
+const MAX_IN_FLIGHT_LEAD: Duration = Duration::from_hours(2);
 
 /// How a file is used.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -75,7 +81,7 @@ pub fn check_completeness(
     }
     let mut unconfirmed_count = 0;
     for (trustline, status) in open_logs {
-        let log = OpenLog { trustline, status, scope, kind: options.kind };
+        let log = OpenLog { trustline, status, scope, options };
         let growth = if has_ended && !log.is_closed() { log.find_growth(ledger)? } else { Growth::None };
         if let Growth::Expected(cause) = growth
             && is_final
@@ -103,17 +109,17 @@ struct OpenLog<'a> {
     trustline: &'a Trustline,
     status: &'a LinkStatus,
     scope: &'a ExportScope<'a>,
-    kind: FileKind,
+    options: CompletenessOptions,
 }
 
 impl OpenLog<'_> {
     /// Returns whether a further entry of the period is in the next accounting export.
     fn is_closed(&self) -> bool {
-        let FileKind::Export { is_closing } = self.kind else { return false };
+        let FileKind::Export { is_closing } = self.options.kind else { return false };
         let ([first_date, last_date], state) = (self.scope.period.get_dates(), &self.trustline.record.state);
         let booking_date = first_date.max(state.booked_at.get_date());
         let has_ended = last_date < get_first_provisional_date(self.scope.now);
-        is_closing && has_ended && self.status.has_caught_up
+        is_closing && has_ended && self.trustline.can_close_period(self.status)
             || self.trustline.export_closings.get_export_date(state.head.entry_count + 1, booking_date) > last_date
     }
 
@@ -127,20 +133,31 @@ impl OpenLog<'_> {
             match stored.entry.operation {
                 _ if !(first_time..=last_time).contains(&stored.entry.booked_at) => {}
                 // A journal accrues the edge of a lift that awaits the peer.
-                Operation::Settle(_) if self.kind == FileKind::Journal => growth = Growth::Possible,
+                Operation::Settle(_) if self.options.kind == FileKind::Journal => growth = Growth::Possible,
                 Operation::Document(_) | Operation::Settle(_) | Operation::Mature => {
                     return Ok(Growth::Expected("the peer has not confirmed an entry that is dated in that period"));
                 }
                 _ => {}
             }
         }
-        Ok(if trustline.side == Side::Follower && self.has_lost_peer_by(last_time) { Growth::Possible } else { growth })
+        let absence_growth = if trustline.side == Side::Follower { self.find_absence_growth() } else { Growth::None };
+        Ok(if absence_growth == Growth::None { growth } else { absence_growth })
     }
 
-    /// Returns whether the logs have not been found equal since a connection ended at about `time` or earlier.
-    fn has_lost_peer_by(&self, time: Time) -> bool {
-        let LinkStatus { has_caught_up, is_synced, is_offline, absence, .. } = self.status;
-        let final_at = to_timestamp(time + FINALITY_DELAY);
-        *has_caught_up && !is_synced && absence.as_ref().is_none_or(|absence| *is_offline && absence.since <= final_at)
+    /// Returns whether the sequencer may have appended entries of the period that its last connection did not deliver.
+    fn find_absence_growth(&self) -> Growth {
+        let LinkStatus { has_caught_up, is_synced, is_offline, is_stale, absence, .. } = self.status;
+        let (first_time, last_time) = self.scope.period.get_bounds();
+        // Without a catch-up in this run, the connection may have ended at any time between the last entry and `since`.
+        let is_after_period =
+            |absence: &Absence| *has_caught_up && absence.since > to_timestamp(last_time + FINALITY_DELAY);
+        let is_before_period =
+            |absence: &Absence| Time(absence.since.as_microsecond()) + MAX_IN_FLIGHT_LEAD < first_time;
+        match absence {
+            _ if *is_synced || (*is_stale && self.options.allow_stale) => Growth::None,
+            Some(absence) if !is_offline || is_after_period(absence) => Growth::None,
+            Some(absence) if is_before_period(absence) => Growth::Possible,
+            _ => Growth::Expected("the peer may have an entry of that period that its last connection did not deliver"),
+        }
     }
 }

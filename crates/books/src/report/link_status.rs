@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use jiff::Timestamp;
 use sinbrook_protocol::Amount;
-use sinbrook_protocol::ledger::Party;
+use sinbrook_protocol::ledger::{CREDENTIAL_VERSION, Party};
 use sinbrook_protocol::lift::ReservationStatus;
 use sinbrook_protocol::node::{Duplicate, TrustlineView};
 
@@ -27,6 +27,8 @@ pub struct LinkStatus {
     pub only_relay: Option<String>,
     /// The log has every entry that the node is known to have had in an earlier run.
     pub has_known_entries: bool,
+    /// At the next connection, the peer proves a rollback of this node's data directory if it has lost entries.
+    pub has_rollback_proofs: bool,
     /// This firm has blocked the peer's key.
     pub is_blocked: bool,
     /// Why it has done so.
@@ -79,6 +81,7 @@ impl LinkStatus {
             has_caught_up,
             is_new: view.caught_up_count == Some(0),
             has_known_entries,
+            has_rollback_proofs: record.ledger_version >= CREDENTIAL_VERSION,
             pending_count,
             is_synced: view.is_synced,
             violation: view.violation.map(Into::into),

@@ -40,6 +40,7 @@ pub use keys::KeyPolicy;
 use outbox::Outbox;
 pub use pending::{PendingView, WaitReason, WithdrawError};
 pub use refusals::RefusedProposal;
+pub use rollback::CREDENTIAL_VERSION;
 use rollback::ROLLBACK_NOTICE_VERSION;
 use sequencer::TailEntry;
 use waiting_holds::HoldReport;

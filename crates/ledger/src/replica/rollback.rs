@@ -10,6 +10,8 @@ use crate::{Document, Effects, Entry, Operation, OutboxRecord, Rejection, Time};
 
 /// The first ledger version with [`LedgerMessage::RolledBack`](crate::LedgerMessage::RolledBack).
 pub(super) const ROLLBACK_NOTICE_VERSION: u16 = 4;
+/// The first ledger version whose sequencer returns the signature of a follower that has lost entries.
+pub const CREDENTIAL_VERSION: u16 = 5;
 
 const CAUSE: &str =
     "it was queued in a restored ledger and may have been refused since; issue it again if it still applies";

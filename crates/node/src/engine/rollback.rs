@@ -12,7 +12,7 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use sinbrook_protocol::ledger::{LedgerMessage, Side, SignedHead};
+use sinbrook_protocol::ledger::{CREDENTIAL_VERSION, LedgerMessage, Side, SignedHead};
 use sinbrook_protocol::storage::{Write, WriteBatch};
 use sinbrook_protocol::wire::{Frame, Message};
 use sinbrook_protocol::{LinkId, Node, Signer, TrustlineId};
@@ -26,8 +26,6 @@ const FILE_NAME: &str = "log-lengths";
 /// A record is a trustline's id and a length.
 const ID_BYTES: usize = size_of::<TrustlineId>();
 const RECORD_BYTES: usize = ID_BYTES + size_of::<u64>();
-/// The first ledger version whose nodes know [`Control::Credential`].
-const CREDENTIAL_VERSION: u16 = 5;
 
 /// The content of the file. A trustline is in it once it has caught up.
 pub(crate) struct LogLengths {

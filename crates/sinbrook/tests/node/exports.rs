@@ -9,7 +9,9 @@ use serde_json::{Value, json};
 use sinbrook_protocol::TrustlineId;
 
 use crate::books::get_stdout;
+use crate::data_directory::{read_files, reset_directory};
 use crate::disk_faults::{DiskFaults, compile_library};
+use crate::rollbacks::wait_for_question;
 use crate::support::{TestNode, create_pair, get_error, launch_pair, open_trustline, wait_for_agreement, wait_until};
 
 /// Sends an HTTP/1.0 request for `target`, and returns the response's header in lower case, and its unread body.
@@ -54,6 +56,7 @@ fn only_a_confirmed_export_with_the_full_token_moves_late_set_offs() {
     wait_for_agreement(&node, &peer, trustline);
     node.run_json(&["invoices"]);
     [&mut node, &mut peer].into_iter().for_each(|node| _ = node.stop(Signal::TERM));
+    fs::remove_file(node.data_directory.join("entry-counts.json")).unwrap();
     node.start();
 
     let (last_date, next_date) = (format_date(2), format_date(3));
@@ -65,7 +68,7 @@ fn only_a_confirmed_export_with_the_full_token_moves_late_set_offs() {
         peer.post_invoice(trustline, number, "10").unwrap();
         wait_for_agreement(node, peer, trustline);
     };
-    export(&node, &["--to", &last_date]);
+    export(&node, &["--to", &last_date, "--allow-stale"]);
     peer.start();
     post_bill(&node, &peer, "BILL-1");
     let token = node.config.read_only_api_token.clone();
@@ -86,6 +89,47 @@ fn only_a_confirmed_export_with_the_full_token_moves_late_set_offs() {
     let next_rows = export(&node, &["--allow-provisional", "--from", &next_date]);
     assert!(next_rows.contains("BILL-3") && next_rows.matches("BILL-").count() == 1, "{next_rows}");
     assert_eq!(read_journal(&node).matches("BILL-").count(), 3);
+}
+
+#[test]
+fn export_of_a_stale_trustline_moves_late_set_offs_unless_a_rollback_has_lost_them() {
+    for (index, is_rolled_back) in [(0, false), (0, true), (1, false), (1, true)] {
+        // To the API, each entry is four days old when it arrives.
+        let mut nodes = create_pair();
+        nodes.rotate_left(index);
+        let [mut node, mut peer] = nodes;
+        node.environment = vec![("LD_PRELOAD", compile_library(&node, "fast_clock.c"))];
+        [&mut node, &mut peer].into_iter().for_each(TestNode::start);
+        let trustline = open_trustline(&node, &peer);
+        node.post_invoice(trustline, "INV-1", "100").unwrap();
+        wait_for_agreement(&node, &peer, trustline);
+        node.stop(Signal::TERM);
+        let post_bill = |node: &TestNode, peer: &TestNode| {
+            peer.post_invoice(trustline, "BILL-1", "10").unwrap();
+            wait_for_agreement(node, peer, trustline);
+        };
+        if is_rolled_back {
+            let snapshot = read_files(&node);
+            node.start();
+            post_bill(&node, &peer);
+            node.stop(Signal::TERM);
+            reset_directory(&node, &snapshot);
+        }
+        peer.stop(Signal::TERM);
+        node.start();
+        let count_rows = |node: &TestNode, period: &[&str]| {
+            get_stdout(node.build_command(&[&["export", "xero"], period].concat())).matches("BILL-1").count()
+        };
+        assert_eq!(count_rows(&node, &["--to", &format_date(2)]), 0);
+        peer.start();
+        if is_rolled_back {
+            wait_for_question(&node);
+        }
+        post_bill(&node, &peer);
+        let periods = [("--to", format_date(2)), ("--from", format_date(3))];
+        let row_counts = periods.map(|(option, date)| count_rows(&node, &["--allow-provisional", option, &date]));
+        assert_eq!(row_counts, if is_rolled_back { [1, 0] } else { [0, 1] }, "node {index}");
+    }
 }
 
 #[test]

@@ -71,7 +71,7 @@ fn launch_both_sides() -> impl Iterator<Item = ([TestNode; 2], TrustlineId)> {
     })
 }
 
-fn wait_for_question(node: &TestNode) {
+pub fn wait_for_question(node: &TestNode) {
     wait_until("the node has restarted with clearing off", || {
         node.client.get::<Value>("/v1/clearing", &[]).is_ok_and(|clearing| clearing["enabled"] == false)
     });

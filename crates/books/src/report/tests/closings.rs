@@ -200,13 +200,18 @@ fn late_entry_is_exported_after_a_restore_that_loses_the_closing() {
 }
 
 #[test]
-#[should_panic(expected = "bug 701")]
 fn late_entry_is_exported_after_an_export_of_a_stale_trustline() {
     let (mut network, closings) = (create_network(), &mut Closings::default());
-    let first_rows = export_with_status(&network, closings, [1, 1, 2], build_stale_status());
+    let status = LinkStatus { has_rollback_proofs: true, ..build_stale_status() };
+    assert_eq!(export_with_status(&network, closings, [1, 1, 2], status), [""; 0]);
     network.append_lift(0, 1, 1, 30);
-    let rows = [first_rows, export_days(&network, closings, [2, 2, 3])].concat();
-    assert!(rows.len() == 1, "bug 701: the exports have {rows:?}");
+    let mut rolled_back = closings.clone();
+    rolled_back.remove_unconfirmed_closings();
+    assert_eq!([[1, 1, 3], [2, 2, 3]].map(|days| export_days(&network, &mut rolled_back, days).len()), [1, 0]);
+    assert_eq!(export_days(&network, closings, [2, 2, 3]), ["02 30.00 S1"]);
+    // That export has confirmed the first closing.
+    closings.remove_unconfirmed_closings();
+    assert_eq!([[1, 1, 3], [2, 2, 3]].map(|days| export_days(&network, closings, days).len()), [0, 1]);
 }
 
 #[test]

@@ -98,8 +98,21 @@ fn sequencer_that_left_before_the_end_of_the_period_has_not_confirmed_it() {
     let count = Some(trustlines.iter().filter(|trustline| trustline.side == Side::Follower).count());
     assert_ne!(count, Some(0));
     let check_absence = |since| check_each_kind(build_absent_status(since), CompletenessOptions::default(), |_| ());
-    assert_eq!(check_absence(get_noon(1)), [count, count, Some(0), count]);
+    assert_eq!(check_absence(get_noon(1)), [None, None, Some(0), count]);
+    assert_eq!(check_absence(get_noon(1) - Duration::from_hours(13)), [None, None, Some(0), count]);
+    assert_eq!(check_absence(get_noon(1) - Duration::from_hours(15)), [count, count, Some(0), count]);
     assert_eq!(check_absence(get_noon(2)), [Some(0); 4]);
+}
+
+#[test]
+fn stale_sequencer_refuses_a_final_file_that_cannot_close_its_period() {
+    let (has_caught_up, is_stale, has_known_entries) = (false, true, true);
+    let status = LinkStatus { has_caught_up, is_stale, has_known_entries, ..build_absent_status(get_noon(2)) };
+    let options = CompletenessOptions::default();
+    assert_eq!(check_each_kind(status.clone(), options, |_| ()), [None, None, None, Some(2)]);
+    let closable_status = LinkStatus { has_rollback_proofs: true, ..status.clone() };
+    assert_eq!(check_each_kind(closable_status, options, |_| ()), [None, None, Some(2), Some(2)]);
+    assert_eq!(check_each_kind(status, CompletenessOptions { allow_stale: true, ..options }, |_| ()), [Some(2); 4]);
 }
 
 #[test]
@@ -153,15 +166,26 @@ fn daily_journals_have_each_entry_once_although_the_peers_clocks_are_slow() {
     }
 }
 
-#[test]
-#[should_panic(expected = "bug 701")]
-fn late_entry_is_in_one_of_two_consecutive_journals() {
+/// Returns the number of postings, in the journals of the 1st and the 2nd, of an invoice of the 1st that only a peer has
+/// known of which has been absent `since`. A journal that is refused is requested again after the peer's return.
+fn count_late_postings(since: Time) -> usize {
     let mut network = create_network();
     let request_day = |network: &Network, day, status| request_journal(network, [day, day, 3], status);
-    let Ok((first_journal, _)) = request_day(&network, 1, build_absent_status(get_noon(1))) else { return };
-    // Only the absent peer has known of this entry.
+    let early_result = request_day(&network, 1, build_absent_status(since));
     network.issue_document(1, 0, "LATE", build_invoice(25, 10));
-    let next_journal = request_day(&network, 2, build_synced_status(0)).unwrap().0;
-    let posting_count = (first_journal + &next_journal).matches("LATE").count();
+    let first_journal = early_result.or_else(|_| request_day(&network, 1, build_synced_status(0))).unwrap().0;
+    (first_journal + &request_day(&network, 2, build_synced_status(0)).unwrap().0).matches("LATE").count()
+}
+
+#[test]
+fn late_entry_is_in_one_of_two_consecutive_journals() {
+    assert_eq!(count_late_postings(get_noon(1)), 1);
+}
+
+/// A sequencer that resumes after a pause can append an entry before it notices that its connection has ended.
+#[test]
+#[should_panic(expected = "bug 701")]
+fn late_entry_of_a_resumed_sequencer_is_in_one_of_two_consecutive_journals() {
+    let posting_count = count_late_postings(get_noon(1) - Duration::from_hours(24));
     assert!(posting_count == 1, "bug 701: the journals have {posting_count} postings of the invoice");
 }
