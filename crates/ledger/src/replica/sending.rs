@@ -20,6 +20,10 @@ fn get_credit(document: &Document) -> Option<Amount> {
     document.get_amount().filter(|_| [DocumentKind::CreditNote, DocumentKind::Payment].contains(&document.get_kind()))
 }
 
+fn get_invoice_amount(document: &Document) -> Option<Amount> {
+    document.get_amount().filter(|_| document.get_kind() == DocumentKind::Invoice)
+}
+
 /// Returns whether the issuer may have computed the amount of `document`, or the limit that it needs, from its log.
 pub(super) fn depends_on_log(document: &Document) -> bool {
     document.get_kind() == DocumentKind::Hold || get_credit(document).is_some()
@@ -67,23 +71,32 @@ impl Replica {
 
     /// Returns whether the follower needs the results of its unanswered documents to complete `submission`.
     fn depends_on_proposals(&self, Submission { document, options }: &Submission) -> bool {
-        let find_document = |proposal: &Proposal| match proposal {
-            Proposal::Document(position) => Some(self.outbox.get(*position)?.get_document()),
+        let find_submission = |proposal: &Proposal| match proposal {
+            Proposal::Document(position) => Some(&self.outbox.get(*position)?.record.submission),
             Proposal::Reserve(_) | Proposal::RaisedLimit | Proposal::Note => None,
         };
-        let list_proposed = || self.proposals.values().filter_map(find_document);
+        let list_submissions = || self.proposals.values().filter_map(find_submission);
+        let list_proposed = || list_submissions().map(|submission| &submission.document);
         let state = &self.record.state;
         let may_exceed_limit = |amount| {
             let debt = state.get_debt(self.side) + Amount::sum_capped(list_proposed().filter_map(get_credit)) + amount;
             debt > state.parties[self.side].terms.accepted_limit
                 || list_proposed().any(|proposed| !proposed.get_settings().is_empty())
         };
+        let may_exceed_peer_limit = |amount| {
+            let (debtor, invoices) = (self.side.get_opposite(), list_proposed().filter_map(get_invoice_amount));
+            state.get_debt(debtor) + Amount::sum_capped(invoices) + amount > state.get_limit(debtor)
+        };
+        let may_be_proposed_again =
+            |Submission { document, options }: &Submission| options.raises_limit && get_credit(document).is_some();
         list_proposed().next().is_some()
             && (options.has_default_amount
                 || options.has_default_direction
                 // A credit may be proposed again, and then raise the limit.
                 || (document.get_settings().iter().any(|setting| matches!(setting, Setting::AcceptedLimit(_)))
                     && list_proposed().any(|proposed| get_credit(proposed).is_some()))
+                // An invoice that needs such a credit would pass it, and be refused.
+                || (get_invoice_amount(document).is_some_and(|amount| list_submissions().any(may_be_proposed_again) && may_exceed_peer_limit(amount)))
                 || (document.get_kind() == DocumentKind::Invoice && self.get_currency().is_none())
                 || (options.raises_limit && get_credit(document).is_some_and(may_exceed_limit)))
     }

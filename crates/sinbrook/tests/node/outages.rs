@@ -99,7 +99,6 @@ fn credit_that_is_proposed_again_does_not_undo_a_later_limit() {
 }
 
 #[test]
-#[should_panic(expected = "bug 143")]
 fn invoice_that_needs_an_earlier_credit_is_saved_although_that_is_proposed_again() {
     let (mut nodes, trustline) = launch_pair();
     let id = trustline.to_string();
@@ -109,7 +108,7 @@ fn invoice_that_needs_an_earlier_credit_is_saved_although_that_is_proposed_again
     let items = json!([credit_note, {"kind": "invoice", "number": "D", "amount": "600"}]);
     queue_at_both_ends(&mut nodes, trustline, items, json!([{"kind": "invoice", "number": "B", "amount": "200"}]));
     let refusals = list_field(&nodes[1], "/v1/refusals", "number");
-    assert_eq!(refusals, json!([]), "bug 143: the invoice has passed the credit note");
+    assert_eq!(refusals, json!([]), "the invoice has passed the credit note");
 }
 
 #[test]
