@@ -1,6 +1,6 @@
 # A restore kept a replaced key instead of the backup's later one
 
-**Status:** Fixed, except for the case whose test is expected to fail.
+**Status:** Fixed.
 
 **Found by:** The second independent test of the operator's tools (by models).
 
@@ -8,14 +8,11 @@
 
 **Cause:** `compare_keys` took two keys that it could not order as a newer directory.
 
-**Fix:** `restore` refuses them before its first write, names both keys, and says how to keep either. The exception is a directory
-with a key from `--lost-key` beside a backup without one, as when a backup is found after the loss: the directory keeps its key,
-and `restore` prints that. Taking the backup's key in the opposite case was rejected, because it would delete a seed that may be
-the only copy.
+**Fix:** `restore` refuses them before its first write, names both keys, and says how to keep either. At first a directory with a key from
+`--lost-key` prevailed over a backup without one. That kept the key of a recovery that was abandoned before the original key was
+replaced. The files are the same in both cases, so the exception is gone. A backup with only the first key still needs no decision.
 
-**Test:** `restore_refuses_a_key_that_may_be_the_replaced_one`.
-Seen to fail with the program from before the fix.
+**Test:** `restore_refuses_a_key_that_may_be_the_replaced_one` and `restore_does_not_keep_the_key_of_an_abandoned_recovery`. Each failed
+before its fix. The first asserted the exception, and now asserts the refusal.
 
-**Cost:** One manual step for such keys. The exception rests on the file's marker, not on the logs, so it is wrong if the
-`--lost-key` was abandoned and the original key replaced later.
-`restore_does_not_keep_the_key_of_an_abandoned_recovery` shows that, and is expected to fail.
+**Cost:** One manual step for such keys, also when a backup with a replaced key is found after the loss.

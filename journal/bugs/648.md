@@ -1,6 +1,6 @@
 # An acceptance on an old backup repeated a restriction that had ended
 
-**Status:** Partly fixed.
+**Status:** Fixed.
 
 **Found by:** The independent test of the operator's tools (by a model).
 
@@ -8,11 +8,11 @@
 
 **Cause:** The opening copied the set-off terms from a log that had not caught up.
 
-**Fix:** An opening of an existing side copies none; the side keeps them. Open: if the backup lacks the trustline, the firm's
-default terms are added, because the node takes the side for a new one. That only restricts set-offs, and the preview shows it. A
-fix needs an outbox record that marks settings for a first opening only.
+**Fix:** An opening of an existing side copies none; the side keeps them. If the backup lacks the trustline, the node takes the side for a new
+one, and adds the firm's default terms. So the replica removes them when it sends the opening, if the synced log has that side. The
+opening's consent has the terms of the invitation, which stay, so the outbox record needs no mark.
 
-**Test:** `acceptance_on_an_old_backup_repeats_no_restriction_that_has_ended`, which failed before the fix.
-`acceptance_of_a_trustline_that_the_backup_lacks_adds_no_default_restriction` is expected to fail.
+**Test:** `acceptance_on_an_old_backup_repeats_no_restriction_that_has_ended` and
+`acceptance_of_a_trustline_that_the_backup_lacks_adds_no_default_restriction`. Each failed before its fix.
 
-**Cost:** None.
+**Cost:** The preview of such an acceptance still shows the default terms, since the node has no log yet.

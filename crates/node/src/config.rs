@@ -8,8 +8,8 @@ use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use serde::{Deserialize, Serialize};
-use sinbrook_protocol::Identity;
 use sinbrook_protocol::ledger::{Profile, Setting};
+use sinbrook_protocol::{Digest, Identity, PublicKey};
 
 use crate::address::validate_dial_address;
 use crate::clearing::{ClearingHours, ClearingSchedule};
@@ -28,6 +28,8 @@ pub(crate) const LOST_KEY_PREFIX: &str = "lost";
 pub const PEER_LIST_FILE_NAME: &str = "peers.txt";
 
 const MIN_TOKEN_BYTES: usize = 16;
+/// The random part of a token that is bound to a key has this many hexadecimal digits.
+const BOUND_TOKEN_PREFIX_BYTES: usize = 32;
 /// A disk writes this many bytes atomically.
 const SECTOR_BYTES: usize = 512;
 
@@ -293,8 +295,23 @@ pub(crate) fn generate_key_line() -> String {
 }
 
 /// Returns a new bearer token.
-pub(crate) fn generate_token() -> String {
+fn generate_token() -> String {
     hex::encode(generate_random_bytes::<20>())
+}
+
+/// Returns a new bearer token whose end shows that it was made for `signing_key`.
+pub(crate) fn generate_bound_token(signing_key: PublicKey) -> String {
+    bind_token(&hex::encode(generate_random_bytes::<{ BOUND_TOKEN_PREFIX_BYTES / 2 }>()), signing_key)
+}
+
+/// Returns whether `token` comes from [`generate_bound_token`] with `signing_key`.
+pub(crate) fn is_bound_token(token: &str, signing_key: PublicKey) -> bool {
+    token.get(..BOUND_TOKEN_PREFIX_BYTES).is_some_and(|prefix| bind_token(prefix, signing_key) == token)
+}
+
+fn bind_token(prefix: &str, signing_key: PublicKey) -> String {
+    let digest = Digest::compute(&[b"sinbrook token 1", &signing_key.0, prefix.as_bytes()]);
+    format!("{prefix}{}", hex::encode(&digest.0[..4]))
 }
 
 #[cfg(test)]

@@ -7,8 +7,8 @@ use sinbrook_protocol::{PublicKey, Signer};
 use utoipa::ToSchema;
 
 use crate::config::{
-    CONFIG_FILE_NAME, Config, ConfigError, IDENTITY_FILE_NAME, LOST_KEY_PREFIX, generate_key_line, generate_token,
-    load_identity, lock_config_file, parse_identity, set_tokens,
+    CONFIG_FILE_NAME, Config, ConfigError, IDENTITY_FILE_NAME, LOST_KEY_PREFIX, generate_bound_token,
+    generate_key_line, load_identity, lock_config_file, parse_identity, set_tokens,
 };
 use crate::contacts::{ContactWriter, Contacts};
 use crate::files::{FileError, StagedFile, read_text_file, write_private_file};
@@ -119,7 +119,7 @@ fn build_key_text(data_directory: &Path, mut lost_key: Option<PublicKey>) -> Res
 fn write_new_secrets(data_directory: &Path, key_text: &str) -> Result<NewKey, ReplaceKeyError> {
     let identity = parse_identity(key_text).expect("the text has valid lines and a new seed");
     let (public_key, signing_key) = (identity.get_public_key(), identity.get_signing_key());
-    let [api_token, read_only_api_token] = [(); 2].map(|()| generate_token());
+    let [api_token, read_only_api_token] = [(); 2].map(|()| generate_bound_token(signing_key));
     let _lock = lock_config_file();
     let mut document = Config::read_document(data_directory)?;
     let old_config_text = document.to_string();

@@ -1,26 +1,27 @@
 //! Restores a backup into a directory that may have older or newer files of the same firm.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io;
 use std::path::Path;
 
 use rusqlite::Connection;
 use sinbrook_books::report::create_books;
-use sinbrook_protocol::{Identity, PublicKey, Signer};
+use sinbrook_protocol::{Identity, PublicKey, Signer, TrustlineId};
 use tempfile::NamedTempFile;
 
 use crate::backup::{BackupError, persist_file, remove_checksum};
 use crate::config::{
-    CONFIG_FILE_NAME, Config, ConfigError, IDENTITY_FILE_NAME, PEER_LIST_FILE_NAME, generate_token, parse_identity,
-    set_tokens,
+    CONFIG_FILE_NAME, Config, ConfigError, IDENTITY_FILE_NAME, PEER_LIST_FILE_NAME, generate_bound_token,
+    is_bound_token, parse_identity, set_tokens,
 };
 use crate::contacts::{CONTACTS_FILE_NAME, Contacts, OPEN_OFFERS_FILE_NAME};
 use crate::entry_counts::EntryCounts;
 use crate::files::{attach_path, create_private_directory, read_text_file, remove_temporary_files, write_private_file};
-use crate::recovery::RESTORE_MARKER_FILE_NAME;
+use crate::recovery::{RESTORE_MARKER_FILE_NAME, was_recovered};
 use crate::store::{self, LEDGER_FILE_NAME, StoreError};
 use crate::transfers::{move_corrupt_transfers, restore_transfers};
+use crate::transport::PeerList;
 
 /// The result of a restore.
 pub struct Restoration {
@@ -77,18 +78,23 @@ pub fn restore_backup(path: &Path, data_directory: &Path) -> Result<Restoration,
     };
     document["clearing"] = toml_edit::value(false);
     // The key file may be newer than the files beside it, so the tokens show which key those belong to.
-    let has_backup_tokens = [("api_token", &config.api_token), ("read_only_api_token", &config.read_only_api_token)]
-        .map(|(name, token)| document.get(name).and_then(toml_edit::Item::as_str) == Some(token));
+    let signing_key = if let KeyOrder::OwnIsNewer(key) = key_order { key } else { identity.get_signing_key() };
+    let tokens = ["api_token", "read_only_api_token"].map(|name| document.get(name).and_then(toml_edit::Item::as_str));
+    let has_backup_token = tokens[0] == Some(&config.api_token) || tokens[1] == Some(&config.read_only_api_token);
+    // A replacement writes both tokens, so the owner has set the other one later.
+    let has_bound_token = tokens.into_iter().flatten().any(|token| is_bound_token(token, signing_key));
     let has_doubtful_tokens = match key_order {
-        KeyOrder::OwnIsNewer => has_backup_tokens.contains(&true),
-        KeyOrder::Same => has_backup_tokens == [false; 2] && identity.get_signing_key() != identity.get_public_key(),
+        KeyOrder::OwnIsNewer(_) => has_backup_token || !has_bound_token,
+        KeyOrder::Same => !has_backup_token && !has_bound_token && signing_key != identity.get_public_key(),
         KeyOrder::NoOwnKey | KeyOrder::BackupIsNewer => false,
     };
-    if key_order == KeyOrder::BackupIsNewer || (key_order == KeyOrder::OwnIsNewer && has_config && has_doubtful_tokens)
-    {
+    let has_newer_key = matches!(key_order, KeyOrder::OwnIsNewer(_));
+    if key_order == KeyOrder::BackupIsNewer || (has_newer_key && has_config && has_doubtful_tokens) {
         contacts.remove_unused_invitations();
     }
-    let mut conflicts = contacts.merge_backup(backup_contacts, offers.as_ref());
+    // The releases that wrote no checksum recorded no removal of an account code either.
+    let doubtful_ids = if has_checksum { BTreeSet::new() } else { list_own_trustlines(&identity, data_directory) };
+    let mut conflicts = contacts.merge_backup(backup_contacts, offers.as_ref(), &doubtful_ids);
     contacts.unconfirmed_restore = Some(store::read_outbox_end(ledger.path())?);
     if key_order == KeyOrder::BackupIsNewer {
         conflicts.push("The directory gets the backup's key and API tokens, and loses its unused invitations.".into());
@@ -96,11 +102,11 @@ pub fn restore_backup(path: &Path, data_directory: &Path) -> Result<Restoration,
     } else if has_doubtful_tokens {
         conflicts
             .push(format!("{CONFIG_FILE_NAME} gets new API tokens, because its own may be those of a replaced key."));
-        set_tokens(&mut document, &generate_token(), &generate_token());
+        set_tokens(&mut document, &generate_bound_token(signing_key), &generate_bound_token(signing_key));
     }
     let own_config = Config::parse(&document.to_string())
         .map_err(|message| ConfigError::Invalid { path: data_directory.join(CONFIG_FILE_NAME), message })?;
-    if key_order == KeyOrder::OwnIsNewer {
+    if has_newer_key {
         let backup_key = identity.get_signing_key();
         conflicts.push(format!(
             "The directory keeps its {IDENTITY_FILE_NAME}, which replaces the backup's key {backup_key}."
@@ -147,13 +153,24 @@ pub fn restore_backup(path: &Path, data_directory: &Path) -> Result<Restoration,
     Ok(Restoration { config: own_config, conflicts })
 }
 
+/// Returns the trustlines of `identity` whose account code the owner can have removed in `data_directory`. A directory
+/// that was recovered from the key lacks the codes for another reason.
+fn list_own_trustlines(identity: &Identity, data_directory: &Path) -> BTreeSet<TrustlineId> {
+    if !data_directory.join(CONTACTS_FILE_NAME).exists() || was_recovered(data_directory) {
+        return BTreeSet::new();
+    }
+    let peers = PeerList::load(data_directory);
+    peers.get_records().keys().map(|&key| TrustlineId::from_keys(identity.get_public_key(), key)).collect()
+}
+
 /// How the key of a backup relates to that of a data directory.
 #[derive(Clone, Copy, PartialEq)]
 enum KeyOrder {
     NoOwnKey,
     Same,
     BackupIsNewer,
-    OwnIsNewer,
+    /// The value is the current key of the directory.
+    OwnIsNewer(PublicKey),
 }
 
 /// Compares `identity`, the key of a backup with the settings `config`, with that of `data_directory`.
@@ -176,9 +193,8 @@ fn compare_keys(identity: &Identity, config: &Config, data_directory: &Path) -> 
         Ok(KeyOrder::Same)
     } else if has_replaced_key(identity, own.get_signing_key()) {
         Ok(KeyOrder::BackupIsNewer)
-    } else if has_replaced_key(&own, identity.get_signing_key()) || (own.may_lack_keys() && !identity.may_lack_keys()) {
-        // In the second case the backup is from before the loss that the directory's file records.
-        Ok(KeyOrder::OwnIsNewer)
+    } else if has_replaced_key(&own, identity.get_signing_key()) {
+        Ok(KeyOrder::OwnIsNewer(own.get_signing_key()))
     } else {
         Err(BackupError::UnorderedKeys { path: key_path, keys: [&own, identity].map(Signer::get_signing_key) })
     }

@@ -1,11 +1,14 @@
 //! The parts of a document that follow from the log: the defaults of a hold, the kind of a payment's entry, the
-//! currency and decimals of its amount, and the set-off delay of an opening.
+//! currency and decimals of its amount, and the set-off terms of an opening.
 
 use std::collections::BTreeSet;
 
 use super::Replica;
+use super::outbox::PendingDocument;
+use super::waiting_holds::HoldScope;
 use crate::{
-    Amount, DocumentBody, DocumentKey, DocumentKind, Effects, HoldReason, Rejection, Setting, Side, Submission,
+    Amount, Document, DocumentBody, DocumentKey, DocumentKind, Effects, HoldReason, Rejection, Setting, Side,
+    Submission,
 };
 
 impl Replica {
@@ -51,15 +54,37 @@ impl Replica {
             }
             // An opening only adds restrictions, but it may have been built before the log had returned from the peer.
             DocumentBody::Amend(settings) if self.is_synced() && settings.contains(&Setting::Open) => {
-                for setting in settings {
-                    if let Setting::DelayHours(hours) = setting {
-                        *hours = self.get_latest_state().parties[self.side].set_off.delay_hours.max(*hours);
-                    }
-                }
+                self.complete_opening(&document.number, settings);
             }
             _ => {}
         }
         Ok(())
+    }
+
+    /// Adapts the `settings` of the opening with `number` to a side that the synced log has already. That side keeps its
+    /// set-off terms, and gets those of the invitation, but not the firm's default terms.
+    fn complete_opening(&self, number: &str, settings: &mut Vec<Setting>) {
+        let party = &self.get_latest_state().parties[self.side];
+        if !party.has_opened() {
+            return;
+        }
+        let get_terms =
+            |setting: &Setting| if let Setting::Consent { terms, .. } = setting { Some(*terms) } else { None };
+        let agreed = settings.iter().find_map(get_terms).unwrap_or_default();
+        // The opening repeats the delay of a pending change, which it would otherwise shorten.
+        let changes = self.outbox.list_possible_holds(HoldScope::Either).map(PendingDocument::get_document);
+        let max_delay_hours = (changes.filter(|change| change.number != number).flat_map(Document::get_settings))
+            .filter_map(|setting| if let Setting::DelayHours(hours) = setting { Some(hours) } else { None })
+            .fold(agreed.delay_hours, u16::max);
+        settings.retain_mut(|setting| match setting {
+            Setting::SetOffEnabled(_) => !agreed.is_enabled,
+            Setting::AfterDueDate(_) => agreed.after_due_date,
+            Setting::DelayHours(hours) => {
+                *hours = max_delay_hours.min(*hours).max(party.set_off.delay_hours);
+                max_delay_hours > 0
+            }
+            _ => true,
+        });
     }
 
     /// Returns the trustline's currency if it differs from that of the node.

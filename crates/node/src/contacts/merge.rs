@@ -15,8 +15,14 @@ const CONFLICT_NOTE: &str = "the restored backup and the data directory approve 
 
 impl Contacts {
     /// Adds the records of `backup`. Returns one sentence for each that contradicts a record of these contacts, and
-    /// for each account code that is added to existing records.
-    pub(crate) fn merge_backup(&mut self, backup: Self, offers: Option<&OpenOffers>) -> Vec<String> {
+    /// for each account code that is added to existing records. The codes of `doubtful_ids` may have been removed
+    /// without a record.
+    pub(crate) fn merge_backup(
+        &mut self,
+        backup: Self,
+        offers: Option<&OpenOffers>,
+        doubtful_ids: &BTreeSet<TrustlineId>,
+    ) -> Vec<String> {
         let Self {
             account_codes,
             removed_account_codes,
@@ -57,7 +63,7 @@ impl Contacts {
         merge_maps(&mut self.write_offs, write_offs, |own, _| own);
         forced_withdrawals.into_iter().for_each(|withdrawal| self.add_forced_withdrawal(withdrawal));
         // This follows the invitations, because the backup may have used one that is unused here.
-        conflicts.extend(self.merge_account_codes(account_codes, removed_account_codes, has_records));
+        conflicts.extend(self.merge_account_codes(account_codes, removed_account_codes, doubtful_ids, has_records));
         conflicts.extend(self.remove_ended_offers(offers));
         conflicts
     }
@@ -67,6 +73,7 @@ impl Contacts {
         &mut self,
         codes: BTreeMap<TrustlineId, String>,
         removed_ids: BTreeSet<TrustlineId>,
+        doubtful_ids: &BTreeSet<TrustlineId>,
         has_records: bool,
     ) -> Vec<String> {
         let unused = self.invitations.values().filter(|issued| issued.accepted_by.is_none());
@@ -93,6 +100,9 @@ impl Contacts {
                 None if self.removed_account_codes.contains(&id) => {
                     notes.push(describe_refusal("because its code was removed in this directory"))
                 }
+                None if doubtful_ids.contains(&id) => notes.push(describe_refusal(
+                    "because an earlier release may have removed it in this directory; set it with `sinbrook account` if it still applies",
+                )),
                 None => {
                     notes.extend(
                         has_records.then(|| format!("Trustline {id} gets the backup's account code {code:?}.")),

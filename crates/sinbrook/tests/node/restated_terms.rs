@@ -177,13 +177,12 @@ fn acceptance_on_an_old_backup_repeats_no_restriction_that_has_ended() {
 }
 
 #[test]
-#[should_panic(expected = "bug 648")]
 fn acceptance_of_a_trustline_that_the_backup_lacks_adds_no_default_restriction() {
     let (mut node, mut peer) = (launch_without_listener("Mill"), TestNode::launch("Bakery"));
     node.client.put::<Value>("/v1/clearing", &json!({"default_set_off": {"enabled": false}})).unwrap();
     let backup = write_backup(&node, "backup");
     open_trustline(&peer, &node);
-    assert!(reconnect_by_invitation(&mut node, &mut peer, &backup), "bug 648: the default has replaced the terms");
+    assert!(reconnect_by_invitation(&mut node, &mut peer, &backup), "the default has replaced the terms");
 }
 
 #[test]

@@ -93,7 +93,8 @@ fn restore_refuses_a_key_that_may_be_the_replaced_one() {
         assert_eq!((read_signing_key(&node).to_string(), &node.config.api_token), (key, &token));
     }
     let key = read_signing_key(&node);
-    assert!(replace_ledger(&node, &old_backup).contains("keeps its identity.key"));
+    take_ledger(&node);
+    assert!(node.run_failing(&["restore", &old_backup]).contains("neither is known to replace the other"));
     assert_eq!(read_signing_key(&node), key);
 }
 
@@ -280,22 +281,38 @@ fn backup_of_a_read_only_directory_has_its_transfers() {
 }
 
 #[test]
-#[should_panic(expected = "bug 638")]
 fn restore_does_not_return_a_code_that_an_earlier_release_has_removed() {
-    let ([mut node, _peer], trustline) = launch_pair();
+    let ([mut node, peer], trustline) = launch_pair();
     node.run_json(&["account", &trustline.to_string(), "C-7"]);
     let backup = write_backup(&node, "backup");
+    // Such a release wrote no checksum after the last page.
+    let file = fs::File::options().write(true).open(&backup).unwrap();
+    file.set_len(file.metadata().unwrap().len() / 512 * 512).unwrap();
     node.stop(Signal::TERM);
     let mut contacts = Contacts::load(&node.data_directory).unwrap();
     contacts.account_codes.clear();
     fs::write(node.data_directory.join("contacts.json"), contacts.to_json()).unwrap();
-    replace_ledger(&node, &backup);
-    let codes = Contacts::load(&node.data_directory).unwrap().account_codes;
-    assert!(codes.is_empty(), "bug 638: the removed code has returned");
+    assert!(replace_ledger(&node, &backup).contains("does not get the account code \"C-7\""));
+    let count_codes = |node: &TestNode| Contacts::load(&node.data_directory).unwrap().account_codes.len();
+    assert_eq!(count_codes(&node), 0);
+
+    // Directories that lack the code because they are new get it.
+    let mut files = read_files(&node);
+    files.retain(|(path, _)| path.ends_with(IDENTITY_FILE_NAME) || path.ends_with(CONFIG_FILE_NAME));
+    for has_run in [false, true] {
+        reset_directory(&node, &files);
+        if has_run {
+            node.start();
+            wait_for_agreement(&node, &peer, trustline);
+            create_invitation(&node, &[]);
+            node.stop(Signal::TERM);
+        }
+        replace_ledger(&node, &backup);
+        assert_eq!(count_codes(&node), 1);
+    }
 }
 
 #[test]
-#[should_panic(expected = "bug 640")]
 fn restore_does_not_keep_the_key_of_an_abandoned_recovery() {
     let mut node = create_used_node();
     let (first_key, first_files) = (node.public_key.to_string(), read_files(&node));
@@ -307,18 +324,19 @@ fn restore_does_not_keep_the_key_of_an_abandoned_recovery() {
     reset_directory(&node, &abandoned_files);
     take_ledger(&node);
     let is_refused = !is_successful(&node, &["restore", &backup]);
-    assert!(is_refused || read_signing_key(&node).to_string() == key, "bug 640: the abandoned key stays");
+    assert!(is_refused || read_signing_key(&node).to_string() == key, "the abandoned key stays");
 }
 
 #[test]
-#[should_panic(expected = "bug 646")]
 fn restore_ends_the_tokens_of_settings_that_are_two_keys_old() {
     let mut node = create_used_node();
     let first_config = node.config.clone();
     replace_key(&mut node, &[]);
     let backup = write_backup(&node, "backup");
     replace_key(&mut node, &[]);
+    replace_ledger(&node, &backup);
+    assert_eq!(Config::load(&node.data_directory).unwrap().api_token, node.config.api_token);
     first_config.save(&node.data_directory).unwrap();
     replace_ledger(&node, &backup);
-    assert!(Config::load(&node.data_directory).unwrap().api_token != first_config.api_token, "bug 646: it is valid");
+    assert_ne!(Config::load(&node.data_directory).unwrap().api_token, first_config.api_token);
 }
