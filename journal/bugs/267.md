@@ -1,11 +1,16 @@
 # 267: A credit note shrinks an announcement without invoices
 
-- **Status:** open.
+- **Status:** fixed.
 - **Found by:** the model test of payments and imports, written by a model (seeds: 201896).
 - **Symptom:** An announcement of 400 without invoices holds the oldest invoice. A credit note of 200 lowers that invoice. Only
   200 stay held, although another invoice has 400 open.
-- **Cause:** Not traced in the code. The ledger seems to place the announcement once, and nothing moves the part that its invoice
-  no longer covers.
-- **Fix:** Not tried.
-- **Test:** `holds_an_announcement_in_full_after_a_credit_note_on_its_presumed_invoice`, expected to fail.
-- **Cost:** None.
+- **Cause:** The ledger places an announcement once, and cuts it with its invoice.
+- **Fix:** The creditor's node notes the missing part of an announcement without invoices as a doubtful credit
+  (`import/announcements.rs`), whether a credit note or a payment has cut it. The hold ends with the announcement's confirmation or
+  release, or with a payment of its amount that is dated at most 5 days before it. An announcement that is cut
+  over 45 days after it was saved, or that names its invoices, gets no such hold.
+- **Test:** `holds_an_announcement_in_full_after_a_credit_note_on_its_presumed_invoice`,
+  `holds_what_a_credit_note_cuts_of_an_announcement_until_that_ends`,
+  `holds_an_announcement_that_a_credit_note_has_ended_until_its_money_arrives`.
+- **Cost:** The payer cannot release an announcement of which nothing is left. If its money never comes, the hold stays until
+  an import with `--release` or a manual release. Each review reads the peer's holds.

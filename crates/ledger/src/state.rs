@@ -61,6 +61,8 @@ pub struct Reservation {
 pub struct Applied {
     /// The entry is an invoice that exceeded the debtor's daily approval limit, and is held until approved.
     pub is_held: bool,
+    /// The entry is a dispute or an announcement of the debtor, and covers debt that is held as unreconciled.
+    pub has_overlap: bool,
     /// The reservation that the entry opened or settled.
     pub reservation: Option<Reservation>,
 }
@@ -257,7 +259,7 @@ impl TrustlineState {
             }
             Operation::Document(document) => {
                 let mut rules = DocumentRules { state: self, history, issuer: author, document, booked_at, rules };
-                applied.is_held = rules.apply_document()?;
+                applied = rules.apply_document()?;
                 self.version_1_holds.take_if(|_| needs_upgrade);
             }
             Operation::Reserve(reserve) => applied.reservation = Some(self.apply_reserve(author, reserve, booked_at)?),

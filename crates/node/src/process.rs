@@ -20,7 +20,7 @@ use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::api::{AppState, follow_transfers, serve_api};
+use crate::api::{AppState, follow_transfers, require_first_reviews, serve_api};
 use crate::calendar::read_wall_clock;
 use crate::config::{Config, ConfigError, load_identity};
 use crate::contacts::ContactBook;
@@ -197,6 +197,15 @@ async fn serve_node(data_directory: &Path, directory_lock: File, options: RunOpt
         engine: handle.clone(),
     };
     let endpoint = Arc::new(Endpoint::new(&identity, handle.clone(), invitations, config.relay.then(Relay::default)));
+    // An empty log may be a lost one, and a restored one may be old. Either can lack the latest profile.
+    let has_empty_log =
+        |node: &Node| node.iter_links().any(|link| node.get_trustline(link).record.state.head.entry_count == 0);
+    let must_catch_up =
+        identity.get_signing_key() != public_key || outbox_end.is_some() || handle.look_up(has_empty_log).await;
+    tokio::spawn(announce_profile(handle.clone(), config.get_profile(), must_catch_up));
+    tracing::info!(name = config.name, %public_key, api_url = config.get_api_url(), "the node is running");
+    let state = AppState::new(handle.clone(), config, data_directory, identity, endpoint.clone(), recovery_end);
+    require_first_reviews(&state).await;
     tokio::spawn(endpoint.clone().resume_invitations(withdrawn_trustlines));
     tokio::spawn(endpoint.clone().dial_own_addresses());
     tokio::spawn(peer::run_dialer(dial_requests, endpoint.clone()));
@@ -206,14 +215,6 @@ async fn serve_node(data_directory: &Path, directory_lock: File, options: RunOpt
     if let Some(listener) = peer_listener {
         tokio::spawn(endpoint.clone().accept_peers(listener));
     }
-    // An empty log may be a lost one, and a restored one may be old. Either can lack the latest profile.
-    let has_empty_log =
-        |node: &Node| node.iter_links().any(|link| node.get_trustline(link).record.state.head.entry_count == 0);
-    let must_catch_up =
-        identity.get_signing_key() != public_key || outbox_end.is_some() || handle.look_up(has_empty_log).await;
-    tokio::spawn(announce_profile(handle.clone(), config.get_profile(), must_catch_up));
-    tracing::info!(name = config.name, %public_key, api_url = config.get_api_url(), "the node is running");
-    let state = AppState::new(handle.clone(), config, data_directory, identity, endpoint.clone(), recovery_end);
     let stop_or_restart = select(Box::pin(stop_signal), Box::pin(state.restart_signal.clone().notified_owned()));
     tokio::spawn(follow_transfers(state.clone()));
     tokio::spawn(async move {

@@ -1,12 +1,13 @@
-//! Holds debt for the credit notes that an import could not post, and for its receipts that the node lacks.
+//! Holds debt for the credit notes that an import could not post, for its receipts that the node lacks, and for what
+//! other credit has cut of an announcement.
 //!
 //! Each has a note and holds of its own. What those must cover follows from the notes and the log alone, so they add up
 //! over any number of files, move to other invoices if theirs are paid, and end once the document is saved.
 //!
 //! A receipt is first held like a difference of an invoice, because an export may show it as that. It needs holds of its
-//! own only for what that hold no longer covers.
+//! own only for what that hold no longer covers, or shares with the holds of other money.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use jiff::civil::Date;
 use sinbrook_protocol::Amount;
@@ -58,7 +59,7 @@ pub fn is_doubtful_credit_note(document: &Document) -> bool {
 }
 
 /// Returns the id and the generation of the credit that the hold with `number` is for.
-fn parse_hold_number(number: &str) -> Option<(&str, u32)> {
+pub(super) fn parse_hold_number(number: &str) -> Option<(&str, u32)> {
     let (id, generation) = number.strip_prefix(HOLD_NUMBER_PREFIX)?.split(' ').next()?.split_once('.')?;
     Some((id, generation.parse().ok()?))
 }
@@ -123,7 +124,10 @@ impl Account<'_> {
         let mut shares = self.group_credit_shares();
         for (id, required) in self.list_required_amounts()? {
             let credit = self.notes.doubtful_credits[&id].clone();
-            if required.is_open && is_selected(&credit, &shares.remove(&id).unwrap_or_default()) {
+            // No file shows whether announced money is on its way, and the payer can release an open announcement.
+            let is_announced =
+                credit.announcement.is_some_and(|sequence| self.sum_announced_shares(sequence) > Amount::ZERO);
+            if required.is_open && !is_announced && is_selected(&credit, &shares.remove(&id).unwrap_or_default()) {
                 self.plan_note(&Note::DoubtfulCredit(DoubtfulCredit { amount: Amount::ZERO, ..credit }), submissions)?;
             }
         }
@@ -164,6 +168,13 @@ impl Account<'_> {
         groups
     }
 
+    /// Returns the same without those of announcements, which no file has caused.
+    pub(super) fn group_imported_credit_shares(&self) -> BTreeMap<String, Vec<HeldShare>> {
+        let mut groups = self.group_credit_shares();
+        groups.retain(|id, _| self.notes.doubtful_credits.get(id).is_some_and(|credit| credit.announcement.is_none()));
+        groups
+    }
+
     /// Returns whether a doubtful credit has holds, or may need some later.
     pub(super) fn has_doubtful_credits(&self) -> Result<bool, ReportError> {
         let is_pending = |(id, required): (&String, &RequiredAmount)| {
@@ -177,13 +188,14 @@ impl Account<'_> {
         let mut demands = self.list_demands()?;
         demands.retain(|demand| demand.amount > Amount::ZERO);
         let invoices = if demands.is_empty() { Vec::new() } else { self.list_open_invoices()? };
-        let rests = subtract_shares(&demands, &mut self.list_free_amounts(&invoices, &demands, |_| true));
+        let rests = subtract_shares(&demands, &mut self.list_free_amounts(&invoices, &demands, |_| true)?);
         let credits = demands.into_iter().map(|demand| demand.credit).zip(rests);
         Ok(UncoveredCredits(credits.filter(|(_, rest)| *rest > Amount::ZERO).collect()))
     }
 
     /// Plans the holds that the doubtful credits lack, and then the releases of those that they no longer need.
     pub(super) fn reconcile_doubtful_credits(&mut self, submissions: &mut Vec<Submission>) -> Result<(), ReportError> {
+        self.note_reduced_announcements(submissions)?;
         if self.notes.doubtful_credits.is_empty() {
             return Ok(());
         }
@@ -225,11 +237,12 @@ impl Account<'_> {
 
     /// Returns what the holds of each doubtful credit must cover, by its id.
     fn list_required_amounts(&self) -> Result<BTreeMap<String, RequiredAmount>, ReportError> {
-        let (matches, mut difference_amounts) = (self.match_noted_receipts()?, self.sum_difference_holds());
+        let (matches, mut open_parts) = (self.match_noted_receipts()?, Vec::new());
         let (part_matches, mut required_amounts) = (self.match_receipt_parts(&matches)?, BTreeMap::new());
         for (id, credit) in &self.notes.doubtful_credits {
-            let (mut amount, is_final) = match credit.find_receipt_id() {
+            let (amount, is_final) = match credit.find_receipt_id() {
                 _ if credit.amount == Amount::ZERO || part_matches.contains_key(id) => (Amount::ZERO, true),
+                None if let Some(sequence) = credit.announcement => self.find_noted_shortfall(sequence)?,
                 None => self.find_missing_amount(credit)?,
                 Some(id) if self.notes.recorded_receipts.contains(id) => (Amount::ZERO, true),
                 Some(id) => matches
@@ -237,12 +250,17 @@ impl Account<'_> {
                     .map_or((credit.amount, true), |payments| (Amount::ZERO, payments.iter().all(is_deduction))),
             };
             let is_open = amount > Amount::ZERO;
-            let invoice_hash = credit.receipt.and(credit.invoice_hash.as_ref());
-            if let Some(difference_amount) = invoice_hash.and_then(|hash| difference_amounts.get_mut(hash)) {
-                let covered_amount = amount.min(*difference_amount);
-                (amount, *difference_amount) = (amount - covered_amount, *difference_amount - covered_amount);
-            }
+            open_parts.extend(credit.receipt.filter(|_| is_open).map(|_| credit));
             required_amounts.insert(id.clone(), RequiredAmount { amount, is_open, is_final });
+        }
+        let mut covered_amounts = self.sum_receipt_cover(&open_parts)?;
+        for part in open_parts {
+            if let Some(covered_amount) = part.invoice_hash.as_ref().and_then(|hash| covered_amounts.get_mut(hash))
+                && let Some(RequiredAmount { amount, .. }) = required_amounts.get_mut(&part.get_id())
+            {
+                let share = (*amount).min(*covered_amount);
+                (*amount, *covered_amount) = (*amount - share, *covered_amount - share);
+            }
         }
         Ok(required_amounts)
     }
@@ -307,19 +325,25 @@ impl Account<'_> {
     }
 
     /// Returns what the holds that `is_counted` leave of each of `invoices`. Those of `demands` do not count, nor do
-    /// those that they replace without a gap.
+    /// those that they replace without a gap, nor the disputes of an invoice that a refused credit note names.
     fn list_free_amounts(
         &self,
         invoices: &[Receivable],
         demands: &[Demand],
         is_counted: impl Fn(&HeldShare) -> bool,
-    ) -> HashMap<String, Amount> {
+    ) -> Result<HashMap<String, Amount>, ReportError> {
+        let mut disputes = if demands.is_empty() { Vec::new() } else { self.list_disputed_shares()? };
+        let credit_notes = demands.iter().map(|demand| &demand.credit).filter(|credit| credit.receipt.is_none());
+        let credited_hashes: HashSet<_> = credit_notes.flat_map(|credit| &credit.invoice_hash).collect();
+        disputes.retain(|share| !credited_hashes.contains(&hash_text(&share.invoice)));
+        // Like an announcement, a dispute is the peer's, and leaves room for this firm's holds.
+        disputes.iter_mut().for_each(|share| share.is_announced = true);
         let can_overlap = self.can_overlap_holds();
         let generations: HashMap<_, _> =
             demands.iter().map(|demand| (demand.credit.get_id(), demand.credit.generation)).collect();
         let mut free_amounts: HashMap<_, _> =
             invoices.iter().map(|invoice| (invoice.number.clone(), invoice.remainder)).collect();
-        for share in self.list_held_shares().filter(|share| is_counted(share)) {
+        for share in self.list_held_shares().chain(&disputes).filter(|share| is_counted(share)) {
             let is_own =
                 parse_hold_number(&share.hold).filter(|_| !share.is_announced).is_some_and(|(id, generation)| {
                     generations.get(id).is_some_and(|current| can_overlap || generation == *current)
@@ -328,7 +352,7 @@ impl Account<'_> {
                 *amount -= share.amount.min(*amount);
             }
         }
-        free_amounts
+        Ok(free_amounts)
     }
 
     /// Starts a new generation of each of `demands` whose holds take more out of clearing than it needs.
@@ -338,7 +362,7 @@ impl Account<'_> {
         demands: &mut [Demand],
         submissions: &mut Vec<Submission>,
     ) -> Result<(), ReportError> {
-        let rests = subtract_shares(demands, &mut self.list_free_amounts(invoices, demands, |_| true));
+        let rests = subtract_shares(demands, &mut self.list_free_amounts(invoices, demands, |_| true)?);
         for (demand, _) in demands.iter_mut().zip(rests).filter(|(_, rest)| *rest < Amount::ZERO) {
             let is_exact = |invoice: &String| self.list_own_holds(invoice).count() <= MAX_EXACT_HOLD_COUNT;
             if demand.is_final && (demand.amount == Amount::ZERO || demand.shares.keys().all(is_exact)) {
@@ -359,7 +383,7 @@ impl Account<'_> {
         is_counted: impl Fn(&HeldShare) -> bool,
         submissions: &mut Vec<Submission>,
     ) -> Result<Vec<Amount>, ReportError> {
-        let mut free_amounts = self.list_free_amounts(invoices, demands, is_counted);
+        let mut free_amounts = self.list_free_amounts(invoices, demands, is_counted)?;
         let mut rests = subtract_shares(demands, &mut free_amounts);
         if rests.iter().all(|rest| *rest <= Amount::ZERO) {
             return Ok(vec![Amount::ZERO; rests.len()]);

@@ -50,7 +50,7 @@ impl Mill {
     }
 
     /// Does what a node does after each saved credit.
-    fn reconcile_holds(&mut self) {
+    pub fn reconcile_holds(&mut self) {
         let ((ledger, snapshot), mut submissions) = (self.network.read_books(0), Vec::new());
         let firm = Firm::new(&self.view, Receivables { snapshot: &snapshot, ledger: &ledger });
         firm.load_account(LinkId(0)).unwrap().reconcile_import_holds(&mut submissions).unwrap();

@@ -3,7 +3,7 @@
 //! What they must cover follows from the log alone: their amount, less the later credits that name their invoice.
 
 use std::cmp::Ordering;
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 
 use jiff::ToSpan;
 use jiff::civil::Date;
@@ -21,7 +21,7 @@ use crate::report::receivables::{AppliedCredit, HeldShare};
 const MAX_QUOTED_NUMBER_BYTES: usize = 150;
 
 /// The most days by which a bank dates money after an accounting program has shown it.
-const MAX_VALUE_DELAY_DAYS: i32 = 5;
+pub(super) const MAX_VALUE_DELAY_DAYS: i32 = 5;
 
 /// The holds on `invoice` whose numbers start with `stem`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -57,16 +57,17 @@ impl Account<'_> {
         HoldReason::get_derived(self.get_ledger_version()) == HoldReason::Unreconciled
     }
 
-    /// Returns what the holds of differences cover, by the hash of the number of the invoice that the files list.
-    pub(super) fn sum_difference_holds(&self) -> HashMap<String, Amount> {
-        let mut amounts = HashMap::new();
+    /// Returns the holds of differences in the order of the log, each with the hash of the number of the invoice that the
+    /// files list.
+    pub(super) fn list_difference_holds(&self) -> Vec<(&HeldShare, String)> {
+        let mut holds = Vec::new();
         for share in self.list_held_shares().filter(|share| HoldTarget::from_share(share).is_some()) {
             let mut originals = self.notes.restored_parts.get(&share.invoice).into_iter().flatten();
             let original = originals.find(|(number, _)| share.hold.starts_with(&HoldTarget::new("", number).stem));
-            *amounts.entry(hash_text(original.map_or(&share.invoice, |(number, _)| number))).or_default() +=
-                share.amount;
+            holds.push((share, hash_text(original.map_or(&share.invoice, |(number, _)| number))));
         }
-        amounts
+        holds.sort_by_key(|(share, _)| share.hold_sequence);
+        holds
     }
 
     fn sum_import_holds(&self, target: &HoldTarget) -> Amount {
@@ -107,7 +108,7 @@ impl Account<'_> {
         if new_amount > Amount::ZERO {
             let body = DocumentBody::Hold { amount: new_amount, reason, invoices: vec![target.invoice.clone()] };
             let import_date = self.find_import_date(target, u64::MAX)?.filter(|_| amount < held_amount);
-            let number = self.choose_hold_number(target, new_amount, import_date)?;
+            let number = self.choose_hold_number(target, new_amount, import_date.unwrap_or(self.today))?;
             let index = self.plan_document(Document { number, body }, submissions)?;
             if submissions[index].document.is_err() {
                 return Ok(Some(index));
@@ -184,8 +185,8 @@ impl Account<'_> {
         })
     }
 
-    /// Returns the day of the last import that has raised the holds of `target` before entry `sequence`. A hold that
-    /// replaces a higher one has it at the end of its number.
+    /// Returns the day of the last import that has raised the holds of `target` before entry `sequence`. A hold has it
+    /// at the end of its number, because it may be saved much later. Earlier versions omitted it.
     fn find_import_date(&self, target: &HoldTarget, sequence: u64) -> Result<Option<Date>, ReportError> {
         let shares = self.list_import_holds(target);
         let last = shares.iter().filter(|share| share.hold_sequence < sequence).max_by_key(|share| share.hold_sequence);
@@ -230,8 +231,9 @@ impl Account<'_> {
             return Ok(false);
         }
         let date = self.find_document(credit.kind, &credit.number)?.and_then(|document| document.get_date());
-        let hold = self.read_first_hold(self.list_import_holds(target).iter())?;
-        Ok(date.zip(hold).is_none_or(|(date, hold)| date <= hold.booked_at.get_date()))
+        let first_sequence = self.list_import_holds(target).iter().map(|share| share.hold_sequence).min();
+        let import_date = self.find_import_date(target, first_sequence.unwrap_or_default() + 1)?;
+        Ok(date.zip(import_date).is_none_or(|(date, import_date)| to_civil_date(date) <= import_date))
     }
 
     /// Returns the day on which release 0.3.0 has first held an invoice that an import still holds.
@@ -276,11 +278,10 @@ impl Account<'_> {
         &self,
         target: &HoldTarget,
         amount: Amount,
-        import_date: Option<Date>,
+        import_date: Date,
     ) -> Result<String, ReportError> {
-        let suffix = import_date.filter(|date| *date < self.today).map(|date| format!(" {date}")).unwrap_or_default();
         for count in self.count_entries().. {
-            let number = format!("{}{count} {amount}{suffix}", target.stem);
+            let number = format!("{}{count} {amount} {import_date}", target.stem);
             if self.find_document(DocumentKind::Hold, &number)?.is_none() {
                 return Ok(number);
             }

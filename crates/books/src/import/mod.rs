@@ -3,6 +3,7 @@
 //! [`parse_file`] and [`bank::parse_statement`] need no node. [`compare_files`] turns files of invoices into a
 //! [`Plan`], and changes nothing. `docs/import.md` is the manual.
 
+mod announcements;
 pub mod bank;
 mod cells;
 mod columns;
@@ -26,6 +27,7 @@ pub mod limits;
 mod matching;
 mod notes;
 mod outcome;
+mod overlaps;
 mod preview;
 mod receipt_parts;
 mod receipts;
@@ -34,6 +36,7 @@ mod state_copy;
 mod vocabulary;
 mod xml;
 
+pub use announcements::is_unnamed_announcement;
 pub use columns::check_shared_columns;
 pub use compare::{CompareOptions, Difference, ImportReport, ImportedItem, compare_files};
 pub use dates::DateOrder;

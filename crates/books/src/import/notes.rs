@@ -9,7 +9,7 @@ use std::fmt;
 use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::Amount;
-use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind};
+use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind, DocumentRecord};
 
 use crate::numbers::{get_number_key, hash_text};
 
@@ -77,7 +77,8 @@ pub(super) struct DeferredHold {
     pub revision: u32,
 }
 
-/// A credit note that an import could not post, or a part of a receipt that the node lacks. The keys are short, because a note has 200 bytes.
+/// A credit note that an import could not post, a part of a receipt that the node lacks, or an announcement that other
+/// credit has cut. The keys are short, because a note has 200 bytes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct DoubtfulCredit {
     #[serde(rename = "no")]
@@ -93,6 +94,9 @@ pub(super) struct DoubtfulCredit {
     /// The date and the whole amount of the receipt. Its id is the start of `number`.
     #[serde(rename = "of", default, skip_serializing_if = "Option::is_none")]
     pub receipt: Option<(Date, Amount)>,
+    /// The sequence number of the announcement.
+    #[serde(rename = "ann", default, skip_serializing_if = "Option::is_none")]
+    pub announcement: Option<u64>,
 }
 
 /// Why an import has not posted an invoice.
@@ -140,7 +144,8 @@ impl DoubtfulCredit {
     /// Returns the first generation. A `number` that is too long for a note is replaced by its hash.
     pub fn new(number: &str, amount: Amount, invoice: Option<&str>) -> Self {
         let invoice_hash = invoice.map(hash_text);
-        let credit = Self { number: number.into(), amount, invoice_hash, generation: 1, receipt: None };
+        let credit =
+            Self { number: number.into(), amount, invoice_hash, generation: 1, receipt: None, announcement: None };
         let longest =
             Self { amount: Amount::MAX, invoice_hash: Some(hash_text("")), generation: u32::MAX, ..credit.clone() };
         match Note::DoubtfulCredit(longest).to_document().validate() {
@@ -153,7 +158,13 @@ impl DoubtfulCredit {
     pub fn from_receipt(id: &str, receipt: (Date, Amount), amount: Amount, invoice: Option<&str>) -> Self {
         let invoice_hash = invoice.map(hash_text);
         let number = format!("{id} {}", invoice_hash.as_ref().map_or("", |hash| &hash[..8]));
-        Self { number, amount, invoice_hash, generation: 1, receipt: Some(receipt) }
+        Self { number, amount, invoice_hash, generation: 1, receipt: Some(receipt), announcement: None }
+    }
+
+    /// Returns the credit of the announcement in `record`.
+    pub fn from_announcement(record: &DocumentRecord) -> Self {
+        let (number, amount) = (format!("announcement {}", record.sequence), record.document.get_amount());
+        Self { announcement: Some(record.sequence), ..Self::new(&number, amount.unwrap_or_default(), None) }
     }
 
     /// Returns the id of the receipt of which it is a part.

@@ -210,6 +210,17 @@ impl<'a> Account<'a> {
         self.receivables.ledger.find_document(self.link, &key)
     }
 
+    /// Returns whether the peer has a saved document, or one that an unsaved document of this firm implies.
+    pub(super) fn has_peer_document(&self, kind: DocumentKind, number: &str) -> Result<bool, ReportError> {
+        let key = DocumentKey { issuer: self.trustline.side.get_opposite(), kind, number: number.into() };
+        Ok(self.copy.find_document(&key)?.is_some())
+    }
+
+    /// Returns the peer's saved documents of `kind`, oldest first.
+    pub(super) fn list_peer_documents(&self, kind: DocumentKind) -> Result<Vec<DocumentRecord>, ReportError> {
+        self.trustline.list_documents(self.receivables.ledger, self.trustline.side.get_opposite(), kind)
+    }
+
     /// Returns how far the known document with `kind` and `number` has come.
     pub fn get_state(&self, kind: DocumentKind, number: &str) -> ImportState {
         match self.is_planned.get(&(kind, number.into())) {

@@ -29,6 +29,14 @@ impl HoldPlan {
         shares.map(|(invoice, amount)| invoice.get_free_amount().min(*amount)).sum()
     }
 
+    /// Returns whether the hold would cover a part of an invoice that is held as unreconciled.
+    pub fn overlaps_unreconciled_hold(&self) -> bool {
+        self.shares.iter().any(|(invoice, amount)| {
+            *amount > invoice.get_unheld_amount()
+                && invoice.shares.iter().any(|share| share.hold.reason == HoldReason::Unreconciled)
+        })
+    }
+
     fn add_share(&mut self, invoice: Item, amount: Amount) {
         if amount > Amount::ZERO {
             self.amount += amount;

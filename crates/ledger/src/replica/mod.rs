@@ -13,6 +13,7 @@ mod defaults;
 mod documents;
 mod follower;
 mod history;
+mod hold_review;
 mod keys;
 mod outbox;
 mod pending;
@@ -36,6 +37,7 @@ use crate::{
 pub use backdating::BackdatedInvoices;
 pub use clock::ClockProof;
 use follower::Proposal;
+use hold_review::HoldReview;
 pub use keys::KeyPolicy;
 use outbox::Outbox;
 pub use pending::{PendingView, WaitReason, WithdrawError};
@@ -148,6 +150,7 @@ pub struct Replica {
     proposals: BTreeMap<u64, Proposal>,
     last_nonce: u64,
     hold_report: HoldReport,
+    hold_review: HoldReview,
 }
 
 impl Replica {
@@ -181,6 +184,7 @@ impl Replica {
             proposals: BTreeMap::new(),
             last_nonce: 0,
             hold_report: HoldReport::default(),
+            hold_review: HoldReview::default(),
             record,
         };
         if replica.side == Side::Sequencer {
@@ -451,6 +455,7 @@ impl Replica {
     fn handle_confirmed(&mut self, stored: &StoredEntry, applied: Applied, clocks: Clocks, effects: &mut dyn Effects) {
         self.is_dirty = true;
         let link = self.connection.link;
+        self.check_overlap(stored, applied, effects);
         if !matches!(stored.entry.operation, Operation::ReplaceKey { .. }) {
             self.confirmed_booked_at = stored.entry.booked_at;
         }

@@ -75,6 +75,7 @@ impl Replica {
         let (stored, applied) = self.extend_tail(entry, effects)?;
         let stored = stored.clone();
         let debts_effect = self.is_synced().then(|| self.build_debts_effect(&stored.entry, applied));
+        self.check_overlap(&stored, applied, effects);
         self.require_sync(&stored.entry, effects);
         effects.write_entry(self.connection.link, stored);
         self.has_appended = true;

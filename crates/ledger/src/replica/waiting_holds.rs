@@ -84,7 +84,7 @@ impl Replica {
     }
 
     fn has_own_hold(&self, debtor: Side) -> bool {
-        self.list_own_holds(debtor).next().is_some()
+        (debtor != self.side && self.is_hold_review_due()) || self.list_own_holds(debtor).next().is_some()
     }
 
     /// Returns whether this is the follower, and has queued a hold on its own debt. A sequencer that reserves that debt
@@ -101,10 +101,10 @@ impl Replica {
             || (self.side == Side::Sequencer && self.hold_report.follower_holds[debtor])
     }
 
-    /// Returns whether a hold of this node is blocked or queued. The node must then keep the trustline out of clearing,
+    /// Returns whether a hold of this node is blocked, queued or yet to be derived. The node must then keep the trustline out of clearing,
     /// because loop detection does not know of the hold.
     pub fn has_delayed_hold(&self) -> bool {
-        self.list_possible_holds().any(PendingDocument::is_delayed_hold)
+        self.is_hold_review_due() || self.list_possible_holds().any(PendingDocument::is_delayed_hold)
     }
 
     /// Returns whether the sequencer's next entry must not cause a set-off.

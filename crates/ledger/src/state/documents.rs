@@ -1,6 +1,6 @@
 //! The rules for each kind of document. Each checks everything before it changes anything.
 
-use super::{Rejection, TrustlineState};
+use super::{Applied, Rejection, TrustlineState};
 use crate::items::{Allocator, CreditTarget, HoldId, HoldPlan, Item, ItemId};
 use crate::{
     Amount, Document, DocumentBody, DocumentKey, DocumentKind, DocumentRecord, EntryRules, History, HoldReason,
@@ -21,8 +21,8 @@ pub(super) struct DocumentRules<'a> {
 }
 
 impl DocumentRules<'_> {
-    /// Returns whether the document is an invoice that is held until approved.
-    pub fn apply_document(&mut self) -> Result<bool, Rejection> {
+    pub fn apply_document(&mut self) -> Result<Applied, Rejection> {
+        let mut applied = Applied::default();
         self.document.validate()?;
         if let Some(earlier) = self.history.find_document(&self.document.get_key(self.issuer)) {
             return Err(if earlier.document == *self.document { Rejection::Duplicate } else { Rejection::Conflict });
@@ -30,7 +30,7 @@ impl DocumentRules<'_> {
         match self.document.body {
             DocumentBody::Invoice { amount, issue_date, due_date } => {
                 let id = ItemId::from_invoice(self.state.head.entry_count + 1, self.booked_at, due_date.or(issue_date));
-                return self.apply_invoice(Item::new(id, self.issuer, amount));
+                applied.is_held = self.apply_invoice(Item::new(id, self.issuer, amount))?;
             }
             DocumentBody::Open { .. } | DocumentBody::Limit(_) | DocumentBody::Amend(_) => self.apply_settings()?,
             DocumentBody::CreditNote { amount, .. } => self.apply_credit_note(amount)?,
@@ -38,12 +38,12 @@ impl DocumentRules<'_> {
             | DocumentBody::DatedPayment { amount, .. }
             | DocumentBody::Transfer { amount, .. } => self.apply_payment(amount)?,
             DocumentBody::Acknowledgement { ref payment, .. } => self.apply_acknowledgement(payment)?,
-            DocumentBody::Hold { amount, reason, .. } => self.apply_hold(amount, reason)?,
+            DocumentBody::Hold { amount, reason, .. } => applied.has_overlap = self.apply_hold(amount, reason)?,
             DocumentBody::Release(ReleaseTarget::Hold) => self.apply_release()?,
             DocumentBody::Release(ReleaseTarget::Invoice) => self.apply_approval()?,
             DocumentBody::Close => self.state.parties[self.issuer].is_open = false,
         }
-        Ok(false)
+        Ok(applied)
     }
 
     fn apply_settings(&mut self) -> Result<(), Rejection> {
@@ -80,6 +80,7 @@ impl DocumentRules<'_> {
         }
     }
 
+    /// Returns whether `invoice` is held until approved.
     fn apply_invoice(&mut self, invoice: Item) -> Result<bool, Rejection> {
         if !self.state.is_open() {
             return Err(Rejection::NotOpen);
@@ -182,7 +183,8 @@ impl DocumentRules<'_> {
         Err(Rejection::Invalid(format!("announcement {:?} {cause}", key.number)))
     }
 
-    fn apply_hold(&mut self, amount: Amount, reason: HoldReason) -> Result<(), Rejection> {
+    /// Returns the value of [`Applied::has_overlap`].
+    fn apply_hold(&mut self, amount: Amount, reason: HoldReason) -> Result<bool, Rejection> {
         let hold = HoldId { sequence: self.state.head.entry_count + 1, issuer: self.issuer, reason };
         let invoices = self.find_named_invoices(hold.get_creditor())?;
         let plan = self.get_allocator().plan_hold(hold, amount, &invoices);
@@ -193,8 +195,9 @@ impl DocumentRules<'_> {
             Some(_) => self.add_version_1_hold(self.issuer, amount),
             None => self.check_hold(hold, amount, &plan)?,
         }
+        let has_overlap = !reason.is_of_creditor() && plan.overlaps_unreconciled_hold();
         self.get_allocator().add_hold(hold, plan);
-        Ok(())
+        Ok(has_overlap)
     }
 
     /// A dispute covers what is left of its invoices. An announcement must be covered in full, or its issuer would pay

@@ -17,7 +17,9 @@ use utoipa_axum::routes;
 use super::holds::HoldRequest;
 use super::invoices::InvoiceRequest;
 use super::numbers::NamedInvoices;
-use super::transfers::{PlannedDocuments, check_credit_notes, plan_typed_payments, request_review};
+use super::transfers::{
+    PlannedDocuments, check_credit_notes, plan_typed_payments, request_review, watch_announcements,
+};
 use super::trustlines::ClosedBy;
 use super::{ApiError, AppState, Batch, BatchResult, Json, Query, Receipt, SaveState, UnparsedBatch};
 use crate::calendar::to_protocol_date;
@@ -161,16 +163,18 @@ async fn issue_documents(
         };
         requests = state.engine.look_up(match_spellings).await;
     }
-    let (mut credited_ids, mut reviewed_ids) = (BTreeSet::new(), BTreeSet::new());
+    let [mut credited_ids, mut reviewed_ids, mut credit_note_ids] = [const { BTreeSet::new() }; 3];
     for request in requests.iter_mut().flatten() {
         let is_credit = matches!(request, DocumentRequest::CreditNote(_) | DocumentRequest::Payment(_));
         let id = request.get_named_invoices().trustline_id;
         credited_ids.extend((raises_limit && is_credit).then_some(id));
         reviewed_ids.extend(is_credit.then_some(id));
+        credit_note_ids.extend(matches!(request, DocumentRequest::CreditNote(_)).then_some(id));
     }
     check_credit_notes(state, &mut requests).await?;
     let old_limits = read_accepted_limits(state, credited_ids.clone()).await;
     let receipts = submit_requests(state, requests, raises_limit).await;
+    watch_announcements(state, credit_note_ids).await?;
     request_review(state, Vec::from_iter(reviewed_ids));
     // An earlier invitation must not lower a limit that is raised, or that a queued document may raise.
     let is_queued = receipts.iter().flatten().any(|receipt| receipt.state == SaveState::Queued);

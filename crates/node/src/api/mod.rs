@@ -57,7 +57,7 @@ pub(crate) use server::serve_api;
 pub use sinbrook_books::report::{Page, Search};
 use sinbrook_protocol::{Identity, Signer};
 use tokio::sync::watch;
-pub(crate) use transfers::follow_transfers;
+pub(crate) use transfers::{follow_transfers, require_first_reviews};
 use utoipa_axum::router::OpenApiRouter;
 
 use crate::books::Books;

@@ -123,9 +123,9 @@ impl EngineHandle {
         self.clock.read_time()
     }
 
-    /// Returns the result of `admit`, a step in the admission of a connection, without waiting for the disk.
-    pub(crate) async fn call_node<T: Send + 'static>(&self, admit: impl FnOnce(&mut Node) -> T + Send + 'static) -> T {
-        self.call_engine(|engine| admit(&mut engine.node)).await
+    /// Returns the result of `change`, which stores nothing, without waiting for the disk.
+    pub(crate) async fn call_node<T: Send + 'static>(&self, change: impl FnOnce(&mut Node) -> T + Send + 'static) -> T {
+        self.call_engine(|engine| change(&mut engine.node)).await
     }
 
     /// Makes the engine stop without another frame or write, if `proof` shows that this process is a duplicate.

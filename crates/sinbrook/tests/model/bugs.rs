@@ -292,3 +292,56 @@ fn posts_no_invoice_that_an_export_without_totals_has_shown_as_paid() {
         16 {"Export":{"made":12,"options":["ClosedItems"]}}"#;
     assert_history("bug 272", history);
 }
+
+#[test]
+fn holds_a_receipt_beside_an_earlier_announcement_with_invoices() {
+    let history = r#"
+        20 {"Invoice":{"id":18,"total":1200}}
+        20 {"EInvoice":{"id":18,"made":20}}
+        22 {"Payment":{"id":23,"amount":1070,"invoices":[18],"text":"Invoices"}}
+        32 {"Invoice":{"id":27,"total":400}}
+        32 {"Type":{"id":27,"has_date":true}}
+        34 {"Payment":{"id":29,"amount":200,"invoices":[27],"text":"Invoices"}}
+        34 {"Announce":{"id":29,"has_invoices":true}}
+        34 {"DayBook":{"first":-10,"last":26}}"#;
+    assert_history("bug 266", history);
+}
+
+#[test]
+fn holds_a_receipt_beside_a_later_announcement_with_invoices() {
+    let history = r#"
+        0 {"Invoice":{"id":1,"total":400}}
+        2 {"Export":{"made":2,"options":["Totals"]}}
+        2 {"Payment":{"id":6,"amount":300,"invoices":[106],"text":"Nothing"}}
+        2 {"Invoice":{"id":106,"total":1200}}
+        2 {"DayBook":{"first":-14,"last":2}}
+        8 {"Payment":{"id":13,"amount":400,"invoices":[1],"text":"Announcement"}}
+        8 {"Announce":{"id":13,"has_invoices":true}}"#;
+    assert_history("bug 266", history);
+}
+
+#[test]
+fn holds_an_announcement_in_full_after_a_credit_note_on_its_presumed_invoice() {
+    let history = r#"
+        0 {"Invoice":{"id":1,"total":400}}
+        0 {"EInvoice":{"id":1,"made":0}}
+        0 {"CreditNote":{"id":3,"amount":200,"invoice":1}}
+        8 {"Invoice":{"id":8,"total":400}}
+        8 {"EInvoice":{"id":8,"made":8}}
+        10 {"Payment":{"id":14,"amount":400,"invoices":[8],"text":"Announcement"}}
+        10 {"Announce":{"id":14,"has_invoices":false}}
+        16 {"EInvoice":{"id":3,"made":0}}"#;
+    assert_history("bug 267", history);
+}
+
+#[test]
+fn keeps_a_queued_hold_after_a_later_payment() {
+    let history = r#"
+        0 {"Invoice":{"id":2,"total":400}}
+        6 {"DayBook":{"first":-2,"last":6}}
+        8 "StopDebtor"
+        16 {"CreditNote":{"id":10,"amount":200,"invoice":2}}
+        16 {"Export":{"made":16,"options":["Totals","Release"]}}
+        32 {"Payment":{"id":15,"amount":200,"invoices":[2],"text":"Invoices"}}"#;
+    assert_history("bug 269", history);
+}

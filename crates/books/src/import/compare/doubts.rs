@@ -136,7 +136,7 @@ impl Comparison<'_> {
             .filter_map(|(index, planned)| Some((planned.document.as_ref().ok()?.number.clone(), index)))
             .collect();
         let mut invoices = BTreeMap::<_, (Amount, Vec<_>, _)>::new();
-        for (id, shares) in self.account.group_credit_shares() {
+        for (id, shares) in self.account.group_imported_credit_shares() {
             for share in
                 shares.into_iter().filter(|share| listed_ids.contains(&id) || indexes.contains_key(&share.hold))
             {

@@ -1,5 +1,8 @@
 //! When the transfers and their holds are compared with the ledger: after each start, after each change of a trustline
 //! that has unfinished transfers, and before the answer to a request that has changed any.
+//!
+//! The receivables of a trustline are out of set-offs while its holds may be too small: from a start or a request until the
+//! review that follows the catch-up, and from a hold of the peer that overlaps them until the next review.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
@@ -8,13 +11,13 @@ use std::time::Duration;
 use axum::extract::{Request, State};
 use axum::middleware::Next;
 use axum::response::Response;
-use sinbrook_books::import::{IMPORT_NUMBER_PREFIX, is_doubtful_credit_note};
-use sinbrook_protocol::ledger::{Document, DocumentKind};
+use sinbrook_books::import::{IMPORT_NUMBER_PREFIX, is_doubtful_credit_note, is_unnamed_announcement};
+use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind, HoldReason};
 use sinbrook_protocol::{Amount, LinkId, Node, TrustlineId};
 use tokio::sync::Notify;
 
 use super::imported::select_links;
-use super::run_plan;
+use super::{count_open_transfers, run_plan};
 use crate::api::{ApiError, AppState};
 use crate::transfers::{AwaitedInvoices, Planner, TransferStore, review_trustline};
 
@@ -126,6 +129,8 @@ pub async fn review_after_request(State(state): State<AppState>, request: Reques
     }
     let is_own =
         |watched: &WatchedTrustline| watched.requests.iter().any(|other| other.as_ptr() == Arc::as_ptr(&token));
+    let own_trustlines = watch.list_trustlines(is_own).into_iter();
+    require_catch_up_reviews(&state, |node| own_trustlines.filter_map(|(id, _)| node.find_link(id)).collect()).await;
     for _ in 0..MAX_REVIEWS_PER_REQUEST {
         let trustlines = watch.list_trustlines(is_own).into_iter().map(|(id, _)| (id, None)).collect();
         let has_issued = review_trustlines(&state, trustlines).await;
@@ -144,15 +149,27 @@ pub fn request_review(state: &AppState, mut ids: Vec<TrustlineId>) {
     PlanReporter::new(state).report_plan(BTreeMap::new(), ids);
 }
 
+/// Watches those of the trustlines `ids` on which a credit note may have cut an announcement that names no invoice.
+pub async fn watch_announcements(state: &AppState, mut ids: BTreeSet<TrustlineId>) -> Result<(), ApiError> {
+    ids.retain(|id| !state.transfer_watch.lock_trustlines().contains_key(id));
+    if ids.is_empty() {
+        return Ok(());
+    }
+    let find_links = |node: &Node| ids.into_iter().filter_map(|id| Some((node.find_link(id)?, id))).collect();
+    let ids: BTreeMap<_, _> = state.engine.look_up(find_links).await;
+    for link in select_links(state, ids.keys().copied().collect(), DocumentKind::Hold, is_unnamed_announcement).await? {
+        state.transfer_watch.lock_trustlines().entry(ids[&link]).or_default();
+    }
+    Ok(())
+}
+
 /// Watches each trustline on which an import may hold something, because later credits must lower those holds.
 pub async fn watch_import_holds(state: &AppState) -> Result<(), ApiError> {
     let list_links = |node: &Node| -> BTreeMap<_, _> {
-        let may_have_hold = |link: &LinkId| {
-            let view = node.get_trustline(*link);
-            view.record.state.get_held_amount(view.side.get_opposite()) > Amount::ZERO
-                || node.get_pending_documents(*link).any(|document| document.get_kind() == DocumentKind::Hold)
-        };
-        node.iter_links().filter(may_have_hold).map(|link| (link, node.get_trustline(link).id)).collect()
+        node.iter_links()
+            .filter(|link| may_have_hold(node, *link))
+            .map(|link| (link, node.get_trustline(link).id))
+            .collect()
     };
     let mut ids = state.engine.look_up(list_links).await;
     ids.retain(|_, id| !state.transfer_watch.lock_trustlines().contains_key(id));
@@ -182,9 +199,58 @@ async fn watch_doubtful_credits(state: &AppState) -> Result<(), ApiError> {
     Ok(())
 }
 
-/// Reviews the watched trustlines in the background. It sleeps while there is none.
+/// Keeps set-offs from passing the holds that the last run may have had yet to derive. It must precede the first connection.
+pub(crate) async fn require_first_reviews(state: &AppState) {
+    state.engine.call_node(Node::enable_hold_reviews).await;
+    require_catch_up_reviews(state, |node| node.iter_links().collect()).await;
+}
+
+/// Requires a review of each of the listed links that has not caught up, and has an open transfer or may need a derived hold.
+async fn require_catch_up_reviews(state: &AppState, list_links: impl FnOnce(&Node) -> Vec<LinkId> + Send + 'static) {
+    let inspect_links = |node: &Node| -> Vec<_> {
+        let inspect_link = |link| {
+            let (view, has_note) =
+                (node.get_trustline(link), node.get_pending_documents(link).any(is_doubtful_credit_note));
+            (!view.has_caught_up).then(|| (link, view.id, has_note, may_have_hold(node, link)))
+        };
+        list_links(node).into_iter().filter_map(inspect_link).collect()
+    };
+    let candidates = state.engine.look_up(inspect_links).await;
+    if candidates.is_empty() {
+        return;
+    }
+    let links: BTreeSet<_> =
+        candidates.iter().filter(|(.., may_have_hold)| *may_have_hold).map(|(link, ..)| *link).collect();
+    let is_derived =
+        |document: &Document| matches!(document.body, DocumentBody::Hold { reason: HoldReason::Unreconciled, .. });
+    let mut links = select_links(state, links.clone(), DocumentKind::Hold, is_derived).await.unwrap_or(links);
+    let open_counts = count_open_transfers(state).await;
+    let doubtful = candidates.into_iter().filter(|(_, id, has_note, _)| *has_note || open_counts.contains_key(id));
+    links.extend(doubtful.map(|(link, ..)| link));
+    state.engine.call_node(|node| links.into_iter().for_each(|link| node.require_hold_review(link))).await;
+}
+
+/// Returns whether this firm's receivables on `link` are held in part, or its outbox has a hold.
+fn may_have_hold(node: &Node, link: LinkId) -> bool {
+    let view = node.get_trustline(link);
+    view.record.state.get_held_amount(view.side.get_opposite()) > Amount::ZERO
+        || node.get_pending_documents(link).any(|document| document.get_kind() == DocumentKind::Hold)
+}
+
+/// Watches each trustline whose set-offs wait for a review.
+async fn watch_due_reviews(state: &AppState) {
+    let list_ids = |node: &Node| -> Vec<_> {
+        node.list_due_hold_reviews().into_iter().map(|link| node.get_trustline(link).id).collect()
+    };
+    for id in state.engine.look_up(list_ids).await {
+        state.transfer_watch.lock_trustlines().entry(id).or_default().reviewed_version = None;
+    }
+}
+
+/// Reviews the watched trustlines in the background. While there is none, it sleeps until a document is saved.
 pub(crate) async fn follow_transfers(state: AppState) {
     let (watch, mut commits) = (state.transfer_watch.clone(), state.engine.watch_commits());
+    let mut document_commits = state.engine.watch_document_commits();
     for id in list_used_trustlines(&state).await.into_iter().flatten() {
         watch.lock_trustlines().entry(id).or_default();
     }
@@ -192,6 +258,8 @@ pub(crate) async fn follow_transfers(state: AppState) {
     watch_import_holds(&state).await.ok();
     loop {
         commits.mark_unchanged();
+        document_commits.mark_unchanged();
+        watch_due_reviews(&state).await;
         let trustlines =
             watch.list_trustlines(|watched| watched.requests.iter().all(|other| other.strong_count() == 0));
         // A catch-up that brings no entry causes no commit.
@@ -202,6 +270,7 @@ pub(crate) async fn follow_transfers(state: AppState) {
         tokio::select! {
             () = std::future::ready(()), if is_unreviewed => {}
             _ = commits.changed(), if is_watching => {}
+            _ = document_commits.changed() => {}
             () = watch.changes.notified() => {}
         }
     }
@@ -228,6 +297,9 @@ async fn list_used_trustlines(state: &AppState) -> Result<Vec<TrustlineId>, ApiE
 /// Reviews those of `trustlines` that have caught up and differ from the given version. Returns whether that has
 /// issued a document.
 async fn review_trustlines(state: &AppState, trustlines: Vec<(TrustlineId, Option<Version>)>) -> bool {
+    if trustlines.is_empty() {
+        return false;
+    }
     let find_changes = |node: &Node| -> Vec<_> {
         let find_change = |(id, reviewed_version)| {
             let (link, view) = node.find_link(id).map(|link| (link, node.get_trustline(link)))?;
@@ -245,14 +317,19 @@ async fn review_trustlines(state: &AppState, trustlines: Vec<(TrustlineId, Optio
     set_versions(state, changes.iter().map(|(id, _, version)| (*id, Some(*version))));
     let scope = Some(links.clone());
     let review_all = |planner: &mut Planner| links.into_iter().try_for_each(|link| review_trustline(planner, link));
-    match run_plan(state, scope, false, review_all).await {
-        Ok(((), planned)) if planned.is_empty() => false,
-        Ok(((), planned)) => !state.submit_documents(|_| planned.into_submissions().collect()).await.is_empty(),
-        Err(_) => {
-            set_versions(state, changes.iter().map(|(id, ..)| (*id, None)));
-            false
-        }
+    let Ok(((), planned)) = run_plan(state, scope, false, review_all).await else {
+        set_versions(state, changes.iter().map(|(id, ..)| (*id, None)));
+        return false;
+    };
+    let has_issued = !planned.is_empty();
+    if has_issued {
+        state.submit_documents(|_| planned.into_submissions().collect()).await;
     }
+    let finish_reviews = |node: &mut Node| {
+        changes.into_iter().for_each(|(_, link, (entry_count, _))| node.finish_hold_review(link, entry_count));
+    };
+    state.engine.call_node(finish_reviews).await;
+    has_issued
 }
 
 fn set_versions(state: &AppState, versions: impl Iterator<Item = (TrustlineId, Option<Version>)>) {

@@ -14,5 +14,6 @@ mod presumed_invoices;
 mod property;
 mod recovery;
 mod returns;
+mod reviews;
 mod statements;
 mod typed;

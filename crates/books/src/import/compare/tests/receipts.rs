@@ -3,7 +3,7 @@
 use super::*;
 
 /// Returns a day book of the bakery's receipts, whose `rows` have a date, a number and an amount.
-fn build_day_book(rows: &[&str]) -> String {
+pub(super) fn build_day_book(rows: &[&str]) -> String {
     let rows: String = rows.iter().map(|row| format!("Payment,Bakery,{row}\n")).collect();
     format!("Type,Customer,Date,Number,Amount\n{rows}")
 }

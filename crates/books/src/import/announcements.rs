@@ -1,0 +1,82 @@
+//! Finds the announced money that the ledger no longer holds.
+//!
+//! An announcement that names no invoice holds the oldest ones. If other credit then lowers those, the ledger cuts the
+//! announcement, although all its money is still on its way. The missing part is a doubtful credit.
+
+use jiff::civil::Date;
+use sinbrook_protocol::Amount;
+use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind, DocumentRecord, HoldReason};
+
+use super::holds::MAX_VALUE_DELAY_DAYS;
+use super::notes::{DoubtfulCredit, Note};
+use super::outcome::Submission;
+use super::preview::{Account, is_near_date};
+use crate::calendar::to_civil_date;
+use crate::report::ReportError;
+
+/// Returns whether `document` is an announcement that names no invoice.
+pub fn is_unnamed_announcement(document: &Document) -> bool {
+    matches!(&document.body, DocumentBody::Hold { reason: HoldReason::Payment, invoices, .. } if invoices.is_empty())
+}
+
+impl Account<'_> {
+    /// Notes each recent announcement that names no invoice and holds less than its amount.
+    pub(super) fn note_reduced_announcements(&mut self, submissions: &mut Vec<Submission>) -> Result<(), ReportError> {
+        for record in self.list_peer_documents(DocumentKind::Hold)? {
+            let is_recent = is_near_date(to_civil_date(record.booked_at.get_date()), self.today);
+            if is_recent && is_unnamed_announcement(&record.document) {
+                let credit = DoubtfulCredit::from_announcement(&record);
+                if !self.notes.doubtful_credits.contains_key(&credit.get_id())
+                    && self.find_shortfall(&record)?.0 > Amount::ZERO
+                {
+                    self.plan_note(&Note::DoubtfulCredit(credit), submissions)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the result of [`Self::find_shortfall`] for the announcement in entry `sequence`.
+    pub(super) fn find_noted_shortfall(&self, sequence: u64) -> Result<(Amount, bool), ReportError> {
+        let entries = self.receivables.ledger.read_entry_ranges(vec![(self.link, sequence..=sequence)])?;
+        let record = entries.into_iter().find_map(|stored| stored.into_document_record());
+        record.map_or(Ok((Amount::ZERO, false)), |record| self.find_shortfall(&record))
+    }
+
+    /// Returns what the announcement in entry `sequence` still holds.
+    pub(super) fn sum_announced_shares(&self, sequence: u64) -> Amount {
+        self.list_held_shares().filter(|share| share.hold_sequence == sequence).map(|share| share.amount).sum()
+    }
+
+    /// Returns what `announcement` does not hold of the money that is on its way, and whether that rests on saved
+    /// documents alone.
+    fn find_shortfall(&self, announcement: &DocumentRecord) -> Result<(Amount, bool), ReportError> {
+        let DocumentRecord { document, booked_at, sequence, .. } = announcement;
+        if self.find_peer_document(DocumentKind::Release, &document.number)?.is_some() {
+            return Ok((Amount::ZERO, true));
+        }
+        if self.has_peer_document(DocumentKind::Release, &document.number)? {
+            return Ok((Amount::ZERO, false));
+        }
+        let (amount, date) = (document.get_amount().unwrap_or_default(), to_civil_date(booked_at.get_date()));
+        let shortfall = amount - self.sum_announced_shares(*sequence);
+        if shortfall == Amount::ZERO {
+            return Ok((Amount::ZERO, true));
+        }
+        Ok(self.find_equal_payment(amount, date)?.map_or((shortfall, true), |is_saved| (Amount::ZERO, is_saved)))
+    }
+
+    /// Finds a payment that records the `amount` that was announced on `date` without naming that announcement, which may
+    /// have ended before. Returns whether it is saved.
+    fn find_equal_payment(&self, amount: Amount, date: Date) -> Result<Option<bool>, ReportError> {
+        for (payment, payment_date) in self.list_recorded_payments(date, self.today)? {
+            if payment.amount == amount && (date - payment_date).get_days() <= MAX_VALUE_DELAY_DAYS {
+                let document = self.find_document(DocumentKind::Payment, &payment.number)?;
+                if document.is_some_and(|document| document.get_announcement().is_none()) {
+                    return Ok(Some(payment.sequence.is_some()));
+                }
+            }
+        }
+        Ok(None)
+    }
+}

@@ -1,0 +1,87 @@
+//! The holds of different money add up, also where they overlap on one invoice or shrink with it.
+
+use super::receipts::build_day_book;
+use super::*;
+
+/// Issues a document of the bakery, and lets the mill review its holds.
+fn issue_peer_document(mill: &mut Mill, number: &str, body: DocumentBody) {
+    mill.network.issue_document(1, 0, number, body);
+    mill.reconcile_holds();
+}
+
+#[test]
+fn holds_a_receipt_beside_a_hold_of_other_money() {
+    for reason in [HoldReason::Payment, HoldReason::Dispute, HoldReason::Receivable] {
+        for is_receipt_first in [true, false] {
+            let mut mill = Mill::with_invoices("Bakery,1,400\nBakery,2,1000");
+            let (issuer, peer) = if reason == HoldReason::Receivable { (0, 1) } else { (1, 0) };
+            let day_book = build_day_book(&["2026-12-28,R-1,300"]);
+            is_receipt_first.then(|| mill.import_file(&day_book, ""));
+            mill.network.issue_document(issuer, peer, "H-1", build_hold(350, reason, &["1"]));
+            mill.reconcile_holds();
+            assert!(!is_receipt_first || mill.get_debts() == (1400, 750), "{reason:?}");
+            for _ in 0..2 {
+                mill.import_file(&day_book, "");
+                assert_eq!(mill.get_debts(), (1400, 750), "{reason:?} {is_receipt_first}");
+            }
+            mill.network.issue_document(issuer, peer, "H-1", DocumentBody::Release(ReleaseTarget::Hold));
+            mill.reconcile_holds();
+            assert_eq!(mill.get_debts(), (1400, 1100), "{reason:?} {is_receipt_first}");
+            mill.issue_document("P-1", build_payment(300, &["1"], None));
+            assert_eq!(mill.get_debts(), (1100, 1100), "{reason:?} {is_receipt_first}");
+        }
+    }
+}
+
+#[test]
+fn holds_an_announced_receipt_once() {
+    for (date, expected_units) in [("2027-01-01", 1000), ("2026-12-10", 600)] {
+        let mut mill = Mill::with_invoices("Bakery,1,400\nBakery,2,1000");
+        issue_peer_document(&mut mill, "T-1", build_hold(400, HoldReason::Payment, &["1"]));
+        mill.import_file(&build_day_book(&[&format!("{date},R-1,400")]), "");
+        assert_eq!(mill.get_debts(), (1400, expected_units), "{date}");
+    }
+}
+
+/// Returns a mill whose first invoice of 400 was announced without its number, and then credited with `units`.
+fn create_mill_with_cut_announcement(units: i64) -> Mill {
+    let mut mill = Mill::with_invoices("Bakery,1,400\nBakery,2,1000");
+    issue_peer_document(&mut mill, "T-1", build_hold(400, HoldReason::Payment, &[]));
+    mill.issue_document("C-1", build_credit_note(units, Some("1")));
+    assert_eq!(mill.get_debts(), (1400 - units, 1000 - units));
+    mill
+}
+
+#[test]
+fn holds_what_a_credit_note_cuts_of_an_announcement_until_that_ends() {
+    let mut mill = create_mill_with_cut_announcement(150);
+    mill.import_file(&build_export(&["1,400,250", "2,1000,1000"]), "release=true&complete=true");
+    assert_eq!(mill.get_debts(), (1250, 850));
+    mill.issue_document("P-1", build_payment(390, &[], Some("T-1")));
+    assert_eq!(mill.get_debts(), (860, 860));
+
+    let mut mill = create_mill_with_cut_announcement(150);
+    issue_peer_document(&mut mill, "T-1", DocumentBody::Release(ReleaseTarget::Hold));
+    assert_eq!(mill.get_debts(), (1250, 1250));
+}
+
+#[test]
+fn holds_an_announcement_that_a_credit_note_has_ended_until_its_money_arrives() {
+    let mut mill = create_mill_with_cut_announcement(400);
+    mill.issue_document("P-1", build_payment(100, &["2"], None));
+    assert_eq!(mill.get_debts(), (900, 500));
+    mill.issue_document("P-2", build_payment(400, &["2"], None));
+    assert_eq!(mill.get_debts(), (500, 500));
+
+    let mut mill = create_mill_with_cut_announcement(400);
+    mill.import_file(&build_export(&["2,1000,1000"]), "release=true");
+    assert_eq!(mill.get_debts(), (1000, 1000));
+}
+
+#[test]
+fn holds_no_other_invoice_for_an_announcement_that_names_its_own() {
+    let mut mill = Mill::with_invoices("Bakery,1,400\nBakery,2,1000");
+    issue_peer_document(&mut mill, "T-1", build_hold(400, HoldReason::Payment, &["1"]));
+    mill.issue_document("C-1", build_credit_note(150, Some("1")));
+    assert_eq!(mill.get_debts(), (1250, 1000));
+}
