@@ -4,7 +4,7 @@
 //! has reviewed an entry that can make them too small, the review counts as a waiting hold on the peer's debt.
 
 use super::Replica;
-use crate::{Applied, Effects, LedgerEffect, StoredEntry};
+use crate::{Applied, DocumentBody, Effects, HoldReason, LedgerEffect, Operation, StoredEntry};
 
 #[derive(Debug, Default)]
 pub(super) struct HoldReview {
@@ -15,7 +15,7 @@ pub(super) struct HoldReview {
 }
 
 impl Replica {
-    /// From now on, a hold of the peer that overlaps an unreconciled one requires a review.
+    /// From now on, the entries that can make derived holds too small require a review.
     pub fn enable_hold_reviews(&mut self) {
         self.hold_review.is_enabled = true;
     }
@@ -38,10 +38,18 @@ impl Replica {
         self.set_required_count(required_count, effects);
     }
 
-    /// Requires a review of `stored` if it overlaps a hold of this end. A sequencer defers set-offs while its own hold is
-    /// unacknowledged, so the follower's report arrives in time.
+    /// Requires a review of `stored` if it overlaps a hold of this end, or is a note or a derived hold that an old disk
+    /// lacked. A sequencer sets nothing off while its own hold or a catch-up is unacknowledged, so the follower's report
+    /// arrives in time.
     pub(super) fn check_overlap(&mut self, stored: &StoredEntry, applied: Applied, effects: &mut dyn Effects) {
-        if self.hold_review.is_enabled && applied.has_overlap && stored.entry.get_author() != self.side {
+        let Operation::Document(document) = &stored.entry.operation else { return };
+        let is_due = match &document.body {
+            _ if stored.entry.get_author() != self.side => applied.has_overlap,
+            DocumentBody::Hold { reason, .. } => *reason == HoldReason::Unreconciled && !self.has_caught_up,
+            DocumentBody::Amend(settings) => settings.is_empty() && !self.has_caught_up,
+            _ => false,
+        };
+        if self.hold_review.is_enabled && is_due {
             self.require_hold_review(stored.sequence, effects);
         }
     }

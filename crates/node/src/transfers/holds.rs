@@ -3,7 +3,8 @@
 //! The holds are derived. Those of an invoice count together, and are compared with the sum of its open transfers after
 //! every change. A hold is released only on the evidence of saved documents, so the held amount never dips.
 
-use std::collections::{BTreeMap, HashMap};
+use std::cell::LazyCell;
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use sinbrook_books::import::Account;
 use sinbrook_books::report::ReportError;
@@ -141,9 +142,16 @@ fn collect_demands(
             demand.claims.push((index, invoice_indexes[&invoice], amount));
         }
     }
+    // After a restore, a row that had a transfer of its own may have joined another one.
+    let row_ids = LazyCell::new(|| -> HashSet<_> {
+        let own_transfers =
+            register.get_transfers().iter().filter(|transfer| transfer.trustline_id == register.account.id);
+        let joined_rows = own_transfers.flat_map(|transfer| transfer.rows.iter().skip(1));
+        joined_rows.map(|row| Transfer::compute_id(register.account.id, &row.key)).collect()
+    });
     for share in register.account.list_held_shares().filter(|share| !share.is_announced) {
         if let Some(id) = parse_transfer_id(&share.hold)
-            && is_accounted_for(register, id)?
+            && (is_accounted_for(register, id)? || row_ids.contains(id))
         {
             demands.entry(share.invoice.clone()).or_default().shares.push(share.clone());
         }

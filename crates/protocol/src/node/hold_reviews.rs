@@ -1,13 +1,25 @@
 //! The reviews of derived holds, for which the set-offs of a trustline wait.
 
+use std::collections::BTreeSet;
+
 use super::Node;
-use crate::LinkId;
+use crate::{LinkId, TrustlineId};
 
 impl Node {
-    /// Declares that the caller derives holds, and reviews each link of [`Self::list_due_hold_reviews`].
-    pub fn enable_hold_reviews(&mut self) {
-        self.has_hold_reviews = true;
-        self.links.iter_mut().for_each(|state| state.replica.enable_hold_reviews());
+    /// Declares that the caller derives holds, and reviews each link of [`Self::list_due_hold_reviews`]. The trustlines
+    /// `due_ids` start with a due review, also if a lost ledger gets them back only later.
+    pub fn enable_hold_reviews(&mut self, due_ids: BTreeSet<TrustlineId>) {
+        self.first_review_ids = Some(due_ids);
+        self.iter_links().for_each(|link| self.start_hold_reviews(link));
+    }
+
+    pub(super) fn start_hold_reviews(&mut self, link: LinkId) {
+        let Some(due_ids) = &mut self.first_review_ids else { return };
+        let replica = &mut self.links[link.get_index()].replica;
+        replica.enable_hold_reviews();
+        if due_ids.remove(&replica.id) {
+            self.require_hold_review(link);
+        }
     }
 
     /// Returns the links whose receivables are out of set-offs until [`Self::finish_hold_review`].

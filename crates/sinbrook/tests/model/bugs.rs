@@ -345,3 +345,18 @@ fn keeps_a_queued_hold_after_a_later_payment() {
         32 {"Payment":{"id":15,"amount":200,"invoices":[2],"text":"Invoices"}}"#;
     assert_history("bug 269", history);
 }
+
+#[test]
+fn ends_the_hold_of_a_row_that_comes_in_another_format_after_a_restore() {
+    let history = r#"
+        0 {"Invoice":{"id":1,"total":1000}}
+        0 {"Payment":{"id":3,"amount":200,"invoices":[1],"text":"Invoices"}}
+        2 "Backup"
+        2 {"Invoice":{"id":102,"total":1200}}
+        2 {"Type":{"id":102,"has_date":true}}
+        10 {"Payment":{"id":11,"amount":800,"invoices":[1],"text":"Invoices"}}
+        12 {"Statement":{"format":"Csv","first":-24,"last":12}}
+        14 "Restore"
+        16 {"Statement":{"format":"Camt","first":6,"last":14}}"#;
+    assert_history("bug 398", history);
+}

@@ -144,22 +144,6 @@ fn restores_a_returned_prepayment_whose_row_was_open_before_its_e_invoice() {
 }
 
 #[test]
-#[should_panic(expected = "bug 398: hold is left over")]
-fn ends_the_hold_of_a_row_that_comes_in_another_format_after_a_restore() {
-    let history = r#"
-        0 {"Invoice":{"id":1,"total":1000}}
-        0 {"Payment":{"id":3,"amount":200,"invoices":[1],"text":"Invoices"}}
-        2 "Backup"
-        2 {"Invoice":{"id":102,"total":1200}}
-        2 {"Type":{"id":102,"has_date":true}}
-        10 {"Payment":{"id":11,"amount":800,"invoices":[1],"text":"Invoices"}}
-        12 {"Statement":{"format":"Csv","first":-24,"last":12}}
-        14 "Restore"
-        16 {"Statement":{"format":"Camt","first":6,"last":14}}"#;
-    assert_history("bug 398", history);
-}
-
-#[test]
 #[should_panic(expected = "bug 265: paid debt is clearable")]
 fn remembers_the_receipt_of_a_refused_invoice_for_an_older_export() {
     let history = r#"

@@ -129,8 +129,7 @@ pub async fn review_after_request(State(state): State<AppState>, request: Reques
     }
     let is_own =
         |watched: &WatchedTrustline| watched.requests.iter().any(|other| other.as_ptr() == Arc::as_ptr(&token));
-    let own_trustlines = watch.list_trustlines(is_own).into_iter();
-    require_catch_up_reviews(&state, |node| own_trustlines.filter_map(|(id, _)| node.find_link(id)).collect()).await;
+    require_catch_up_reviews(&state, watch.list_trustlines(is_own).into_iter().map(|(id, _)| id).collect()).await;
     for _ in 0..MAX_REVIEWS_PER_REQUEST {
         let trustlines = watch.list_trustlines(is_own).into_iter().map(|(id, _)| (id, None)).collect();
         let has_issued = review_trustlines(&state, trustlines).await;
@@ -199,35 +198,44 @@ async fn watch_doubtful_credits(state: &AppState) -> Result<(), ApiError> {
     Ok(())
 }
 
-/// Keeps set-offs from passing the holds that the last run may have had yet to derive. It must precede the first connection.
+/// Keeps set-offs from passing the holds that this run has yet to derive. It must precede the first connection and request.
 pub(crate) async fn require_first_reviews(state: &AppState) {
-    state.engine.call_node(Node::enable_hold_reviews).await;
-    require_catch_up_reviews(state, |node| node.iter_links().collect()).await;
+    let ids = list_unfinished_trustlines(state).await;
+    state.engine.call_node(|node| node.enable_hold_reviews(ids)).await;
+    require_hold_reviews(state, state.engine.look_up(|node| node.iter_links().collect()).await).await;
 }
 
-/// Requires a review of each of the listed links that has not caught up, and has an open transfer or may need a derived hold.
-async fn require_catch_up_reviews(state: &AppState, list_links: impl FnOnce(&Node) -> Vec<LinkId> + Send + 'static) {
-    let inspect_links = |node: &Node| -> Vec<_> {
-        let inspect_link = |link| {
-            let (view, has_note) =
-                (node.get_trustline(link), node.get_pending_documents(link).any(is_doubtful_credit_note));
-            (!view.has_caught_up).then(|| (link, view.id, has_note, may_have_hold(node, link)))
-        };
-        list_links(node).into_iter().filter_map(inspect_link).collect()
+/// Requires a review of those of the trustlines `ids` that have not caught up, and may need a derived hold afterwards.
+async fn require_catch_up_reviews(state: &AppState, ids: Vec<TrustlineId>) {
+    let find_links = |node: &Node| -> BTreeMap<_, _> {
+        let links = ids.into_iter().filter_map(|id| Some((node.find_link(id)?, id)));
+        links.filter(|(link, _)| !node.get_trustline(*link).has_caught_up).collect()
     };
-    let candidates = state.engine.look_up(inspect_links).await;
-    if candidates.is_empty() {
-        return;
+    let mut ids = state.engine.look_up(find_links).await;
+    if !ids.is_empty() {
+        require_hold_reviews(state, ids.keys().copied().collect()).await;
+        let unfinished_ids = list_unfinished_trustlines(state).await;
+        ids.retain(|_, id| unfinished_ids.contains(id));
+        state.engine.call_node(|node| ids.into_keys().for_each(|link| node.require_hold_review(link))).await;
     }
-    let links: BTreeSet<_> =
-        candidates.iter().filter(|(.., may_have_hold)| *may_have_hold).map(|(link, ..)| *link).collect();
+}
+
+/// Requires a review of those of `links` that may have a derived hold or a doubtful credit. After an error, all may.
+async fn require_hold_reviews(state: &AppState, links: BTreeSet<LinkId>) {
+    let noted_links = select_links(state, links.clone(), DocumentKind::Limit, is_doubtful_credit_note).await;
+    let noted_links = noted_links.unwrap_or_else(|_| links.clone());
+    let select_held = |node: &Node| links.into_iter().filter(|link| may_have_hold(node, *link)).collect();
+    let held_links: BTreeSet<_> = state.engine.look_up(select_held).await;
     let is_derived =
         |document: &Document| matches!(document.body, DocumentBody::Hold { reason: HoldReason::Unreconciled, .. });
-    let mut links = select_links(state, links.clone(), DocumentKind::Hold, is_derived).await.unwrap_or(links);
-    let open_counts = count_open_transfers(state).await;
-    let doubtful = candidates.into_iter().filter(|(_, id, has_note, _)| *has_note || open_counts.contains_key(id));
-    links.extend(doubtful.map(|(link, ..)| link));
-    state.engine.call_node(|node| links.into_iter().for_each(|link| node.require_hold_review(link))).await;
+    let links = select_links(state, held_links.clone(), DocumentKind::Hold, is_derived).await.unwrap_or(held_links);
+    let links = links.into_iter().chain(noted_links);
+    state.engine.call_node(|node| links.for_each(|link| node.require_hold_review(link))).await;
+}
+
+/// Returns the trustlines that have an open transfer, or one whose document may not be saved.
+async fn list_unfinished_trustlines(state: &AppState) -> BTreeSet<TrustlineId> {
+    count_open_transfers(state).await.into_keys().collect()
 }
 
 /// Returns whether this firm's receivables on `link` are held in part, or its outbox has a hold.

@@ -70,3 +70,41 @@ fn sets_off_no_invoice_that_a_catch_up_brings_for_an_open_credit() {
         });
     }
 }
+
+#[test]
+fn sets_off_no_invoice_of_an_open_credit_whose_hold_a_lost_ledger_had() {
+    check_both_sides(&[("INV-1041", 500)], |mut mill| {
+        mill.stop_bakery();
+        assert_eq!(mill.import_rows(&[(1, 200, "thanks")]), "unmatched");
+        mill.delete_files("ledger.sqlite");
+        mill.bakery.start();
+        mill.bakery.post_invoice(mill.trustline, "B-1", "5000").unwrap();
+        mill.node.start();
+        assert_eq!(sum_remainders(&mill, 200), 200, "bug 288: paid debt is set off");
+    });
+}
+
+const DAY_BOOK: &[u8] = b"Type,Customer,Date,Number,Amount\nPayment,Corner Bakery,2026-12-20,R-1,200\n";
+
+#[test]
+fn holds_an_invoice_that_is_the_first_request_after_a_start() {
+    for (is_receipt, is_restored) in [(false, false), (true, false), (true, true)] {
+        check_both_sides(&[], |mut mill| {
+            let backup = mill.write_backup();
+            mill.post_bill(5000);
+            if is_receipt {
+                mill.node.client.post_bytes::<serde_json::Value>("/v1/imports", &[], DAY_BOOK).unwrap();
+            } else {
+                mill.import_rows(&[(1, 200, "INV-1041")]);
+            }
+            // The books are rebuilt, which delays the first review.
+            mill.delete_files("books");
+            mill.node.start();
+            if is_restored {
+                mill.restore_backup(&backup, "");
+            }
+            mill.node.post_invoice(mill.trustline, "INV-1041", "500").unwrap();
+            assert_eq!(sum_remainders(&mill, 200), 200, "bug 289: paid debt is set off");
+        });
+    }
+}
