@@ -29,12 +29,17 @@ These rows were skipped or booked, and now need one decision. All concern an inv
 | The deducted payment of an invoice that stays partly open, after the invoice's date and over 5 days before the import | Skipped |
 | A payment above a deduction that no row has claimed, in the last 5 days | Booked |
 | A payment between the issue and the import of an e-invoice with a prepayment that no row has claimed | Booked |
-| A payment of the whole open amount in the last 5 days, if the file has no totals | Booked |
+| A payment of the whole open amount in the last or the next 5 days, if the file has no totals | Booked |
 | A part payment in the 5 days after the import, which a program may have entered before the bank did | Booked, unless it had about the deducted amount |
 | A typed part payment without a date, in the next 45 days | Booked, unless it had about the deducted amount |
 
-An invoice that is imported before its first payment, from a file with totals, never causes a question. The four months of
-`tests/node/month.rs` have none, as before.
+An invoice that is imported before its first payment, from a file with totals, never causes a question. Nor do the three months
+of `tests/node/month.rs` whose files have totals, with payments that are dated two days before the import.
+
+The month of Odoo has no totals. With those dates, its rows of 200 and 49.50 are open, and the product is right: invoices of 500 and 129.50
+whose export has deducted these payments give the same inputs ([378](bugs/378.md)). The fixture's own story cannot happen, because its
+payer sends 80 less a set-off of 30.50 two days before that set-off. So this month passes without a question if it pays on the day of
+the set-off, and a second test keeps the earlier dates, expects the two questions and answers them.
 
 One run each on a busy machine, with 4,000 partly paid invoices and then 4,000 open credits that name none. These credits held nothing
 before, and now hold their amounts ([345](bugs/345.md)).

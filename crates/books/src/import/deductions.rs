@@ -4,8 +4,7 @@ use jiff::civil::Date;
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind};
 
-use super::holds::HoldTarget;
-use super::notes::{DoubtfulCredit, Note};
+use super::notes::{InvoiceNotes, Note};
 use super::outcome::Submission;
 use super::preview::{Account, is_near_date};
 use crate::numbers::get_number_key;
@@ -31,9 +30,16 @@ pub struct Deduction {
 }
 
 impl Deduction {
-    /// Returns whether it may include `amount` that was paid or credited on `date`.
-    pub fn may_include(&self, amount: Amount, date: Option<Date>) -> bool {
-        self.amount.is_none_or(|deducted| amount <= deducted) && date.is_none_or(|date| date <= self.date)
+    /// Returns whether it may include a credit note of `amount` and `date`. Every route of a credit note asks this.
+    pub(super) fn may_include_credit_note(&self, amount: Amount, date: Option<Date>) -> bool {
+        !self.is_prepaid
+            && self.amount.is_none_or(|deducted| amount <= deducted)
+            && date.is_none_or(|date| date <= self.date)
+    }
+
+    /// Returns whether an accounting program may have applied a credit note of `date`, which names no invoice, to its own.
+    pub(super) fn is_near_credit_note(&self, date: Date) -> bool {
+        is_near_date(self.date, date) || (date <= self.date && !self.precedes_invoice(date))
     }
 
     /// Returns whether the payments that it is known to include leave room for a credit note of `amount`.
@@ -100,8 +106,8 @@ impl Account<'_> {
         Ok(())
     }
 
-    /// Returns the description of a deduction that may include the new credit note with these fields. One for which an
-    /// import holds debt is the answer to that hold.
+    /// Returns the description of a deduction that may include the typed credit note with these fields. A hold of an import
+    /// proves nothing, because it may be for other money.
     pub fn find_including_deduction(
         &self,
         number: &str,
@@ -115,27 +121,18 @@ impl Account<'_> {
         if let Some(invoice) = self.notes.including_invoices.get(&get_number_key(number)) {
             return Ok(Some(format!("the credit note of that number that was deducted from invoice {invoice:?}")));
         }
-        let doubt = self.notes.doubtful_credits.get(&DoubtfulCredit::new(number, amount, None).get_id());
-        if doubt.is_some_and(|doubt| doubt.amount >= amount) {
-            return Ok(None);
-        }
         let deductions = match invoice {
             Some(invoice) => Vec::from_iter(self.find_deduction(invoice)?),
-            None => self.list_deductions()?,
+            None => self.list_all_deductions()?,
         };
-        for deduction in deductions.into_iter().filter(|deduction| !deduction.is_prepaid) {
-            let is_earlier = invoice.is_some() && issue_date.is_some_and(|date| date <= deduction.date);
-            let is_equal =
-                deduction.amount == Some(amount) && is_near_date(deduction.date, issue_date.unwrap_or(self.today));
-            let target = HoldTarget::new(&deduction.invoice.number, &deduction.invoice.number);
-            if (is_earlier || is_equal)
-                && deduction.may_include(amount, issue_date)
-                && self.derive_held_amount(&target)? < amount
-            {
-                return Ok(Some(deduction.format_label()));
-            }
-        }
-        Ok(None)
+        // Without a date it is issued today, unless it has exactly the deducted amount.
+        let is_in_doubt = |deduction: &&Deduction| match issue_date {
+            Some(date) => invoice.is_some() || deduction.is_near_credit_note(date),
+            None => deduction.amount == Some(amount) && is_near_date(deduction.date, self.today),
+        };
+        let candidates = deductions.iter().filter(|deduction| deduction.may_include_credit_note(amount, issue_date));
+        let deduction = candidates.filter(is_in_doubt).min_by_key(|deduction| deduction.amount != Some(amount));
+        Ok(deduction.map(Deduction::format_label))
     }
 
     /// Returns the deduction for which the document with `kind` and `number` stands.
@@ -146,8 +143,17 @@ impl Account<'_> {
 
     /// Returns the deductions whose amounts are known, oldest first.
     pub fn list_deductions(&self) -> Result<Vec<Deduction>, ReportError> {
+        self.select_deductions(|notes| notes.total.is_some())
+    }
+
+    /// Returns those, and the deductions of the invoices whose files had no totals.
+    pub(super) fn list_all_deductions(&self) -> Result<Vec<Deduction>, ReportError> {
+        self.select_deductions(|_| true)
+    }
+
+    fn select_deductions(&self, is_selected: fn(&InvoiceNotes) -> bool) -> Result<Vec<Deduction>, ReportError> {
         let mut deductions = Vec::new();
-        for (number, _) in self.notes.invoices.iter().filter(|(_, notes)| notes.total.is_some()) {
+        for (number, _) in self.notes.invoices.iter().filter(|(_, notes)| is_selected(notes)) {
             deductions.extend(self.find_deduction(number)?);
         }
         deductions

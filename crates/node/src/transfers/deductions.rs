@@ -51,11 +51,16 @@ impl Payment {
 }
 
 impl Money<'_> {
-    /// Returns whether the payer has announced it after the invoice of `deduction` was saved. Money is sent after its
-    /// announcement, unless its value date shows that the announcement was late.
-    fn is_announced_after(&self, deduction: &Deduction) -> bool {
+    /// Returns whether its announcement proves that it was sent after the invoice of `deduction` was saved. Money is sent
+    /// after its announcement, unless that was late. Without a value date, that is possible in the days after the import if
+    /// it `may_be_part` of the deduction.
+    fn is_announced_after(&self, deduction: &Deduction, may_be_part: bool) -> bool {
         self.announcement.zip(deduction.invoice.sequence).is_some_and(|(announcement, sequence)| {
-            announcement.sequence > sequence && self.value_date.is_none_or(|date| date >= announcement.date)
+            announcement.sequence > sequence
+                && match self.value_date {
+                    Some(date) => date >= announcement.date,
+                    None => !may_be_part || count_days(deduction.date, announcement.date) > MAX_BANK_DELAY_DAYS,
+                }
         })
     }
 }
@@ -106,7 +111,7 @@ impl Register<'_, '_> {
         if !is_in_doubt || money.announcement.is_none() {
             return Ok(is_in_doubt);
         }
-        Ok(self.account.find_deduction(invoice)?.is_none_or(|found| !money.is_announced_after(&found)))
+        Ok(self.account.find_deduction(invoice)?.is_none_or(|found| !money.is_announced_after(&found, may_be_part)))
     }
 
     /// Compares `transfer` with the part of `deduction` that records no other transfer.
@@ -162,26 +167,22 @@ impl Register<'_, '_> {
         }
         let posted_amount = Amount::sum_capped(deductions.iter().map(|deduction| deduction.invoice.amount));
         let remainder = Amount::sum_capped(deductions.iter().map(|deduction| deduction.invoice.remainder));
-        // The payer knew of a set-off or a credit that followed the import, unless the money is older than that. On the
-        // day of the import only a set-off counts, because an instalment may equal what another one has left.
+        // The payer knew of a set-off that followed the import, unless the money is older than that. A credit proves
+        // nothing, because an instalment may equal what another one has left.
         if payment.amount == remainder && remainder != posted_amount {
-            let Some(date) = money.value_date else { return Ok(None) };
             let credits = deductions.iter().map(|deduction| self.account.sum_named_credits(&deduction.invoice));
-            if deductions.iter().all(|deduction| deduction.date <= date)
+            if deductions.iter().all(|deduction| deduction.date <= payment.date)
                 && Amount::sum_capped(credits.collect::<Result<Vec<_>, _>>()?) == Amount::ZERO
             {
                 return Ok(None);
             }
         }
-        let may_precede_import = |deduction: &Deduction| match money.value_date {
-            Some(date) if payment.amount == remainder => date <= deduction.date,
-            Some(date) => count_days(deduction.date, date) <= MAX_BANK_DELAY_DAYS,
-            None => {
-                count_days(deduction.date, payment.date) <= MAX_TYPING_DELAY_DAYS
-                    && (money.announcement.is_some() || payment.amount != remainder)
-            }
-        };
-        deductions.retain(|deduction| !money.is_announced_after(deduction));
+        // Any amount may be the deduction. A payment without a value date has arrived on the day of typing or earlier.
+        let may_be_typed_late =
+            !payment.has_value_date && (money.announcement.is_some() || payment.amount != remainder);
+        let day_count = if may_be_typed_late { MAX_TYPING_DELAY_DAYS } else { MAX_BANK_DELAY_DAYS };
+        let may_precede_import = |deduction: &Deduction| count_days(deduction.date, payment.date) <= day_count;
+        deductions.retain(|deduction| !money.is_announced_after(deduction, true));
         let deduction = deductions.into_iter().find(may_precede_import);
         Ok(deduction.map(|deduction| format!("it may be part of {}", deduction.format_label())))
     }

@@ -75,7 +75,9 @@ pub(super) fn identify_transfers(
     }
     let (unmatched_indexes, target_indexes) = merge_known_rows(register, file_indexes, &mut candidates)?;
     for index in target_indexes {
-        mark_deducted_transfer(register, index, &candidates)?;
+        if register.get_transfers()[index].is_unpaired() {
+            mark_deducted_transfer(register, index, &candidates)?;
+        }
     }
     mark_repeated_references(register, &listed_indexes, &unmatched_indexes);
     for &index in &unmatched_indexes {
@@ -140,11 +142,31 @@ fn merge_known_rows(
     Ok((unmatched_indexes, target_indexes))
 }
 
+/// Compares the open credits that may have been returned with the deductions. `returned` takes a credit that nothing may
+/// record for one that has lowered no debt.
+pub(super) fn mark_deducted_returns(register: &mut Register) -> Result<(), ReportError> {
+    let (mut indexes, transfers) = (register.list_open_indexes(), register.get_transfers());
+    indexes.retain(|index| {
+        let transfer = &transfers[*index];
+        transfer.is_credit() && transfer.reversal.is_some() && transfer.duplicate_of.is_none()
+    });
+    let dates = indexes.iter().map(|index| transfers[*index].get_transaction().value_date);
+    let Some(first_date) = dates.min() else { return Ok(()) };
+    let mut payments = register.list_unclaimed_payments(first_date)?;
+    payments.retain(|payment| payment.get_deducted_invoice().is_some());
+    let (index, file_contents, row_sums) = (CandidateIndex::default(), &HashSet::new(), RowSums::new());
+    let mut candidates = Candidates { payments, index, file_contents, row_sums };
+    for candidate in (0..candidates.payments.len()).map(Candidate::Payment) {
+        candidates.index.set_candidate(candidate, candidate.get_key(&[], &candidates.payments), true);
+    }
+    indexes.into_iter().try_for_each(|index| mark_deducted_transfer(register, index, &candidates))
+}
+
 /// Compares the open transfer at `index` with the deductions, because an import may have followed its first row.
 fn mark_deducted_transfer(register: &mut Register, index: usize, candidates: &Candidates) -> Result<(), ReportError> {
     let (transfer, payments) = (&register.get_transfers()[index], &candidates.payments);
     let key = (&transfer.invoices[..], transfer.get_open_amount(), transfer.get_transaction().value_date);
-    for candidate in transfer.is_unpaired().then(|| candidates.index.list_neighbors(key)).into_iter().flatten() {
+    for candidate in candidates.index.list_neighbors(key) {
         if let Candidate::Payment(payment_index) = candidate
             && register.compare_with_deduction(transfer, &payments[payment_index], &candidates.row_sums)?
                 != Similarity::Different

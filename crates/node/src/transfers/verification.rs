@@ -10,7 +10,7 @@ use sinbrook_protocol::ledger::DocumentKind;
 
 use super::comparison::Similarity;
 use super::holds::build_deduction_hold;
-use super::identification::identify_transfers;
+use super::identification::{identify_transfers, mark_deducted_returns};
 use super::record::{Counterpart, Part, Transfer, TransferState};
 use super::register::{Register, get_document_kind};
 use super::rows::compare_transfers;
@@ -163,6 +163,7 @@ impl Register<'_, '_> {
                 }
             }
         }
+        mark_deducted_returns(self)?;
         // Another payment or row may take its place.
         identify_transfers(self, unpaired_indexes.iter_mut().collect(), &HashSet::new())
     }

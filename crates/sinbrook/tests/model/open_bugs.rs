@@ -3,38 +3,26 @@
 use crate::runner::assert_history;
 
 #[test]
-#[should_panic(expected = "bug 390: money is booked twice")]
-fn books_no_half_that_the_bank_books_a_day_after_an_import_without_totals() {
+#[should_panic(expected = "bug 378: money is booked twice")]
+fn books_no_undated_deducted_half_that_is_typed_a_week_after_an_import_without_totals() {
     let history = r#"
         0 {"Invoice":{"id":2,"total":400}}
         0 {"Payment":{"id":4,"amount":200,"invoices":[2],"text":"Invoices"}}
         0 {"Export":{"made":0,"options":[]}}
-        0 {"Statement":{"format":"Csv","first":-8,"last":0}}"#;
-    assert_history("bug 390", history);
+        8 {"Type":{"id":4,"has_date":false}}"#;
+    assert_history("bug 378", history);
 }
 
 #[test]
-#[should_panic(expected = "bug 391: money is booked twice")]
-fn books_no_credit_note_of_a_day_book_that_an_export_without_totals_has_deducted() {
+#[should_panic(expected = "bug 378: money is booked twice")]
+fn confirms_no_undated_deducted_money_that_is_announced_a_week_after_an_import_without_totals() {
     let history = r#"
-        0 {"Invoice":{"id":2,"total":1200}}
-        0 {"CreditNote":{"id":3,"amount":400,"invoice":2}}
-        12 {"Export":{"made":12,"options":[]}}
-        34 {"DayBook":{"first":-2,"last":34}}"#;
-    assert_history("bug 391", history);
-}
-
-#[test]
-#[should_panic(expected = "bug 392: money is booked twice")]
-fn asks_about_a_deducted_credit_note_while_its_invoice_is_held() {
-    let history = r#"
-        2 {"Invoice":{"id":8,"total":600}}
-        10 {"CreditNote":{"id":14,"amount":130,"invoice":8}}
-        14 {"Export":{"made":14,"options":["Totals"]}}
-        16 {"Payment":{"id":20,"amount":270,"invoices":[8],"text":"Invoices"}}
-        16 {"Export":{"made":16,"options":["Totals","ClosedItems","Complete"]}}
-        18 {"Type":{"id":14,"has_date":true}}"#;
-    assert_history("bug 392", history);
+        0 {"Invoice":{"id":2,"total":1000}}
+        0 {"Payment":{"id":4,"amount":400,"invoices":[2],"text":"Invoices"}}
+        0 {"Export":{"made":0,"options":[]}}
+        8 {"Announce":{"id":4,"has_invoices":true}}
+        8 {"Type":{"id":4,"has_date":false}}"#;
+    assert_history("bug 378", history);
 }
 
 #[test]
@@ -128,19 +116,6 @@ fn posts_no_paid_invoice_that_equals_the_excess_after_a_set_off() {
         10 {"EInvoice":{"id":7,"made":10}}
         12 {"Payment":{"id":11,"amount":870,"invoices":[4,7],"text":"Invoices"}}"#;
     assert_history("bug 395", history);
-}
-
-#[test]
-#[should_panic(expected = "bug 397: hold is left over")]
-fn restores_a_returned_prepayment_whose_row_was_open_before_its_e_invoice() {
-    let history = r#"
-        0 {"Invoice":{"id":2,"total":600}}
-        0 {"Payment":{"id":3,"amount":130,"invoices":[2],"text":"Announcement"}}
-        8 {"CreditNote":{"id":9,"amount":400,"invoice":2}}
-        10 {"Statement":{"format":"DetailedCsv","first":0,"last":8}}
-        10 {"EInvoice":{"id":2,"made":0}}
-        12 {"Return":{"id":14,"payment":3}}"#;
-    assert_history("bug 397", history);
 }
 
 #[test]

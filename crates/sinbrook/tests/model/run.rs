@@ -329,8 +329,9 @@ impl Run {
         // Without a date, only the exact amount of a known deduction tells it from a new payment.
         let is_whole = event.allocations.keys().all(|invoice| self.oracle.deductions[invoice].len() == 1)
             && event.allocations.len() == 1;
-        let has_date =
-            has_date || self.is_deduction_unknown(&event) || (self.oracle.get_deducted_amount(&event) > 0 && !is_whole);
+        // Bug 378.
+        let is_excluded = !self.oracle.is_strict && self.is_deduction_unknown(&event);
+        let has_date = has_date || is_excluded || (self.oracle.get_deducted_amount(&event) > 0 && !is_whole);
         let (invoices, date) = (list_invoice_numbers(&event), has_date.then(|| format_date(event.day)));
         let (kind, mut fields) = match event.is_payment() {
             true => ("payment", json!({"invoices": invoices, "value_date": date})),

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::time::Duration;
 
+use jiff::{Timestamp, ToSpan};
 use serde_json::{Value, json};
 use sinbrook_protocol::Amount;
 
@@ -45,10 +46,6 @@ fn parse_amount(text: &str) -> Amount {
     if text.is_empty() { Amount::ZERO } else { text.parse().unwrap() }
 }
 
-fn format_today(format: &str) -> String {
-    jiff::Timestamp::now().strftime(format).to_string()
-}
-
 fn import_file(node: &TestNode, command: &str, text: &str) -> Vec<Value> {
     let path = node.data_directory.join("import.csv");
     fs::write(&path, text).unwrap();
@@ -71,7 +68,6 @@ fn read_open_amounts(node: &TestNode, query: &[(&str, &str)]) -> BTreeMap<String
 impl Invoice {
     fn format_row(&self, template: &str, number: &str) -> String {
         let row = template.replace("CODE", self.account_code).replace("NUMBER", number);
-        let row = row.replace("TODAY", &format_today("%d/%m/%Y"));
         row.replace("TOTAL", &self.total.to_string()).replace("OPEN", &self.open_amount.to_string())
     }
 }
@@ -88,10 +84,11 @@ impl Accounts {
         invoice.open_amount -= amount;
     }
 
-    fn book_receipt(&mut self, account_code: &'static str, number: &str, amount: &str) {
+    fn book_receipt(&mut self, account_code: &'static str, number: &str, amount: &str, time: Timestamp) {
         let receipt = Invoice { account_code, total: parse_amount(amount), open_amount: Amount::ZERO };
         self.book_payment(account_code, number, receipt.total);
-        self.payment_rows.extend(self.layout.receipt_row.map(|template| receipt.format_row(template, number)));
+        let row = self.layout.receipt_row.map(|template| receipt.format_row(template, number));
+        self.payment_rows.extend(row.map(|row| row.replace("DATE", &time.strftime("%d/%m/%Y").to_string())));
     }
 
     /// Books the export of `node`, and checks that the clearing account returns to zero.
@@ -126,9 +123,10 @@ impl Accounts {
 }
 
 /// The mill sells to the bakery and the deli, and buys from the farm and the deli. The farm buys from the bakery.
-fn run_month(layout: Layout) {
+/// The two bank payments are dated `payment_age_days` before the import, and need a decision if they `are_doubtful`.
+fn run_month(layout: Layout, payment_age_days: i64, are_doubtful: bool) {
     // The postings of one UTC day are merged, so a run must not span midnight.
-    let is_near_midnight = || 86_400 - jiff::Timestamp::now().as_second() % 86_400 < MAX_RUN_DURATION.as_secs() as i64;
+    let is_near_midnight = || 86_400 - Timestamp::now().as_second() % 86_400 < MAX_RUN_DURATION.as_secs() as i64;
     wait_with_timeout("midnight has passed", 2 * MAX_RUN_DURATION, || !is_near_midnight());
     let [mill, bakery, deli, farm] = &["Mill", "Bakery", "Deli", "Farm"].map(TestNode::launch);
     let partners = [(bakery, "BAK01"), (deli, "DEL01"), (farm, "FAR01")].map(|(peer, account_code)| {
@@ -161,12 +159,17 @@ fn run_month(layout: Layout) {
 
     bakery.run_json(&["announce-payment", "Mill", "TRANSFER-7", "--amount", "200", "--invoice", "S-102"]);
     wait_for_partners();
-    let statement = "value_date,counterparty,amount,reference\nTODAY,Bakery,200.00,TRANSFER-7\n\
-                     TODAY,Deli,49.50,Invoice S-103\n";
-    let statement = statement.replace("TODAY", &format_today("%F"));
-    assert_eq!(import_file(mill, "bank-statement", &statement), ["saved"; 2]);
-    accounts.book_receipt("BAK01", "S-102", "200");
-    accounts.book_receipt("DEL01", "S-103", "49.50");
+    let time = Timestamp::now() - (24 * payment_age_days).hours();
+    let statement = "value_date,counterparty,amount,reference\nDATE,Bakery,200.00,TRANSFER-7\n\
+                     DATE,Deli,49.50,Invoice S-103\n";
+    let statement = statement.replace("DATE", &time.strftime("%F").to_string());
+    if are_doubtful {
+        record_open_rows(mill, &statement);
+    } else {
+        assert_eq!(import_file(mill, "bank-statement", &statement), ["saved"; 2]);
+    }
+    accounts.book_receipt("BAK01", "S-102", "200", time);
+    accounts.book_receipt("DEL01", "S-103", "49.50", time);
 
     accounts.add_invoice("DEL01", "S-104", "45");
     import_file(mill, "import", &accounts.export_sales());
@@ -175,6 +178,18 @@ fn run_month(layout: Layout) {
     assert_eq!(read_open_amounts(bakery, &[("status", "unpaid")]), [("S-102".into(), parse_amount("-70"))].into());
     assert_eq!(mill.run_json(&["attention"])["items"], json!([]));
     assert_one_posting_per_counterparty_and_day(mill);
+}
+
+/// Imports `statement`, checks that both rows are open because they may be deducted, and records them.
+fn record_open_rows(node: &TestNode, statement: &str) {
+    let report: Value = node.client.post_bytes("/v1/bank-statements", &[], statement.as_bytes()).unwrap();
+    let rows = report["items"].as_array().unwrap();
+    assert_eq!(Vec::from_iter(rows.iter().map(|row| &row["state"])), ["unmatched"; 2]);
+    for row in rows {
+        let [peer, transfer, message] = ["peer_name", "transfer", "message"].map(|field| row[field].as_str().unwrap());
+        assert!(message.contains("deducted"), "{message}");
+        node.run_json(&["confirm-payment", peer, transfer, "--transfer", transfer]);
+    }
 }
 
 fn assert_one_posting_per_counterparty_and_day(node: &TestNode) {
@@ -189,18 +204,19 @@ fn assert_one_posting_per_counterparty_and_day(node: &TestNode) {
 
 #[test]
 fn a_month_with_xero_agrees() {
-    run_month(Layout {
+    let layout = Layout {
         name: "xero",
         invoice_header: "ContactName,InvoiceNumber,InvoiceDate,Total,InvoiceAmountDue,Currency,Type",
         invoice_row: "CODE,NUMBER,2027-01-04,TOTAL,OPEN,EUR,Sales invoice",
         receipt_row: None,
         parse_payment: |cells| Some((cells[2], cells[4], parse_amount(cells[1]))),
-    });
+    };
+    run_month(layout, 2, false);
 }
 
 #[test]
 fn a_month_with_quickbooks_agrees() {
-    run_month(Layout {
+    let layout = Layout {
         name: "quickbooks",
         invoice_header: "Date,Transaction Type,Num,Customer,Amount,Open Balance",
         invoice_row: "12/28/2026,Invoice,NUMBER,CODE,TOTAL,OPEN",
@@ -208,30 +224,41 @@ fn a_month_with_quickbooks_agrees() {
         parse_payment: |cells| {
             (cells[2] != "1250").then(|| (cells[6], cells[5], parse_amount(cells[4]) - parse_amount(cells[3])))
         },
-    });
+    };
+    run_month(layout, 2, false);
 }
 
 #[test]
 fn a_month_with_sage_agrees() {
-    run_month(Layout {
+    let layout = Layout {
         name: "sage",
         invoice_header: "Type,Account Reference,Nominal A/C Ref,Dept,Date,Reference,Details,Net Amount,T/C,Tax Amount",
         invoice_row: "SI,CODE,4000,0,04/01/2027,NUMBER,Flour,TOTAL,T0,0.00",
-        receipt_row: Some("SR,CODE,1200,0,TODAY,BACS,NUMBER,TOTAL,T9,0.00"),
+        receipt_row: Some("SR,CODE,1200,0,DATE,BACS,NUMBER,TOTAL,T9,0.00"),
         parse_payment: |cells| {
             let amount = parse_amount(cells[7]);
             Some((cells[1], cells[6], if cells[0] == "SA" { amount } else { -amount }))
         },
-    });
+    };
+    run_month(layout, 2, false);
 }
+
+/// It has no totals.
+const ODOO_LAYOUT: Layout = Layout {
+    name: "odoo",
+    invoice_header: "Number,Partner,Invoice/Bill Date,Amount Due,Status,Type",
+    invoice_row: "NUMBER,CODE,2027-01-04,OPEN,Posted,Customer Invoice",
+    receipt_row: None,
+    parse_payment: |cells| Some((cells[2], cells[1], parse_amount(cells[3]))),
+};
 
 #[test]
 fn a_month_with_odoo_agrees() {
-    run_month(Layout {
-        name: "odoo",
-        invoice_header: "Number,Partner,Invoice/Bill Date,Amount Due,Status,Type",
-        invoice_row: "NUMBER,CODE,2027-01-04,OPEN,Posted,Customer Invoice",
-        receipt_row: None,
-        parse_payment: |cells| Some((cells[2], cells[1], parse_amount(cells[3]))),
-    });
+    run_month(ODOO_LAYOUT, 0, false);
+}
+
+/// The inputs are those of invoices for 500 and 129.50 whose export has deducted these payments.
+#[test]
+fn a_month_with_odoo_asks_about_payments_that_precede_the_import_and_then_agrees() {
+    run_month(ODOO_LAYOUT, 2, true);
 }

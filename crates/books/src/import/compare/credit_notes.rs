@@ -12,7 +12,6 @@ use crate::import::deductions::Deduction;
 use crate::import::item::{ImportItem, ItemKind, ItemStatus};
 use crate::import::notes::{DoubtfulCredit, Note};
 use crate::import::outcome::{ImportState, RowError};
-use crate::import::preview::is_near_date;
 use crate::numbers::get_number_key;
 use crate::report::ReportError;
 
@@ -37,6 +36,11 @@ pub(super) struct CreditNoteEvidence {
 }
 
 impl CreditNoteEvidence {
+    /// Returns what the files show as open of the invoice of `deduction`.
+    fn find_open_amount(&self, deduction: &Deduction) -> Option<Amount> {
+        self.open_amounts.get(&get_number_key(&deduction.invoice.number)).copied()
+    }
+
     pub fn add_row(&mut self, row: &ImportedItem) {
         let (item, key) = (&row.item, get_number_key(row.get_saved_number()));
         if item.kind != ItemKind::Invoice {
@@ -98,11 +102,11 @@ impl Comparison<'_> {
         let mut numbers: Vec<_> = invoices.into_iter().map(|invoice| invoice.number).collect();
         if item.invoice.is_none() {
             if evidence.deductions.is_none() {
-                evidence.deductions = Some(self.account.list_deductions()?);
+                evidence.deductions = Some(self.account.list_all_deductions()?);
             }
             let date = item.issue_date.unwrap_or(self.firm.view.today);
             let deductions = evidence.deductions.iter().flatten().filter(|deduction| {
-                deduction.may_include(item.amount, item.issue_date) && is_near_date(deduction.date, date)
+                deduction.may_include_credit_note(item.amount, item.issue_date) && deduction.is_near_credit_note(date)
             });
             numbers
                 .extend(deductions.take(MAX_COMPARED_INVOICE_COUNT).map(|deduction| deduction.invoice.number.clone()));
@@ -111,8 +115,12 @@ impl Comparison<'_> {
         for number in numbers {
             deductions.extend(self.account.find_deduction(&number)?);
         }
-        deductions.retain(|deduction| !deduction.is_prepaid && deduction.may_include(item.amount, item.issue_date));
-        match deductions.into_iter().min_by_key(|deduction| deduction.amount != Some(item.amount)) {
+        deductions.retain(|deduction| deduction.may_include_credit_note(item.amount, item.issue_date));
+        let rank_deduction = |deduction: &Deduction| {
+            let is_lowered = evidence.find_open_amount(deduction) == Some(deduction.invoice.remainder - item.amount);
+            (deduction.amount != Some(item.amount), !is_lowered, deduction.amount.is_none())
+        };
+        match deductions.into_iter().min_by_key(rank_deduction) {
             Some(deduction) => self.compare_with_deduction(row, &deduction, evidence),
             None => Ok(true),
         }
@@ -146,7 +154,7 @@ impl Comparison<'_> {
         evidence: &mut CreditNoteEvidence,
     ) -> Result<bool, ReportError> {
         let (amount, invoice) = (row.item.amount, &deduction.invoice);
-        let open_amount = evidence.open_amounts.get(&get_number_key(&invoice.number)).copied();
+        let open_amount = evidence.find_open_amount(deduction);
         let is_earlier = self.account.get_state(DocumentKind::Invoice, &invoice.number) == ImportState::New
             || row.item.issue_date.is_some_and(|date| deduction.is_proven_by(date));
         let is_included = (deduction.amount == Some(amount) && row.item.invoice.is_some() && is_earlier)
@@ -161,7 +169,7 @@ impl Comparison<'_> {
         } else {
             let message = format!(
                 "it may be part of {}; import it together with the latest export of open amounts and --release, \
-                 or issue it by hand if it is further credit",
+                 or issue it by hand with --yes if it is further credit",
                 deduction.format_label()
             );
             row.outcome.set_error(RowError::new("unclear", message));

@@ -420,22 +420,85 @@ fn books_no_row_from_before_its_late_announcement_after_an_import_without_totals
 }
 
 #[test]
-#[should_panic(expected = "bug 378")]
 fn confirms_no_late_announcement_of_deducted_money_without_a_date() {
     // The invoice was for 1,000, and the announced 400 arrived before the export.
     let mill = Mill::launch_with_export("open_amount", "600");
     assert_eq!(mill.announce_payment("TX-77", 400, "INV-1041"), "new");
-    mill.type_payment("TX-77", json!({"announcement": "TX-77"}));
+    assert_eq!(mill.type_payment("TX-77", json!({"announcement": "TX-77"})), "needs_confirmation");
     assert_eq!(mill.get_debts().0, 600, "bug 378: the deducted payment is booked again");
 }
 
 #[test]
-#[should_panic(expected = "bug 378")]
 fn books_no_undated_deducted_payment_that_equals_the_open_amount() {
     // The invoice was for 1,000, and the typed 500 arrived before the export.
     let mill = Mill::launch_with_export("open_amount", "500");
     mill.type_payment("P-1", json!({"amount": "500", "invoices": ["INV-1041"]}));
     assert_eq!(mill.get_debts().0, 500, "bug 378: the deducted payment is booked again");
+}
+
+#[test]
+fn confirms_an_announcement_that_may_be_deducted_only_with_its_value_date() {
+    for (header, row, expected_code) in
+        [("total,open_amount", "1000,600", "possible_duplicate"), ("open_amount", "600", "needs_confirmation")]
+    {
+        let mill = Mill::launch_with_export(header, row);
+        mill.announce_payment("TX-77", 400, "INV-1041");
+        assert_eq!(mill.type_payment("TX-77", json!({"announcement": "TX-77"})), expected_code);
+        assert_eq!(mill.get_debts(), (600, 200));
+        assert_eq!(mill.type_payment("TX-77", json!({"announcement": "TX-77", "value_date": get_date(TODAY)})), "new");
+        assert_eq!(mill.get_debts(), (200, 200));
+    }
+}
+
+#[test]
+fn books_the_open_amount_of_a_file_without_totals_from_the_sixth_day_after_its_import() {
+    // The file has only the booking date, which is the next day.
+    for (day, expected_state, expected_debt) in [(TODAY + 4, "unmatched", 500), (TODAY + 5, "saved", 0)] {
+        let mill = Mill::launch_with_export("open_amount", "500");
+        assert_eq!(mill.import_rows(&[(day, 500, "Invoice INV-1041")]), expected_state);
+        assert_eq!(mill.get_debts(), (expected_debt, 0));
+    }
+}
+
+#[test]
+fn asks_about_an_earlier_credit_note_by_each_route_whether_it_names_its_invoice_or_not() {
+    for (header, row) in [("total,open_amount", "1000,700"), ("open_amount", "700")] {
+        for invoice in [Some("INV-1041"), None] {
+            let mill = Mill::launch_with_export(header, row);
+            let type_credit_note = |number, day| {
+                let fields = json!({"amount": "100", "invoice": invoice, "issue_date": get_date(day)});
+                mill.issue_document(&mill.node, "credit_note", number, fields)
+            };
+            let file = format!(
+                "counterparty,kind,number,amount,invoice,issue_date\nCorner Bakery,credit_note,C-1,100,{},{}",
+                invoice.unwrap_or_default(),
+                get_date(-40)
+            );
+            assert_eq!(type_credit_note("C-1", -40), "possible_duplicate", "{header} {invoice:?}");
+            assert_eq!(mill.import_documents(&file, &[]), "refused held", "{header} {invoice:?}");
+            assert_eq!(type_credit_note("C-1", -40), "possible_duplicate", "{header} {invoice:?}");
+            assert_eq!(type_credit_note("C-2", TODAY + 1), "new", "{header} {invoice:?}");
+            assert_eq!(mill.get_debts(), (600, 500));
+        }
+    }
+}
+
+#[test]
+fn restores_a_returned_deduction_whose_row_was_open_before_the_import() {
+    let rows = [(5, 400, "Invoice INV-1041"), (7, -400, "Return INV-1041")];
+    for earlier_row_count in [1, 2] {
+        let mill = Mill::launch_with_invoices(&[("", 0); 0]);
+        mill.import_rows(&rows[..earlier_row_count]);
+        assert_eq!(mill.import_export("total,open_amount", "1000,600", &[]), "saved");
+        mill.import_rows(&rows[1..]);
+        let [debit, credit] = &mill.list_transfers()[..] else { panic!("expected two open transfers") };
+        // The debit is paired either with the credit, which needs a decision first, or with the deduction itself.
+        if mill.resolve_transfer(debit, "returned") == "invalid" {
+            mill.resolve_transfer(credit, "duplicate");
+            mill.resolve_transfer(debit, "returned");
+        }
+        assert_eq!(mill.get_debts().0, 1000, "{earlier_row_count}");
+    }
 }
 
 #[test]
