@@ -108,7 +108,7 @@ impl Payment {
         }
     }
 
-    fn is_from_statement(&self) -> bool {
+    pub fn is_from_statement(&self) -> bool {
         self.has_value_date
             && self.number.strip_prefix(BANK_NUMBER_PREFIX).is_some_and(|rest| rest.starts_with(&self.date.to_string()))
     }

@@ -8,6 +8,7 @@ use sinbrook_protocol::ledger::{DocumentBody, DocumentKind, DocumentRecord, Hold
 
 use super::comparison::{MAX_TYPING_DELAY_DAYS, Payment, count_days, is_similar_amount, share_invoice};
 use super::holds::{is_transfer_hold, sum_transfer_holds};
+use super::invoices::add_named_invoices;
 use super::record::{Transfer, TransferState};
 use super::register::Register;
 use super::typed::{PaymentError, PaymentRequest};
@@ -78,6 +79,10 @@ pub(super) fn fill_defaults(
         let limit = row_limit.filter(|limit| *limit > Amount::ZERO).unwrap_or(Amount::MAX);
         amount.get_or_insert(transfer.get_open_amount().min(limit));
         transfer_indexes.push(register.add_transfer(transfer));
+        // The review that follows a new invoice may not have run yet.
+        if register.get_transfers()[transfer_indexes[0]].trustline_id == register.account.id {
+            add_named_invoices(register, &transfer_indexes)?;
+        }
     }
     if let Some(number) = &announcement {
         let record = find_announcement(register, number)?;

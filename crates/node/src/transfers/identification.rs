@@ -17,6 +17,7 @@ use super::comparison::{
     limit_by_return, share_invoice,
 };
 use super::deductions::{RowSums, sum_rows};
+use super::hold_payments::HoldPayments;
 use super::index::{Candidate, CandidateIndex};
 use super::record::{Counterpart, Transfer, TransferState};
 use super::register::Register;
@@ -90,6 +91,7 @@ pub(super) fn identify_transfers(
         };
         candidate.into_iter().for_each(|candidate| mark_duplicate(register, index, candidate, &candidates.payments));
     }
+    mark_hold_payments(register, &unmatched_indexes, &candidates)?;
     mark_sums(register, &unmatched_indexes, &candidates);
     let is_unclaimed = HashSet::<Candidate>::from_iter(candidates.index.list_candidates());
     let mut payment_indexes = (0..).map(Candidate::Payment);
@@ -135,7 +137,8 @@ fn merge_known_rows(
                 target_indexes.push(index);
             }
             Candidate::Payment(index) => {
-                register.change_transfer(*transfer_index).set_document(&candidates.payments[index].number)
+                register.change_transfer(*transfer_index).set_document(&candidates.payments[index].number);
+                mark_open_twin(register, *transfer_index, candidates)?;
             }
         }
     }
@@ -277,6 +280,46 @@ fn find_unnamed_part(
         .is_some_and(|saved| saved.remainder > Amount::ZERO);
     let exceeds_invoices = sums.open_amount < sums.total && amount > sums.open_amount;
     Ok((is_unapplied || exceeds_invoices).then_some(part))
+}
+
+/// Marks each credit at `indexes` that a payment for other invoices may record, because an import had chosen those.
+fn mark_hold_payments(register: &mut Register, indexes: &[usize], candidates: &Candidates) -> Result<(), ReportError> {
+    let is_unmarked = |index: &usize| register.get_transfers()[*index].duplicate_of.is_none();
+    let (indexes, payments) = (Vec::from_iter(indexes.iter().copied().filter(is_unmarked)), &candidates.payments);
+    let payment_indexes = candidates.index.list_candidates().filter_map(|candidate| match candidate {
+        Candidate::Payment(index) if !indexes.is_empty() => Some(index),
+        _ => None,
+    });
+    let hold_payments = HoldPayments::load(register, payments, payment_indexes.collect())?;
+    for index in indexes {
+        let transfer = &register.get_transfers()[index];
+        if let Some(payment_index) = hold_payments.find_payment(transfer, payments)
+            && limit_by_return(Similarity::Possible, transfer, &payments[payment_index]) == Similarity::Possible
+        {
+            mark_duplicate(register, index, Candidate::Payment(payment_index), payments);
+        }
+    }
+    Ok(())
+}
+
+/// Marks the earlier open credit that may be the transfer at `index`, which a payment records. That payment is used up,
+/// so no later comparison would find it.
+fn mark_open_twin(register: &mut Register, index: usize, candidates: &Candidates) -> Result<(), ReportError> {
+    let (transfers, transfer) = (register.get_transfers(), &register.get_transfers()[index]);
+    let key = (&transfer.invoices[..], transfer.get_open_amount(), transfer.get_transaction().value_date);
+    for candidate in candidates.index.list_neighbors(key) {
+        let Candidate::Transfer(other_index) = candidate else { continue };
+        let other = &transfers[other_index];
+        if other.state == TransferState::Open
+            && other.duplicate_of.is_none()
+            && !other.rows.iter().any(|row| candidates.file_contents.contains(row.get_content_hash()))
+            && compare_transfers(other, transfer, register.sum_invoices(&other.invoices)?) != Similarity::Different
+        {
+            mark_duplicate(register, other_index, Candidate::Transfer(index), &[]);
+            break;
+        }
+    }
+    Ok(())
 }
 
 fn mark_duplicate(register: &mut Register, index: usize, candidate: Candidate, payments: &[Payment]) {

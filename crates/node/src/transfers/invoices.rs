@@ -191,7 +191,7 @@ fn subtract_released_amounts(register: &Register, claims: &mut Claims) -> Result
 
 /// Searches the texts of the credits at `indexes` again, for invoices that were posted after their statement. Returns
 /// the indexes of those whose excess over their invoices is no money of this trustline.
-fn add_named_invoices(register: &mut Register, indexes: &[usize]) -> Result<HashSet<usize>, ReportError> {
+pub(super) fn add_named_invoices(register: &mut Register, indexes: &[usize]) -> Result<HashSet<usize>, ReportError> {
     let (mut row_indexes, mut transactions) = (Vec::new(), Vec::new());
     for &index in indexes {
         let transfer = &register.get_transfers()[index];

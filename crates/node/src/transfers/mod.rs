@@ -14,6 +14,7 @@ mod comparison;
 mod context;
 mod deductions;
 mod defaults;
+mod hold_payments;
 mod holds;
 mod identification;
 mod index;

@@ -44,7 +44,10 @@ pub(super) fn find_recorded_payment(
         duplicate => duplicate,
     };
     if duplicate.is_none() && transfer_indexes.is_empty() && payment.announcement.is_none() {
-        return find_look_alike(register, payment);
+        return match register.find_held_row(payment, payments)? {
+            None => find_look_alike(register, payment),
+            row => Ok(row.cloned()),
+        };
     }
     Ok(duplicate.cloned())
 }

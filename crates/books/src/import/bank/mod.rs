@@ -9,6 +9,7 @@ mod deducted_payments;
 mod direction;
 #[cfg(test)]
 mod evidence_tests;
+mod held_money;
 mod history;
 mod payers;
 mod presumed_invoices;

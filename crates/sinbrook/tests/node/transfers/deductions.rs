@@ -502,6 +502,21 @@ fn restores_a_returned_deduction_whose_row_was_open_before_the_import() {
 }
 
 #[test]
+fn records_no_open_row_whose_other_format_is_proven_to_be_the_deduction() {
+    let (mill, rows) = (Mill::launch_with_invoices(&[("", 0); 0]), [Transaction::new(5, 400, "Invoice INV-1041")]);
+    let mut camt_rows = rows.clone();
+    camt_rows[0].text = "SEPA credit INV-1041".into();
+    camt_rows[0].day = 4;
+    assert_eq!(mill.import_file(&write_csv(&rows)), "unmatched");
+    mill.import_export("total,open_amount,issue_date", &format!("1000,600,{}", get_date(10)), &[]);
+    assert_eq!(mill.import_file(&write_camt(FIRST_ACCOUNT, &camt_rows)), "already_saved");
+    assert_eq!(mill.record_transfer(&mill.list_transfers()[0], None), "needs_confirmation");
+    assert_ne!(mill.type_payment("P-1", json!({"amount": "400", "invoices": ["INV-1041"]})), "new");
+    mill.resolve_transfer(&mill.list_transfers()[0], "duplicate");
+    wait_until("the hold is released", || mill.get_debts() == (600, 600));
+}
+
+#[test]
 #[should_panic(expected = "bug 379")]
 fn holds_an_earlier_credit_note_that_only_equals_the_deduction() {
     // The deduction is a payment, and the export lacks the credit note.

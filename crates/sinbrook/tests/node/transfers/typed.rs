@@ -1,6 +1,6 @@
 //! Typed payments beside announcements and statements.
 
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::files::get_date;
 use super::fixture::Mill;
@@ -111,4 +111,68 @@ fn finds_an_invoice_by_the_padded_number_with_which_it_was_posted() {
     let payment = json!({"amount": "30", "invoices": ["A-1  "]});
     assert_eq!([(); 2].map(|()| mill.type_payment("P-1", payment.clone())), ["new", "repeat"]);
     assert_eq!(mill.get_debts(), (60, 40));
+}
+
+/// Imports the `receipts` of day 18 into a mill with invoices of 500, 800 and 900, as a day book unless they `are_open`.
+fn import_receipts(receipts: &[i64], are_open: bool) -> (Mill, Vec<Value>) {
+    let mill = Mill::launch_with_invoices(&[("INV-1", 500), ("INV-2", 800), ("INV-3", 900)]);
+    let mut text = format!("counterparty,kind,number,issue_date,{}\n", if are_open { "open_amount" } else { "amount" });
+    for (index, amount) in receipts.iter().enumerate() {
+        text += &format!("Corner Bakery,payment,R-{index},{},{amount}\n", get_date(18));
+    }
+    let report: Value = mill.node.client.post_bytes("/v1/imports", &[], text.as_bytes()).unwrap();
+    let build_fields = |row: &Value| json!({"amount": row["difference"]["amount"], "invoices": [row["number"]]});
+    let commands = report["items"].as_array().unwrap().iter().map(build_fields).collect();
+    (mill, commands)
+}
+
+#[test]
+fn books_no_row_of_a_receipt_that_is_typed_for_the_invoices_which_an_import_has_guessed() {
+    for (receipts, are_open) in
+        [(&[300][..], false), (&[300], true), (&[700], false), (&[700], true), (&[300, 400], false)]
+    {
+        let (mill, commands) = import_receipts(receipts, are_open);
+        for (index, fields) in commands.into_iter().enumerate() {
+            assert_eq!(mill.type_payment(&format!("P-{index}"), fields), "new");
+        }
+        let expected_debt = 2200 - receipts.iter().sum::<i64>();
+        let rows: Vec<_> = receipts.iter().map(|amount| (18, *amount, "Invoice INV-3")).collect();
+        assert_eq!(mill.import_rows(&rows), vec!["unmatched"; rows.len()].join(" "), "{receipts:?} {are_open}");
+        assert_eq!(mill.import_rows(&[(18, 111, "Invoice INV-3")]), "saved");
+        while let Some(transfer) = mill.list_transfers().first() {
+            assert_eq!(mill.resolve_transfer(transfer, "duplicate"), "new", "{receipts:?} {are_open}: {transfer}");
+        }
+        assert_eq!(mill.get_debts().0, expected_debt - 111, "{receipts:?} {are_open}");
+    }
+}
+
+#[test]
+fn asks_about_the_printed_payment_of_a_receipt_whose_row_has_paid_another_invoice() {
+    for (amount, are_open) in [(300, false), (300, true), (700, false)] {
+        let (mill, commands) = import_receipts(&[amount], are_open);
+        assert_eq!(mill.import_rows(&[(18, amount, "Invoice INV-3")]), "saved");
+        for fields in commands {
+            assert_eq!(mill.type_payment("P-1", fields), "possible_duplicate", "{amount} {are_open}");
+        }
+        assert_eq!(mill.get_debts().0, 2200 - amount);
+    }
+}
+
+#[test]
+fn books_an_equal_row_beside_a_typed_payment_of_an_invoice_that_no_import_has_held() {
+    let mill = Mill::launch();
+    assert_eq!(mill.type_payment("P-1", json!({"amount": "300", "invoices": ["INV-1041"]})), "new");
+    assert_eq!(mill.import_rows(&[(18, 300, "Invoice INV-1042")]), "saved");
+    assert_eq!(mill.type_payment("P-2", json!({"amount": "300", "invoices": ["2027"]})), "new");
+}
+
+#[test]
+fn pays_the_invoice_that_a_credit_names_if_that_was_posted_just_before() {
+    let mill = Mill::launch_with_invoices(&[("INV-1000", 1200)]);
+    assert_eq!(mill.import_rows(&[(18, 400, "Invoice INV-1041")]), "unmatched");
+    let transfer = &mill.list_transfers()[0];
+    mill.node.post_invoice(mill.trustline, "INV-1041", "1200").unwrap();
+    assert_eq!(mill.record_transfer(transfer, None), "new");
+    let invoices = mill.list_items("/v1/invoices");
+    assert_eq!(invoices.iter().find(|invoice| invoice["number"] == "INV-1041").unwrap()["remainder"], "800.00");
 }
