@@ -109,8 +109,7 @@ pub(super) fn fill_defaults(
         // On another trustline the same numbers are other documents.
         if transfer.trustline_id == register.account.id {
             if payment.invoices.is_empty() {
-                payment.invoices =
-                    list_known_invoices(register, transfer).iter().take(MAX_NAMED_INVOICES).cloned().collect();
+                payment.invoices = select_invoices(register, list_known_invoices(register, transfer))?;
             }
             // After an instalment, the rest of the announced money is still on its way.
             let is_complete = |number: &String| {
@@ -124,6 +123,44 @@ pub(super) fn fill_defaults(
     register.account.add_restoring_invoices(&mut payment.invoices)?;
     add_presumed_invoices(register, &mut payment, &transfer_indexes)?;
     Ok(Draft { payment, announced_amount, transfer_indexes, row_limit })
+}
+
+/// Returns as many of `numbers` as a payment can list. If that is not all, it omits the paid ones.
+fn select_invoices(register: &Register, numbers: &[String]) -> Result<Vec<String>, ReportError> {
+    if numbers.len() <= MAX_NAMED_INVOICES {
+        return Ok(numbers.to_vec());
+    }
+    let mut selected = Vec::new();
+    for number in numbers {
+        let is_open = register.sum_invoices(std::slice::from_ref(number))?.open_amount > Amount::ZERO;
+        selected.extend(is_open.then(|| number.clone()));
+    }
+    if selected.is_empty() {
+        selected = numbers.to_vec();
+    }
+    selected.truncate(MAX_NAMED_INVOICES);
+    Ok(selected)
+}
+
+/// Returns what the invoices of `draft` take of its amount, if its transfer holds more of them than a payment can list.
+pub(super) fn find_first_part(register: &Register, draft: &Draft) -> Result<Option<Amount>, ReportError> {
+    let (Draft { payment, row_limit, .. }, account) = (draft, &register.account);
+    let [index] = draft.transfer_indexes[..] else { return Ok(None) };
+    let (transfer, listed) =
+        (&register.get_transfers()[index], [&payment.invoices[..], &payment.presumed_invoices].concat());
+    let is_omitted = |number: &String| !listed.contains(number) && sum_transfer_holds(account, number) > Amount::ZERO;
+    if listed.len() < MAX_NAMED_INVOICES
+        || payment.announcement.is_some()
+        || row_limit.is_some()
+        || transfer.is_foreign
+        || !transfer.list_invoices().any(is_omitted)
+    {
+        return Ok(None);
+    }
+    let presumed_amounts = payment.presumed_invoices.iter().map(|number| sum_transfer_holds(account, number));
+    let amount = Amount::sum_capped(presumed_amounts.chain([register.sum_invoices(&payment.invoices)?.open_amount]));
+    let max_amount = payment.amount.min(transfer.get_open_amount() - transfer.get_transaction().charge);
+    Ok((Amount(1)..max_amount).contains(&amount).then_some(amount))
 }
 
 /// Makes `payment` pay the further invoices that the transfers at `indexes` hold. The ledger would skip them, because

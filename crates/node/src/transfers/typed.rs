@@ -1,6 +1,6 @@
 //! A payment that the owner or an ERP types: with or without an announcement, or for an open transfer.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use jiff::ToSpan;
 use jiff::civil::Date;
@@ -8,14 +8,14 @@ use serde::{Deserialize, Serialize};
 use sinbrook_books::import::{DEDUCTION_NUMBER_PREFIX, ImportState, Submission, find_note_text};
 use sinbrook_books::report::ReportError;
 use sinbrook_protocol::ledger::numbers::remove_year;
-use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind, validate_invoice_numbers};
+use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind, MAX_NAMED_INVOICES, validate_invoice_numbers};
 use sinbrook_protocol::{Amount, LinkId, TrustlineId};
 use utoipa::ToSchema;
 
 use super::comparison::{
     InvoiceSums, MAX_TYPING_DELAY_DAYS, Payment, Similarity, compare_with_payment, is_similar_amount, share_invoice,
 };
-use super::defaults::{Draft, fill_defaults, find_announcement};
+use super::defaults::{Draft, fill_defaults, find_announcement, find_first_part};
 use super::questions::{check_plausibility, find_recorded_payment};
 use super::record::{Counterpart, RETURN_NUMBER_PREFIX, Transfer, TransferState, hash_text};
 use super::register::{Planner, Register};
@@ -93,8 +93,8 @@ pub struct TypedPayment {
     pub transfers: Vec<String>,
 }
 
-/// Returns the result of each of `requests`. The planner gets only the notes, holds and releases that follow them,
-/// because the ledger may accept a payment after other documents of its batch.
+/// Returns the result of each of `requests`. The planner gets only the notes, further parts, holds and releases
+/// that follow them, because the ledger may accept a payment after other documents of its batch.
 pub fn plan_payments(
     planner: &mut Planner,
     requests: &[PaymentRequest],
@@ -115,12 +115,15 @@ pub fn plan_payments(
         let first_date = dates.collect::<Result<Vec<_>, _>>()?.into_iter().flatten().min().unwrap_or(today);
         let mut payments = register.list_payments(first_date)?;
         let submission_count = register.planner.submissions.len();
-        indexes
-            .into_iter()
-            .for_each(|index| results[index] = plan_payment(&mut register, &requests[index], &mut payments));
-        let is_note = |planned: &Submission| planned.document.as_ref().is_ok_and(|note| find_note_text(note).is_some());
+        let mut part_numbers = HashSet::new();
+        for index in indexes {
+            results[index] = plan_payment(&mut register, &requests[index], &mut payments, &mut part_numbers);
+        }
+        let is_following =
+            |document: &Document| find_note_text(document).is_some() || part_numbers.contains(&document.number);
+        let is_kept = |planned: &Submission| planned.document.as_ref().is_ok_and(is_following);
         let planned = register.planner.submissions.split_off(submission_count);
-        register.planner.submissions.extend(planned.into_iter().filter(is_note));
+        register.planner.submissions.extend(planned.into_iter().filter(is_kept));
         if register.has_planned_payment {
             pair_earlier_returns(&mut register, first_date, &payments)?;
         }
@@ -156,11 +159,13 @@ fn pair_earlier_returns(register: &mut Register, first_date: Date, payments: &[P
     pair_returns(register, &unclaimed, unassigned)
 }
 
-/// `payments` are the trustline's recent ones, and gain this one.
+/// `payments` are the trustline's recent ones, and gain this one. `part_numbers` gains the numbers of the further payments
+/// that it needs to list all invoices of its transfer.
 fn plan_payment(
     register: &mut Register,
     request: &PaymentRequest,
     payments: &mut Vec<Payment>,
+    part_numbers: &mut HashSet<String>,
 ) -> Result<TypedPayment, PaymentError> {
     validate_invoice_numbers(&request.invoices).map_err(|error| PaymentError::Invalid(error.to_string()))?;
     if request.number.starts_with(DEDUCTION_NUMBER_PREFIX) {
@@ -173,9 +178,11 @@ fn plan_payment(
             register.account.find_issued_document(DocumentKind::Payment, &document.number)?.unwrap_or(document);
         return Ok(TypedPayment { document, transfers: Vec::new() });
     }
-    let draft = fill_defaults(register, request, number, payments)?;
-    let document = register.build_document(draft.payment.clone());
-    document.validate().map_err(|error| PaymentError::Invalid(error.to_string()))?;
+    let mut draft = fill_defaults(register, request, number, payments)?;
+    register
+        .build_document(draft.payment.clone())
+        .validate()
+        .map_err(|error| PaymentError::Invalid(error.to_string()))?;
     // The ledger refuses a second payment of one announcement, and names the first.
     let is_refused = draft.payment.announcement.as_ref().is_some_and(|number| {
         !register.announcements.by_number.contains_key(number)
@@ -193,8 +200,30 @@ fn plan_payment(
         }
         check_plausibility(register, &draft, request.transfer.is_some())?;
     }
+    let (mut rest, mut first_document) = (draft.payment.amount, None);
+    loop {
+        let part = if request.invoices.is_empty() { find_first_part(register, &draft)? } else { None };
+        draft.payment.amount = part.unwrap_or(rest);
+        rest -= draft.payment.amount;
+        let transfer_index = draft.transfer_indexes.first().copied();
+        let TypedPayment { document, transfers } = plan_draft(register, draft, payments)?;
+        let document = first_document.get_or_insert(document).clone();
+        let Some(index) = transfer_index.filter(|_| part.is_some()) else {
+            return Ok(TypedPayment { document, transfers });
+        };
+        let transfer = &register.get_transfers()[index];
+        let (number, transfer) = (transfer.format_number(), Some(transfer.id.clone()));
+        part_numbers.insert(number.clone());
+        let request = PaymentRequest { amount: Some(rest), transfer, ..request.clone() };
+        draft = fill_defaults(register, &request, number, payments)?;
+    }
+}
+
+/// Plans the payment of `draft`, and links it to its transfers.
+fn plan_draft(register: &mut Register, draft: Draft, payments: &mut Vec<Payment>) -> Result<TypedPayment, ReportError> {
     // The ledger may accept it although the account does not, after other documents of its batch. Otherwise the next
     // review undoes the links.
+    let document = register.build_document(draft.payment.clone());
     register.plan_document(document.clone(), &[])?;
     let (named_count, submissions) = (draft.payment.invoices.len(), &mut register.planner.submissions);
     register.account.plan_presumed_invoices(&document, named_count, submissions)?;
@@ -206,6 +235,24 @@ fn plan_payment(
     Ok(TypedPayment { document, transfers })
 }
 
+/// Returns whether `request` repeats one that was divided into `document` and the next payments of its transfer.
+fn is_divided_repeat(register: &Register, request: &PaymentRequest, document: &Document) -> Result<bool, ReportError> {
+    let issued = register.account.find_issued_document(DocumentKind::Payment, &document.number)?;
+    if issued.is_none_or(|issued| issued.get_named_invoices().len() < MAX_NAMED_INVOICES)
+        || !is_repeat(&PaymentRequest { amount: document.get_amount(), ..request.clone() }, document)
+    {
+        return Ok(false);
+    }
+    Ok(register.list_claimants(&document.number)?.iter().any(|transfer| {
+        let (mut parts, mut sum) =
+            (transfer.list_payments().skip_while(|(number, _)| **number != document.number), Amount::ZERO);
+        parts.any(|(_, amount)| {
+            sum = Amount::sum_capped([sum, amount]);
+            Some(sum) == request.amount
+        })
+    }))
+}
+
 /// Returns the payment that `request` repeats, under `number` or another spelling of it. Fails if `number` is that of
 /// another payment.
 fn find_original(
@@ -215,7 +262,7 @@ fn find_original(
 ) -> Result<Option<Document>, PaymentError> {
     if let Some(document) = register.account.find_document(DocumentKind::Payment, number)? {
         let is_saved = register.account.get_state(DocumentKind::Payment, number) == ImportState::AlreadySaved;
-        return match is_repeat(request, &document) {
+        return match is_repeat(request, &document) || is_divided_repeat(register, request, &document)? {
             true => Ok(Some(document)),
             false if is_saved || register.has_caught_up() => Err(PaymentError::Conflict),
             false => Err(PaymentError::CatchingUp),

@@ -176,11 +176,34 @@ fn holds_only_the_named_invoice_for_another_payer_that_also_names_unknown_ones()
 }
 
 #[test]
-#[should_panic(expected = "bug 380")]
 fn pays_all_invoices_of_a_credit_that_holds_more_than_a_payment_can_list() {
     let mill = Mill::launch_with_amounts(&[&[10; 101][..], &[5000]].concat());
     mill.record_row(1010, "Thanks");
     let remainders = mill.list_remainders(102);
     assert_eq!((remainders[..100].iter().sum(), mill.get_debts().0), (0, 5000));
     assert_eq!(remainders[100..], [0, 5000], "bug 380: the payment has skipped an invoice that its credit held");
+}
+
+#[test]
+fn divides_the_payment_of_many_invoices_and_accepts_its_repeat_and_its_row() {
+    let numbers: Vec<_> = (2..=251).map(|index| format!("INV-{index}")).collect();
+    for (text, first_amount) in [(numbers.join(" "), 5000), ("Thanks".into(), 10)] {
+        let mut mill = Mill::launch_with_amounts(&[&[first_amount][..], &[10; 250], &[7000]].concat());
+        let row = (TODAY - 2, 2500, &*text);
+        assert_eq!(mill.import_rows(&[row]), "unmatched");
+        let fields = json!({"transfer": mill.list_transfers()[0]["id"], "amount": "2500"});
+        for expected_effect in ["new", "repeat"] {
+            assert_eq!(mill.type_payment("P-1", fields.clone()), expected_effect);
+        }
+        let remainders = mill.list_remainders(252);
+        assert_eq!((remainders[..251].iter().sum(), remainders[251]), (first_amount, 7000));
+        assert_eq!(remainders[1..250], [0; 249]);
+        assert_eq!((mill.import_rows(&[row]).as_str(), mill.list_transfers().len()), ("already_saved", 0));
+        wait_until("the holds are released", || mill.list_items("/v1/holds").is_empty());
+        mill.delete_files("transfers.sqlite");
+        mill.node.start();
+        mill.get_debts();
+        mill.import_rows(&[row]);
+        assert_eq!(mill.get_debts().0, first_amount + 7000);
+    }
 }

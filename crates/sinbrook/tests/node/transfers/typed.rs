@@ -176,3 +176,12 @@ fn pays_the_invoice_that_a_credit_names_if_that_was_posted_just_before() {
     let invoices = mill.list_items("/v1/invoices");
     assert_eq!(invoices.iter().find(|invoice| invoice["number"] == "INV-1041").unwrap()["remainder"], "800.00");
 }
+
+#[test]
+#[should_panic(expected = "bug 354")]
+fn asks_about_a_printed_part_of_an_unapplied_payment_whose_row_has_paid_another_invoice() {
+    let (mill, mut commands) = import_receipts(&[700], true);
+    assert_eq!(mill.import_rows(&[(18, 700, "Invoice INV-3")]), "saved");
+    mill.type_payment("P-1", commands.remove(0));
+    assert_eq!(mill.get_debts().0, 1500, "bug 354: a part of the payment is booked twice");
+}
