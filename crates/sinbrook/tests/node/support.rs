@@ -236,9 +236,18 @@ pub fn wait_for_agreement(first: &TestNode, second: &TestNode, trustline: Trustl
         let view = node.get_trustline(trustline).ok()?;
         (view.synced && view.open && view.pending_count == 0).then_some(view.head_hash)
     };
-    wait_until("both ends agree", || get_head(first).is_some_and(|head| get_head(second) == Some(head)));
-    let entries = first.list_entries(trustline).unwrap();
-    assert_eq!(entries, second.list_entries(trustline).unwrap());
+    let mut entries = Vec::new();
+    wait_until("both ends agree", || {
+        if get_head(first).is_none_or(|head| get_head(second) != Some(head)) {
+            return false;
+        }
+        entries = first.list_entries(trustline).unwrap();
+        let peer_entries = second.list_entries(trustline).unwrap();
+        // A node can append an entry of its own between the two requests.
+        let common_count = entries.len().min(peer_entries.len());
+        assert_eq!(entries[..common_count], peer_entries[..common_count]);
+        entries.len() == peer_entries.len()
+    });
     entries
 }
 
