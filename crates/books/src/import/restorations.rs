@@ -30,29 +30,26 @@ impl Account<'_> {
     }
 
     /// Notes what the invoice `restoring`, which must follow in `submissions`, restores. `payments` are the numbers of the
-    /// returned payments, each with the amount that is returned of it.
+    /// returned payments, each with the amount that is returned of it. The return names `named_invoices`, and the
+    /// invoices `earlier_returns` have restored other parts of those payments.
     pub fn plan_restoration(
         &mut self,
         restoring: &str,
         payments: &[(&str, Amount)],
+        named_invoices: &[String],
+        earlier_returns: &[String],
         submissions: &mut Vec<Submission>,
     ) -> Result<(), ReportError> {
         if self.notes.restored_parts.contains_key(restoring) {
             return Ok(());
         }
         let (mut parts, mut deducted_parts) = (BTreeMap::<String, Amount>::new(), BTreeMap::<String, Amount>::new());
-        for &(payment, mut amount) in payments {
-            for (invoice, mut paid_amount) in self.list_paid_invoices(payment)? {
-                // A payment of restored debt may be returned too.
-                let originals = self.notes.restored_parts.get(&invoice).cloned();
-                for (original, original_amount) in originals.unwrap_or_else(|| vec![(invoice, paid_amount)]) {
-                    let share = original_amount.min(paid_amount).min(amount);
-                    (paid_amount, amount) = (paid_amount - share, amount - share);
-                    if payment.starts_with(DEDUCTION_NUMBER_PREFIX) {
-                        *deducted_parts.entry(original.clone()).or_default() += share;
-                    }
-                    *parts.entry(original).or_default() += share;
+        for &(payment, amount) in payments {
+            for (original, share) in self.list_returned_parts(payment, amount, named_invoices, earlier_returns)? {
+                if payment.starts_with(DEDUCTION_NUMBER_PREFIX) && share > Amount::ZERO {
+                    *deducted_parts.entry(original.clone()).or_default() += share;
                 }
+                *parts.entry(original).or_default() += share;
             }
         }
         parts.retain(|_, share| *share > Amount::ZERO);
@@ -63,6 +60,50 @@ impl Account<'_> {
             self.plan_note(&Note::Restores(restoring.into(), original, share), submissions)?;
         }
         Ok(())
+    }
+
+    /// Returns the original invoices that `payment` has paid, each with what is returned of that. A partial return first
+    /// takes what the payment has paid beyond the invoices that it names, and then what the return names.
+    fn list_returned_parts(
+        &self,
+        payment: &str,
+        returned_amount: Amount,
+        named_invoices: &[String],
+        earlier_returns: &[String],
+    ) -> Result<Vec<(String, Amount)>, ReportError> {
+        let Some(document) = self.find_document(DocumentKind::Payment, payment)? else {
+            // A deduction of a file without totals has no document.
+            let invoice = payment.strip_prefix(DEDUCTION_NUMBER_PREFIX);
+            return Ok(Vec::from_iter(invoice.map(|invoice| (invoice.into(), returned_amount))));
+        };
+        let (mut unapplied_amount, mut parts) = (document.get_amount().unwrap_or_default(), Vec::new());
+        for (invoice, mut paid_amount) in self.list_paid_invoices(payment)? {
+            unapplied_amount -= paid_amount;
+            if earlier_returns.contains(&invoice) {
+                continue;
+            }
+            // A payment of restored debt may be returned too.
+            let originals = self.notes.restored_parts.get(&invoice).cloned();
+            for (original, original_amount) in originals.unwrap_or_else(|| vec![(invoice, paid_amount)]) {
+                parts.push((original, original_amount.min(paid_amount)));
+                paid_amount -= original_amount.min(paid_amount);
+            }
+        }
+        let earlier_parts = earlier_returns.iter().filter_map(|number| self.notes.restored_parts.get(number));
+        for (original, restored_amount) in earlier_parts.flatten() {
+            let part = parts.iter_mut().find(|(other, _)| other == original);
+            part.into_iter().for_each(|(_, amount)| *amount -= (*amount).min(*restored_amount));
+        }
+        parts.reverse();
+        parts.sort_by_key(|(invoice, _)| {
+            (document.get_named_invoices().contains(invoice), !named_invoices.contains(invoice))
+        });
+        let mut rest = (returned_amount - unapplied_amount).max(Amount::ZERO);
+        for (_, amount) in &mut parts {
+            *amount = rest.min(*amount);
+            rest -= *amount;
+        }
+        Ok(parts)
     }
 
     /// Returns the invoices that restore debt of `original`, each with only that part as its amount and its remainder.

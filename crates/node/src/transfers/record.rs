@@ -49,7 +49,7 @@ pub struct StatementRow {
 }
 
 /// Something else that records money on the same trustline.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Counterpart {
     /// The transfer with this id.

@@ -4,17 +4,17 @@ use std::collections::HashSet;
 
 use serde::{Deserialize, Serialize};
 use sinbrook_books::report::ReportError;
-use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind};
+use sinbrook_protocol::ledger::DocumentKind;
 use sinbrook_protocol::{Amount, LinkId};
 use utoipa::ToSchema;
 
 use super::comparison::is_similar_amount;
 use super::identification::identify_transfers;
-use super::record::{Counterpart, NO_TRUSTLINE, Transfer, TransferState};
+use super::record::{Counterpart, Transfer, TransferState};
 use super::register::{Planner, Register};
+use super::returns::{link_return_invoice, resolve_return};
 use super::typed::PaymentError;
 use super::verification::Progress;
-use crate::calendar::to_protocol_date;
 
 /// What an open transfer is.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
@@ -22,7 +22,7 @@ use crate::calendar::to_protocol_date;
 pub enum Resolution {
     /// It is the same money as the transfer or payment that its message names. What exceeds that stays open.
     Duplicate,
-    /// The credit was returned. If it is booked, an invoice restores the debt.
+    /// The credit was returned, up to the amount of the debit. If it is booked, an invoice restores the debt.
     Returned,
     /// It changes no debt.
     Dismiss,
@@ -41,11 +41,30 @@ pub fn resolve_transfer(planner: &mut Planner, id: &str, resolution: Resolution)
     let index = register.add_transfer(transfer);
     let result = apply_resolution(&mut register, index, resolution);
     register.save_changes()?;
-    let transfer = &register.get_transfers()[index];
-    result.map(|()| if transfer.state == TransferState::Open { transfer.get_open_amount() } else { Amount::ZERO })
+    let Some(rest) = result?.map(|index| register.get_transfers()[index].clone()) else {
+        let transfer = &register.get_transfers()[index];
+        return Ok(if transfer.state == TransferState::Open { transfer.get_open_amount() } else { Amount::ZERO });
+    };
+    identify_rest(planner, rest)
 }
 
-fn apply_resolution(register: &mut Register, index: usize, resolution: Resolution) -> Result<(), PaymentError> {
+/// Finds what the `rest` of a debit may return on its trustline. Returns what stays open of it.
+fn identify_rest(planner: &mut Planner, rest: Transfer) -> Result<Amount, PaymentError> {
+    let link = planner.firm.find_link(rest.trustline_id).ok_or(PaymentError::CatchingUp)?;
+    let mut register = Register::load(planner, link)?;
+    let mut index = register.add_transfer(rest);
+    identify_transfers(&mut register, vec![&mut index], &HashSet::new())?;
+    register.save_changes()?;
+    let rest = &register.get_transfers()[index];
+    Ok(if rest.state == TransferState::Open { rest.amount.abs() } else { Amount::ZERO })
+}
+
+/// Returns the index of the rest of a debit that the resolution has not covered.
+fn apply_resolution(
+    register: &mut Register,
+    index: usize,
+    resolution: Resolution,
+) -> Result<Option<usize>, PaymentError> {
     let transfer = register.get_transfers()[index].clone();
     match (resolution, transfer.duplicate_of.clone(), transfer.reversal.clone()) {
         _ if transfer.state != TransferState::Open => return Err(PaymentError::Resolved(transfer.id)),
@@ -59,13 +78,16 @@ fn apply_resolution(register: &mut Register, index: usize, resolution: Resolutio
                 register.verify_reversal(credit_index)?;
             }
         }
+        (Resolution::Duplicate, Some(Counterpart::Payment(number)), _) if !transfer.is_credit() => {
+            return Ok(link_return_invoice(register, index, &number)?);
+        }
         (Resolution::Duplicate, Some(Counterpart::Payment(number)), _) => link_duplicate(register, index, &number)?,
         (Resolution::Duplicate, Some(Counterpart::Transfer(id)), _) => {
             let target = register.read_transfer(&id)?.ok_or(PaymentError::UnknownTransfer(id))?;
             let target_index = register.add_transfer(target);
             merge_duplicate(register, index, target_index)?
         }
-        (Resolution::Returned, _, Some(counterpart)) => resolve_return(register, index, counterpart)?,
+        (Resolution::Returned, _, Some(counterpart)) => return resolve_return(register, index, counterpart),
         _ => {
             let message = format!("transfer {} is paired with no such transfer or payment", transfer.id);
             return Err(PaymentError::Invalid(message));
@@ -75,11 +97,14 @@ fn apply_resolution(register: &mut Register, index: usize, resolution: Resolutio
         // A further payment or row may record the rest.
         identify_transfers(register, vec![&mut { index }], &HashSet::new())?;
     }
-    Ok(())
+    Ok(None)
 }
 
 /// Fails unless the payments with `numbers` are saved. A final decision must not rest on one that may still be lost.
-fn check_saved<'a>(register: &Register, numbers: impl Iterator<Item = &'a String>) -> Result<(), PaymentError> {
+pub(super) fn check_saved<'a>(
+    register: &Register,
+    numbers: impl Iterator<Item = &'a String>,
+) -> Result<(), PaymentError> {
     for number in numbers {
         if register.find_progress(DocumentKind::Payment, number)? != Progress::Saved {
             return Err(PaymentError::Invalid(format!("payment {number:?} is not saved yet")));
@@ -88,14 +113,10 @@ fn check_saved<'a>(register: &Register, numbers: impl Iterator<Item = &'a String
     Ok(())
 }
 
-/// Notes that the document with `number` records the transfer at `index`, as far as it records no other.
+/// Notes that the payment with `number` records the credit at `index`, as far as it records no other.
 pub(super) fn link_duplicate(register: &mut Register, index: usize, number: &str) -> Result<(), PaymentError> {
-    if register.get_transfers()[index].is_credit() {
-        let amount = register.find_unclaimed_amount(number)?.ok_or(PaymentError::CatchingUp)?;
-        register.change_transfer(index).add_payment(number, amount);
-    } else {
-        register.change_transfer(index).set_document(number);
-    }
+    let amount = register.find_unclaimed_amount(number)?.ok_or(PaymentError::CatchingUp)?;
+    register.change_transfer(index).add_payment(number, amount);
     Ok(())
 }
 
@@ -129,78 +150,5 @@ fn merge_duplicate(register: &mut Register, index: usize, target_index: usize) -
         (debit.reversal, debit.message) = (counterpart, message);
     }
     register.merge_transfer(index, Some(target_index));
-    Ok(())
-}
-
-fn resolve_return(register: &mut Register, index: usize, counterpart: Counterpart) -> Result<(), PaymentError> {
-    if register.is_restored {
-        return Err(PaymentError::CatchingUp);
-    }
-    let (mut debit_index, mut credit_index, mut claims) = (index, None, Vec::new());
-    match counterpart {
-        Counterpart::Payment(number) => claims.push((number, register.get_transfers()[index].amount.abs())),
-        Counterpart::Transfer(id) => {
-            let other_index = register.find_transfer(&id)?.ok_or(PaymentError::UnknownTransfer(id))?;
-            let is_credit = register.get_transfers()[index].is_credit();
-            (debit_index, credit_index) =
-                if is_credit { (other_index, Some(index)) } else { (index, Some(other_index)) };
-        }
-    }
-    let (debit, credit) =
-        (&register.get_transfers()[debit_index], credit_index.map(|index| &register.get_transfers()[index]));
-    if let Some(credit) = credit.filter(|credit| credit.may_be_recorded()) {
-        return Err(PaymentError::Invalid(format!(
-            "resolve {} first, by `duplicate` if its money is recorded and otherwise by `dismiss`: {}",
-            credit.format_label(),
-            credit.message
-        )));
-    }
-    if debit_index != index && debit.state == TransferState::Open && debit.duplicate_of.is_some() {
-        return Err(PaymentError::Invalid(format!("resolve {} first: {}", debit.format_label(), debit.message)));
-    }
-    if let Some(number) = &debit.document {
-        return Err(PaymentError::Invalid(format!("invoice {number:?} has restored the debt already")));
-    }
-    claims
-        .extend(credit.into_iter().flat_map(Transfer::list_payments).map(|(number, amount)| (number.clone(), amount)));
-    check_saved(register, claims.iter().map(|(number, _)| number))?;
-    let mut returned_amounts = Vec::new();
-    for (number, claimed_amount) in &claims {
-        let payment = register.account.find_exact(DocumentKind::Payment, number)?;
-        let paid_amount = payment.map_or(Amount::ZERO, |payment| payment.amount);
-        // The payment may record further transfers, which were not returned.
-        let is_whole = is_similar_amount(paid_amount, *claimed_amount);
-        returned_amounts.push((number.as_str(), if is_whole { paid_amount } else { paid_amount.min(*claimed_amount) }));
-    }
-    let amount = returned_amounts.iter().map(|(_, amount)| *amount).sum();
-    if amount > Amount::ZERO {
-        let issue_date = Some(to_protocol_date(debit.get_transaction().value_date));
-        let body = DocumentBody::Invoice { amount, issue_date, due_date: None };
-        let number = debit.format_number();
-        register.account.plan_restoration(&number, &returned_amounts, &mut register.planner.submissions)?;
-        let submission_index = register.plan_document(Document { number, body }, &[debit_index])?;
-        if let Err(rejection) = &register.planner.submissions[submission_index].document {
-            return Err(PaymentError::Invalid(format!("the invoice that restores the debt is refused: {rejection}")));
-        }
-    }
-    for index in credit_index.into_iter().chain([debit_index]) {
-        if register.get_transfers()[index].state == TransferState::Open {
-            register.change_transfer(index).set_state(TransferState::Dismissed, "the payment was returned");
-        }
-    }
-    dismiss_other_listings(register, debit_index)
-}
-
-/// Dismisses the return at `index` on the other trustlines on which it is listed in full, because it fitted there too.
-fn dismiss_other_listings(register: &mut Register, index: usize) -> Result<(), PaymentError> {
-    let debit = register.get_transfers()[index].clone();
-    for mut other in register.planner.store.find_by_row(&debit.rows[0].key)? {
-        let is_undecided = matches!(other.state, TransferState::Open | TransferState::Outgoing);
-        if other.id != debit.id && is_undecided && other.amount + debit.amount < debit.get_transaction().amount {
-            other.set_state(TransferState::Dismissed, "it has returned a payment of another firm");
-            register.planner.store.write_transfer(&other)?;
-            register.planner.affected_trustlines.extend(Some(other.trustline_id).filter(|id| *id != NO_TRUSTLINE));
-        }
-    }
     Ok(())
 }

@@ -17,7 +17,8 @@ use super::identification::identify_transfers;
 use super::record::{Counterpart, NO_TRUSTLINE, StatementRow, Transfer, TransferState, describe_content, hash_text};
 use super::register::{Planner, Register, get_document_kind};
 use super::returns::{
-    UNPAIRED_RETURN_MESSAGE, add_cancelled_credits, attribute_returns, names_payable, open_changed_status,
+    UNPAIRED_RETURN_MESSAGE, add_cancelled_credits, attribute_returns, find_open_rest, names_payable,
+    open_changed_status,
 };
 
 const OUTGOING_MESSAGE: &str = "it is no incoming payment";
@@ -92,6 +93,7 @@ pub fn import_statement(planner: &mut Planner, mut statement: BankStatement) -> 
         for part in &mut parts {
             part.transfer_index =
                 open_changed_status(&mut register, part.transfer_index, &statement.items[part.row_index])?;
+            part.transfer_index = find_open_rest(&mut register, part.transfer_index)?;
         }
         book_credits(&mut register, &mut parts)?;
         let held_amounts = register.save_changes()?;
@@ -156,7 +158,11 @@ fn group_rows(
         let mut is_known = false;
         for transfer in stored {
             let Some(link) = planner.firm.find_link(transfer.trustline_id) else { continue };
-            let attribution = attributions.iter().find(|(other, _)| *other == link).map(|(_, part)| part.clone());
+            let mut attribution = attributions.iter().find(|(other, _)| *other == link).map(|(_, part)| part.clone());
+            // A known debit gets no further listings, so it keeps its share.
+            if let Some(part) = attribution.as_mut().filter(|_| !transfer.is_credit()) {
+                part.amount = transfer.amount.abs();
+            }
             if attribution.is_none()
                 && !attributions.is_empty()
                 && transfer.is_unpaired()

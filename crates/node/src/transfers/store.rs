@@ -192,6 +192,13 @@ impl TransferStore {
         self.query_transfers("WHERE id IN moved_transfers AND +value_date >= ?", [first_date.to_string()])
     }
 
+    /// Returns the credits from `first_date` on whose row other trustlines may have a share of.
+    pub(super) fn list_shared_credits(&self, first_date: Date) -> Result<Vec<Transfer>> {
+        let filter = "WHERE id IN (SELECT id FROM transfer_rows WHERE key IN
+                      (SELECT key FROM transfer_rows GROUP BY key HAVING count(*) > 1)) AND +value_date >= ? AND +amount > 0";
+        self.query_transfers(filter, [first_date.to_string()])
+    }
+
     /// Returns the debits from `first_date` on whose debt an invoice has restored.
     pub(super) fn list_booked_returns(&self, trustline: TrustlineId, first_date: Date) -> Result<Vec<Transfer>> {
         let filter = "WHERE trustline = ? AND value_date >= ? AND +amount < 0 AND +state = ?";

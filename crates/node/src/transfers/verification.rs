@@ -13,6 +13,7 @@ use super::holds::build_deduction_hold;
 use super::identification::{identify_transfers, mark_deducted_returns};
 use super::record::{Counterpart, Part, Transfer, TransferState};
 use super::register::{Register, get_document_kind};
+use super::returns::link_return_invoice;
 use super::rows::compare_transfers;
 use crate::calendar::to_civil_date;
 
@@ -92,7 +93,11 @@ impl Register<'_, '_> {
             && let Some(document) =
                 self.account.find_document(get_document_kind(transfer), &transfer.format_number())?
         {
-            self.change_transfer(index).add_payment(&document.number, document.get_amount().unwrap_or_default());
+            if transfer.is_credit() {
+                self.change_transfer(index).add_payment(&document.number, document.get_amount().unwrap_or_default());
+            } else {
+                link_return_invoice(self, index, &document.number)?;
+            }
         }
         Ok(())
     }

@@ -108,7 +108,9 @@ pub fn list_matching_events<'a>(accounts: &'a Accounts, transfer: &Value) -> Vec
         (event.is_payment() || event.amount < 0)
             && Some(event.day) == parse_value_day(transfer)
             && format_remittance(accounts, event) == get_text(transfer, "reference")
-            && get_text(transfer, "number").contains(&format!(" {}.00", event.amount.abs()))
+            // The rest of a return is listed with its own amount.
+            && (get_text(transfer, "number").contains(&format!(" {}.00", event.amount.abs()))
+                || (event.amount..0).contains(&parse_units(&transfer["amount"])))
     };
     let events: Vec<_> = accounts.events.values().filter(is_matching).collect();
     assert!(!events.is_empty(), "unknown transfer {transfer}");

@@ -132,6 +132,11 @@ impl BankTransaction {
         self.counterparty.is_empty() || VOCABULARY.words.banks.has_phrase_of(&self.counterparty)
     }
 
+    /// Returns whether its text has a word for a refund.
+    pub fn is_refund(&self) -> bool {
+        VOCABULARY.words.refunds.has_phrase_of(&self.reference)
+    }
+
     /// Returns it as a row that is not posted because of `reason`.
     pub fn to_skipped(&self, reason: &str) -> SkippedItem {
         let (number, counterparty) = (self.reference.clone(), self.counterparty.clone());

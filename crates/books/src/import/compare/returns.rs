@@ -51,8 +51,8 @@ impl Comparison<'_> {
                 candidates.push(payment.number);
             }
             if let ([payment], _) | (_, [payment]) = (&candidates[..], &reopened[..]) {
-                let payments = [(&**payment, restoring.amount)];
-                self.account.plan_restoration(&restoring.number, &payments, &mut self.findings.submissions)?;
+                let (payments, submissions) = ([(&**payment, restoring.amount)], &mut self.findings.submissions);
+                self.account.plan_restoration(&restoring.number, &payments, &[], &[], submissions)?;
             } else if is_closed && reopened.is_empty() {
                 rows.ambiguous_invoices.insert(restoring.number, Amount::ZERO);
             }

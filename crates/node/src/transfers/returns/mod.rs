@@ -1,14 +1,22 @@
-//! Pairs a debit with the credit that it may return, in whichever order their files arrive.
+//! Returned credits. Each amount of a debit that may be a return is restored, open or dismissed, in full and once.
 
+mod amounts;
 mod attribution;
+mod decision;
+mod pairing;
+mod rests;
 mod statuses;
 
 use std::collections::HashMap;
-use std::ops::RangeInclusive;
 
+use amounts::{ReturnedAmounts, has_returned_amount, is_partial_return};
 pub(super) use attribution::attribute_returns;
-use jiff::ToSpan;
+pub(super) use decision::resolve_return;
 use jiff::civil::Date;
+use jiff::{Span, ToSpan};
+use pairing::may_return;
+pub(super) use pairing::pair_returns;
+pub(super) use rests::{find_open_rest, link_return_invoice};
 use sinbrook_books::import::Account;
 use sinbrook_books::import::bank::BankTransaction;
 use sinbrook_books::report::ReportError;
@@ -17,9 +25,7 @@ use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::DocumentKind;
 pub(super) use statuses::{add_cancelled_credits, open_changed_status};
 
-use super::comparison::{
-    MAX_BANK_DELAY_DAYS, Payment, count_days, is_similar_amount, is_within_percent, share_invoice,
-};
+use super::comparison::{MAX_BANK_DELAY_DAYS, Payment};
 use super::index::{Candidate, CandidateIndex};
 use super::record::{Counterpart, NO_TRUSTLINE, RETURN_NUMBER_PREFIX, Transfer, TransferState};
 use super::register::Register;
@@ -27,15 +33,19 @@ use super::rows::get_day_distance;
 
 /// A payer can have a SEPA direct debit refunded for eight weeks.
 pub(super) const MAX_RETURN_DELAY_DAYS: i64 = 60;
-/// The largest charge of a return that only its amount connects with a credit.
-const MAX_UNNAMED_CHARGE_PERCENT: i64 = 2;
 pub(super) const UNPAIRED_RETURN_MESSAGE: &str =
     "a payment was returned that no imported statement or recent payment shows";
 
-/// Returns the amounts of the credits that `debit` may return, judged by its amount alone.
-fn get_returned_amounts(debit: &BankTransaction) -> RangeInclusive<Amount> {
-    let amount = debit.amount.abs();
-    amount - Amount(amount.0 * MAX_UNNAMED_CHARGE_PERCENT / 100)..=amount
+fn get_max_delay() -> Span {
+    MAX_RETURN_DELAY_DAYS.days()
+}
+
+/// Returns whether `debit`, which names no peer, may go to the payer of `credit`. A typed payment has no credit.
+fn may_have_payer(debit: &BankTransaction, credit: Option<&BankTransaction>) -> bool {
+    match credit {
+        Some(credit) if !credit.is_anonymous() && !debit.is_anonymous() => has_same_party(debit, credit),
+        _ => debit.is_reversal,
+    }
 }
 
 fn has_same_party(first: &BankTransaction, second: &BankTransaction) -> bool {
@@ -57,7 +67,7 @@ pub(super) fn names_payable(account: &Account, text: &str) -> Result<bool, Repor
 /// Notes in each of `payments` the date of a debit or a return invoice that may have undone it.
 pub(super) fn note_returns(register: &mut Register, payments: &mut [Payment]) -> Result<(), ReportError> {
     let Some(first_date) = payments.iter().map(|payment| payment.date).min() else { return Ok(()) };
-    let first_date = first_date.saturating_sub(MAX_RETURN_DELAY_DAYS.days());
+    let first_date = first_date.saturating_sub(get_max_delay());
     for debit in register.planner.store.list_booked_returns(register.account.id, first_date)? {
         register.add_transfer(debit);
     }
@@ -71,15 +81,25 @@ pub(super) fn note_returns(register: &mut Register, payments: &mut [Payment]) ->
     }
     let is_debit =
         |debit: &&Transfer| !debit.rows.is_empty() && !debit.is_credit() && debit.state != TransferState::Dismissed;
+    let returned_amounts = ReturnedAmounts::collect(transfers);
     for debit in transfers.iter().filter(is_debit) {
         let date = debit.get_transaction().value_date;
         match &debit.reversal {
-            Some(Counterpart::Payment(number)) => returns
-                .extend(indexes.get(number).map(|index| (Candidate::Payment(*index), date, debit.document.is_some()))),
+            Some(counterpart @ Counterpart::Payment(number)) => {
+                let Some(&index) = indexes.get(number) else { continue };
+                let (amount, is_confirmed) = (payments[index].amount, debit.document.is_some());
+                let confirmed_amount = amount - returned_amounts.get_returnable_amount(counterpart, amount);
+                let open_amount = if is_confirmed { Amount::ZERO } else { debit.amount.abs() };
+                if !is_partial_return(confirmed_amount + open_amount, amount) {
+                    returns.push((Candidate::Payment(index), date, is_confirmed));
+                }
+            }
             Some(Counterpart::Transfer(_)) => {}
             None => {
                 let mut neighbors = candidates.list_neighbors((&debit.invoices, debit.amount.abs(), date)).into_iter();
-                let payment = neighbors.find(|payment| may_return(debit, *payment, transfers, payments));
+                let payment = neighbors.find(|payment| {
+                    may_return(debit, *payment, payment.get_key(transfers, payments).1, transfers, payments)
+                });
                 returns.extend(payment.map(|payment| (payment, date, false)));
             }
         }
@@ -129,143 +149,9 @@ fn match_return_invoices(register: &mut Register) -> Result<(), ReportError> {
     Ok(())
 }
 
-/// Lists each of `debits`, which have no trustline, also on this one if it fits one of `candidates`. Returns their
-/// indexes.
-fn adopt_returns(
-    register: &mut Register,
-    candidates: &CandidateIndex,
-    payments: &[Payment],
-    debits: Vec<Transfer>,
-) -> Result<Vec<usize>, ReportError> {
-    let mut indexes = Vec::new();
-    for debit in debits {
-        let (transfers, transaction) = (register.get_transfers(), debit.get_transaction());
-        let fits = |credit: Candidate| {
-            let is_party = match credit {
-                Candidate::Transfer(index) => has_same_party(transaction, transfers[index].get_transaction()),
-                Candidate::Payment(_) => false,
-            };
-            (is_party || transaction.is_anonymous())
-                && get_returned_amounts(transaction).contains(&credit.get_key(transfers, payments).1)
-                && may_return(&debit, credit, transfers, payments)
-        };
-        if candidates.list_neighbors((&[], debit.amount.abs(), transaction.value_date)).into_iter().any(fits) {
-            let copy = Transfer::new(register.account.id, debit.rows[0].clone());
-            if register.has_transfer(&copy.id) || register.planner.store.has_known_id(&copy.id)? {
-                continue;
-            }
-            let index = register.add_transfer(copy);
-            register.change_transfer(index).set_state(TransferState::Open, UNPAIRED_RETURN_MESSAGE);
-            indexes.push(index);
-        }
-    }
-    Ok(indexes)
-}
-
 /// Returns the returns from `first_date` on that belong to no trustline yet.
 pub(super) fn list_unassigned_returns(register: &Register, first_date: Date) -> Result<Vec<Transfer>, ReportError> {
     let mut debits = register.planner.store.list_period(NO_TRUSTLINE, first_date..=first_date, Date::MAX)?;
     debits.retain(|debit| debit.state == TransferState::Outgoing);
     Ok(debits)
-}
-
-/// Opens each debit that may return a credit or one of `payments`, and keeps such a credit from being booked. An open
-/// debit changes to a credit whose amount is nearer to its own.
-pub(super) fn pair_returns(
-    register: &mut Register,
-    payments: &[Payment],
-    unassigned: Vec<Transfer>,
-) -> Result<(), ReportError> {
-    let is_available = |index: &usize| {
-        let transfer = &register.get_transfers()[*index];
-        !transfer.rows.is_empty()
-            && match transfer.is_credit() {
-                _ if transfer.trustline_id != register.account.id => false,
-                true => transfer.reversal.is_none(),
-                false => {
-                    transfer.duplicate_of.is_none()
-                        && transfer.state != TransferState::Dismissed
-                        && (transfer.reversal.is_none() || transfer.state == TransferState::Open)
-                }
-            }
-    };
-    let indexes = (0..register.get_transfers().len()).filter(is_available);
-    let (credits, mut debits): (Vec<_>, Vec<_>) =
-        indexes.partition(|index| register.get_transfers()[*index].is_credit());
-    let mut candidates = CandidateIndex::default();
-    let unreturned = (0..payments.len()).filter(|index| !matches!(payments[*index].return_date, Some((_, true))));
-    let credits = credits.into_iter().map(Candidate::Transfer).chain(unreturned.map(Candidate::Payment));
-    for candidate in credits.filter(|_| !debits.is_empty() || !unassigned.is_empty()) {
-        candidates.set_candidate(candidate, candidate.get_key(register.get_transfers(), payments), true);
-    }
-    debits.extend(adopt_returns(register, &candidates, payments, unassigned)?);
-    for debit_index in debits {
-        let (earlier_index, earlier_amount) = find_paired_credit(register, debit_index)?;
-        let (transfers, debit) = (register.get_transfers(), &register.get_transfers()[debit_index]);
-        let is_nearer = |credit: &Candidate| {
-            let (_, amount, _) = credit.get_key(transfers, payments);
-            earlier_amount.is_none_or(|earlier| (debit.amount + amount).abs() < (debit.amount + earlier).abs())
-        };
-        let neighbors =
-            candidates.list_neighbors((&debit.invoices, debit.amount.abs(), debit.get_transaction().value_date));
-        let Some(credit) =
-            neighbors.into_iter().filter(is_nearer).find(|credit| may_return(debit, *credit, transfers, payments))
-        else {
-            continue;
-        };
-        candidates.set_candidate(credit, credit.get_key(transfers, payments), false);
-        let (counterpart, label) = credit.describe_counterpart(transfers, payments);
-        if let Candidate::Transfer(index) = credit {
-            let (id, message) = (debit.id.clone(), format!("it may have been returned by {}", debit.format_label()));
-            let credit = register.change_transfer(index);
-            let message = if credit.may_be_recorded() { format!("{}, and {message}", credit.message) } else { message };
-            (credit.reversal, credit.message) = (Some(Counterpart::Transfer(id)), message);
-        }
-        if let Some(credit) = earlier_index.map(|index| register.change_transfer(index)) {
-            (credit.reversal, credit.message) =
-                (None, "a return seemed to belong to it, but fits another credit".into());
-        }
-        let debit = register.change_transfer(debit_index);
-        debit.reversal = Some(counterpart);
-        if debit.document.is_none() {
-            debit.set_state(TransferState::Open, format!("{label} may have been returned by it"));
-        }
-    }
-    match_return_invoices(register)
-}
-
-/// Returns the index of the transfer with which the debit at `index` is paired, and the amount of that or of its payment.
-fn find_paired_credit(register: &mut Register, index: usize) -> Result<(Option<usize>, Option<Amount>), ReportError> {
-    Ok(match register.get_transfers()[index].reversal.clone() {
-        None => (None, None),
-        Some(Counterpart::Payment(number)) => {
-            (None, register.account.find_exact(DocumentKind::Payment, &number)?.map(|payment| payment.amount))
-        }
-        Some(Counterpart::Transfer(id)) => {
-            register.find_transfer(&id)?.map(|index| (index, register.get_transfers()[index].amount)).unzip()
-        }
-    })
-}
-
-/// A bank may add a charge to a return, or deduct one.
-fn has_returned_amount(debited_amount: Amount, amount: Amount) -> bool {
-    is_similar_amount(debited_amount, amount) || (amount..=amount + amount).contains(&debited_amount)
-}
-
-fn may_return(debit: &Transfer, credit: Candidate, transfers: &[Transfer], payments: &[Payment]) -> bool {
-    let (transaction, (invoices, amount, date)) = (debit.get_transaction(), credit.get_key(transfers, payments));
-    let (is_same_party, is_dated) = match credit {
-        Candidate::Transfer(index) => (has_same_party(transfers[index].get_transaction(), transaction), true),
-        Candidate::Payment(index) => (false, payments[index].has_value_date),
-    };
-    let delay_days = count_days(date, transaction.value_date.max(transaction.booking_date));
-    let (debited_amount, is_named) = (debit.amount.abs(), share_invoice(&debit.invoices, invoices) == Some(true));
-    let has_plausible_amount = match transaction.is_reversal || is_named {
-        true => has_returned_amount(debited_amount, amount),
-        false => debited_amount >= amount && is_within_percent(debited_amount, amount, MAX_UNNAMED_CHARGE_PERCENT),
-    };
-    (transaction.is_reversal || debit.is_from_peer || is_same_party || transaction.is_anonymous())
-        && (delay_days >= 0 || !is_dated)
-        && delay_days <= MAX_RETURN_DELAY_DAYS
-        && has_plausible_amount
 }

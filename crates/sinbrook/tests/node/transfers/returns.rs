@@ -1,9 +1,9 @@
 //! A return restores its debt once, in whichever order it and its credit arrive.
 
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::files::{FIRST_ACCOUNT, Transaction, get_date, write_camt, write_csv};
-use super::fixture::Mill;
+use super::fixture::{Mill, parse_units};
 
 fn write_anonymous_return(day: i64, amount: i64) -> String {
     write_csv(&[Transaction { party: "", ..Transaction::new(day, -amount, "Returned cheque 123") }])
@@ -140,4 +140,216 @@ fn credit_with_a_word_for_a_return_is_open_unless_it_names_a_debt_of_this_firm()
     assert_eq!(mill.get_debts(), (1700, 1200));
     mill.post_bill(30);
     assert_eq!(mill.import_rows(&[(2, 30, "returned payment B-1")]), "");
+}
+
+/// Decides `returned` for each listed debit that offers it, and returns how many decisions that took.
+fn confirm_returns(mill: &Mill) -> usize {
+    let is_paired = |transfer: &Value| {
+        parse_units(&transfer["amount"]) < 0 && transfer["resolutions"].as_array().unwrap().contains(&json!("returned"))
+    };
+    let debits = std::iter::from_fn(|| mill.list_transfers().into_iter().find(is_paired));
+    debits.map(|debit| assert_eq!(mill.resolve_transfer(&debit, "returned"), "new", "{debit}")).count()
+}
+
+fn import_party_row(mill: &Mill, party: &'static str, (day, amount, text): (i64, i64, &str)) -> String {
+    mill.import_file(&write_csv(&[Transaction { party, ..Transaction::new(day, amount, text) }]))
+}
+
+/// Imports an export of the bakery. `amounts` are the cells of `columns`, for each invoice.
+fn import_export(mill: &Mill, columns: &str, amounts: &[(&str, &str)]) -> Vec<String> {
+    let rows = amounts.iter().map(|(number, cells)| format!("\nCorner Bakery,{number},{},{cells}", get_date(0)));
+    let text = format!("customer,number,date,{columns}{}", rows.collect::<String>());
+    let report: Value = mill.node.client.post_bytes("/v1/imports", &[], text.as_bytes()).unwrap();
+    report["items"].as_array().unwrap().iter().map(|item| item["state"].as_str().unwrap().into()).collect()
+}
+
+#[test]
+fn return_restores_a_dismissed_credit_that_an_export_without_totals_has_deducted() {
+    for is_one_file in [false, true] {
+        let mill = Mill::launch_with_invoices(&[("INV-0", 1)]);
+        import_export(&mill, "open_amount", &[("INV-1", "600")]);
+        let rows = [(17, 400, "INV-1"), (22, -400, "Returned payment INV-1")];
+        mill.import_rows(&rows[..1 + usize::from(is_one_file)]);
+        if is_one_file {
+            assert_eq!(mill.resolve_transfer(&mill.list_transfers()[0], "returned"), "invalid");
+        }
+        mill.resolve_transfer(mill.list_transfers().last().unwrap(), "dismiss");
+        mill.import_rows(&rows);
+        assert_eq!((confirm_returns(&mill), mill.get_debts()), (1, (1001, 1001)));
+        assert_eq!(import_export(&mill, "open_amount", &[("INV-1", "1000")]), ["already_saved"]);
+        assert_eq!(mill.get_debts(), (1001, 1001));
+    }
+}
+
+#[test]
+fn return_restores_nothing_for_a_credit_that_has_lowered_no_debt() {
+    // The first credit follows the import, and the owner closes the second one without dismissing it.
+    for (day, resolution) in [(29, "dismiss"), (17, "returned")] {
+        let mill = Mill::launch_with_invoices(&[("INV-0", 1)]);
+        import_export(&mill, "open_amount", &[("INV-1", "600")]);
+        mill.import_rows(&[(day, 400, "INV-1"), (31, -400, "Returned payment INV-1")]);
+        assert_eq!(mill.resolve_transfer(&mill.list_transfers()[1], resolution), "new");
+        confirm_returns(&mill);
+        assert_eq!((mill.list_transfers(), mill.get_debts()), (Vec::new(), (601, 601)));
+    }
+}
+
+#[test]
+fn return_of_a_credit_for_two_customers_restores_both_debts() {
+    for (party, is_return_first) in
+        [("Holding AG", false), ("Corner Bakery", false), ("Holding AG", true), ("Corner Bakery", true)]
+    {
+        let mill = Mill::launch();
+        let (_deli, trustline) = mill.launch_deli(300);
+        let import_return = || drop(import_party_row(&mill, party, (6, -800, "Returned payment")));
+        is_return_first.then(import_return);
+        import_party_row(&mill, party, (2, 800, "INV-1041 INV-7"));
+        for credit in mill.list_transfers().iter().filter(|transfer| parse_units(&transfer["amount"]) > 0) {
+            let [peer, id] = ["trustline_id", "id"].map(|field| credit[field].as_str().unwrap());
+            mill.node.run_json(&["confirm-payment", peer, "P-1", "--transfer", id, "--yes"]);
+        }
+        import_return();
+        assert_eq!(confirm_returns(&mill), 2, "{party} {is_return_first}");
+        import_return();
+        assert_eq!((mill.list_transfers(), mill.get_debts().0), (Vec::new(), 1700));
+        assert_eq!(mill.node.get_trustline(trustline).unwrap().balance.0, 30_000);
+    }
+}
+
+#[test]
+fn return_restores_each_payment_as_which_its_cheque_was_typed() {
+    for (party, text, amounts) in [
+        ("Corner Bakery", "Returned cheque", &[500, 300][..]),
+        ("Corner Bakery", "Returned cheque 2027", &[790, 10]),
+        ("J Smith", "Returned cheque", &[210, 200, 200, 190]),
+    ] {
+        let mill = Mill::launch();
+        for (index, amount) in amounts.iter().enumerate() {
+            let fields = json!({"amount": amount.to_string(), "invoices": ["2027"], "value_date": get_date(2)});
+            assert_eq!(mill.type_payment(&format!("cheque part {index}"), fields), "new");
+        }
+        assert_eq!(import_party_row(&mill, party, (6, -800, text)), "unmatched");
+        mill.resolve_transfer(&mill.list_transfers()[0], "returned");
+        assert_eq!(import_party_row(&mill, party, (6, -800, text)), "unmatched");
+        assert_eq!(confirm_returns(&mill), amounts.len() - 1);
+        assert_eq!(import_party_row(&mill, party, (6, -800, text)), "already_saved");
+        assert_eq!((mill.list_transfers(), mill.get_debts()), (Vec::new(), (1700, 1700)));
+    }
+}
+
+#[test]
+fn excess_of_a_return_stays_open_unless_it_is_a_charge() {
+    for (amount, expected_rests) in [(-530, vec![]), (-700, vec![-200])] {
+        let mut mill = Mill::launch();
+        let rows = [(1, 500, "INV-1041"), (4, amount, "Returned payment")];
+        mill.import_rows(&rows[..1]);
+        mill.import_rows(&rows);
+        assert_eq!((confirm_returns(&mill), mill.get_debts().0), (1, 1700));
+        assert_eq!(mill.list_open_amounts(), expected_rests);
+        mill.delete_files("transfers.sqlite");
+        mill.node.start();
+        mill.get_debts();
+        mill.import_rows(&rows);
+        assert_eq!((mill.list_open_amounts(), mill.get_debts().0), (expected_rests, 1700));
+    }
+}
+
+#[test]
+fn marked_return_of_a_typed_payment_is_listed_whichever_party_it_names() {
+    for is_return_first in [false, true] {
+        let mill = Mill::launch();
+        let import_return = || drop(import_party_row(&mill, "J Smith", (4, -500, "Returned payment")));
+        is_return_first.then(import_return);
+        type_cheque(&mill);
+        (!is_return_first).then(import_return);
+        assert_eq!((confirm_returns(&mill), mill.get_debts()), (1, (1700, 1700)));
+    }
+}
+
+#[test]
+fn debit_to_another_payer_is_listed_without_a_mark() {
+    let mill = Mill::launch();
+    import_party_row(&mill, "J Smith", (1, 500, "INV-1041"));
+    mill.record_transfer(&mill.list_transfers()[0], None);
+    assert_eq!(import_party_row(&mill, "J Smith", (4, -500, "sent in error")), "unmatched");
+    assert_eq!((confirm_returns(&mill), mill.get_debts()), (1, (1700, 1700)));
+}
+
+#[test]
+fn debits_that_return_nothing_are_skipped() {
+    let mill = Mill::launch();
+    mill.import_rows(&[(1, 300, "INV-1042")]);
+    type_cheque(&mill);
+    for (party, amount, text) in [
+        ("J Smith", -500, "Wages"),
+        ("", -500, "Tax"),
+        ("Flour Ltd", -300, "Returned payment"),
+        ("Flour Ltd", -100, "Refund"),
+        ("Town Bank", -45, "Fee INV-1042"),
+        ("Corner Bakery", -9, "Fee INV-1042"),
+        ("Corner Bakery", -120, "Catering"),
+        ("Corner Bakery", -650, "Catering"),
+    ] {
+        assert_eq!(import_party_row(&mill, party, (4, amount, text)), "", "{party} {amount} {text}");
+    }
+}
+
+#[test]
+fn refund_of_a_part_of_a_credit_restores_only_that_part() {
+    for (amount, text, is_recorded) in [
+        (-900, "Refund INV-1", true),
+        (-900, "Refund INV-1", false),
+        (-990, "Returned payment", true),
+        (-100, "Refund of overpayment", true),
+    ] {
+        let mill = Mill::launch_with_invoices(&[("INV-1", 100), ("INV-2", 2000)]);
+        mill.import_rows(&[(1, 1000, "INV-1")]);
+        is_recorded.then(|| mill.record_transfer(&mill.list_transfers()[0], Some("record")));
+        assert_eq!(mill.import_rows(&[(4, amount, text)]), "unmatched");
+        assert_eq!(confirm_returns(&mill), 1);
+        if !is_recorded {
+            assert_eq!(mill.list_open_amounts(), [1000 + amount]);
+            mill.record_transfer(&mill.list_transfers()[0], None);
+        }
+        assert_eq!((mill.list_transfers(), mill.get_debts()), (Vec::new(), (1100 - amount, 1100 - amount)));
+        if amount != -990 {
+            let cells = format!("2000,{}", 1100 - amount);
+            import_export(&mill, "total,open_amount", &[("INV-1", "100,0"), ("INV-2", &cells)]);
+            assert_eq!(mill.get_debts(), (1100 - amount, 1100 - amount), "{amount} {text}");
+        }
+    }
+}
+
+#[test]
+fn returns_of_one_credit_restore_at_most_its_amount() {
+    let mill = Mill::launch();
+    mill.import_rows(&[(1, 800, "INV-1041 INV-1042")]);
+    assert_eq!(mill.import_rows(&[(3, -300, "Sent back INV-1042")]), "unmatched");
+    assert_eq!((confirm_returns(&mill), mill.get_debts().0), (1, 1200));
+    mill.import_rows(&[(5, -800, "Returned payment")]);
+    assert_eq!((confirm_returns(&mill), mill.list_open_amounts()), (1, vec![-300]));
+    import_export(&mill, "total,open_amount", &[("INV-1041", "500,500"), ("INV-1042", "300,300")]);
+    assert_eq!(mill.get_debts(), (1700, 1700));
+}
+
+#[test]
+fn fee_of_a_return_leaves_the_credit_to_that_return() {
+    let mill = Mill::launch();
+    mill.import_rows(&[(1, 500, "INV-1041")]);
+    mill.import_rows(&[(3, -15, "Returned payment fee INV-1041")]);
+    mill.import_rows(&[(4, -500, "MD06")]);
+    assert_eq!(mill.resolve_transfer(&mill.list_transfers()[0], "returned"), "new");
+    assert_eq!(mill.resolve_transfer(&mill.list_transfers()[0], "returned"), "invalid");
+    assert_eq!(mill.get_debts(), (1700, 1700));
+}
+
+#[test]
+fn return_of_a_part_of_a_recorded_batch_restores_its_debt() {
+    let mill = Mill::launch();
+    mill.import_rows(&[(1, 800, "cheques")]);
+    mill.record_transfer(&mill.list_transfers()[0], None);
+    mill.import_file(&write_camt(FIRST_ACCOUNT, &[Transaction::new(1, 500, "one"), Transaction::new(1, 300, "two")]));
+    mill.list_transfers().iter().for_each(|part| assert_eq!(mill.resolve_transfer(part, "duplicate"), "new"));
+    mill.import_rows(&[(4, -300, "Returned cheque")]);
+    assert_eq!((confirm_returns(&mill), mill.get_debts()), (1, (1200, 1200)));
 }
