@@ -49,7 +49,6 @@ bugs. The other open bugs have none, so fresh seeds still hit them.
 
 | Bug | Exclusion |
 |---|---|
-| 395 | A seed passes if its last export posts an invoice. The default seed 86 has this bug, which the exclusion of 347 had hidden |
 | 243 | An import's hold may remain if the node has applied credit to another invoice than the accounts do |
 | 249 | Events of any amount, up to 5 days after an import, and returns may explain its reduction |
 | 247 | The open amount of a refused, unposted invoice is not counted as told |

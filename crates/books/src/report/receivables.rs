@@ -283,21 +283,35 @@ impl Receivables<'_> {
 
     /// Returns everything that has paid the invoices in the entries `sequences` of `link`, oldest first.
     pub(crate) fn list_reductions(self, link: LinkId, sequences: &[u64]) -> Result<Vec<Reduction>, ReportError> {
-        let sql =
+        let ids: Vec<_> = sequences.iter().map(|sequence| EntryId::new(link, *sequence).0).collect();
+        let parameters =
+            (ids.iter().min().unwrap_or(&i64::MAX), EntryId::get_range(Some(link)).1, serde_json::to_string(&ids)?);
+        self.query_reductions("+item_id IN (SELECT value FROM json_each(?))", parameters)
+    }
+
+    /// Returns everything that has paid this firm's invoices on `link` since `first_date`, oldest first.
+    pub(crate) fn list_recent_reductions(self, link: LinkId, first_date: Date) -> Result<Vec<Reduction>, ReportError> {
+        let ((first_id, last_id), first_time) =
+            (EntryId::get_range(Some(link)), get_day_start(to_protocol_date(first_date)));
+        let filter = "allocations.booked_at >= ? AND invoice.kind = 0 AND invoice.direction = 0";
+        self.query_reductions(filter, [first_id, last_id, first_time.0])
+    }
+
+    /// `parameters` start with the first and the last entry id.
+    fn query_reductions(self, filter: &str, parameters: impl Params) -> Result<Vec<Reduction>, ReportError> {
+        let sql = &format!(
             "SELECT invoice.number, allocations.amount, iif(source.kind = 3, source.booked_at, allocations.booked_at),
                           nullif(source.kind, 3), source.number, iif(source.kind = 3, source_id, entry_id)
                    FROM allocations CROSS JOIN items AS invoice ON invoice.id = item_id
                    LEFT JOIN items AS source ON source.id = source_id
-                   WHERE entry_id BETWEEN ? AND ? AND +item_id IN (SELECT value FROM json_each(?)) ORDER BY entry_id";
-        let ids: Vec<_> = sequences.iter().map(|sequence| EntryId::new(link, *sequence).0).collect();
+                   WHERE entry_id BETWEEN ? AND ? AND {filter} ORDER BY entry_id"
+        );
         let decode_row = |row: &Row<'_>| {
             let source = row.get::<_, Option<ItemKind>>(3)?.map(to_document_kind).zip(row.get(4)?);
             let (entry_id, booked_at) = (EntryId(row.get(5)?), Time(row.get(2)?));
             let booked_at = if source.is_none() { self.get_export_time(entry_id, booked_at) } else { booked_at };
             Ok(Reduction { invoice: row.get(0)?, amount: Amount(row.get(1)?), booked_at, source })
         };
-        let parameters =
-            (ids.iter().min().unwrap_or(&i64::MAX), EntryId::get_range(Some(link)).1, serde_json::to_string(&ids)?);
         Ok(query_rows(&self.snapshot.connection, sql, parameters, decode_row)?)
     }
 

@@ -6,12 +6,6 @@ use crate::run::Run;
 use crate::view::parse_units;
 
 impl Run {
-    /// Returns whether the last export has added a paid invoice to the `invoice_count` earlier ones, which is bug 395.
-    pub fn is_new_invoice_excluded(&self, invoice_count: usize) -> bool {
-        !self.oracle.is_strict
-            && self.nodes.creditor.list_items("/v1/invoices?direction=receivable").len() > invoice_count
-    }
-
     /// Returns whether an open bug may have left the hold with `number` at the end of a seed.
     pub fn is_hold_excluded(&self, number: &str) -> bool {
         let has_unnamed_return = self.view.get_restored_amount() > 0 && !self.oracle.unnamed_events.is_empty();

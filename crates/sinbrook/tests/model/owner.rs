@@ -221,11 +221,7 @@ impl Run {
             return Err(("final debt is wrong", format!("it is {}, expected {expected_debt}", self.view.debt)));
         }
         self.import_statements_again()?;
-        let (invoice_count, result) = (self.view.invoices.len(), self.import_all_items(ExportOption::Release));
-        if self.is_new_invoice_excluded(invoice_count) {
-            return Ok(());
-        }
-        result?;
+        self.import_all_items(ExportOption::Release)?;
         if self.view.debt != expected_debt || !self.view.transfers.is_empty() {
             return Err((
                 "repeat has an effect",

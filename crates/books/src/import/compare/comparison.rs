@@ -78,10 +78,14 @@ pub(super) struct KnownInvoice<'r> {
     pub difference: Amount,
     /// What the file has deducted of it, and the node of another invoice or of none.
     pub explained_amount: Amount,
-    /// What the node has applied to it and the file has not.
+    /// The credits and exported set-offs that the node has applied to it and the file has not.
     pub surplus: Amount,
+    /// What the file has deducted beyond `difference`, and the node has only as set-offs that were never exported.
+    pub overtaken_amount: Amount,
     /// The cause of `difference`, if the row alone does not show it.
     pub cause: Option<String>,
+    /// `difference` equals what the node has on another invoice, and the files lack there.
+    pub may_be_reallocated: bool,
 }
 
 impl KnownInvoice<'_> {

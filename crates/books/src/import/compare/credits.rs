@@ -10,6 +10,7 @@ use jiff::civil::Date;
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::DocumentKind;
 
+use super::attribution::{Claim, CreditKey};
 use super::comparison::{Comparison, KnownInvoice};
 use super::report::ImportedItem;
 use crate::calendar::to_civil_date;
@@ -23,7 +24,7 @@ use crate::report::ReportError;
 use crate::report::receivables::Receivable;
 
 /// An accounting program is taken to have a refund that is older than this, although no export has included it.
-const MAX_REFUND_AGE_DAYS: i64 = 90;
+pub(super) const MAX_REFUND_AGE_DAYS: i64 = 90;
 
 /// Where the node has the credit that names no invoice.
 struct NodeCredit {
@@ -37,21 +38,32 @@ struct NodeCredit {
     first_date: Date,
     /// The parts of `unmatched` that are payments, by their numbers.
     payments: BTreeMap<String, Amount>,
-    /// The value dates of those that have one.
+    /// The other parts that are payments. They have lowered invoices that the files list without open amounts.
+    undeducted_payments: BTreeMap<String, Amount>,
+    /// The value dates of `payments` that have one.
     payment_dates: HashMap<String, Date>,
     /// The last value date of money that an earlier import can have seen, by the number of the invoice that it holds.
     last_value_dates: HashMap<String, Date>,
-    /// Those that are credit notes and have lowered an invoice.
+    /// The parts of `unmatched` that are credit notes, by their numbers.
     credit_notes: BTreeMap<String, Amount>,
     /// A credit note names an invoice that the files show without it, and they do not show it as unapplied.
     has_displaced_credit_note: bool,
     /// The amounts of the credits and exported set-offs that the files' invoices lack, and their sums.
     displaced_amounts: HashSet<Amount>,
+    /// The least of those that is a payment.
+    least_displaced_payment: Option<Amount>,
+    /// The amounts that [`Comparison::remove_overtaken_credit`] has removed. The program may have got those set-offs in
+    /// another way.
+    overtaken_amounts: HashSet<Amount>,
 }
 
 impl NodeCredit {
     fn sum_payments(&self) -> Amount {
         sum_capped(self.payments.values().copied())
+    }
+
+    fn is_displaced(&self, amount: Amount) -> bool {
+        self.displaced_amounts.contains(&amount) || self.overtaken_amounts.contains(&amount)
     }
 
     /// Returns whether the payment with `number` is dated too long after the hold of `invoice` to be the held money.
@@ -93,7 +105,6 @@ impl Comparison<'_> {
         new_invoices.retain(|row| !row.is_refused());
         let mut credit = self.locate_credit(known_invoices, credit_notes, unapplied_credits)?;
         self.locate_displaced_credit(&mut credit, known_invoices, unapplied_numbers)?;
-        self.add_deposits(&mut credit, new_invoices)?;
         let open_amount = sum_capped(credit_notes.iter().map(|(_, open_amount)| *open_amount));
         let open_elsewhere = open_amount.min(credit.listed_elsewhere);
         credit.listed_elsewhere -= open_elsewhere;
@@ -101,17 +112,35 @@ impl Comparison<'_> {
         let (new_payments, used_numbers) =
             self.remove_recorded_payments(payments, allocated_receipts, known_invoices)?;
         // A payment that records one receipt cannot stand for another one too.
-        let used_payments = credit.payments.iter().filter(|(number, _)| used_numbers.contains(*number));
+        let used_payments = (credit.payments.iter().chain(&credit.undeducted_payments))
+            .filter(|(number, _)| used_numbers.contains(*number));
         let used_amount = sum_capped(used_payments.map(|(_, amount)| *amount)).min(credit.unmatched.max(Amount::ZERO));
         let missing_amount =
             sum_capped(new_payments.iter().map(|payment| payment.item.amount)) - (credit.unmatched - used_amount);
         credit.unmatched =
             (credit.unmatched - sum_capped(payments.iter().map(|payment| payment.amount))).max(Amount::ZERO);
-        let applied_amount = sum_capped(credit_notes.iter().map(|(saved, open_amount)| saved.amount - *open_amount));
+        let unapplied_notes = credit_notes.iter().filter(|(saved, open_amount)| saved.amount == *open_amount);
+        let listed_as_unapplied: HashSet<_> =
+            (unapplied_notes.map(|(saved, _)| &saved.number).chain(unapplied_numbers))
+                .map(|number| (DocumentKind::CreditNote, number.clone()))
+                .chain(used_numbers.into_iter().map(|number| (DocumentKind::Payment, number)))
+                .collect();
         self.explain_restored_debt(&mut credit, known_invoices)?;
         explain_paid_invoices(&mut credit, known_invoices);
-        let rest = self.explain_reductions(&credit, applied_amount, known_invoices, new_invoices)?;
-        self.report_unexplained_payments(&credit, rest)?;
+        let used_notes = explain_credited_invoices(&mut credit, &listed_as_unapplied, known_invoices);
+        let applied_amount = sum_capped(credit_notes.iter().map(|(saved, open_amount)| {
+            saved.amount - *open_amount - used_notes.get(&saved.number).copied().unwrap_or_default()
+        }));
+        let rest =
+            self.explain_reductions(&credit, applied_amount, &listed_as_unapplied, known_invoices, new_invoices)?;
+        let reported_amount = self.report_unexplained_payments(&credit, rest)?;
+        self.warn_of_missing_credit(known_invoices, rest - reported_amount, &listed_as_unapplied)?;
+        for invoice in
+            known_invoices.iter_mut().filter(|invoice| invoice.cause.is_none() && !invoice.row.item.is_cancelled)
+        {
+            invoice.may_be_reallocated =
+                invoice.difference > Amount::ZERO && credit.displaced_amounts.contains(&invoice.difference);
+        }
         if missing_amount <= Amount::ZERO {
             return Ok(Default::default());
         }
@@ -129,6 +158,10 @@ impl Comparison<'_> {
         unapplied_credits: &[Receivable],
     ) -> Result<NodeCredit, ReportError> {
         let listed_keys: HashSet<_> = credit_notes.iter().map(|(saved, _)| (saved.kind, &saved.number)).collect();
+        let list_remainders = |kind| {
+            let credits = unapplied_credits.iter().filter(|saved| saved.kind == kind);
+            credits.map(|saved| (saved.number.clone(), saved.remainder)).collect()
+        };
         let mut credit = NodeCredit {
             unmatched: sum_capped(unapplied_credits.iter().map(|saved| saved.remainder)),
             listed_elsewhere: sum_capped(credit_notes.iter().map(|(saved, _)| saved.amount - saved.remainder)),
@@ -136,14 +169,15 @@ impl Comparison<'_> {
             first_date: (unapplied_credits.iter().chain(credit_notes.iter().map(|(saved, _)| saved)))
                 .filter_map(|saved| saved.booking_date)
                 .fold(self.firm.view.today, Date::min),
-            payments: (unapplied_credits.iter().filter(|saved| saved.kind == DocumentKind::Payment))
-                .map(|saved| (saved.number.clone(), saved.remainder))
-                .collect(),
+            payments: list_remainders(DocumentKind::Payment),
+            undeducted_payments: BTreeMap::new(),
             payment_dates: HashMap::new(),
             last_value_dates: HashMap::new(),
-            credit_notes: BTreeMap::new(),
+            credit_notes: list_remainders(DocumentKind::CreditNote),
             has_displaced_credit_note: false,
             displaced_amounts: HashSet::new(),
+            least_displaced_payment: None,
+            overtaken_amounts: HashSet::new(),
         };
         // An export has the remainder of a lift as a payment on account.
         for (booked_at, remainder) in self.account.receivables.list_unapplied_lifts(self.account.link)? {
@@ -176,6 +210,8 @@ impl Comparison<'_> {
                             &mut credit.credit_notes
                         };
                         *amounts.entry(number.clone()).or_default() += surplus;
+                    } else if *kind == DocumentKind::Payment && surplus > Amount::ZERO {
+                        *credit.undeducted_payments.entry(number.clone()).or_default() += surplus;
                     }
                     unnamed_amount += reduction.amount;
                     credit.first_date = credit.first_date.min(to_civil_date(reduction.booked_at.get_date()));
@@ -184,7 +220,7 @@ impl Comparison<'_> {
             }
             credit.unmatched = sum_capped([credit.unmatched, unnamed_amount.min(invoice.surplus)]);
         }
-        self.remove_overtaken_payments(&mut credit)?;
+        self.remove_overtaken_credit(&mut credit, invoices)?;
         self.add_dates(&mut credit, invoices)?;
         Ok(credit)
     }
@@ -225,29 +261,41 @@ impl Comparison<'_> {
         Ok(())
     }
 
-    /// Removes what a payment exceeds its invoices by only because of set-offs that the accounting program lacks.
-    fn remove_overtaken_payments(&self, credit: &mut NodeCredit) -> Result<(), ReportError> {
+    /// Removes the credit that has found no room on its invoice only because of set-offs that the accounting program
+    /// lacks: what the files show as paid of those of `invoices`, and what a credit exceeds the invoices that it names by.
+    fn remove_overtaken_credit(&self, credit: &mut NodeCredit, invoices: &[KnownInvoice]) -> Result<(), ReportError> {
+        let mut overtaken_amounts: HashMap<_, _> =
+            invoices.iter().map(|invoice| (&invoice.saved.number, invoice.overtaken_amount)).collect();
         let mut set_off_amounts = HashMap::new();
-        for (number, amount) in &mut credit.payments {
-            for invoice in self.list_named_invoices(DocumentKind::Payment, number)? {
-                if !set_off_amounts.contains_key(&invoice) {
-                    let sequence =
-                        self.account.find_exact(DocumentKind::Invoice, &invoice)?.and_then(|saved| saved.sequence);
-                    let reductions =
-                        self.account.list_reductions(sequence.as_slice())?.remove(&invoice).unwrap_or_default();
-                    let unexported =
-                        reductions.iter().filter(|other| other.source.is_none() && !self.is_exported(other.booked_at));
-                    set_off_amounts.insert(invoice.clone(), sum_capped(unexported.map(|set_off| set_off.amount)));
+        for (kind, amounts) in
+            [(DocumentKind::Payment, &mut credit.payments), (DocumentKind::CreditNote, &mut credit.credit_notes)]
+        {
+            for (number, amount) in amounts {
+                for invoice in self.list_named_invoices(kind, number)? {
+                    if !set_off_amounts.contains_key(&invoice) {
+                        set_off_amounts.insert(invoice.clone(), self.sum_unexported_set_offs(&invoice)?);
+                    }
+                    let overtaken_amount = overtaken_amounts.get_mut(&invoice);
+                    let set_off_amount = set_off_amounts.entry(invoice).or_default();
+                    let share = (*amount).min(*set_off_amount);
+                    (*amount, *set_off_amount, credit.unmatched) =
+                        (*amount - share, *set_off_amount - share, credit.unmatched - share);
+                    overtaken_amount.into_iter().for_each(|overtaken| *overtaken -= share);
+                    credit.overtaken_amounts.insert(share);
                 }
-                let set_off_amount = set_off_amounts.entry(invoice).or_default();
-                let share = (*amount).min(*set_off_amount);
-                (*amount, *set_off_amount, credit.unmatched) =
-                    (*amount - share, *set_off_amount - share, credit.unmatched - share);
-                // The program may have got the set-off in another way.
-                credit.displaced_amounts.insert(share);
             }
         }
+        let share = credit.unmatched.min(sum_capped(overtaken_amounts.into_values()));
+        credit.unmatched -= share;
+        credit.overtaken_amounts.insert(share);
         Ok(())
+    }
+
+    fn sum_unexported_set_offs(&self, invoice: &str) -> Result<Amount, ReportError> {
+        let sequence = self.account.find_exact(DocumentKind::Invoice, invoice)?.and_then(|saved| saved.sequence);
+        let reductions = self.account.list_reductions(sequence.as_slice())?.remove(invoice).unwrap_or_default();
+        let unexported = reductions.iter().filter(|other| other.source.is_none() && !self.is_exported(other.booked_at));
+        Ok(sum_capped(unexported.map(|set_off| set_off.amount)))
     }
 
     /// Adds the credits that name one of `invoices`, and its exported set-offs, if its open amount in the files lacks
@@ -271,6 +319,10 @@ impl Comparison<'_> {
                 };
                 credit.has_displaced_credit_note |=
                     is_displaced && matches!(reduction.source, Some((DocumentKind::CreditNote, _)));
+                if is_displaced && matches!(reduction.source, Some((DocumentKind::Payment, _))) {
+                    credit.least_displaced_payment =
+                        credit.least_displaced_payment.into_iter().chain([reduction.amount]).min();
+                }
                 amounts.extend(is_displaced.then_some(reduction.amount));
             }
             sums.push(sum_capped(amounts.iter().copied()).min(invoice.surplus));
@@ -281,38 +333,16 @@ impl Comparison<'_> {
         Ok(())
     }
 
-    /// Adds the recent payments that equal the reduction of one of `new_invoices`, and that the node has applied to an
-    /// invoice which they do not name. The files may show other money there.
-    fn add_deposits(&self, credit: &mut NodeCredit, new_invoices: &[&mut ImportedItem]) -> Result<(), ReportError> {
-        let today = self.firm.view.today;
-        let items = new_invoices.iter().map(|row| &row.item);
-        let reduced = items.filter(|item| item.status == ItemStatus::Open && get_reduction(item) > Amount::ZERO);
-        let Some(first_date) = reduced.clone().map(|item| item.issue_date.unwrap_or(today)).min() else {
-            return Ok(());
-        };
-        let reductions: HashSet<_> = reduced.map(get_reduction).collect();
-        let first_date = first_date.saturating_sub(MAX_REFUND_AGE_DAYS.days());
-        for (payment, _) in self.account.list_recorded_payments(first_date, today)? {
-            if reductions.contains(&payment.amount) {
-                let named = self.list_named_invoices(payment.kind, &payment.number)?;
-                let mut paid = self.account.list_paid_invoices(&payment.number)?.into_iter();
-                if paid.any(|(number, _)| !named.contains(&number)) {
-                    credit.displaced_amounts.insert(payment.amount);
-                }
-            }
-        }
-        Ok(())
-    }
-
     /// Reports the payments of `credit` that name no invoice, up to the `rest` that a complete export does not explain.
-    fn report_unexplained_payments(&mut self, credit: &NodeCredit, rest: Amount) -> Result<(), ReportError> {
+    /// Returns their sum.
+    fn report_unexplained_payments(&mut self, credit: &NodeCredit, rest: Amount) -> Result<Amount, ReportError> {
         let mut amounts = Vec::new();
         for (number, amount) in credit.payments.iter().filter(|_| self.options.complete) {
             amounts.extend(self.list_named_invoices(DocumentKind::Payment, number)?.is_empty().then_some(*amount));
         }
         let amount = sum_capped(amounts).min(rest);
         if amount <= Amount::ZERO {
-            return Ok(());
+            return Ok(Amount::ZERO);
         }
         let message = format!(
             "the node has {amount} of payments that name no invoice, and the complete export lacks them; if they have \
@@ -323,7 +353,7 @@ impl Comparison<'_> {
         let mut row = ImportedItem::new(item, self.account.build_outcome());
         row.outcome.set_error(RowError::new("unexplained_payment", message));
         self.findings.unlisted_rows.push(row);
-        Ok(())
+        Ok(amount)
     }
 
     /// Takes `credit` as the cause of the files' reductions: a known invoice is not held, and a new one is posted without
@@ -333,6 +363,7 @@ impl Comparison<'_> {
         &mut self,
         credit: &NodeCredit,
         applied_amount: Amount,
+        listed_as_unapplied: &HashSet<CreditKey>,
         known_invoices: &mut [KnownInvoice],
         new_invoices: &mut [&mut ImportedItem],
     ) -> Result<Amount, ReportError> {
@@ -380,11 +411,21 @@ impl Comparison<'_> {
         let (known_shares, new_shares) = shares.split_at(known_invoices.len());
         known_invoices.iter_mut().zip(known_shares).for_each(|(invoice, share)| invoice.explain_amount(*share));
         let open_items = new_invoices.iter().map(|row| &row.item).filter(|item| item.status == ItemStatus::Open);
-        let is_all_displaced = credit.displaced_amounts.contains(&sum_capped(open_items.map(get_reduction)));
+        let is_all_displaced = credit.is_displaced(sum_capped(open_items.map(get_reduction)));
         let (mut unexplained_amount, payment_amount) = (rest, credit.sum_payments());
-        for (row, &share) in new_invoices.iter_mut().zip(new_shares) {
+        let claims: Vec<_> = (new_invoices.iter().zip(new_shares))
+            .map(|(row, &share)| Claim {
+                item: &row.item,
+                share,
+                may_have_credit: row.item.status == ItemStatus::Open || is_paid_after_credit(&row.item),
+            })
+            .collect();
+        let ambiguities = self.list_ambiguous_claims(&claims, known_invoices, listed_as_unapplied)?;
+        for ((row, &share), is_ambiguous) in new_invoices.iter_mut().zip(new_shares).zip(ambiguities) {
             let reduction = get_reduction(&row.item);
-            let is_displaced = credit.displaced_amounts.contains(&(reduction - share));
+            let is_displaced = credit.is_displaced(reduction - share)
+                || (row.item.status == ItemStatus::Open
+                    && credit.least_displaced_payment.is_some_and(|amount| amount <= reduction - share));
             let is_doubtful = match row.item.status {
                 ItemStatus::Open if row.item.is_prepaid => {
                     rest > Amount::ZERO || credit.has_unlisted_elsewhere || is_displaced
@@ -401,7 +442,7 @@ impl Comparison<'_> {
                 }
             };
             let may_be_net = has_unknown_reduction(&row.item) && rest > Amount::ZERO;
-            if may_be_net || (is_doubtful && reduction > share) {
+            if may_be_net || is_ambiguous || (is_doubtful && reduction > share) {
                 unexplained_amount = Amount::ZERO;
                 let subject = if may_be_net {
                     "the file has no totals, and what".into()
@@ -457,13 +498,39 @@ fn explain_paid_invoices(credit: &mut NodeCredit, invoices: &mut [KnownInvoice])
     }
 }
 
+/// Takes each credit note of `credit` as the cause of a difference of exactly its amount on a paid invoice, unless it is
+/// `listed_as_unapplied`. Returns those amounts by the numbers of the credit notes.
+fn explain_credited_invoices(
+    credit: &mut NodeCredit,
+    listed_as_unapplied: &HashSet<CreditKey>,
+    invoices: &mut [KnownInvoice],
+) -> HashMap<String, Amount> {
+    let mut by_amount = HashMap::<_, Vec<_>>::new();
+    for invoice in invoices.iter_mut().rev().filter(|invoice| invoice.difference > Amount::ZERO) {
+        if invoice.row.item.is_paid() && invoice.cause.is_none() {
+            by_amount.entry(invoice.difference).or_default().push(invoice);
+        }
+    }
+    let mut used_amounts = HashMap::new();
+    for (number, amount) in credit.credit_notes.clone() {
+        let is_available =
+            amount <= credit.unmatched && !listed_as_unapplied.contains(&(DocumentKind::CreditNote, number.clone()));
+        if let Some(invoice) = by_amount.get_mut(&amount).filter(|_| is_available).and_then(Vec::pop) {
+            invoice.explain_amount(amount);
+            credit.unmatched -= amount;
+            used_amounts.insert(number, amount);
+        }
+    }
+    used_amounts
+}
+
 /// Returns whether the file has the open amount of a new invoice, but not its total.
 pub(super) fn has_unknown_reduction(item: &ImportItem) -> bool {
     item.status == ItemStatus::Open && item.has_open_amount && item.total.is_none()
 }
 
 /// Returns how much of a new invoice the file shows as paid.
-fn get_reduction(item: &ImportItem) -> Amount {
+pub(super) fn get_reduction(item: &ImportItem) -> Amount {
     (item.total.unwrap_or_default() - item.amount).max(Amount::ZERO)
 }
 

@@ -42,6 +42,7 @@ impl Comparison<'_> {
             || self.account.get_balance() < Amount::ZERO
             || listed.iter().any(|(row, saved, _)| is_partly_open(&row.item, saved.amount))
             || listed.iter().any(|(row, saved, _)| is_misapplied(&row.item, saved))
+            || listed.iter().any(|(row, saved, _)| row.item.has_open_amount && row.item.amount > saved.remainder)
             || rows.new_invoices.iter().any(|row| row.item.amount < row.item.total.unwrap_or_default());
         // An invoice that nothing has paid matters only if it may get a hold.
         let may_hold = self.options.complete
@@ -80,9 +81,9 @@ impl Comparison<'_> {
         let mut reductions = self.account.list_reductions(&sequences)?;
         let mut invoices = Vec::new();
         for (row, saved, is_stated) in pairs {
-            let (reductions, [difference, explained_amount, surplus]) =
-                (reductions.remove(&saved.number).unwrap_or_default(), [Amount::ZERO; 3]);
-            let (restored_parts, cause) = Default::default();
+            let (reductions, [difference, explained_amount, surplus, overtaken_amount]) =
+                (reductions.remove(&saved.number).unwrap_or_default(), [Amount::ZERO; 4]);
+            let (restored_parts, cause, may_be_reallocated) = Default::default();
             let mut invoice = KnownInvoice {
                 row,
                 saved,
@@ -92,9 +93,14 @@ impl Comparison<'_> {
                 difference,
                 explained_amount,
                 surplus,
+                overtaken_amount,
                 cause,
+                may_be_reallocated,
             };
             self.add_restored_parts(&mut invoice)?;
+            if !is_stated {
+                invoice.row.item.amount = invoice.saved.remainder;
+            }
             invoices.push(invoice);
         }
         self.compute_differences(&mut invoices, rows.first_unapplied_set_off, payments)?;
@@ -117,7 +123,8 @@ impl Comparison<'_> {
                 self.reconcile_credits(&mut invoices, unmatched_rows, payments, &credits)?;
         }
         for mut invoice in invoices {
-            let remedy = if self.check_due_date(&mut invoice)? { Remedy::Release } else { find_remedy(&invoice) };
+            let needs_no_document = self.check_due_date(&mut invoice)? || check_reallocation(&mut invoice);
+            let remedy = if needs_no_document { Remedy::Release } else { find_remedy(&invoice) };
             self.hold_difference(invoice, remedy)?;
         }
         for note in receipt_notes {
@@ -273,6 +280,20 @@ impl Comparison<'_> {
         }
         Ok(())
     }
+}
+
+/// Returns whether a document for the difference of `invoice` may count money twice, and then sets the cause.
+fn check_reallocation(invoice: &mut KnownInvoice) -> bool {
+    // A receipt may have added to the difference since.
+    let is_reallocated = invoice.may_be_reallocated && invoice.cause.is_none();
+    if is_reallocated {
+        invoice.cause = Some(format!(
+            "the file has deducted {} from it, and lacks that much on another invoice (if the accounting program has applied \
+             that money here, correct it there and import with --release; otherwise record the new payment)",
+            invoice.difference
+        ));
+    }
+    is_reallocated
 }
 
 /// A difference beyond the gap between the two open amounts assumes that the file lacks a set-off of `invoice`.

@@ -1,6 +1,7 @@
 //! Compares files of invoices with the node, so that only what is really open can be cleared.
 
 mod allocations;
+mod attribution;
 mod comparison;
 mod counterparties;
 mod credit_notes;
@@ -9,6 +10,7 @@ mod cumulative;
 mod differences;
 mod doubts;
 mod identity;
+mod missing_credit;
 mod prefixes;
 mod receipts;
 mod report;

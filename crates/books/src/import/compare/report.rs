@@ -48,7 +48,8 @@ pub enum Remedy {
     Document,
     /// The same, unless it is a set-off that the accounting program has booked. A document would count that twice.
     DocumentUnlessSetOff,
-    /// An import with `release`, from the new due date on. The amount is still owed.
+    /// An import with `release`: from the new due date on, or once the accounting program has applied a payment to the
+    /// invoice that it names. The amount may still be owed.
     Release,
 }
 

@@ -83,7 +83,11 @@ impl Comparison<'_> {
                         .into()
                 });
             }
-            invoice.surplus = (open_amount + invoice.difference - saved.remainder).max(Amount::ZERO);
+            let unexported = list_set_offs(invoice).filter(|set_off| !self.is_exported(set_off.booked_at));
+            let surplus = (open_amount + invoice.difference - saved.remainder).max(Amount::ZERO)
+                - unexported.map(|set_off| set_off.amount).sum();
+            invoice.surplus = surplus.max(Amount::ZERO);
+            invoice.overtaken_amount = if invoice.is_stated { (-surplus).max(Amount::ZERO) } else { Amount::ZERO };
             let set_off_amount: Amount = list_set_offs(invoice).map(|set_off| set_off.amount).sum();
             if item.is_cancelled
                 && saved.sequence.is_some()

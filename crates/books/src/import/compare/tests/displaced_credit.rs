@@ -167,3 +167,85 @@ fn refuses_a_new_invoice_without_a_total_while_the_export_lacks_credit_of_the_no
         assert_eq!(mill.import_file(&file, "")[0], expected, "{invoices:?} {open_units}");
     }
 }
+
+#[test]
+fn refuses_a_new_invoice_whose_larger_reduction_may_include_the_payment_of_another_one() {
+    for (rows, expected) in [(["2,1000,400", "1,500,500"], "2 unclear"), (["2,1000,400", "1,500,0"], "2 new")] {
+        let mut mill = Mill::with_invoices("Bakery,1,500");
+        mill.issue_document("P-1", build_payment(500, &["1"], None));
+        assert_eq!(mill.import_file(&build_export(&rows), "complete=true")[0], expected, "{rows:?}");
+    }
+}
+
+#[test]
+fn gives_credit_to_a_new_invoice_only_if_no_other_one_fits() {
+    for (rows, expected) in [
+        (["2,400,200", "3,400,200", "1,1000,1000"], ["2 unclear", "3 unclear"]),
+        (["2,400,200", "3,900,600", "1,1000,1000"], ["2 unclear", "3 unclear"]),
+        (["2,400,200", "3,400,300", "1,1000,1000"], ["2 new", "3 new"]),
+        (["2,400,200", "3,400,400", "1,1000,1000"], ["2 new", "3 new"]),
+    ] {
+        let mut mill = Mill::with_invoices("Bakery,1,1000");
+        mill.issue_document("P-1", build_payment(200, &[], None));
+        assert_eq!(mill.import_file(&build_export(&rows), "")[..2], expected, "{rows:?}");
+    }
+}
+
+#[test]
+fn holds_no_restored_debt_that_a_file_does_not_mention() {
+    let mut mill = Mill::with_invoices("Bakery,1,500\nBakery,2,70");
+    mill.issue_document("P-1", build_payment(500, &["1"], None));
+    let Document { number, body } = Note::Restores("R".into(), "1".into(), Amount(50000)).to_document();
+    mill.issue_document(&number, body);
+    mill.issue_document("R", build_invoice(500, 0));
+    mill.issue_document("P-2", build_payment(70, &["2"], None));
+    mill.import_file("Type,Customer,Date,Number,Amount\nPayment,Bakery,2026-12-31,R-1,70", "");
+    assert_eq!(mill.get_debts(), (500, 500));
+}
+
+#[test]
+fn takes_a_credit_note_without_an_invoice_for_the_rest_of_a_paid_one() {
+    for (rows, expected_units) in [(&["1,500,500"][..], 500), (&["1,500,500", "C-1,-100,-100,,Sales credit note"], 400)]
+    {
+        let mut mill = Mill::with_invoices("Bakery,1,500\nBakery,2,800\nBakery,C-1,-100");
+        mill.issue_document("P-1", build_payment(700, &["2"], None));
+        mill.import_file(&build_export(rows), "complete=true");
+        assert_eq!(mill.get_debts(), (500, expected_units), "{rows:?}");
+    }
+}
+
+#[test]
+fn asks_for_no_payment_that_the_program_may_have_on_another_invoice() {
+    for (row, is_reallocated) in [("2,500,500", true), ("2,500,0", false)] {
+        let mut mill = Mill::with_invoices("Bakery,1,500\nBakery,2,500");
+        mill.issue_document("P-1", build_payment(500, &["2"], None));
+        mill.import_file(&build_export(&[row]), "complete=true");
+        assert_eq!(mill.get_debts(), (500, 0));
+        assert_eq!(mill.messages.contains("until a payment"), !is_reallocated, "{}", mill.messages);
+        assert_eq!(mill.messages.contains("correct it there"), is_reallocated, "{}", mill.messages);
+    }
+}
+
+#[test]
+fn warns_of_debt_that_the_export_has_and_the_node_lacks() {
+    for (paid_units, rows, day, expected_units) in [
+        (600, &["2,800,800"][..], 1, Some(100)),
+        (600, &["2,800,700"], 1, None),
+        (600, &["2,800,800", "R-1,-600,-100,,Payment"], 1, None),
+        (300, &["1,500,500"], 1, None),
+        (300, &["1,500,500"], 31, Some(300)),
+        (300, &["1,500,200"], 31, None),
+        (0, &["1,500,500"], 31, None),
+    ] {
+        let mut mill = Mill::with_invoices("Bakery,1,500\nBakery,2,800");
+        match paid_units {
+            0 => mill.append_lift(200),
+            _ => mill.issue_document("P-1", build_payment(paid_units, &["1"], None)),
+        }
+        mill.view.today = jiff::civil::date(2027, 1, day);
+        mill.import_file(&build_export(rows), "");
+        let text =
+            expected_units.map_or("more in the files".into(), |units| format!("owes {units}.00 more in the files"));
+        assert_eq!(mill.messages.contains(&text), expected_units.is_some(), "{rows:?}: {}", mill.messages);
+    }
+}

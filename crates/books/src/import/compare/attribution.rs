@@ -1,0 +1,160 @@
+//! Decides whether the files leave a doubt about which credit of the node a new invoice is net of.
+//!
+//! A file shows only the sum of what has lowered an invoice. An invoice that is posted net of credit which the node has
+//! elsewhere counts that twice, and one that is posted without a reduction by other money is owed twice. Equal amounts are
+//! common, so they decide only if no other invoice and no other credit fits as well.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+
+use jiff::ToSpan;
+use sinbrook_protocol::Amount;
+use sinbrook_protocol::ledger::DocumentKind;
+
+use super::comparison::{Comparison, KnownInvoice};
+use super::credits::{MAX_REFUND_AGE_DAYS, get_reduction, sum_capped};
+use crate::import::item::{ImportItem, ItemStatus};
+use crate::report::ReportError;
+use crate::report::receivables::Reduction;
+
+/// The kind and the number of a payment or a credit note.
+pub(super) type CreditKey = (DocumentKind, String);
+
+/// A new invoice, and the `share` of its reduction that is taken to be credit of the node.
+pub(super) struct Claim<'a> {
+    pub item: &'a ImportItem,
+    pub share: Amount,
+    /// By its status and its date, such credit may have lowered it.
+    pub may_have_credit: bool,
+}
+
+impl Claim<'_> {
+    /// Returns the part of its reduction that is taken to be money which the node lacks.
+    fn get_other_amount(&self) -> Amount {
+        get_reduction(self.item) - self.share
+    }
+
+    /// Returns whether it would be posted net of such money.
+    fn has_deduction(&self) -> bool {
+        self.get_other_amount() > Amount::ZERO && (self.item.status == ItemStatus::Open || self.share > Amount::ZERO)
+    }
+}
+
+/// What the ledger has applied to invoices without evidence that the accounting program does the same.
+#[derive(Default)]
+struct Placements {
+    /// The least deduction that may include a credit which lies on an invoice that it does not name, by its kind.
+    least_deductions: HashMap<DocumentKind, Amount>,
+    /// What set-offs that were never exported have taken from the invoices that the files do not state.
+    unstated_set_off_amount: Amount,
+}
+
+impl Comparison<'_> {
+    /// Returns for each of `claims` whether another attribution of the node's credit fits the files too. Those show the
+    /// credits of `listed_as_unapplied` on no invoice.
+    pub(super) fn list_ambiguous_claims(
+        &self,
+        claims: &[Claim],
+        known_invoices: &[KnownInvoice],
+        listed_as_unapplied: &HashSet<CreditKey>,
+    ) -> Result<Vec<bool>, ReportError> {
+        let placements = self.find_placements(claims, known_invoices, listed_as_unapplied)?;
+        let known_rival = known_invoices.iter().map(|invoice| invoice.difference + invoice.overtaken_amount).max();
+        let known_rival = known_rival.unwrap_or_default().max(placements.unstated_set_off_amount);
+        let known_share =
+            known_invoices.iter().map(|invoice| invoice.explained_amount).filter(|share| *share > Amount::ZERO).min();
+        // Only the first two of each order can be the extreme one among the others.
+        let mut rivals: Vec<_> = claims
+            .iter()
+            .enumerate()
+            .filter(|(_, claim)| claim.may_have_credit)
+            .map(|(index, claim)| (claim.get_other_amount(), index))
+            .collect();
+        let mut shares: Vec<_> = claims
+            .iter()
+            .enumerate()
+            .filter(|(_, claim)| claim.share > Amount::ZERO)
+            .map(|(index, claim)| (claim.share, index))
+            .collect();
+        rivals.sort_by_key(|(amount, _)| -*amount);
+        shares.sort();
+        let find_other = |amounts: &[(Amount, usize)], index| {
+            amounts.iter().find(|(_, other)| *other != index).map(|(amount, _)| *amount)
+        };
+        let is_ambiguous = |(index, claim): (usize, &Claim)| {
+            let largest_rival = known_rival.max(find_other(&rivals, index).unwrap_or_default());
+            // A share that is the whole reduction is taken not to be split by chance.
+            let least_rival = if claim.has_deduction() { Amount(1) } else { claim.share };
+            let may_lose_share = claim.share > Amount::ZERO && largest_rival >= least_rival;
+            let placed = placements
+                .least_deductions
+                .iter()
+                .filter(|(kind, _)| **kind == DocumentKind::Payment || !claim.item.is_prepaid);
+            let mut other_credits =
+                placed.map(|(_, amount)| *amount).chain(known_share).chain(find_other(&shares, index));
+            may_lose_share || (claim.has_deduction() && other_credits.any(|amount| amount <= claim.get_other_amount()))
+        };
+        Ok(claims.iter().enumerate().map(is_ambiguous).collect())
+    }
+
+    /// Reads the reductions of the node's invoices that are recent enough to concern one of `claims`.
+    fn find_placements(
+        &self,
+        claims: &[Claim],
+        known_invoices: &[KnownInvoice],
+        listed_as_unapplied: &HashSet<CreditKey>,
+    ) -> Result<Placements, ReportError> {
+        let (today, mut placements) = (self.firm.view.today, Placements::default());
+        let concerned = claims.iter().filter(|claim| claim.has_deduction() || claim.share > Amount::ZERO);
+        let Some(first_date) = concerned.map(|claim| claim.item.issue_date.unwrap_or(today).min(today)).min() else {
+            return Ok(placements);
+        };
+        let first_date = first_date.saturating_sub(MAX_REFUND_AGE_DAYS.days());
+        let saved = self.account.receivables.list_recent_reductions(self.account.link, first_date)?;
+        let stated: HashMap<_, _> = known_invoices
+            .iter()
+            .filter(|invoice| invoice.is_stated)
+            .map(|invoice| (&invoice.saved.number, invoice))
+            .collect();
+        let mut paid_invoices = BTreeMap::<_, Vec<_>>::new();
+        for Reduction { invoice, amount, booked_at, source } in
+            saved.into_iter().chain(self.account.list_reductions(&[])?.into_values().flatten())
+        {
+            match source {
+                Some(key) => paid_invoices.entry(key).or_default().push(invoice),
+                None if self.is_exported(booked_at) || stated.contains_key(&invoice) => {}
+                None => placements.unstated_set_off_amount = sum_capped([placements.unstated_set_off_amount, amount]),
+            }
+        }
+        for ((kind, number), mut invoices) in
+            paid_invoices.into_iter().filter(|(key, _)| !listed_as_unapplied.contains(key))
+        {
+            let named = self.list_named_invoices(kind, &number)?;
+            // What the files lack of the credit is compared by its amount.
+            let lacks_credits = |known: &KnownInvoice| {
+                known.surplus
+                    >= known
+                        .reductions
+                        .iter()
+                        .filter(|reduction| reduction.source.is_some())
+                        .map(|reduction| reduction.amount)
+                        .sum()
+            };
+            invoices.retain(|invoice| {
+                !named.contains(invoice) && !stated.get(invoice).is_some_and(|known| lacks_credits(known))
+            });
+            if invoices.is_empty() {
+                continue;
+            }
+            // Where the files show other money or a cancellation, any part of the credit may be elsewhere.
+            let is_contradicted = |known: &&KnownInvoice| {
+                known.row.item.is_cancelled || known.difference + known.overtaken_amount > Amount::ZERO
+            };
+            let amount = match invoices.iter().filter_map(|invoice| stated.get(invoice)).any(is_contradicted) {
+                true => Amount(1),
+                false => self.account.find_exact(kind, &number)?.map_or(Amount(1), |credit| credit.amount),
+            };
+            placements.least_deductions.entry(kind).and_modify(|least| *least = amount.min(*least)).or_insert(amount);
+        }
+        Ok(placements)
+    }
+}
