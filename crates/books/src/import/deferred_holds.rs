@@ -1,5 +1,8 @@
 //! The holds of differences that a peer of release 0.3.0 has no room for, because another hold of this firm covers the
-//! debt. A note records each, and a review issues it once that hold ends.
+//! debt. A note records each, and a review issues it once that hold ends. The same notes keep a difference that only the
+//! debt of a returned payment will have room for.
+
+use std::collections::BTreeMap;
 
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::DocumentKind;
@@ -12,7 +15,55 @@ use crate::numbers::hash_text;
 use crate::report::ReportError;
 use crate::report::receivables::Receivable;
 
+/// Returns the key of the note for the debt that returns restore of the invoice with `number`.
+fn hash_restored_debt(number: &str) -> String {
+    hash_text(&format!("\0return of {number}"))
+}
+
 impl Account<'_> {
+    /// Notes that imports must hold `amount` of the next debt that a return restores of the invoice with `number`. It
+    /// replaces a higher amount only if it `may_lower` that.
+    pub(super) fn plan_restored_hold(
+        &mut self,
+        number: &str,
+        amount: Amount,
+        may_lower: bool,
+        submissions: &mut Vec<Submission>,
+    ) -> Result<(), ReportError> {
+        if amount == Amount::ZERO && self.notes.deferred_holds.is_empty() {
+            return Ok(());
+        }
+        let key = hash_restored_debt(number);
+        let noted = self.notes.deferred_holds.get(&key).cloned().unwrap_or_default();
+        if amount > noted.amount || (may_lower && amount < noted.amount) {
+            let hold = DeferredHold { amount, revision: noted.revision + 1, ..DeferredHold::default() };
+            self.plan_note(&Note::DeferredHold(key, hold), submissions)?;
+        }
+        Ok(())
+    }
+
+    /// Plans the holds of [`Self::plan_restored_hold`] whose debt is restored.
+    fn reconcile_restored_holds(&mut self, submissions: &mut Vec<Submission>) -> Result<(), ReportError> {
+        let find_amount = |number: &String| {
+            Some((number.clone(), self.notes.deferred_holds.get(&hash_restored_debt(number))?.amount))
+        };
+        let amounts: BTreeMap<_, _> = self.notes.restoring_invoices.keys().filter_map(find_amount).collect();
+        for (number, noted_amount) in amounts.into_iter().filter(|(_, amount)| *amount > Amount::ZERO) {
+            let mut rest = noted_amount;
+            for part in self.list_restored_parts(&number)? {
+                let target = HoldTarget::new(&part.number, &number);
+                let held_amount = self.derive_held_amount(&target)?;
+                let amount = rest.min(part.remainder - held_amount);
+                if amount > Amount::ZERO {
+                    self.plan_import_hold(&target, held_amount + amount, submissions)?;
+                    rest -= (self.derive_held_amount(&target)? - held_amount).max(Amount::ZERO);
+                }
+            }
+            self.plan_restored_hold(&number, rest, true, submissions)?;
+        }
+        Ok(())
+    }
+
     /// Notes that imports must hold `amount` of the invoice with `number`, or with zero that they lack nothing.
     pub(super) fn plan_deferred_hold(
         &mut self,
@@ -58,6 +109,7 @@ impl Account<'_> {
 
     /// Plans what there is room for of the deferred holds.
     pub(super) fn reconcile_deferred_holds(&mut self, submissions: &mut Vec<Submission>) -> Result<(), ReportError> {
+        self.reconcile_restored_holds(submissions)?;
         for Receivable { number, .. } in self.list_deferred_invoices()? {
             let (target, amount) = (HoldTarget::new(&number, &number), self.find_deferred_amount(&number)?);
             if self.derive_held_amount(&target)? < amount {

@@ -54,7 +54,7 @@ struct Demand {
 pub fn is_doubtful_credit_note(document: &Document) -> bool {
     matches!(
         find_note_text(document).and_then(|text| serde_json::from_str(text).ok()),
-        Some(Note::DoubtfulCredit(_) | Note::DeferredHold(..))
+        Some(Note::DoubtfulCredit(_) | Note::DeferredHold(..) | Note::Stale(..))
     )
 }
 

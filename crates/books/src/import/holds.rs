@@ -49,6 +49,7 @@ impl Account<'_> {
         // After an error the next review asks again.
         self.list_held_shares().any(|share| HoldTarget::from_share(share).is_some())
             || !self.list_deferred_invoices().is_ok_and(|invoices| invoices.is_empty())
+            || !self.notes.stale_imports.is_empty()
             || self.has_doubtful_credits().unwrap_or(true)
     }
 
@@ -135,6 +136,7 @@ impl Account<'_> {
                 self.plan_import_hold(&target, amount, submissions)?;
             }
         }
+        self.compare_stale_imports(submissions)?;
         self.reconcile_deferred_holds(submissions)?;
         self.reconcile_doubtful_credits(submissions)
     }

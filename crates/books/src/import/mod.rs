@@ -32,6 +32,7 @@ mod preview;
 mod receipt_parts;
 mod receipts;
 mod restorations;
+mod stale_imports;
 mod state_copy;
 mod vocabulary;
 mod xml;

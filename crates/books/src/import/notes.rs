@@ -50,6 +50,41 @@ pub(super) enum Note {
     Construction(ConstructionInvoice),
     /// The hash of the number and the invoices of a payment, and how many of those are named. The others are presumed.
     Presumed(String, usize),
+    OpenAmount(OpenAmount),
+    /// An import before the catch-up: its id, and the number of entries that it has seen. If it is complete, these notes
+    /// have the hashes of the numbers of its new invoices.
+    Stale(String, u64, Option<String>),
+    /// The id of such an import, once the invoices that it could not see are compared with its notes.
+    Compared(String),
+}
+
+/// What a file shows as open of an invoice that is new to its import. The keys are short, because a note has 200 bytes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct OpenAmount {
+    /// As in [`SkippedInvoice`].
+    #[serde(rename = "no")]
+    pub number_hash: String,
+    pub year: Option<u8>,
+    pub amount: Amount,
+    /// The part of `amount` that unapplied payments or a refused credit note cover.
+    #[serde(rename = "cov")]
+    pub covered_amount: Amount,
+    /// The credit of the file that the node lacks, if that covers a part.
+    #[serde(rename = "of")]
+    pub missing_credit: Amount,
+    /// The date of the import, and the number of entries then.
+    pub since: (Date, u64),
+}
+
+/// What the notes say about an import before the catch-up.
+#[derive(Clone, Debug)]
+pub(super) struct StaleImport {
+    /// The number of entries that it has seen.
+    pub entry_count: u64,
+    /// The sequence number of its first note, once that is saved.
+    pub sequence: Option<u64>,
+    /// The hashes of the numbers of its new invoices, if it is complete.
+    pub listed_hashes: Option<HashSet<String>>,
 }
 
 /// A partial or final invoice of construction work, whose total may be that of all work so far.
@@ -123,6 +158,15 @@ pub(super) struct SkippedInvoice {
 impl SkippedInvoice {
     pub const NUMBER_HASH_BYTES: usize = 10;
     pub const AMOUNT_HASH_BYTES: usize = 6;
+
+    pub fn hash_number(number: &str) -> String {
+        hash_text(&get_number_key(number))[..Self::NUMBER_HASH_BYTES].into()
+    }
+
+    /// Returns the `year` of an invoice with `issue_date`.
+    pub fn get_year(issue_date: Option<Date>) -> Option<u8> {
+        issue_date.map(|date| date.year().rem_euclid(100) as u8)
+    }
 
     fn parse_text(text: &str) -> Option<Self> {
         let causes = [SkipCause::Closed, SkipCause::Unclear, SkipCause::Receipt];
@@ -228,6 +272,10 @@ pub(super) struct NoteIndex {
     pub construction_invoices: Vec<ConstructionInvoice>,
     /// The content of each [`Note::Presumed`].
     pub named_invoice_counts: HashMap<String, usize>,
+    /// By the hash of the number.
+    pub open_amounts: HashMap<String, Vec<OpenAmount>>,
+    /// Those that are not compared yet, by id.
+    pub stale_imports: BTreeMap<String, StaleImport>,
 }
 
 impl Note {
@@ -324,6 +372,15 @@ impl NoteIndex {
             Note::Presumed(payment_hash, named_count) => {
                 self.named_invoice_counts.insert(payment_hash, named_count);
             }
+            Note::OpenAmount(note) => self.open_amounts.entry(note.number_hash.clone()).or_default().push(note),
+            Note::Stale(id, entry_count, hashes) => {
+                let import =
+                    self.stale_imports.entry(id).or_insert(StaleImport { entry_count, sequence, listed_hashes: None });
+                if let Some(hashes) = hashes {
+                    import.listed_hashes.get_or_insert_default().extend(hashes.split(' ').map(String::from));
+                }
+            }
+            Note::Compared(id) => drop(self.stale_imports.remove(&id)),
             Note::Construction(invoice) => self.construction_invoices.push(invoice),
             Note::Restores(restoring, original, amount) => {
                 self.restoring_invoices.entry(original.clone()).or_default().push(restoring.clone());

@@ -168,13 +168,7 @@ impl Oracle {
             let returns = accounts.events.values().filter(|event| event.amount < 0);
             let returned_amounts = returns.flat_map(|event| [-event.amount, -event.get_allocation(invoice)]);
             let amounts = earlier_events.map(|event| event.get_allocation(invoice)).chain(returned_amounts);
-            // Bug 249.
-            reduction
-                - if self.is_strict {
-                    find_largest_sum(amounts, reduction)
-                } else {
-                    amounts.sum::<i64>().min(reduction)
-                }
+            reduction - find_largest_sum(amounts, reduction)
         };
         self.open_amounts.iter().filter(|amount| amount.invoice == invoice).map(get_amount).max().unwrap_or(0)
     }

@@ -182,9 +182,11 @@ impl Run {
     fn force_document(&mut self, kind: &str, mut fields: Value) -> Result<(), Violation> {
         if self.issue_document(kind, &fields)?.is_err() {
             fields["decision"] = json!("record");
-            // A credit note that exceeds the posted amount of its invoice must name none.
-            fields.as_object_mut().unwrap().remove("invoice");
-            self.issue_document(kind, &fields)?.map_err(|(_, message)| ("decision is refused", message))?;
+            if self.issue_document(kind, &fields)?.is_err() {
+                // A credit note that exceeds the posted amount of its invoice must name none.
+                fields.as_object_mut().unwrap().remove("invoice");
+                self.issue_document(kind, &fields)?.map_err(|(_, message)| ("decision is refused", message))?;
+            }
         }
         self.check_node(Duration::ZERO)
     }

@@ -11,7 +11,7 @@ use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::DocumentKind;
 
 use super::comparison::{Comparison, KnownInvoice};
-use super::credits::{MAX_REFUND_AGE_DAYS, get_reduction, sum_capped};
+use super::credits::{MAX_REFUND_AGE_DAYS, get_reduction, has_unknown_reduction, sum_capped};
 use crate::import::item::{ImportItem, ItemStatus};
 use crate::report::ReportError;
 use crate::report::receivables::Reduction;
@@ -30,7 +30,8 @@ pub(super) struct Claim<'a> {
 impl Claim<'_> {
     /// Returns the part of its reduction that is taken to be money which the node lacks.
     fn get_other_amount(&self) -> Amount {
-        get_reduction(self.item) - self.share
+        // Without a total, only credit that the files contradict elsewhere is a reason for doubt.
+        if has_unknown_reduction(self.item) { Amount(1) } else { get_reduction(self.item) - self.share }
     }
 
     /// Returns whether it would be posted net of such money.

@@ -7,6 +7,7 @@ use sinbrook_protocol::{Amount, Date, LinkId};
 
 use super::credit_notes::CreditNoteEvidence;
 use super::identity::{ListedNumbers, QueuedDocuments};
+use super::open_amounts::StatedInvoice;
 use super::report::{CompareOptions, ImportedItem};
 use crate::import::firm::Firm;
 use crate::import::item::{ImportItem, ItemKind, ItemStatus};
@@ -55,6 +56,10 @@ pub(super) struct IdentifiedRows<'r> {
     pub ambiguous_invoices: HashMap<String, Amount>,
     /// The new invoices that are closed or unclear. Other steps may still post those of `new_invoices`.
     pub skipped_invoices: Vec<SkippedInvoice>,
+    /// What the files show as open of the new invoices.
+    pub stated_invoices: Vec<StatedInvoice>,
+    /// The sum of `new_credit_notes`.
+    pub new_credit_amount: Amount,
     /// The first day whose set-offs the files show as unapplied.
     pub first_unapplied_set_off: Option<Date>,
     /// The files have unapplied payments of this customer.
@@ -74,13 +79,15 @@ pub(super) struct KnownInvoice<'r> {
     /// The files say how much of it is open.
     pub is_stated: bool,
     pub reductions: Vec<Reduction>,
-    /// What the file has deducted and the node has not. It may exceed the remainder.
+    /// What the file has deducted and the node has not, up to the remainder.
     pub difference: Amount,
+    /// What the file has deducted, and no sum of its credits and booked set-offs explains. It may exceed the remainder.
+    pub unbooked_amount: Amount,
     /// What the file has deducted of it, and the node of another invoice or of none.
     pub explained_amount: Amount,
     /// The credits and exported set-offs that the node has applied to it and the file has not.
     pub surplus: Amount,
-    /// What the file has deducted beyond `difference`, and the node has only as set-offs that were never exported.
+    /// What the file has deducted beyond `difference`. Set-offs or other credit have taken its place on the node.
     pub overtaken_amount: Amount,
     /// The cause of `difference`, if the row alone does not show it.
     pub cause: Option<String>,

@@ -144,6 +144,7 @@ impl Comparison<'_> {
         if missing_amount <= Amount::ZERO {
             return Ok(Default::default());
         }
+        new_invoices.iter_mut().for_each(|row| row.missing_credit = missing_amount);
         self.hold_receipts(missing_amount, &new_payments, known_invoices, new_invoices)
     }
 
@@ -444,7 +445,7 @@ impl Comparison<'_> {
             let may_be_net = has_unknown_reduction(&row.item) && rest > Amount::ZERO;
             if may_be_net || is_ambiguous || (is_doubtful && reduction > share) {
                 unexplained_amount = Amount::ZERO;
-                let subject = if may_be_net {
+                let subject = if has_unknown_reduction(&row.item) {
                     "the file has no totals, and what".into()
                 } else {
                     format!("the {reduction} that")

@@ -8,6 +8,7 @@ use sinbrook_protocol::ledger::{DocumentBody, DocumentKind};
 
 use super::comparison::{Comparison, IdentifiedRows, KnownInvoice};
 use super::credits::{UnmatchedRows, has_unknown_reduction, spread_amount};
+use super::open_amounts::sum_shown_credit;
 use super::report::{Difference, ImportedItem, Remedy};
 use crate::calendar::to_protocol_date;
 use crate::import::holds::HoldTarget;
@@ -81,8 +82,8 @@ impl Comparison<'_> {
         let mut reductions = self.account.list_reductions(&sequences)?;
         let mut invoices = Vec::new();
         for (row, saved, is_stated) in pairs {
-            let (reductions, [difference, explained_amount, surplus, overtaken_amount]) =
-                (reductions.remove(&saved.number).unwrap_or_default(), [Amount::ZERO; 4]);
+            let (reductions, [difference, unbooked_amount, explained_amount, surplus, overtaken_amount]) =
+                (reductions.remove(&saved.number).unwrap_or_default(), [Amount::ZERO; 5]);
             let (restored_parts, cause, may_be_reallocated) = Default::default();
             let mut invoice = KnownInvoice {
                 row,
@@ -92,6 +93,7 @@ impl Comparison<'_> {
                 reductions,
                 difference,
                 explained_amount,
+                unbooked_amount,
                 surplus,
                 overtaken_amount,
                 cause,
@@ -111,6 +113,7 @@ impl Comparison<'_> {
                 invoice.cause = Some(format!("a row that may stand for it has {open_amount} open"));
             }
         }
+        let shown_credit = sum_shown_credit(&invoices, &rows.new_invoices, payments) + rows.new_credit_amount;
         let mut receipt_notes = Vec::new();
         if may_involve_credit {
             let unmatched_rows = UnmatchedRows {
@@ -122,6 +125,7 @@ impl Comparison<'_> {
             (receipt_notes, rows.evidence.receipt_parts) =
                 self.reconcile_credits(&mut invoices, unmatched_rows, payments, &credits)?;
         }
+        self.refuse_covered_invoices(&mut rows.new_invoices, shown_credit)?;
         for mut invoice in invoices {
             let needs_no_document = self.check_due_date(&mut invoice)? || check_reallocation(&mut invoice);
             let remedy = if needs_no_document { Remedy::Release } else { find_remedy(&invoice) };
@@ -153,6 +157,7 @@ impl Comparison<'_> {
     }
 
     fn hold_difference(&mut self, invoice: KnownInvoice, remedy: Remedy) -> Result<(), ReportError> {
+        self.defer_hold_until_return(&invoice)?;
         let KnownInvoice { row, saved, restored_parts, difference, explained_amount, cause, .. } = invoice;
         let amount = difference.min(saved.remainder);
         self.update_holds(row, &saved, &restored_parts, amount, explained_amount)?;
@@ -215,6 +220,15 @@ impl Comparison<'_> {
         }
         let is_listed = self.listed_numbers.contains(&(Some(self.account.link), get_number_key(&row.item.number)));
         let is_explained = held_amount == difference + explained_amount;
+        if held_amount == difference
+            && difference > Amount::ZERO
+            && restored_parts.is_empty()
+            && row.item.has_open_amount
+            && self.account.can_overlap_holds()
+        {
+            // The file has confirmed the hold beside the credits that followed it, so those must not lower it later.
+            self.account.plan_import_hold(&targets[0], difference, &mut self.findings.submissions)?;
+        }
         if held_amount == difference || (held_amount > difference && (row.is_refused() || !(is_listed || is_explained)))
         {
             return Ok(());

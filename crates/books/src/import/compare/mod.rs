@@ -11,6 +11,7 @@ mod differences;
 mod doubts;
 mod identity;
 mod missing_credit;
+mod open_amounts;
 mod prefixes;
 mod receipts;
 mod report;

@@ -298,7 +298,8 @@ impl Comparison<'_> {
         {
             (invoice.difference, invoice.cause) = (invoice.difference + share, Some(cause.clone()));
         }
-        for (row, _) in new_invoices.iter_mut().zip(new_shares).filter(|(_, share)| **share > Amount::ZERO) {
+        for (row, share) in new_invoices.iter_mut().zip(new_shares).filter(|(_, share)| **share > Amount::ZERO) {
+            row.covered_amount = *share;
             let message = format!("{cause}; apply them in the accounting program, and export the open amounts");
             row.outcome.set_error(RowError::new("unapplied_payment", message));
         }

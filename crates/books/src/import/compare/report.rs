@@ -71,6 +71,12 @@ pub struct ImportedItem {
     /// It shows no payment that followed its issue.
     #[serde(skip)]
     pub(super) is_e_invoice: bool,
+    /// The unapplied payments of its customer that the files have and the node lacks, if it is a new invoice.
+    #[serde(skip)]
+    pub(super) missing_credit: Amount,
+    /// The part of those for which it is refused.
+    #[serde(skip)]
+    pub(super) covered_amount: Amount,
 }
 
 /// The result of importing one file, or its preview.
@@ -129,7 +135,8 @@ impl ImportReport {
 
 impl ImportedItem {
     pub(super) fn new(item: ImportItem, outcome: RowOutcome) -> Self {
-        Self { item, outcome, saved_number: None, difference: None, is_e_invoice: false }
+        let (saved_number, difference, is_e_invoice, missing_credit, covered_amount) = Default::default();
+        Self { item, outcome, saved_number, difference, is_e_invoice, missing_credit, covered_amount }
     }
 
     pub(super) fn get_saved_number(&self) -> &str {

@@ -50,7 +50,7 @@ impl Comparison<'_> {
             let lower_total = item.total.filter(|total| is_part(total) && !item.is_cancelled);
             invoice.cause = lower_total.map(|total| format!("the file lowers its amount to {total} without a cause"));
             let bookable: Vec<_> = invoice.reductions.iter().filter(may_be_booked).collect();
-            let is_partly_paid = item.settlement.is_some() && is_part(&open_amount) && is_part(&saved.remainder);
+            let is_partly_paid = item.settlement.is_some() && is_part(&open_amount) && saved.remainder < saved.amount;
             if is_partly_paid && (saved.remainder < open_amount || bookable.len() < invoice.reductions.len()) {
                 let (mut named, mut unnamed, mut set_offs) = (Vec::new(), Vec::new(), Vec::new());
                 for reduction in bookable {
@@ -74,20 +74,27 @@ impl Comparison<'_> {
                     let lower_sums = credit_sums.iter().map(|sum| *sum - unapplied_amount);
                     credit_sums = lower_sums.filter(|sum| *sum > Amount::ZERO).chain([Amount::ZERO]).collect();
                 }
-                invoice.difference = get_unexplained_amount(saved.amount - open_amount, &credit_sums, &set_offs);
-                invoice.cause = Some(if list_set_offs(invoice).all(|set_off| self.is_exported(set_off.booked_at)) {
-                    "the file has a reduction that equals no booked set-off, payment or credit note".into()
-                } else {
-                    "its reduction in the file may be a payment, because a set-off of it was never exported \
+                invoice.unbooked_amount = get_unexplained_amount(saved.amount - open_amount, &credit_sums, &set_offs);
+                if saved.remainder > Amount::ZERO {
+                    invoice.difference = invoice.unbooked_amount;
+                    invoice.cause =
+                        Some(if list_set_offs(invoice).all(|set_off| self.is_exported(set_off.booked_at)) {
+                            "the file has a reduction that equals no booked set-off, payment or credit note".into()
+                        } else {
+                            "its reduction in the file may be a payment, because a set-off of it was never exported \
                      (if that is booked, set --set-offs-booked and --release)"
-                        .into()
-                });
+                                .into()
+                        });
+                }
             }
             let unexported = list_set_offs(invoice).filter(|set_off| !self.is_exported(set_off.booked_at));
             let surplus = (open_amount + invoice.difference - saved.remainder).max(Amount::ZERO)
                 - unexported.map(|set_off| set_off.amount).sum();
             invoice.surplus = surplus.max(Amount::ZERO);
-            invoice.overtaken_amount = if invoice.is_stated { (-surplus).max(Amount::ZERO) } else { Amount::ZERO };
+            let excess = (invoice.difference - saved.remainder).max(Amount::ZERO);
+            invoice.difference -= excess;
+            invoice.overtaken_amount =
+                if invoice.is_stated { (-surplus).max(Amount::ZERO) + excess } else { Amount::ZERO };
             let set_off_amount: Amount = list_set_offs(invoice).map(|set_off| set_off.amount).sum();
             if item.is_cancelled
                 && saved.sequence.is_some()

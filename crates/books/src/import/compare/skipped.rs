@@ -9,14 +9,15 @@ use super::report::ImportedItem;
 use crate::import::item::{ImportItem, ItemKind, ItemStatus};
 use crate::import::notes::{Note, SkipCause, SkippedInvoice};
 use crate::import::preview::is_near_date;
-use crate::numbers::{get_number_key, hash_text};
+use crate::numbers::hash_text;
 use crate::report::ReportError;
 
 /// As many as fit into a note.
 const MAX_INVOICES_PER_NOTE: usize = 8;
+pub(super) const RELEASE_ADVICE: &str = "if it is open, import the latest export with --release";
 
-fn hash_number(item: &ImportItem) -> String {
-    hash_text(&get_number_key(&item.number))[..SkippedInvoice::NUMBER_HASH_BYTES].into()
+pub(super) fn hash_number(item: &ImportItem) -> String {
+    SkippedInvoice::hash_number(&item.number)
 }
 
 fn hash_amount(amount: Amount) -> String {
@@ -31,6 +32,8 @@ pub(super) fn describe_skipped(row: &ImportedItem) -> Option<SkippedInvoice> {
         // It may get its lines later.
         ItemStatus::Closed(_) if item.total == Some(Amount::ZERO) && !item.is_cancelled => return None,
         ItemStatus::Closed(_) if item.is_paid() || item.is_cancelled => SkipCause::Closed,
+        // It is paid, and only by what is unclear.
+        ItemStatus::Unclear(_) if item.amount == Amount::ZERO && item.settlement.is_some() => SkipCause::Closed,
         ItemStatus::Unclear(_) => SkipCause::Unclear,
         _ if outcome.error.as_ref().is_some_and(|error| error.code == "unapplied_payment") => SkipCause::Receipt,
         _ => return None,
@@ -39,8 +42,8 @@ pub(super) fn describe_skipped(row: &ImportedItem) -> Option<SkippedInvoice> {
     Some(SkippedInvoice { cause, number_hash: hash_number(item), year, amount_hash })
 }
 
-fn get_year(item: &ImportItem) -> Option<u8> {
-    item.issue_date.map(|date| date.year().rem_euclid(100) as u8)
+pub(super) fn get_year(item: &ImportItem) -> Option<u8> {
+    SkippedInvoice::get_year(item.issue_date)
 }
 
 impl Comparison<'_> {
@@ -74,7 +77,7 @@ impl Comparison<'_> {
             _ => None,
         };
         let cause = same_invoices.filter_map(find_cause).next()?;
-        Some(format!("an earlier file {cause}; if it is open, import the latest export with --release"))
+        Some(format!("an earlier file {cause}; {RELEASE_ADVICE}"))
     }
 
     /// Returns whether a credit note of `amount` and `date` may be what has closed an invoice that was never posted.

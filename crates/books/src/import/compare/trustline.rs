@@ -6,6 +6,7 @@ use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind};
 
 use super::comparison::{Comparison, IdentifiedRows};
+use super::credits::sum_capped;
 use super::doubts::Doubt;
 use super::identity::{DocumentMatch, find_conflict, find_unlisted_document, identify_item, may_be_converted};
 use super::report::ImportedItem;
@@ -31,6 +32,7 @@ impl Comparison<'_> {
     pub fn compare_rows(mut self, mut rows: TrustlineRows) -> Result<(), ReportError> {
         let first_unapplied_set_off = self.remove_notices(&mut rows)?;
         let allocated_receipts = self.extract_allocated_receipts(&mut rows)?;
+        self.note_stale_import(&rows)?;
         let has_receipts = !rows.payments.is_empty();
         let mut identified =
             IdentifiedRows { first_unapplied_set_off, has_receipts, allocated_receipts, ..IdentifiedRows::default() };
@@ -39,6 +41,7 @@ impl Comparison<'_> {
         // A credit note for a known invoice may explain that invoice's lower open amount.
         let (mut unchecked_rows, mut deferred_rows) = (Vec::new(), Vec::new());
         self.note_totals(identified.known_invoices.iter_mut().map(|row| &mut **row), false)?;
+        identified.new_credit_amount = sum_capped(identified.new_credit_notes.iter().map(|row| row.item.amount));
         for row in std::mem::take(&mut identified.new_credit_notes) {
             if self.find_credited_invoice(&row.item)?.is_none() {
                 unchecked_rows.push(row);
@@ -47,9 +50,17 @@ impl Comparison<'_> {
             }
         }
         self.resolve_differences(&mut identified, &rows.payments)?;
-        let IdentifiedRows { known_invoices, mut new_invoices, mut evidence, mut skipped_invoices, .. } = identified;
+        let IdentifiedRows {
+            known_invoices,
+            mut new_invoices,
+            mut evidence,
+            mut skipped_invoices,
+            mut stated_invoices,
+            ..
+        } = identified;
         skipped_invoices.extend(new_invoices.iter().filter_map(|row| describe_skipped(row)));
         self.note_skipped_invoices(skipped_invoices)?;
+        stated_invoices.extend(new_invoices.iter().filter_map(|row| self.describe_open_amount(row)));
         let open_rows = known_invoices.iter().chain(&new_invoices).filter(|row| self.may_release(row));
         let released_invoices: HashSet<_> = open_rows.map(|row| row.get_saved_number().to_owned()).collect();
         new_invoices.retain(|row| row.item.status == ItemStatus::Open && !row.is_refused());
@@ -67,12 +78,17 @@ impl Comparison<'_> {
         if may_be_set_off && self.account.can_defer_set_offs() {
             awaited_ids = self.hold_for_credit_notes(&unchecked_rows)?;
         }
+        let mut unheld_credit_notes = Vec::new();
         for row in unchecked_rows {
+            let doubt_count = evidence.doubts.len();
             if self.check_credit_note(row, &mut evidence)? {
                 self.plan_credit_note(row, &mut evidence.doubts)?;
+            } else if row.is_refused() && evidence.doubts.len() == doubt_count {
+                unheld_credit_notes.push(&row.item);
             }
         }
         deferred_invoices.into_iter().try_for_each(|row| self.plan_row(row))?;
+        self.note_open_amounts(stated_invoices, &unheld_credit_notes)?;
         self.hold_doubts(evidence.doubts, evidence.receipt_parts, &awaited_ids, &released_invoices)
     }
 
@@ -140,7 +156,8 @@ impl Comparison<'_> {
                         None
                     }
                     _ if is_missing => Some("the complete export lacks it, and an e-invoice shows no payment".into()),
-                    DocumentMatch::New(_) => self.find_earlier_contradiction(row, identified.has_receipts),
+                    DocumentMatch::New(_) => (self.find_earlier_contradiction(row, identified.has_receipts))
+                        .or_else(|| self.find_lower_open_amount(row)),
                     DocumentMatch::Known(_) => None,
                 };
                 row.item.status = contradiction.map_or(ItemStatus::Open, ItemStatus::Unclear);
@@ -288,7 +305,10 @@ impl Comparison<'_> {
             match (row.item.kind, &row.item.status) {
                 (ItemKind::Invoice, _) if row.item.is_paid() => rows.new_invoices.push(row),
                 (ItemKind::CreditNote, ItemStatus::Unclear(_)) => rows.new_credit_notes.push(row),
-                _ => rows.skipped_invoices.extend(describe_skipped(row)),
+                _ => {
+                    rows.skipped_invoices.extend(describe_skipped(row));
+                    rows.stated_invoices.extend(self.describe_open_amount(row));
+                }
             }
             return Ok(());
         }

@@ -249,3 +249,31 @@ fn warns_of_debt_that_the_export_has_and_the_node_lacks() {
         assert_eq!(mill.messages.contains(&text), expected_units.is_some(), "{rows:?}: {}", mill.messages);
     }
 }
+
+#[test]
+fn holds_the_difference_that_credit_for_another_invoice_has_left_no_room_for() {
+    let mut mill = Mill::with_invoices("Bakery,1,1200\nBakery,2,1000\nBakery,C-1,-1000");
+    mill.append_lift(150);
+    mill.import_file(&build_export(&["1,1200,1070", "2,1000,0", "C-1,-1000,0,Paid,Sales credit note"]), "");
+    assert_eq!(mill.get_debts(), (1050, 920));
+}
+
+#[test]
+fn refuses_a_new_invoice_without_a_total_while_credit_lies_on_a_void_one() {
+    for (row, expected) in [("1,0,Voided", "2 unclear"), ("1,400,", "2 new")] {
+        let mut mill = Mill::with_invoices("Bakery,1,600");
+        mill.issue_document("P-1", build_payment(200, &[], None));
+        let file = format!("Customer,Number,Open Balance,Status\nBakery,2,200,\nBakery,{row}");
+        assert_eq!(mill.import_file(&file, "")[0], expected, "{row}");
+    }
+}
+
+#[test]
+fn keeps_a_confirmed_hold_beside_the_payment_that_preceded_the_export() {
+    let mut mill = Mill::with_invoices("Bakery,1,600");
+    mill.import_file(&build_export(&["1,600,200"]), "");
+    mill.issue_document("P-1", build_payment(200, &["1"], None));
+    mill.import_file(&build_export(&["1,600,0"]), "");
+    mill.issue_document("P-2", build_payment(200, &["1"], None));
+    assert_eq!(mill.get_debts(), (200, 0));
+}

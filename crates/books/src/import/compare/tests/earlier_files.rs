@@ -146,3 +146,51 @@ fn posts_no_invoice_that_an_earlier_file_has_shown_as_paid_if_either_lacks_total
         assert_eq!(mill.import_file(&build_file(second_has_totals, 600), "release=true"), ["1 new"]);
     }
 }
+
+#[test]
+fn posts_no_more_than_an_earlier_file_has_shown_of_a_refused_invoice() {
+    for (open_units, query, expected) in [(1000, "", "1 unclear"), (600, "", "1 new"), (1000, "release=true", "1 new")]
+    {
+        let mut mill = Mill::new();
+        let build_limit =
+            |units: i64| DocumentBody::Limit(Terms { granted_limit: Amount(units * 100), ..Terms::default() });
+        mill.issue_document("low limit", build_limit(100));
+        for document_count in [2, 0] {
+            assert_eq!(mill.import_file(&build_export(&["1,1000,600"]), ""), ["1 rejected"]);
+            assert_eq!(mill.documents.len(), document_count);
+        }
+        mill.issue_document("high limit", build_limit(5000));
+        assert_eq!(mill.import_file(&build_export(&[&format!("1,1000,{open_units}")]), query), [expected]);
+    }
+}
+
+#[test]
+fn posts_an_invoice_that_a_receipt_has_covered_once_the_export_or_the_node_has_that() {
+    let day_book = "Type,Customer,Date,Number,Amount\nInvoice,Bakery,2026-12-30,1,500\n\
+                    Invoice,Bakery,2026-12-30,2,700\nPayment,Bakery,2026-12-31,R-1,100";
+    for (rows, is_recorded, expected) in [
+        (["1,500,500", "2,700,700"], false, "1 unclear"),
+        (["1,500,400", "2,700,700"], false, "1 new"),
+        (["1,500,500", "2,700,600"], false, "1 new"),
+        (["1,500,500", "2,700,600"], true, "1 new"),
+    ] {
+        let mut mill = Mill::new();
+        assert_eq!(mill.import_file(day_book, ""), ["1 unapplied_payment", "2 new"]);
+        if is_recorded {
+            mill.issue_document("P-1", build_payment(100, &["2"], None));
+        }
+        assert_eq!(mill.import_file(&build_export(&rows), "")[0], expected, "{rows:?} {is_recorded}");
+    }
+}
+
+#[test]
+fn posts_no_invoice_that_the_refused_credit_note_of_an_earlier_file_may_reverse() {
+    let day_book = "Type,Customer,Date,Number,Amount\nInvoice,Bakery,2026-12-30,1,500\nInvoice,Bakery,2026-12-30,2,700\n\
+                    Payment,Bakery,2026-12-31,R-1,100\nCredit note,Bakery,2026-12-31,C-1,500";
+    let mut mill = Mill::new();
+    mill.import_file(day_book, "");
+    assert_eq!(mill.import_file(&build_export(&["1,500,500", "2,700,600"]), "")[0], "1 unclear");
+    mill.issue_document("P-1", build_payment(100, &["2"], None));
+    mill.import_file(day_book, "");
+    assert_eq!(mill.get_debts(), (600, 600));
+}
