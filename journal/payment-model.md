@@ -50,8 +50,6 @@ bugs. The other open bugs have none, so fresh seeds still hit them.
 | Bug | Exclusion |
 |---|---|
 | 243 | An import's hold may remain if the node has applied credit to another invoice than the accounts do |
-| 249 | Events of any amount, up to 5 days after an import, and returns may explain its reduction |
-| 247 | The open amount of a refused, unposted invoice is not counted as told |
 
 ## Not covered
 

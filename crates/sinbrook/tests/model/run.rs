@@ -283,10 +283,6 @@ impl Run {
             let (items, number) = (report["items"].as_array().unwrap(), format_invoice_number(invoice));
             let has_state = |state: &str| items.iter().any(|item| item["number"] == number && item["state"] == state);
             self.queued_invoices.extend(has_state("queued").then_some(invoice));
-
-            // Bug 247.
-            let is_forgotten = !self.oracle.is_strict && !self.is_sent(invoice) && has_state("refused");
-            let events = if is_forgotten { BTreeSet::new() } else { events };
             self.oracle.open_amounts.push(OpenAmount { invoice, events, import_day: self.day });
         }
         self.oracle.messages.extend(file.events.iter().map(|id| (route, *id)));

@@ -2,6 +2,7 @@
 //! The same holds for debt that a return has yet to restore.
 
 use std::collections::HashMap;
+use std::collections::hash_map::Entry;
 
 use jiff::ToSpan;
 use sinbrook_protocol::Amount;
@@ -149,8 +150,8 @@ impl Comparison<'_> {
         for row in new_invoices.iter_mut().filter(|row| row.item.status == ItemStatus::Open && !row.is_refused()) {
             let mut covered_amount = Amount::ZERO;
             for note in self.list_open_amounts(row).filter(|note| note.amount - note.covered_amount < row.item.amount) {
-                if !recorded_amounts.contains_key(&note.since) {
-                    recorded_amounts.insert(note.since, self.sum_later_payments(note)?);
+                if let Entry::Vacant(entry) = recorded_amounts.entry(note.since) {
+                    entry.insert(self.sum_later_payments(note)?);
                 }
                 if recorded_amounts[&note.since] + shown_credit < note.missing_credit {
                     covered_amount = covered_amount.max(note.covered_amount.min(note.amount));
