@@ -15,6 +15,10 @@ Open: an export that is never booked. With 400 of 1,000 set off and exported, a 
 whether the program has the set-off or a payment of 400. Holding it would hold every correctly booked set-off, which the promise
 about exports forbids, so no rule on the file can fix it. The bank statement reveals the payment.
 
+The two histories: (1) 400 is set off and exported, the owner books the export, and the file shows 600. (2) The owner does not book it,
+the customer pays 400, and the file shows 600. To keep 400 out of set-offs until the next statement would follow every booked set-off,
+and never end at a firm that imports no statements. Other invoices of the file do reveal an unbooked day, and the import uses that.
+
 **Test:** `expects_set_offs_in_the_accounting_program_only_after_an_export_with_the_full_token`,
 `holds_a_payment_that_only_a_set_off_between_two_exported_periods_would_explain`. Expected to fail:
 `holds_a_payment_that_equals_a_set_off_that_is_exported_but_not_booked`. The reproduction `read_only_request_hides_payment` failed

@@ -12,7 +12,9 @@ held.
 **Fix:** If the oldest hold has that release's reason, the held amount less all noted receipts is compared with the receipts that
 are dated no later than that hold. One of exactly that amount, or the oldest ones with that sum, are noted and not held again.
 Letting the old hold cover any receipt that fits into it was rejected: that is bug 222 again. Nothing tells an undated receipt
-from a new one, so it is held; `--release` ends the excess.
+from a new one, so it is held; `--release` ends the excess. The two histories: release 0.3.0 holds 400, and the day book that is imported
+after the upgrade has an undated receipt of 400 that is (1) the same one or (2) a second one. The hold's number has no reference of the
+receipt. The last case of the passing test is history 2, and has the inputs of the test that is expected to fail. Holding is the safe choice.
 
 **Test:** `holds_no_receipt_again_that_an_earlier_release_has_held`, which failed before. Expected to fail:
 `holds_no_undated_receipt_again_that_an_earlier_release_has_held`.

@@ -13,6 +13,10 @@
 - **What stays open, and why no fix exists:** a second payment's file can equal the first file byte for byte, and a repeat of a file
   must be harmless. A question for every row that two files share would end overlapping statements without a question. A column
   with the bank's reference or the balance, or `--account`, tells the rows apart.
+- **The two histories:** (1) A file with one row of 100 is imported twice. (2) The customer pays 100 twice on one day with one text, and the
+  owner downloads the new rows after each. The node gets the same bytes. A hold until the next export would follow every repeat and
+  every overlap, which are the ordinary case. The next export does hold the second payment
+  (`next_export_holds_a_second_payment_whose_file_equals_that_of_the_first`), and a statement of the whole day books it.
 - **Test:** in `tests/node/transfers`: `returns::changed_status_of_a_booked_credit_opens_a_return`,
   `returns::unmarked_camt_debit_stops_its_credit_until_it_is_dismissed`, `doubts::equal_row_among_other_rows_of_its_day_is_a_question`,
   which failed with 0.3.0. `doubts::second_payment_whose_file_equals_that_of_the_first_is_booked_or_held` is expected to fail.

@@ -13,6 +13,6 @@
 - **Test:** `pays_the_invoices_that_a_recorded_credit_has_held`, `pays_the_invoice_that_the_owner_names_instead_of_the_presumed_one`,
   `repeats_a_payment_with_presumed_invoices_and_compares_it_as_unnamed_after_the_loss_of_the_transfers`,
   `lowers_no_hold_of_an_import_by_a_presumed_invoice`, `pays_no_disputed_invoice_as_a_presumed_one`. The tests of 339 are unchanged.
-- **Cost:** One more entry for such a payment. Time was not measured. The note follows its payment in the same turn. If the log
-  keeps only the payment, its invoices count as named. A payment lists at most 100 invoices, and its rest pays the oldest unheld ones
-  ([380](380.md)).
+- **Cost:** One more entry for such a payment. Time was not measured. The note precedes its payment, so a lost
+  outbox leaves no payment without it (`saves_the_note_of_the_presumed_invoices_before_their_payment`). It followed it at first.
+  [380](380.md) is about over 100 invoices.

@@ -201,14 +201,15 @@ async fn submit_requests(
     requests: Vec<Result<DocumentRequest, ApiError>>,
     raises_limit: bool,
 ) -> Vec<Result<Receipt, ApiError>> {
-    let ((payments, planned), links) = (plan_requests(state, &requests).await, state.links);
+    let ((payments, mut planned), links) = (plan_requests(state, &requests).await, state.links);
     let payment_indexes =
         (0..requests.len()).filter(|index| matches!(requests[*index], Ok(DocumentRequest::Payment(_))));
     let transfers: Vec<_> = payment_indexes
         .zip(&payments)
         .filter_map(|(index, payment)| Some((index, payment.as_ref().ok()?.transfers.join(" and "))))
         .collect();
-    let request_count = requests.len();
+    let leading = planned.as_mut().map(PlannedDocuments::take_leading_documents).unwrap_or_default();
+    let (leading_count, request_count) = (leading.len(), requests.len());
     let resolve_all = move |node: &Node| {
         let mut payments = payments.into_iter();
         let submissions = requests.into_iter().map(|request| {
@@ -219,10 +220,11 @@ async fn submit_requests(
             Ok((link, Submission { document, options: SubmitOptions { raises_limit, ..options } }))
         });
         let planned = planned.into_iter().flat_map(PlannedDocuments::into_submissions);
-        submissions.chain(planned.map(|item| item.map(|(link, document)| (link, document.into())))).collect()
+        let to_submission = |item: Result<(_, Document), _>| item.map(|(link, document)| (link, document.into()));
+        leading.into_iter().map(Ok).map(to_submission).chain(submissions).chain(planned.map(to_submission)).collect()
     };
-    let mut receipts = state.submit_documents(resolve_all).await;
-    receipts.truncate(request_count);
+    let receipts = state.submit_documents(resolve_all).await.into_iter();
+    let mut receipts: Vec<_> = receipts.skip(leading_count).take(request_count).collect();
     for (index, transfers) in transfers.into_iter().filter(|(_, transfers)| !transfers.is_empty()) {
         if let Ok(Receipt { message, .. }) = &mut receipts[index] {
             *message.get_or_insert("Saved.".into()) += &format!(" It records {transfers}.");

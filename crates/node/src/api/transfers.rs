@@ -15,7 +15,7 @@ use review::PlanReporter;
 pub(super) use review::{TransferWatch, request_review, review_after_request, watch_announcements, watch_import_holds};
 pub(crate) use review::{follow_transfers, require_first_reviews};
 use serde::{Deserialize, Serialize};
-use sinbrook_books::import::bank::parse_statement;
+use sinbrook_books::import::bank::{is_presumed_invoices_note, parse_statement};
 use sinbrook_books::import::{Firm, FormatOptions, MAX_FILE_BYTES, Plan, RowOutcome, Submission};
 use sinbrook_books::report::ReportError;
 use sinbrook_protocol::ledger::Document;
@@ -100,6 +100,11 @@ pub(super) struct PlannedDocuments {
 impl PlannedDocuments {
     pub fn is_empty(&self) -> bool {
         self.documents.is_empty()
+    }
+
+    /// Removes and returns those that must precede the typed payments.
+    pub fn take_leading_documents(&mut self) -> Vec<(LinkId, Document)> {
+        self.documents.extract_if(.., |(_, document)| is_presumed_invoices_note(document)).collect()
     }
 
     /// Releases the lock, so it must be called in the engine's turn that submits the documents.

@@ -23,8 +23,8 @@ pub(super) struct Claims {
     rest: Amount,
     /// What a new invoice would take: `rest`, and the shares that only overlap other holds.
     pub uncovered_amount: Amount,
-    /// The invoices whose holds the owner has released.
-    released_invoices: Vec<String>,
+    /// The invoices whose holds the owner has released, each with the part of its amount that stays unheld there.
+    released_invoices: HashMap<String, Amount>,
 }
 
 /// Divides the open amounts of the invoices among the open credits.
@@ -53,6 +53,12 @@ impl Allocation {
 
     /// Adds to `claims` what the other claims leave of `limit` of `invoice`. Returns whether that covers its credit.
     fn add_claim(&mut self, claims: &mut Claims, invoice: &str, limit: Amount) -> bool {
+        // What is not held must take no room from the other credits.
+        if let Some(unheld_amount) = claims.released_invoices.get_mut(invoice) {
+            let amount = claims.rest.min(limit - *unheld_amount).max(Amount::ZERO);
+            (claims.rest, *unheld_amount) = (claims.rest - amount, *unheld_amount + amount);
+            return claims.rest == Amount::ZERO;
+        }
         let amount = claims.rest.min(limit - self.claimed_amounts.get(invoice).copied().unwrap_or_default());
         if amount > Amount::ZERO {
             *self.claimed_amounts.entry(invoice.into()).or_default() += amount;
@@ -161,7 +167,7 @@ pub(super) fn assign_invoices(register: &mut Register) -> Result<Vec<Claims>, Re
         let transfer = &register.get_transfers()[claims.index];
         let mut numbers: HashSet<_> = transfer.invoices.iter().collect();
         let claimed = claims.shares.iter().map(|(number, _)| number);
-        let kept_numbers: HashSet<_> = claimed.clone().chain(&claims.released_invoices).collect();
+        let kept_numbers: HashSet<_> = claimed.clone().chain(claims.released_invoices.keys()).collect();
         let kept = transfer.presumed_invoices.iter().filter(|number| kept_numbers.contains(number));
         let presumed = kept.chain(claimed).filter(|number| numbers.insert(number));
         let presumed_invoices: Vec<_> = presumed.cloned().collect();
@@ -184,7 +190,7 @@ fn subtract_released_amounts(register: &Register, claims: &mut Claims) -> Result
         let remainder = register.sum_invoices(std::slice::from_ref(number))?.open_amount;
         unheld_amount -= own_amount;
         claims.rest -= (own_amount - remainder).max(Amount::ZERO);
-        claims.released_invoices.push(number.clone());
+        claims.released_invoices.insert(number.clone(), Amount::ZERO);
     }
     Ok(())
 }

@@ -23,6 +23,7 @@ mod text;
 mod unknown_columns;
 
 pub use attribution::{Attribution, attribute_transactions};
+pub use presumed_invoices::is_presumed_invoices_note;
 pub use statement::{BankLayout, BankStatement, BankTransaction, is_iban};
 pub use text::{list_clear_number_keys, list_number_keys};
 

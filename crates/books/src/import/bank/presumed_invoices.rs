@@ -3,7 +3,7 @@
 
 use sinbrook_protocol::ledger::{Document, DocumentBody};
 
-use crate::import::notes::Note;
+use crate::import::notes::{Note, find_note_text};
 use crate::import::outcome::Submission;
 use crate::import::preview::Account;
 use crate::numbers::hash_text;
@@ -11,6 +11,11 @@ use crate::report::ReportError;
 
 fn hash_payment(number: &str, invoices: &[String]) -> String {
     hash_text(&format!("{number}\n{}", invoices.join("\n")))
+}
+
+/// Returns whether `document` is such a note. It must precede its payment, so that no log has the payment alone.
+pub fn is_presumed_invoices_note(document: &Document) -> bool {
+    matches!(find_note_text(document).and_then(|text| serde_json::from_str(text).ok()), Some(Note::Presumed(..)))
 }
 
 impl Account<'_> {

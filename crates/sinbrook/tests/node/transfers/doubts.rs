@@ -184,6 +184,17 @@ fn second_payment_whose_file_equals_that_of_the_first_is_booked_or_held() {
 }
 
 #[test]
+fn next_export_holds_a_second_payment_whose_file_equals_that_of_the_first() {
+    let mill = Mill::launch();
+    for _ in 0..2 {
+        mill.import_rows(&[(1, 100, "INV-1041")]);
+    }
+    let export = "counterparty,number,total,open_amount\nCorner Bakery,INV-1041,500,300\n";
+    mill.node.client.post_bytes::<serde_json::Value>("/v1/imports", &[], export.as_bytes()).unwrap();
+    assert_eq!(mill.get_debts(), (1600, 1500));
+}
+
+#[test]
 fn second_row_of_a_file_with_the_same_bank_reference_is_open() {
     let mill = Mill::launch();
     let rows = [(1, "INV-1041"), (2, "SEPA INV-1041"), (1, "INV-1042")];

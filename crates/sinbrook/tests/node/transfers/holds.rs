@@ -142,3 +142,14 @@ fn credit_note_does_not_lower_the_hold_of_an_open_credit() {
     let holds = mill.list_items("/v1/holds");
     assert_eq!((holds.len(), mill.get_debts()), (1, (1650, 1450)));
 }
+
+#[test]
+fn credit_whose_hold_is_released_takes_no_room_from_a_later_one() {
+    let mill = Mill::launch_with_invoices(&[("INV-1041", 270)]);
+    assert_eq!(mill.import_rows(&[(5, 130, "thanks")]), "unmatched");
+    let number = mill.list_items("/v1/holds")[0]["number"].take();
+    mill.issue_document(&mill.node, "release", number.as_str().unwrap(), json!({}));
+    assert_eq!(mill.get_debts(), (270, 270));
+    assert_eq!(mill.import_rows(&[(15, 340, "Invoice INV-1041")]), "unmatched");
+    assert_eq!(mill.get_debts(), (270, 0));
+}

@@ -207,3 +207,14 @@ fn divides_the_payment_of_many_invoices_and_accepts_its_repeat_and_its_row() {
         assert_eq!(mill.get_debts().0, first_amount + 7000);
     }
 }
+
+/// A lost disk keeps only the start of the outbox.
+#[test]
+fn saves_the_note_of_the_presumed_invoices_before_their_payment() {
+    let mill = Mill::launch_with_amounts(&[500, 800]);
+    mill.record_row(500, "Flour December");
+    mill.get_debts();
+    let entries = mill.list_items(&format!("/v1/trustlines/{}/entries", mill.trustline));
+    let note_index = entries.iter().position(|entry| entry.to_string().contains("presumed")).unwrap();
+    assert_eq!(entries[note_index + 1]["kind"], "payment");
+}
