@@ -32,6 +32,7 @@ impl Replica {
             self.send_reply(request, result.map_err(SubmitError::from), effects);
             return None;
         }
+        self.check_submission(&submission.document, effects);
         let position = self
             .add_document(submission, effects)
             .map_err(|error| self.send_reply(request, Err(error), effects))
@@ -277,6 +278,9 @@ impl Replica {
         self.report_delayed_hold(position, effects);
         let Some(pending) = self.outbox.remove(position) else { return };
         let link = self.connection.link;
+        if result.is_err() {
+            self.check_refusal(pending.get_document(), effects);
+        }
         if pending.is_stored {
             effects.delete_queued_document(link, position);
             if let Err(rejection) = &result {

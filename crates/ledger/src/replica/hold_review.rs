@@ -1,10 +1,10 @@
 //! Keeps set-offs from passing a hold that the node has yet to derive.
 //!
 //! A node derives holds from its open transfers and imports, outside of this crate and some time after an entry. Until it
-//! has reviewed an entry that can make them too small, the review counts as a waiting hold on the peer's debt.
+//! has reviewed an entry or a document that can make them too small, the review counts as a waiting hold on the peer's debt.
 
 use super::Replica;
-use crate::{Applied, DocumentBody, Effects, HoldReason, LedgerEffect, Operation, StoredEntry};
+use crate::{Applied, Document, DocumentBody, DocumentKind, Effects, HoldReason, LedgerEffect, Operation, StoredEntry};
 
 #[derive(Debug, Default)]
 pub(super) struct HoldReview {
@@ -12,6 +12,10 @@ pub(super) struct HoldReview {
     is_enabled: bool,
     /// A review is due, and must have seen this many entries.
     required_count: Option<u64>,
+    /// How often a review was required. One that has started before the last time does not count.
+    request_count: u64,
+    /// The last review has left derived holds, or credits that await one.
+    is_watched: bool,
 }
 
 impl Replica {
@@ -27,11 +31,27 @@ impl Replica {
 
     /// Requires a review that has seen `entry_count` entries.
     pub fn require_hold_review(&mut self, entry_count: u64, effects: &mut dyn Effects) {
+        self.hold_review.request_count += 1;
         self.set_required_count(self.hold_review.required_count.max(Some(entry_count)), effects);
     }
 
-    /// Records that the holds which follow from the first `entry_count` entries are submitted.
-    pub fn finish_hold_review(&mut self, entry_count: u64, effects: &mut dyn Effects) {
+    /// Returns the argument of [`Self::finish_hold_review`] for a review that starts now.
+    pub fn get_hold_review_start(&self) -> (u64, u64) {
+        (self.record.state.head.entry_count, self.hold_review.request_count)
+    }
+
+    /// Records that the holds of the review that has started with the given counts are submitted. If the trustline
+    /// `is_watched`, this end's next credit requires another one.
+    pub fn finish_hold_review(
+        &mut self,
+        (entry_count, request_count): (u64, u64),
+        is_watched: bool,
+        effects: &mut dyn Effects,
+    ) {
+        self.hold_review.is_watched = is_watched;
+        if request_count != self.hold_review.request_count {
+            return;
+        }
         // A catch-up may have dropped the entry that required it.
         let has_seen_all = entry_count >= self.get_latest_state().head.entry_count;
         let required_count = self.hold_review.required_count.filter(|count| *count > entry_count && !has_seen_all);
@@ -51,6 +71,30 @@ impl Replica {
         };
         if self.hold_review.is_enabled && is_due {
             self.require_hold_review(stored.sequence, effects);
+        }
+    }
+
+    /// Requires a review of the submitted `document` if it is a credit, which may pay a held invoice, or an invoice whose
+    /// holds follow from an outdated review.
+    pub(super) fn check_submission(&mut self, document: &Document, effects: &mut dyn Effects) {
+        let is_due = match document.get_kind() {
+            DocumentKind::CreditNote | DocumentKind::Payment => self.hold_review.is_watched,
+            DocumentKind::Invoice => self.is_hold_review_due(),
+            _ => false,
+        };
+        if is_due {
+            self.require_hold_review(0, effects);
+        }
+    }
+
+    /// Requires a review if the refused `document` is a derived hold, whose money must then hold another invoice. It has
+    /// deferred the set-offs until now.
+    pub(super) fn check_refusal(&mut self, document: &Document, effects: &mut dyn Effects) {
+        let derived_reason = HoldReason::get_derived(self.record.ledger_version);
+        if self.hold_review.is_enabled
+            && matches!(document.body, DocumentBody::Hold { reason, .. } if reason == derived_reason)
+        {
+            self.require_hold_review(0, effects);
         }
     }
 

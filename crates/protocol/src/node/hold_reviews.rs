@@ -38,9 +38,14 @@ impl Node {
         self.activate_link(link);
     }
 
-    /// Records that the holds which follow from the first `entry_count` entries of `link` are submitted.
-    pub fn finish_hold_review(&mut self, link: LinkId, entry_count: u64) {
-        self.links[link.get_index()].replica.finish_hold_review(entry_count, &mut self.effects);
+    /// Returns the `start` of a review of `link` that starts now.
+    pub fn get_hold_review_start(&self, link: LinkId) -> (u64, u64) {
+        self.links[link.get_index()].replica.get_hold_review_start()
+    }
+
+    /// Records that the holds of a review of `link` are submitted. If it `is_watched`, the next credit requires another.
+    pub fn finish_hold_review(&mut self, link: LinkId, start: (u64, u64), is_watched: bool) {
+        self.links[link.get_index()].replica.finish_hold_review(start, is_watched, &mut self.effects);
         self.activate_link(link);
     }
 }

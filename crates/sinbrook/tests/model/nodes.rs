@@ -207,14 +207,21 @@ impl Nodes {
         node.client.get(&format!("/v1/trustlines/{}", self.trustline), &[]).ok()
     }
 
-    /// Waits until both nodes have saved all of their documents, and returns the creditor's view of the trustline.
+    /// Waits until both nodes have saved all of their documents and set-offs, and returns the creditor's view of the trustline.
     pub fn wait_for_agreement(&self) -> Value {
         let get_view = |node| {
             self.get_trustline(node)
                 .filter(|view| view["synced"] == true && view["open"] == true && view["pending_count"] == 0)
         };
+        let has_free_invoice = |direction: &str| {
+            let invoices = self.creditor.list_items(&format!("/v1/invoices?direction={direction}"));
+            invoices.iter().any(|invoice| invoice["remainder"] != invoice["held_amount"])
+        };
+        // A set-off may wait for a review of the holds. It must not count as one of the next step.
+        let has_deferred_set_off = || has_free_invoice("payable") && has_free_invoice("receivable");
         wait_for("both nodes agree", || {
             get_view(&self.debtor)
+                .filter(|_| get_view(&self.creditor).is_some() && !has_deferred_set_off())
                 .and_then(|other| get_view(&self.creditor).filter(|view| view["head_hash"] == other["head_hash"]))
         })
     }

@@ -2,7 +2,8 @@
 //! that has unfinished transfers, and before the answer to a request that has changed any.
 //!
 //! The receivables of a trustline are out of set-offs while its holds may be too small: from a start or a request until the
-//! review that follows the catch-up, and from a hold of the peer that overlaps them until the next review.
+//! review that follows the catch-up, and until the next review after a hold of the peer that overlaps them, a credit, or the
+//! refusal of a derived hold.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
@@ -312,17 +313,18 @@ async fn review_trustlines(state: &AppState, trustlines: Vec<(TrustlineId, Optio
         let find_change = |(id, reviewed_version)| {
             let (link, view) = node.find_link(id).map(|link| (link, node.get_trustline(link)))?;
             let version = (view.record.state.head.entry_count, node.get_pending_documents(link).count());
-            (view.has_caught_up && reviewed_version != Some(version)).then_some((id, link, version))
+            let has_changed = reviewed_version != Some(version) || node.is_hold_review_due(link);
+            (view.has_caught_up && has_changed).then(|| (id, link, version, node.get_hold_review_start(link)))
         };
         trustlines.into_iter().filter_map(find_change).collect()
     };
     let changes = state.engine.look_up(find_changes).await;
-    let links: BTreeSet<_> = changes.iter().map(|(_, link, _)| *link).collect();
+    let links: BTreeSet<_> = changes.iter().map(|(_, link, ..)| *link).collect();
     if links.is_empty() {
         return false;
     }
     // A plan that is committed from now on resets the version again.
-    set_versions(state, changes.iter().map(|(id, _, version)| (*id, Some(*version))));
+    set_versions(state, changes.iter().map(|(id, _, version, _)| (*id, Some(*version))));
     let scope = Some(links.clone());
     let review_all = |planner: &mut Planner| links.into_iter().try_for_each(|link| review_trustline(planner, link));
     let Ok(((), planned)) = run_plan(state, scope, false, review_all).await else {
@@ -333,8 +335,12 @@ async fn review_trustlines(state: &AppState, trustlines: Vec<(TrustlineId, Optio
     if has_issued {
         state.submit_documents(|_| planned.into_submissions().collect()).await;
     }
-    let finish_reviews = |node: &mut Node| {
-        changes.into_iter().for_each(|(_, link, (entry_count, _))| node.finish_hold_review(link, entry_count));
+    let watch = state.transfer_watch.clone();
+    let finish_reviews = move |node: &mut Node| {
+        let trustlines = watch.lock_trustlines();
+        changes
+            .into_iter()
+            .for_each(|(id, link, _, start)| node.finish_hold_review(link, start, trustlines.contains_key(&id)));
     };
     state.engine.call_node(finish_reviews).await;
     has_issued

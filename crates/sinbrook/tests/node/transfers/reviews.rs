@@ -84,7 +84,15 @@ fn sets_off_no_invoice_of_an_open_credit_whose_hold_a_lost_ledger_had() {
     });
 }
 
-const DAY_BOOK: &[u8] = b"Type,Customer,Date,Number,Amount\nPayment,Corner Bakery,2026-12-20,R-1,200\n";
+/// Tells the mill of a payment of `units` that the node cannot book, by a day book if it `is_receipt`.
+fn import_deposit(mill: &Mill, is_receipt: bool, units: i64) {
+    if is_receipt {
+        let day_book = format!("Type,Customer,Date,Number,Amount\nPayment,Corner Bakery,2026-12-20,R-1,{units}\n");
+        mill.node.client.post_bytes::<serde_json::Value>("/v1/imports", &[], day_book.as_bytes()).unwrap();
+    } else {
+        mill.import_rows(&[(1, units, "deposit")]);
+    }
+}
 
 #[test]
 fn holds_an_invoice_that_is_the_first_request_after_a_start() {
@@ -92,11 +100,7 @@ fn holds_an_invoice_that_is_the_first_request_after_a_start() {
         check_both_sides(&[], |mut mill| {
             let backup = mill.write_backup();
             mill.post_bill(5000);
-            if is_receipt {
-                mill.node.client.post_bytes::<serde_json::Value>("/v1/imports", &[], DAY_BOOK).unwrap();
-            } else {
-                mill.import_rows(&[(1, 200, "INV-1041")]);
-            }
+            import_deposit(&mill, is_receipt, 200);
             // The books are rebuilt, which delays the first review.
             mill.delete_files("books");
             mill.node.start();
@@ -107,4 +111,37 @@ fn holds_an_invoice_that_is_the_first_request_after_a_start() {
             assert_eq!(sum_remainders(&mill, 200), 200, "bug 289: paid debt is set off");
         });
     }
+}
+
+/// Issues the mill's `documents`, which have a kind, a number and an amount, alone and in one batch. A deposit of
+/// 500 must hold all that is open afterwards.
+fn check_deposit(invoices: &[(&str, i64)], documents: &[(&str, &str, i64)], label: &str) {
+    for (is_receipt, batch_length) in [(false, 1), (false, 2), (true, 1), (true, 2)] {
+        check_both_sides(invoices, |mill| {
+            import_deposit(&mill, is_receipt, 500);
+            mill.post_bill(5000);
+            for batch in documents.chunks(batch_length) {
+                let build_item = |&(kind, number, units): &(&str, &str, i64)| {
+                    let mut item = json!({"kind": kind, "trustline_id": mill.trustline, "number": number, "amount": units.to_string()});
+                    if kind == "credit_note" {
+                        item["invoice"] = json!("INV-1");
+                    }
+                    item
+                };
+                let items = json!({"items": Vec::from_iter(batch.iter().map(build_item))});
+                mill.node.client.post::<serde_json::Value>("/v1/documents/batch", &items).unwrap();
+            }
+            assert_eq!(sum_remainders(&mill, 500), 500, "{label}: paid debt is set off; {is_receipt} {batch_length}");
+        });
+    }
+}
+
+#[test]
+fn holds_the_invoice_that_follows_a_refused_one() {
+    check_deposit(&[], &[("invoice", "INV-1", 50_000_000), ("invoice", "INV-2", 500)], "bug 290");
+}
+
+#[test]
+fn holds_the_invoice_that_replaces_a_credited_one() {
+    check_deposit(&[("INV-1", 500)], &[("credit_note", "CN-1", 500), ("invoice", "INV-2", 500)], "bug 291");
 }
