@@ -8,8 +8,8 @@
 
 **Cause:** Lifts started before the plan was complete, for the seven reasons in [acknowledged pushes](../acknowledged-pushes.md) and the three in [flooded waits](../flooded-waits.md).
 
-**Fix:** Those entries have each fix, and what failed. **Open:** above about 300 firms, the step can prefer a loop of 7 hops to one of 8. Long loops on slow links need longer than the waits last. A batch of steady trade has no flooded waits.
+**Fix:** Those entries have each fix, and what failed. Above about 80 firms the step could prefer a shorter loop, which a [discount](../false-levels-and-few-loops.md#the-step) now prevents after a burst or steady trade. **Open:** a backlog has no such discount. Long loops on slow links need longer than the waits last. A batch of steady trade has no flooded waits.
 
-**Test:** `histories_of_regression_seeds_keep_every_promise` and `regression_seeds_of_p5_and_of_endless_traffic_break_no_promise` have the seeds, which failed before. A change of timing redraws them. `chains` was checked only with `testnet suite`. `step_of_a_large_network_keeps_the_longer_of_two_loops` (87.5%) and `long_loops_on_very_slow_links_converge_in_time` are expected to fail.
+**Test:** `histories_of_regression_seeds_keep_every_promise` and `regression_seeds_of_p5_and_of_endless_traffic_break_no_promise` have the seeds, which failed before. A change of timing redraws them. `chains` was checked only with `testnet suite`. `early_lifts::step_of_a_large_network_keeps_the_longer_of_two_loops` ended at 87.5% before the discount. `long_loops_on_very_slow_links_converge_in_time` is expected to fail.
 
 **Cost:** Lifts can start after 330 s instead of 100 s. [Acknowledged pushes](../acknowledged-pushes.md#cost) has the messages.

@@ -8,7 +8,7 @@
 
 **Cause:** A node with a slow disk still answers, so its loop waits for its verdict, which takes up to two syncs beyond the reveal timeout. The case of 40 s was not traced.
 
-**Fix:** None. The other nodes cannot abort while that node may have stored a commit, and a shorter reveal timeout makes such loops abort for good ([511](511.md)).
+**Fix:** None. The other nodes cannot abort while that node may have stored a commit, and a shorter reveal timeout makes such loops abort for good ([511](511.md)). No fix keeps both promises: an edge upstream of the slow node is reserved while that node syncs its two reservations and then its verdict, which takes three syncs. With syncs of 4 s, the loop thus either holds that edge for over 10 s or never commits. The brief promises the 90%, so the loop commits.
 
 **Test:** `open_clearing_bugs::slow_disk_holds_the_other_edges_for_at_most_ten_seconds` is expected to fail (11.3 s).
 

@@ -10,8 +10,10 @@
 
 **Fix:** A debtor that is over 1,000 levels above a node is trusted only up to the node's own level at its last push, plus a quarter of the node's rise in the batch. The node then returns excess to it. An honest debtor pushes that back at once, so no link is excluded. With the highest level, random levels, and levels raised by 5,000, 11 of 12 seeds each reach 90%. The twelfth has a sixth of the usual optimum, and ends at 85 to 87% with no cycle left. Levels raised by 200 or doubled pass six of six. A gap of 100 did no better.
 
-**Open:** a firm that also returns every push behaves exactly like an honest group with high levels, and still stops the others (19 to 75% in three of five networks of 50). That needs a plan from level zero in the whole network, after which a jump proves a lie. It was designed, but not built: new epochs on all links, and a flooded generation number that decides which links are in the plan.
+A firm that also returns every push now loses each link on which it does so from an impossible level: one that is too low, or one that stays out of reach while both ends rise.
 
-**Test:** `dishonest_minority::highest_levels_in_trade` and `positive_false_levels_in_trade`. I did not run them before the fix; the figures of the symptom are from the same scenario. `open_clearing_bugs::firms_that_return_every_push_at_a_false_level_do_not_stop_the_others` is expected to fail.
+**Open:** a firm that returns every push from a little above its creditor, or from one fixed high level. [The journal](../false-levels-and-few-loops.md#returned-pushes) has the attempts, and why no local rule can detect the first.
+
+**Test:** `dishonest_minority::highest_levels_in_trade` and `positive_false_levels_in_trade`. I did not run them before the fix; the figures of the symptom are from the same scenario. The three tests of `dishonest_planning` have 21 seeds each; without the rule, the first missed in 9 of 12. `open_clearing_bugs::firms_that_return_every_push_from_just_above_their_creditors_do_not_stop_the_others` is expected to fail.
 
 **Cost:** Two messages for each such return. See [flooded waits](../flooded-waits.md) for the suite.

@@ -38,6 +38,8 @@ pub struct WaitFlood {
     missing_links: BTreeMap<LinkId, Magnitude>,
     /// The period in which the node waits for those, which begins shortly after its first link has come up.
     missing_period: Option<Range<Time>>,
+    /// By link whose outage an earlier run has seen: the end of the wait for it. A restart does not renew that wait.
+    earlier_outage_ends: BTreeMap<LinkId, Time>,
     /// By link with a document since the last batch: the weight of the debt that its debtor has to plan in the next one.
     invoiced_links: BTreeMap<LinkId, Magnitude>,
     /// When the node next looks at those reasons.
@@ -130,6 +132,10 @@ impl WaitFlood {
         }
     }
 
+    pub fn set_outage_start(&mut self, link: LinkId, start: Time) {
+        self.earlier_outage_ends.insert(link, start + ABSENCE_WAIT);
+    }
+
     /// Takes the end of the epoch of `link`. The wait for its `awaited_debt` begins, if it has one.
     pub fn handle_link_down(&mut self, now: Time, link: LinkId, awaited_debt: Option<Amount>) {
         self.unanswered_links.remove(&link);
@@ -205,6 +211,7 @@ impl WaitFlood {
         // As the wait of one node for its absent links, this one is limited by the age of the plan.
         let absence_end = self.plan_start + ABSENCE_WAIT;
         let failed_links = self.failed_links.values().filter(|_| batch_time.is_some() && now < absence_end);
+        self.missing_links.retain(|link, _| self.earlier_outage_ends.get(link).is_none_or(|&end| now < end));
         let missing_period = self.missing_period.clone().unwrap_or_default();
         self.check_at = (now < missing_period.start && !self.missing_links.is_empty()).then_some(missing_period.start);
         let missing_links =

@@ -25,6 +25,14 @@ pub const OWN_RISE_DIVISOR: i64 = 8;
 /// second number, since that debtor's last push.
 pub const MAX_TRUSTED_GAP: i64 = 50 * EDGE_GAIN;
 pub const TRUST_DIVISOR: i64 = 4;
+/// A peer's levels are false if it stays out of reach while both ends rise by that gap divided by this, or after this many
+/// returns without a rise from below this node. Crossing messages cause a few such returns.
+pub const COMMON_RISE_DIVISOR: i64 = 2;
+pub const MAX_LOW_RETURN_COUNT: u16 = 32;
+/// After a burst or steady trade, an edge is planned as with a step of 1 if the whole plan is at most this many times as large,
+/// and younger than this.
+pub const MAX_EXACT_EDGE_COUNT: f64 = 32.0;
+pub const MAX_EXACT_PLANNING_TIME: Duration = Duration::from_secs(20);
 /// Excess of this age stops if it is negligible.
 pub const MIN_STOP_AGE: u16 = 64;
 /// Excess is negligible at a node whose plan and recent lifts are this many times as large for each level.

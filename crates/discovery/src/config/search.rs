@@ -46,12 +46,19 @@ pub const CLAIM_EXPIRY_SPREAD: Duration = Duration::from_secs(20);
 pub const MAX_CLAIM_EXPIRY_STAGGER: Duration = Duration::from_millis(2500);
 /// A link whose lift fails again is suspended for at most twice as long as before, plus this time.
 pub const SUSPENSION_INCREMENT: Duration = Duration::from_secs(10);
-/// From the third failure on, a claim counts as this slow, which gives its lift a reveal timeout of 12 s.
-pub const RETRY_CLAIM_DURATION: Duration = Duration::from_secs(3);
+/// On a link whose last suspension exceeded the first time, a claim counts as taking the second. Its lift thus has a reveal
+/// timeout of 12 s from the third failure on, and of 40 s from about the fifth.
+pub const RETRY_CLAIM_DURATIONS: [(Duration, Duration); 2] =
+    [(SUSPENSION_INCREMENT, Duration::from_secs(3)), (Duration::from_secs(60), Duration::from_secs(10))];
+/// A claim that has waited this long in a queue has met a pause, and no longer measures the speed of its loop.
+pub const MAX_CLAIM_QUEUEING_DELAY: Duration = Duration::from_secs(1);
 /// A link leaves the plan after this many lost walks without an answer of its debtor, or without a change of its plan.
 /// `journal/lost-walks.md` has the counts of honest networks.
 pub const MAX_UNANSWERED_WALK_COUNT: u8 = 2;
 pub const MAX_LOST_WALK_COUNT: u8 = 32;
+/// The same after this many walks that its debtor has released without another answer, over at least this time.
+pub const MAX_RELEASED_WALK_COUNT: u8 = 8;
+pub const MIN_RELEASE_PERIOD: Duration = Duration::from_secs(30);
 /// A debtor need not answer a probe that follows its last answer within this time.
 pub const MAX_REPORT_INTERVAL: Duration = Duration::from_secs(5);
 /// A longer wait for convergence, or a longer pause of the node, explains the expiry of all walks that were open during it.

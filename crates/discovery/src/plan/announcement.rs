@@ -27,7 +27,7 @@ pub struct Announcements {
     has_unsent_request: bool,
     /// Whether the peer has made a request since the last rise that it was told of.
     is_peer_blocked: bool,
-    has_pushed_last: bool,
+    pub has_pushed_last: bool,
     /// The pushes that the peer has returned since it last rose.
     return_count: u16,
 }

@@ -5,6 +5,7 @@ use sinbrook_ledger::{Amount, Debts, LinkId, Time};
 use super::Planner;
 use super::edge::{EdgeState, exceeds_debts};
 use super::prune::Pruning;
+use super::returns::Returns;
 use crate::config::EDGE_GAIN;
 use crate::{ReservationEvent, ReservationStage, Role};
 
@@ -56,7 +57,7 @@ impl Planner {
         (self.lifted, self.lift_series_end) = (self.lifted + i128::from(change.0.max(0)), series_end);
         let level = self.level - self.get_step();
         self.update_edge(link, |edge| {
-            edge.claim_level = level;
+            (edge.claim_level, edge.returns) = (level, Returns::default());
             (edge.debts, edge.deferred) = (debts, edge.deferred.min(debts.payable));
             edge.outflow += change;
             let Debts { payable, receivable, .. } = &mut edge.reserved;

@@ -32,8 +32,9 @@ impl Backoff {
     /// Returns the least duration that counts for a claim which starts on `link`. A claim waits for no disk, so a loop with a
     /// slow one would otherwise time out in every lift.
     pub fn get_min_claim_duration(&self, link: LinkId) -> Duration {
-        let keeps_failing = self.failures.get(&link).is_some_and(|failures| failures.suspension > SUSPENSION_INCREMENT);
-        if keeps_failing { RETRY_CLAIM_DURATION } else { Duration::ZERO }
+        let suspension = self.failures.get(&link).map_or(Duration::ZERO, |failures| failures.suspension);
+        let retry = RETRY_CLAIM_DURATIONS.into_iter().rfind(|&(min_suspension, _)| suspension > min_suspension);
+        retry.map_or(Duration::ZERO, |(_, claim_duration)| claim_duration)
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {

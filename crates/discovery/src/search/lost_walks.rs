@@ -1,11 +1,13 @@
-//! Lost walks: the detection of debtors that drop probes.
+//! Lost walks: the detection of debtors that drop or release all probes.
 //!
 //! A visit also expires if its walk is slow. Honest walks expire in large numbers only while they wait for a plan to
 //! converge, so those do not count. The other slow ones are rare, and their debtor has answered them with a report.
 
+use std::time::Duration;
+
 use sinbrook_ledger::{LinkId, Time};
 
-use super::{Route, Search};
+use super::{Route, RouteKind, Search};
 use crate::config::*;
 use crate::{Context, RouteId};
 
@@ -29,10 +31,9 @@ impl LostWalks {
         }
     }
 
-    /// Returns whether `max_count` is reached, and the first walk is older than a wait for convergence at any node.
-    fn has_reached_limit(&self, now: Time, max_count: u8) -> bool {
-        self.count >= max_count
-            && self.first_forwarded_at.is_some_and(|time| now - time > MAX_PLANNING_TIME + MAX_REPORT_INTERVAL)
+    /// Returns whether `max_count` is reached, and the first walk is older than `min_age`.
+    fn has_reached_limit(&self, now: Time, max_count: u8, min_age: Duration) -> bool {
+        self.count >= max_count && self.first_forwarded_at.is_some_and(|time| now - time > min_age)
     }
 }
 
@@ -40,7 +41,34 @@ impl Search {
     /// Takes an answer or a claim, which shows that the debtor on `link` handles probes.
     pub fn handle_answer(&mut self, context: &Context, link: LinkId) {
         let since_answer = LostWalks::new(context.now + MAX_REPORT_INTERVAL);
-        self.links.update_state(&context.planner, link, |state| state.since_answer = since_answer);
+        self.links.update_state(&context.planner, link, |state| {
+            (state.since_answer, state.released_since_answer) = (since_answer, since_answer);
+        });
+    }
+
+    /// Takes a release of `id` from the peer on `link`, and excludes a debtor that answers probes with nothing else. An honest one
+    /// sends a report when it passes a walk on, so it is not blamed for a release from further downstream.
+    pub(super) fn count_release(&mut self, context: &mut Context, link: LinkId, id: RouteId) {
+        let is_own_probe = |route: &&Route| matches!(route.kind, RouteKind::Visit(_)) && route.downstream == Some(link);
+        let forwarded_at = self.routes.get(&id).filter(is_own_probe).and_then(|route| route.forwarded_at);
+        self.links.update_state(&context.planner, link, |state| {
+            state.since_answer = LostWalks::new(context.now + MAX_REPORT_INTERVAL);
+            if let Some(time) = forwarded_at.filter(|&time| self.delay_end <= time) {
+                state.released_since_answer.add_walk(time);
+            }
+        });
+        let walks = self.links.get_state(link).released_since_answer;
+        if forwarded_at.is_some() && walks.has_reached_limit(context.now, MAX_RELEASED_WALK_COUNT, MIN_RELEASE_PERIOD) {
+            self.exclude_link(context, link);
+        }
+    }
+
+    /// Takes a walk from the creditor on `link` that ends at this node. A report keeps a series of them from excluding the link.
+    pub(super) fn report_refusals(&mut self, context: &mut Context, link: LinkId) {
+        self.links.update_state(&context.planner, link, |state| state.unreported_refusal_count += 1);
+        if self.links.get_state(link).unreported_refusal_count >= MAX_RELEASED_WALK_COUNT / 2 {
+            self.send_report(context, link);
+        }
     }
 
     /// Notes a long wait for convergence, and a pause of this node, after which answers may still be unread.
@@ -67,9 +95,10 @@ impl Search {
             state.since_answer.add_walk(forwarded_at);
             state.since_plan_change.add_walk(forwarded_at);
         });
-        let state = self.links.get_state(link);
-        if state.since_answer.has_reached_limit(context.now, MAX_UNANSWERED_WALK_COUNT)
-            || state.since_plan_change.has_reached_limit(context.now, MAX_LOST_WALK_COUNT)
+        // A walk can wait this long for convergence at any node.
+        let (state, min_age) = (self.links.get_state(link), MAX_PLANNING_TIME + MAX_REPORT_INTERVAL);
+        if state.since_answer.has_reached_limit(context.now, MAX_UNANSWERED_WALK_COUNT, min_age)
+            || state.since_plan_change.has_reached_limit(context.now, MAX_LOST_WALK_COUNT, min_age)
         {
             self.exclude_link(context, link);
         }
@@ -78,8 +107,6 @@ impl Search {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use sinbrook_ledger::{Amount, Debts};
 
     use super::*;

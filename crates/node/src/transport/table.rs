@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::{Mutex, MutexGuard};
+use std::time::Duration;
 
 use sinbrook_protocol::node::TrustlineView;
 use sinbrook_protocol::{PublicKey, Time, TrustlineId};
@@ -86,6 +87,11 @@ impl PeerTable {
             cause: Some(cause),
             message: Some(cause.to_string()),
         }
+    }
+
+    /// Returns the time since the start of the recorded outage of `peer_key`, if there is one.
+    pub(crate) fn find_outage_duration(&self, peer_key: PublicKey) -> Option<Duration> {
+        Some(read_wall_clock() - self.lock_peers().list.get_records().get(&peer_key)?.disconnected_at?)
     }
 
     /// Returns the relay that carries the trustline with `peer_key`, if neither end has another one.

@@ -7,7 +7,7 @@ use rayon::prelude::*;
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::wire::{Frame, Message};
 use sinbrook_testnet::report::compute_percent;
-use sinbrook_testnet::simulator::{FaultKind, Options, Simulation, build_invoice};
+use sinbrook_testnet::simulator::{Direction, FaultKind, Options, Simulation, build_invoice};
 
 use crate::invariants::{REST_TIMEOUT, compute_optimum};
 use crate::support::{DEBT, SAVED, SimulationExt};
@@ -43,8 +43,19 @@ pub fn open_trustlines(simulation: &mut Simulation, edges: &[Edge]) {
 
 /// Makes `firm` offer only `version` of loop detection, and see the same offer of each peer.
 pub fn set_discovery_version(simulation: &mut Simulation, firm: u32, version: u16) {
+    set_discovery_version_with(simulation, firm, version, |_, _| {});
+}
+
+/// Does the same, and applies `change` to each message of `firm`.
+pub fn set_discovery_version_with(
+    simulation: &mut Simulation,
+    firm: u32,
+    version: u16,
+    change: fn(Direction, &mut Message),
+) {
     let intercept = move |_, direction, _, frame: &mut Frame| {
         for message in &mut frame.messages {
+            change(direction, message);
             match message {
                 Message::Hello(versions) => versions.discovery = version..=version,
                 Message::Discovery(message) => {

@@ -19,6 +19,7 @@ use sinbrook_testnet::simulator::{Direction, Fault, FaultKind, Options, Simulati
 use sinbrook_testnet::workload::compute_total_debt;
 
 use crate::campaign::read_variable;
+use crate::debt_graph::assert_scores;
 use crate::dishonest_discovery::{draw_boundary_value, rewrite_messages_in_direction};
 use crate::invariants::REST_TIMEOUT;
 use crate::steady_trade::{build_heartbeat, inject_message};
@@ -236,6 +237,24 @@ fn ignored_probes() {
 #[test]
 fn ignored_probes_in_trade() {
     assert_honest_firms_clear(Scenario::Trade, Direction::Incoming, |message, _| message.get_kind() != "probe");
+}
+
+#[test]
+fn firms_that_answer_every_probe_with_a_release_do_not_stop_the_others() {
+    // A node answers the second copy of a probe with a release, and the injected one ends its own visit.
+    let release_probes = |simulation: &mut Simulation, attacker| {
+        rewrite_messages_in_direction(simulation, attacker, Direction::Incoming, |message| match &message {
+            DiscoveryMessage::Probe(probe) => {
+                let visit_id = RouteId(probe.walk_id.0 >> 14 << 14 | u64::from(probe.depth));
+                vec![message.clone(), message, DiscoveryMessage::Release(visit_id)]
+            }
+            _ => vec![message],
+        });
+    };
+    let first_seed = read_variable("ATTACK_TEST_SEED", 1);
+    assert_scores(&[first_seed, first_seed + 1], 1, |seed, _| {
+        measure_score_under_attack(seed, 300, Scenario::Trade, |_, _| true, release_probes)
+    });
 }
 
 /// Defines a test for each kind of message that the attackers drop.

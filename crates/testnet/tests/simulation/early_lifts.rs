@@ -170,7 +170,6 @@ fn flapping_link_of_a_loop_delays_lifts_no_longer_than_an_absent_one() {
 }
 
 #[test]
-#[should_panic(expected = "bug 529")]
 fn restarts_of_a_firm_with_a_long_absent_customer_do_not_add_up_their_waits() {
     let triangle = list_ring_edges(0..3);
     let mut simulation = build_network(0, LOOPBACK, &[&triangle[..], &[(3, 2), (4, 3)]].concat());
@@ -183,8 +182,8 @@ fn restarts_of_a_firm_with_a_long_absent_customer_do_not_add_up_their_waits() {
     }
     simulation.run_for(5 * SECOND);
     post_invoices(&mut simulation, &triangle);
-    simulation.run_for(150 * SECOND);
-    assert_eq!(simulation.get_debt(0, 1), Amount::ZERO, "bug 529: the triangle is not lifted after 150 s");
+    simulation.run_for(20 * SECOND);
+    assert_eq!(simulation.get_debt(0, 1), Amount::ZERO, "the triangle is not lifted after 20 s");
 }
 
 #[test]
@@ -206,6 +205,23 @@ fn lifts_wait_for_a_firm_with_slow_links() {
         debts.into_iter().for_each(|(edge, units)| post_invoice(&mut simulation, edge, Amount(units * DEBT.0)));
         simulation.run_for(REST_TIMEOUT);
         post_invoice(&mut simulation, last_edge, Amount(4 * DEBT.0));
+        measure_score(&mut simulation)
+    });
+}
+
+#[test]
+fn step_of_a_large_network_keeps_the_longer_of_two_loops() {
+    assert_scores(&[4, 5, 8], 13, |length: u32, seed| {
+        // Loops of `length` edges and of one less share only the edge from firm 0 to firm 1.
+        let first_leaf = 2 * length - 3;
+        let firms = Vec::from_iter([1].into_iter().chain(length..first_leaf).chain([0]));
+        let shorter_loop = firms.array_windows().map(|&[debtor, creditor]| (debtor, creditor)).collect();
+        let leaf_edges = list_hub_edges(first_leaf..first_leaf + 400, 2);
+        let edges = [list_ring_edges(0..length), shorter_loop, leaf_edges].concat();
+        let mut simulation = build_network(seed, Duration::from_millis(10), &edges);
+        post_invoices(&mut simulation, &edges[1..]);
+        simulation.run_for(REST_TIMEOUT);
+        post_invoices(&mut simulation, &edges[..1]);
         measure_score(&mut simulation)
     });
 }

@@ -1,20 +1,20 @@
 //! The known ways in which clearing misses its promises. Each test asserts the promise, and is expected to fail.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::rngs::Xoshiro256PlusPlus as Random;
 use rand::{RngExt, SeedableRng};
 use rayon::prelude::*;
 use sinbrook_protocol::Amount;
-use sinbrook_protocol::discovery::{DiscoveryMessage, PlanMessage, RouteId};
-use sinbrook_protocol::wire::{Frame, Message};
+use sinbrook_protocol::discovery::{DiscoveryMessage, RouteId};
+use sinbrook_protocol::wire::Message;
 use sinbrook_testnet::generate::{GenerateOptions, Shape, generate_workload};
-use sinbrook_testnet::simulator::{Direction, FaultKind, Options, Simulation, load_workload};
+use sinbrook_testnet::simulator::{CrashKind, Direction, FaultKind, Options, Simulation, load_workload};
 
 use crate::debt_graph::*;
-use crate::dishonest_discovery::rewrite_messages_in_direction;
+use crate::dishonest_discovery::rewrite_messages;
 use crate::dishonest_minority::{Scenario, measure_score_under_attack};
+use crate::dishonest_planning::measure_score_with_returned_pushes;
 use crate::invariants::REST_TIMEOUT;
 use crate::support::{MINUTE, SECOND, SimulationExt};
 use crate::workloads::build_options;
@@ -45,30 +45,13 @@ fn long_loops_on_very_slow_links_converge_in_time() {
 }
 
 #[test]
-#[should_panic(expected = "bug 510")]
-fn step_of_a_large_network_keeps_the_longer_of_two_loops() {
-    let percent = find_min_score(12, |seed| {
-        // Loops of 8 and of 7 edges share only the edge from firm 0 to firm 1.
-        let shorter_loop = [1, 8, 9, 10, 11, 12, 0].array_windows().map(|&[debtor, creditor]| (debtor, creditor));
-        let mut edges = [list_ring_edges(0..8), shorter_loop.collect(), list_hub_edges(13..413, 2)].concat();
-        let mut simulation = build_network(seed, Duration::from_millis(10), &edges);
-        edges.rotate_left(1);
-        post_invoices(&mut simulation, &edges[..edges.len() - 1]);
-        simulation.run_for(REST_TIMEOUT);
-        post_invoices(&mut simulation, &[(0, 1)]);
-        measure_score(&mut simulation)
-    });
-    assert!(percent >= 90.0, "bug 510: {percent:.1}%");
-}
-
-#[test]
 #[should_panic(expected = "bug 511")]
-fn loop_through_a_very_slow_disk_clears() {
+fn loop_through_a_disk_with_syncs_of_twenty_seconds_clears() {
     let percent = find_min_score(12, |seed| {
         let edges = list_ring_edges(0..8);
         let mut simulation = build_network(seed, Duration::from_millis(10), &edges);
         post_invoices(&mut simulation, &edges);
-        simulation.start_fault(FaultKind::SlowDisk(3, 13 * SECOND / 2), 20 * MINUTE);
+        simulation.start_fault(FaultKind::SlowDisk(3, 20 * SECOND), 20 * MINUTE);
         measure_score(&mut simulation)
     });
     assert!(percent >= 90.0, "bug 511: {percent:.1}%");
@@ -91,56 +74,24 @@ fn slow_disk_holds_the_other_edges_for_at_most_ten_seconds() {
     assert!(duration <= 10 * SECOND, "bug 514: {duration:?}");
 }
 
-/// Makes `attacker` announce the highest level, and return each push with its next message on that link, as such a level demands.
-fn return_all_pushes(simulation: &mut Simulation, attacker: u32) {
-    let mut received: BTreeMap<u32, Amount> = BTreeMap::new();
-    let intercept = move |_, direction, peer, frame: &mut Frame| {
-        let amount = received.entry(peer).or_default();
-        for message in &mut frame.messages {
-            match (direction, message) {
-                (Direction::Incoming, Message::Discovery(DiscoveryMessage::Plan(plan))) => {
-                    *amount += std::mem::take(&mut plan.push);
-                }
-                (Direction::Outgoing, Message::Discovery(DiscoveryMessage::Plan(plan))) => plan.level = i64::MAX,
-                _ => {}
-            }
-        }
-        if direction == Direction::Outgoing && *amount > Amount::ZERO {
-            let plan = PlanMessage {
-                push: std::mem::take(amount),
-                level: i64::MAX,
-                size_sketch: u128::MAX,
-                ..PlanMessage::default()
-            };
-            frame.messages.push(Message::Discovery(DiscoveryMessage::Plan(plan)));
-        }
-    };
-    simulation.set_interceptor(attacker, Some(Box::new(intercept)));
-}
-
 #[test]
 #[should_panic(expected = "bug 515")]
-fn firms_that_return_every_push_at_a_false_level_do_not_stop_the_others() {
-    let percent =
-        find_min_score(5, |seed| measure_score_under_attack(seed, 50, Scenario::Trade, |_, _| true, return_all_pushes));
+fn firms_that_return_every_push_from_just_above_their_creditors_do_not_stop_the_others() {
+    let percent = find_min_score(5, |seed| measure_score_with_returned_pushes(seed, 50, |level| level));
     assert!(percent >= 90.0, "bug 515: {percent:.1}%");
 }
 
 #[test]
 #[should_panic(expected = "bug 516")]
-fn firms_that_answer_every_probe_with_a_release_do_not_stop_the_others() {
-    // A node answers the second copy of a probe with a release, and the injected one ends its own visit.
-    let release_probes = |simulation: &mut Simulation, attacker| {
-        rewrite_messages_in_direction(simulation, attacker, Direction::Incoming, |message| match &message {
-            DiscoveryMessage::Probe(probe) => {
-                let visit_id = RouteId(probe.walk_id.0 >> 14 << 14 | u64::from(probe.depth));
-                vec![message.clone(), message, DiscoveryMessage::Release(visit_id)]
-            }
+fn firms_that_answer_every_probe_with_a_backtrack_do_not_stop_the_others() {
+    let pose_as_dead_end = |simulation: &mut Simulation, attacker| {
+        rewrite_messages(simulation, attacker, |message| match message {
+            DiscoveryMessage::Report(_) => vec![DiscoveryMessage::Backtrack(RouteId(0))],
             _ => vec![message],
         });
     };
     let percent =
-        find_min_score(2, |seed| measure_score_under_attack(seed, 300, Scenario::Trade, |_, _| true, release_probes));
+        find_min_score(2, |seed| measure_score_under_attack(seed, 300, Scenario::Trade, |_, _| true, pose_as_dead_end));
     assert!(percent >= 90.0, "bug 516: {percent:.1}%");
 }
 
@@ -153,4 +104,30 @@ fn nodes_of_release_0_2_0_take_part_in_the_loops_of_later_ones() {
     simulation.switch_clearing(true);
     let percent = measure_score(&mut simulation);
     assert!(percent >= 90.0, "bug 517: {percent:.1}%");
+}
+
+/// Removes a renewal that replaces a flooded wait. Release 0.3.0 originates none.
+fn remove_legacy_wait(direction: Direction, message: &mut Message) {
+    const LEGACY_WAIT_AGE: u16 = 96;
+    if let (Direction::Outgoing, Message::Discovery(DiscoveryMessage::Plan(plan))) = (direction, message) {
+        plan.renewal.take_if(|renewal| renewal.age == LEGACY_WAIT_AGE);
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 526")]
+fn lifts_wait_for_a_killed_firm_whose_neighbours_have_version_3() {
+    let percent = find_min_score(3, |seed| {
+        let edges = [list_ring_edges(0..8), vec![(2, 0)]].concat();
+        let mut simulation = build_network(seed, Duration::from_micros(200), &edges);
+        post_invoices(&mut simulation, &edges[1..]);
+        for neighbour in [4, 6] {
+            set_discovery_version_with(&mut simulation, neighbour, 3, remove_legacy_wait);
+        }
+        simulation.run_for(REST_TIMEOUT);
+        post_invoices(&mut simulation, &edges[..1]);
+        simulation.start_fault(FaultKind::Crash(5, CrashKind::Kill), 30 * SECOND);
+        measure_score(&mut simulation)
+    });
+    assert!(percent >= 90.0, "bug 526: {percent:.1}%");
 }

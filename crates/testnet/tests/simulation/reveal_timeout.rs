@@ -66,11 +66,10 @@ fn pause_during_the_walk_or_the_claim_does_not_delay_the_release_after_a_failure
 }
 
 #[test]
-#[should_panic(expected = "bug 518")]
 fn pauses_during_both_the_walk_and_the_claim_do_not_delay_the_release_after_a_failure() {
     let first_lead_times = (1..=30).into_par_iter().map(|step_count| step_count * SECOND / 20);
     let count: usize = first_lead_times.map(|lead_time| count_unreleased_edges(&[lead_time, SECOND / 4])).sum();
-    assert_eq!(count, 0, "bug 518: edges between running firms are reserved after 10 s");
+    assert_eq!(count, 0, "edges between running firms are reserved after 10 s");
 }
 
 #[test]

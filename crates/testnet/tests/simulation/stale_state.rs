@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::discovery::ClearingState;
+use sinbrook_protocol::ledger::{Document, DocumentBody, HoldReason, Side};
 use sinbrook_testnet::simulator::{CrashKind, Direction, Fault, FaultKind, Simulation};
 
 use crate::debt_graph::*;
 use crate::dishonest_discovery::rewrite_messages_in_direction;
 use crate::invariants::REST_TIMEOUT;
-use crate::support::{DEBT, HOUR, MINUTE, SECOND, SimulationExt};
+use crate::support::{DEBT, HOUR, MINUTE, QUEUED, SECOND, SimulationExt, build_pair};
 
 const LOOPBACK: Duration = Duration::from_micros(200);
 const TRIANGLE: [Edge; 3] = [(0, 1), (1, 2), (2, 0)];
@@ -153,6 +154,29 @@ fn restarts_do_not_count_as_further_firms() {
     simulation.run_for(SECOND / 10);
     let batch_delay = get_batch_delay(&simulation, (2, 4));
     assert!(batch_delay <= SECOND / 2, "batch_delay is {batch_delay:?}");
+}
+
+#[test]
+fn follower_with_a_queued_hold_syncs_within_a_second_of_the_return_of_its_peer() {
+    let (mut simulation, debtor, creditor) = build_pair(Side::Follower);
+    post_invoice(&mut simulation, (debtor, creditor), DEBT);
+    simulation.start_fault(FaultKind::Crash(creditor, CrashKind::Kill), 5 * SECOND);
+    simulation.run_for(SECOND);
+    let body = DocumentBody::Hold { amount: DEBT, reason: HoldReason::Dispute, invoices: Vec::new() };
+    assert_eq!(simulation.post_document(debtor, creditor, Document { number: "hold".into(), body }), QUEUED);
+    simulation.run_until(simulation.get_faults()[0].get_end() + SECOND);
+    assert!(simulation.get_view(debtor, creditor).is_synced);
+}
+
+#[test]
+fn loop_through_a_very_slow_disk_clears() {
+    assert_scores(&[5_000, 6_500, 8_000], 13, |sync_ms, seed| {
+        let edges = list_ring_edges(0..8);
+        let mut simulation = build_network(seed, Duration::from_millis(10), &edges);
+        post_invoices(&mut simulation, &edges);
+        simulation.start_fault(FaultKind::SlowDisk(3, Duration::from_millis(sync_ms)), 20 * MINUTE);
+        measure_score(&mut simulation)
+    });
 }
 
 #[test]

@@ -71,6 +71,8 @@ pub(in crate::simulator) struct Neighbour {
     /// The newest connection. Older ones are refused.
     connection: ConnectionId,
     is_connected: bool,
+    /// The wall time from which a running node has had no connection, as in the real node's list of peers.
+    disconnected_at: Option<Time>,
     /// The frames of this connection that the neighbour's node did not send, and so must not see acknowledged.
     injected_count: u64,
     /// Only the `Redial` event of this time is current.
@@ -113,6 +115,7 @@ impl Host {
             peer_slot,
             connection: ConnectionId::default(),
             is_connected: false,
+            disconnected_at: None,
             injected_count: 0,
             redial_time: START_TIME,
             last_arrival: START_TIME,
@@ -130,7 +133,13 @@ impl Host {
         self.slots_by_link = peer_keys.iter().map(|key| slots[key]).collect();
         self.neighbours.iter_mut().for_each(|neighbour| neighbour.link = None);
         for (link, slot) in (0..).zip(self.slots_by_link.clone()) {
-            self.neighbours[slot as usize].link = Some(LinkId(link));
+            let (neighbour, wall_time) = (&mut self.neighbours[slot as usize], self.now.shift(self.wall_clock_offset));
+            neighbour.link = Some(LinkId(link));
+            let earlier_outage = neighbour.disconnected_at.map(|start| wall_time - start);
+            neighbour.disconnected_at.get_or_insert(wall_time);
+            if let (Some(duration), Some((node, now))) = (earlier_outage, self.get_node()) {
+                node.set_outage_duration(now, LinkId(link), duration);
+            }
             let delay = self.draw_duration(FIRST_REDIAL_DELAY);
             self.schedule_redial(slot, self.now + delay);
         }
@@ -283,6 +292,7 @@ impl Host {
     fn start_connection(&mut self, slot: u32, connection: ConnectionId, instance: InstanceId) {
         let neighbour = &mut self.neighbours[slot as usize];
         (neighbour.connection, neighbour.is_connected, neighbour.injected_count) = (connection, true, 0);
+        neighbour.disconnected_at = None;
         if let (Some(link), Some((node, now))) = (neighbour.link, self.get_node()) {
             node.handle_connected(now, link, instance);
         }
@@ -290,7 +300,7 @@ impl Host {
 
     fn end_connection(&mut self, slot: u32, notifies_node: bool) {
         let neighbour = &mut self.neighbours[slot as usize];
-        neighbour.is_connected = false;
+        (neighbour.is_connected, neighbour.disconnected_at) = (false, Some(self.now.shift(self.wall_clock_offset)));
         if let (true, Some(link), Some((node, now))) = (notifies_node, neighbour.link, self.get_node()) {
             node.handle_disconnected(now, link);
         }

@@ -320,10 +320,9 @@ fn regression_seeds_of_p5_and_of_endless_traffic_break_no_promise() {
 }
 
 #[test]
-#[should_panic(expected = "bug 527")]
 fn frozen_node_that_returns_during_the_pings_holds_the_other_edges_for_at_most_ten_seconds() {
     let error = Scenario::new(4_003_788, NetworkSize::Small, WORKING_WEEK, 1).run().err();
-    assert!(error.is_none(), "bug 527: {error:?}");
+    assert!(error.is_none(), "{error:?}");
 }
 
 #[test]
