@@ -1,7 +1,12 @@
 //! No bilateral set-off passes a hold that is still in an outbox.
 
+use std::time::Duration;
+
 use sinbrook_protocol::Amount;
-use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind, HoldReason, Setting, Side};
+use sinbrook_protocol::ledger::{
+    Document, DocumentBody, DocumentKind, EntryRules, HoldReason, Operation, Setting, Side,
+};
+use sinbrook_protocol::storage::StoredEntry;
 use sinbrook_testnet::simulator::{CrashKind, FaultKind, Options, Simulation, build_invoice};
 
 use crate::support::{
@@ -183,6 +188,34 @@ fn set_offs_continue_after_the_delay_of_a_connection_has_risen() {
         simulation.run_for(30 * SECOND);
         assert_eq!(simulation.get_view(firm, peer).record.state.get_claims(side), Amount::ZERO, "{side:?}");
         simulation.assert_promises(&[]);
+    }
+}
+
+#[test]
+fn no_set_off_passes_a_hold_that_is_queued_while_late_pongs_are_in_flight() {
+    for tenth_count in (0..150).step_by(3) {
+        let (mut simulation, follower, sequencer) = build_pair(Side::Follower);
+        assert_eq!(simulation.post_document(follower, sequencer, build_invoice("A", DEBT)), SAVED);
+        simulation.run_for(10 * SECOND);
+        simulation.set_extra_delay([follower, sequencer], SECOND.mul_f64(2.8));
+        simulation.submit(simulation.get_time(), sequencer, follower, build_invoice("X", DEBT));
+        simulation.run_for(tenth_count * SECOND / 10);
+        let body = DocumentBody::Hold { amount: DEBT, reason: HoldReason::Receivable, invoices: vec!["A".into()] };
+        let reply = simulation.post_document(follower, sequencer, Document { number: "H".into(), body });
+        // A set-off that the sequencer has appended by now is concurrent with the hold.
+        let link = simulation.get_link(sequencer, follower).unwrap();
+        let is_final = |stored: StoredEntry| match stored.entry.operation {
+            Operation::Document(document) => {
+                document.number == "X" && stored.entry.rules == EntryRules::Version4 { is_set_off_deferred: false }
+            }
+            operation => operation == Operation::Mature,
+        };
+        let is_concurrent = simulation.get_disk(sequencer).read_entries(link, 1).any(is_final);
+        simulation.run_for(MINUTE);
+        simulation.set_extra_delay([follower, sequencer], Duration::ZERO);
+        simulation.assert_promises(&[]);
+        let held_amount = get_state(&simulation, [follower, sequencer]).0;
+        assert!(reply != QUEUED || is_concurrent || held_amount == DEBT, "after {tenth_count} tenths of a second");
     }
 }
 
