@@ -20,3 +20,7 @@ new one.
 **Test:** `restored_node_refuses_a_key_that_was_blocked_after_its_backup`, expected to fail.
 
 **Cost:** None.
+
+Two further designs were rejected by reasoning. A note in the other trustlines' logs arrives only when one of those peers connects, and the thief can
+connect first, so all documents would have to wait for every partner. A hold on what arrives before the confirmation does not keep the invoice
+out of the balance, and a thief that orders the log decides by itself whether a bilateral set-off waits.

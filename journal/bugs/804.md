@@ -1,6 +1,6 @@
 # A dishonest neighbour aborts an edge, saves a refused document, hides entries or backdates invoices
 
-**Status:** The refused document is fixed. The other three parts are open, and no code was tried for them.
+**Status:** The refused document is fixed, and backdating is bounded while the follower runs. The rest is open.
 
 **Found by:** The documents (by models).
 
@@ -8,7 +8,7 @@
 |---|---|---|---|
 | A creditor aborts the edge of a debtor that has committed | Its abort is final, and an entry needs both signatures | None exists. If the commit prevailed, an honest creditor that had released its upstream edge would lose instead, and a dishonest one can still refuse to sign. The debtor has the secret and both logs as evidence | `dishonest_creditor_cannot_abort_the_edge_of_a_reachable_debtor_that_has_committed` |
 | A node with an empty disk gets an old prefix | Only the neighbour has the log, and each prefix is validly signed | None exists with two copies: the run equals one in which the later entries were never made. It needs a third holder of each head. A backup bounds the loss | `neighbour_cannot_hand_an_old_prefix_to_an_empty_disk` |
-| A sequencer books ten invoices on ten past days, and all are approved | The daily approval limit counts by booking day, and the follower accepts old booking times after an absence | Possible with new entry rules: the follower's acknowledgement gives its own day, and the limit counts by that. An honest backlog of a follower that was away would then need approvals | `sequencer_cannot_backdate_invoices_past_the_daily_approval_limit` |
+| A sequencer books ten invoices on ten past days, and all are approved in the first catch-up after the follower's start | The daily approval limit counts by booking day | That catch-up equals the return of an honest history to an old disk. The follower's own signature would tell them apart, but a sequencer can offer an earlier ledger version, which returns none | `sequencer_cannot_backdate_invoices_in_the_first_catch_up_of_a_run` |
 
 **Fix:** A sequencer could refuse a document and append it later, because a proposal stays authentic until the log has a later nonce. The
 follower now stores a digest of each refused or withdrawn proposal before it answers, and takes an entry with it for a violation. A bound on
@@ -17,3 +17,16 @@ the nonce alone was rejected: a thief or a copy of the node uses the same nonces
 **Test:** `sequencer_cannot_save_a_document_that_it_has_refused`, which failed before, also across a restart.
 
 **Cost:** Store format 5, and one sync for each refusal at a follower. It caused [141](141.md) and [142](142.md).
+
+## Backdated invoices
+
+**Fix:** Once it has caught up, the follower counts the invoices that are approved automatically and dated over a day behind its own clock. A
+slow clock uses at most two daily limits in 24 hours, so a batch beyond that is a violation. Its text asks the owner to block the peer, or to
+restart the node to accept the entries. A check of synced connections alone was rejected, because the same entries return in the next catch-up.
+Automatic disputes were rejected, because a bilateral set-off is part of the invoice's own entry.
+
+**Test:** `sequencer_cannot_backdate_invoices_past_the_daily_approval_limit`, which failed before, and now also covers a new connection.
+`slow_clock_of_a_sequencer_gets_each_daily_approval_limit` is the honest case.
+
+**Cost:** A liar still gets two limits of past days, beside those of the days within 24 hours of the follower's clock. An original that wakes after its
+copy has taken more than two limits needs a restart.

@@ -18,3 +18,6 @@
 The test of [346](346.md) failed before it.
 
 **Cost:** Ledger version 5, one more file, and one write without a sync for each commit with entries (not measured).
+
+A note in a log after each block, write-off or withdrawal would make that log grow, and so extend the detection. It was not built: it cannot reach
+the blocked or absent peer that the decision is about, and any other trustline that is in use grows without it.

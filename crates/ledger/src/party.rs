@@ -148,6 +148,11 @@ impl SetOffTerms {
 }
 
 impl Terms {
+    /// Returns the daily approval limit that is in effect.
+    pub(crate) fn get_approval_limit(self) -> Amount {
+        self.daily_approval_limit.unwrap_or(self.accepted_limit)
+    }
+
     /// Returns one setting for each field.
     pub fn to_settings(self) -> [Setting; 3] {
         [
@@ -252,8 +257,7 @@ impl Party {
     /// Counts an invoice against this debtor's approval limit for `date`. Returns whether it is held.
     pub(crate) fn approve_or_hold(&mut self, amount: Amount, date: Date) -> bool {
         self.start_day(date);
-        let approval_limit = self.terms.daily_approval_limit.unwrap_or(self.terms.accepted_limit);
-        let is_held = self.approved_amount + amount > approval_limit;
+        let is_held = self.approved_amount + amount > self.terms.get_approval_limit();
         if !is_held {
             self.approved_amount += amount;
         }

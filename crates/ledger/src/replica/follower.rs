@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 
 use super::history::StoredHistory;
+use super::lost_rejections::LostRejections;
 use super::rollback::ROLLBACK_NOTICE_VERSION;
 use super::{Clocks, MAX_BATCH_ENTRIES, Phase, Replica, Violation, WINDOW_ENTRIES};
 use crate::{
-    Authenticator, Effects, Entry, Head, History, LedgerEffect, LedgerMessage, LiftId, Operation, Origin, Rejection,
+    Authenticator, Effects, Entry, Head, LedgerEffect, LedgerMessage, LiftId, Operation, Origin, Rejection,
     Reservation, Side, Signature, SignedHead, Signer, StoredEntry, Verdict, encoding,
 };
 
@@ -79,14 +80,19 @@ impl Replica {
         let original_state = self.record.state.clone();
         let mut batch_documents = BTreeMap::new();
         let mut accepted = Vec::with_capacity(entries.len());
-        let (mut next_position, mut lost_rejections) = (0, Vec::new());
+        let mut lost_rejections = LostRejections::default();
+        let mut past_approvals = self.past_approvals;
         for entry in entries {
             let result = self.check_authenticity(&entry, clocks, effects).and_then(|()| {
                 let find_document =
                     |key: &_| batch_documents.get(key).cloned().or_else(|| effects.find_document(link, key));
                 let mut history = StoredHistory::new(effects, link, find_document);
-                lost_rejections.extend(self.list_lost_rejections(&entry, &mut next_position, &mut history));
-                Ok(self.record.state.apply(&entry, &mut history)?)
+                lost_rejections.inspect_entry(self, &entry, &mut history);
+                let applied = self.record.state.apply(&entry, &mut history)?;
+                if self.has_caught_up {
+                    past_approvals.count_entry(&entry, applied, &self.record.state, clocks)?;
+                }
+                Ok(applied)
             });
             let applied = result.inspect_err(|_| self.record.state = original_state.clone())?;
             let debts_effect = self.is_synced().then(|| self.build_debts_effect(&entry, applied));
@@ -95,6 +101,7 @@ impl Replica {
             batch_documents.extend(stored.get_index_items());
             accepted.push((stored, applied, debts_effect));
         }
+        self.past_approvals = past_approvals;
         let head = self.record.state.head;
         self.record.peer_head = Some(SignedHead { head, signature });
         accepted.iter().for_each(|(stored, ..)| self.require_sync(&stored.entry, effects));
@@ -113,41 +120,11 @@ impl Replica {
         if self.is_synced() && self.record.refused_proposals.len() < refusal_count {
             self.limit_refusals(effects);
         }
-        for (position, rejection) in lost_rejections {
-            self.handle_document_rejection(position, rejection, clocks, effects);
-        }
+        self.handle_lost_rejections(lost_rejections, clocks, effects);
         if !self.is_synced() && self.record.ledger_version < ROLLBACK_NOTICE_VERSION {
             self.mark_paused_documents(effects);
         }
         Ok(())
-    }
-
-    /// Returns the rejections that the previous connection lost, if `entry` is a proposal from that connection.
-    ///
-    /// The sequencer has answered the documents before it, from `next_position` on. Sent again, a rejected one would
-    /// follow `entry`, and could be saved out of order. The state before `entry` gives the cause.
-    fn list_lost_rejections(
-        &self,
-        entry: &Entry,
-        next_position: &mut u64,
-        history: &mut dyn History,
-    ) -> Vec<(u64, Rejection)> {
-        let (Origin::Follower { .. }, Operation::Document(document), false) =
-            (entry.origin, &entry.operation, self.is_synced())
-        else {
-            return Vec::new();
-        };
-        // Another document may only repeat an entry of long ago.
-        let proposed = (self.outbox.list_matches(document.get_kind(), &document.number))
-            .find(|(position, pending)| position >= next_position && pending.record.precedes_missing_entries);
-        let Some((position, _)) = proposed else { return Vec::new() };
-        let earlier = self.outbox.list_range(std::mem::replace(next_position, position + 1)..position);
-        earlier
-            .filter(|(_, pending)| pending.may_be_logged && !pending.is_paused && !pending.record.is_outdated)
-            .filter_map(|(position, pending)| {
-                Some((position, self.try_document(pending.get_document(), history).err()?))
-            })
-            .collect()
     }
 
     /// Checks that whatever `entry` attributes to this node carries its code.

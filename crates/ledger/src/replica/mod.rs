@@ -15,7 +15,9 @@ mod follower;
 mod history;
 mod hold_review;
 mod keys;
+mod lost_rejections;
 mod outbox;
+mod past_approvals;
 mod pending;
 mod refusals;
 mod rollback;
@@ -40,6 +42,7 @@ use follower::Proposal;
 use hold_review::HoldReview;
 pub use keys::KeyPolicy;
 use outbox::Outbox;
+use past_approvals::PastApprovals;
 pub use pending::{PendingView, WaitReason, WithdrawError};
 pub use refusals::RefusedProposal;
 pub use rollback::CREDENTIAL_VERSION;
@@ -135,6 +138,7 @@ pub struct Replica {
     may_have_untracked_documents: bool,
     /// The latest reading of its own clock that the sequencer has proved to this follower.
     proven_time: Time,
+    past_approvals: PastApprovals,
     /// The booking time of the last entry that was on the disk at the start of this run.
     loaded_booked_at: Time,
     /// The booking time of the last confirmed entry of this run. A key replacement does not count, because the sequencer
@@ -149,6 +153,8 @@ pub struct Replica {
     /// The follower's unanswered proposals by nonce, and the last nonce that it used.
     proposals: BTreeMap<u64, Proposal>,
     last_nonce: u64,
+    /// By outbox position, the lost rejections that apply once the trustline is synced.
+    delayed_rejections: Vec<(u64, Rejection)>,
     hold_report: HoldReport,
     hold_review: HoldReview,
 }
@@ -175,6 +181,7 @@ impl Replica {
             outbox: Outbox::default(),
             may_have_untracked_documents: true,
             proven_time: Time::default(),
+            past_approvals: PastApprovals::default(),
             loaded_booked_at: Time::default(),
             confirmed_booked_at: Time::default(),
             tail: VecDeque::new(),
@@ -183,6 +190,7 @@ impl Replica {
             acknowledged_count: 0,
             proposals: BTreeMap::new(),
             last_nonce: 0,
+            delayed_rejections: Vec::new(),
             hold_report: HoldReport::default(),
             hold_review: HoldReview::default(),
             record,
@@ -355,6 +363,7 @@ impl Replica {
             self.send_message(LedgerMessage::Synced { head: self.record.state.head, is_follower_rolled_back }, effects);
         }
         self.skip_lost_nonces(clocks.wall_time);
+        self.handle_delayed_rejections(clocks, effects);
         self.check_restored_documents(clocks, effects);
         self.fix_queued_directions(effects);
         self.may_have_untracked_documents = false;

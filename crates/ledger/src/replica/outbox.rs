@@ -26,6 +26,8 @@ pub(super) struct PendingDocument {
 
 impl PendingDocument {
     pub fn get_document(&self) -> &Document {
+        #[cfg(test)]
+        tests::VISIT_COUNT.set(tests::VISIT_COUNT.get() + 1);
         &self.record.submission.document
     }
 }
@@ -250,3 +252,6 @@ impl Outbox {
             .collect()
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -9,7 +9,7 @@ use super::follower::Proposal;
 use super::{Clocks, Replica, WINDOW_ENTRIES};
 use crate::{
     Amount, Authenticator, Document, DocumentBody, DocumentKind, Effects, Entry, History, Operation, Origin, Rejection,
-    Setting, Side, Submission,
+    Setting, Side, Submission, TrustlineState,
 };
 
 const SUPERSEDED_CAUSE: &str =
@@ -184,13 +184,21 @@ impl Replica {
         let state = self.get_latest_state();
         let debt = state.get_debt(self.side) + get_credit(document)?;
         let is_required = debt > state.parties[self.side].terms.accepted_limit
-            && matches!(self.try_document(document, &mut self.get_history(effects)), Err(Rejection::OverLimit { .. }));
+            && matches!(
+                self.try_document(state, document, &mut self.get_history(effects)),
+                Err(Rejection::OverLimit { .. })
+            );
         is_required.then_some(debt)
     }
 
-    /// Returns the result that this node's `document` would have as the next entry.
-    pub(super) fn try_document(&self, document: &Document, history: &mut dyn History) -> Result<(), Rejection> {
-        let mut state = self.get_latest_state().clone();
+    /// Returns the result that this node's `document` would have as the entry after `state`.
+    pub(super) fn try_document(
+        &self,
+        state: &TrustlineState,
+        document: &Document,
+        history: &mut dyn History,
+    ) -> Result<(), Rejection> {
+        let mut state = state.clone();
         let origin = match self.side {
             Side::Sequencer => Origin::Sequencer,
             Side::Follower => Origin::Follower {

@@ -94,20 +94,39 @@ fn stored_refusals_of_a_follower_are_bounded() {
     assert!(count_refusals(&simulation) < 256, "{}", count_refusals(&simulation));
 }
 
-#[test]
-fn old_disk_with_a_refusal_catches_up_after_an_empty_one_has_saved_that_document() {
+/// Returns the violation at a follower that returns to a backup with a refusal, after an empty disk has saved that
+/// document. Its clock was ahead by `clock_offset` at the refusal.
+fn restore_refusal_of_saved_document(clock_offset: Duration) -> Option<String> {
     let (mut simulation, firm, peer) = build_pair(Side::Follower);
+    if !clock_offset.is_zero() {
+        simulation.start_fault(FaultKind::WrongClock(firm, clock_offset.as_micros() as i64), 5 * SECOND);
+        simulation.start_fault(FaultKind::ResetConnection(firm, peer), SECOND);
+        simulation.run_for(3 * SECOND);
+    }
     let invoice = build_invoice("X", LIMIT + CENT);
     assert!(is_refusal(&simulation.post_document(firm, peer, invoice.clone())));
     let backup = simulation.take_backup(firm);
+    simulation.run_for(clock_offset.min(10 * SECOND));
     simulation.start_fault(FaultKind::Crash(firm, CrashKind::EmptyDisk), SECOND);
     simulation.run_for(MINUTE);
     assert_eq!(simulation.post_document(peer, firm, build_invoice("A", DEBT)), SAVED);
     assert_eq!(simulation.post_document(firm, peer, invoice), SAVED);
     simulation.start_fault(FaultKind::Crash(firm, CrashKind::OldDisk(backup)), SECOND);
     simulation.run_for(MINUTE);
-    assert_eq!(simulation.get_violation(firm, peer), None);
-    assert_eq!(list_numbers(&simulation, firm)[2..], ["A", "X"]);
+    let violation = simulation.get_violation(firm, peer).map(String::from);
+    assert!(violation.is_some() || list_numbers(&simulation, firm)[2..] == ["A", "X"]);
+    violation
+}
+
+#[test]
+fn old_disk_with_a_refusal_catches_up_after_an_empty_one_has_saved_that_document() {
+    assert_eq!(restore_refusal_of_saved_document(Duration::ZERO), None);
+}
+
+#[test]
+#[should_panic(expected = "bug 142")]
+fn old_disk_with_a_refusal_catches_up_although_its_clock_was_ahead() {
+    assert_eq!(restore_refusal_of_saved_document(30 * MINUTE), None, "bug 142: the trustline has stopped");
 }
 
 #[test]
@@ -209,7 +228,6 @@ fn invoice_that_was_queued_before_a_catch_up_stays_refused_after_a_step_of_the_c
 }
 
 #[test]
-#[should_panic(expected = "bug 112")]
 fn lost_rejection_stays_one_although_the_peer_has_made_room_before_the_next_document() {
     let (mut simulation, firm, peer) = build_pair(Side::Follower);
     assert_eq!(simulation.post_document(firm, peer, build_invoice("A", LIMIT)), SAVED);
@@ -223,7 +241,7 @@ fn lost_rejection_stays_one_although_the_peer_has_made_room_before_the_next_docu
     simulation.start_fault(FaultKind::ResetConnection(firm, peer), SECOND);
     simulation.assert_promises(&[]);
     let numbers = list_numbers(&simulation, firm);
-    assert!(numbers[2..] == ["A", "X", "C"], "bug 112: the log has {numbers:?}");
+    assert!(numbers[2..] == ["A", "X", "C"], "the log has {numbers:?}");
 }
 
 #[test]

@@ -313,23 +313,69 @@ fn check_refused_document(is_restarted: bool) {
     assert!(attack.simulation.get_violation(attack.victim, attack.attacker).unwrap().contains("after its refusal"));
 }
 
-#[test]
-#[should_panic(expected = "bug 804")]
-fn sequencer_cannot_backdate_invoices_past_the_daily_approval_limit() {
-    let (mut attack, limit) = (Attack::new(Side::Sequencer), Amount(100));
-    let body = DocumentBody::Amend(vec![Setting::DailyApprovalLimit(Some(limit))]);
+const APPROVAL_LIMIT: Amount = Amount(100);
+
+/// Returns a victim with [`APPROVAL_LIMIT`], and one invoice of that amount for each of the last ten days.
+fn prepare_backdated_invoices() -> (Attack, Vec<Entry>) {
+    let mut attack = Attack::new(Side::Sequencer);
+    let body = DocumentBody::Amend(vec![Setting::DailyApprovalLimit(Some(APPROVAL_LIMIT))]);
     let amendment = Document { number: "limit".into(), body };
     assert_eq!(attack.simulation.post_document(attack.victim, attack.attacker, amendment), SAVED);
     let start = attack.simulation.get_time();
     attack.simulation.run_for(10 * DAY);
-    let entries = (1..=10).map(|day_count| {
-        let invoice = Operation::Document(build_invoice(format!("day {day_count}"), limit));
+    let entries = Vec::from_iter((1..=10).map(|day_count| {
+        let invoice = Operation::Document(build_invoice(format!("day {day_count}"), APPROVAL_LIMIT));
         Entry { booked_at: start + day_count * DAY, ..attack.build_entry(Origin::Sequencer, invoice) }
+    }));
+    (attack, entries)
+}
+
+fn get_approved_amount(attack: &Attack) -> Amount {
+    attack.simulation.get_view(attack.victim, attack.attacker).record.state.get_liftable_amount(Side::Follower) - DEBT
+}
+
+/// Passes `entries` to the victim in place of the end of its next catch-up.
+fn send_in_catch_up(attack: &mut Attack, entries: Vec<Entry>, fault: FaultKind) {
+    attack.simulation.withhold_messages(attack.attacker, |_, message| {
+        matches!(message, Message::Ledger(LedgerMessage::Synced { .. }) | Message::Clearing { .. })
     });
-    attack.send_messages(vec![attack.build_batch(attack.get_head(), entries.collect())]);
-    let state = &attack.simulation.get_view(attack.victim, attack.attacker).record.state;
-    let approved_amount = state.get_liftable_amount(Side::Follower) - DEBT;
-    assert!(approved_amount <= limit, "bug 804: {approved_amount} is approved on one day");
+    attack.simulation.start_fault(fault, SECOND);
+    attack.simulation.run_for(3 * SECOND);
+    attack.send_messages(vec![attack.build_batch(attack.get_head(), entries)]);
+}
+
+#[test]
+fn sequencer_cannot_backdate_invoices_past_the_daily_approval_limit() {
+    let (attack, entries) = prepare_backdated_invoices();
+    attack.assert_entries_refused(entries, "dated on past days");
+
+    let (mut attack, entries) = prepare_backdated_invoices();
+    let fault = FaultKind::ResetConnection(attack.attacker, attack.victim);
+    send_in_catch_up(&mut attack, entries, fault);
+    assert!(attack.simulation.get_violation(attack.victim, attack.attacker).unwrap().contains("dated on past days"));
+    assert_eq!(get_approved_amount(&attack), Amount::ZERO);
+}
+
+#[test]
+fn slow_clock_of_a_sequencer_gets_each_daily_approval_limit() {
+    let (mut attack, _) = prepare_backdated_invoices();
+    attack.simulation.start_fault(FaultKind::ClockStep(attack.attacker, -(5 * DAY.as_micros() as i64)), Duration::ZERO);
+    for index in 0..12 {
+        attack.simulation.run_for(DAY / 3);
+        let invoice = build_invoice(format!("slow {index}"), APPROVAL_LIMIT);
+        assert_eq!(attack.simulation.post_document(attack.attacker, attack.victim, invoice), SAVED);
+    }
+    assert!(get_approved_amount(&attack).0 >= 4 * APPROVAL_LIMIT.0);
+}
+
+#[test]
+#[should_panic(expected = "bug 804")]
+fn sequencer_cannot_backdate_invoices_in_the_first_catch_up_of_a_run() {
+    let (mut attack, entries) = prepare_backdated_invoices();
+    let fault = FaultKind::Crash(attack.victim, CrashKind::Kill);
+    send_in_catch_up(&mut attack, entries, fault);
+    let approved_amount = get_approved_amount(&attack);
+    assert!(approved_amount <= APPROVAL_LIMIT, "bug 804: {approved_amount} is approved on one day");
 }
 
 #[test]

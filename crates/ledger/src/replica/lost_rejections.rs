@@ -1,0 +1,78 @@
+//! The rejections that a reset has lost, which a follower derives from the entries of its catch-up.
+//!
+//! If the log has a proposal of the previous connection, the sequencer has answered the documents before it. Sent
+//! again, a rejected one would follow that proposal, and could be saved out of order.
+
+use super::{Clocks, Replica};
+use crate::{DocumentKind, Effects, Entry, History, Operation, Origin, Rejection, TrustlineState};
+
+/// What the entries of one batch show.
+#[derive(Default)]
+pub(super) struct LostRejections {
+    /// The outbox position that follows the last proposal among those entries.
+    next_position: u64,
+    /// The states before the sequencer's entries since that proposal. It has answered the next documents in one of
+    /// them, or in the current state.
+    earlier_states: Vec<TrustlineState>,
+    /// By outbox position, the causes that the state just before a proposal gives.
+    current: Vec<(u64, Rejection)>,
+    /// The causes that only one of `earlier_states` gives.
+    earlier: Vec<(u64, Rejection)>,
+}
+
+impl LostRejections {
+    /// Takes the next `entry`, before it is applied to the state of `replica`.
+    pub fn inspect_entry(&mut self, replica: &Replica, entry: &Entry, history: &mut dyn History) {
+        let (outbox, state) = (&replica.outbox, &replica.record.state);
+        if replica.is_synced() || outbox.get_documents().len() < 2 {
+            return;
+        }
+        let (Origin::Follower { .. }, Operation::Document(document)) = (entry.origin, &entry.operation) else {
+            return self.earlier_states.push(state.clone());
+        };
+        let earlier_states = std::mem::take(&mut self.earlier_states);
+        // Another document may only repeat an entry of long ago.
+        let proposed = (outbox.list_matches(document.get_kind(), &document.number))
+            .find(|(position, pending)| *position >= self.next_position && pending.record.precedes_missing_entries);
+        let Some((end, _)) = proposed else { return };
+        let passed = outbox.list_range(std::mem::replace(&mut self.next_position, end + 1)..end);
+        for (position, pending) in passed {
+            if !pending.may_be_logged || pending.is_paused || pending.record.is_outdated {
+                continue;
+            }
+            let document = pending.get_document();
+            if let Err(rejection) = replica.try_document(state, document, history) {
+                self.current.push((position, rejection));
+            } else if document.get_kind() == DocumentKind::Invoice && !pending.was_blocked {
+                // An invoice names no document, so the later ones in `history` do not change its result.
+                let mut rejections =
+                    earlier_states.iter().filter_map(|state| replica.try_document(state, document, history).err());
+                let is_over_limit = |rejection: &Rejection| matches!(rejection, Rejection::OverLimit { .. });
+                self.earlier.extend(rejections.find(is_over_limit).map(|rejection| (position, rejection)));
+            }
+        }
+    }
+}
+
+impl Replica {
+    /// Applies the `rejections` of a batch that has been accepted.
+    pub(super) fn handle_lost_rejections(
+        &mut self,
+        rejections: LostRejections,
+        clocks: Clocks,
+        effects: &mut dyn Effects,
+    ) {
+        for (position, rejection) in rejections.current {
+            self.handle_document_rejection(position, rejection, clocks, effects);
+        }
+        // An earlier run may have been told to wait instead, and have proposed the document again.
+        self.delayed_rejections.extend(rejections.earlier);
+    }
+
+    /// Applies the rejections that had to wait for the whole log, which may have their documents.
+    pub(super) fn handle_delayed_rejections(&mut self, clocks: Clocks, effects: &mut dyn Effects) {
+        for (position, rejection) in std::mem::take(&mut self.delayed_rejections) {
+            self.handle_document_rejection(position, rejection, clocks, effects);
+        }
+    }
+}
