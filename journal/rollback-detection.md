@@ -17,8 +17,8 @@ switched clearing off at an original that woke after its copy had stopped ([659]
 
 A second model checked the design on real nodes, in 25 cases on each side of a trustline: kills, nine kinds of missing or damaged
 `log-lengths`, old ledgers, restores, key replacements, and upgrades from and peers of 0.3.0 and 36c208b. Only the real rollback
-asked for a confirmation. A proof cannot be forged without the node's key, and names its trustline (read, not tried). An old one can be
-presented after a restore ([660](bugs/660.md)).
+asked for a confirmation. A proof cannot be forged without the node's key, and names its trustline (read, not tried). One from before a
+restore does not count ([660](bugs/660.md)). A trustline that the snapshot lacks is a proof too ([661](bugs/661.md)).
 
 These options were rejected by reasoning, without code:
 

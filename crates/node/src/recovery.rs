@@ -11,12 +11,13 @@ use std::time::{Duration, SystemTime};
 use crate::config::{ConfigError, PEER_LIST_FILE_NAME};
 use crate::contacts::{ContactBook, ContactWriter, Contacts};
 use crate::entry_counts::EntryCounts;
-use crate::files::build_private_options;
+use crate::files::{build_private_options, write_private_file};
 use crate::store::LEDGER_FILE_NAME;
 
 /// An empty file that exists from the first to the last write of a restore. Only another restore runs meanwhile.
 pub(crate) const RESTORE_MARKER_FILE_NAME: &str = "restoring";
-/// An empty file whose modification time is the start of the last recovery, which may span restarts.
+/// A file with the Unix time at the start of the last recovery, which may span restarts. If an earlier release has left it
+/// empty, its modification time counts.
 const MARKER_FILE_NAME: &str = "recovered";
 /// Running peers dial within a minute. This also covers one that is switched off overnight.
 const RECOVERY_DURATION: Duration = Duration::from_hours(24);
@@ -74,11 +75,25 @@ pub(crate) fn find_recovery_end(data_directory: &Path, is_restored: bool) -> io:
     let marker_path = data_directory.join(MARKER_FILE_NAME);
     let peer_list_path = data_directory.join(PEER_LIST_FILE_NAME);
     if is_restored || !peer_list_path.exists() {
-        build_private_options().truncate(true).open(&marker_path)?;
+        write_recovery_start(data_directory, SystemTime::now())?;
         build_private_options().open(peer_list_path)?;
     }
-    match fs::metadata(marker_path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        metadata => Ok(Some(metadata?.modified()? + RECOVERY_DURATION)),
-    }
+    let text = match fs::read_to_string(&marker_path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        result => result.unwrap_or_default(),
+    };
+    let started_at = match text.trim().parse::<u32>() {
+        Ok(seconds) => SystemTime::UNIX_EPOCH + Duration::from_secs(seconds.into()),
+        Err(_) => {
+            let modified_at = fs::metadata(marker_path)?.modified()?;
+            write_recovery_start(data_directory, modified_at).ok();
+            modified_at
+        }
+    };
+    Ok(Some(started_at + RECOVERY_DURATION))
+}
+
+fn write_recovery_start(data_directory: &Path, time: SystemTime) -> io::Result<()> {
+    let seconds = time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
+    write_private_file(data_directory, MARKER_FILE_NAME, &format!("{seconds}\n")).map_err(io::Error::other)
 }

@@ -5,9 +5,10 @@
 use std::time::Duration;
 
 use sinbrook_protocol::Time;
-use sinbrook_protocol::ledger::{Operation, Side};
+use sinbrook_protocol::ledger::{Operation, Outcome, Settle, Side};
 
 use super::closings::ExportScope;
+use super::journal::list_accrued_edges;
 use super::notices::{FINALITY_DELAY, get_first_provisional_date};
 use super::period::get_day_start;
 use super::{Absence, LedgerReader, LinkStatus, ReportError, Snapshot, Trustline};
@@ -81,7 +82,7 @@ pub fn check_completeness(
     }
     let mut unconfirmed_count = 0;
     for (trustline, status) in open_logs {
-        let log = OpenLog { trustline, status, scope, options };
+        let log = OpenLog { snapshot, trustline, status, scope, options };
         let growth = if has_ended && !log.is_closed() { log.find_growth(ledger)? } else { Growth::None };
         if let Growth::Expected(cause) = growth
             && is_final
@@ -106,6 +107,7 @@ enum Growth {
 
 /// A trustline without an entry after the period of `scope`.
 struct OpenLog<'a> {
+    snapshot: &'a Snapshot,
     trustline: &'a Trustline,
     status: &'a LinkStatus,
     scope: &'a ExportScope<'a>,
@@ -123,6 +125,14 @@ impl OpenLog<'_> {
             || self.trustline.export_closings.get_export_date(state.head.entry_count + 1, booking_date) > last_date
     }
 
+    /// Returns the time under which the file has entry `sequence`. A closing moves it in an accounting export.
+    fn get_file_time(&self, sequence: u64, booked_at: Time) -> Time {
+        match self.options.kind {
+            FileKind::Export { .. } => self.trustline.export_closings.get_export_time(sequence, booked_at),
+            FileKind::Statement | FileKind::Journal => booked_at,
+        }
+    }
+
     fn find_growth(&self, ledger: &dyn LedgerReader) -> Result<Growth, ReportError> {
         let (Self { trustline, status, scope, .. }, (first_time, last_time)) = (self, self.scope.period.get_bounds());
         if scope.now - status.peer_clock_lag <= last_time {
@@ -131,9 +141,9 @@ impl OpenLog<'_> {
         let mut growth = Growth::None;
         for stored in ledger.read_later_entries(trustline.link, trustline.record.state.head.entry_count)? {
             match stored.entry.operation {
-                _ if !(first_time..=last_time).contains(&stored.entry.booked_at) => {}
-                // A journal accrues the edge of a lift that awaits the peer.
-                Operation::Settle(_) if self.options.kind == FileKind::Journal => growth = Growth::Possible,
+                _ if !(first_time..=last_time)
+                    .contains(&self.get_file_time(stored.sequence, stored.entry.booked_at)) => {}
+                Operation::Settle(settle) if self.is_anticipated(settle)? => growth = Growth::Possible,
                 Operation::Document(_) | Operation::Settle(_) | Operation::Mature => {
                     return Ok(Growth::Expected("the peer has not confirmed an entry that is dated in that period"));
                 }
@@ -144,6 +154,18 @@ impl OpenLog<'_> {
         Ok(if absence_growth == Growth::None { growth } else { absence_growth })
     }
 
+    /// Returns whether the file is a journal that already has the effect of the unconfirmed `settle`. It accrues an edge
+    /// only if the lift's other edge is committed in the period.
+    fn is_anticipated(&self, settle: Settle) -> Result<bool, ReportError> {
+        if self.options.kind != FileKind::Journal {
+            return Ok(false);
+        }
+        let (edges, lift_id) =
+            (list_accrued_edges(self.snapshot, self.scope.period.get_dates()[1])?, settle.lift_id.to_string());
+        let is_accrued = edges.iter().any(|(link, id, _)| *link == self.trustline.link && *id == lift_id);
+        Ok(is_accrued == (settle.outcome != Outcome::Aborted))
+    }
+
     /// Returns whether the sequencer may have appended entries of the period that its last connection did not deliver.
     fn find_absence_growth(&self) -> Growth {
         let LinkStatus { has_caught_up, is_synced, is_offline, is_stale, absence, .. } = self.status;
@@ -151,8 +173,10 @@ impl OpenLog<'_> {
         // Without a catch-up in this run, the connection may have ended at any time between the last entry and `since`.
         let is_after_period =
             |absence: &Absence| *has_caught_up && absence.since > to_timestamp(last_time + FINALITY_DELAY);
-        let is_before_period =
-            |absence: &Absence| Time(absence.since.as_microsecond()) + MAX_IN_FLIGHT_LEAD < first_time;
+        let next_sequence = self.trustline.record.state.head.entry_count + 1;
+        let is_before_period = |absence: &Absence| {
+            self.get_file_time(next_sequence, Time(absence.since.as_microsecond()) + MAX_IN_FLIGHT_LEAD) < first_time
+        };
         match absence {
             _ if *is_synced || (*is_stale && self.options.allow_stale) => Growth::None,
             Some(absence) if !is_offline || is_after_period(absence) => Growth::None,

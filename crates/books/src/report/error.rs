@@ -35,8 +35,8 @@ pub enum ReportError {
     },
     /// A journal or an accounting export may lack a whole trustline.
     #[error(
-        "this node was restored, and learns of a trustline that is newer than its backup only when that peer dials: \
-         confirm the restore and wait a day, or check that no trustline is missing and set allow_stale"
+        "this node was restored or has lost peers.txt, and learns of a trustline that it lacks only when that peer dials: \
+         confirm a restore and wait a day, or check that no trustline is missing and set allow_stale"
     )]
     Recovering,
     /// The feed no longer has the same entries before the cursor.

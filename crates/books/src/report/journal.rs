@@ -92,6 +92,22 @@ pub fn write_journal(
     accruals.write_transactions(last_date, end_date, false, output)
 }
 
+/// Returns the rows of [`AWAITED_EDGES`]. They follow from the snapshot alone, and no entry of a later day changes them.
+pub(super) fn list_accrued_edges(
+    snapshot: &Snapshot,
+    end_date: Date,
+) -> Result<Vec<(LinkId, String, Amount)>, ReportError> {
+    let open_edges = Vec::from_iter(snapshot.trustlines.iter().flat_map(|trustline| {
+        trustline.record.state.reservations.iter().map(|open| {
+            let direction = trustline.get_direction(open.debtor.get_opposite());
+            (trustline.link.0, open.reserve.lift_id.to_string(), direction as u8, open.reserve.amount.0)
+        })
+    }));
+    let decode_edge = |row: &Row<'_>| Ok((LinkId(row.get(0)?), row.get(1)?, Amount(row.get(2)?)));
+    let parameters = params![end_date.0, serde_json::to_string(&open_edges)?, MICROSECONDS_PER_DAY];
+    Ok(query_rows(&snapshot.connection, AWAITED_EDGES, parameters, decode_edge)?)
+}
+
 /// The missing halves of set-offs. A period accrues them at its end, and the next one reverses that at its start.
 struct Accruals<'a> {
     snapshot: &'a Snapshot,
@@ -99,19 +115,6 @@ struct Accruals<'a> {
 }
 
 impl Accruals<'_> {
-    /// Returns the rows of [`AWAITED_EDGES`]. They follow from the snapshot alone, and no entry of a later day changes them.
-    fn list_edges(&self, end_date: Date) -> Result<Vec<(LinkId, String, Amount)>, ReportError> {
-        let open_edges = Vec::from_iter(self.snapshot.trustlines.iter().flat_map(|trustline| {
-            trustline.record.state.reservations.iter().map(|open| {
-                let direction = trustline.get_direction(open.debtor.get_opposite());
-                (trustline.link.0, open.reserve.lift_id.to_string(), direction as u8, open.reserve.amount.0)
-            })
-        }));
-        let decode_edge = |row: &Row<'_>| Ok((LinkId(row.get(0)?), row.get(1)?, Amount(row.get(2)?)));
-        let parameters = params![end_date.0, serde_json::to_string(&open_edges)?, MICROSECONDS_PER_DAY];
-        Ok(query_rows(&self.snapshot.connection, AWAITED_EDGES, parameters, decode_edge)?)
-    }
-
     fn write_transactions(
         &self,
         end_date: Date,
@@ -119,7 +122,7 @@ impl Accruals<'_> {
         is_reversal: bool,
         output: &mut dyn Write,
     ) -> Result<(), ReportError> {
-        for (link, lift_id, change) in self.list_edges(end_date)? {
+        for (link, lift_id, change) in list_accrued_edges(self.snapshot, end_date)? {
             let (trustline, name) = (&self.snapshot.trustlines[link.get_index()], &self.names[link.get_index()]);
             let (account, commodity) = (format_account(trustline, name), format_commodity(trustline));
             let (subject, change) = if is_reversal { ("Reversal of set-off", -change) } else { ("Set-off", change) };

@@ -10,7 +10,8 @@ use std::time::Duration;
 use sinbrook_protocol::{LinkId, Time};
 
 use super::Engine;
-use crate::transport::{Connection, ConnectionPath, Control, Packet};
+use crate::calendar::read_wall_clock;
+use crate::transport::{Connection, ConnectionPath, Control, MAX_SILENCE, Packet};
 
 const ROUND_DURATION: Duration = Duration::from_secs(15);
 /// A hub spreads its round over many turns, so that the heartbeats delay no invoice.
@@ -34,7 +35,7 @@ fn get_silence_limits(connection: &Connection) -> (u8, u8) {
 }
 
 impl Engine {
-    /// Visits the links that are due. A pause of this process counts as one round at most.
+    /// Visits the links that are due. A short pause of this process counts as one round at most.
     pub(super) fn advance_heartbeats(&mut self, now: Time) {
         let link_count = self.node.get_link_count();
         if link_count == 0 || now < *self.heartbeats.timeout.get_or_insert(now + ROUND_DURATION) {
@@ -49,9 +50,26 @@ impl Engine {
         }
     }
 
+    /// Closes every connection after a pause in which the peers have closed their ends. Until then, each log would count
+    /// as up to date.
+    pub(super) fn close_expired_links(&mut self, now: Time) {
+        if self.heartbeats.timeout.take_if(|timeout| now - *timeout > MAX_SILENCE).is_none() {
+            return;
+        }
+        for link in self.node.iter_links() {
+            if self.links.get_connection(link).is_some() {
+                self.fail_link(link, &ErrorKind::ConnectionAborted.into());
+            }
+        }
+    }
+
     fn check_silence(&mut self, link: LinkId) {
         let Some(connection) = self.links.get_connection(link) else { return };
         let (heartbeat_count, timeout_count) = get_silence_limits(connection);
+        let previous_round_at = std::mem::replace(&mut connection.last_round_at, read_wall_clock());
+        if connection.silent_round_count == 0 {
+            self.peers.record_activity(self.node.get_trustline(link).record.peer_key, previous_round_at);
+        }
         connection.silent_round_count += 1;
         if connection.silent_round_count == timeout_count {
             self.fail_link(link, &ErrorKind::TimedOut.into());

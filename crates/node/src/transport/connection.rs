@@ -6,10 +6,12 @@ use std::time::{Duration, Instant};
 use mio::net::TcpStream;
 use serde::Serialize;
 use sinbrook_protocol::PublicKey;
+use sinbrook_protocol::Time;
 use sinbrook_protocol::wire::{self, MAX_FRAME_BYTES};
 
 use super::{Packet, Selection};
 use crate::address::parse_relayed_address;
+use crate::calendar::read_wall_clock;
 
 /// The size of the length that precedes each message.
 pub(crate) const LENGTH_BYTES: usize = 4;
@@ -58,6 +60,8 @@ pub struct Connection {
     pub started_at: Instant,
     /// The number of heartbeat rounds since the last received byte.
     pub silent_round_count: u8,
+    /// The wall clock at the last heartbeat round, or at its start.
+    pub last_round_at: Time,
     /// The received bytes of which the core has not been told.
     pub unreported_byte_count: usize,
     /// Received bytes that do not form a whole packet yet.
@@ -83,6 +87,7 @@ impl Connection {
             path,
             started_at: Instant::now(),
             silent_round_count: 0,
+            last_round_at: read_wall_clock(),
             unreported_byte_count: 0,
             plaintext: Vec::new(),
             selection,

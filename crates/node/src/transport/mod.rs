@@ -12,4 +12,5 @@ pub(crate) use connection::{Connection, ConnectionPath, LENGTH_BYTES, decode_len
 pub(crate) use dial::{CallQueue, DialRequest, DialTarget, MAX_WAITING_CALLS};
 pub(crate) use packet::{Call, Control, ForwardError, Packet, RELAY_SHUTDOWN_VERSION, Selection};
 pub use status::{ConnectionState, ConnectionStatus, DisconnectionCause};
+pub(crate) use table::MAX_SILENCE;
 pub use table::PeerTable;

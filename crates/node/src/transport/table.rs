@@ -18,10 +18,17 @@ use crate::descriptors;
 
 /// A peer that is offline during more moves of its relay than this must dial by itself.
 const MAX_FORMER_ADDRESSES: usize = 8;
+/// Each end has closed a connection that has been silent for this long, unless it was paused.
+pub(crate) const MAX_SILENCE: Duration = Duration::from_mins(3);
 
 /// The state of a peer in this run.
 enum PeerState {
-    Connected { since: Time, relay_address: Option<String> },
+    /// Input has arrived after `active_at`.
+    Connected {
+        since: Time,
+        active_at: Time,
+        relay_address: Option<String>,
+    },
     Disconnected(DisconnectionCause),
 }
 
@@ -68,7 +75,7 @@ impl PeerTable {
     pub fn get_connection(&self, peer_key: PublicKey) -> ConnectionStatus {
         let peers = self.lock_peers();
         let cause = match peers.states.get(&peer_key) {
-            Some(PeerState::Connected { since, relay_address }) => {
+            Some(PeerState::Connected { since, relay_address, .. }) => {
                 let state = if relay_address.is_some() { ConnectionState::Relayed } else { ConnectionState::Direct };
                 let (since, relay_address) = (to_timestamp(*since), relay_address.clone());
                 return ConnectionStatus { state, since, relay_address, cause: None, message: None };
@@ -200,13 +207,27 @@ impl PeerTable {
 
     /// Records a new connection to `peer_key`.
     pub(crate) fn set_connected(&self, peer_key: PublicKey, relay_address: Option<String>) {
-        let state = PeerState::Connected { since: read_wall_clock(), relay_address };
+        let now = read_wall_clock();
+        let state = PeerState::Connected { since: now, active_at: now, relay_address };
         self.update_peer(peer_key, Some(state), |record| record.disconnected_at = None);
     }
 
-    /// Records that `peer_key` has no connection. An outage that has already started continues.
+    /// Records that the connection to `peer_key` has had input after `time`.
+    pub(crate) fn record_activity(&self, peer_key: PublicKey, time: Time) {
+        if let Some(PeerState::Connected { active_at, .. }) = self.lock_peers().states.get_mut(&peer_key) {
+            *active_at = time;
+        }
+    }
+
+    /// Records that `peer_key` has no connection. An outage that has already started continues. One that this process
+    /// notices after a pause has started with that pause.
     pub(crate) fn set_disconnected(&self, peer_key: PublicKey, cause: DisconnectionCause) {
-        let start_outage = |record: &mut PeerRecord| _ = record.disconnected_at.get_or_insert_with(read_wall_clock);
+        let now = read_wall_clock();
+        let started_at = match self.lock_peers().states.get(&peer_key) {
+            Some(&PeerState::Connected { active_at, .. }) if now - active_at > MAX_SILENCE => active_at,
+            _ => now,
+        };
+        let start_outage = |record: &mut PeerRecord| _ = record.disconnected_at.get_or_insert(started_at);
         self.update_peer(peer_key, Some(PeerState::Disconnected(cause)), start_outage);
     }
 

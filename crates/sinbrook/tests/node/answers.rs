@@ -385,7 +385,7 @@ fn recovered_node_never_refuses_a_document_of_a_trustline_that_it_may_have_lost(
     fs::remove_file(node.data_directory.join("peers.txt")).unwrap();
     node.start();
     node.stop(Signal::TERM);
-    let marker = File::options().write(true).open(node.data_directory.join("recovered")).unwrap();
+    let marker = File::create(node.data_directory.join("recovered")).unwrap();
     marker.set_modified(SystemTime::now() - Duration::from_hours(48)).unwrap();
     node.start();
     assert_eq!(get_error(node.post_invoice(trustline, "1", "5")), (503, "catching_up".into()));

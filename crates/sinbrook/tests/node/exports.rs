@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use sinbrook_protocol::TrustlineId;
 
 use crate::books::get_stdout;
-use crate::data_directory::{read_files, reset_directory};
+use crate::data_directory::{read_files, reset_directory, write_backup};
 use crate::disk_faults::{DiskFaults, compile_library};
 use crate::rollbacks::wait_for_question;
 use crate::support::{TestNode, create_pair, get_error, launch_pair, open_trustline, wait_for_agreement, wait_until};
@@ -192,6 +192,45 @@ fn journal_is_refused_while_an_entry_of_its_period_is_in_flight() {
     peer.start();
     wait_for_agreement(&node, &peer, trustline);
     assert!(get_stdout(node.build_command(&["journal", "--to", &last_date])).contains("INV-1"));
+}
+
+#[test]
+fn journal_of_the_day_on_which_a_follower_was_suspended_waits_for_the_sequencer() {
+    let [mut sequencer, mut follower] = create_pair();
+    let clock_path = follower.data_directory.with_extension("clock");
+    follower.environment =
+        vec![("LD_PRELOAD", compile_library(&follower, "fast_clock.c")), ("FAST_CLOCK_FILE", clock_path.clone())];
+    [&mut sequencer, &mut follower].into_iter().for_each(TestNode::start);
+    let trustline = open_trustline(&sequencer, &follower);
+    wait_for_agreement(&sequencer, &follower, trustline);
+    follower.send_signal(Signal::STOP);
+    sequencer.stop(Signal::KILL);
+    fs::write(clock_path, "").unwrap();
+    follower.send_signal(Signal::CONT);
+    wait_until("the connection has ended", || follower.get_status().connected_count == 0);
+    let path = format!("/v1/journal?to={}", format_date(2));
+    assert!(start_download(&follower, &path).0.starts_with("http/1.0 409"));
+    sequencer.start();
+    wait_for_agreement(&sequencer, &follower, trustline);
+    assert!(start_download(&follower, &path).0.starts_with("http/1.0 200"));
+}
+
+#[test]
+fn moved_directory_of_an_old_restore_refuses_no_journal() {
+    let mut node = TestNode::launch("Mill");
+    let backup = write_backup(&node, "backup");
+    node.stop(Signal::TERM);
+    reset_directory(&node, &[]);
+    node.run_json(&["restore", &backup]);
+    node.start();
+    node.run_json(&["clearing", "on"]);
+    node.stop(Signal::TERM);
+    // To the API it is four days later, and a copy has given each file that time.
+    node.environment = vec![("LD_PRELOAD", compile_library(&node, "fast_clock.c"))];
+    let copied_at = std::time::SystemTime::now() + std::time::Duration::from_hours(4 * 24);
+    read_files(&node).iter().for_each(|(path, _)| fs::File::open(path).unwrap().set_modified(copied_at).unwrap());
+    node.start();
+    assert!(start_download(&node, &format!("/v1/journal?to={}", format_date(2))).0.starts_with("http/1.0 200"));
 }
 
 #[test]

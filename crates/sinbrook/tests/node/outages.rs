@@ -127,6 +127,20 @@ fn limit_that_follows_a_queued_credit_is_the_final_one_although_the_log_has_it_a
 }
 
 #[test]
+fn feed_omits_the_refusal_of_a_number_that_is_queued_again() {
+    let (mut nodes, trustline) = launch_pair();
+    nodes[1].run_json(&["limit", &trustline.to_string(), "--granted-limit", "100"]);
+    let build_invoice = |number, amount| json!({"kind": "invoice", "number": number, "amount": amount});
+    let items = json!([build_invoice("A", "900"), build_invoice("B", "900")]);
+    queue_at_both_ends(&mut nodes, trustline, items, json!([build_invoice("X", "1")]));
+    let [sequencer, follower] = &mut nodes;
+    stop_peer(follower, sequencer);
+    assert_eq!(follower.post_invoice(trustline, "A", "90").unwrap(), "queued");
+    let refusals = follower.client.get::<Value>("/v1/changes", &[]).unwrap()["refusals"].take();
+    assert_eq!(Vec::from_iter(refusals.as_array().unwrap().iter().map(|refusal| &refusal["number"])), ["B"]);
+}
+
+#[test]
 fn number_without_its_year_is_answered_as_a_repeat_of_a_queued_invoice() {
     let ([mill, mut bakery], trustline) = launch_pair();
     stop_peer(&mill, &mut bakery);

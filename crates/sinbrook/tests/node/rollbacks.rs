@@ -3,14 +3,15 @@
 use std::fs;
 
 use rustix::process::Signal;
-use serde_json::Value;
+use serde_json::{Value, json};
 use sinbrook_node::config::CONFIG_FILE_NAME;
 use sinbrook_node::contacts::Contacts;
 use sinbrook_protocol::TrustlineId;
 
 use crate::data_directory::{read_files, reset_directory, write_backup};
+use crate::invitations::create_invitation;
 use crate::recovery::{has_attention_item, list_invoice_numbers, put_ledger, take_ledger};
-use crate::support::{TestNode, launch_pair, wait_for_agreement, wait_until};
+use crate::support::{TestNode, create_pair, launch_pair, wait_for_agreement, wait_until};
 
 /// Runs the command with `arguments`, and restarts `node` with the files that it had before.
 fn roll_back_command(node: &mut TestNode, arguments: &[&str]) {
@@ -108,6 +109,30 @@ fn rollback_needs_a_confirmation_once_a_log_has_grown() {
 }
 
 #[test]
+fn trustline_that_is_newer_than_the_snapshot_proves_the_rollback() {
+    for index in 0..2 {
+        let mut nodes = create_pair();
+        nodes.rotate_left(index);
+        let [mut node, mut peer] = nodes;
+        [&mut node, &mut peer].into_iter().for_each(TestNode::start);
+        let invitation = create_invitation(&node, &[]);
+        node.stop(Signal::TERM);
+        let snapshot = read_files(&node);
+        node.start();
+        peer.run_json(&["accept", &invitation, "--yes"]);
+        let trustline = TrustlineId::from_keys(node.public_key, peer.public_key);
+        let entries = wait_for_agreement(&node, &peer, trustline);
+        assert!(!has_attention_item(&node, "restored"));
+        node.stop(Signal::TERM);
+        reset_directory(&node, &snapshot);
+        node.start();
+        wait_for_question(&node);
+        assert!(Contacts::load(&node.data_directory).unwrap().invitations.is_empty());
+        assert!(wait_for_agreement(&node, &peer, trustline).starts_with(&entries));
+    }
+}
+
+#[test]
 fn old_ledger_moved_directory_and_power_loss_need_no_confirmation() {
     for ([mut node, peer], trustline) in launch_both_sides() {
         for case in ["old ledger", "no ledger", "moved directory", "power loss"] {
@@ -181,11 +206,13 @@ fn rollback_does_not_silently_undo_a_write_off_in_a_resumed_process() {
     assert!(has_field_or_question(&original, trustline, "write_off"), "bug 805: the write-off is gone");
 }
 
-/// The follower shows an entry that it withheld during the catch-up of the restored sequencer.
 #[test]
-#[should_panic(expected = "bug 660")]
 fn signature_from_before_a_confirmed_restore_proves_no_rollback() {
-    let ([mut node, mut peer], trustline) = launch_pair();
+    launch_both_sides().for_each(|(nodes, trustline)| show_withheld_entry(nodes, trustline));
+}
+
+/// The peer shows an entry that it withheld during the catch-up of the restored node. A real rollback follows.
+fn show_withheld_entry([mut node, mut peer]: [TestNode; 2], trustline: TrustlineId) {
     let backup = write_backup(&node, "backup");
     peer.stop(Signal::TERM);
     let shorter_log = read_files(&peer);
@@ -208,5 +235,18 @@ fn signature_from_before_a_confirmed_restore_proves_no_rollback() {
     node.start();
     peer.start();
     wait_for_invoice(&node, trustline, "withheld");
-    assert!(!has_attention_item(&node, "restored"), "bug 660: the node asks again");
+    assert!(!has_attention_item(&node, "restored"), "the node asks again");
+
+    node.stop(Signal::TERM);
+    let snapshot = read_files(&node);
+    node.start();
+    // The catch-up has several batches.
+    let build_invoice = |index: u32| json!({"trustline_id": trustline, "number": index.to_string(), "amount": "1"});
+    let batch = json!({"items": Vec::from_iter((0..300).map(build_invoice))});
+    peer.client.post::<Value>("/v1/invoices/batch", &batch).unwrap();
+    wait_for_agreement(&node, &peer, trustline);
+    node.stop(Signal::KILL);
+    reset_directory(&node, &snapshot);
+    node.start();
+    wait_for_question(&node);
 }

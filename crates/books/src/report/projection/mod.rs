@@ -58,6 +58,11 @@ impl Projection {
         links: Option<&BTreeSet<LinkId>>,
     ) -> Result<Snapshot, ReportError> {
         let mut writer = self.writer.lock().unwrap_or_else(PoisonError::into_inner);
+        // The writer would keep its deleted file, which no reader can open.
+        if writer.take_if(|_| !["", "-wal"].iter().all(|suffix| self.get_path(suffix).exists())).is_some() {
+            tracing::warn!("rebuilding the books: one of their files was deleted");
+            self.remove_files()?;
+        }
         // A new writer may have to finish an upgrade, or find books of another ledger, which takes all links.
         let links = links.filter(|_| writer.is_some());
         let (trustlines, is_complete) = (self.read_trustlines(ledger, links)?, links.is_none());

@@ -83,13 +83,32 @@ fn unconfirmed_entry_of_the_period_refuses_a_file_that_closes_nothing() {
     let check_tail = |tail| check_each_kind(build_synced_status(0), CompletenessOptions::default(), tail);
     let issue_invoice = |network: &mut Network| network.issue_document(0, 1, "S2", build_invoice(5, 10));
     assert_eq!(check_tail(issue_invoice), [None, None, Some(0), Some(1)]);
-    assert_eq!(check_tail(|network| network.append_lift(0, 1, 1, 30)), [Some(1), None, Some(0), Some(1)]);
+    assert_eq!(check_tail(|network| network.append_lift(0, 1, 1, 30)), [None, None, Some(0), Some(1)]);
     assert_eq!(check_tail(|network| network.append_entry(0, 1, build_reserve(1, 30)).unwrap()), [Some(0); 4]);
     let append_later_lift = |network: &mut Network| {
         network.advance_days(1);
         network.append_lift(0, 1, 1, 30);
     };
     assert_eq!(check_tail(append_later_lift), [Some(0); 4]);
+}
+
+#[test]
+fn unconfirmed_settlement_refuses_a_journal_unless_that_has_its_effect() {
+    for (is_other_confirmed, is_committed) in [(true, true), (true, false), (false, true), (false, false)] {
+        let mut network = create_network();
+        network.append_entry(0, 1, build_reserve(1, 30)).unwrap();
+        network.append_entry(2, 0, build_reserve(1, 30)).unwrap();
+        if is_other_confirmed {
+            network.append_entry(2, 0, build_settle(1, true)).unwrap();
+        }
+        let snapshot = network.read_books(0).1;
+        network.append_entry(0, 1, build_settle(1, is_committed)).unwrap();
+        let statuses = &vec![build_synced_status(0); 2];
+        let scope = ExportScope { link: None, period: build_period(1, 1), statuses, now: get_noon(2) };
+        let options = CompletenessOptions { kind: FileKind::Journal, ..CompletenessOptions::default() };
+        let is_served = check_completeness(&snapshot, &network.build_ledger(0), &scope, options).is_ok();
+        assert_eq!(is_served, is_other_confirmed == is_committed, "{is_other_confirmed} {is_committed}");
+    }
 }
 
 #[test]
@@ -126,6 +145,27 @@ fn read_only_repeat_of_a_closed_period_is_complete() {
     let options = CompletenessOptions { kind: READ_ONLY_EXPORT, ..CompletenessOptions::default() };
     let check_until = |last_day| check_completeness(&snapshot, &ledger, &build_scope(last_day), options).ok();
     assert_eq!([1, 2].map(check_until), [Some(0), None]);
+}
+
+#[test]
+fn entry_in_flight_that_a_closing_moves_refuses_the_next_export_that_closes_nothing() {
+    let in_flight: [(_, fn(&mut Network)); 2] = [
+        (build_synced_status(0), |network| network.append_lift(0, 1, 1, 30)),
+        (build_absent_status(get_noon(1)), |_| ()),
+    ];
+    for (status, append_tail) in in_flight {
+        let mut network = create_network();
+        let ((ledger, mut snapshot), mut closings) = (network.read_books(0), Closings::default());
+        let statuses = &vec![status; 2];
+        let build_scope = |day| ExportScope { link: None, period: build_period(day, day), statuses, now: get_noon(4) };
+        closings.close_period(&snapshot, &ledger, &build_scope(1)).unwrap();
+        snapshot.set_export_closings(&closings);
+        append_tail(&mut network);
+        let options = CompletenessOptions { kind: READ_ONLY_EXPORT, ..CompletenessOptions::default() };
+        let is_served =
+            |day| check_completeness(&snapshot, &network.build_ledger(0), &build_scope(day), options).is_ok();
+        assert_eq!([1, 2, 3].map(is_served), [true, false, true]);
+    }
 }
 
 #[test]

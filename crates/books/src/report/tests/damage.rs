@@ -57,6 +57,20 @@ fn damage_of_any_page_changes_no_answer() {
 }
 
 #[test]
+fn books_that_lose_a_file_while_they_are_open_are_rebuilt() {
+    for suffixes in [&[""][..], &["-wal"], &["-shm"], &["", "-wal", "-shm"]] {
+        let mut network = create_network(NAMES, "S1");
+        read_lists(&network);
+        let directory = network.firms[0].directory.path();
+        suffixes
+            .iter()
+            .for_each(|suffix| fs::remove_file(directory.join(format!("ledger.sqlite-books{suffix}"))).unwrap());
+        network.issue_document(0, 1, "LATER", build_invoice(5, 10));
+        assert!(read_lists(&network)[0].to_string().contains("LATER"), "{suffixes:?}");
+    }
+}
+
+#[test]
 fn books_that_another_program_has_changed_are_rebuilt() {
     let mut network = create_network(NAMES, "S1");
     let expected = network.write_journal(Period::default());

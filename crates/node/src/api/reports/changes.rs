@@ -4,6 +4,8 @@ use axum::extract::State;
 use serde::Serialize;
 use sinbrook_books::report::Cursor;
 use sinbrook_books::report::feed::{self, ChangePage};
+use sinbrook_protocol::Node;
+use sinbrook_protocol::ledger::Rejection;
 use sinbrook_protocol::storage::Refusal;
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
@@ -60,8 +62,18 @@ async fn list_changes(
         entries.page.next_cursor += &format!("{CURSOR_SEPARATOR}{cursor}");
     }
     let contacts = state.contacts.get();
-    let described = state.engine.read(move |node| describe_refusals(node, &contacts, refusals)).await;
+    let describe_open = move |node: &Node| {
+        describe_refusals(node, &contacts, refusals.into_iter().filter(|(_, refusal)| !is_queued_again(node, refusal)))
+    };
+    let described = state.engine.read(describe_open).await;
     Ok(Json(FeedPage { entries, refusals: described.into_iter().map(|(_, refusal)| refusal).collect() }))
+}
+
+/// Returns whether the number of the refused document is in the outbox. The store does not tell such a refusal from one
+/// that the owner has dismissed, which the feed keeps. The cause of a conflict may be that very document.
+fn is_queued_again(node: &Node, Refusal { link, document, rejection, .. }: &Refusal) -> bool {
+    *rejection != Rejection::Conflict
+        && node.find_pending_document(*link, document.get_kind(), &document.number).is_some()
 }
 
 fn get_cursor((id, refusal): &(i64, Refusal)) -> Cursor {
