@@ -184,11 +184,16 @@ impl Receipts {
                 }
             };
             let is_named = !keys.is_disjoint(&list_clear_number_keys(text));
-            (is_named, is_payer, amount == debit.amount.abs(), !matches!(receipt.origin, Origin::Run(_)))
+            (is_named, is_payer, !matches!(receipt.origin, Origin::Run(_)), amount == debit.amount.abs())
         };
         let rated: Vec<_> = receipts
             .filter(|(_, receipt)| own_link.is_none_or(|link| receipt.shares.contains_key(&link)))
             .filter(|(_, receipt)| receipt.is_returnable_by(debit))
+            // Among the payments of all customers, some run has about any amount.
+            .filter(|(amount, receipt)| {
+                let is_mixed_run = matches!(receipt.origin, Origin::Run(_)) && receipt.shares.len() > 1;
+                !is_mixed_run || (own_link.is_none() && *amount == debit.amount.abs())
+            })
             .map(|(amount, receipt)| (rate_receipt(amount, receipt), &receipt.shares))
             .collect();
         let best_rating = rated.iter().map(|(rating, _)| *rating).max().unwrap_or_default();

@@ -19,6 +19,8 @@ use crate::transfers::register::Register;
 
 /// An unmarked debit of up to this share of a credit is more likely the fee for that credit than a refund.
 const MAX_FEE_PERCENT: i64 = 10;
+/// The most runs of payments with which a debit is compared, which keeps the time of an import linear.
+const MAX_COMPARED_RUNS: usize = 64;
 
 /// The credits and the payments that a debit can still return.
 struct Returnables<'a> {
@@ -149,7 +151,7 @@ impl<'a> Returnables<'a> {
                 && is_plausible_return(debit, Candidate::Payment(*index), transfers, self.payments)
         };
         let runs = self.runs.range(least_amount.min(amount)..=amount).rev().flat_map(|(_, runs)| runs);
-        runs.map(Vec::as_slice).find(|run| run.iter().any(is_returnable))
+        runs.take(MAX_COMPARED_RUNS).map(Vec::as_slice).find(|run| run.iter().any(is_returnable))
     }
 
     /// Returns what `debit` returns most likely, unless it is paired with that already. `earlier_amount` is that of its

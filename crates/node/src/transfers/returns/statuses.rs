@@ -61,6 +61,10 @@ pub fn open_changed_status(
         BankTransaction { amount: -row.transaction.amount, charge: Amount::ZERO, is_reversal: true, ..row.transaction };
     let row = StatementRow { key: format!("status {}", row.key), transaction, ..row };
     let mut debit = Transfer { invoices: credit.invoices.clone(), ..Transfer::new(credit.trustline_id, row) };
+    if !credit.is_foreign {
+        // Other trustlines may have a share of the row.
+        debit.amount = debit.amount.max(-credit.amount);
+    }
     let is_paired = credit.reversal.is_some();
     if let Some(debit_index) = register.find_transfer(&debit.id)? {
         return Ok(if register.get_transfers()[debit_index].state == TransferState::Open {

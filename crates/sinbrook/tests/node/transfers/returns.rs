@@ -1,9 +1,11 @@
 //! A return restores its debt once, in whichever order it and its credit arrive.
 
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use super::files::{FIRST_ACCOUNT, Transaction, get_date, write_camt, write_csv};
 use super::fixture::{Mill, parse_units};
+use crate::support::wait_until;
 
 fn write_anonymous_return(day: i64, amount: i64) -> String {
     write_csv(&[Transaction { party: "", ..Transaction::new(day, -amount, "Returned cheque 123") }])
@@ -151,6 +153,14 @@ fn confirm_returns(mill: &Mill) -> usize {
     debits.map(|debit| assert_eq!(mill.resolve_transfer(&debit, "returned"), "new", "{debit}")).count()
 }
 
+/// Records each listed credit on its own trustline.
+fn record_credits(mill: &Mill) {
+    for credit in mill.list_transfers().iter().filter(|transfer| parse_units(&transfer["amount"]) > 0) {
+        let [peer, id] = ["trustline_id", "id"].map(|field| credit[field].as_str().unwrap());
+        mill.node.run_json(&["confirm-payment", peer, "P-1", "--transfer", id, "--yes"]);
+    }
+}
+
 fn import_party_row(mill: &Mill, party: &'static str, (day, amount, text): (i64, i64, &str)) -> String {
     mill.import_file(&write_csv(&[Transaction { party, ..Transaction::new(day, amount, text) }]))
 }
@@ -204,10 +214,7 @@ fn return_of_a_credit_for_two_customers_restores_both_debts() {
         let import_return = || drop(import_party_row(&mill, party, (6, -800, "Returned payment")));
         is_return_first.then(import_return);
         import_party_row(&mill, party, (2, 800, "INV-1041 INV-7"));
-        for credit in mill.list_transfers().iter().filter(|transfer| parse_units(&transfer["amount"]) > 0) {
-            let [peer, id] = ["trustline_id", "id"].map(|field| credit[field].as_str().unwrap());
-            mill.node.run_json(&["confirm-payment", peer, "P-1", "--transfer", id, "--yes"]);
-        }
+        record_credits(&mill);
         import_return();
         assert_eq!(confirm_returns(&mill), 2, "{party} {is_return_first}");
         import_return();
@@ -352,4 +359,71 @@ fn return_of_a_part_of_a_recorded_batch_restores_its_debt() {
     mill.list_transfers().iter().for_each(|part| assert_eq!(mill.resolve_transfer(part, "duplicate"), "new"));
     mill.import_rows(&[(4, -300, "Returned cheque")]);
     assert_eq!((confirm_returns(&mill), mill.get_debts()), (1, (1200, 1200)));
+}
+
+#[test]
+fn changed_status_of_a_credit_for_two_customers_returns_each_share() {
+    let mill = Mill::launch();
+    let (_deli, trustline) = mill.launch_deli(300);
+    let import_status = |status| {
+        let header = "Date,Name,Text,Amount,Status";
+        mill.import_file(&format!("{header}\n{},Holding AG,INV-1041 INV-7,800,{status}", get_date(1)))
+    };
+    import_status("Completed");
+    record_credits(&mill);
+    import_status("Reversed");
+    assert_eq!((confirm_returns(&mill), mill.list_transfers(), mill.get_debts().0), (2, Vec::new(), 1700));
+    assert_eq!(mill.node.get_trustline(trustline).unwrap().balance.0, 30_000);
+}
+
+#[test]
+fn payments_of_two_customers_fit_only_an_exact_return_of_another_party() {
+    for (party, amount, expected_amounts) in
+        [("Holding AG", -800, vec![-500, -300]), ("Holding AG", -810, vec![]), ("Corner Bakery", -800, vec![-800])]
+    {
+        let mill = Mill::launch();
+        let (_deli, _) = mill.launch_deli(300);
+        type_cheque(&mill);
+        let date = get_date(2).to_string();
+        mill.node.run_json(&["confirm-payment", "Deli", "P-2", "--unannounced", "--amount=300", "--value-date", &date]);
+        import_party_row(&mill, party, (6, amount, "Returned payment"));
+        let mut amounts = mill.list_open_amounts();
+        amounts.sort();
+        assert_eq!(amounts, expected_amounts, "{party} {amount}");
+    }
+}
+
+#[test]
+fn credit_of_another_payer_holds_the_invoice_that_follows_it() {
+    for (route, is_restarted) in [("/v1/invoices", false), ("/v1/imports", false), ("/v1/invoices", true)] {
+        let mut mill = Mill::launch_with_invoices(&[("INV-1", 10)]);
+        mill.post_bill(1010);
+        assert_eq!(import_party_row(&mill, "J Smith", (1, 250, "Invoice INV-1043")), "");
+        if is_restarted {
+            mill.node.stop(Signal::KILL);
+            mill.node.start();
+        }
+        let body = match route {
+            "/v1/imports" => "counterparty,number,amount\nCorner Bakery,INV-1043,400".into(),
+            _ => json!({"trustline_id": mill.trustline, "number": "INV-1043", "amount": "400"}).to_string(),
+        };
+        mill.node.client.post_bytes::<Value>(route, &[], body.as_bytes()).unwrap();
+        wait_until("the credit is listed", || mill.list_open_amounts() == [250]);
+        let invoices = mill.list_items("/v1/invoices");
+        let invoice = invoices.iter().find(|invoice| invoice["number"] == "INV-1043").unwrap();
+        assert!(parse_units(&invoice["remainder"]) >= 250, "{route}: {invoice}");
+        assert_eq!(import_party_row(&mill, "J Smith", (1, 250, "Invoice INV-1043")), "unmatched");
+        assert_eq!(mill.record_transfer(&mill.list_transfers()[0], None), "new");
+        wait_until("the hold is released", || mill.list_items("/v1/holds").is_empty());
+        assert_eq!((mill.list_transfers(), mill.get_debts().0), (Vec::new(), -850));
+    }
+}
+
+#[test]
+fn credit_of_another_payer_keeps_no_hold_of_an_invoice_that_it_does_not_name() {
+    let mill = Mill::launch_with_invoices(&[("INV-1", 10)]);
+    import_party_row(&mill, "J Smith", (1, 250, "Order 1043"));
+    mill.node.post_invoice(mill.trustline, "INV-1043", "400").unwrap();
+    wait_until("nothing is held", || mill.get_debts() == (410, 410));
+    assert_eq!(mill.list_transfers().len(), 0);
 }
