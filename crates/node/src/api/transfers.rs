@@ -254,9 +254,10 @@ fn wrap_plan<T, F: FnOnce(&mut Planner) -> Result<T, ReportError>>(
         let store = TransferStore::open(&data_directory)?;
         let mut planner = Planner::new(firm, &store, was_recovered);
         let report = plan(&mut planner)?;
-        let Planner { submissions, trustlines, affected_trustlines, .. } = planner;
+        let Planner { submissions, trustlines, affected_trustlines, unassigned_credits, .. } = planner;
         if !is_preview {
             store.commit()?;
+            unassigned_credits.into_iter().for_each(|credits| reporter.report_unassigned_credits(credits));
             reporter.report_plan(trustlines, affected_trustlines);
         }
         Ok(Plan { report, submissions })

@@ -30,6 +30,13 @@ pub struct AwaitedInvoices {
     noted_credits: UncoveredCredits,
 }
 
+/// Returns the number keys by which a text may name the invoice with `number`: its own, and that of its last part.
+pub(super) fn list_invoice_keys(number: &str) -> [String; 2] {
+    let key = get_number_key(number);
+    let last_part = key.rsplit(' ').next().filter(|part| part.len() >= MIN_SHORT_NUMBER_BYTES).unwrap_or(&key);
+    [key.clone(), last_part.into()]
+}
+
 impl AwaitedInvoices {
     /// `uncovered_amounts` has the index of each open credit, and what it would hold of any new invoice.
     pub(super) fn collect(register: &Register, uncovered_amounts: Vec<(usize, Amount)>) -> Result<Self, ReportError> {
@@ -65,9 +72,7 @@ impl AwaitedInvoices {
         is_new: impl Fn() -> bool,
     ) -> Option<Document> {
         let amount = document.get_amount().filter(|_| document.get_kind() == DocumentKind::Invoice)?;
-        let key = get_number_key(&document.number);
-        let last_part = key.rsplit(' ').next().filter(|part| part.len() >= MIN_SHORT_NUMBER_BYTES).unwrap_or(&key);
-        let named = [&key, last_part].map(|key| self.by_number_key.get(key));
+        let named = list_invoice_keys(&document.number).map(|key| self.by_number_key.get(&key));
         let mut credits: Credits = named.into_iter().flatten().flatten().cloned().collect();
         if (credits.is_empty() && self.uncovered.is_empty()) || !is_new() {
             return None;

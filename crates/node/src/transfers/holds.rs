@@ -68,7 +68,7 @@ pub(super) fn has_transfer_holds(register: &Register) -> bool {
 }
 
 /// Returns the id of the transfer after which the hold with `number` is named.
-fn parse_transfer_id(number: &str) -> Option<&str> {
+pub(super) fn parse_transfer_id(number: &str) -> Option<&str> {
     number.strip_prefix(HOLD_NUMBER_PREFIX)?.split(' ').next()
 }
 

@@ -29,6 +29,7 @@ mod rows;
 mod statement;
 mod store;
 mod typed;
+mod unassigned;
 mod verification;
 
 pub(crate) use awaited::AwaitedInvoices;
@@ -43,3 +44,4 @@ pub(crate) use store::{
 };
 pub use typed::{PaymentDecision, PaymentRequest};
 pub(crate) use typed::{PaymentError, TypedPayment, plan_payments};
+pub(crate) use unassigned::UnassignedCredits;

@@ -13,7 +13,7 @@ use super::context::RowContext;
 pub(super) const BANK_NUMBER_PREFIX: &str = "bank ";
 /// The start of the numbers of the invoices that restore a debt after a return.
 pub(super) const RETURN_NUMBER_PREFIX: &str = "return ";
-/// The trustline of a return whose credit is not known yet.
+/// The trustline of a return whose credit is not known yet, and of another payer's credit whose invoice is not.
 pub(super) const NO_TRUSTLINE: TrustlineId = TrustlineId([0; 16]);
 
 /// How far a transfer has come. The store keeps the discriminant.
@@ -28,7 +28,7 @@ pub enum TransferState {
     Booked = 2,
     /// What its parts leave changes no debt, as the owner has decided.
     Dismissed = 3,
-    /// A payment to the peer that returns no known credit.
+    /// A payment to the peer that returns no known credit, or a row that belongs to no trustline yet.
     Outgoing = 4,
 }
 

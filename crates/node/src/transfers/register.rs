@@ -14,6 +14,7 @@ use super::holds::{HeldAmount, has_transfer_holds, update_holds};
 use super::invoices::assign_invoices;
 use super::record::{Transfer, TransferState};
 use super::store::TransferStore;
+use super::unassigned::{UnassignedCredits, adopt_credits};
 use crate::calendar::to_protocol_date;
 
 /// The first version of the log protocol that has [`DocumentBody::Transfer`] and [`DocumentBody::Acknowledgement`].
@@ -31,6 +32,8 @@ pub struct Planner<'a> {
     pub trustlines: BTreeMap<TrustlineId, Option<AwaitedInvoices>>,
     /// The trustlines that need a review because of a change on another one.
     pub affected_trustlines: Vec<TrustlineId>,
+    /// The credits that wait for an invoice on any trustline, if the plan has added any.
+    pub unassigned_credits: Option<UnassignedCredits>,
 }
 
 impl<'a> Planner<'a> {
@@ -42,6 +45,7 @@ impl<'a> Planner<'a> {
             submissions: Vec::new(),
             trustlines: BTreeMap::new(),
             affected_trustlines: Vec::new(),
+            unassigned_credits: None,
         }
     }
 }
@@ -89,6 +93,7 @@ impl<'p, 'a> Register<'p, 'a> {
             let index = register.add_transfer(transfer);
             register.verify_documents(index)?;
         }
+        adopt_credits(&mut register)?;
         register.verify_pairings()?;
         Ok(register)
     }

@@ -20,6 +20,7 @@ use super::returns::{
     UNPAIRED_RETURN_MESSAGE, add_cancelled_credits, attribute_returns, find_open_rest, names_payable,
     open_changed_status,
 };
+use super::unassigned::{UnassignedCredits, list_awaited_keys};
 
 const OUTGOING_MESSAGE: &str = "it is no incoming payment";
 const OWN_RETURN_MESSAGE: &str = "it returns a payment of this firm";
@@ -64,11 +65,11 @@ pub struct BankReport {
 }
 
 /// A row of the file on one trustline.
-struct RowPart {
+pub(super) struct RowPart {
     /// The index of the row among the file's transactions.
     row_index: usize,
     /// The index of its transfer in the register.
-    transfer_index: usize,
+    pub transfer_index: usize,
     attribution: Option<Attribution>,
     outcome: RowOutcome,
 }
@@ -127,7 +128,7 @@ fn group_rows(
     let (file, mut attributions) =
         (hash_text(&content_hashes.concat()), attribute_transactions(planner.firm, &statement.items)?);
     let are_vague = attribute_returns(planner, &statement.items, &mut attributions)?;
-    let contexts = RowContext::list_contexts(&statement.items);
+    let (contexts, mut has_unassigned_credit) = (RowContext::list_contexts(&statement.items), false);
     let (mut rows_by_link, mut skipped, mut counts) = (BTreeMap::<_, TrustlineRows>::new(), Vec::new(), HashMap::new());
     for ((row_index, transaction), mut attributions) in statement.items.iter().enumerate().zip(attributions) {
         let (ordinal, context) = (counts.entry(&content_hashes[row_index]).or_insert(0), contexts[row_index]);
@@ -186,7 +187,13 @@ fn group_rows(
                 (false, false) => OUTGOING_MESSAGE,
             }));
         }
-        if are_vague[row_index] && !is_known {
+        let may_precede_invoice = transaction.amount > Amount::ZERO
+            && !transaction.is_reversal
+            && attributions.is_empty()
+            && !is_known
+            && !list_awaited_keys(transaction).is_empty();
+        has_unassigned_credit |= may_precede_invoice;
+        if may_precede_invoice || (are_vague[row_index] && !is_known) {
             let transfer = Transfer::new(NO_TRUSTLINE, build_row());
             planner.store.write_transfer(&Transfer { state: TransferState::Outgoing, ..transfer })?;
         }
@@ -198,11 +205,14 @@ fn group_rows(
             rows_by_link.entry(link).or_default().push((row_index, transfer, Some(attribution)));
         }
     }
+    if has_unassigned_credit {
+        planner.unassigned_credits = Some(UnassignedCredits::load(planner.store, planner.firm.view.today)?);
+    }
     Ok((rows_by_link, skipped))
 }
 
 /// Adds the transfers of `rows` to `register`, oldest first, and notes in each open one what its text names.
-fn add_rows(register: &mut Register, mut rows: TrustlineRows) -> Result<Vec<RowPart>, ReportError> {
+pub(super) fn add_rows(register: &mut Register, mut rows: TrustlineRows) -> Result<Vec<RowPart>, ReportError> {
     rows.sort_by_key(|(_, transfer, _)| transfer.get_transaction().value_date);
     let mut parts = Vec::new();
     for (row_index, transfer, attribution) in rows {

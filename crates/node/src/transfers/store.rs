@@ -11,7 +11,7 @@ use sinbrook_protocol::{Amount, TrustlineId};
 use sinbrook_sqlite::sql::{execute_statement, query_row, query_rows};
 
 use super::comparison::Payment;
-use super::record::{Transfer, TransferState};
+use super::record::{NO_TRUSTLINE, Transfer, TransferState};
 use crate::files::{FileError, attach_path, create_private_file};
 
 /// The file is absent until the firm's first payment or statement.
@@ -162,9 +162,16 @@ impl TransferStore {
         amounts: RangeInclusive<Amount>,
         dates: RangeInclusive<Date>,
     ) -> Result<Vec<Transfer>> {
-        let filter = "WHERE amount BETWEEN ? AND ? AND value_date BETWEEN ? AND ? ORDER BY amount DESC, value_date DESC LIMIT 64";
-        let bounds = params![amounts.start().0, amounts.end().0, dates.start().to_string(), dates.end().to_string()];
-        self.query_transfers(filter, bounds)
+        let filter = "WHERE amount BETWEEN ? AND ? AND value_date BETWEEN ? AND ? AND +trustline != ?
+                      ORDER BY amount DESC, value_date DESC LIMIT 64";
+        let [first_date, last_date] = [dates.start(), dates.end()].map(Date::to_string);
+        self.query_transfers(filter, params![amounts.start().0, amounts.end().0, first_date, last_date, NO_TRUSTLINE.0])
+    }
+
+    /// Returns up to `limit` credits from `first_date` on that belong to no trustline, newest first.
+    pub(super) fn list_unassigned_credits(&self, first_date: Date, limit: usize) -> Result<Vec<Transfer>> {
+        let filter = "WHERE trustline = ? AND value_date >= ? AND +amount > 0 ORDER BY value_date DESC LIMIT ?";
+        self.query_transfers(filter, params![NO_TRUSTLINE.0, first_date.to_string(), limit as i64])
     }
 
     pub(super) fn list_unfinished(&self, trustline: TrustlineId) -> Result<Vec<Transfer>> {
@@ -243,6 +250,11 @@ impl TransferStore {
             execute_statement(&self.0, "INSERT OR IGNORE INTO transfer_parts VALUES (?, ?)", [number, id])?;
         }
         note_move(&self.0, transfer)?;
+        self.note_id(transfer)
+    }
+
+    /// Makes the id of `transfer` a known one, whether or not that transfer is written.
+    pub(super) fn note_id(&self, Transfer { id, rows, .. }: &Transfer) -> Result<()> {
         let sql = "INSERT OR IGNORE INTO transfer_rows VALUES (?, ?)";
         Ok(rows.iter().try_for_each(|row| execute_statement(&self.0, sql, [&row.key, id]))?)
     }

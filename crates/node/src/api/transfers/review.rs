@@ -18,9 +18,12 @@ use sinbrook_protocol::{Amount, LinkId, Node, TrustlineId};
 use tokio::sync::Notify;
 
 use super::imported::select_links;
-use super::{count_open_transfers, run_plan};
+use super::{count_open_transfers, read_store, run_plan};
 use crate::api::{ApiError, AppState};
-use crate::transfers::{AwaitedInvoices, Planner, TransferStore, review_trustline};
+use crate::calendar::{read_wall_clock, to_civil_date};
+use crate::transfers::{
+    AwaitedInvoices, Planner, TransferStore, UnassignedCredits, is_transfer_hold, review_trustline,
+};
 
 /// The shortest time between two reviews in the background.
 const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
@@ -48,6 +51,7 @@ struct WatchedTrustline {
 #[derive(Default)]
 pub struct TransferWatch {
     trustlines: Mutex<BTreeMap<TrustlineId, WatchedTrustline>>,
+    unassigned_credits: Mutex<UnassignedCredits>,
     changes: Notify,
 }
 
@@ -62,6 +66,10 @@ impl TransferWatch {
         self.trustlines.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
+    fn lock_unassigned_credits(&self) -> MutexGuard<'_, UnassignedCredits> {
+        self.unassigned_credits.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
     fn list_trustlines(&self, is_selected: impl Fn(&WatchedTrustline) -> bool) -> Vec<(TrustlineId, Option<Version>)> {
         let trustlines = self.lock_trustlines();
         let selected = trustlines.iter().filter(|(_, watched)| is_selected(watched));
@@ -69,24 +77,34 @@ impl TransferWatch {
     }
 
     /// Returns the holds that must enter the outbox in the same turn as `documents`: one for each new invoice for which
-    /// an open credit waits.
+    /// an open or an unassigned credit waits.
     pub fn list_following_holds<'d>(
         &self,
         node: &Node,
         documents: impl Iterator<Item = (LinkId, &'d Document)>,
     ) -> Vec<(LinkId, Document)> {
-        let mut trustlines = self.lock_trustlines();
+        let (mut trustlines, unassigned_credits) = (self.lock_trustlines(), self.lock_unassigned_credits());
         let find_holds = |(link, document): (LinkId, &Document)| {
             let view = node.get_trustline(link);
-            let awaited_invoices = &mut trustlines.get_mut(&view.id)?.awaited_invoices;
+            let (id, ledger_version) = (view.id, view.record.ledger_version);
             let is_new = || {
                 node.find_pending_document(link, DocumentKind::Invoice, &document.number).is_none()
                     && node.find_own_document(link, document).is_none()
             };
-            let holds = awaited_invoices.take_holds(document, view.record.ledger_version, is_new);
-            Some(holds.into_iter().map(move |hold| (link, hold)))
+            let awaited_invoices = trustlines.get_mut(&id).map(|watched| &mut watched.awaited_invoices);
+            let holds = awaited_invoices.map(|awaited| awaited.take_holds(document, ledger_version, is_new));
+            let mut holds = holds.unwrap_or_default();
+            if let Some(hold) = unassigned_credits.find_hold(id, document, ledger_version)
+                && holds.iter().all(|other| other.number != hold.number)
+                && is_new()
+            {
+                holds.push(hold);
+                trustlines.entry(id).or_default().reviewed_version = None;
+                self.changes.notify_one();
+            }
+            holds.into_iter().map(move |hold| (link, hold))
         };
-        documents.filter_map(find_holds).flatten().collect()
+        documents.flat_map(find_holds).collect()
     }
 }
 
@@ -94,6 +112,10 @@ impl PlanReporter {
     /// Must be called in the task of the request, if there is one.
     pub fn new(state: &AppState) -> Self {
         Self { watch: state.transfer_watch.clone(), request: REQUEST.try_with(Arc::downgrade).ok() }
+    }
+
+    pub fn report_unassigned_credits(&self, credits: UnassignedCredits) {
+        *self.watch.lock_unassigned_credits() = credits;
     }
 
     pub fn report_plan(
@@ -173,7 +195,9 @@ pub async fn watch_import_holds(state: &AppState) -> Result<(), ApiError> {
     };
     let mut ids = state.engine.look_up(list_links).await;
     ids.retain(|_, id| !state.transfer_watch.lock_trustlines().contains_key(id));
-    let is_import_hold = |document: &Document| document.number.starts_with(IMPORT_NUMBER_PREFIX);
+    // The hold of an unassigned credit precedes its transfer.
+    let is_import_hold =
+        |document: &Document| document.number.starts_with(IMPORT_NUMBER_PREFIX) || is_transfer_hold(&document.number);
     for link in select_links(state, ids.keys().copied().collect(), DocumentKind::Hold, is_import_hold).await? {
         state.transfer_watch.lock_trustlines().entry(ids[&link]).or_default();
         state.transfer_watch.changes.notify_one();
@@ -201,6 +225,10 @@ async fn watch_doubtful_credits(state: &AppState) -> Result<(), ApiError> {
 
 /// Keeps set-offs from passing the holds that this run has yet to derive. It must precede the first connection and request.
 pub(crate) async fn require_first_reviews(state: &AppState) {
+    let today = to_civil_date(read_wall_clock().get_date());
+    // An error is logged, and each request that needs the store reports it.
+    let credits = read_store(state, move |store| UnassignedCredits::load(store, today)).await;
+    *state.transfer_watch.lock_unassigned_credits() = credits.unwrap_or_default();
     let ids = list_unfinished_trustlines(state).await;
     state.engine.call_node(|node| node.enable_hold_reviews(ids)).await;
     require_hold_reviews(state, state.engine.look_up(|node| node.iter_links().collect()).await).await;

@@ -152,6 +152,6 @@ fn match_return_invoices(register: &mut Register) -> Result<(), ReportError> {
 /// Returns the returns from `first_date` on that belong to no trustline yet.
 pub(super) fn list_unassigned_returns(register: &Register, first_date: Date) -> Result<Vec<Transfer>, ReportError> {
     let mut debits = register.planner.store.list_period(NO_TRUSTLINE, first_date..=first_date, Date::MAX)?;
-    debits.retain(|debit| debit.state == TransferState::Outgoing);
+    debits.retain(|debit| debit.state == TransferState::Outgoing && !debit.is_credit());
     Ok(debits)
 }
