@@ -1,13 +1,12 @@
-# 449: A paid flag without a paid amount hides a part payment
+# 449: A paid flag without a paid amount hid a part payment
 
-- **Status:** partly fixed. The regression of the fix of 442 is undone. An invoice with only unpaid splits is still posted in
-  full, as in all releases.
+- **Status:** fixed, for the receipts that the file has.
 - **Found by:** the fifth independent test of the file readers, by a model.
 - **Symptom:** A Sage file has `Paid` but no `Amount Paid`, splits of 600 (Y) and 400 (N), and a receipt of 700 (Y). 400 was
-  set off, and 300 was owed.
-- **Cause:** The flag of a split does not show a part payment, and an allocated receipt is skipped.
-- **Fix:** Paid and open splits add up only in a file that has paid amounts. Comparing the allocated receipts with the paid
-  invoices was not built: a receipt may have paid an invoice from before the file's period.
-- **Test:** `refuses_paid_and_open_splits_without_paid_amounts`. Expected to fail:
+  set off, and 300 was owed. An invoice with only unpaid splits was posted in full.
+- **Cause:** The flag of a split does not show a part payment, and an allocated receipt was skipped.
+- **Fix:** Paid and open splits add up only in a file that has paid amounts. An allocated receipt that no paid invoice explains is
+  unapplied, up to the earlier invoices that only a flag shows as open. A dry run without a node warns of it.
+- **Test:** `refuses_paid_and_open_splits_without_paid_amounts`, `holds_a_part_payment_that_only_an_allocated_receipt_shows`,
   `notices_a_part_payment_that_only_an_allocated_receipt_shows`.
-- **Cost:** Such splits need a decision again.
+- **Cost:** Such splits need a decision. So does a receipt that has paid an invoice from before the file, unless the node has its payment.

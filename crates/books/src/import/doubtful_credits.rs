@@ -9,7 +9,6 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
-use jiff::civil::Date;
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind, HoldReason, ReleaseTarget};
 
@@ -17,7 +16,6 @@ use super::deductions::DEDUCTION_NUMBER_PREFIX;
 use super::notes::{DoubtfulCredit, Note, find_note_text};
 use super::outcome::{ImportState, Submission};
 use super::preview::Account;
-use super::receipt_parts::ReceiptMatches;
 use crate::numbers::{get_number_key, hash_text};
 use crate::report::ReportError;
 use crate::report::receivables::{HeldShare, Receivable};
@@ -201,6 +199,8 @@ impl Account<'_> {
         }
         let mut matches = self.match_noted_receipts()?;
         let groups = self.group_part_matches(self.match_receipt_parts(&matches)?);
+        let held_receipts = self.list_unrecorded_receipts();
+        matches.retain(|id, _| held_receipts.contains_key(id));
         // Receipts may share a payment, and a note would take it from an incomplete one.
         if groups.values().all(|group| group.is_complete) {
             matches.extend(groups.into_iter().map(|(id, group)| (id, group.payments)));
@@ -263,27 +263,6 @@ impl Account<'_> {
             }
         }
         Ok(required_amounts)
-    }
-
-    /// Returns the payments that record the open receipts, by their ids, unless a note has them already.
-    pub(super) fn match_noted_receipts(&self) -> Result<ReceiptMatches, ReportError> {
-        let credits = self.notes.doubtful_credits.values().filter(|credit| credit.amount > Amount::ZERO);
-        let mut receipts: BTreeMap<_, _> =
-            credits.filter_map(|credit| credit.find_receipt_id().zip(credit.receipt)).collect();
-        receipts.retain(|id, _| !self.notes.recorded_receipts.contains(*id));
-        let dated_amounts: Vec<_> = receipts.values().map(|(date, amount)| (Some(*date), *amount)).collect();
-        let matches = self.match_receipts(&dated_amounts, self.list_receipt_payments(&dated_amounts, true)?);
-        // An import that precedes a receipt has not deducted it.
-        let is_valid = |((_, (date, _)), payments): &((&str, (Date, Amount)), Vec<Receivable>)| {
-            let is_earlier = |payment: &Receivable| is_deduction(payment) && payment.booking_date < Some(*date);
-            !payments.is_empty() && !payments.iter().any(is_earlier)
-        };
-        Ok(receipts
-            .into_iter()
-            .zip(matches)
-            .filter(is_valid)
-            .map(|((id, _), payments)| (id.into(), payments))
-            .collect())
     }
 
     /// Returns what the trustline lacks of the credit note `credit`, and whether that rests on saved documents alone.

@@ -24,6 +24,8 @@ pub struct Mill {
     pub documents: Vec<Document>,
     /// What its differences suggest.
     pub settlements: Vec<SettlementKind>,
+    /// Its differences.
+    pub differences: Vec<Difference>,
     lift_count: u8,
 }
 
@@ -106,6 +108,7 @@ impl Mill {
         let firm = Firm::new(&self.view, Receivables { snapshot: &snapshot, ledger: &ledger });
         let plan = compare_files(&firm, files, &parse_query(query)).unwrap();
         self.settlements = plan.report[0].items.iter().filter_map(|row| row.difference?.kind).collect();
+        self.differences = plan.report[0].items.iter().filter_map(|row| row.difference).collect();
         self.messages = plan.report.iter().flat_map(|report| report.warnings.clone()).collect();
         let describe_row = |row: &ImportedItem| {
             let difference = row.difference.map(|difference| format!(" {}", difference.amount)).unwrap_or_default();

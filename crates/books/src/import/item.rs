@@ -1,5 +1,7 @@
 //! The content of a file of invoices, whatever its format.
 
+use std::collections::{BTreeSet, HashSet};
+
 use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
 use sinbrook_protocol::Amount;
@@ -81,6 +83,9 @@ pub struct ImportItem {
     /// The file keeps `amount` up to date with payments and credits.
     #[serde(skip)]
     pub(super) has_open_amount: bool,
+    /// The file has a column of paid amounts.
+    #[serde(skip)]
+    pub(super) has_paid_amount: bool,
     /// `total` exceeds `amount` only by what an e-invoice states as prepaid.
     #[serde(skip)]
     pub(super) is_prepaid: bool,
@@ -175,6 +180,12 @@ impl ImportItem {
         matches!(self.status, ItemStatus::Closed(_)) && self.settlement.is_some() && !self.is_cancelled
     }
 
+    /// Returns whether it is an open invoice whose file would not show a part payment.
+    pub(super) fn may_hide_payment(&self) -> bool {
+        (self.kind, &self.status) == (ItemKind::Invoice, &ItemStatus::Open)
+            && !(self.has_open_amount || self.has_paid_amount)
+    }
+
     pub(super) fn get_document_kind(&self) -> DocumentKind {
         if self.kind == ItemKind::Invoice { DocumentKind::Invoice } else { DocumentKind::CreditNote }
     }
@@ -202,6 +213,12 @@ impl ParsedFile {
         let Self { layout, mut skipped, column_layout, .. } = self;
         let describe_payment = |item: &ImportItem| describe_unapplied_amount(&item.counterparty, item.amount);
         let mut warnings: Vec<_> = self.payments.iter().map(describe_payment).collect();
+        let flagged: HashSet<_> =
+            self.items.iter().filter(|item| item.may_hide_payment()).map(|item| &item.counterparty).collect();
+        let payers: BTreeSet<_> = self.allocated_payments.iter().map(|item| &item.counterparty).collect();
+        warnings.extend(payers.into_iter().filter(|name| flagged.contains(name)).map(|name| {
+            format!("an allocated receipt of {name:?} may have paid a part of an open invoice; export the paid amounts")
+        }));
         let (mut items, mut refused) = (Vec::new(), Vec::new());
         for item in self.items {
             warnings

@@ -43,6 +43,12 @@ pub(super) enum Note {
     Transaction(String, String, #[serde(default)] Option<(Date, Amount)>),
     /// The id of a receipt, and the hash of the number of a payment that records it.
     Recorded(String, String),
+    /// The id, the date and the amount of a receipt that has no such note when a file lists it.
+    ListedReceipt(String, Date, Amount),
+    /// The id of a held receipt, and the hash of the number of a payment that an import has asked about.
+    Candidate(String, String),
+    /// The ordinal of a set-off notice that a file has listed in full.
+    BookedNotice(u32),
     /// The date of an import, and the text of each [`SkippedInvoice`] of it.
     Skipped(Date, String),
     /// The hash of the number of an invoice, and its hold. It replaces the earlier notes of that invoice.
@@ -265,6 +271,11 @@ pub(super) struct NoteIndex {
     pub recorded_receipts: HashSet<String>,
     /// The hashes of the numbers of those payments.
     pub claimed_payments: HashSet<String>,
+    /// The same, by the id of the receipt.
+    pub recording_payments: HashMap<String, Vec<String>>,
+    /// The content of each [`Note::ListedReceipt`], oldest first.
+    pub listed_receipts: Vec<(String, Date, Amount)>,
+    pub listed_receipt_ids: HashSet<String>,
     /// By the hash of the number.
     pub skipped_invoices: HashMap<String, Vec<SkippedInvoice>>,
     /// The dates of the imports that have skipped a closed invoice, by the hash of its total.
@@ -352,9 +363,16 @@ impl NoteIndex {
                 }
             }
             Note::Recorded(receipt, payment) => {
+                self.recording_payments.entry(receipt.clone()).or_default().push(payment.clone());
                 self.recorded_receipts.insert(receipt);
                 self.claimed_payments.insert(payment);
             }
+            Note::ListedReceipt(id, date, amount) => {
+                if self.listed_receipt_ids.insert(id.clone()) {
+                    self.listed_receipts.push((id, date, amount));
+                }
+            }
+            Note::Candidate(..) | Note::BookedNotice(_) => {}
             Note::Skipped(date, text) => {
                 for invoice in text.split(' ').filter_map(SkippedInvoice::parse_text) {
                     if invoice.cause == SkipCause::Closed {

@@ -23,7 +23,7 @@ pub const IMPORT_NUMBER_PREFIX: &str = "import ";
 /// The most saved documents with look-alike numbers that a row is compared with.
 const MAX_CANDIDATE_COUNT: u32 = 100;
 /// The most days between the arrival of money and the date of a payment that records it.
-const MAX_RECORDING_DELAY_DAYS: i32 = 45;
+pub(super) const MAX_RECORDING_DELAY_DAYS: i32 = 45;
 
 /// Returns whether a payment with `recorded_date` may record money that arrived on `date`.
 pub(super) fn is_near_date(recorded_date: Date, date: Date) -> bool {

@@ -8,13 +8,10 @@ use sinbrook_protocol::ledger::DocumentKind;
 
 use super::notes::DoubtfulCredit;
 use super::preview::Account;
-use super::receipts::may_record;
+use super::receipts::{ReceiptMatches, may_record};
 use crate::numbers::hash_text;
 use crate::report::ReportError;
 use crate::report::receivables::Receivable;
-
-/// The payments that record receipts or parts of them, by the id of the receipt or the part.
-pub(super) type ReceiptMatches = BTreeMap<String, Vec<Receivable>>;
 
 impl Account<'_> {
     /// Returns the payments that record the parts of the receipts that `receipt_matches` lacks. They follow the part's note,

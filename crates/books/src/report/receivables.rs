@@ -154,6 +154,14 @@ impl Receivables<'_> {
         self.query_receivables(filter, EntryId::get_range(Some(link)))
     }
 
+    /// Returns the open and the paid ones that were saved on `first_date` or later.
+    pub(crate) fn list_returns(self, link: LinkId, first_date: Date) -> Result<Vec<Receivable>, ReportError> {
+        let ((first_id, last_id), first_time) =
+            (EntryId::get_range(Some(link)), get_day_start(to_protocol_date(first_date)));
+        let filter = "+kind = 0 AND id BETWEEN ? AND ? AND +booked_at >= ? AND number GLOB 'return ????-??-?? *'";
+        self.query_receivables(filter, [first_id, last_id, first_time.0])
+    }
+
     /// Returns the open invoices of all trustlines whose number keys end with exactly one of the digit `suffixes`.
     pub(crate) fn list_open_by_last_digits(self, suffixes: &HashSet<String>) -> Result<Vec<Receivable>, ReportError> {
         use InvoiceStatus::*;

@@ -8,13 +8,13 @@ use sinbrook_protocol::{Amount, Date, LinkId};
 use super::credit_notes::CreditNoteEvidence;
 use super::identity::{ListedNumbers, QueuedDocuments};
 use super::open_amounts::StatedInvoice;
+use super::recorded_receipts::MatchedReceipts;
 use super::report::{CompareOptions, ImportedItem};
 use crate::import::firm::Firm;
 use crate::import::item::{ImportItem, ItemKind, ItemStatus};
 use crate::import::notes::SkippedInvoice;
 use crate::import::outcome::Submission;
 use crate::import::preview::Account;
-use crate::import::receipts::DatedAmount;
 use crate::report::ReportError;
 use crate::report::receivables::{Receivable, Reduction};
 
@@ -64,8 +64,7 @@ pub(super) struct IdentifiedRows<'r> {
     pub first_unapplied_set_off: Option<Date>,
     /// The files have unapplied payments of this customer.
     pub has_receipts: bool,
-    /// The payments that the files show as allocated in full.
-    pub allocated_receipts: Vec<DatedAmount>,
+    pub receipts: MatchedReceipts,
     pub evidence: CreditNoteEvidence,
 }
 

@@ -12,6 +12,7 @@ use sinbrook_protocol::ledger::DocumentKind;
 
 use super::attribution::{Claim, CreditKey};
 use super::comparison::{Comparison, KnownInvoice};
+use super::recorded_receipts::MatchedReceipts;
 use super::report::ImportedItem;
 use crate::calendar::to_civil_date;
 use crate::import::holds::HoldTarget;
@@ -19,7 +20,6 @@ use crate::import::item::{ImportItem, ItemStatus, SettlementKind};
 use crate::import::notes::{DoubtfulCredit, Note};
 use crate::import::outcome::RowError;
 use crate::import::preview::is_near_date;
-use crate::import::receipts::DatedAmount;
 use crate::report::ReportError;
 use crate::report::receivables::Receivable;
 
@@ -89,7 +89,7 @@ pub(super) struct UnmatchedRows<'a, 'r> {
     pub credit_notes: &'a [(Receivable, Amount)],
     /// The numbers of the other saved ones that the files show as unapplied.
     pub unapplied_numbers: &'a HashSet<String>,
-    pub allocated_receipts: &'a [DatedAmount],
+    pub receipts: &'a MatchedReceipts,
 }
 
 impl Comparison<'_> {
@@ -98,7 +98,7 @@ impl Comparison<'_> {
     pub(super) fn reconcile_credits(
         &mut self,
         known_invoices: &mut [KnownInvoice],
-        UnmatchedRows { new_invoices, credit_notes, unapplied_numbers, allocated_receipts }: UnmatchedRows,
+        UnmatchedRows { new_invoices, credit_notes, unapplied_numbers, receipts }: UnmatchedRows,
         payments: &[ImportItem],
         unapplied_credits: &[Receivable],
     ) -> Result<(Vec<Note>, Vec<DoubtfulCredit>), ReportError> {
@@ -109,8 +109,7 @@ impl Comparison<'_> {
         let open_elsewhere = open_amount.min(credit.listed_elsewhere);
         credit.listed_elsewhere -= open_elsewhere;
         credit.unmatched -= open_amount - open_elsewhere;
-        let (new_payments, used_numbers) =
-            self.remove_recorded_payments(payments, allocated_receipts, known_invoices)?;
+        let (new_payments, used_numbers) = self.list_missing_receipts(payments, receipts, known_invoices)?;
         // A payment that records one receipt cannot stand for another one too.
         let used_payments = (credit.payments.iter().chain(&credit.undeducted_payments))
             .filter(|(number, _)| used_numbers.contains(*number));

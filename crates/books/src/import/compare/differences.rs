@@ -120,7 +120,7 @@ impl Comparison<'_> {
                 new_invoices: &mut rows.new_invoices,
                 credit_notes: &rows.known_credit_notes,
                 unapplied_numbers: &rows.unapplied_credit_notes,
-                allocated_receipts: &rows.allocated_receipts,
+                receipts: &rows.receipts,
             };
             (receipt_notes, rows.evidence.receipt_parts) =
                 self.reconcile_credits(&mut invoices, unmatched_rows, payments, &credits)?;

@@ -14,6 +14,7 @@ mod missing_credit;
 mod open_amounts;
 mod prefixes;
 mod receipts;
+mod recorded_receipts;
 mod report;
 mod returns;
 mod set_offs;

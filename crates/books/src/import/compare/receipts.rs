@@ -3,33 +3,33 @@
 use std::collections::{HashMap, HashSet};
 
 use sinbrook_protocol::Amount;
-use sinbrook_protocol::ledger::DocumentKind;
 
 use super::comparison::{Comparison, KnownInvoice};
 use super::credits::{spread_amount, sum_capped};
 use super::report::ImportedItem;
 use crate::import::holds::HoldTarget;
 use crate::import::item::{ImportItem, describe_unapplied_amount};
-use crate::import::notes::{DoubtfulCredit, Note, build_receipt_id};
+use crate::import::notes::{DoubtfulCredit, Note};
 use crate::import::outcome::RowError;
-use crate::import::preview::is_near_date;
-use crate::import::receipts::{DatedAmount, TRANSACTION_SEPARATOR, may_record};
-use crate::numbers::{get_number_key, hash_text};
 use crate::report::ReportError;
 
 /// A payment of a file that the node lacks.
-pub(super) struct Receipt<'p> {
-    pub item: &'p ImportItem,
+#[derive(Clone)]
+pub(super) struct Receipt {
+    pub item: ImportItem,
     /// `None` unless it is from a list of transactions. A file with open amounts has it again each time.
-    identity: Option<ReceiptIdentity>,
+    pub identity: Option<ReceiptIdentity>,
 }
 
-struct ReceiptIdentity {
-    id: String,
+#[derive(Clone)]
+pub(super) struct ReceiptIdentity {
+    pub id: String,
     /// `None` if it corrects a receipt that an earlier file had.
-    note: Option<Note>,
+    pub note: Option<Note>,
     /// The ids that its transaction had with another reference or date.
-    earlier_ids: Vec<String>,
+    pub earlier_ids: Vec<String>,
+    /// The hash of the number of its transaction.
+    pub transaction_hash: Option<String>,
 }
 
 /// A part of the missing credit, and the known invoice that is held for it, if any. It is `None` if new invoices are
@@ -42,128 +42,6 @@ pub(super) fn get_whole_amount(receipt: &ImportItem) -> Amount {
 }
 
 impl Comparison<'_> {
-    /// Returns those `payments` that the node has no payments for. A file with open amounts must also show that such a
-    /// payment has not lowered its invoices. Also returns the numbers of the payments that record the others.
-    pub(super) fn remove_recorded_payments<'p>(
-        &mut self,
-        payments: &'p [ImportItem],
-        allocated_receipts: &[DatedAmount],
-        invoices: &[KnownInvoice],
-    ) -> Result<(Vec<Receipt<'p>>, HashSet<String>), ReportError> {
-        let dated_amounts: Vec<_> = payments.iter().map(|payment| (payment.issue_date, payment.amount)).collect();
-        let recorded = self.account.list_receipt_payments(&dated_amounts, false)?;
-        let unreduced = invoices.iter().filter(|invoice| invoice.is_stated && invoice.surplus > Amount::ZERO);
-        let sources =
-            unreduced.flat_map(|invoice| &invoice.reductions).filter_map(|reduction| reduction.source.as_ref());
-        let unapplied_numbers: HashSet<_> =
-            sources.filter(|(kind, _)| *kind == DocumentKind::Payment).map(|(_, number)| number).collect();
-        let mut unapplied_dates = HashMap::<_, Vec<_>>::new();
-        for (payment, date) in &recorded {
-            if payment.remainder > Amount::ZERO || unapplied_numbers.contains(&payment.number) {
-                unapplied_dates.entry(payment.amount).or_default().push((*date, payment.number.clone()));
-            }
-        }
-        let (mut missing, mut listed, mut counts) = (Vec::new(), Vec::new(), HashMap::new());
-        let mut used_numbers = HashSet::new();
-        for item in payments {
-            if item.has_open_amount {
-                let is_missing = ![get_whole_amount(item), item.amount].into_iter().any(|amount| {
-                    let dates = unapplied_dates.entry(amount).or_default();
-                    let index =
-                        dates.iter().position(|(date, _)| may_record(*date, item.issue_date, self.firm.view.today));
-                    index.map(|index| used_numbers.insert(dates.swap_remove(index).1)).is_some()
-                });
-                missing.extend(is_missing.then_some(Receipt { item, identity: None }));
-            } else {
-                listed.push((item, self.identify_receipt(item, &mut counts)?));
-            }
-        }
-        self.restore_corrected_ids(listed.iter_mut().map(|(_, identity)| identity).collect());
-        listed.retain(|(_, identity)| !self.account.notes.recorded_receipts.contains(&identity.id));
-        let is_claimed =
-            |number: &&String| !listed.is_empty() && self.account.notes.claimed_payments.contains(&hash_text(number));
-        used_numbers.extend(recorded.iter().map(|(payment, _)| &payment.number).filter(is_claimed).cloned());
-        // Of equal receipts of one day, the allocated ones go first.
-        let mut dated_amounts =
-            self.list_unclaimed_receipts(if listed.is_empty() { &[] } else { allocated_receipts }, &recorded);
-        let allocated_count = dated_amounts.len();
-        dated_amounts.extend(listed.iter().map(|(item, ..)| (item.issue_date, get_whole_amount(item))));
-        let mut allocated_matches = self.account.match_receipts(&dated_amounts, recorded);
-        let matches = allocated_matches.split_off(allocated_count);
-        // The payment of an allocated receipt records no other one. It needs a note only beside a missing receipt.
-        for payment in allocated_matches.into_iter().flatten() {
-            if matches.iter().any(Vec::is_empty) {
-                let id = hash_text(&format!("allocated {}", payment.number));
-                self.account.plan_recorded_receipt(
-                    &id,
-                    std::slice::from_ref(&payment),
-                    &mut self.findings.submissions,
-                )?;
-            }
-            used_numbers.insert(payment.number);
-        }
-        for ((item, identity), payments) in listed.into_iter().zip(matches) {
-            self.account.plan_recorded_receipt(&identity.id, &payments, &mut self.findings.submissions)?;
-            missing.extend(payments.is_empty().then_some(Receipt { item, identity: Some(identity) }));
-            used_numbers.extend(payments.into_iter().map(|payment| payment.number));
-        }
-        Ok((missing, used_numbers))
-    }
-
-    /// Gives each new one of `identities` the id under which its transaction is recorded or held, unless another row has that.
-    fn restore_corrected_ids(&self, identities: Vec<&mut ReceiptIdentity>) {
-        let notes = &self.account.notes;
-        let held_ids: HashSet<_> =
-            notes.doubtful_credits.values().filter_map(DoubtfulCredit::find_receipt_id).collect();
-        let is_known = |id: &String| notes.recorded_receipts.contains(id) || held_ids.contains(id.as_str());
-        let mut used_ids: HashSet<_> = identities.iter().map(|identity| identity.id.clone()).collect();
-        for identity in identities.into_iter().filter(|identity| !is_known(&identity.id)) {
-            if let Some(id) = identity.earlier_ids.iter().find(|id| is_known(id) && !used_ids.contains(*id)) {
-                used_ids.insert(id.clone());
-                (identity.id, identity.note) = (id.clone(), None);
-            }
-        }
-    }
-
-    /// Returns the identity of the receipt `item`. `counts` has the number of earlier equal rows.
-    ///
-    /// Equal receipts differ by their ordinals, also if only some reports have the numbers of their transactions.
-    fn identify_receipt(
-        &mut self,
-        item: &ImportItem,
-        counts: &mut HashMap<(String, String), usize>,
-    ) -> Result<ReceiptIdentity, ReportError> {
-        let (number, transaction) = item.number.rsplit_once(TRANSACTION_SEPARATOR).unwrap_or((&item.number, ""));
-        let amount = get_whole_amount(item);
-        // A note has too little room for every number.
-        let hash_number = |number| hash_text(&get_number_key(number));
-        let key = hash_text(&format!(
-            "{:?} {} {}",
-            item.issue_date.map(|date| date.to_string()),
-            amount,
-            hash_number(number)
-        ));
-        let count = counts.entry((key.clone(), transaction.into())).or_default();
-        *count += 1;
-        let (mut ordinal, mut earlier_ids) = (*count, Vec::new());
-        // An earlier version had the transaction's number in the note.
-        let earlier_note = Note::Receipt(item.issue_date, amount, hash_number(&item.number), ordinal);
-        if !transaction.is_empty() {
-            let hash = hash_text(&format!("{} {ordinal}", get_number_key(transaction)));
-            let earlier = self.account.notes.transaction_receipts.get(&(hash.clone(), amount)).into_iter().flatten();
-            // A program may number its transactions anew.
-            let near = earlier.filter(|(_, date)| item.issue_date.is_some_and(|other| is_near_date(*date, other)));
-            earlier_ids.extend(near.map(|(id, _)| id.clone()));
-            let note = Note::Transaction(key.clone(), hash.clone(), item.issue_date.map(|date| (date, amount)));
-            self.account.plan_note(&note, &mut self.findings.submissions)?;
-            let hashes = self.account.notes.transactions.get(&key).into_iter().flatten();
-            ordinal = hashes.take_while(|other| **other != hash).count() + 1;
-        }
-        let note = Note::Receipt(item.issue_date, amount, hash_number(number), ordinal);
-        let note = Some(if self.account.has_note(&earlier_note)? { earlier_note } else { note });
-        Ok(ReceiptIdentity { id: build_receipt_id(&key, ordinal), note, earlier_ids })
-    }
-
     /// Holds the `amount` of credit that the files have and the node lacks, which includes `receipts`. Returns the notes
     /// that must follow the holds, and the parts of the receipts whose holds must outlive their invoices.
     ///
@@ -176,7 +54,7 @@ impl Comparison<'_> {
         new_invoices: &mut [&mut ImportedItem],
     ) -> Result<(Vec<Note>, Vec<DoubtfulCredit>), ReportError> {
         let cause = describe_unapplied_amount(self.account.get_peer_name(), amount);
-        let listed = receipts.iter().filter_map(|receipt| Some((receipt.item, receipt.identity.as_ref()?)));
+        let listed = receipts.iter().filter_map(|receipt| Some((&receipt.item, receipt.identity.as_ref()?)));
         let listed_ids: HashSet<_> = listed.clone().map(|(_, identity)| identity.id.as_str()).collect();
         if self.options.release {
             let is_listed =

@@ -48,8 +48,8 @@ pub enum Remedy {
     Document,
     /// The same, unless it is a set-off that the accounting program has booked. A document would count that twice.
     DocumentUnlessSetOff,
-    /// An import with `release`: from the new due date on, or once the accounting program has applied a payment to the
-    /// invoice that it names. The amount may still be owed.
+    /// An import with `release`: from the new due date on, once the accounting program has applied a payment to the
+    /// invoice that it names, or if the payment that the message names records the receipt. The amount may still be owed.
     Release,
 }
 

@@ -1,6 +1,6 @@
 //! Finds the part of an invoice's reduction in a file that nothing on the trustline explains.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use sinbrook_protocol::ledger::DocumentKind;
 use sinbrook_protocol::{Amount, Date, Time};
@@ -9,6 +9,7 @@ use super::comparison::{Comparison, KnownInvoice};
 use super::receipts::get_whole_amount;
 use super::trustline::TrustlineRows;
 use crate::import::item::{ImportItem, ItemStatus};
+use crate::import::notes::Note;
 use crate::numbers::get_number_key;
 use crate::report::ReportError;
 use crate::report::notices::format_number_prefix;
@@ -114,7 +115,7 @@ impl Comparison<'_> {
 
     /// Skips the `rows` that are set-off notices of this trustline, which the node has deducted already. Returns the first
     /// day whose notice the files show as unapplied.
-    pub(super) fn remove_notices(&self, rows: &mut TrustlineRows) -> Result<Option<Date>, ReportError> {
+    pub(super) fn remove_notices(&mut self, rows: &mut TrustlineRows) -> Result<Option<Date>, ReportError> {
         let (prefix, mut ordinals) = (get_number_key(&format_number_prefix(self.account.id)) + " ", Vec::new());
         let parse_ordinal = |item: &ImportItem| {
             let key = get_number_key(&item.number);
@@ -122,13 +123,30 @@ impl Comparison<'_> {
         };
         let find_key = |item: &ImportItem| Some((parse_ordinal(item)??, get_whole_amount(item)));
         let items = rows.payments.iter().chain(rows.items.iter().map(|row| &row.item));
-        let listed_amounts: HashSet<_> = items.filter_map(find_key).collect();
-        // A customer may quote a notice. That receipt exceeds it, or has another amount than the row of the notice itself.
+        let (listed_amounts, mut sums): (BTreeSet<_>, HashMap<_, _>) =
+            (items.clone().filter_map(find_key).collect(), HashMap::new());
+        for (ordinal, amount) in items.filter_map(find_key) {
+            let sum = sums.entry(ordinal).or_default();
+            *sum = Amount::sum_capped([*sum, amount]);
+        }
+        // A file with open amounts may show only what is left of a notice.
+        let transaction_amounts: HashSet<_> =
+            rows.payments.iter().filter(|payment| !payment.has_open_amount).filter_map(find_key).collect();
+        // A customer may quote a notice. That receipt exceeds it, or has another amount than the rows of the notice itself,
+        // which an earlier file may have had.
         let mut receipt_amounts = HashSet::new();
         for &(ordinal, amount) in &listed_amounts {
             let notice_amount = self.firm.receivables.find_notice_amount(self.account.link, ordinal)?;
-            let is_other = |total| amount > total || (amount < total && listed_amounts.contains(&(ordinal, total)));
-            receipt_amounts.extend(notice_amount.is_some_and(is_other).then_some((ordinal, amount)));
+            let Some(total) = notice_amount else { continue };
+            let note = Note::BookedNotice(ordinal);
+            if amount == total || sums[&ordinal] == total {
+                self.account.plan_note(&note, &mut self.findings.submissions)?;
+            } else if amount > total
+                || listed_amounts.contains(&(ordinal, total))
+                || (transaction_amounts.contains(&(ordinal, amount)) && self.account.has_note(&note)?)
+            {
+                receipt_amounts.insert((ordinal, amount));
+            }
         }
         let mut is_notice = |item: &ImportItem| {
             let Some(ordinal) = parse_ordinal(item) else { return false };

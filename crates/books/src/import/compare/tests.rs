@@ -5,6 +5,7 @@ mod doubts;
 mod earlier_files;
 mod holds;
 mod identities;
+mod matching;
 mod overlaps;
 mod receipts;
 mod two_way_trade;

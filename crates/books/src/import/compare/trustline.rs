@@ -31,11 +31,12 @@ impl Comparison<'_> {
     /// Sets the outcome of each row.
     pub fn compare_rows(mut self, mut rows: TrustlineRows) -> Result<(), ReportError> {
         let first_unapplied_set_off = self.remove_notices(&mut rows)?;
-        let allocated_receipts = self.extract_allocated_receipts(&mut rows)?;
+        self.restore_unlisted_allocations(&mut rows)?;
+        let receipts = self.match_receipts(&mut rows)?;
         self.note_stale_import(&rows)?;
         let has_receipts = !rows.payments.is_empty();
         let mut identified =
-            IdentifiedRows { first_unapplied_set_off, has_receipts, allocated_receipts, ..IdentifiedRows::default() };
+            IdentifiedRows { first_unapplied_set_off, has_receipts, receipts, ..IdentifiedRows::default() };
         self.identify_rows(rows.items, &mut identified)?;
         self.link_earlier_returns(&mut identified)?;
         // A credit note for a known invoice may explain that invoice's lower open amount.
@@ -52,6 +53,7 @@ impl Comparison<'_> {
         self.resolve_differences(&mut identified, &rows.payments)?;
         let IdentifiedRows {
             known_invoices,
+            receipts,
             mut new_invoices,
             mut evidence,
             mut skipped_invoices,
@@ -63,7 +65,8 @@ impl Comparison<'_> {
         stated_invoices.extend(new_invoices.iter().filter_map(|row| self.describe_open_amount(row)));
         let open_rows = known_invoices.iter().chain(&new_invoices).filter(|row| self.may_release(row));
         let released_invoices: HashSet<_> = open_rows.map(|row| row.get_saved_number().to_owned()).collect();
-        new_invoices.retain(|row| row.item.status == ItemStatus::Open && !row.is_refused());
+        let refused_invoices: Vec<_> = new_invoices.extract_if(.., |row| row.is_refused()).collect();
+        new_invoices.retain(|row| row.item.status == ItemStatus::Open);
         self.note_totals(new_invoices.iter_mut().map(|row| &mut **row), true)?;
         let may_be_set_off = !new_invoices.is_empty() && self.account.has_clearable_payables();
         // An invoice that is over the limit may fit after the credit notes.
@@ -89,7 +92,8 @@ impl Comparison<'_> {
         }
         deferred_invoices.into_iter().try_for_each(|row| self.plan_row(row))?;
         self.note_open_amounts(stated_invoices, &unheld_credit_notes)?;
-        self.hold_doubts(evidence.doubts, evidence.receipt_parts, &awaited_ids, &released_invoices)
+        self.hold_doubts(evidence.doubts, evidence.receipt_parts, &awaited_ids, &released_invoices)?;
+        self.ask_about_candidates(receipts, known_invoices.into_iter().chain(refused_invoices).collect())
     }
 
     /// Notes what the amounts of the invoices of `rows` are net of. If they `are_new`, the notes precede them, so that

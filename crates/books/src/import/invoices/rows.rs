@@ -241,6 +241,7 @@ impl<'a> RowReader<'a> {
             amount: amounts.open.unwrap_or_default(),
             total: amounts.total,
             has_open_amount: self.amounts.has_open_amount(),
+            has_paid_amount: self.cells.has_field(Field::PaidAmount),
             currency: self
                 .cells
                 .read_currency(row, self.amounts.get_main_field())

@@ -4,12 +4,12 @@ use super::*;
 use crate::report::notices::format_number_prefix;
 
 /// Returns a Sage day book, whose `rows` have a transaction number, a type, a date, a reference and an amount.
-fn build_sage_day_book(rows: &[&str]) -> String {
+pub(super) fn build_sage_day_book(rows: &[&str]) -> String {
     let rows: String = rows.iter().map(|row| format!("Bakery,{row},0\n")).collect();
     format!("Account Reference,No,Type,Date,Reference,Net Amount,Tax Amount\n{rows}")
 }
 
-fn advance_days(mill: &mut Mill, day_count: i32) {
+pub(super) fn advance_days(mill: &mut Mill, day_count: i32) {
     mill.network.advance_days(day_count as _);
     mill.view.today = crate::calendar::to_civil_date(mill.network.now.get_date());
 }
@@ -129,7 +129,7 @@ fn posts_an_invoice_that_an_earlier_file_had_with_a_total_of_zero() {
 }
 
 /// Returns a Sage audit trail, whose `rows` also have a paid flag and a paid amount.
-fn build_audit_trail(rows: &[&str]) -> String {
+pub(super) fn build_audit_trail(rows: &[&str]) -> String {
     let rows: String = rows.iter().map(|row| format!("Bakery,4000,0,{row}\n")).collect();
     format!("Account,Nominal,Tax,No,Type,Date,Ref,Net,Paid,Amount Paid\n{rows}")
 }
@@ -163,7 +163,6 @@ fn posts_a_first_audit_trail_whose_receipt_has_paid_an_earlier_invoice() {
 }
 
 #[test]
-#[should_panic(expected = "bug 253")]
 fn holds_an_allocated_receipt_beside_an_invoice_that_a_later_receipt_has_paid() {
     let mut mill = Mill::with_invoices("Bakery,1,1000");
     mill.import_file(&build_audit_trail(&["2,SI,20/12/2026,2,300,Y,300", "3,SR,27/12/2026,CHQ,1000,Y,1000"]), "");
@@ -225,7 +224,6 @@ fn holds_a_receipt_that_quotes_a_notice() {
 }
 
 #[test]
-#[should_panic(expected = "bug 255")]
 fn holds_a_smaller_receipt_that_quotes_a_notice_of_an_earlier_file() {
     let mut mill = Mill::with_invoices("Bakery,1,1000");
     mill.append_lift(300);
@@ -286,7 +284,6 @@ fn takes_a_payment_for_the_allocated_one_of_two_receipts_of_one_day() {
 }
 
 #[test]
-#[should_panic(expected = "bug 258")]
 fn holds_an_allocated_receipt_whose_invoice_has_the_payment_of_an_unallocated_one() {
     assert_eq!(import_equal_receipts(1, "24/12/2026"), (700, 400), "bug 258: paid debt is clearable");
 }

@@ -48,7 +48,6 @@ fn refuses_paid_and_open_splits_without_paid_amounts() {
 }
 
 #[test]
-#[should_panic(expected = "bug 449")]
 fn notices_a_part_payment_that_only_an_allocated_receipt_shows() {
     let file = list_file(build_audit_trail(&["SI,1,1000,N,700", "SR,1,700,Y,700"]), WITHOUT_PAID_AMOUNTS).unwrap();
     assert!(file.items.is_empty() || !file.warnings.is_empty(), "bug 449: all of the invoice is open");
