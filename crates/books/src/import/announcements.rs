@@ -1,7 +1,10 @@
 //! Finds the announced money that the ledger no longer holds.
 //!
 //! An announcement that names no invoice holds the oldest ones. If other credit then lowers those, the ledger cuts the
-//! announcement, although all its money is still on its way. The missing part is a doubtful credit.
+//! announcement, although all its money is still on its way. It may also overlap the hold of an export's difference, which
+//! is other money. The missing part is a doubtful credit.
+
+use std::collections::{HashMap, HashSet};
 
 use jiff::civil::Date;
 use sinbrook_protocol::Amount;
@@ -59,11 +62,35 @@ impl Account<'_> {
             return Ok((Amount::ZERO, false));
         }
         let (amount, date) = (document.get_amount().unwrap_or_default(), to_civil_date(booked_at.get_date()));
-        let shortfall = amount - self.sum_announced_shares(*sequence);
+        let shortfall = amount - self.sum_announced_shares(*sequence) + self.sum_overlaps(*sequence, amount)?;
         if shortfall == Amount::ZERO {
             return Ok((Amount::ZERO, true));
         }
         Ok(self.find_equal_payment(amount, date)?.map_or((shortfall, true), |is_saved| (Amount::ZERO, is_saved)))
+    }
+
+    /// Returns by how much the announcement of `amount` in entry `sequence` overlaps the holds of differences. A difference
+    /// of its amount or its share is the same money, and a receipt moves its own hold.
+    fn sum_overlaps(&self, sequence: u64, amount: Amount) -> Result<Amount, ReportError> {
+        let is_open = |part: &&DoubtfulCredit| {
+            part.amount > Amount::ZERO
+                && part.find_receipt_id().is_some_and(|id| !self.notes.recorded_receipts.contains(id))
+        };
+        let parts = self.notes.doubtful_credits.values().filter(is_open);
+        let receipt_hashes: HashSet<_> = parts.flat_map(|part| &part.invoice_hash).collect();
+        let (mut differences, mut sum) = (HashMap::<_, Amount>::new(), Amount::ZERO);
+        for (share, _) in self.list_difference_holds().into_iter().filter(|(_, hash)| !receipt_hashes.contains(hash)) {
+            *differences.entry(&share.invoice).or_default() += share.amount;
+        }
+        for share in self.list_held_shares().filter(|share| share.hold_sequence == sequence) {
+            if let Some(difference) =
+                differences.get(&share.invoice).filter(|sum| ![amount, share.amount].contains(sum))
+                && let Some(invoice) = self.find_exact(DocumentKind::Invoice, &share.invoice)?
+            {
+                sum += (share.amount + *difference - invoice.remainder).clamp(Amount::ZERO, share.amount);
+            }
+        }
+        Ok(sum)
     }
 
     /// Finds a payment that records the `amount` that was announced on `date` without naming that announcement, which may

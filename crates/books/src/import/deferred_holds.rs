@@ -112,9 +112,11 @@ impl Account<'_> {
         self.reconcile_restored_holds(submissions)?;
         for Receivable { number, .. } in self.list_deferred_invoices()? {
             let (target, amount) = (HoldTarget::new(&number, &number), self.find_deferred_amount(&number)?);
+            let previous = self.read_held_difference(&number)?;
             if self.derive_held_amount(&target)? < amount {
                 self.plan_import_hold(&target, amount, submissions)?;
             }
+            self.note_hold_floor(&number, previous, (amount, Amount::ZERO), submissions)?;
             if self.derive_held_amount(&target)? >= amount {
                 self.plan_deferred_hold(&number, Amount::ZERO, submissions)?;
             }

@@ -154,6 +154,18 @@ impl Account<'_> {
         Ok(())
     }
 
+    /// Returns the sum of the parts of receipts that no saved payment records, by the hash of the number of their invoice.
+    pub(super) fn sum_open_parts(&self) -> Result<HashMap<String, Amount>, ReportError> {
+        let mut amounts = HashMap::<_, Amount>::new();
+        for (id, RequiredAmount { is_open, is_final, .. }) in self.list_required_amounts()? {
+            let part = &self.notes.doubtful_credits[&id];
+            if let Some(hash) = part.receipt.and(part.invoice_hash.clone()).filter(|_| is_open || !is_final) {
+                *amounts.entry(hash).or_default() += part.amount;
+            }
+        }
+        Ok(amounts)
+    }
+
     /// Returns the holds of the doubtful credits, by their ids.
     pub(super) fn group_credit_shares(&self) -> BTreeMap<String, Vec<HeldShare>> {
         let mut groups = BTreeMap::<_, Vec<_>>::new();

@@ -125,20 +125,28 @@ impl Account<'_> {
 
     /// Lowers each hold of an import by the payments and credit notes that have named its invoice since. It waits
     /// while one of them is queued, because that may still be refused or withdrawn. Then it derives the deferred holds,
-    /// and those of the doubtful credits.
+    /// and those of the doubtful credits, and ends what is held for recorded receipts.
     pub fn reconcile_import_holds(&mut self, submissions: &mut Vec<Submission>) -> Result<(), ReportError> {
         let targets: BTreeSet<_> = self.list_held_shares().filter_map(HoldTarget::from_share).collect();
         for target in targets {
             let amount = self.derive_held_amount(&target)?;
-            let is_saved =
-                |credit: &AppliedCredit| self.get_state(credit.kind, &credit.number) == ImportState::AlreadySaved;
-            if amount < self.sum_import_holds(&target) && self.list_later_named_credits(&target)?.iter().all(is_saved) {
+            if amount < self.sum_import_holds(&target) && !self.has_unsaved_named_credit(&target)? {
+                let previous = self.read_held_difference(&target.invoice)?;
                 self.plan_import_hold(&target, amount, submissions)?;
+                self.note_hold_floor(&target.invoice, previous, (Amount::ZERO, Amount::ZERO), submissions)?;
             }
         }
         self.compare_stale_imports(submissions)?;
         self.reconcile_deferred_holds(submissions)?;
-        self.reconcile_doubtful_credits(submissions)
+        self.reconcile_doubtful_credits(submissions)?;
+        self.release_receipt_holds(submissions)
+    }
+
+    /// Returns whether [`Self::derive_held_amount`] rests on a credit that may still be refused or withdrawn.
+    pub(super) fn has_unsaved_named_credit(&self, target: &HoldTarget) -> Result<bool, ReportError> {
+        let is_unsaved =
+            |credit: &AppliedCredit| self.get_state(credit.kind, &credit.number) != ImportState::AlreadySaved;
+        Ok(self.list_later_named_credits(target)?.iter().any(is_unsaved))
     }
 
     /// Returns the credits that have named the invoice since it is held, unless the ledger has lowered the holds by them.
@@ -180,7 +188,7 @@ impl Account<'_> {
         let booking_date = self.find_exact(credit.kind, &credit.number)?.and_then(|saved| saved.booking_date);
         // Money that is recorded has arrived, whatever its date.
         let day_count = (date.min(booking_date.unwrap_or(self.today)) - hold_date).get_days();
-        Ok(match credit.paid_amount.cmp(&self.sum_original_amounts(target)?) {
+        Ok(match credit.paid_amount.cmp(&self.sum_original_amounts(target, credit.sequence)?) {
             Ordering::Greater => day_count > 0,
             Ordering::Equal if credit.kind == DocumentKind::CreditNote => false,
             _ => day_count > MAX_VALUE_DELAY_DAYS,
@@ -211,7 +219,7 @@ impl Account<'_> {
             // A credit of exactly the part that was not held is other money.
             [credit]
                 if credit.released_amount == Amount::ZERO
-                    && credit.remainder == self.sum_original_amounts(target)?
+                    && credit.remainder == self.sum_original_amounts(target, credit.sequence)?
                     && !self.is_part_of_held_amount(target, credit)? =>
             {
                 Amount::ZERO
@@ -224,7 +232,7 @@ impl Account<'_> {
     /// Returns whether `credit` and the other named credits add up to the original amount of the holds. Unless it does
     /// so alone, it must not be dated after them.
     fn is_part_of_held_amount(&self, target: &HoldTarget, credit: &AppliedCredit) -> Result<bool, ReportError> {
-        let original_amount = self.sum_original_amounts(target)?;
+        let original_amount = self.sum_original_amounts(target, credit.sequence)?;
         if credit.paid_amount == original_amount {
             return Ok(true);
         }
@@ -263,15 +271,16 @@ impl Account<'_> {
         Ok(entries.into_iter().find_map(|stored| stored.into_document_record()))
     }
 
-    fn sum_original_amounts(&self, target: &HoldTarget) -> Result<Amount, ReportError> {
+    /// Returns the amounts with which the holds of `target` were issued before entry `sequence`.
+    fn sum_original_amounts(&self, target: &HoldTarget, sequence: u64) -> Result<Amount, ReportError> {
         let mut amounts = Vec::new();
-        for share in self.list_import_holds(target) {
+        for share in self.list_import_holds(target).into_iter().filter(|share| share.hold_sequence < sequence) {
             amounts.extend(self.find_document(DocumentKind::Hold, &share.hold)?.and_then(|hold| hold.get_amount()));
         }
         Ok(Amount::sum_capped(amounts))
     }
 
-    fn list_import_holds(&self, target: &HoldTarget) -> Vec<HeldShare> {
+    pub(super) fn list_import_holds(&self, target: &HoldTarget) -> Vec<HeldShare> {
         self.list_own_holds(&target.invoice).filter(|share| share.hold.starts_with(&target.stem)).cloned().collect()
     }
 

@@ -29,6 +29,7 @@ mod notes;
 mod outcome;
 mod overlaps;
 mod preview;
+mod receipt_holds;
 mod receipt_parts;
 mod receipts;
 mod restorations;

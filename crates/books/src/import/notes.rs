@@ -56,6 +56,8 @@ pub(super) enum Note {
     Construction(ConstructionInvoice),
     /// The hash of the number and the invoices of a payment, and how many of those are named. The others are presumed.
     Presumed(String, usize),
+    /// The hash of the numbers of the holds of one difference, and how much of them is not for receipts.
+    HoldFloor(String, Amount),
     OpenAmount(OpenAmount),
     /// An import before the catch-up: its id, and the number of entries that it has seen. If it is complete, these notes
     /// have the hashes of the numbers of its new invoices.
@@ -283,6 +285,8 @@ pub(super) struct NoteIndex {
     pub construction_invoices: Vec<ConstructionInvoice>,
     /// The content of each [`Note::Presumed`].
     pub named_invoice_counts: HashMap<String, usize>,
+    /// The highest amount of each [`Note::HoldFloor`].
+    pub hold_floors: HashMap<String, Amount>,
     /// By the hash of the number.
     pub open_amounts: HashMap<String, Vec<OpenAmount>>,
     /// Those that are not compared yet, by id.
@@ -399,6 +403,10 @@ impl NoteIndex {
                 }
             }
             Note::Compared(id) => drop(self.stale_imports.remove(&id)),
+            Note::HoldFloor(holds_hash, amount) => {
+                let floor = self.hold_floors.entry(holds_hash).or_default();
+                *floor = amount.max(*floor);
+            }
             Note::Construction(invoice) => self.construction_invoices.push(invoice),
             Note::Restores(restoring, original, amount) => {
                 self.restoring_invoices.entry(original.clone()).or_default().push(restoring.clone());

@@ -1,6 +1,6 @@
 //! Holds what the node shows as open although it is not.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use jiff::civil::Date;
 use sinbrook_protocol::Amount;
@@ -15,7 +15,7 @@ use crate::import::holds::HoldTarget;
 use crate::import::item::{ImportItem, ItemStatus, SettlementKind};
 use crate::import::outcome::{ImportState, RowError};
 use crate::import::preview::Account;
-use crate::numbers::get_number_key;
+use crate::numbers::{get_number_key, hash_text};
 use crate::report::ReportError;
 use crate::report::receivables::{Receivable, Reduction};
 
@@ -114,6 +114,7 @@ impl Comparison<'_> {
             }
         }
         let shown_credit = sum_shown_credit(&invoices, &rows.new_invoices, payments) + rows.new_credit_amount;
+        let stated_amounts: Vec<_> = invoices.iter().map(|invoice| invoice.difference).collect();
         let mut receipt_notes = Vec::new();
         if may_involve_credit {
             let unmatched_rows = UnmatchedRows {
@@ -126,10 +127,25 @@ impl Comparison<'_> {
                 self.reconcile_credits(&mut invoices, unmatched_rows, payments, &credits)?;
         }
         self.refuse_covered_invoices(&mut rows.new_invoices, shown_credit)?;
-        for mut invoice in invoices {
+        let mut receipt_amounts = HashMap::<_, Amount>::new();
+        for part in &rows.evidence.receipt_parts {
+            *receipt_amounts.entry(part.invoice_hash.clone()).or_default() += part.amount;
+        }
+        // Only the receipts of a list of transactions have notes.
+        let has_unnoted_credit = payments.iter().all(|item| item.has_open_amount)
+            || payments.iter().chain(invoices.iter().map(|invoice| &invoice.row.item)).any(|item| item.has_open_amount);
+        for (mut invoice, mut stated_amount) in invoices.into_iter().zip(stated_amounts) {
             let needs_no_document = self.check_due_date(&mut invoice)? || check_reallocation(&mut invoice);
             let remedy = if needs_no_document { Remedy::Release } else { find_remedy(&invoice) };
+            if has_unnoted_credit || remedy == Remedy::Release {
+                stated_amount = invoice.difference;
+            }
+            let number = invoice.saved.number.clone();
+            let previous = self.account.read_held_difference(&number)?;
             self.hold_difference(invoice, remedy)?;
+            let receipt_amount = receipt_amounts.get(&Some(hash_text(&number))).copied().unwrap_or_default();
+            let submissions = &mut self.findings.submissions;
+            self.account.note_hold_floor(&number, previous, (stated_amount, receipt_amount), submissions)?;
         }
         for note in receipt_notes {
             self.account.plan_note(&note, &mut self.findings.submissions)?;

@@ -15,7 +15,7 @@ pub(super) fn advance_days(mill: &mut Mill, day_count: i32) {
 }
 
 /// Records a payment whose value date is `age_days` ago.
-fn issue_dated_payment(mill: &mut Mill, units: i64, invoices: &[&str], age_days: i64) {
+pub(super) fn issue_dated_payment(mill: &mut Mill, units: i64, invoices: &[&str], age_days: i64) {
     let date = crate::calendar::to_protocol_date(mill.view.today - jiff::Span::new().days(age_days));
     let (amount, invoices) = (Amount(units * 100), invoices.iter().map(|&number| number.into()).collect());
     let body = DocumentBody::DatedPayment { amount, invoices, announcement: None, value_date: date };

@@ -1,5 +1,6 @@
 //! The holds of different money add up, also where they overlap on one invoice or shrink with it.
 
+use super::corrections::{advance_days, issue_dated_payment};
 use super::receipts::build_day_book;
 use super::*;
 
@@ -84,4 +85,53 @@ fn holds_no_other_invoice_for_an_announcement_that_names_its_own() {
     issue_peer_document(&mut mill, "T-1", build_hold(400, HoldReason::Payment, &["1"]));
     mill.issue_document("C-1", build_credit_note(150, Some("1")));
     assert_eq!(mill.get_debts(), (1250, 1000));
+}
+
+#[test]
+fn holds_an_announcement_without_invoices_beside_a_difference() {
+    for (units, expected_units) in [(600, 650), (400, 1000)] {
+        let mut mill = Mill::with_invoices("Bakery,1,650\nBakery,2,1000");
+        mill.import_file(&build_export(&["1,650,250"]), "");
+        issue_peer_document(&mut mill, "T-1", build_hold(units, HoldReason::Payment, &[]));
+        assert_eq!(mill.get_debts(), (1650, expected_units), "{units}");
+        issue_peer_document(&mut mill, "T-1", DocumentBody::Release(ReleaseTarget::Hold));
+        assert_eq!(mill.get_debts(), (1650, 1250), "{units}");
+    }
+}
+
+#[test]
+fn ends_the_hold_of_a_receipt_whose_payment_names_another_invoice() {
+    for invoices in [&["2"][..], &[], &["1", "2"]] {
+        let mut mill = Mill::with_invoices("Bakery,1,500\nBakery,2,800");
+        mill.import_file(&build_day_book(&["2026-12-30,R-1,600", "2026-12-31,R-2,50"]), "");
+        assert_eq!(mill.get_debts(), (1300, 650));
+        mill.issue_document("P-1", build_payment(600, invoices, None));
+        assert_eq!(mill.get_debts(), (700, 650), "{invoices:?}");
+        mill.issue_document("P-2", build_payment(50, &["2"], None));
+        assert_eq!(mill.get_debts(), (650, 650), "{invoices:?}");
+    }
+}
+
+#[test]
+fn keeps_the_difference_of_an_export_when_a_receipt_on_its_invoice_is_recorded() {
+    let files = [build_export(&["1,1000,800"]), build_day_book(&["2026-12-30,R-1,300"])];
+    for requests in [&[&[0][..], &[1]][..], &[&[1], &[0]], &[&[1], &[0], &[1]]] {
+        let mut mill = Mill::with_invoices("Bakery,1,1000\nBakery,2,800");
+        for indexes in requests {
+            mill.import_files(&Vec::from_iter(indexes.iter().map(|index| &*files[*index])), "");
+        }
+        mill.issue_document("P-1", build_payment(300, &["2"], None));
+        assert_eq!(mill.get_debts(), (1500, 1300), "{requests:?}");
+    }
+}
+
+#[test]
+fn keeps_a_raised_hold_beside_an_earlier_payment_of_its_amount() {
+    let mut mill = Mill::with_invoices("Bakery,1,1200");
+    mill.import_file(&build_export(&["1,1200,1000"]), "");
+    advance_days(&mut mill, 4);
+    issue_dated_payment(&mut mill, 600, &["1"], 0);
+    assert_eq!(mill.get_debts(), (600, 400));
+    mill.import_file(&build_export(&["1,1200,0"]), "");
+    assert_eq!(mill.get_debts(), (600, 0));
 }
