@@ -17,10 +17,15 @@ of honest loops ([515](bugs/515.md)). The table gives the seeds of 12 that reach
 
 With the higher threshold, the network adopted the false level before the link left. Honest nodes then fled from each other as the attacker did.
 
-A distance of 1,000 levels is not safe. In a campaign seed of about 350 honest firms, two such neighbours rose together by 1.4 times the gap. The rule therefore counts only
-while the peer is further away than that gap itself. Returns without a rise count in both directions: with only those of debtors, a fixed level of 100 passed 15 of 21 seeds, and now 21.
+A distance of 1,000 levels is not safe. In a campaign seed of about 350 honest firms, two such neighbours rose together by 1.4 times the gap. Counting only
+peers beyond that gap still excluded one honest link there: two distant groups can rise at the same time. So the distance must also stay constant over five returns. That is
+so unlikely among honest nodes that a rise of 1,000 levels suffices in a network of any size. With three attackers at the highest level among 300 firms, 4 of 4 seeds then
+reach 90%, where half of the gap gave 1.
 
-No local rule can detect the last row. In a network that rises, an honest debtor whose receivables are all far from their push levels also returns every push from just above its creditor.
+Returns without a rise count in both directions. With only those of debtors, a fixed level of 100 passed 15 of 21 seeds; now it and a billion pass all. At first they counted from the
+peer's highest level, which excluded a restarted honest peer in 2 of 8,000 campaign seeds, because that climbs below its remembered level.
+
+No local rule can detect the last row of the table. In a network that rises, an honest debtor whose receivables are all far from their push levels also returns every push from just above its creditor.
 These designs were considered and not built:
 
 | Design | Why not |

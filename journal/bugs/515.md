@@ -12,7 +12,7 @@
 
 A firm that also returns every push now loses each link on which it does so from an impossible level: one that is too low, or one that stays out of reach while both ends rise.
 
-**Open:** a firm that returns every push from a little above its creditor, or from one fixed high level. [The journal](../false-levels-and-few-loops.md#returned-pushes) has the attempts, and why no local rule can detect the first.
+**Open:** a firm that returns every push from a little above its creditor. Three of 300 firms with a fixed level also left the others at 64 and 81% in two of four seeds, which was not traced. [The journal](../false-levels-and-few-loops.md#returned-pushes) has the attempts, and why no local rule can detect the first.
 
 **Test:** `dishonest_minority::highest_levels_in_trade` and `positive_false_levels_in_trade`. I did not run them before the fix; the figures of the symptom are from the same scenario. The three tests of `dishonest_planning` have 21 seeds each; without the rule, the first missed in 9 of 12. `open_clearing_bugs::firms_that_return_every_push_from_just_above_their_creditors_do_not_stop_the_others` is expected to fail.
 

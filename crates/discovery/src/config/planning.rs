@@ -25,9 +25,12 @@ pub const OWN_RISE_DIVISOR: i64 = 8;
 /// second number, since that debtor's last push.
 pub const MAX_TRUSTED_GAP: i64 = 50 * EDGE_GAIN;
 pub const TRUST_DIVISOR: i64 = 4;
-/// A peer's levels are false if it stays out of reach while both ends rise by that gap divided by this, or after this many
-/// returns without a rise from below this node. Crossing messages cause a few such returns.
-pub const COMMON_RISE_DIVISOR: i64 = 2;
+/// A peer's levels are false after this many returns from out of reach, during which the node rises by the second number
+/// while the distance changes by at most the third.
+pub const MAX_DISTANT_RETURN_COUNT: u16 = 5;
+pub const MAX_COMMON_RISE: i64 = 50 * EDGE_GAIN;
+pub const MAX_GAP_CHANGE: u64 = 5 * EDGE_GAIN as u64;
+/// The same after this many returns without a rise from below the node. Crossing messages cause a few.
 pub const MAX_LOW_RETURN_COUNT: u16 = 32;
 /// After a burst or steady trade, an edge is planned as with a step of 1 if the whole plan is at most this many times as large,
 /// and younger than this.

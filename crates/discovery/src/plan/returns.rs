@@ -17,11 +17,13 @@ pub struct LevelSample {
 /// The pushes that a peer has returned since the link's last lift.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Returns {
-    /// The peer's highest level, and its returns since then from a level that is too low for a push.
-    max_peer_level: i64,
+    /// The peer's last level, which can fall after its restart, and its returns from there while that was far too low for a push.
+    peer_level: i64,
     low_return_count: u16,
-    /// The last return, if the peer has been out of reach since, and by how much both ends have risen during such returns.
-    last_distant_return: Option<LevelSample>,
+    /// The first of the returns from out of reach, during which the gap between the two ends has not changed.
+    first_distant_return: Option<LevelSample>,
+    /// The number of those returns, and by how much this end has risen between the first and the last.
+    distant_return_count: u16,
     common_rise: i64,
 }
 
@@ -30,24 +32,59 @@ impl Returns {
     /// No loop explains a gap of over `max_gap`.
     pub fn handle_message(&mut self, sample: LevelSample, sent_level: Option<i64>, max_gap: i64) {
         let LevelSample { level, peer_level, is_clamped } = sample;
-        if peer_level > self.max_peer_level {
-            (self.max_peer_level, self.low_return_count) = (peer_level, 0);
-        } else if sent_level.is_some_and(|sent_level| peer_level < sent_level - EDGE_GAIN) {
+        if peer_level != self.peer_level {
+            (self.peer_level, self.low_return_count) = (peer_level, 0);
+        } else if sent_level.is_some_and(|sent_level| peer_level < sent_level - 2 * EDGE_GAIN) {
             self.low_return_count = self.low_return_count.saturating_add(1);
         }
-        if peer_level - level <= max_gap {
-            (self.last_distant_return, self.common_rise) = (None, 0);
-        } else if sent_level.is_some()
-            && let Some(last) = self.last_distant_return.replace(sample)
-        {
-            // A clamped level rises with the node's own.
-            let peer_rise = if is_clamped { i64::MAX } else { peer_level - last.peer_level };
-            self.common_rise += (level - last.level).min(peer_rise).clamp(0, max_gap);
+        // Two honest groups can be far apart and rise at the same time, but not by the same amounts.
+        let gap = peer_level - level;
+        self.first_distant_return.take_if(|first| {
+            let gap_change = gap.abs_diff(first.peer_level - first.level);
+            gap <= max_gap || (gap_change > MAX_GAP_CHANGE && !(is_clamped && first.is_clamped))
+        });
+        if gap > max_gap && sent_level.is_some() {
+            let earlier_count = self.first_distant_return.map_or(0, |_| self.distant_return_count);
+            self.distant_return_count = earlier_count.saturating_add(1);
+            self.common_rise = level - self.first_distant_return.get_or_insert(sample).level;
         }
     }
 
     /// Returns whether no honest peer would have made these returns.
-    pub fn has_reached_limit(&self, max_gap: i64) -> bool {
-        self.low_return_count >= MAX_LOW_RETURN_COUNT || self.common_rise > max_gap / COMMON_RISE_DIVISOR
+    pub fn has_reached_limit(&self) -> bool {
+        self.low_return_count >= MAX_LOW_RETURN_COUNT
+            || (self.distant_return_count >= MAX_DISTANT_RETURN_COUNT && self.common_rise > MAX_COMMON_RISE)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MAX_GAP: i64 = 2047;
+
+    /// Returns whether a peer is excluded after a return at each of `samples`, which are the node's and the peer's level.
+    fn is_excluded_after(samples: impl IntoIterator<Item = (i64, i64)>) -> bool {
+        let mut returns = Returns::default();
+        samples.into_iter().any(|(level, peer_level)| {
+            returns.handle_message(LevelSample { level, peer_level, is_clamped: false }, Some(level), MAX_GAP);
+            returns.has_reached_limit()
+        })
+    }
+
+    #[test]
+    fn only_a_distant_peer_whose_level_follows_that_of_the_node_is_excluded() {
+        let list_samples = |gap: i64, peer_rise: i64| (0..100).map(move |index| (100 * index, gap + peer_rise * index));
+        assert!(is_excluded_after(list_samples(50_000, 100)));
+        for (gap, peer_rise) in [(50_000, 0), (50_000, 80), (50_000, 130), (MAX_GAP, 100)] {
+            assert!(!is_excluded_after(list_samples(gap, peer_rise)), "gap {gap}, peer_rise {peer_rise}");
+        }
+    }
+
+    #[test]
+    fn restarted_peer_that_rises_below_its_remembered_level_is_not_excluded() {
+        let rises = (0..100).map(|index| (50 + 2 * index, 2 * index));
+        assert!(!is_excluded_after([(50, 1000)].into_iter().chain(rises)));
+        assert!(is_excluded_after((0..100).map(|index| (50 + 2 * index, 0))));
     }
 }
