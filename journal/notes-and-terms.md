@@ -53,6 +53,34 @@ have 47,883 distinct notes, few of them about payment. The wider rules stopped 1
 Reading 90,000 CSV rows with two notes each took 3.7, 5.3 and 5.2 s of CPU time in the dev profile, and 3.6, 3.3 and 4.9 s with
 36c208b, alternately on a busy machine.
 
+## Subjects and contexts
+
+Two additions followed. Money that is the subject of a verb for its arrival is a statement, as is an amount due of zero. A list of
+`terms` gives the contexts in which a phrase is about something else: an earlier invoice, a cut-off date, a cable that was
+`eingezogen`. Both use closed lists, and a term excuses only its own phrase, so an unknown word still asks.
+
+The notes are in English, German and French. The author of the rules, a model, wrote and labelled them, and chose unusual words
+for the statements on purpose, so the share of misses is no rate for real invoices. The cells are as above.
+
+| Notes (statements, terms) | 992c475 | 9b7804b | Now |
+|---|---|---|---|
+| Written before the change and not run until its end (60, 70) | 60, 2 | 55, 12 | 7, 2 |
+| Written against the first draft, and tuned on (48, 83) | not run | 19, 9 | 1, 3 |
+| Written after the rules (40, 40) | 40, 0 | 34, 4 | **24, 2** |
+
+The first row overstates the gain, because its author again remembered the notes while writing the phrases. The last row is the
+estimate, and its wording was not added. The public notes, 323 if those that differ only in digits count once, have the same 13 stops
+as before.
+
+| Option that failed | Result |
+|---|---|
+| Stop at any sentence with a word for money and without a word of a term, such as `must` or `within` | A prototype found 32 of the 60 statements, and stopped 44 of the 366 terms of the fixtures |
+| The money and its verb anywhere in one clause | It stopped 48 of the 83 terms, such as `Payment for work completed in December` |
+
+The structured fields can only stop an invoice. A code for cash, a card or a direct debit, a mandate and the prepaid amount were
+used before, and now so are a card's number and the list of advance payments ([456](bugs/456.md)). A due date and a code for a
+transfer cannot overrule a note, because a program may print both on every invoice.
+
 ## Mistakes on the way
 
 - The XML reader joined the lines of a note, so a condition in one line qualified `Paid by card` in the next. Notes keep their lines now.

@@ -138,7 +138,8 @@ fn find_payment_ambiguity(
 ) -> Result<Option<String>, String> {
     let (header, settlement) = (get_element(root, syntax.header)?, get_element(root, syntax.settlement)?);
     let mandate = find_text(settlement, &[syntax.mandate]).map(|_| "direct debit".into());
-    let mut methods = mandate.into_iter().chain(list_texts(settlement, &[syntax.payment_means]));
+    let card = find_text(settlement, &[syntax.card]).map(|_| "card".into());
+    let mut methods = mandate.into_iter().chain(card).chain(list_texts(settlement, &[syntax.payment_means]));
     let method_ambiguity = methods.find_map(|method| find_payment_method_ambiguity(&method));
     if method_ambiguity.is_some() || item.kind == ItemKind::CreditNote {
         return Ok(method_ambiguity);
@@ -228,10 +229,18 @@ fn read_amounts(settlement: Node, syntax: &Syntax) -> Result<ImportItem, String>
         }
         (currency, other) => currency.or(other.map(Into::into)).ok_or_else(|| describe_missing(syntax.currency))?,
     };
+    let advances: Result<Vec<_>, _> =
+        find_elements(settlement, syntax.advance_payment).into_iter().map(read_amount).collect();
+    let advance = Amount::sum_capped(advances?.into_iter().filter(|amount| *amount > Amount::ZERO));
     // Rule BR-CO-16 of EN 16931.
     let (status, settlement) = match total.filter(|total| amount > *total - prepaid) {
         Some(total) => {
             let reason = format!("its payable amount {amount} exceeds its total {total} less the prepaid {prepaid}");
+            (ItemStatus::Unclear(reason), None)
+        }
+        None if amount > Amount::ZERO && total.is_some_and(|total| amount > total - advance) => {
+            let reason =
+                format!("it lists advance payments of {advance}, which its payable amount {amount} does not deduct");
             (ItemStatus::Unclear(reason), None)
         }
         None => (ItemStatus::Open, Some(SettlementKind::Payment)),

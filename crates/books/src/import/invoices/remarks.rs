@@ -40,6 +40,7 @@ pub(super) enum StatementKind {
 #[derive(Deserialize)]
 struct Grammar {
     statements: Vec<Statement>,
+    terms: Vec<Term>,
     qualifiers: Qualifiers,
 }
 
@@ -48,7 +49,24 @@ struct Statement {
     kind: StatementKind,
     phrases: WordList,
     after: Option<WordList>,
+    subjects: Option<WordList>,
     except_before: Option<WordList>,
+    #[serde(default)]
+    is_indirect: bool,
+    #[serde(default)]
+    needs_zero_amount: bool,
+}
+
+/// A context in which `phrases` are no statement. The section `terms` describes the fields.
+#[derive(Deserialize)]
+struct Term {
+    phrases: WordList,
+    subjects: Option<WordList>,
+    #[serde(default)]
+    beside: Vec<WordList>,
+    except_beside: Option<WordList>,
+    #[serde(default)]
+    excludes_money: bool,
 }
 
 /// The lists of the section `qualifiers`, which describes them.
@@ -91,6 +109,11 @@ struct Qualifiers {
     resales: WordList,
     assignments_to_seller: WordList,
     amount_labels: WordList,
+    zeros: WordList,
+    general_markers: WordList,
+    self_references: WordList,
+    money: WordList,
+    subject_links: WordList,
 }
 
 /// The folded words of a text.
@@ -168,10 +191,49 @@ impl Remark {
     /// Returns whether the text makes a statement of a kind that `is_relevant`.
     pub fn has_statement(&self, is_relevant: impl Fn(StatementKind) -> bool) -> bool {
         let mut statements = GRAMMAR.statements.iter().filter(|statement| is_relevant(statement.kind));
-        statements.any(|Statement { kind, phrases, after, except_before }| {
-            let mut spans = self.find_statements(*kind, phrases, after.as_ref());
-            spans.any(|span| except_before.as_ref().is_none_or(|exceptions| !self.precedes(&span, exceptions)))
+        statements.any(|statement| {
+            let mut spans = self.find_statements(statement.kind, &statement.phrases, statement.after.as_ref());
+            spans.any(|span| self.has_required_context(statement, &span))
         })
+    }
+
+    /// Returns whether the words around the phrase in `span` meet the conditions of `statement`.
+    fn has_required_context(&self, statement: &Statement, span: &Span) -> bool {
+        let lists = &GRAMMAR.qualifiers;
+        statement.subjects.as_ref().is_none_or(|list| self.has_subject(span, list))
+            && statement.except_before.as_ref().is_none_or(|list| !self.precedes(span, list))
+            && (!statement.needs_zero_amount || self.has_zero_amount(span))
+            && !(statement.is_indirect
+                && self.has_phrase(&lists.general_markers, self.get_scope(span, Boundary::Sentence)))
+    }
+
+    /// Returns whether the clause of `span` has a phrase of `subjects` before it, and otherwise only function words,
+    /// numbers and months.
+    fn has_subject(&self, span: &Span, subjects: &WordList) -> bool {
+        let (lists, start) = (&GRAMMAR.qualifiers, self.get_scope(span, Boundary::Clause).start);
+        let is_link = |index: usize| {
+            let word = self.get_letters(&(index..index + 1));
+            word.starts_with(char::is_numeric)
+                || VOCABULARY.find_month(word).is_some()
+                || self.has_only_words(&[&lists.fillers, &lists.subject_links], index..index + 1)
+        };
+        let mut phrases = self.find_phrases(subjects, start..span.start);
+        phrases.any(|subject| (start..subject.start).chain(subject.end..span.start).all(is_link))
+    }
+
+    /// Returns whether the phrase in `span` has the context of `term`.
+    fn matches_term(&self, term: &Term, span: &Span) -> bool {
+        if !self.is_in(&term.phrases, span) {
+            return false;
+        }
+        let (lists, clause) = (&GRAMMAR.qualifiers, self.get_scope(span, Boundary::Clause));
+        let mut exceptions = [&lists.self_references]
+            .into_iter()
+            .chain(&term.except_beside)
+            .chain(term.excludes_money.then_some(&lists.money));
+        term.subjects.as_ref().is_none_or(|list| self.has_subject(span, list))
+            && term.beside.iter().all(|list| self.has_phrase(list, clause.clone()))
+            && !exceptions.any(|list| self.has_phrase(list, self.get_scope(span, Boundary::Sentence)))
     }
 
     /// Returns whether one of `phrases` is a statement of `kind`.
@@ -199,6 +261,7 @@ impl Remark {
         let lists = &GRAMMAR.qualifiers;
         let is_homograph = span.len() == 1 && self.words[span.start].is_ascii && self.is_in(&lists.homographs, span);
         is_homograph
+            || GRAMMAR.terms.iter().any(|term| self.matches_term(term, span))
             || self
                 .find_overlapping_phrases(&lists.other_subjects, span)
                 .any(|outer| !self.follows(&outer, &lists.conjunctions))
@@ -273,7 +336,8 @@ impl Remark {
         let values = (span.end..clause.end).map(|index| self.get_letters(&(index..index + 1))).skip_while(is_label);
         let digits: String = values.take_while(|word| word.starts_with(char::is_numeric)).collect();
         (!digits.is_empty() && digits.bytes().all(|digit| digit == b'0'))
-            || (span.end + 1 == clause.end && self.precedes(span, &lists.negations))
+            || (span.end + 1 == clause.end
+                && (self.precedes(span, &lists.negations) || self.precedes(span, &lists.zeros)))
     }
 
     /// Returns whether the payment in `span` is the condition of a term, as in `Discount for invoices paid early`.

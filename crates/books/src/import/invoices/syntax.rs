@@ -36,6 +36,10 @@ pub(super) struct Syntax {
     pub payment_notes: &'static [&'static str],
     /// The reference of a direct debit mandate.
     pub mandate: &'static str,
+    /// The number of the card that pays.
+    pub card: &'static str,
+    /// The amount of each payment that precedes the invoice.
+    pub advance_payment: &'static str,
     pub preceding_invoice: &'static str,
     /// The element to which the amounts are relative.
     pub totals: &'static str,
@@ -81,6 +85,8 @@ const UBL: Syntax = Syntax {
     payment_means: "PaymentMeans/PaymentMeansCode",
     payment_notes: &["PaymentTerms/Note", "PaymentMeans/InstructionNote"],
     mandate: "PaymentMeans/PaymentMandate/ID",
+    card: "PaymentMeans/CardAccount/PrimaryAccountNumberID",
+    advance_payment: "PrepaidPayment/PaidAmount",
     preceding_invoice: "BillingReference/InvoiceDocumentReference/ID",
     totals: "LegalMonetaryTotal",
     total_amount: "TaxInclusiveAmount",
@@ -121,6 +127,8 @@ const CII: Syntax = Syntax {
     payment_means: "SpecifiedTradeSettlementPaymentMeans/TypeCode",
     payment_notes: &["SpecifiedTradePaymentTerms/Description", "SpecifiedTradeSettlementPaymentMeans/Information"],
     mandate: "SpecifiedTradePaymentTerms/DirectDebitMandateID",
+    card: "SpecifiedTradeSettlementPaymentMeans/ApplicableTradeSettlementFinancialCard/ID",
+    advance_payment: "SpecifiedAdvancePayment/PaidAmount",
     preceding_invoice: "InvoiceReferencedDocument/IssuerAssignedID",
     totals: "SpecifiedTradeSettlementHeaderMonetarySummation",
     total_amount: "GrandTotalAmount",

@@ -59,6 +59,25 @@ fn refuses_an_e_invoice_with_the_subject_code_of_an_assignment() {
 }
 
 #[test]
+fn refuses_an_e_invoice_that_names_a_card_under_another_means_of_payment() {
+    let means = "<cac:PaymentMeans><cbc:PaymentMeansCode>1</cbc:PaymentMeansCode><cac:CardAccount>\
+                 <cbc:PrimaryAccountNumberID>4242</cbc:PrimaryAccountNumberID></cac:CardAccount></cac:PaymentMeans><cac:LegalM";
+    assert_refusal(&UBL_INVOICE.replacen("<cac:LegalM", means, 1), "\"card\" is no bank transfer");
+}
+
+#[test]
+fn refuses_an_e_invoice_that_lists_more_advance_payments_than_it_deducts() {
+    let build_invoice = |amounts: [u32; 2]| {
+        let payments = amounts.map(|amount| {
+            format!("<cac:PrepaidPayment><cbc:PaidAmount>{amount}</cbc:PaidAmount></cac:PrepaidPayment>")
+        });
+        UBL_INVOICE.replacen("<cac:LegalM", &format!("{}<cac:LegalM", payments.concat()), 1)
+    };
+    assert_eq!(list_file(build_invoice([60, 40]), "").unwrap().items.len(), 1);
+    assert_refusal(&build_invoice([60, 41]), "advance payments of 101");
+}
+
+#[test]
 fn reads_the_note_of_a_row_by_the_same_rules() {
     let count_items =
         |note| list_file(format!("Customer,Number,Amount,Memo\nNord,7,5,\"{note}\""), "").unwrap().items.len();
@@ -114,12 +133,8 @@ fn reads_a_wrapped_sentence_as_one() {
 #[test]
 #[should_panic(expected = "bug 439")]
 fn refuses_an_e_invoice_whose_note_only_implies_a_payment() {
-    let notes = [
-        "Your driver left the money with us on Monday",
-        "Do not send a cheque or direct debit will duplicate it",
-        "We offer direct debit, and you are enrolled",
-    ];
-    assert!(!notes.iter().any(|note| is_posted(note, "0")), "bug 439: it is posted");
+    let notes = list_misread_notes(include_str!("../fixtures/notes-not-owed-but-posted.txt"), false);
+    assert!(notes.is_empty(), "bug 439: {notes:?} do not stop it");
 }
 
 #[test]
