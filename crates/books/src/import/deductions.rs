@@ -2,7 +2,7 @@
 
 use jiff::civil::Date;
 use sinbrook_protocol::Amount;
-use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind};
+use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind, EntryRules};
 
 use super::notes::{InvoiceNotes, Note};
 use super::outcome::Submission;
@@ -87,6 +87,19 @@ impl Account<'_> {
         let deduction =
             Deduction { invoice, amount, is_prepaid: notes.is_prepaid, paid_amount: notes.paid_amount, date };
         Ok(amount.is_none_or(|amount| amount > Amount::ZERO).then_some(deduction))
+    }
+
+    /// Returns the unknown deduction of the invoice with exactly this `number`, if its entry follows `value_date` and may
+    /// be one of release 0.3.0 or earlier. Those noted no deduction, and their entries lack the rules of ledger version 4.
+    pub fn find_unnoted_deduction(&self, number: &str, value_date: Date) -> Result<Option<Deduction>, ReportError> {
+        let Some(invoice) = self.find_exact(DocumentKind::Invoice, number)? else { return Ok(None) };
+        let Some((sequence, date)) = invoice.sequence.zip(invoice.booking_date) else { return Ok(None) };
+        if value_date >= date || self.notes.invoices.contains_key(number) {
+            return Ok(None);
+        }
+        let entries = self.receivables.ledger.read_entry_ranges(vec![(self.link, sequence..=sequence)])?;
+        let deduction = Deduction { invoice, amount: None, is_prepaid: false, paid_amount: Amount::ZERO, date };
+        Ok(entries.iter().any(|stored| stored.entry.rules == EntryRules::Version3).then_some(deduction))
     }
 
     /// Notes that `payment` records `amount` of `value_date`, if it stands for a deduction. No credit note can then be

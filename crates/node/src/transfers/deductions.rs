@@ -155,7 +155,8 @@ impl Register<'_, '_> {
         Ok(deductions.into_iter().min_by_key(|deduction| (deduction.amount - typed.amount).abs()))
     }
 
-    /// Returns why `payment` may be deducted from an invoice whose file had open amounts but no totals.
+    /// Returns why `payment` may be deducted from an invoice whose file had open amounts but no totals, or whose
+    /// import noted nothing.
     pub fn find_unknown_deduction(&self, payment: &Payment) -> Result<Option<String>, ReportError> {
         let (money, mut deductions) = (self.describe_payment(payment), Vec::new());
         // A payment that names none may have paid any, so the latest import decides.
@@ -164,6 +165,9 @@ impl Register<'_, '_> {
             payment.invoices.iter().chain(is_unnamed.then(|| self.account.find_last_without_total()).flatten())
         {
             deductions.extend(self.account.find_deduction(number)?.filter(|deduction| deduction.amount.is_none()));
+        }
+        for number in payment.invoices.iter().filter(|_| payment.has_value_date) {
+            deductions.extend(self.account.find_unnoted_deduction(number, payment.date)?);
         }
         let posted_amount = Amount::sum_capped(deductions.iter().map(|deduction| deduction.invoice.amount));
         let remainder = Amount::sum_capped(deductions.iter().map(|deduction| deduction.invoice.remainder));

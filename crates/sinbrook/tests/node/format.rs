@@ -289,6 +289,33 @@ fn keeps_transfers_import_holds_withdrawals_and_keys_from_format_3_on() {
     }
 }
 
+/// Returns the message of the open transfer for a row of 70 with `value_date` that names an invoice of release 0.3.0.
+/// That was saved on 2027-01-09, and its log does not show whether it is net of the 70.
+fn find_question_after_upgrade(value_date: &str) -> Option<String> {
+    let archive = extract_archive(3);
+    let mut nodes = ["brewery", "inn"].map(|name| load_node(&archive, name));
+    start_nodes(&mut nodes);
+    let [brewery, inn] = &nodes;
+    wait_for_agreement(brewery, inn, TrustlineId::from_keys(brewery.public_key, inn.public_key));
+    let path = archive.path().join("deposit.csv");
+    fs::write(&path, format!("date,counterparty,amount,currency,text\n{value_date},inn,70.00,EUR,INV-3\n")).unwrap();
+    brewery.build_command(&["bank-statement", path.to_str().unwrap()]).output().unwrap();
+    let transfers = list_fields(brewery, &["transfers"], &["amount", "message"]);
+    transfers.as_array().unwrap().iter().find(|transfer| transfer[0] == "70.00")?[1].as_str().map(Into::into)
+}
+
+#[test]
+fn asks_about_money_that_precedes_an_invoice_whose_deduction_release_0_3_0_has_not_noted() {
+    let message = find_question_after_upgrade("2027-01-08").unwrap();
+    assert!(message.contains("deducted from invoice \"INV-3\""), "{message}");
+}
+
+#[test]
+#[should_panic(expected = "bug 455")]
+fn asks_about_money_of_the_day_on_which_release_0_3_0_has_saved_its_invoice() {
+    assert!(find_question_after_upgrade("2027-01-09").is_some(), "bug 455: it is booked");
+}
+
 #[test]
 fn keeps_the_deductions_and_receipts_that_imports_have_noted_from_format_4_on() {
     FORMAT_VERSIONS.skip(3).for_each(check_deductions_and_receipts);
