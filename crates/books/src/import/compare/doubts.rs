@@ -11,7 +11,7 @@ use super::report::{Difference, ImportedItem, Remedy};
 use crate::import::item::{ItemKind, ItemStatus, SettlementKind};
 use crate::import::notes::DoubtfulCredit;
 use crate::import::outcome::ImportState;
-use crate::numbers::{append_year, hash_text};
+use crate::numbers::{append_year, format_missing_number, hash_text};
 use crate::report::ReportError;
 use crate::report::receivables::HeldShare;
 
@@ -90,7 +90,7 @@ impl Comparison<'_> {
         for Doubt { mut number, amount, issue_date, invoice } in doubts {
             let is_unnumbered = number.is_empty();
             if is_unnumbered {
-                number = format!("unnumbered {amount} {}", issue_date.map(|date| date.to_string()).unwrap_or_default());
+                number = format_missing_number(amount, issue_date);
             }
             let count = counts.entry(DocumentKind::CreditNote.get_identity(&number)).or_default();
             *count += 1;

@@ -16,7 +16,7 @@ use crate::import::item::{ImportItem, ItemKind, ItemStatus, ParsedFile};
 use crate::import::layout::ColumnLayout;
 use crate::import::receipts::TRANSACTION_SEPARATOR;
 use crate::import::vocabulary::{VOCABULARY, WordList, fold_word};
-use crate::numbers::get_number_key;
+use crate::numbers::{format_missing_number, get_number_key};
 use crate::table::{Column, Row, TableError, fold_case};
 
 /// The rows that share a kind, a counterparty and a number.
@@ -47,6 +47,8 @@ struct RowMerger<'a> {
     amount_sum: i128,
     /// By kind, counterparty, number key and year.
     indexes: HashMap<(ItemKind, String, String, Option<i16>), usize>,
+    /// The count of the equal credit notes without a number, by counterparty and the start of their substitute number.
+    unnumbered_counts: HashMap<(String, String), usize>,
 }
 
 pub(super) fn parse_csv(text: Cow<str>, mut mapping: ColumnMapping) -> Result<ParsedFile, ImportError> {
@@ -78,6 +80,7 @@ pub(super) fn parse_csv(text: Cow<str>, mut mapping: ColumnMapping) -> Result<Pa
         match content {
             RowContent::Document(item) if item.number.is_empty() => merger.file.items.push(item.normalize_sign()),
             RowContent::Document(item) => merger.add_row(reader.get_amount_scope(&row, &item), item, &row)?,
+            RowContent::UnnumberedCreditNote(item) => merger.add_unnumbered_credit_note(item),
             RowContent::Payment(mut item) => {
                 let (reason, payments) = match item.amount {
                     Amount::ZERO => ("it is an allocated payment", &mut merger.file.allocated_payments),
@@ -139,6 +142,22 @@ fn reopen_paid_split(split: &mut ImportItem, other: &ImportItem) {
 }
 
 impl RowMerger<'_> {
+    /// Adds `item` as unclear, under a number that every file with its row gives it, so that its amount is held once.
+    fn add_unnumbered_credit_note(&mut self, item: ImportItem) {
+        let (amount, total) = (item.amount.abs(), item.total.map(Amount::abs));
+        if amount == Amount::ZERO {
+            return self.file.skipped.push(item.to_skipped("nothing is left to credit"));
+        }
+        let stem = format_missing_number(total.unwrap_or(amount), item.issue_date);
+        let count = self.unnumbered_counts.entry((fold_case(&item.counterparty), stem.clone())).or_default();
+        *count += 1;
+        let number = format!("{stem} #{count}");
+        let reason =
+            format!("it is a credit note without a number; issue it by hand as {number:?}, which ends its hold");
+        let status = ItemStatus::Unclear(reason);
+        self.file.items.push(ImportItem { kind: ItemKind::CreditNote, number, amount, total, status, ..item });
+    }
+
     fn add_row(&mut self, scope: AmountScope, mut item: ImportItem, row: &Row) -> Result<(), TableError> {
         // A spreadsheet's total row may also sum up the numbers.
         if i128::from(item.amount.0) == self.amount_sum && VOCABULARY.words.total.contains(&item.counterparty) {

@@ -26,6 +26,8 @@ const MAX_TAX_PERCENT: i128 = 30;
 pub(super) enum RowContent {
     /// A document, or one line of it. Its amounts are still signed.
     Document(ImportItem),
+    /// A credit note without a number, whose amounts are still signed.
+    UnnumberedCreditNote(ImportItem),
     /// A customer's payment, with the amount that the file applies to no invoice.
     Payment(ImportItem),
     /// Something that the user is told was left out, with the reason.
@@ -120,6 +122,13 @@ impl<'a> RowReader<'a> {
         }
         if status >= RowStatus::Paid && (item.number.is_empty() || item.counterparty.is_empty()) {
             return Ok(RowContent::Skipped(cause));
+        }
+        if row_type == Ok(RowType::CreditNote)
+            && item.number.is_empty()
+            && !item.counterparty.is_empty()
+            && amounts.open.is_some()
+        {
+            return Ok(RowContent::UnnumberedCreditNote(item));
         }
         if is_document {
             self.check_identity(row, &item)?;

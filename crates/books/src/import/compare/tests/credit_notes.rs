@@ -183,6 +183,23 @@ fn counts_the_remainder_of_a_lift_once_that_the_export_applies_to_a_new_invoice(
     }
 }
 
+#[test]
+fn holds_each_credit_note_without_a_number_once_and_posts_the_rest_of_its_file() {
+    let mut mill = Mill::with_invoices("Bakery,1,1000");
+    let rows = [",100,,2026-12-30", ",-100,,2026-12-30", ",100,1,2027-01-02", ",30,1,2027-01-02", ",5,,", "C-1,50,1,"];
+    for _ in 0..2 {
+        mill.import_file(&build_credit_notes(&rows), "");
+        assert_eq!(mill.get_debts(), (950, 615));
+    }
+    mill.import_file(&build_credit_notes(&[",100,,2027-01-03"]), "");
+    assert_eq!(mill.get_debts(), (950, 515));
+    let body = DocumentBody::CreditNote { amount: Amount(10_000), invoice: None, issue_date: None };
+    mill.issue_document("unnumbered 100.00 2026-12-30 #2", body);
+    assert_eq!(mill.get_debts(), (850, 515));
+    mill.import_file(&build_credit_notes(&rows), "");
+    assert_eq!(mill.get_debts(), (850, 515));
+}
+
 /// Returns a partial construction invoice of January's `day` that refers to no other.
 fn build_construction_invoice(number: &str, day: u8, total: i64, prepaid: i64) -> String {
     let text = UBL_INVOICE.replace("Corner Bakery", "Mill").replace("Café Nord", "Bakery").replace(">380<", ">875<");
@@ -279,13 +296,42 @@ fn takes_the_open_amounts_of_construction_invoices_from_an_export_beside_them() 
 }
 
 #[test]
-#[should_panic(expected = "bug 452")]
 fn posts_a_construction_invoice_that_replaces_a_credited_one() {
     let mut mill = Mill::new();
     mill.import_file(&build_construction_invoice("16", 4, 400, 0), "");
     mill.import_file(&build_credit_notes(&["C-1,400,16,2027-01-05"]), "");
     assert_eq!(mill.get_debts(), (0, 0));
-    assert_eq!(mill.import_file(&build_construction_invoice("17", 8, 410, 0), ""), ["17 new"], "bug 452");
+    assert_eq!(mill.import_file(&build_construction_invoice("17", 8, 410, 0), ""), ["17 new"]);
+    for (prepaid, expected) in [(0, "18 unclear"), (410, "18 new")] {
+        assert_eq!(mill.import_file(&build_construction_invoice("18", 9, 900, prepaid), ""), [expected]);
+    }
+    assert_eq!(mill.get_debts(), (900, 900));
+}
+
+#[test]
+fn posts_a_construction_invoice_together_with_the_credit_note_of_the_one_that_it_replaces() {
+    for total in [390, 410] {
+        let mut mill = Mill::new();
+        mill.import_file(&build_construction_invoice("16", 4, 400, 0), "");
+        let credit_notes = build_credit_notes(&["C-1,400,16,2027-01-05"]);
+        mill.import_files(&[&build_construction_invoice("17", 4, total, 0), &credit_notes], "");
+        assert_eq!(mill.get_debts(), (total, total));
+    }
+}
+
+#[test]
+fn lowers_an_earlier_construction_invoice_only_by_the_credit_notes_that_name_it() {
+    for (row, prepaid, expected) in [
+        ("C-1,400,,2027-01-05", 0, "17 unclear"),
+        ("C-1,200,16,2027-01-05", 199, "17 unclear"),
+        ("C-1,200,16,2027-01-05", 200, "17 new"),
+    ] {
+        let (mut mill, credit_notes) = (Mill::new(), build_credit_notes(&[row]));
+        mill.import_file(&build_construction_invoice("16", 4, 400, 0), "");
+        mill.import_file(&credit_notes, "");
+        let rows = mill.plan_files(&[&build_construction_invoice("17", 8, 900, prepaid), &credit_notes], "").1;
+        assert_eq!(rows[0], expected, "{row}");
+    }
 }
 
 #[test]
