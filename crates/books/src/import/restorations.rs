@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, HashMap};
 
 use sinbrook_protocol::Amount;
-use sinbrook_protocol::ledger::{DocumentKind, MAX_NAMED_INVOICES, Side};
+use sinbrook_protocol::ledger::{Document, DocumentKind, MAX_NAMED_INVOICES, Side};
 
 use super::deductions::DEDUCTION_NUMBER_PREFIX;
 use super::notes::{Note, NoteIndex};
@@ -27,6 +27,21 @@ impl Account<'_> {
             .iter()
             .for_each(|record| notes.add_document(&record.document, Some(record.sequence)));
         Ok(notes.restored_parts)
+    }
+
+    /// Returns the restoring invoices and their amounts, by the number of each original invoice. `documents` are those of
+    /// one creditor.
+    pub fn collect_restoring_parts(
+        documents: impl Iterator<Item = Document>,
+    ) -> HashMap<String, Vec<(String, Amount)>> {
+        let (mut notes, mut parts) = (NoteIndex::default(), HashMap::<_, Vec<_>>::new());
+        documents.for_each(|document| notes.add_document(&document, None));
+        for (restoring, originals) in BTreeMap::from_iter(notes.restored_parts) {
+            for (original, amount) in originals {
+                parts.entry(original).or_default().push((restoring.clone(), amount));
+            }
+        }
+        parts
     }
 
     /// Notes what the invoice `restoring`, which must follow in `submissions`, restores. `payments` are the numbers of the

@@ -49,7 +49,7 @@ impl Replica {
     }
 
     /// Returns the most that a new hold of this node can cover of `invoices`.
-    pub(super) fn get_holdable_amount(&self, reason: HoldReason, invoices: &[String], effects: &dyn Effects) -> Amount {
+    pub fn get_holdable_amount(&self, reason: HoldReason, invoices: &[String], effects: &dyn Effects) -> Amount {
         self.get_latest_state().get_holdable_amount(self.side, reason, invoices, &mut self.get_history(effects))
     }
 

@@ -14,7 +14,7 @@ use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::holds::HoldRequest;
+use super::holds::{HoldRequest, name_restoring_invoices};
 use super::invoices::InvoiceRequest;
 use super::numbers::NamedInvoices;
 use super::transfers::{
@@ -172,6 +172,7 @@ async fn issue_documents(
         credit_note_ids.extend(matches!(request, DocumentRequest::CreditNote(_)).then_some(id));
     }
     check_credit_notes(state, &mut requests).await?;
+    name_restoring_invoices(state, &mut requests).await?;
     let old_limits = read_accepted_limits(state, credited_ids.clone()).await;
     let receipts = submit_requests(state, requests, raises_limit).await;
     watch_announcements(state, credit_note_ids).await?;

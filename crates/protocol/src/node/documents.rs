@@ -1,8 +1,8 @@
 //! What the node's owner can ask about documents, and can take back.
 
 use sinbrook_ledger::{
-    Amount, Document, DocumentKey, DocumentKind, DocumentRecord, Effects, LinkId, PendingView, Side, TrustlineId,
-    WithdrawError,
+    Amount, Document, DocumentKey, DocumentKind, DocumentRecord, Effects, HoldReason, LinkId, PendingView, Side,
+    TrustlineId, WithdrawError,
 };
 
 use super::Node;
@@ -22,6 +22,11 @@ impl Node {
     /// See [`Replica::find_own_document`](sinbrook_ledger::Replica::find_own_document).
     pub fn find_own_document(&self, link: LinkId, document: &Document) -> Option<DocumentRecord> {
         self.links[link.get_index()].replica.find_own_document(document, &self.effects)
+    }
+
+    /// See [`Replica::get_holdable_amount`](sinbrook_ledger::Replica::get_holdable_amount).
+    pub fn get_holdable_amount(&self, link: LinkId, reason: HoldReason, invoices: &[String]) -> Amount {
+        self.links[link.get_index()].replica.get_holdable_amount(reason, invoices, &self.effects)
     }
 
     /// See [`Replica::is_log_complete`](sinbrook_ledger::Replica::is_log_complete).

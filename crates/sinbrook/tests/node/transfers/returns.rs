@@ -5,7 +5,7 @@ use serde_json::{Value, json};
 
 use super::files::{FIRST_ACCOUNT, Transaction, get_date, write_camt, write_csv};
 use super::fixture::{Mill, parse_units};
-use crate::support::wait_until;
+use crate::support::{TestNode, wait_until};
 
 fn write_anonymous_return(day: i64, amount: i64) -> String {
     write_csv(&[Transaction { party: "", ..Transaction::new(day, -amount, "Returned cheque 123") }])
@@ -426,4 +426,26 @@ fn credit_of_another_payer_keeps_no_hold_of_an_invoice_that_it_does_not_name() {
     mill.node.post_invoice(mill.trustline, "INV-1043", "400").unwrap();
     wait_until("nothing is held", || mill.get_debts() == (410, 410));
     assert_eq!(mill.list_transfers().len(), 0);
+}
+
+#[test]
+fn customer_announces_and_disputes_restored_debt_by_the_numbers_of_its_invoices() {
+    let mill = Mill::launch();
+    let count_entries = |node: &TestNode| node.get_trustline(mill.trustline).unwrap().entry_count;
+    let wait_for_mill_entries =
+        || wait_until("the bakery has the mill's entries", || count_entries(&mill.node) <= count_entries(&mill.bakery));
+    mill.import_rows(&[(1, 800, "INV-1041 INV-1042")]);
+    mill.import_rows(&[(3, -800, "Returned payment")]);
+    confirm_returns(&mill);
+    wait_for_mill_entries();
+    let issue_hold =
+        |kind, number, invoice| mill.issue_document(&mill.bakery, kind, number, json!({"invoices": [invoice]}));
+    assert_eq!(["INV-1041"; 2].map(|invoice| issue_hold("announcement", "TX-77", invoice)), ["new", "repeat"]);
+    assert_eq!(issue_hold("announcement", "TX-77", "2027"), "conflict");
+    wait_until("the announcement holds its part", || mill.get_debts() == (1700, 1200));
+    assert_eq!((mill.import_rows(&[(20, 500, "TX-77")]).as_str(), mill.get_debts()), ("saved", (1200, 1200)));
+    wait_for_mill_entries();
+    assert_eq!(issue_hold("announcement", "TX-77", "INV-1041"), "hold_ended");
+    assert_eq!(issue_hold("dispute", "D-1", "INV-1042"), "new");
+    wait_until("the dispute holds its part", || mill.get_debts() == (1200, 900));
 }
