@@ -55,8 +55,9 @@ pub enum LedgerEffect {
     Debts(ConnectionId, Debts, Option<(Reservation, ReservationStage)>),
     /// The result of [`Replica::has_delayed_hold`](crate::Replica::has_delayed_hold) or the currency may have changed.
     HoldsChanged(LinkId),
-    /// Both ends have a `reserve` entry.
-    Reserved(LinkId, Reservation),
+    /// Both ends have a `reserve` entry. The flag is [`Replica::has_queued_hold_on_own_debt`](crate::Replica::has_queued_hold_on_own_debt)
+    /// at that entry, because a later one of the same batch may save the hold.
+    Reserved(LinkId, Reservation, bool),
     /// Both ends have a `settle` entry with this sequence number.
     Settled(LinkId, Reservation, u64, Outcome),
     /// The sequencer refused this node's reservation.

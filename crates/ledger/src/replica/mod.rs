@@ -473,7 +473,9 @@ impl Replica {
                 effects.emit(LedgerEffect::Settled(link, reservation, stored.sequence, settle.outcome));
                 self.outbox.unblock_documents();
             }
-            (_, Some(reservation)) => effects.emit(LedgerEffect::Reserved(link, reservation)),
+            (_, Some(reservation)) => {
+                effects.emit(LedgerEffect::Reserved(link, reservation, self.has_queued_hold_on_own_debt()))
+            }
             (Operation::Document(document), _) => self.handle_confirmed_document(stored, document, clocks, effects),
             (Operation::Mature, _) => self.outbox.unblock_documents(),
             _ => {}

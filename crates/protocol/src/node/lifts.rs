@@ -62,11 +62,11 @@ impl Node {
         self.drain_lifts(now);
     }
 
-    pub(super) fn handle_reserved(&mut self, now: Time, link: LinkId, reservation: Reservation) {
+    pub(super) fn handle_reserved(&mut self, now: Time, link: LinkId, reservation: Reservation, has_queued_hold: bool) {
         let replica = &self.links[link.get_index()].replica;
         let reservation = replica.remove_unreadable_tag(reservation, &self.effects);
         let is_new_payable = replica.is_synced() && reservation.debtor == replica.side;
-        let is_blocked = is_new_payable && (replica.is_blocked() || replica.has_queued_hold_on_own_debt());
+        let is_blocked = is_new_payable && (replica.is_blocked() || has_queued_hold);
         if is_blocked || self.check_backdating(now, link, &reservation) {
             return self.lifts.reject_reservation(link, reservation.reserve.lift_id);
         }

@@ -246,6 +246,11 @@ fn no_set_off_passes_a_hold_behind_a_stalled_first_frame_or_a_stalled_reservatio
 }
 
 #[test]
+fn no_lift_passes_a_queued_hold_that_follows_its_reservation_in_one_batch() {
+    History::new(7_325_434).run().unwrap();
+}
+
+#[test]
 fn faults_at_single_steps_falsify_no_answer_and_let_no_set_off_pass_a_hold() {
     let counts = assert_seeds_pass(get_seeds(), |seed| History::new(seed).run());
     let events = ["crashes just after an answer", "interrupted catch-ups", "documents beside an open lift"];
