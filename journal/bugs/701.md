@@ -14,7 +14,7 @@ export that closes nothing, is refused while a peer's clock shows its period or 
 `backdated_set_off_of_a_new_trustline_is_in_the_next_export_after_a_restart`, `journal_is_refused_while_an_entry_of_its_period_is_in_flight`, `wrong_clocks_need_attention`, and the reproduction `slow_peer_clock`.
 They use the new interface, so only the reproduction ran before the fix. `late_entry_is_in_one_of_two_consecutive_journals` and
 `late_entry_is_exported_after_an_export_of_a_stale_trustline` were expected to fail before the last two rules;
-`export_of_a_stale_trustline_moves_late_set_offs_unless_a_rollback_has_lost_them` was written with them.
+`export_of_a_stale_trustline_moves_late_set_offs_unless_a_rollback_has_lost_them` fails without them.
 
 **Cost:** An export writes `contacts.json`, which has the new optional field `export_closings.initial`, and accounting exports run one at a time. A file of a period that has ended costs one more query for each
 trustline without a later entry; not measured. A peer's slow clock delays journals by as much. The journal of the period in which a sequencer left
