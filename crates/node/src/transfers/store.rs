@@ -93,6 +93,12 @@ impl TransferStore {
         Ok(query_rows(&self.0, sql, [], |row| Ok((TrustlineId(row.get(0)?), row.get(1)?)))?)
     }
 
+    /// Returns the trustlines that have an open or an issued transfer.
+    pub fn list_unfinished_trustlines(&self) -> Result<Vec<TrustlineId>> {
+        let sql = "SELECT DISTINCT trustline FROM transfers INDEXED BY unfinished_transfers WHERE state < 2";
+        Ok(query_rows(&self.0, sql, [], |row| Ok(TrustlineId(row.get(0)?)))?)
+    }
+
     /// Returns those of `ids`, the node's trustlines at its start, that have a transfer or come from a backup.
     pub fn select_used_trustlines(&self, ids: Vec<TrustlineId>) -> Result<Vec<TrustlineId>> {
         let is_restored = self.0.execute("DELETE FROM restored_trustlines WHERE trustline IS NULL", [])? > 0;

@@ -18,6 +18,7 @@ use tempfile::TempDir;
 use crate::files::{CREDITOR, DEBTOR, FIRST_DATE};
 use crate::history::{Day, Fault};
 use crate::support::allocate_loopback_address;
+use crate::view::parse_units;
 
 /// Only bounds a failing history.
 const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
@@ -213,15 +214,20 @@ impl Nodes {
             self.get_trustline(node)
                 .filter(|view| view["synced"] == true && view["open"] == true && view["pending_count"] == 0)
         };
-        let has_free_invoice = |direction: &str| {
+        let sum_invoices = |direction: &str| {
             let invoices = self.creditor.list_items(&format!("/v1/invoices?direction={direction}"));
-            invoices.iter().any(|invoice| invoice["remainder"] != invoice["held_amount"])
+            ["remainder", "held_amount"]
+                .map(|field| invoices.iter().map(|invoice| parse_units(&invoice[field])).sum::<i64>())
         };
-        // A set-off may wait for a review of the holds. It must not count as one of the next step.
-        let has_deferred_set_off = || has_free_invoice("payable") && has_free_invoice("receivable");
+        // A set-off or an unapplied credit may wait for a review of the holds. It must not count for the next step.
+        let has_deferred_set_off = |view: &Value| {
+            let [[receivable, held_receivable], [payable, held_payable]] = ["receivable", "payable"].map(sum_invoices);
+            receivable > held_receivable
+                && (payable > held_payable || receivable - payable > parse_units(&view["balance"]))
+        };
         wait_for("both nodes agree", || {
             get_view(&self.debtor)
-                .filter(|_| get_view(&self.creditor).is_some() && !has_deferred_set_off())
+                .filter(|_| get_view(&self.creditor).is_some_and(|view| !has_deferred_set_off(&view)))
                 .and_then(|other| get_view(&self.creditor).filter(|view| view["head_hash"] == other["head_hash"]))
         })
     }

@@ -18,7 +18,7 @@ use sinbrook_protocol::{Amount, LinkId, Node, TrustlineId};
 use tokio::sync::Notify;
 
 use super::imported::select_links;
-use super::{count_open_transfers, read_store, run_plan};
+use super::{read_store, run_plan};
 use crate::api::{ApiError, AppState};
 use crate::calendar::{read_wall_clock, to_civil_date};
 use crate::transfers::{
@@ -202,6 +202,7 @@ pub async fn watch_import_holds(state: &AppState) -> Result<(), ApiError> {
         state.transfer_watch.lock_trustlines().entry(ids[&link]).or_default();
         state.transfer_watch.changes.notify_one();
     }
+    request_review(state, watch_due_reviews(state).await);
     watch_doubtful_credits(state).await
 }
 
@@ -264,7 +265,8 @@ async fn require_hold_reviews(state: &AppState, links: BTreeSet<LinkId>) {
 
 /// Returns the trustlines that have an open transfer, or one whose document may not be saved.
 async fn list_unfinished_trustlines(state: &AppState) -> BTreeSet<TrustlineId> {
-    count_open_transfers(state).await.into_keys().collect()
+    // The error is logged.
+    read_store(state, TransferStore::list_unfinished_trustlines).await.into_iter().flatten().collect()
 }
 
 /// Returns whether this firm's receivables on `link` are held in part, or its outbox has a hold.
@@ -274,14 +276,16 @@ fn may_have_hold(node: &Node, link: LinkId) -> bool {
         || node.get_pending_documents(link).any(|document| document.get_kind() == DocumentKind::Hold)
 }
 
-/// Watches each trustline whose set-offs wait for a review.
-async fn watch_due_reviews(state: &AppState) {
+/// Watches each trustline whose set-offs wait for a review, and returns their ids.
+async fn watch_due_reviews(state: &AppState) -> Vec<TrustlineId> {
     let list_ids = |node: &Node| -> Vec<_> {
         node.list_due_hold_reviews().into_iter().map(|link| node.get_trustline(link).id).collect()
     };
-    for id in state.engine.look_up(list_ids).await {
-        state.transfer_watch.lock_trustlines().entry(id).or_default().reviewed_version = None;
+    let ids = state.engine.look_up(list_ids).await;
+    for id in &ids {
+        state.transfer_watch.lock_trustlines().entry(*id).or_default().reviewed_version = None;
     }
+    ids
 }
 
 /// Reviews the watched trustlines in the background. While there is none, it sleeps until a document is saved.

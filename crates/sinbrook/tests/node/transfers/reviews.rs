@@ -145,3 +145,16 @@ fn holds_the_invoice_that_follows_a_refused_one() {
 fn holds_the_invoice_that_replaces_a_credited_one() {
     check_deposit(&[("INV-1", 500)], &[("credit_note", "CN-1", 500), ("invoice", "INV-2", 500)], "bug 291");
 }
+
+#[test]
+fn sets_off_no_invoice_whose_queued_payment_a_lost_ledger_had() {
+    check_both_sides(&[("INV-1041", 500)], |mut mill| {
+        mill.stop_bakery();
+        assert_eq!(mill.import_rows(&[(1, 200, "INV-1041")]), "queued");
+        mill.delete_files("ledger.sqlite");
+        mill.bakery.start();
+        mill.bakery.post_invoice(mill.trustline, "B-1", "5000").unwrap();
+        mill.node.start();
+        assert_eq!(sum_remainders(&mill, 200), 200, "bug 288: paid debt is set off");
+    });
+}
