@@ -300,6 +300,11 @@ fn regression_seeds_break_no_promise() {
 }
 
 #[test]
+fn pruning_that_crosses_the_answer_to_a_restore_hides_no_cycle() {
+    Scenario::new(12_003_922, NetworkSize::Small, WORKING_WEEK, 1).run().unwrap();
+}
+
+#[test]
 fn regression_seeds_of_p5_and_of_endless_traffic_break_no_promise() {
     let (overdue, blocked): (&[_], &[_]) = (&[Severity::Overdue], &[Severity::BlockedKeys]);
     // Slow convergence, two with separate leases, three with a flush, and two with slow disks.
