@@ -47,8 +47,8 @@ pub(super) enum Note {
     ListedReceipt(String, Date, Amount),
     /// The id of a held receipt, and the hash of the number of a payment that an import has asked about.
     Candidate(String, String),
-    /// The ordinal of a set-off notice that a file has listed in full.
-    BookedNotice(u32),
+    /// The ordinal and the amount of a set-off notice that a file has listed in full.
+    BookedNotice(u32, Amount),
     /// The date of an import, and the text of each [`SkippedInvoice`] of it.
     Skipped(Date, String),
     /// The hash of the number of an invoice, and its hold. It replaces the earlier notes of that invoice.
@@ -376,7 +376,7 @@ impl NoteIndex {
                     self.listed_receipts.push((id, date, amount));
                 }
             }
-            Note::Candidate(..) | Note::BookedNotice(_) => {}
+            Note::Candidate(..) | Note::BookedNotice(..) => {}
             Note::Skipped(date, text) => {
                 for invoice in text.split(' ').filter_map(SkippedInvoice::parse_text) {
                     if invoice.cause == SkipCause::Closed {

@@ -1,6 +1,7 @@
 //! The receipts and credit notes that a file shows as allocated. The file of a period may lack the invoices that they
 //! have paid, and its invoices may have been paid by those of another period.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use jiff::civil::Date;
@@ -27,7 +28,12 @@ fn sum_allocated_amounts(items: &[&ImportItem]) -> Amount {
 
 /// Returns the indexes of those `credits` whose allocated amounts no paid amount of `invoices` explains: neither that of
 /// the invoice that one quotes, nor an equal one, nor the sum of a credit note and a receipt or of consecutive rows.
-fn list_unexplained_credits(credits: &[&ImportItem], receipt_count: usize, invoices: &[&ImportItem]) -> Vec<usize> {
+/// Also returns the invoices whose paid amounts are left.
+fn list_unexplained_rows<'i>(
+    credits: &[&ImportItem],
+    receipt_count: usize,
+    invoices: &[&'i ImportItem],
+) -> (Vec<usize>, Vec<&'i ImportItem>) {
     let index_amounts = |items: &[&ImportItem]| -> BTreeMap<usize, Amount> {
         let amounts = items.iter().map(|item| get_allocated_amount(item)).enumerate();
         amounts.filter(|(_, amount)| *amount > Amount::ZERO).collect()
@@ -62,19 +68,7 @@ fn list_unexplained_credits(credits: &[&ImportItem], receipt_count: usize, invoi
     }
     remove_sums(&mut allocated, &mut paid, MAX_PART_COUNT);
     remove_sums(&mut paid, &mut allocated, MAX_PART_COUNT);
-    allocated.into_keys().collect()
-}
-
-/// Returns the sum of those `invoices` that are open by a flag alone, up to each of their dates. A receipt may have paid a
-/// part of them.
-fn sum_flagged_debt(invoices: &[&ImportItem]) -> BTreeMap<Option<Date>, Amount> {
-    let mut flagged: Vec<_> = invoices.iter().filter(|invoice| invoice.may_hide_payment()).collect();
-    flagged.sort_by_key(|invoice| invoice.issue_date);
-    let sums = flagged.into_iter().scan(Amount::ZERO, |sum, invoice| {
-        *sum = sum_capped([*sum, invoice.amount]);
-        Some((invoice.issue_date, *sum))
-    });
-    sums.collect()
+    (allocated.into_keys().collect(), paid.into_keys().map(|index| invoices[index]).collect())
 }
 
 impl Comparison<'_> {
@@ -84,8 +78,10 @@ impl Comparison<'_> {
         let items = rows.items.iter().map(|row| &row.item).enumerate().filter(|(_, item)| !item.is_cancelled);
         let invoices: Vec<_> =
             items.clone().map(|(_, item)| item).filter(|item| item.kind == ItemKind::Invoice).collect();
-        let (receipt_indexes, mut credits): (Vec<_>, Vec<_>) =
-            rows.payments.iter().enumerate().filter(|(_, receipt)| !receipt.has_open_amount).unzip();
+        let mut receipts: Vec<_> = rows.payments.iter().enumerate().filter(|(_, item)| !item.has_open_amount).collect();
+        // Of equal receipts, the latest ones have paid the listed invoices.
+        receipts.sort_by_key(|(_, receipt)| Reverse(receipt.issue_date));
+        let (receipt_indexes, mut credits): (Vec<_>, Vec<_>) = receipts.into_iter().unzip();
         let (row_indexes, credit_notes): (Vec<_>, Vec<_>) = items
             .filter(|(_, item)| {
                 item.kind == ItemKind::CreditNote && (item.is_paid() || item.status == ItemStatus::Open)
@@ -97,27 +93,41 @@ impl Comparison<'_> {
         if excess == Amount::ZERO || (excess < Amount::ZERO && receipt_amount == Amount::ZERO) {
             return Ok(());
         }
-        let unlisted_debt = if self.options.complete { Amount::ZERO } else { self.sum_unlisted_debt()? };
-        let (flagged_debts, has_excess) = (sum_flagged_debt(&invoices), excess > Amount::ZERO);
+        let unlisted = if self.options.complete { Vec::new() } else { self.list_unlisted_invoices()? };
+        let unlisted_amounts: HashSet<_> = unlisted.iter().flat_map(|saved| [saved.amount, saved.remainder]).collect();
+        let (unexplained_credits, unexplained_invoices) = list_unexplained_rows(&credits, receipt_count, &invoices);
+        let (receipts, credit_notes) =
+            unexplained_credits.split_at(unexplained_credits.partition_point(|index| *index < receipt_count));
         let (mut shares, mut unclear_indexes) = (vec![Amount::ZERO; receipt_count], Vec::new());
-        for index in list_unexplained_credits(&credits, receipt_count, &invoices) {
-            let (credit, amount) = (credits[index], get_allocated_amount(credits[index]));
-            if index < receipt_count {
-                let flagged = flagged_debts.range(..=credit.issue_date.or(Some(Date::MAX))).next_back();
-                shares[index] = amount.min(sum_capped(flagged.map(|(_, sum)| *sum).into_iter().chain([unlisted_debt])));
-                excess -= shares[index];
-            } else if has_excess {
-                if unlisted_debt > Amount::ZERO && !self.has_credit_note(credit)? {
-                    unclear_indexes.push(row_indexes[index - receipt_count]);
-                }
-                excess -= amount;
+        // The totals prove too little, because a receipt of another period may have paid one of those invoices.
+        let first_date = unexplained_invoices.iter().map(|invoice| invoice.issue_date).min().unwrap_or(Some(Date::MAX));
+        let mut unexplained_amount = sum_allocated_amounts(&unexplained_invoices);
+        for &index in receipts.iter().filter(|_| !unlisted.is_empty()) {
+            let (amount, date) = (get_allocated_amount(credits[index]), credits[index].issue_date);
+            if unlisted_amounts.contains(&amount) || date.is_some_and(|date| Some(date) < first_date) {
+                (shares[index], excess) = (amount, excess - amount);
             }
         }
-        let paid_amounts: HashSet<_> = invoices.iter().map(|invoice| get_allocated_amount(invoice)).collect();
-        let mut indexes = Vec::from_iter((0..receipt_count).filter(|_| unlisted_debt > Amount::ZERO));
-        indexes.sort_by_key(|index| {
-            (paid_amounts.contains(&get_allocated_amount(credits[*index])), credits[*index].issue_date)
-        });
+        for &index in credit_notes {
+            let amount = get_allocated_amount(credits[index]);
+            if amount <= unexplained_amount && amount != excess {
+                unexplained_amount -= amount;
+                continue;
+            }
+            excess -= amount;
+            if !unlisted.is_empty() && !self.has_credit_note(credits[index])? {
+                unclear_indexes.push(row_indexes[index - receipt_count]);
+            }
+        }
+        let first_flagged_date =
+            invoices.iter().filter(|item| item.may_hide_payment()).map(|item| item.issue_date).min();
+        let may_have_paid = |index: &usize| {
+            !unlisted.is_empty()
+                || first_flagged_date
+                    .is_some_and(|first| credits[*index].issue_date.is_none_or(|date| first <= Some(date)))
+        };
+        let mut indexes = Vec::from_iter((0..receipt_count).filter(may_have_paid));
+        indexes.sort_by_key(|index| (receipts.binary_search(index).is_err(), credits[*index].issue_date));
         for index in indexes {
             let share = excess.clamp(Amount::ZERO, get_allocated_amount(credits[index]) - shares[index]);
             (shares[index], excess) = (shares[index] + share, excess - share);
@@ -135,11 +145,11 @@ impl Comparison<'_> {
         Ok(())
     }
 
-    /// Returns what is open of the trustline's invoices that the files lack.
-    fn sum_unlisted_debt(&self) -> Result<Amount, ReportError> {
-        let is_unlisted =
-            |saved: &Receivable| !self.listed_numbers.contains(&(Some(saved.link), get_number_key(&saved.number)));
-        Ok(sum_capped(self.account.list_open_invoices()?.into_iter().filter(is_unlisted).map(|saved| saved.remainder)))
+    /// Returns the trustline's open invoices that the files lack.
+    fn list_unlisted_invoices(&self) -> Result<Vec<Receivable>, ReportError> {
+        let mut invoices = self.account.list_open_invoices()?;
+        invoices.retain(|saved| !self.listed_numbers.contains(&(Some(saved.link), get_number_key(&saved.number))));
+        Ok(invoices)
     }
 
     /// Returns whether the trustline has the credit note `item`, or an import has deducted exactly what is allocated of it.

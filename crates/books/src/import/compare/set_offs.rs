@@ -138,7 +138,7 @@ impl Comparison<'_> {
         for &(ordinal, amount) in &listed_amounts {
             let notice_amount = self.firm.receivables.find_notice_amount(self.account.link, ordinal)?;
             let Some(total) = notice_amount else { continue };
-            let note = Note::BookedNotice(ordinal);
+            let note = Note::BookedNotice(ordinal, total);
             if amount == total || sums[&ordinal] == total {
                 self.account.plan_note(&note, &mut self.findings.submissions)?;
             } else if amount > total

@@ -93,6 +93,10 @@ fn asks_whether_a_distant_payment_records_a_receipt() {
             assert_eq!((mill.get_debts(), remedies), ((800, 263), vec![Remedy::Release]));
             assert!(mill.messages.contains("may be payment \"P-13\" of 2026-12-13"), "{}", mill.messages);
         }
+        for query in ["release=true", ""] {
+            mill.import_file(&day_book, query);
+            assert_eq!(mill.get_debts(), (800, 800), "{query}");
+        }
     }
 }
 
@@ -161,4 +165,51 @@ fn holds_a_smaller_receipt_that_quotes_an_unbooked_notice() {
     let number = crate::report::notices::format_number_prefix(mill.network.get_trustline_id(1)) + "1";
     mill.import_file(&build_sage_day_book(&[&format!("1,SR,01/01/2027,{number},100")]), "");
     assert_eq!(mill.get_debts(), (700, 600), "bug 255: paid debt is clearable");
+}
+
+#[test]
+fn releases_the_earlier_amount_of_a_corrected_receipt() {
+    for invoice_rows in [&[][..], &["1,SI,20/12/2026,1,1000"]] {
+        let mut mill = Mill::with_invoices("Bakery,1,1000");
+        for (units, query, expected_units) in
+            [(500, "", 500), (400, "", 100), (400, "release=true", 600), (400, "", 600)]
+        {
+            let row = format!("3,SR,30/12/2026,BACS,{units}");
+            mill.import_file(&build_sage_day_book(&[invoice_rows, &[&row]].concat()), query);
+            assert_eq!(mill.get_debts(), (1000, expected_units), "{invoice_rows:?} {units} {query}");
+        }
+    }
+}
+
+#[test]
+fn holds_a_receipt_once_that_has_paid_a_listed_and_an_unlisted_invoice() {
+    let mut mill = Mill::with_invoices("Bakery,1,700\nBakery,2,300\nBakery,3,5000");
+    mill.import_file(&build_audit_trail(&["2,SI,20/12/2026,2,300,Y,300", "3,SR,27/12/2026,CHQ,1000,Y,1000"]), "");
+    assert_eq!(mill.get_debts(), (6000, 5000));
+}
+
+#[test]
+fn holds_no_credit_note_that_a_receipt_for_several_listed_invoices_is_net_of() {
+    let rows = [
+        "2,SI,20/12/2026,2,300,Y,300",
+        "3,SI,20/12/2026,3,200,Y,200",
+        "4,SC,21/12/2026,C-1,50,Y,50",
+        "5,SR,22/12/2026,BACS,400,Y,400",
+        "6,SR,27/12/2026,BACS,450,Y,450",
+    ];
+    let mut mill = Mill::with_invoices("Bakery,1,1000");
+    issue_payment(&mut mill, 22, 400, &["1"]);
+    mill.import_file(&build_audit_trail(&rows), "");
+    assert_eq!(mill.get_debts(), (600, 600));
+}
+
+#[test]
+fn holds_the_one_of_two_equal_allocated_receipts_that_the_node_lacks() {
+    for day in [16, 30] {
+        let mut mill = Mill::with_invoices("Bakery,1,300\nBakery,2,300\nBakery,3,5000");
+        issue_payment(&mut mill, day, 300, &["2"]);
+        let rows = ["2,SI,10/12/2026,2,300,Y,300", "3,SR,16/12/2026,BACS,300,Y,300", "4,SR,30/12/2026,CHQ,300,Y,300"];
+        mill.import_file(&build_audit_trail(&rows), "");
+        assert_eq!(mill.get_debts(), (5300, 5000), "{day}");
+    }
 }
