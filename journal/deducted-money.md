@@ -12,7 +12,7 @@ Rows and typed payments now share one test for other money, and one for the same
 |---|---|
 | The row is over 5 days older than the import | Dropped. The export may be older still |
 | The open amount is no multiple of the row | Dropped. Instalments of 400, 400 and 200 are ordinary |
-| The export has an invoice that is newer than the row | Not used. It dates the export, but invoices are entered daily and bank statements perhaps monthly |
+| The export has an invoice that is newer than the row | Not used for payments. It dates the export, but invoices are entered daily and bank statements perhaps monthly. It is used for credit notes ([379](bugs/379.md)) |
 | The statement starts before the invoice, and has no earlier such row | Not used. The deduction may be a deposit, cash or a credit note |
 | An e-invoice was written on its issue date | Dropped. Programs write the file on demand, with the payments up to then |
 | An announcement follows the import | Replaced by the order of the two entries in the log |

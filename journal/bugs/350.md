@@ -9,8 +9,7 @@
   has the amount of such a payment, of consecutive ones of one day, or of a held receipt. A command that follows the booked row
   gets `possible_duplicate`. To print the receipt's date lost: an import splits a receipt over invoices and adds up those of one invoice.
   To mark the invoice as presumed, as in [370](370.md), lost because only a named invoice ends the hold.
-- **Limit:** A file with open amounts notes no receipts. So if it splits one, and the command follows the row, or if it mixes two on
-  one invoice, the amounts differ and nothing is asked ([354](354.md)).
+  [354](354.md) extends this to the unapplied payments of an export.
 - **Test:** `books_no_row_of_a_receipt_that_is_typed_for_the_invoices_which_an_import_has_guessed`,
   `asks_about_the_printed_payment_of_a_receipt_whose_row_has_paid_another_invoice`,
   `books_an_equal_row_beside_a_typed_payment_of_an_invoice_that_no_import_has_held`.

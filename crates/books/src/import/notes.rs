@@ -54,6 +54,12 @@ pub(super) enum Note {
     /// The hash of the number of an invoice, and its hold. It replaces the earlier notes of that invoice.
     DeferredHold(String, DeferredHold),
     Construction(ConstructionInvoice),
+    /// An invoice, and the number, amount and date of a credit note that equals its deduction but is not proven to be it.
+    MayInclude(String, String, Amount, Date),
+    /// The date of an import that has deducted something, and the latest issue date in its export.
+    ExportDate(Date, Date),
+    /// The date and the whole amount of a payment that a file with open amounts shows as unapplied, and that is held.
+    Unapplied(Option<Date>, Amount),
     /// The hash of the number and the invoices of a payment, and how many of those are named. The others are presumed.
     Presumed(String, usize),
     /// The hash of the numbers of the holds of one difference, and how much of them is not for receipts.
@@ -283,6 +289,12 @@ pub(super) struct NoteIndex {
     /// The dates of the imports that have skipped a closed invoice, by the hash of its total.
     pub closing_dates: HashMap<String, Vec<Date>>,
     pub construction_invoices: Vec<ConstructionInvoice>,
+    /// The content of each [`Note::MayInclude`].
+    pub unproven_credit_notes: Vec<(String, String, Amount, Date)>,
+    /// The earliest day on which the exports of an import can have been made, by the date of that import.
+    pub export_dates: HashMap<Date, Date>,
+    /// The content of each [`Note::Unapplied`].
+    pub unapplied_payments: Vec<(Option<Date>, Amount)>,
     /// The content of each [`Note::Presumed`].
     pub named_invoice_counts: HashMap<String, usize>,
     /// The highest amount of each [`Note::HoldFloor`].
@@ -407,6 +419,14 @@ impl NoteIndex {
                 let floor = self.hold_floors.entry(holds_hash).or_default();
                 *floor = amount.max(*floor);
             }
+            Note::MayInclude(invoice, credit_note, amount, date) => {
+                self.unproven_credit_notes.push((invoice, credit_note, amount, date))
+            }
+            Note::ExportDate(import_date, date) => {
+                let earliest_date = self.export_dates.entry(import_date).or_insert(date);
+                *earliest_date = date.min(*earliest_date);
+            }
+            Note::Unapplied(date, amount) => self.unapplied_payments.push((date, amount)),
             Note::Construction(invoice) => self.construction_invoices.push(invoice),
             Note::Restores(restoring, original, amount) => {
                 self.restoring_invoices.entry(original.clone()).or_default().push(restoring.clone());

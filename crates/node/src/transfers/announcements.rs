@@ -47,10 +47,13 @@ impl Announcement {
     /// Returns whether more than an invoice and an amount, which an earlier payment may have too, connects `transfer`
     /// with it.
     pub fn is_confirmed_by(&self, transfer: &Transfer) -> bool {
-        let transaction = transfer.get_transaction();
-        let is_named = list_clear_number_keys(&transaction.reference).contains(&get_number_key(&self.number));
-        (is_named && self.find_equal_amount(transfer).is_some())
-            || (transfer.has_open_amount(self.amount) && transaction.value_date > self.date)
+        (self.is_named_by(transfer) && self.find_equal_amount(transfer).is_some())
+            || (transfer.has_open_amount(self.amount) && transfer.get_transaction().value_date > self.date)
+    }
+
+    /// Returns whether the text of `transfer` has its number.
+    pub fn is_named_by(&self, transfer: &Transfer) -> bool {
+        list_clear_number_keys(&transfer.get_transaction().reference).contains(&get_number_key(&self.number))
     }
 }
 

@@ -111,11 +111,13 @@ pub(super) fn fill_defaults(
             if payment.invoices.is_empty() {
                 payment.invoices = select_invoices(register, list_known_invoices(register, transfer))?;
             }
-            // After an instalment, the rest of the announced money is still on its way.
+            // After an instalment, the rest of the announced money is still on its way. So may all of it be after a
+            // larger transfer that only shares an invoice with it.
             let is_complete = |number: &String| {
-                let announcement = register.announcements.by_number.get(number);
-                announcement
-                    .is_some_and(|open| amount > open.held_amount || is_similar_amount(amount, open.held_amount))
+                register.announcements.by_number.get(number).is_some_and(|open| {
+                    let is_own_transfer = open.is_named_by(transfer) || is_similar_amount(amount, open.amount);
+                    (amount > open.held_amount && is_own_transfer) || is_similar_amount(amount, open.held_amount)
+                })
             };
             payment.announcement = payment.announcement.or(transfer.announcement.clone().filter(is_complete));
         }

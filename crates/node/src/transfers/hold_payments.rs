@@ -21,6 +21,9 @@ const MAX_PART_COUNT: usize = 100;
 /// The most days between the date that an accounting program gives a receipt and its value date.
 const MAX_RECEIPT_DISTANCE_DAYS: i64 = 10;
 
+/// The dates of the held receipts, by their amounts.
+type ReceiptDates = HashMap<Amount, Vec<Option<Date>>>;
+
 /// Finds such a payment by the amount of a row.
 #[derive(Default)]
 pub(super) struct HoldPayments {
@@ -28,8 +31,7 @@ pub(super) struct HoldPayments {
     indexes: Vec<usize>,
     /// The first one of each run of one day, by the sum of that run.
     runs: HashMap<Amount, Vec<usize>>,
-    /// The dates of the held receipts, by their amounts.
-    receipt_dates: HashMap<Amount, Vec<Date>>,
+    receipt_dates: ReceiptDates,
 }
 
 fn is_import_hold(hold: &Document) -> bool {
@@ -58,7 +60,7 @@ impl Register<'_, '_> {
         self.account.list_held_invoices(self.list_queued(), is_import_hold)
     }
 
-    fn index_receipt_dates(&self) -> HashMap<Amount, Vec<Date>> {
+    fn index_receipt_dates(&self) -> ReceiptDates {
         let mut dates = HashMap::<_, Vec<_>>::new();
         self.account.list_held_receipts().for_each(|(date, amount)| dates.entry(amount).or_default().push(date));
         dates
@@ -85,9 +87,9 @@ impl Register<'_, '_> {
     }
 }
 
-fn is_receipt(receipt_dates: &HashMap<Amount, Vec<Date>>, amount: Amount, date: Date) -> bool {
+fn is_receipt(receipt_dates: &ReceiptDates, amount: Amount, date: Date) -> bool {
     let mut dates = receipt_dates.get(&amount).into_iter().flatten();
-    dates.any(|other| count_days(date, *other).abs() <= MAX_RECEIPT_DISTANCE_DAYS)
+    dates.any(|other| other.is_none_or(|other| count_days(date, other).abs() <= MAX_RECEIPT_DISTANCE_DAYS))
 }
 
 impl HoldPayments {

@@ -67,7 +67,8 @@ pub(super) fn identify_transfers(
     let mut payments = register.list_unclaimed_payments(start.min(first_date) + DATE_MARGIN_DAYS.days())?;
     note_returns(register, &mut payments)?;
     let distinct_indexes = HashSet::<usize>::from_iter(file_indexes.iter().map(|index| **index));
-    let row_sums = sum_rows(distinct_indexes.into_iter().map(|index| &register.get_transfers()[index]));
+    let mut row_sums = sum_rows(distinct_indexes.iter().map(|index| &register.get_transfers()[*index]));
+    remove_incomplete_sums(register, &distinct_indexes, &mut row_sums);
     let mut candidates = Candidates { payments, index: CandidateIndex::default(), file_contents, row_sums };
     let (transfers, excluded) = (register.get_transfers(), HashSet::<&usize>::from_iter(&listed_indexes));
     let others = (0..transfers.len()).filter(|index| !excluded.contains(index) && !transfers[*index].rows.is_empty());
@@ -97,6 +98,23 @@ pub(super) fn identify_transfers(
     let mut payment_indexes = (0..).map(Candidate::Payment);
     candidates.payments.retain(|_| payment_indexes.next().is_some_and(|payment| is_unclaimed.contains(&payment)));
     pair_returns(register, &candidates.payments, list_unassigned_returns(register, first_date)?)
+}
+
+/// Removes the sums of the rows at `indexes` that do not tell what was paid of their invoice, because an open return or
+/// another open credit may concern it.
+fn remove_incomplete_sums(register: &Register, indexes: &HashSet<usize>, row_sums: &mut RowSums) {
+    for (index, transfer) in register.get_transfers().iter().enumerate().filter(|(_, other)| !other.rows.is_empty()) {
+        let is_open = transfer.state == TransferState::Open && transfer.trustline_id == register.account.id;
+        if is_open && !transfer.is_credit() && transfer.invoices.is_empty() {
+            return row_sums.clear();
+        }
+        let is_summed = indexes.contains(&index) && transfer.is_credit();
+        if (is_open && !is_summed) || transfer.state == TransferState::Outgoing {
+            for number in &transfer.invoices {
+                row_sums.remove(number);
+            }
+        }
+    }
 }
 
 /// Gives each row to the candidate that is the same money. Returns the indexes of the other transfers, and of those that

@@ -10,6 +10,7 @@ use super::defaults::{Draft, find_announcement, has_equal_content, list_parts};
 use super::holds::is_derived_hold;
 use super::record::Transfer;
 use super::register::Register;
+use super::rows::get_day_distance;
 use super::typed::PaymentError;
 use crate::calendar::to_civil_date;
 
@@ -162,6 +163,10 @@ fn find_transfer_doubt(
         |transfer: &Transfer| format!("{} is unresolved: {}", transfer.format_label(), transfer.message);
     let Some(transfer) = transfers.last() else {
         let mut open = register.list_open_indexes().into_iter().map(|index| &register.get_transfers()[index]);
+        if let Some(other) = open.clone().find(|other| may_repeat_parts(other, payment)) {
+            let (label, open_amount) = (other.format_label(), other.get_open_amount());
+            return Ok(Some(format!("{label} has the same amount, of which all but {open_amount} is recorded")));
+        }
         return Ok(open.find(|other| has_equal_content(other, payment)).map(|other| match other.is_unpaired() {
             true => format!("{} has the same amount; if it is this money, record that transfer", other.format_label()),
             false => describe_unresolved(other),
@@ -189,4 +194,13 @@ fn find_transfer_doubt(
         }
         _ => None,
     })
+}
+
+/// Returns whether `payment` may be all of `transfer`, of which a part is recorded.
+fn may_repeat_parts(transfer: &Transfer, payment: &Payment) -> bool {
+    !transfer.parts.is_empty()
+        && [transfer.amount, transfer.get_transaction().amount].contains(&payment.amount)
+        && (!payment.has_value_date
+            || get_day_distance(transfer.get_transaction(), payment.date) <= MAX_BANK_DELAY_DAYS)
+        && share_invoice(&transfer.invoices, &payment.invoices) != Some(false)
 }

@@ -23,7 +23,8 @@ impl Account<'_> {
     }
 
     /// Returns the date and the amount of each receipt for which an import has held debt.
-    pub fn list_held_receipts(&self) -> impl Iterator<Item = (Date, Amount)> {
-        self.notes.doubtful_credits.values().filter_map(|credit| credit.receipt)
+    pub fn list_held_receipts(&self) -> impl Iterator<Item = (Option<Date>, Amount)> {
+        let receipts = self.notes.doubtful_credits.values().filter_map(|credit| credit.receipt);
+        receipts.map(|(date, amount)| (Some(date), amount)).chain(self.notes.unapplied_payments.iter().copied())
     }
 }

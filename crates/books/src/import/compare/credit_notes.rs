@@ -1,7 +1,8 @@
 //! Decides whether a new credit note lowers the debt: its invoice may not be posted, or may be posted net of it.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
+use jiff::civil::Date;
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::DocumentKind;
 
@@ -23,6 +24,8 @@ const MAX_COMPARED_INVOICE_COUNT: usize = 100;
 pub(super) struct CreditNoteEvidence {
     /// By number key: what is open of each invoice whose row follows payments and credits.
     open_amounts: HashMap<String, Amount>,
+    /// The issue dates of those rows.
+    issue_dates: BTreeSet<Date>,
     /// The number keys of the invoices that are not shown as paid.
     unpaid_keys: HashSet<String>,
     /// The numbers of those, by total.
@@ -41,6 +44,11 @@ impl CreditNoteEvidence {
         self.open_amounts.get(&get_number_key(&deduction.invoice.number)).copied()
     }
 
+    /// Returns the earliest day on which the export can have been made. An invoice may be dated after `today`.
+    fn find_export_date(&self, today: Date) -> Option<Date> {
+        self.issue_dates.range(..=today).next_back().copied()
+    }
+
     pub fn add_row(&mut self, row: &ImportedItem) {
         let (item, key) = (&row.item, get_number_key(row.get_saved_number()));
         if item.kind != ItemKind::Invoice {
@@ -49,6 +57,7 @@ impl CreditNoteEvidence {
         let is_reduced = !item.is_prepaid && item.total.is_some_and(|total| total != item.amount);
         if item.settlement.is_some() && (item.has_open_amount || is_reduced) {
             self.open_amounts.insert(key.clone(), item.amount);
+            self.issue_dates.extend(item.issue_date.filter(|_| !row.is_e_invoice));
         }
         if !item.is_paid() {
             let total = item.total.unwrap_or(item.amount);
@@ -126,6 +135,52 @@ impl Comparison<'_> {
         }
     }
 
+    /// Notes how old the export can be, if that may prove a credit note to be deducted from one of the new `invoices`.
+    pub(super) fn note_export_date(
+        &mut self,
+        invoices: &[&mut ImportedItem],
+        evidence: &CreditNoteEvidence,
+    ) -> Result<(), ReportError> {
+        let today = self.firm.view.today;
+        let Some(date) = evidence.find_export_date(today) else { return Ok(()) };
+        let is_reduced = |item: &ImportItem| !item.is_prepaid && item.total > Some(item.amount);
+        if invoices.iter().any(|row| is_reduced(&row.item) && row.item.issue_date < Some(date)) {
+            self.account.plan_note(&Note::ExportDate(today, date), &mut self.findings.submissions)?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether a credit note of `date` has not lowered the invoice of `deduction` any further: an export that
+    /// was made after it shows no other reduction, or the customer has paid all that was posted.
+    fn is_fully_owed(
+        &self,
+        deduction: &Deduction,
+        date: Date,
+        evidence: &CreditNoteEvidence,
+    ) -> Result<bool, ReportError> {
+        let invoice = &deduction.invoice;
+        let is_later_export = self.options.release || evidence.find_export_date(self.firm.view.today) > Some(date);
+        let is_unchanged = evidence.find_open_amount(deduction).is_some_and(|amount| amount >= invoice.remainder);
+        Ok(self.account.notes.export_dates.get(&deduction.date).is_some_and(|export_date| *export_date > date)
+            || (is_later_export && is_unchanged && invoice.remainder > Amount::ZERO)
+            || self.account.sum_named_credits(invoice)? == invoice.amount)
+    }
+
+    /// Ends the holds of the credit notes that equal a deduction, as far as the files or the log now prove them to be that.
+    pub(super) fn confirm_credit_notes(&mut self, evidence: &CreditNoteEvidence) -> Result<(), ReportError> {
+        for (invoice, number, amount, date) in self.account.notes.unproven_credit_notes.clone() {
+            if !self.account.notes.including_invoices.contains_key(&get_number_key(&number))
+                && self.account.find_similar_documents(DocumentKind::CreditNote, &number)?.is_empty()
+                && let Some(deduction) = self.account.find_deduction(&invoice)?
+                && deduction.has_room_for(amount)
+                && self.is_fully_owed(&deduction, date, evidence)?
+            {
+                self.account.plan_note(&Note::Includes(invoice, number, amount), &mut self.findings.submissions)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Returns why `credit_note` may reverse an invoice that the trustline does not have.
     fn find_unposted_invoice(
         &self,
@@ -155,9 +210,15 @@ impl Comparison<'_> {
     ) -> Result<bool, ReportError> {
         let (amount, invoice) = (row.item.amount, &deduction.invoice);
         let open_amount = evidence.find_open_amount(deduction);
-        let is_earlier = self.account.get_state(DocumentKind::Invoice, &invoice.number) == ImportState::New
-            || row.item.issue_date.is_some_and(|date| deduction.is_proven_by(date));
-        let is_included = (deduction.amount == Some(amount) && row.item.invoice.is_some() && is_earlier)
+        let is_equal = deduction.amount == Some(amount) && row.item.invoice.is_some();
+        // An old export may have deducted a payment of that amount, and lack the credit note.
+        let earlier_date = row.item.issue_date.filter(|date| is_equal && deduction.is_proven_by(*date));
+        let is_proven = match earlier_date {
+            Some(date) => deduction.precedes_invoice(date) || self.is_fully_owed(deduction, date, evidence)?,
+            None => false,
+        };
+        let is_included = is_proven
+            || (is_equal && self.account.get_state(DocumentKind::Invoice, &invoice.number) == ImportState::New)
             || (self.options.release && open_amount.is_some_and(|open_amount| open_amount >= invoice.remainder));
         if is_included && deduction.has_room_for(amount) {
             let note = Note::Includes(invoice.number.clone(), row.item.number.clone(), amount);
@@ -166,6 +227,16 @@ impl Comparison<'_> {
                 .set_state(ImportState::AlreadySaved, format!("invoice {:?} was posted net of it", invoice.number));
         } else if open_amount == Some(invoice.remainder - amount) {
             return Ok(true);
+        } else if let Some(date) = earlier_date.filter(|_| deduction.has_room_for(amount)) {
+            let note = Note::MayInclude(invoice.number.clone(), row.item.number.clone(), amount, date);
+            self.account.plan_note(&note, &mut self.findings.submissions)?;
+            let message = format!(
+                "it is probably {}; its amount is held until an export with a later invoice, or with --release, shows no \
+                 further reduction",
+                deduction.format_label()
+            );
+            row.outcome.set_state(ImportState::Held, message);
+            evidence.doubts.push(Doubt::new(row, Some(invoice.number.clone())));
         } else {
             let message = format!(
                 "it may be part of {}; import it together with the latest export of open amounts and --release, \

@@ -55,6 +55,12 @@ impl Comparison<'_> {
     ) -> Result<(Vec<Note>, Vec<DoubtfulCredit>), ReportError> {
         let cause = describe_unapplied_amount(self.account.get_peer_name(), amount);
         let listed = receipts.iter().filter_map(|receipt| Some((&receipt.item, receipt.identity.as_ref()?)));
+        for Receipt { item, .. } in
+            receipts.iter().filter(|receipt| receipt.identity.is_none() && amount > Amount::ZERO)
+        {
+            let note = Note::Unapplied(item.issue_date, get_whole_amount(item));
+            self.account.plan_note(&note, &mut self.findings.submissions)?;
+        }
         let listed_ids: HashSet<_> = listed.clone().map(|(_, identity)| identity.id.as_str()).collect();
         if self.options.release {
             let is_listed =

@@ -42,6 +42,7 @@ impl Comparison<'_> {
         // A credit note for a known invoice may explain that invoice's lower open amount.
         let (mut unchecked_rows, mut deferred_rows) = (Vec::new(), Vec::new());
         self.note_totals(identified.known_invoices.iter_mut().map(|row| &mut **row), false)?;
+        self.confirm_credit_notes(&identified.evidence)?;
         identified.new_credit_amount = sum_capped(identified.new_credit_notes.iter().map(|row| row.item.amount));
         for row in std::mem::take(&mut identified.new_credit_notes) {
             if self.find_credited_invoice(&row.item)?.is_none() {
@@ -68,6 +69,7 @@ impl Comparison<'_> {
         let refused_invoices: Vec<_> = new_invoices.extract_if(.., |row| row.is_refused()).collect();
         new_invoices.retain(|row| row.item.status == ItemStatus::Open);
         self.note_totals(new_invoices.iter_mut().map(|row| &mut **row), true)?;
+        self.note_export_date(&new_invoices, &evidence)?;
         let may_be_set_off = !new_invoices.is_empty() && self.account.has_clearable_payables();
         // An invoice that is over the limit may fit after the credit notes.
         let mut deferred_invoices = Vec::new();

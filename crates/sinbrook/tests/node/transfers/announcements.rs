@@ -31,3 +31,14 @@ fn small_payment_without_invoices_may_be_a_part_of_an_announcement() {
         assert_eq!(launch_mill().import_rows(&[(19, 500, "T-1 INV-1041")]), expected_state, "{fields}");
     }
 }
+
+#[test]
+fn larger_transfer_ends_an_announcement_only_if_it_names_that() {
+    for (text, expected_debts) in [("Invoice 2027", (300, 100)), ("TX-77 Invoice 2027", (300, 300))] {
+        let mill = Mill::launch_with_invoices(&[("2027", 900)]);
+        mill.announce_payment("TX-77", 200, "2027");
+        assert_eq!(mill.import_rows(&[(19, 600, text)]), "unmatched");
+        assert_eq!(mill.record_transfer(&mill.list_transfers()[0], None), "new");
+        assert_eq!(mill.get_debts(), expected_debts, "{text}");
+    }
+}

@@ -517,7 +517,6 @@ fn records_no_open_row_whose_other_format_is_proven_to_be_the_deduction() {
 }
 
 #[test]
-#[should_panic(expected = "bug 379")]
 fn holds_an_earlier_credit_note_that_only_equals_the_deduction() {
     // The deduction is a payment, and the export lacks the credit note.
     let mill = Mill::launch_with_export("total,open_amount", "1000,600");
@@ -526,4 +525,57 @@ fn holds_an_earlier_credit_note_that_only_equals_the_deduction() {
         mill.import_documents(&format!("{header}\nCorner Bakery,credit_note,CN-1,INV-1041,{},400", get_date(5)), &[]);
     assert!(!states.contains("refused") && !states.is_empty(), "{states}");
     assert_eq!(mill.get_debts().1, 200, "bug 379: the credited debt is clearable");
+}
+
+#[test]
+fn skips_no_row_because_returned_payments_leave_no_debt() {
+    let mill = Mill::launch_with_export("total,open_amount", "400,200");
+    let text = "Invoice INV-1041";
+    let states = mill.import_rows(&[(5, 200, text), (8, -200, "Return INV-1041"), (12, 200, text)]);
+    assert_eq!((states.as_str(), mill.get_debts()), ("unmatched unmatched unmatched", (200, 0)));
+}
+
+#[test]
+fn skips_no_row_while_an_earlier_open_one_may_be_the_deduction() {
+    let (mill, text) = (Mill::launch_with_export("total,open_amount", "400,200"), "Invoice INV-1041");
+    assert_eq!(mill.import_rows(&[(-5, 200, text)]), "unmatched");
+    assert_eq!(mill.import_rows(&[(5, 200, text), (12, 200, text)]), "unmatched unmatched");
+}
+
+#[test]
+fn holds_a_credit_note_that_equals_the_deduction_only_until_an_export_is_later_than_it() {
+    let build_export = |open_amount: i64, latest_day| {
+        let rows = [("INV-1041,1000", open_amount, 1), (&format!("INV-{latest_day},50"), 50, latest_day)];
+        let rows = rows.map(|(start, amount, day)| format!("Corner Bakery,{start},{amount},{}\n", get_date(day)));
+        format!("counterparty,number,total,open_amount,issue_date\n{}", rows.concat())
+    };
+    let credit_note = format!(
+        "counterparty,kind,number,invoice,issue_date,amount\nCorner Bakery,credit_note,CN-1,INV-1041,{},400",
+        get_date(5)
+    );
+    let launch_mill = |latest_day| {
+        let mill = Mill::launch_with_invoices(&[("", 0); 0]);
+        assert_eq!(mill.import_documents(&build_export(600, latest_day), &[]), "saved saved");
+        mill
+    };
+    let mill = launch_mill(6);
+    assert_eq!((mill.import_documents(&credit_note, &[]).as_str(), mill.get_debts()), ("already_saved", (650, 650)));
+
+    for is_deducted in [true, false] {
+        let mill = launch_mill(4);
+        for _ in 0..2 {
+            assert_eq!(mill.import_documents(&credit_note, &[]), "held held");
+            mill.import_documents(&build_export(600, 4), &[]);
+            assert_eq!(mill.get_debts(), (650, 250));
+        }
+        mill.import_documents(&build_export(if is_deducted { 600 } else { 200 }, 6), &[]);
+        if !is_deducted {
+            assert_eq!(mill.get_debts(), (700, 0));
+            let fields = json!({"amount": "400", "invoice": "INV-1041", "decision": "record"});
+            assert_eq!(mill.issue_document(&mill.node, "credit_note", "CN-1", fields), "new");
+        }
+        let debt = if is_deducted { 700 } else { 300 };
+        wait_until("the holds are released", || mill.get_debts() == (debt, debt));
+        assert_eq!(mill.import_documents(&credit_note, &[]), "already_saved");
+    }
 }

@@ -128,9 +128,14 @@ fn import_receipts(receipts: &[i64], are_open: bool) -> (Mill, Vec<Value>) {
 
 #[test]
 fn books_no_row_of_a_receipt_that_is_typed_for_the_invoices_which_an_import_has_guessed() {
-    for (receipts, are_open) in
-        [(&[300][..], false), (&[300], true), (&[700], false), (&[700], true), (&[300, 400], false)]
-    {
+    for (receipts, are_open) in [
+        (&[300][..], false),
+        (&[300], true),
+        (&[700], false),
+        (&[700], true),
+        (&[300, 400], false),
+        (&[300, 400], true),
+    ] {
         let (mill, commands) = import_receipts(receipts, are_open);
         for (index, fields) in commands.into_iter().enumerate() {
             assert_eq!(mill.type_payment(&format!("P-{index}"), fields), "new");
@@ -178,10 +183,19 @@ fn pays_the_invoice_that_a_credit_names_if_that_was_posted_just_before() {
 }
 
 #[test]
-#[should_panic(expected = "bug 354")]
 fn asks_about_a_printed_part_of_an_unapplied_payment_whose_row_has_paid_another_invoice() {
     let (mill, mut commands) = import_receipts(&[700], true);
     assert_eq!(mill.import_rows(&[(18, 700, "Invoice INV-3")]), "saved");
     mill.type_payment("P-1", commands.remove(0));
     assert_eq!(mill.get_debts().0, 1500, "bug 354: a part of the payment is booked twice");
+}
+
+#[test]
+fn asks_about_the_whole_amount_of_a_transfer_of_which_a_part_is_recorded() {
+    let mill = Mill::launch();
+    assert_eq!(mill.import_rows(&[(10, 200, "thanks")]), "unmatched");
+    assert_eq!(mill.type_payment("P-1", json!({"transfer": mill.list_transfers()[0]["id"], "amount": "100"})), "new");
+    let build_fields = |day| json!({"amount": "200", "invoices": ["2027"], "value_date": get_date(day)});
+    assert_eq!(mill.type_payment("P-2", build_fields(10)), "needs_confirmation");
+    assert_eq!(mill.type_payment("P-2", build_fields(19)), "new");
 }

@@ -11,6 +11,9 @@ fn build_credit_notes(rows: &[&str]) -> String {
     format!("counterparty,kind,number,amount,invoice,issue_date\n{rows}")
 }
 
+/// Its second row shows that it was made after the credit notes of these tests.
+const LATER_EXPORT: &str = "Customer,No,Date,Total,Amount Due\nBakery,1,,1000,700\nBakery,2,2026-12-30,50,0";
+
 /// Returns a mill that has imported an invoice of 1,000 of which 700 was open.
 fn create_mill_with_deduction() -> Mill {
     let mut mill = Mill::new();
@@ -21,9 +24,13 @@ fn create_mill_with_deduction() -> Mill {
 #[test]
 fn deducts_no_credit_note_that_the_first_import_of_its_invoice_deducted() {
     let mut mill = create_mill_with_deduction();
+    let credit_note = build_credit_notes(&["C-1,300,1,2026-12-20"]);
+    assert_eq!(mill.import_file(&credit_note, ""), ["C-1 held", "1 held 300.00"]);
+    assert_eq!(mill.get_debts(), (700, 400));
+    mill.import_file(LATER_EXPORT, "");
     for _ in 0..2 {
-        assert_eq!(mill.import_file(&build_credit_notes(&["C-1,300,1,2026-12-20"]), ""), ["C-1 already_saved"]);
         assert_eq!(mill.get_debts(), (700, 700));
+        assert_eq!(mill.import_file(&credit_note, ""), ["C-1 already_saved"]);
     }
     // The first one has used up the deduction.
     assert_eq!(mill.import_file(&build_credit_notes(&["C-2,300,1,2026-12-21"]), ""), ["C-2 new"]);
@@ -97,7 +104,27 @@ fn learns_the_deduction_of_an_invoice_that_was_saved_without_its_total() {
     let mut mill = Mill::with_invoices("Bakery,1,700");
     mill.import_file(&build_export(&["1,1000,700"]), "");
     mill.import_file(&build_credit_notes(&["C-1,300,1,2026-12-20"]), "");
+    assert_eq!(mill.get_debts(), (700, 400));
+    mill.import_file(LATER_EXPORT, "");
     assert_eq!(mill.get_debts(), (700, 700));
+}
+
+#[test]
+fn ends_the_hold_of_a_credit_note_that_equals_the_deduction_after_a_release_or_the_full_payment() {
+    for is_paid in [false, true] {
+        let mut mill = create_mill_with_deduction();
+        mill.issue_document("2", build_invoice(500, 0));
+        mill.import_file(&build_credit_notes(&["C-1,300,1,2026-12-20"]), "");
+        assert_eq!(mill.get_debts(), (1200, 900));
+        if is_paid {
+            mill.issue_document("P-1", build_payment(700, &["1"], None));
+            mill.import_file(&build_export(&["2,500,500"]), "");
+        } else {
+            mill.import_file(&build_export(&["1,1000,700"]), "release=true");
+        }
+        let debt = if is_paid { 500 } else { 1200 };
+        assert_eq!(mill.get_debts(), (debt, debt));
+    }
 }
 
 #[test]
