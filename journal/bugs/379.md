@@ -1,6 +1,7 @@
 # An earlier credit note that only equals a deduction was skipped
 
-- **Status:** fixed, unless it comes in one request with its invoice's first import.
+- **Status:** partly fixed. It is still skipped if it comes in one request with its invoice's first import. That is how an export
+  and its e-invoices are ordinarily imported, and a hold there would follow each such credit note.
 - **Found by:** a model, while it fixed [327](327.md).
 - **Symptom:** An invoice of 1,000 is imported as 600 after a payment of 400. A credit note of 400 for it, which is dated before
   the import and which the export lacked, was skipped. 600 was clearable instead of 200.
@@ -12,6 +13,6 @@
 - **Test:** `holds_an_earlier_credit_note_that_only_equals_the_deduction`, which failed before,
   `holds_a_credit_note_that_equals_the_deduction_only_until_an_export_is_later_than_it` and
   `ends_the_hold_of_a_credit_note_that_equals_the_deduction_after_a_release_or_the_full_payment`. Two tests asserted the guess, and now
-  assert the hold and its end.
+  assert the hold and its end. Expected to fail: `holds_a_credit_note_that_only_equals_the_deduction_of_the_export_beside_it`.
 - **Cost:** One more entry for an import that deducts something from an invoice before its latest one. The hold lasts until the next
   export, and the import that issues it exits with 1. A credit note that is dated back before an export still counts as deducted.

@@ -579,3 +579,31 @@ fn holds_a_credit_note_that_equals_the_deduction_only_until_an_export_is_later_t
         assert_eq!(mill.import_documents(&credit_note, &[]), "already_saved");
     }
 }
+
+#[test]
+#[should_panic(expected = "bug 379")]
+fn holds_a_credit_note_that_only_equals_the_deduction_of_the_export_beside_it() {
+    // The deduction is a payment, and the open amount lacks the credit note.
+    let mill = Mill::launch_with_invoices(&[("", 0); 0]);
+    let directory = tempfile::tempdir().unwrap();
+    let [export, credit_note] = ["export.csv", "credit.csv"].map(|name| directory.path().join(name));
+    std::fs::write(&export, "counterparty,number,total,open_amount\nCorner Bakery,INV-1041,1000,600\n").unwrap();
+    let header = "counterparty,kind,number,invoice,issue_date,amount";
+    std::fs::write(&credit_note, format!("{header}\nCorner Bakery,credit_note,CN-1,INV-1041,{},400\n", get_date(5)))
+        .unwrap();
+    mill.node.build_command(&["import"]).args([export, credit_note]).output().unwrap();
+    assert_eq!(mill.get_debts().0, 600);
+    assert_eq!(mill.get_debts().1, 200, "bug 379: the credited debt is clearable");
+}
+
+#[test]
+#[should_panic(expected = "bug 353")]
+fn holds_a_third_credit_in_full_beside_a_released_and_a_held_one() {
+    let (mill, text) = (Mill::launch_with_export("total,open_amount", "400,140"), "Invoice INV-1041");
+    assert_eq!(mill.import_rows(&[(1, 130, text)]), "unmatched");
+    let number = mill.list_items("/v1/holds")[0]["number"].take();
+    mill.issue_document(&mill.node, "release", number.as_str().unwrap(), json!({}));
+    assert_eq!(mill.import_rows(&[(9, 130, text)]), "unmatched");
+    assert_eq!(mill.import_rows(&[(17, 340, text)]), "unmatched");
+    assert_eq!(mill.get_debts(), (140, 0), "bug 353: the released credit has taken the room of the third");
+}
