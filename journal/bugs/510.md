@@ -8,7 +8,7 @@
 
 **Cause:** Lifts started before the plan was complete, for the seven reasons in [acknowledged pushes](../acknowledged-pushes.md) and the three in [flooded waits](../flooded-waits.md).
 
-**Fix:** Those entries have each fix, and what failed. Above about 80 firms the step could prefer a shorter loop, which a [discount](../false-levels-and-few-loops.md#the-step) now prevents after a burst or steady trade. **Open:** a backlog has no such discount. Long loops on slow links need longer than the waits last. A batch of steady trade has no flooded waits.
+**Fix:** Those entries have each fix, and what failed. Above about 80 firms the step could prefer a shorter loop, which a [discount](../false-levels-and-few-loops.md#the-step) now prevents after a burst or steady trade. A backlog has no discount, but 80 runs with such loops in a backlog showed no miss. **Open:** long loops on slow links need longer than the waits last, and a [coarser step](../false-levels-and-few-loops.md#long-loops-on-slow-links) did not fix that. A batch of steady trade has no flooded waits.
 
 **Test:** `histories_of_regression_seeds_keep_every_promise` and `regression_seeds_of_p5_and_of_endless_traffic_break_no_promise` have the seeds, which failed before. A change of timing redraws them. `chains` was checked only with `testnet suite`. `early_lifts::step_of_a_large_network_keeps_the_longer_of_two_loops` ended at 87.5% before the discount. `long_loops_on_very_slow_links_converge_in_time` is expected to fail.
 

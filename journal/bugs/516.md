@@ -8,7 +8,7 @@
 
 **Cause:** Loops through the attackers stay planned but are never lifted. After any claim had timed out in trade, every node on its loop also reset its upstream link, whose debt then waited for another batch.
 
-**Fix:** A creditor that still has a timed-out claim confirms its release, and only a link without that confirmation is reset. Misses in 24 seeds of 300 firms: dropped claims 1 (4 before), dropped postponements 0, forged ids 0. In steady trade an excluded link now stays out until 120 s after that trade, at most for 2,000 s, so that the last batch is planned without it. Dropped probes then miss in 1 of 24 seeds instead of 3; [acknowledged pushes](../acknowledged-pushes.md#attacks) has the other counts. **Open:** the rest of the plan is lifted before any attacker is found, which can cost over 10%. False ages missed in 1 of 12 seeds, and so did ignored probes. A firm that answered each probe with a release left the others at 25 to 59%. It now [loses those links](../false-levels-and-few-loops.md#released-walks), and 9 of 10 seeds reach 90%. One that poses as a dead end, or adds a report to each release, is not detected. False plan sizes were not examined.
+**Fix:** A creditor that still has a timed-out claim confirms its release, and only a link without that confirmation is reset. Misses in 24 seeds of 300 firms: dropped claims 1 (4 before), dropped postponements 0, forged ids 0. In steady trade an excluded link now stays out until 120 s after that trade, at most for 2,000 s, so that the last batch is planned without it. Dropped probes then miss in 1 of 24 seeds instead of 3; [acknowledged pushes](../acknowledged-pushes.md#attacks) has the other counts. Of five attacks in trade that missed before, three now pass 20 seeds. `dropped_claims_in_trade` and `forged_claim_vote` end at 88% in seed 9, whose optimum is small, with no cycle left. **Open:** the rest of the plan is lifted before any attacker is found, which can cost over 10%. False ages missed in 1 of 12 seeds, and so did ignored probes. A firm that answered each probe with a release left the others at 25 to 59%. It now [loses those links](../false-levels-and-few-loops.md#released-walks), and 9 of 10 seeds reach 90%. One that poses as a dead end, or adds a report to each release, is not detected. False plan sizes were not examined.
 
 **Test:** `dishonest_minority::dropped_postponements` and `dropped_claims_in_trade` each failed during this work without the confirmation. `dishonest_minority::firms_that_answer_every_probe_with_a_release_do_not_stop_the_others` failed before its rule. `open_clearing_bugs::firms_that_answer_every_probe_with_a_backtrack_do_not_stop_the_others` is expected to fail.
 
