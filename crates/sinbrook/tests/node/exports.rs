@@ -4,7 +4,7 @@ use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 
-use rustix::process::{Signal, kill_process};
+use rustix::process::Signal;
 use serde_json::{Value, json};
 use sinbrook_protocol::TrustlineId;
 
@@ -181,7 +181,7 @@ fn journal_is_refused_while_an_entry_of_its_period_is_in_flight() {
     let trustline = open_trustline(&node, &peer);
     let (last_date, path) = (format_date(2), format!("/v1/journal?to={}", format_date(2)));
     // A kill of the paused follower leaves the entry in the sequencer's tail.
-    kill_process(peer.get_pid(), Signal::STOP).unwrap();
+    peer.send_signal(Signal::STOP);
     std::thread::scope(|scope| {
         scope.spawn(|| node.post_invoice(trustline, "INV-1", "10"));
         wait_until("the journal is refused", || start_download(&node, &path).0.starts_with("http/1.0 409"));

@@ -164,6 +164,11 @@ impl TestNode {
 
     pub fn send_signal(&self, signal: Signal) {
         kill_process(self.get_pid(), signal).unwrap();
+        // The other threads run on until the one that takes the signal is scheduled.
+        if signal == Signal::STOP {
+            let path = format!("/proc/{}/status", self.get_pid().as_raw_nonzero());
+            wait_until("the process has stopped", || std::fs::read_to_string(&path).unwrap().contains("State:\tT"));
+        }
     }
 
     pub fn stop(&mut self, signal: Signal) -> ExitStatus {
