@@ -16,6 +16,7 @@ use super::deductions::DEDUCTION_NUMBER_PREFIX;
 use super::notes::{DoubtfulCredit, Note, find_note_text};
 use super::outcome::{ImportState, Submission};
 use super::preview::Account;
+use super::refused_invoices::RefusedInvoices;
 use crate::numbers::{get_number_key, hash_text};
 use crate::report::ReportError;
 use crate::report::receivables::{HeldShare, Receivable};
@@ -27,7 +28,10 @@ const MAX_EXACT_HOLD_COUNT: usize = 50;
 /// The doubtful credit of a trustline that no invoice covers. A new invoice must enter the outbox together with its
 /// holds, because it could be set off before the next review.
 #[derive(Default)]
-pub struct UncoveredCredits(Vec<(DoubtfulCredit, Amount)>);
+pub struct UncoveredCredits {
+    rests: Vec<(DoubtfulCredit, Amount)>,
+    refused_invoices: RefusedInvoices,
+}
 
 /// What the holds of a doubtful credit must cover.
 #[derive(Clone, Copy)]
@@ -52,7 +56,7 @@ struct Demand {
 pub fn is_doubtful_credit_note(document: &Document) -> bool {
     matches!(
         find_note_text(document).and_then(|text| serde_json::from_str(text).ok()),
-        Some(Note::DoubtfulCredit(_) | Note::DeferredHold(..) | Note::Stale(..))
+        Some(Note::DoubtfulCredit(_) | Note::DeferredHold(..) | Note::Stale(..) | Note::OpenAmount(_))
     )
 }
 
@@ -76,17 +80,18 @@ fn build_hold(credit: &DoubtfulCredit, invoice: &str, amount: Amount, ledger_ver
 impl UncoveredCredits {
     /// Returns the holds that must follow `document` if that `is_new`.
     pub fn take_holds(&mut self, document: &Document, ledger_version: u16, is_new: impl Fn() -> bool) -> Vec<Document> {
-        let is_needed = document.get_kind() == DocumentKind::Invoice && !self.0.is_empty() && is_new();
+        let is_needed = document.get_kind() == DocumentKind::Invoice && !self.rests.is_empty() && is_new();
         let (mut free_amount, mut holds) =
             (document.get_amount().filter(|_| is_needed).unwrap_or_default(), Vec::new());
-        for (credit, rest) in &mut self.0 {
+        for (credit, rest) in &mut self.rests {
             let amount = if holds.len() < MAX_EXACT_HOLD_COUNT { free_amount.min(*rest) } else { free_amount };
             if amount > Amount::ZERO {
                 (free_amount, *rest) = (free_amount - amount, *rest - amount);
                 holds.push(build_hold(credit, &document.number, amount, ledger_version));
             }
         }
-        self.0.retain(|(_, rest)| *rest > Amount::ZERO);
+        self.rests.retain(|(_, rest)| *rest > Amount::ZERO);
+        holds.extend(self.refused_invoices.take_holds(document, ledger_version, is_new));
         holds
     }
 }
@@ -200,7 +205,8 @@ impl Account<'_> {
         let invoices = if demands.is_empty() { Vec::new() } else { self.list_open_invoices()? };
         let rests = subtract_shares(&demands, &mut self.list_free_amounts(&invoices, &demands, |_| true)?);
         let credits = demands.into_iter().map(|demand| demand.credit).zip(rests);
-        Ok(UncoveredCredits(credits.filter(|(_, rest)| *rest > Amount::ZERO).collect()))
+        let rests = credits.filter(|(_, rest)| *rest > Amount::ZERO).collect();
+        Ok(UncoveredCredits { rests, refused_invoices: self.list_refused_invoices()? })
     }
 
     /// Plans the holds that the doubtful credits lack, and then the releases of those that they no longer need.

@@ -37,6 +37,11 @@ impl HoldTarget {
         Self { invoice: invoice.into(), stem: format!("{IMPORT_NUMBER_PREFIX}{quoted_number} #") }
     }
 
+    /// Returns the number of a hold of `amount`, which `count` makes unique.
+    pub fn format_number(&self, count: u64, amount: Amount, import_date: Date) -> String {
+        format!("{}{count} {amount} {import_date}", self.stem)
+    }
+
     fn from_share(share: &HeldShare) -> Option<Self> {
         let (start, _) = share.hold.rsplit_once(" #").filter(|_| !share.is_announced)?;
         Some(Self::new(&share.invoice, start.strip_prefix(IMPORT_NUMBER_PREFIX)?))
@@ -50,6 +55,7 @@ impl Account<'_> {
         self.list_held_shares().any(|share| HoldTarget::from_share(share).is_some())
             || !self.list_deferred_invoices().is_ok_and(|invoices| invoices.is_empty())
             || !self.notes.stale_imports.is_empty()
+            || !self.list_refused_invoices().is_ok_and(|invoices| invoices.is_empty())
             || self.has_doubtful_credits().unwrap_or(true)
     }
 
@@ -292,7 +298,7 @@ impl Account<'_> {
         import_date: Date,
     ) -> Result<String, ReportError> {
         for count in self.count_entries().. {
-            let number = format!("{}{count} {amount} {import_date}", target.stem);
+            let number = target.format_number(count, amount, import_date);
             if self.find_document(DocumentKind::Hold, &number)?.is_none() {
                 return Ok(number);
             }

@@ -32,6 +32,7 @@ mod preview;
 mod receipt_holds;
 mod receipt_parts;
 mod receipts;
+mod refused_invoices;
 mod restorations;
 mod stale_imports;
 mod state_copy;

@@ -71,6 +71,6 @@ impl Account<'_> {
             return Some(Amount::ZERO);
         }
         let notes = self.notes.open_amounts.get(&hash).into_iter().flatten().filter(|note| is_same_year(note.year));
-        notes.map(|note| (note.amount - note.covered_amount).max(Amount::ZERO)).min()
+        notes.map(|note| note.get_owed_amount(invoice.amount)).min()
     }
 }

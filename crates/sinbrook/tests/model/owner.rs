@@ -223,7 +223,12 @@ impl Run {
             return Err(("final debt is wrong", format!("it is {}, expected {expected_debt}", self.view.debt)));
         }
         self.import_statements_again()?;
+        let invoice_count = self.view.invoices.len();
         self.import_all_items(ExportOption::Release)?;
+        // A wrongly recorded payment without invoices looks like that of a paid invoice which was never posted.
+        let has_new_invoice = self.view.invoices.len() > invoice_count;
+        let expected_debt =
+            if has_new_invoice { self.view.debt.clamp(expected_debt, true_debt) } else { expected_debt };
         if self.view.debt != expected_debt || !self.view.transfers.is_empty() {
             return Err((
                 "repeat has an effect",
@@ -240,7 +245,7 @@ impl Run {
             let mut events = self.accounts.list_events_of(id);
             let is_booked = |id: &Id| match self.accounts.events[id].kind {
                 EventKind::Return(payment) => booked_amounts[&payment] > 0,
-                _ => booked_amounts[id] > 0,
+                _ => booked_amounts[id] > self.accounts.events[id].get_excess(),
             };
             events.retain(|id| !is_booked(id));
             self.type_invoice(id, events)?;

@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use jiff::civil::Date;
 use serde_json::Value;
 
-use crate::accounts::{Accounts, Event};
+use crate::accounts::{Accounts, Event, EventKind};
 use crate::files::{FIRST_DATE, format_event_number, format_invoice_number, format_remittance, list_invoice_numbers};
-use crate::history::{Day, Id};
+use crate::history::{Day, Id, Remittance};
 use crate::nodes::Nodes;
 
 pub fn parse_units(amount: &Value) -> i64 {
@@ -93,7 +93,9 @@ impl View {
             let get_rank = |event: &&Event| {
                 let shares_invoice = list_invoice_numbers(event).iter().any(|number| entry["invoices"][0] == *number);
                 let is_announced = get_text(entry, "announcement") == format_event_number(event);
-                (event.amount != amount, !is_announced, !shares_invoice, amounts[&event.id])
+                // The node books no row by itself whose text names nothing.
+                let is_vague = event.kind == EventKind::Payment(Remittance::Nothing);
+                (event.amount != amount, !is_announced, !shares_invoice, amounts[&event.id], is_vague)
             };
             let event = named.or_else(|| dated.min_by_key(get_rank)).unwrap_or_else(|| panic!("unknown entry {entry}"));
             *amounts.entry(event.id).or_default() += amount;

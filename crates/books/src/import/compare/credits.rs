@@ -441,6 +441,8 @@ impl Comparison<'_> {
                         && (is_displaced || rest >= reduction || rest.min(payment_amount) > Amount::ZERO)
                 }
             };
+            // The rest of the files' credit notes may be in it too.
+            let is_doubtful = is_doubtful || (Amount(1)..applied_amount).contains(&share);
             let may_be_net = has_unknown_reduction(&row.item) && rest > Amount::ZERO;
             if may_be_net || is_ambiguous || (is_doubtful && reduction > share) {
                 unexplained_amount = Amount::ZERO;

@@ -1,8 +1,8 @@
 //! Remembers how much of an invoice that is not posted can still be owed, because an older file may show more as open.
 //! The same holds for debt that a return has yet to restore.
 
-use std::collections::HashMap;
 use std::collections::hash_map::Entry;
+use std::collections::{HashMap, HashSet};
 
 use jiff::ToSpan;
 use sinbrook_protocol::Amount;
@@ -35,7 +35,13 @@ pub(super) fn sum_shown_credit(
     new_invoices: &[&mut ImportedItem],
     payments: &[ImportItem],
 ) -> Amount {
-    let differences = known_invoices.iter().map(|invoice| invoice.difference + invoice.overtaken_amount);
+    // A complete export may lack an invoice only because it is older than that.
+    let last_date = new_invoices.iter().filter_map(|row| row.item.issue_date).max();
+    let is_shown = |invoice: &&KnownInvoice| {
+        invoice.row.item.row.is_some() || last_date.is_none() || invoice.saved.issue_date <= last_date
+    };
+    let differences =
+        known_invoices.iter().filter(is_shown).map(|invoice| invoice.difference + invoice.overtaken_amount);
     let open_rows = new_invoices.iter().filter(|row| row.item.status == ItemStatus::Open);
     let unapplied = payments.iter().filter(|payment| payment.has_open_amount).map(|payment| payment.amount);
     sum_capped(differences.chain(open_rows.map(|row| get_reduction(&row.item))).chain(unapplied))
@@ -46,34 +52,50 @@ impl Comparison<'_> {
     pub(super) fn describe_open_amount(&self, row: &ImportedItem) -> Option<StatedInvoice> {
         let item = &row.item;
         let is_proven = item.status == ItemStatus::Open || item.settlement.is_some();
-        (item.kind == ItemKind::Invoice && is_proven && item.amount > Amount::ZERO).then(|| StatedInvoice {
-            number: row.get_saved_number().into(),
-            total: (!has_unknown_reduction(item)).then(|| item.total.unwrap_or(item.amount)),
-            note: OpenAmount {
-                number_hash: hash_number(item),
-                year: get_year(item),
-                amount: item.amount,
-                covered_amount: row.covered_amount,
-                missing_credit: if row.covered_amount > Amount::ZERO { row.missing_credit } else { Amount::ZERO },
-                since: (self.firm.view.today, self.account.count_entries()),
-            },
+        (item.kind == ItemKind::Invoice && is_proven && !matches!(item.status, ItemStatus::Closed(_))).then(|| {
+            StatedInvoice {
+                number: row.get_saved_number().into(),
+                total: (!has_unknown_reduction(item)).then(|| item.total.unwrap_or(item.amount)),
+                note: OpenAmount {
+                    covered_amount: row.covered_amount,
+                    missing_credit: if row.covered_amount > Amount::ZERO { row.missing_credit } else { Amount::ZERO },
+                    ..self.build_note(hash_number(item), get_year(item), item.amount)
+                },
+            }
         })
     }
 
+    fn build_note(&self, number_hash: String, year: Option<u8>, amount: Amount) -> OpenAmount {
+        let ([covered_amount, missing_credit], since) =
+            ([Amount::ZERO; 2], (self.firm.view.today, self.account.count_entries()));
+        OpenAmount { number_hash, year, amount, covered_amount, missing_credit, since }
+    }
+
     /// Notes those of `invoices` that are not posted, and may be owed only in part. One of the refused `credit_notes`, for
-    /// which nothing is held, covers the invoice that it names, or else those of its amount.
+    /// which nothing is held, covers the invoice that it names, also an unlisted one, or else those of its amount.
     pub(super) fn note_open_amounts(
         &mut self,
-        invoices: Vec<StatedInvoice>,
+        mut invoices: Vec<StatedInvoice>,
         credit_notes: &[&ImportItem],
     ) -> Result<(), ReportError> {
         let mut named_amounts = HashMap::<_, Amount>::new();
         let mut unnamed_amounts = HashMap::new();
+        let mut listed_keys: HashSet<_> = invoices
+            .iter()
+            .filter(|_| !credit_notes.is_empty())
+            .map(|invoice| get_number_key(&invoice.number))
+            .collect();
         for item in credit_notes {
             match &item.invoice {
                 Some(number) => {
                     let amount = named_amounts.entry(get_number_key(number)).or_default();
                     *amount = sum_capped([*amount, item.amount]);
+                    if listed_keys.insert(get_number_key(number))
+                        && self.account.find_similar_documents(DocumentKind::Invoice, number)?.is_empty()
+                    {
+                        let note = self.build_note(SkippedInvoice::hash_number(number), None, Amount::MAX);
+                        invoices.push(StatedInvoice { number: number.clone(), total: None, note });
+                    }
                 }
                 None => drop(unnamed_amounts.insert(Some(item.amount), item.amount)),
             }
@@ -134,22 +156,28 @@ impl Comparison<'_> {
 
     /// Returns why an earlier file contradicts the open amount of `row`, which is a new invoice.
     pub(super) fn find_lower_open_amount(&self, row: &ImportedItem) -> Option<String> {
-        let amount = self.list_open_amounts(row).map(|note| note.amount).min()?;
+        let amount = self.list_open_amounts(row).map(|note| note.amount).min().filter(|_| !self.may_release(row))?;
         (amount < row.item.amount)
             .then(|| format!("an earlier file shows only {amount} of it as open; {RELEASE_ADVICE}"))
     }
 
     /// Refuses each of `new_invoices` that the credit of an earlier file has covered, unless its amount is net of that, or
-    /// the later payments on the node and the `shown_credit` of the files have all of that credit.
+    /// the later payments on the node and the `shown_credit` of the files have all of that credit. The notes of the others
+    /// end, so that no hold follows those invoices.
     pub(super) fn refuse_covered_invoices(
-        &self,
+        &mut self,
         new_invoices: &mut [&mut ImportedItem],
         shown_credit: Amount,
     ) -> Result<(), ReportError> {
         let mut recorded_amounts = HashMap::new();
         for row in new_invoices.iter_mut().filter(|row| row.item.status == ItemStatus::Open && !row.is_refused()) {
-            let mut covered_amount = Amount::ZERO;
-            for note in self.list_open_amounts(row).filter(|note| note.amount - note.covered_amount < row.item.amount) {
+            let (mut covered_amount, total) = (Amount::ZERO, row.item.total.unwrap_or(row.item.amount));
+            let notes =
+                self.list_open_amounts(row).filter(|note| note.get_owed_amount(row.item.amount) < row.item.amount);
+            let notes: Vec<_> = notes.cloned().collect();
+            for note in
+                notes.iter().filter(|note| note.get_owed_amount(total) < row.item.amount && !self.may_release(row))
+            {
                 if let Entry::Vacant(entry) = recorded_amounts.entry(note.since) {
                     entry.insert(self.sum_later_payments(note)?);
                 }
@@ -159,9 +187,14 @@ impl Comparison<'_> {
             }
             if covered_amount > Amount::ZERO {
                 let message = format!(
-                    "an earlier file has a payment or a credit note that may cover {covered_amount} of it; {RELEASE_ADVICE}"
+                    "an earlier file has a payment or a credit note that may cover {covered_amount} of it; record \
+                     that payment or import that credit note beside it, or, {RELEASE_ADVICE}"
                 );
                 row.outcome.set_error(RowError::new("unclear", message));
+                continue;
+            }
+            for note in notes {
+                self.account.plan_note(&note.build_end(), &mut self.findings.submissions)?;
             }
         }
         Ok(())
@@ -186,9 +219,9 @@ impl Comparison<'_> {
     }
 
     fn list_open_amounts(&self, row: &ImportedItem) -> impl Iterator<Item = &OpenAmount> + use<'_> {
-        let (notes, year) = (&self.account.notes.open_amounts, get_year(&row.item));
-        let noted = (!notes.is_empty() && !self.may_release(row)).then(|| notes.get(&hash_number(&row.item))).flatten();
-        noted.into_iter().flatten().filter(move |note| note.year.zip(year).is_none_or(|(noted, year)| noted == year))
+        let (notes, issue_date) = (&self.account.notes.open_amounts, row.item.issue_date);
+        let noted = (!notes.is_empty()).then(|| notes.get(&hash_number(&row.item))).flatten();
+        noted.into_iter().flatten().filter(move |note| note.has_year_of(issue_date))
     }
 
     /// Returns the sum of the payments and deductions that have followed `note`, and may be money that its file had.

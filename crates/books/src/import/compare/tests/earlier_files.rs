@@ -194,3 +194,15 @@ fn posts_no_invoice_that_the_refused_credit_note_of_an_earlier_file_may_reverse(
     mill.import_file(day_book, "");
     assert_eq!(mill.get_debts(), (600, 600));
 }
+
+#[test]
+fn posts_no_invoice_in_full_that_a_refused_credit_note_has_named() {
+    let credit_note = "counterparty,number,amount,invoice\nBakery,C-1,-800,1";
+    for (open_units, has_credit_note, expected_units) in [(1200, false, 0), (400, false, 400), (1200, true, 400)] {
+        let mut mill = Mill::new();
+        assert_eq!(mill.import_file(credit_note, ""), ["C-1 unclear"]);
+        let export = build_export(&[&format!("1,1200,{open_units}")]);
+        mill.import_files(&[export.as_str(), credit_note][..1 + usize::from(has_credit_note)], "");
+        assert_eq!(mill.get_debts(), (expected_units, expected_units), "{open_units} {has_credit_note}");
+    }
+}

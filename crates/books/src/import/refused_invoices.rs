@@ -1,0 +1,87 @@
+//! Holds an invoice that is issued by hand after an import has refused it, as far as it exceeds what the file has shown.
+//!
+//! The owner adds the credit that the node has elsewhere. Only the next import can tell whether the other invoices are
+//! held for that, and it ends the hold if they are.
+
+use std::collections::HashMap;
+
+use jiff::civil::Date;
+use sinbrook_protocol::Amount;
+use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind, HoldReason};
+
+use super::holds::HoldTarget;
+use super::notes::{Note, OpenAmount, SkippedInvoice};
+use super::preview::{Account, is_near_date};
+use crate::calendar::to_civil_date;
+use crate::numbers::hash_text;
+use crate::report::ReportError;
+
+/// The recent notes of the invoices that are not issued yet. Such an invoice must enter the outbox together with its hold.
+#[derive(Default)]
+pub(super) struct RefusedInvoices {
+    /// By the hash of the number.
+    notes: HashMap<String, Vec<OpenAmount>>,
+    /// That hash, by the number of the document that ends one of its notes.
+    hashes: HashMap<String, String>,
+}
+
+impl OpenAmount {
+    /// Returns the note that says that its invoice is issued.
+    pub(super) fn build_end(&self) -> Note {
+        Note::Compared(hash_text(&Note::OpenAmount(self.clone()).to_document().number))
+    }
+
+    /// Returns the most that is owed of an invoice of `amount`.
+    pub(super) fn get_owed_amount(&self, amount: Amount) -> Amount {
+        (self.amount.min(amount) - self.covered_amount).max(Amount::ZERO)
+    }
+
+    pub(super) fn has_year_of(&self, issue_date: Option<Date>) -> bool {
+        self.year.zip(SkippedInvoice::get_year(issue_date)).is_none_or(|(noted, year)| noted == year)
+    }
+}
+
+impl RefusedInvoices {
+    /// Returns the hold and the notes that must follow `document` if that `is_new`. An import ends the notes before it
+    /// posts their invoice.
+    pub fn take_holds(&mut self, document: &Document, ledger_version: u16, is_new: impl Fn() -> bool) -> Vec<Document> {
+        if let Some(notes) = self.hashes.get(&document.number).and_then(|hash| self.notes.get_mut(hash)) {
+            notes.retain(|note| note.build_end().to_document() != *document);
+        }
+        let is_candidate = document.get_kind() == DocumentKind::Invoice && !self.notes.is_empty();
+        let Some(amount) = document.get_amount().filter(|_| is_candidate) else { return Vec::new() };
+        let Some(notes) = self.notes.get_mut(&SkippedInvoice::hash_number(&document.number)).filter(|_| is_new())
+        else {
+            return Vec::new();
+        };
+        let issue_date = document.get_date().map(to_civil_date);
+        let notes: Vec<_> = notes.extract_if(.., |note| note.has_year_of(issue_date)).collect();
+        let least = notes.iter().min_by_key(|note| note.get_owed_amount(amount));
+        let hold = least.filter(|note| note.get_owed_amount(amount) < amount).map(|note| {
+            let (amount, (import_date, entry_count)) = (amount - note.get_owed_amount(amount), note.since);
+            let number =
+                HoldTarget::new(&document.number, &document.number).format_number(entry_count, amount, import_date);
+            let (reason, invoices) = (HoldReason::get_derived(ledger_version), vec![document.number.clone()]);
+            Document { number, body: DocumentBody::Hold { amount, reason, invoices } }
+        });
+        hold.into_iter().chain(notes.iter().map(|note| note.build_end().to_document())).collect()
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.notes.is_empty()
+    }
+}
+
+impl Account<'_> {
+    /// Returns the invoices that an import has recently refused with less open than their totals.
+    pub(super) fn list_refused_invoices(&self) -> Result<RefusedInvoices, ReportError> {
+        let mut invoices = RefusedInvoices::default();
+        for note in self.notes.open_amounts.values().flatten().filter(|note| is_near_date(note.since.0, self.today)) {
+            if !self.has_note(&note.build_end())? {
+                invoices.hashes.insert(note.build_end().to_document().number, note.number_hash.clone());
+                invoices.notes.entry(note.number_hash.clone()).or_default().push(note.clone());
+            }
+        }
+        Ok(invoices)
+    }
+}

@@ -1,0 +1,51 @@
+//! Reduced histories in which an import refuses an invoice, and the owner or another file then posts it.
+
+use crate::runner::assert_history;
+
+#[test]
+fn holds_a_paid_invoice_that_is_issued_by_hand_for_its_recorded_payment() {
+    let history = r#"
+        0 {"Invoice":{"id":1,"total":600}}
+        0 {"Payment":{"id":3,"amount":600,"invoices":[1],"text":"Invoices"}}
+        2 {"Invoice":{"id":4,"total":1000}}
+        2 {"Type":{"id":4,"has_date":true}}
+        8 {"Statement":{"format":"Csv","first":-16,"last":0}}
+        14 {"CreditNote":{"id":9,"amount":500,"invoice":4}}
+        14 {"Decide":{"index":1,"answer":"Defaults"}}"#;
+    assert_history("bug 279", history);
+}
+
+#[test]
+fn holds_the_credited_part_of_an_invoice_that_is_issued_by_hand() {
+    let history = r#"
+        0 {"Invoice":{"id":2,"total":600}}
+        4 {"CreditNote":{"id":7,"amount":200,"invoice":2}}
+        6 {"Invoice":{"id":9,"total":1200}}
+        6 {"Payment":{"id":10,"amount":200,"invoices":[9],"text":"Invoices"}}
+        16 {"DayBook":{"first":0,"last":16}}
+        20 {"CreditNote":{"id":22,"amount":800,"invoice":9}}"#;
+    assert_history("bug 279", history);
+}
+
+#[test]
+fn takes_no_invoice_that_follows_an_old_export_for_the_receipt_of_a_refused_one() {
+    let history = r#"
+        0 {"Invoice":{"id":1,"total":400}}
+        12 {"Payment":{"id":6,"amount":400,"invoices":[1],"text":"Invoices"}}
+        12 {"Bill":{"amount":150}}
+        14 {"DayBook":{"first":-2,"last":14}}
+        14 {"Invoice":{"id":13,"total":400}}
+        14 {"Type":{"id":13,"has_date":true}}
+        20 {"Export":{"made":6,"options":["Totals","Complete"]}}"#;
+    assert_history("bug 265", history);
+}
+
+#[test]
+fn posts_no_invoice_in_full_after_its_refused_credit_note() {
+    let history = r#"
+        6 {"Invoice":{"id":5,"total":1200}}
+        12 {"CreditNote":{"id":10,"amount":800,"invoice":5}}
+        14 {"EInvoice":{"id":10,"made":12}}
+        16 {"Export":{"made":8,"options":["Totals","ClosedItems"]}}"#;
+    assert_history("bug 280", history);
+}
