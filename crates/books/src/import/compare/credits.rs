@@ -55,6 +55,8 @@ struct NodeCredit {
     /// The amounts that [`Comparison::remove_overtaken_credit`] has removed. The program may have got those set-offs in
     /// another way.
     overtaken_amounts: HashSet<Amount>,
+    /// What the files show as paid of invoices that have no room for it, and no credit that names them accounts for.
+    overtaken_rest: Amount,
 }
 
 impl NodeCredit {
@@ -109,6 +111,10 @@ impl Comparison<'_> {
         let open_elsewhere = open_amount.min(credit.listed_elsewhere);
         credit.listed_elsewhere -= open_elsewhere;
         credit.unmatched -= open_amount - open_elsewhere;
+        // Any credit that the files do not show as unapplied may be that money.
+        let overtaken_amount = credit.overtaken_rest.min(credit.unmatched).max(Amount::ZERO);
+        credit.unmatched -= overtaken_amount;
+        credit.overtaken_amounts.insert(overtaken_amount);
         let (new_payments, used_numbers) = self.list_missing_receipts(payments, receipts, known_invoices)?;
         // A payment that records one receipt cannot stand for another one too.
         let used_payments = (credit.payments.iter().chain(&credit.undeducted_payments))
@@ -178,6 +184,7 @@ impl Comparison<'_> {
             displaced_amounts: HashSet::new(),
             least_displaced_payment: None,
             overtaken_amounts: HashSet::new(),
+            overtaken_rest: Amount::ZERO,
         };
         // An export has the remainder of a lift as a payment on account.
         for (booked_at, remainder) in self.account.receivables.list_unapplied_lifts(self.account.link)? {
@@ -220,7 +227,7 @@ impl Comparison<'_> {
             }
             credit.unmatched = sum_capped([credit.unmatched, unnamed_amount.min(invoice.surplus)]);
         }
-        self.remove_overtaken_credit(&mut credit, invoices)?;
+        credit.overtaken_rest = self.remove_overtaken_credit(&mut credit, invoices)?;
         self.add_dates(&mut credit, invoices)?;
         Ok(credit)
     }
@@ -261,9 +268,13 @@ impl Comparison<'_> {
         Ok(())
     }
 
-    /// Removes the credit that has found no room on its invoice only because of set-offs that the accounting program
-    /// lacks: what the files show as paid of those of `invoices`, and what a credit exceeds the invoices that it names by.
-    fn remove_overtaken_credit(&self, credit: &mut NodeCredit, invoices: &[KnownInvoice]) -> Result<(), ReportError> {
+    /// Removes what a credit exceeds the invoices that it names by only because of set-offs that the accounting program
+    /// lacks. Returns the rest of the `overtaken_amount` of `invoices`.
+    fn remove_overtaken_credit(
+        &self,
+        credit: &mut NodeCredit,
+        invoices: &[KnownInvoice],
+    ) -> Result<Amount, ReportError> {
         let mut overtaken_amounts: HashMap<_, _> =
             invoices.iter().map(|invoice| (&invoice.saved.number, invoice.overtaken_amount)).collect();
         let mut set_off_amounts = HashMap::new();
@@ -285,10 +296,7 @@ impl Comparison<'_> {
                 }
             }
         }
-        let share = credit.unmatched.min(sum_capped(overtaken_amounts.into_values()));
-        credit.unmatched -= share;
-        credit.overtaken_amounts.insert(share);
-        Ok(())
+        Ok(sum_capped(overtaken_amounts.into_values()))
     }
 
     fn sum_unexported_set_offs(&self, invoice: &str) -> Result<Amount, ReportError> {

@@ -277,3 +277,13 @@ fn keeps_a_confirmed_hold_beside_the_payment_that_preceded_the_export() {
     mill.issue_document("P-2", build_payment(200, &["1"], None));
     assert_eq!(mill.get_debts(), (200, 0));
 }
+
+#[test]
+fn holds_no_more_in_a_repeat_for_open_credit_notes_beside_a_set_off() {
+    let mut mill = Mill::with_invoices("Bakery,1,500\nBakery,2,500");
+    mill.append_lift(200);
+    for _ in 0..2 {
+        mill.import_file("Customer,Number,Total\nBakery,C-1,-400\nBakery,2,500", "complete=true&release=true");
+        assert_eq!(mill.get_debts(), (400, 100));
+    }
+}
