@@ -1,4 +1,4 @@
-//! Reduced histories in which an import refuses an invoice, and the owner or another file then posts it.
+//! Reduced histories in which an import refuses, skips or explains an invoice, and a later step needs to know that.
 
 use crate::runner::assert_history;
 
@@ -48,4 +48,38 @@ fn posts_no_invoice_in_full_after_its_refused_credit_note() {
         14 {"EInvoice":{"id":10,"made":12}}
         16 {"Export":{"made":8,"options":["Totals","ClosedItems"]}}"#;
     assert_history("bug 280", history);
+}
+
+#[test]
+#[should_panic(expected = "bug 281: paid debt is clearable")]
+fn holds_a_skipped_paid_invoice_that_is_issued_by_hand() {
+    let history = r#"
+        0 {"Invoice":{"id":1,"total":1000}}
+        12 {"Export":{"made":8,"options":["Totals","ClosedItems","Complete"]}}
+        24 {"Invoice":{"id":7,"total":1000}}
+        26 {"Payment":{"id":8,"amount":1000,"invoices":[7],"text":"Nothing"}}
+        28 {"Statement":{"format":"Csv","first":-8,"last":28}}
+        30 {"Void":{"id":10,"invoice":1}}
+        36 {"Decide":{"index":0,"answer":"Defaults"}}"#;
+    assert_history("bug 281", history);
+}
+
+#[test]
+#[should_panic(expected = "bug 282: paid debt is clearable")]
+fn counts_credit_once_over_two_exports() {
+    let history = r#"
+        0 {"Invoice":{"id":2,"total":600}}
+        0 {"EInvoice":{"id":2,"made":0}}
+        8 {"CreditNote":{"id":9,"amount":200,"invoice":2}}
+        12 {"Payment":{"id":11,"amount":200,"invoices":[2],"text":"Nothing"}}
+        12 {"Payment":{"id":12,"amount":200,"invoices":[2],"text":"Nothing"}}
+        18 {"Invoice":{"id":13,"total":1200}}
+        18 {"EInvoice":{"id":13,"made":18}}
+        20 {"Payment":{"id":15,"amount":400,"invoices":[13],"text":"Invoices"}}
+        26 {"DayBook":{"first":-10,"last":26}}
+        32 {"Statement":{"format":"Camt","first":16,"last":32}}
+        36 {"Export":{"made":36,"options":["Totals","ClosedItems"]}}
+        36 {"CreditNote":{"id":25,"amount":400,"invoice":13}}
+        36 {"Export":{"made":36,"options":["Totals"]}}"#;
+    assert_history("bug 282", history);
 }

@@ -509,7 +509,8 @@ fn explain_paid_invoices(credit: &mut NodeCredit, invoices: &mut [KnownInvoice])
 }
 
 /// Takes each credit note of `credit` as the cause of a difference of exactly its amount on a paid invoice, unless it is
-/// `listed_as_unapplied`. Returns those amounts by the numbers of the credit notes.
+/// `listed_as_unapplied`, and all the rest of `credit` as that of all other such differences if the sums are equal.
+/// Returns the used amounts by the numbers of the credit notes.
 fn explain_credited_invoices(
     credit: &mut NodeCredit,
     listed_as_unapplied: &HashSet<CreditKey>,
@@ -530,6 +531,21 @@ fn explain_credited_invoices(
             credit.unmatched -= amount;
             used_amounts.insert(number, amount);
         }
+    }
+    let is_free = |number: &String| {
+        !used_amounts.contains_key(number) && !listed_as_unapplied.contains(&(DocumentKind::CreditNote, number.clone()))
+    };
+    let free_notes: Vec<_> = credit.credit_notes.clone().into_iter().filter(|(number, _)| is_free(number)).collect();
+    let invoices: Vec<_> = by_amount.into_values().flatten().collect();
+    let amount = sum_capped(invoices.iter().map(|invoice| invoice.difference));
+    if amount == credit.unmatched
+        && amount == credit.sum_payments() + sum_capped(free_notes.iter().map(|(_, amount)| *amount))
+        && invoices.iter().all(|invoice| credit.sum_later_payments(invoice) == Amount::ZERO)
+    {
+        invoices.into_iter().for_each(|invoice| invoice.explain_amount(invoice.difference));
+        credit.unmatched = Amount::ZERO;
+        credit.payments.clear();
+        used_amounts.extend(free_notes);
     }
     used_amounts
 }
