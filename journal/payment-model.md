@@ -118,3 +118,17 @@ After the corrections and the fix of 396, 24 of the same 2,000 seeds failed, wit
 bug 272, 201736 is bug 269, and 200013 is a race of the model that remains. A review in the background can release a hold between a check
 and the next request. The oracle then counts that set-off as one that followed the request. It needs a bill, and a transfer whose
 hold moves. Seed 200013 passed when it ran again.
+
+## After the rule for attribution
+
+Near 57c1480, without the exclusions of 247, 249 and 395, 10 of the seeds 310000..312000 failed in one run, with 5 s for background
+holds on an overloaded machine. They were not reduced.
+
+| First broken invariant | Seeds |
+|---|---|
+| A hold is left over | 311303, 311359, 311607, 311971 |
+| The final debt is wrong | 310793, 310828, 311592 |
+| Paid debt is clearable | 310872, 311446, 311852 |
+
+The 2,000 seeds raised 7,599 questions, none in a plain history. More refusals alone did not lower the rate of failures: the owner
+then issues the invoice by hand, which needed a hold of its own (279).
