@@ -150,7 +150,7 @@ impl Account<'_> {
         first_date.map_or(Ok(Vec::new()), |date| list_payments(self, date, self.today))
     }
 
-    /// Returns for each of `payments` the date of the first return that may have undone most of it. The log shows only
+    /// Returns for each of `payments` the date of the first return that may have undone it, apart from charges. The log shows only
     /// the amount of a return, and the invoices whose debt it restores.
     fn list_return_dates(&self, payments: &[(Receivable, Date)]) -> Result<Vec<Option<Date>>, ReportError> {
         let Some(first_date) = payments.iter().map(|(payment, _)| payment.booking_date.unwrap_or(self.today)).min()
@@ -174,12 +174,16 @@ impl Account<'_> {
                     Some(date) => date <= return_date && is_near_date(date, return_date),
                     None => restoring.sequence.is_none() || payment.sequence < restoring.sequence,
                 };
-                let is_original = |(number, _): &(String, _)| originals.iter().any(|(other, _)| other == number);
+                let is_original = |(number, _): &(String, _)| {
+                    originals.iter().any(|(other, _)| other == number) || self.notes.restored_parts.contains_key(number)
+                };
                 if is_earlier
                     && first_return_date.is_none_or(|first_date| return_date < first_date)
-                    && payment.amount - restoring.amount <= restoring.amount
-                    && (payment.amount == restoring.amount
-                        || self.list_paid_invoices(&payment.number)?.iter().any(is_original))
+                    && (payment.amount - restoring.amount).0 <= restoring.amount.0 / 10
+                    && match originals {
+                        [] => payment.amount == restoring.amount,
+                        _ => self.list_paid_invoices(&payment.number)?.iter().any(is_original),
+                    }
                 {
                     *first_return_date = Some(return_date);
                 }

@@ -187,6 +187,14 @@ impl Comparison<'_> {
             text.push_str(&question);
             is_asked = true;
         }
+        // The receipt may be from an earlier file, so that no row has its hold.
+        if !is_asked {
+            let open_receipts = self.account.list_open_receipts()?;
+            is_asked =
+                notes.iter().any(|note| matches!(note, Note::Candidate(id, _) if open_receipts.contains_key(id)));
+            let warning = format!("debt of {:?} is held for a receipt{question}", self.account.get_peer_name());
+            self.findings.warnings.extend(is_asked.then_some(warning));
+        }
         for note in notes.iter().filter(|_| is_asked) {
             self.account.plan_note(note, &mut self.findings.submissions)?;
         }

@@ -213,3 +213,17 @@ fn holds_the_one_of_two_equal_allocated_receipts_that_the_node_lacks() {
         assert_eq!(mill.get_debts(), (5300, 5000), "{day}");
     }
 }
+
+#[test]
+fn asks_about_a_late_cheque_in_the_next_import() {
+    let mut mill = Mill::with_invoices("Bakery,1,500\nBakery,2,2000");
+    mill.import_file(&build_sage_day_book(&["1,SR,30/12/2026,CHQ,500"]), "");
+    advance_days(&mut mill, 14);
+    issue_payment(&mut mill, 43, 500, &["1"]);
+    let day_book = build_sage_day_book(&["2,SI,12/01/2027,3,100"]);
+    mill.import_file(&day_book, "");
+    assert_eq!(mill.get_debts(), (2100, 1600));
+    assert!(mill.messages.contains("may be payment \"P-43\""), "{}", mill.messages);
+    mill.import_file(&day_book, "release=true");
+    assert_eq!(mill.get_debts(), (2100, 2100));
+}
