@@ -14,6 +14,7 @@ equal receipt, so paid debt was set off (bugs 258 and 2301 to 2303), and the ord
 |---|---|
 | Every receipt that a file has listed takes part, allocated or not. One that no note gives a payment has a note with its date and amount | The payment may arrive after the file, or be queued |
 | The nearest dates go first. At one distance, single pairs precede sums | With the earliest first, a payment from before the first day book shifted a whole series of equal instalments by one |
+| Of equally near receipts, the first listed one wins | At first those without a hold won. The release of one then reopened an equal one, in 3 of 2,000 seeds of the model test |
 | A value date is at most 10 days from the receipt. A payment without one may be booked 45 days later | Monthly instalments are equal |
 | A payment that may have been returned records no receipt from the day of the return on | That receipt replaces it |
 | A free payment of the amount, up to 45 days away, is named in a question, and no command is printed. `--release` accepts it once it has been named | A late entry and a second instalment look alike |

@@ -80,7 +80,7 @@ impl Account<'_> {
     }
 
     /// Gives each free payment to one of `requested` or of the noted receipts, the nearest dates first. Of equally near
-    /// ones, the noted and then the first ones win. With `includes_deductions`, what a later import has deducted from an
+    /// ones, the one that a file has listed first wins. With `includes_deductions`, what a later import has deducted from an
     /// invoice counts as a payment.
     pub(super) fn assign_payments(
         &self,
@@ -91,14 +91,16 @@ impl Account<'_> {
         let Some(first_date) = requested.iter().map(|(_, (date, _))| get_date(*date)).min() else {
             return Ok(Assignment::default());
         };
-        let requested_ids: HashSet<_> = requested.iter().map(|(id, _)| id).collect();
+        let requested_ids: HashSet<_> = requested.iter().map(|(id, _)| id.clone()).collect();
         let first_rival_date = first_date.saturating_sub(MAX_RIVAL_DISTANCE_DAYS.days());
         let rivals = self.notes.listed_receipts.iter().filter(|(id, date, _)| {
             *date >= first_rival_date && !requested_ids.contains(id) && !self.notes.recorded_receipts.contains(id)
         });
         let mut receipts: Vec<_> = rivals.map(|(id, date, amount)| (id.clone(), (Some(*date), *amount))).collect();
-        let rival_count = receipts.len();
         receipts.extend(requested);
+        // The order must not depend on which are requested, or the release of one would reopen another.
+        let ranks: HashMap<_, usize> = self.notes.listed_receipts.iter().map(|(id, ..)| id).zip(0..).collect();
+        receipts.sort_by_key(|(id, _)| ranks.get(id).copied().unwrap_or(usize::MAX));
         let dated_amounts: Vec<_> = receipts.iter().map(|(_, dated_amount)| *dated_amount).collect();
         let mut payments = self.list_receipt_payments(&dated_amounts, includes_deductions)?;
         payments.retain(|(payment, _)| !self.notes.claimed_payments.contains(&hash_text(&payment.number)));
@@ -129,7 +131,8 @@ impl Account<'_> {
                 parts.into_iter().for_each(|payment| add_match(receipt, payment));
             }
         }
-        let is_candidate = |receipt, payment| receipt >= rival_count && is_live(receipt, payment);
+        let is_candidate =
+            |receipt: usize, payment| requested_ids.contains(&receipts[receipt].0) && is_live(receipt, payment);
         for distance in (0..=MAX_RECORDING_DELAY_DAYS).filter(|_| !includes_deductions) {
             for (parts, payment) in open_receipts.take_sums(&mut open_payments, distance, 1, &is_candidate) {
                 assignment.candidates.insert(receipts[parts[0]].0.clone(), payments[payment].clone());

@@ -227,3 +227,16 @@ fn asks_about_a_late_cheque_in_the_next_import() {
     mill.import_file(&day_book, "release=true");
     assert_eq!(mill.get_debts(), (2100, 2100));
 }
+
+#[test]
+fn reopens_no_receipt_when_an_equal_one_is_released() {
+    for rows in [["1,SR,30/12/2026,A,200", "2,SR,30/12/2026,B,200"], ["2,SR,30/12/2026,B,200", "1,SR,30/12/2026,A,200"]]
+    {
+        let mut mill = Mill::new();
+        mill.import_file(&build_sage_day_book(&rows), "");
+        for (query, expected_units) in [("", 600), ("release=true", 800)] {
+            mill.import_file(&build_export(&["1,1000,800"]), query);
+            assert_eq!(mill.get_debts(), (800, expected_units), "{rows:?} {query}");
+        }
+    }
+}
