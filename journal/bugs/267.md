@@ -7,7 +7,7 @@
 - **Cause:** The ledger places an announcement once, and cuts it with its invoice.
 - **Fix:** The creditor's node notes the missing part of an announcement without invoices as a doubtful credit
   (`import/announcements.rs`), whether a credit note or a payment has cut it. The hold ends with the announcement's confirmation or
-  release, or with a payment of its amount that is dated at most 5 days before it. An announcement that is cut
+  release, or with payments that [may be its money](298.md). An announcement that is cut
   over 45 days after it was saved, or that names its invoices, gets no such hold.
 - **Test:** `holds_an_announcement_in_full_after_a_credit_note_on_its_presumed_invoice`,
   `holds_what_a_credit_note_cuts_of_an_announcement_until_that_ends`,

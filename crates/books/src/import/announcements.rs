@@ -6,7 +6,6 @@
 
 use std::collections::{HashMap, HashSet};
 
-use jiff::civil::Date;
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind, DocumentRecord, HoldReason};
 
@@ -54,19 +53,21 @@ impl Account<'_> {
     /// Returns what `announcement` does not hold of the money that is on its way, and whether that rests on saved
     /// documents alone.
     fn find_shortfall(&self, announcement: &DocumentRecord) -> Result<(Amount, bool), ReportError> {
-        let DocumentRecord { document, booked_at, sequence, .. } = announcement;
+        let DocumentRecord { document, sequence, .. } = announcement;
         if self.find_peer_document(DocumentKind::Release, &document.number)?.is_some() {
             return Ok((Amount::ZERO, true));
         }
         if self.has_peer_document(DocumentKind::Release, &document.number)? {
             return Ok((Amount::ZERO, false));
         }
-        let (amount, date) = (document.get_amount().unwrap_or_default(), to_civil_date(booked_at.get_date()));
+        let amount = document.get_amount().unwrap_or_default();
         let shortfall = amount - self.sum_announced_shares(*sequence) + self.sum_overlaps(*sequence, amount)?;
         if shortfall == Amount::ZERO {
             return Ok((Amount::ZERO, true));
         }
-        Ok(self.find_equal_payment(amount, date)?.map_or((shortfall, true), |is_saved| (Amount::ZERO, is_saved)))
+        Ok(self
+            .find_recording_payments(announcement, shortfall)?
+            .map_or((shortfall, true), |is_saved| (Amount::ZERO, is_saved)))
     }
 
     /// Returns by how much the announcement of `amount` in entry `sequence` overlaps the holds of differences. A difference
@@ -93,15 +94,32 @@ impl Account<'_> {
         Ok(sum)
     }
 
-    /// Finds a payment that records the `amount` that was announced on `date` without naming that announcement, which may
-    /// have ended before. Returns whether it is saved.
-    fn find_equal_payment(&self, amount: Amount, date: Date) -> Result<Option<bool>, ReportError> {
+    /// Finds the payments that may record the money of `announcement`, which lacks `shortfall`, without naming it: one of its
+    /// amount, or recent ones that add up to `shortfall` or to at least its amount. Returns whether they are saved.
+    fn find_recording_payments(
+        &self,
+        announcement: &DocumentRecord,
+        shortfall: Amount,
+    ) -> Result<Option<bool>, ReportError> {
+        let amount = announcement.document.get_amount().unwrap_or_default();
+        let date = to_civil_date(announcement.booked_at.get_date());
+        let mut sum = Amount::ZERO;
         for (payment, payment_date) in self.list_recorded_payments(date, self.today)? {
-            if payment.amount == amount && (date - payment_date).get_days() <= MAX_VALUE_DELAY_DAYS {
-                let document = self.find_document(DocumentKind::Payment, &payment.number)?;
-                if document.is_some_and(|document| document.get_announcement().is_none()) {
-                    return Ok(Some(payment.sequence.is_some()));
-                }
+            let is_recent = (date - payment_date).get_days() <= MAX_VALUE_DELAY_DAYS;
+            let is_later = payment.sequence.is_none_or(|sequence| sequence > announcement.sequence);
+            if !is_recent && !is_later {
+                continue;
+            }
+            // One transfer may pay several announcements, and confirms only one.
+            let document = self.find_document(DocumentKind::Payment, &payment.number)?;
+            let confirmed = document.as_ref().and_then(Document::get_announcement);
+            let confirmed = confirmed.map(|number| self.find_peer_document(DocumentKind::Hold, number)).transpose()?;
+            let confirmed_amount = confirmed.flatten().and_then(|record| record.document.get_amount());
+            let rest = (payment.amount - confirmed_amount.unwrap_or_default()).max(Amount::ZERO);
+            sum = Amount::sum_capped([sum, if is_recent && is_later { rest } else { Amount::ZERO }]);
+            if rest == amount || sum >= amount || sum == shortfall {
+                // The unsaved payments follow the saved ones.
+                return Ok(Some(payment.sequence.is_some()));
             }
         }
         Ok(None)

@@ -26,6 +26,8 @@ pub struct Mill {
     pub settlements: Vec<SettlementKind>,
     /// Its differences.
     pub differences: Vec<Difference>,
+    /// The invoices and the units for which it suggests a document.
+    pub commands: Vec<(String, i64)>,
     lift_count: u8,
 }
 
@@ -109,6 +111,11 @@ impl Mill {
         let plan = compare_files(&firm, files, &parse_query(query)).unwrap();
         self.settlements = plan.report[0].items.iter().filter_map(|row| row.difference?.kind).collect();
         self.differences = plan.report[0].items.iter().filter_map(|row| row.difference).collect();
+        let find_command = |row: &ImportedItem| {
+            let difference = row.difference.filter(|difference| difference.remedy != compare::Remedy::Release)?;
+            Some((row.item.number.clone(), difference.amount.0 / 100))
+        };
+        self.commands = plan.report.iter().flat_map(|report| &report.items).filter_map(find_command).collect();
         self.messages = plan.report.iter().flat_map(|report| report.warnings.clone()).collect();
         let describe_row = |row: &ImportedItem| {
             let difference = row.difference.map(|difference| format!(" {}", difference.amount)).unwrap_or_default();

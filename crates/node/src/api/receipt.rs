@@ -253,6 +253,7 @@ impl AppState {
                 .map(|item| item.map(|_| Receipt { timing, ..DocumentState::Saved.into() }))
                 .collect();
         }
+        self.transfer_watch.wake_reviewer();
         let build_receipts = move |node: &Node| {
             let mut results = results.into_iter();
             let mut take_result = || results.next().expect("each document has a result");

@@ -10,6 +10,7 @@ use super::identity::{ListedNumbers, QueuedDocuments};
 use super::open_amounts::StatedInvoice;
 use super::recorded_receipts::MatchedReceipts;
 use super::report::{CompareOptions, ImportedItem};
+use super::settlements::UnappliedMoney;
 use crate::import::firm::Firm;
 use crate::import::item::{ImportItem, ItemKind, ItemStatus};
 use crate::import::notes::SkippedInvoice;
@@ -34,6 +35,8 @@ pub(super) struct Comparison<'a> {
 pub(super) struct Findings {
     pub submissions: Vec<Submission>,
     pub warnings: Vec<String>,
+    /// That of the trustline that is being compared.
+    pub unapplied_money: UnappliedMoney,
     /// The held invoices that no file lists.
     pub unlisted_rows: Vec<ImportedItem>,
     /// The invoices that a file gives to another customer, by the trustline that has them.

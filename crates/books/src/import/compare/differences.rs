@@ -137,6 +137,8 @@ impl Comparison<'_> {
         for (mut invoice, mut stated_amount) in invoices.into_iter().zip(stated_amounts) {
             let needs_no_document = self.check_due_date(&mut invoice)? || check_reallocation(&mut invoice);
             let remedy = if needs_no_document { Remedy::Release } else { find_remedy(&invoice) };
+            invoice.row.stated_amount = (stated_amount - invoice.explained_amount)
+                .clamp(Amount::ZERO, invoice.difference.min(invoice.saved.remainder));
             if has_unnoted_credit || remedy == Remedy::Release {
                 stated_amount = invoice.difference;
             }

@@ -135,7 +135,7 @@ impl Comparison<'_> {
         let indexes: HashMap<_, _> = planned
             .filter_map(|(index, planned)| Some((planned.document.as_ref().ok()?.number.clone(), index)))
             .collect();
-        let mut invoices = BTreeMap::<_, (Amount, Vec<_>, _)>::new();
+        let (mut invoices, mut credit_amounts) = (BTreeMap::<_, (Amount, Vec<_>, _)>::new(), HashMap::new());
         for (id, shares) in self.account.group_imported_credit_shares() {
             for share in
                 shares.into_iter().filter(|share| listed_ids.contains(&id) || indexes.contains_key(&share.hold))
@@ -143,6 +143,7 @@ impl Comparison<'_> {
                 let (amount, numbers, index) = invoices.entry(share.invoice).or_default();
                 *amount = Amount::sum_capped([*amount, share.amount]);
                 let credit = &self.account.notes.doubtful_credits[&id];
+                credit_amounts.extend(credit.receipt.is_none().then(|| (id.clone(), credit.amount)));
                 numbers.push(match credit.receipt {
                     Some((date, amount)) => (SettlementKind::Payment, format!("receipt of {amount} on {date}")),
                     None => (SettlementKind::CreditNote, format!("refused credit note {:?}", credit.number)),
@@ -150,6 +151,8 @@ impl Comparison<'_> {
                 *index = indexes.get(&share.hold).copied().or(*index);
             }
         }
+        let other_credit = &mut self.findings.unapplied_money.other_credit;
+        *other_credit = Amount::sum_capped(credit_amounts.into_values().chain([*other_credit]));
         for (number, (amount, mut numbers, index)) in invoices {
             let Some(invoice) = self.account.find_exact(DocumentKind::Invoice, &number)? else { continue };
             let kind = Some(numbers[0].0).filter(|kind| numbers.iter().all(|(other, _)| other == kind));

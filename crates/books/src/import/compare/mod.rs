@@ -18,6 +18,7 @@ mod recorded_receipts;
 mod report;
 mod returns;
 mod set_offs;
+mod settlements;
 mod skipped;
 #[cfg(test)]
 mod tests;
@@ -28,6 +29,8 @@ use std::collections::BTreeMap;
 use comparison::{Comparison, Findings};
 use counterparties::{get_counterparty, list_contested_names};
 use identity::{ListedNumbers, QueuedDocuments, find_unlisted_document, index_queued_documents};
+#[cfg(test)]
+pub(super) use report::Remedy;
 pub use report::{CompareOptions, Difference, ImportReport, ImportedItem};
 use sinbrook_protocol::LinkId;
 use sinbrook_protocol::currency::get_decimal_count;

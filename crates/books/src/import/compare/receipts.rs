@@ -61,6 +61,9 @@ impl Comparison<'_> {
             let note = Note::Unapplied(item.issue_date, get_whole_amount(item));
             self.account.plan_note(&note, &mut self.findings.submissions)?;
         }
+        let money = &mut self.findings.unapplied_money;
+        money.listed_receipts = amount.min(sum_capped(listed.clone().map(|(item, _)| item.amount)));
+        money.other_credit = amount - money.listed_receipts;
         let listed_ids: HashSet<_> = listed.clone().map(|(_, identity)| identity.id.as_str()).collect();
         if self.options.release {
             let is_listed =

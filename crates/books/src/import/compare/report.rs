@@ -49,7 +49,8 @@ pub enum Remedy {
     /// The same, unless it is a set-off that the accounting program has booked. A document would count that twice.
     DocumentUnlessSetOff,
     /// An import with `release`: from the new due date on, once the accounting program has applied a payment to the
-    /// invoice that it names, or if the payment that the message names records the receipt. The amount may still be owed.
+    /// invoice that it names, or if the payment that the message names records the receipt. The amount may still be owed,
+    /// or be the money of another row.
     Release,
 }
 
@@ -71,6 +72,9 @@ pub struct ImportedItem {
     /// It shows no payment that followed its issue.
     #[serde(skip)]
     pub(super) is_e_invoice: bool,
+    /// The part of `difference` that the files show on this invoice.
+    #[serde(skip)]
+    pub(super) stated_amount: Amount,
     /// The unapplied payments of its customer that the files have and the node lacks, if it is a new invoice.
     #[serde(skip)]
     pub(super) missing_credit: Amount,
@@ -135,8 +139,9 @@ impl ImportReport {
 
 impl ImportedItem {
     pub(super) fn new(item: ImportItem, outcome: RowOutcome) -> Self {
-        let (saved_number, difference, is_e_invoice, missing_credit, covered_amount) = Default::default();
-        Self { item, outcome, saved_number, difference, is_e_invoice, missing_credit, covered_amount }
+        let (saved_number, difference, is_e_invoice, missing_credit, covered_amount, stated_amount) =
+            Default::default();
+        Self { item, outcome, saved_number, difference, is_e_invoice, missing_credit, covered_amount, stated_amount }
     }
 
     pub(super) fn get_saved_number(&self) -> &str {

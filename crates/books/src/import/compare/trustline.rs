@@ -30,6 +30,7 @@ pub(super) struct TrustlineRows<'r> {
 impl Comparison<'_> {
     /// Sets the outcome of each row.
     pub fn compare_rows(mut self, mut rows: TrustlineRows) -> Result<(), ReportError> {
+        let first_unlisted_index = self.findings.unlisted_rows.len();
         let first_unapplied_set_off = self.remove_notices(&mut rows)?;
         self.restore_unlisted_allocations(&mut rows)?;
         let receipts = self.match_receipts(&mut rows)?;
@@ -53,7 +54,7 @@ impl Comparison<'_> {
         }
         self.resolve_differences(&mut identified, &rows.payments)?;
         let IdentifiedRows {
-            known_invoices,
+            mut known_invoices,
             receipts,
             mut new_invoices,
             mut evidence,
@@ -95,6 +96,7 @@ impl Comparison<'_> {
         deferred_invoices.into_iter().try_for_each(|row| self.plan_row(row))?;
         self.note_open_amounts(stated_invoices, &unheld_credit_notes)?;
         self.hold_doubts(evidence.doubts, evidence.receipt_parts, &awaited_ids, &released_invoices)?;
+        self.limit_settlements(&mut known_invoices, first_unlisted_index)?;
         self.ask_about_candidates(receipts, known_invoices.into_iter().chain(refused_invoices).collect())
     }
 

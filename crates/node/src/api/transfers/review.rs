@@ -76,6 +76,11 @@ impl TransferWatch {
         selected.map(|(id, watched)| (*id, watched.reviewed_version)).collect()
     }
 
+    /// Makes the background task look for due reviews. A refused or queued document may have caused one without a commit.
+    pub fn wake_reviewer(&self) {
+        self.changes.notify_one();
+    }
+
     /// Returns the holds that must enter the outbox in the same turn as `documents`: one for each new invoice for which
     /// an open or an unassigned credit waits.
     pub fn list_following_holds<'d>(

@@ -158,3 +158,18 @@ fn sets_off_no_invoice_whose_queued_payment_a_lost_ledger_had() {
         assert_eq!(sum_remainders(&mill, 200), 200, "bug 288: paid debt is set off");
     });
 }
+
+#[test]
+fn returns_to_clearing_after_a_refusal_that_saves_nothing() {
+    check_both_sides(&[], |mill| {
+        import_deposit(&mill, false, 500);
+        // The background task goes to sleep after its last review.
+        std::thread::sleep(std::time::Duration::from_secs(4));
+        mill.node.post_invoice(mill.trustline, "INV-1", "50000000").unwrap_err();
+        wait_until("the trustline is back in clearing", || {
+            let view: serde_json::Value =
+                mill.node.client.get(&format!("/v1/trustlines/{}", mill.trustline), &[]).unwrap();
+            view["clearing"]["state"].as_str().unwrap() != "hold_queued"
+        });
+    });
+}

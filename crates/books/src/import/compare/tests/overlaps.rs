@@ -135,3 +135,45 @@ fn keeps_a_raised_hold_beside_an_earlier_payment_of_its_amount() {
     mill.import_file(&build_export(&["1,1200,0"]), "");
     assert_eq!(mill.get_debts(), (600, 0));
 }
+
+#[test]
+fn suggests_one_payment_for_a_receipt_that_is_held_twice() {
+    for reason in [None, Some(HoldReason::Dispute), Some(HoldReason::Payment)] {
+        let mut mill = Mill::with_invoices("Bakery,1,500\nBakery,2,300\nBakery,3,2000");
+        match reason {
+            Some(reason) => issue_peer_document(&mut mill, "H-1", build_hold(500, reason, &["1"])),
+            None => drop(mill.import_file(&build_export(&["1,500,0"]), "")),
+        }
+        for _ in 0..2 {
+            mill.import_file(&build_day_book(&["2026-12-28,R-1,500"]), "");
+            assert_eq!((&mill.commands, mill.get_debts()), (&vec![("1".into(), 500)], (2800, 1800)), "{reason:?}");
+        }
+        mill.issue_document("P-1", build_payment(500, &["1"], None));
+        assert_eq!(mill.get_debts(), (2300, 2300), "{reason:?}");
+    }
+}
+
+#[test]
+fn suggests_payments_for_all_parts_of_all_receipts() {
+    let mut mill = Mill::with_invoices("Bakery,1,500\nBakery,2,300");
+    mill.import_file(&build_day_book(&["2026-12-20,R-1,450"]), "");
+    mill.import_file(&build_day_book(&["2026-12-28,R-2,150"]), "");
+    assert_eq!(mill.commands, [("1".into(), 500), ("2".into(), 100)]);
+}
+
+#[test]
+fn holds_nothing_for_announcements_that_other_payments_record() {
+    let (first, second) = ((500, &["1"][..], None), (300, &["2"][..], None));
+    for (announced_units, payments) in
+        [(&[800][..], &[first, second][..]), (&[500, 300], &[(800, &["1", "2"][..], Some("T-500"))])]
+    {
+        let mut mill = Mill::with_invoices("Bakery,1,500\nBakery,2,300\nBakery,3,2000");
+        for units in announced_units {
+            issue_peer_document(&mut mill, &format!("T-{units}"), build_hold(*units, HoldReason::Payment, &[]));
+        }
+        for &(units, invoices, announcement) in payments {
+            mill.issue_document(&format!("P-{units}"), build_payment(units, invoices, announcement));
+        }
+        assert_eq!(mill.get_debts(), (2000, 2000), "{announced_units:?}");
+    }
+}
