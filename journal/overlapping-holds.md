@@ -33,10 +33,11 @@ only after the review.
 | Event | Bug |
 |---|---|
 | A start, or a request before the catch-up, with an open transfer, a derived hold or a doubtful credit | [287](bugs/287.md) to [289](bugs/289.md) |
+| The same with a queued credit beside an announcement without invoices | [2201](bugs/2201.md) |
 | A catch-up brings this firm's own note or derived hold | 289 |
 | A hold of the peer overlaps a derived one | 364 |
 | A derived hold is refused | [290](bugs/290.md) |
-| A credit on a trustline with derived holds, or an invoice while a review is due | [291](bugs/291.md) |
+| A credit on a trustline with derived holds, or an invoice before the first review since | [291](bugs/291.md) |
 
 Requiring one for every invoice of such a trustline would be simpler, but would keep a busy trustline out of clearing for as long as
 one transfer is open. The first version also deferred the set-offs of every restored trustline and of every one with held debt.

@@ -7,4 +7,4 @@
 - **Fix:** A credit note or a payment on a trustline with derived holds requires a review, for which set-offs wait. So does each
   invoice that is submitted while one is due. See [overlapping holds](../overlapping-holds.md).
 - **Test:** `holds_the_invoice_that_replaces_a_credited_one`.
-- **Cost:** The trustline leaves clearing for up to about a second, or until a review runs without a concurrent invoice or credit.
+- **Cost:** The trustline leaves clearing for up to about a second, or two beside further invoices.

@@ -14,6 +14,8 @@ pub(super) struct HoldReview {
     required_count: Option<u64>,
     /// How often a review was required. One that has started before the last time does not count.
     request_count: u64,
+    /// The holds that accompany a new invoice are outdated until a review that has started at this `request_count`.
+    outdated_count: Option<u64>,
     /// The last review has left derived holds, or credits that await one.
     is_watched: bool,
 }
@@ -32,6 +34,7 @@ impl Replica {
     /// Requires a review that has seen `entry_count` entries.
     pub fn require_hold_review(&mut self, entry_count: u64, effects: &mut dyn Effects) {
         self.hold_review.request_count += 1;
+        self.hold_review.outdated_count = Some(self.hold_review.request_count);
         self.set_required_count(self.hold_review.required_count.max(Some(entry_count)), effects);
     }
 
@@ -49,13 +52,13 @@ impl Replica {
         effects: &mut dyn Effects,
     ) {
         self.hold_review.is_watched = is_watched;
-        if request_count != self.hold_review.request_count {
-            return;
-        }
         // A catch-up may have dropped the entry that required it.
         let has_seen_all = entry_count >= self.get_latest_state().head.entry_count;
         let required_count = self.hold_review.required_count.filter(|count| *count > entry_count && !has_seen_all);
-        self.set_required_count(required_count, effects);
+        self.hold_review.outdated_count.take_if(|count| required_count.is_none() && *count <= request_count);
+        if request_count == self.hold_review.request_count {
+            self.set_required_count(required_count, effects);
+        }
     }
 
     /// Requires a review of `stored` if it overlaps a hold of this end, or is a note or a derived hold that an old disk
@@ -77,13 +80,13 @@ impl Replica {
     /// Requires a review of the submitted `document` if it is a credit, which may pay a held invoice, or an invoice whose
     /// holds follow from an outdated review.
     pub(super) fn check_submission(&mut self, document: &Document, effects: &mut dyn Effects) {
-        let is_due = match document.get_kind() {
-            DocumentKind::CreditNote | DocumentKind::Payment => self.hold_review.is_watched,
-            DocumentKind::Invoice => self.is_hold_review_due(),
-            _ => false,
-        };
-        if is_due {
-            self.require_hold_review(0, effects);
+        match document.get_kind() {
+            DocumentKind::CreditNote | DocumentKind::Payment if self.hold_review.is_watched => {
+                self.require_hold_review(0, effects);
+            }
+            // The invoices that follow the first review get their holds, so the second one counts.
+            DocumentKind::Invoice if self.hold_review.outdated_count.is_some() => self.hold_review.request_count += 1,
+            _ => {}
         }
     }
 

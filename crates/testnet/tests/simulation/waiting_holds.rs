@@ -255,3 +255,17 @@ fn deferred_set_off_does_not_wait_for_a_clock_that_has_stepped_back() {
     assert_eq!(simulation.get_debt(pair[1], pair[0]), Amount::ZERO);
     assert_eq!(get_state(&simulation, pair), (Amount::ZERO, false));
 }
+
+#[test]
+fn finishes_the_second_review_beside_steady_invoices() {
+    let (mut simulation, creditor, debtor) = build_pair(Side::Sequencer);
+    let id = simulation.get_view(creditor, debtor).id;
+    let link = simulation.get_node(creditor).unwrap().find_link(id).unwrap();
+    simulation.update_node(creditor, |node| node.enable_hold_reviews([id].into()));
+    for (number, is_due) in [("A", true), ("B", false)] {
+        let start = simulation.get_node(creditor).unwrap().get_hold_review_start(link);
+        assert_eq!(simulation.post_document(creditor, debtor, build_invoice(number, Amount(100))), SAVED);
+        simulation.update_node(creditor, |node| node.finish_hold_review(link, start, true));
+        assert_eq!(simulation.get_node(creditor).unwrap().is_hold_review_due(link), is_due, "bug 2202: {number}");
+    }
+}

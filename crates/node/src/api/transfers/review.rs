@@ -255,16 +255,26 @@ async fn require_catch_up_reviews(state: &AppState, ids: Vec<TrustlineId>) {
     }
 }
 
-/// Requires a review of those of `links` that may have a derived hold or a doubtful credit. After an error, all may.
+/// Requires a review of those of `links` that may have a derived hold, a doubtful credit, or a queued credit that cuts an
+/// announcement. After an error, all may.
 async fn require_hold_reviews(state: &AppState, links: BTreeSet<LinkId>) {
     let noted_links = select_links(state, links.clone(), DocumentKind::Limit, is_doubtful_credit_note).await;
     let noted_links = noted_links.unwrap_or_else(|_| links.clone());
+    let select_credited = {
+        let is_credit =
+            |document: &Document| matches!(document.get_kind(), DocumentKind::CreditNote | DocumentKind::Payment);
+        let links = links.clone().into_iter();
+        move |node: &Node| links.filter(|link| node.get_pending_documents(*link).any(is_credit)).collect()
+    };
+    let credited_links: BTreeSet<_> = state.engine.look_up(select_credited).await;
+    let announced_links =
+        select_links(state, credited_links.clone(), DocumentKind::Hold, is_unnamed_announcement).await;
     let select_held = |node: &Node| links.into_iter().filter(|link| may_have_hold(node, *link)).collect();
     let held_links: BTreeSet<_> = state.engine.look_up(select_held).await;
     let is_derived =
         |document: &Document| matches!(document.body, DocumentBody::Hold { reason: HoldReason::Unreconciled, .. });
     let links = select_links(state, held_links.clone(), DocumentKind::Hold, is_derived).await.unwrap_or(held_links);
-    let links = links.into_iter().chain(noted_links);
+    let links = links.into_iter().chain(noted_links).chain(announced_links.unwrap_or(credited_links));
     state.engine.call_node(|node| links.for_each(|link| node.require_hold_review(link))).await;
 }
 
@@ -302,6 +312,9 @@ pub(crate) async fn follow_transfers(state: AppState) {
     }
     // The error is logged, and the next import tries again.
     watch_import_holds(&state).await.ok();
+    // The last run may have ended between a credit note and its review.
+    let ids = state.engine.look_up(|node| node.iter_links().map(|link| node.get_trustline(link).id).collect()).await;
+    watch_announcements(&state, ids).await.ok();
     loop {
         commits.mark_unchanged();
         document_commits.mark_unchanged();

@@ -173,3 +173,24 @@ fn returns_to_clearing_after_a_refusal_that_saves_nothing() {
         });
     });
 }
+
+#[test]
+fn holds_what_a_credit_note_cuts_of_an_announcement_before_the_catch_up() {
+    for has_second_restart in [false, true] {
+        check_both_sides(&[("INV-1", 500), ("INV-2", 500)], |mut mill| {
+            mill.issue_document(&mill.bakery, "announcement", "T-1", json!({"amount": "500"}));
+            wait_until("the mill has the announcement", || mill.get_debts() == (1000, 500));
+            mill.node.stop(Signal::TERM);
+            mill.bakery.post_invoice(mill.trustline, "B-1", "5000").unwrap();
+            mill.bakery.stop(Signal::TERM);
+            mill.node.start();
+            mill.issue_document(&mill.node, "credit_note", "CN-1", json!({"amount": "500", "invoice": "INV-1"}));
+            if has_second_restart {
+                mill.node.stop(Signal::TERM);
+                mill.node.start();
+            }
+            mill.bakery.start();
+            assert_eq!(sum_remainders(&mill, 500), 500, "bug 2201: announced debt is set off");
+        });
+    }
+}
