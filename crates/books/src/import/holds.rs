@@ -195,10 +195,22 @@ impl Account<'_> {
         // Money that is recorded has arrived, whatever its date.
         let day_count = (date.min(booking_date.unwrap_or(self.today)) - hold_date).get_days();
         Ok(match credit.paid_amount.cmp(&self.sum_original_amounts(target, credit.sequence)?) {
-            Ordering::Greater => day_count > 0,
+            Ordering::Greater => day_count > 0 || self.is_only_credit(target, credit, document)?,
             Ordering::Equal if credit.kind == DocumentKind::CreditNote => false,
             _ => day_count > MAX_VALUE_DELAY_DAYS,
         })
+    }
+
+    /// Returns whether `credit` names only the invoice of `target`, and is the first to lower it. A file that had it would
+    /// have shown all of it as a difference.
+    fn is_only_credit(
+        &self,
+        target: &HoldTarget,
+        credit: &AppliedCredit,
+        document: &Document,
+    ) -> Result<bool, ReportError> {
+        let amount = self.find_exact(DocumentKind::Invoice, &target.invoice)?.map(|invoice| invoice.amount);
+        Ok(document.get_named_invoices().len() == 1 && amount == Some(credit.paid_amount + credit.remainder))
     }
 
     /// Returns the day of the last import that has raised the holds of `target` before entry `sequence`. A hold has it
@@ -232,7 +244,16 @@ impl Account<'_> {
             }
             _ => Amount::sum_capped(credits.iter().map(|credit| credit.paid_amount - credit.released_amount)),
         };
-        Ok((held_amount - paid_amount).max(Amount::ZERO))
+        // What later credits of other money have cut off the holds was due to be lowered anyway.
+        let named_sequences: BTreeSet<_> =
+            self.list_named_credits(target)?.iter().map(|credit| credit.sequence).collect();
+        let is_later_cut = |other: &&AppliedCredit| {
+            credits.first().is_some_and(|first| other.sequence > first.sequence)
+                && !named_sequences.contains(&other.sequence)
+        };
+        let cuts = self.list_applied_credits(&target.invoice).iter().filter(is_later_cut);
+        let cut_amount = Amount::sum_capped(cuts.map(|other| other.released_amount));
+        Ok((held_amount + cut_amount - paid_amount).clamp(Amount::ZERO, held_amount))
     }
 
     /// Returns whether `credit` and the other named credits add up to the original amount of the holds. Unless it does

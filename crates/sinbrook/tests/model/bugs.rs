@@ -539,3 +539,15 @@ fn holds_the_difference_of_an_export_between_a_restore_and_the_catch_up() {
         36 {"Export":{"made":36,"options":["Totals"]}}"#;
     assert_history("bug 270", history);
 }
+
+#[test]
+fn keeps_the_rest_of_a_hold_that_other_money_cuts_before_its_review() {
+    let history = r#"
+        0 {"Invoice":{"id":2,"total":600}}
+        0 {"Type":{"id":2,"has_date":true}}
+        0 {"CreditNote":{"id":4,"amount":130,"invoice":2}}
+        2 {"Payment":{"id":7,"amount":200,"invoices":[2],"text":"Invoices"}}
+        2 {"Export":{"made":2,"options":["Totals","Complete"]}}
+        14 {"Payment":{"id":10,"amount":270,"invoices":[2],"text":"Invoices"}}"#;
+    assert_history("bug 296", history);
+}

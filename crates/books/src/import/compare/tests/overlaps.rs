@@ -177,3 +177,15 @@ fn holds_nothing_for_announcements_that_other_payments_record() {
         assert_eq!(mill.get_debts(), (2000, 2000), "{announced_units:?}");
     }
 }
+
+#[test]
+fn keeps_a_hold_beside_a_larger_payment_that_precedes_the_import() {
+    for age_days in [0, 2] {
+        let mut mill = Mill::with_invoices("Bakery,1,1000");
+        mill.import_file(&build_export(&["1,1000,800"]), "");
+        issue_dated_payment(&mut mill, 500, &["1"], age_days);
+        assert_eq!(mill.get_debts(), (500, 300), "{age_days}");
+        mill.import_file(&build_export(&["1,1000,500"]), "release=true");
+        assert_eq!(mill.get_debts(), (500, 500), "{age_days}");
+    }
+}
