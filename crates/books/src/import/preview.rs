@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use jiff::ToSpan;
 use jiff::civil::Date;
 use sinbrook_protocol::ledger::{
-    Document, DocumentKey, DocumentKind, DocumentRecord, HoldId, HoldReason, ItemEvent, Operation, Rejection,
+    Document, DocumentBody, DocumentKey, DocumentKind, DocumentRecord, HoldId, HoldReason, ItemEvent, Operation,
+    Rejection,
 };
 use sinbrook_protocol::{Amount, LinkId, TrustlineId};
 
@@ -436,6 +437,7 @@ impl<'a> Account<'a> {
             self.unsaved_sequences.entry(get_number_key(number)).or_default().push(sequence);
         }
         let mut credits = HashMap::<_, AppliedCredit>::new();
+        let paid_sequences: Vec<_> = payments.iter().map(|(_, item, _)| *item).collect();
         for (source, item, amount) in payments {
             let is_own_entry = source == Some(sequence);
             let source = source.map(|source| self.reduce_remainder(source, amount)).transpose()?.flatten();
@@ -454,6 +456,15 @@ impl<'a> Account<'a> {
                 booked_at,
                 source,
             }));
+        }
+        if let DocumentBody::CreditNote { amount, invoice: Some(number), .. } = &document.body {
+            let named = paid_sequences.into_iter().find(|sequence| {
+                (self.changed_documents.get(sequence))
+                    .is_some_and(|paid| paid.kind == DocumentKind::Invoice && paid.number == *number)
+            });
+            if let Some(invoice) = named.and_then(|sequence| self.changed_documents.get_mut(&sequence)) {
+                invoice.credited_amount += *amount;
+            }
         }
         for (hold_sequence, item, amount) in hold_changes {
             let Some(Receivable { number: invoice, .. }) = self.find_by_sequence(item)? else { continue };

@@ -83,3 +83,33 @@ fn counts_credit_once_over_two_exports() {
         36 {"Export":{"made":36,"options":["Totals"]}}"#;
     assert_history("bug 282", history);
 }
+
+#[test]
+fn counts_a_deposit_once_that_follows_the_set_off_of_a_credited_invoice() {
+    let history = r#"
+        0 {"Invoice":{"id":1,"total":400}}
+        2 {"Bill":{"amount":400}}
+        4 {"CreditNote":{"id":5,"amount":400,"invoice":1}}
+        4 {"Export":{"made":2,"options":["Totals","ClosedItems"]}}
+        8 {"Invoice":{"id":11,"total":1200}}
+        8 {"Payment":{"id":12,"amount":200,"invoices":[11],"text":"Invoices"}}
+        10 {"Payment":{"id":13,"amount":200,"invoices":[11],"text":"Invoices"}}
+        12 {"Statement":{"format":"Camt","first":8,"last":12}}
+        12 {"Decide":{"index":1,"answer":"Defaults"}}
+        18 {"Export":{"made":10,"options":["Totals","ClosedItems"]}}"#;
+    assert_history("bug 285", history);
+}
+
+#[test]
+fn clears_no_invoice_that_a_credit_note_above_its_remainder_cancels() {
+    let history = r#"
+        0 {"Invoice":{"id":2,"total":400}}
+        0 {"EInvoice":{"id":2,"made":0}}
+        2 {"Bill":{"amount":150}}
+        2 {"CreditNote":{"id":10,"amount":400,"invoice":2}}
+        6 {"Export":{"made":6,"options":["Totals","ClosedItems"]}}
+        6 {"EInvoice":{"id":10,"made":2}}
+        8 {"Invoice":{"id":15,"total":600}}
+        8 {"Type":{"id":15,"has_date":true}}"#;
+    assert_history("bug 286", history);
+}

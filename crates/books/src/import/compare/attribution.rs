@@ -30,7 +30,7 @@ pub(super) struct Claim<'a> {
 impl Claim<'_> {
     /// Returns the part of its reduction that is taken to be money which the node lacks.
     fn get_other_amount(&self) -> Amount {
-        // Without a total, only credit that the files contradict elsewhere is a reason for doubt.
+        // Without a total, only credit that lies on a void invoice is a reason for doubt.
         if has_unknown_reduction(self.item) { Amount(1) } else { get_reduction(self.item) - self.share }
     }
 
@@ -45,8 +45,24 @@ impl Claim<'_> {
 struct Placements {
     /// The least deduction that may include a credit which lies on an invoice that it does not name, by its kind.
     least_deductions: HashMap<DocumentKind, Amount>,
+    /// The credits whose invoices agree with the files. They are elsewhere only if equal other money has replaced them,
+    /// so only a deduction of exactly their amount is doubtful.
+    confirmed_credits: HashSet<(DocumentKind, Amount)>,
+    /// The kinds of the credits that lie on an invoice which the files show as cancelled.
+    kinds_on_void_invoices: HashSet<DocumentKind>,
     /// What set-offs that were never exported have taken from the invoices that the files do not state.
     unstated_set_off_amount: Amount,
+}
+
+impl Placements {
+    /// Returns whether the deduction of `claim` may include one of these credits of `kind`.
+    fn may_be_deducted(&self, kind: DocumentKind, claim: &Claim) -> bool {
+        let amount = claim.get_other_amount();
+        self.kinds_on_void_invoices.contains(&kind)
+            || (!has_unknown_reduction(claim.item)
+                && (self.least_deductions.get(&kind).is_some_and(|least| *least <= amount)
+                    || self.confirmed_credits.contains(&(kind, amount))))
+    }
 }
 
 impl Comparison<'_> {
@@ -86,13 +102,11 @@ impl Comparison<'_> {
             // A share that is the whole reduction is taken not to be split by chance.
             let least_rival = if claim.has_deduction() { Amount(1) } else { claim.share };
             let may_lose_share = claim.share > Amount::ZERO && largest_rival >= least_rival;
-            let placed = placements
-                .least_deductions
-                .iter()
-                .filter(|(kind, _)| **kind == DocumentKind::Payment || !claim.item.is_prepaid);
-            let mut other_credits =
-                placed.map(|(_, amount)| *amount).chain(known_share).chain(find_other(&shares, index));
-            may_lose_share || (claim.has_deduction() && other_credits.any(|amount| amount <= claim.get_other_amount()))
+            let may_include_credit = placements.may_be_deducted(DocumentKind::Payment, claim)
+                || (!claim.item.is_prepaid && placements.may_be_deducted(DocumentKind::CreditNote, claim))
+                || (known_share.into_iter().chain(find_other(&shares, index)))
+                    .any(|amount| amount <= claim.get_other_amount());
+            may_lose_share || (claim.has_deduction() && may_include_credit)
         };
         Ok(claims.iter().enumerate().map(is_ambiguous).collect())
     }
@@ -116,14 +130,23 @@ impl Comparison<'_> {
             .filter(|invoice| invoice.is_stated)
             .map(|invoice| (&invoice.saved.number, invoice))
             .collect();
+        // An unlisted invoice is closed in the accounting program too, unless it is open or that may lack its set-off.
+        let unstated = known_invoices.iter().filter(|invoice| !invoice.is_stated);
+        let mut unconfirmed_invoices: HashSet<_> = unstated.map(|invoice| invoice.saved.number.clone()).collect();
         let mut paid_invoices = BTreeMap::<_, Vec<_>>::new();
         for Reduction { invoice, amount, booked_at, source } in
             saved.into_iter().chain(self.account.list_reductions(&[])?.into_values().flatten())
         {
             match source {
                 Some(key) => paid_invoices.entry(key).or_default().push(invoice),
-                None if self.is_exported(booked_at) || stated.contains_key(&invoice) => {}
-                None => placements.unstated_set_off_amount = sum_capped([placements.unstated_set_off_amount, amount]),
+                None if stated.contains_key(&invoice) => {}
+                None if self.is_exported(booked_at) => {
+                    unconfirmed_invoices.extend((!self.options.complete).then_some(invoice));
+                }
+                None => {
+                    placements.unstated_set_off_amount = sum_capped([placements.unstated_set_off_amount, amount]);
+                    unconfirmed_invoices.insert(invoice);
+                }
             }
         }
         for ((kind, number), mut invoices) in
@@ -146,14 +169,22 @@ impl Comparison<'_> {
             if invoices.is_empty() {
                 continue;
             }
-            // Where the files show other money or a cancellation, any part of the credit may be elsewhere.
-            let is_contradicted = |known: &&KnownInvoice| {
-                known.row.item.is_cancelled || known.difference + known.overtaken_amount > Amount::ZERO
-            };
-            let amount = match invoices.iter().filter_map(|invoice| stated.get(invoice)).any(is_contradicted) {
-                true => Amount(1),
-                false => self.account.find_exact(kind, &number)?.map_or(Amount(1), |credit| credit.amount),
-            };
+            let mut stated_invoices = invoices.iter().filter_map(|invoice| stated.get(invoice));
+            // A credit note for all of a void invoice has passed the credit on to other invoices.
+            let is_void =
+                |known: &&KnownInvoice| known.row.item.is_cancelled && known.saved.credited_amount < known.saved.amount;
+            if stated_invoices.clone().any(is_void) {
+                placements.kinds_on_void_invoices.insert(kind);
+                continue;
+            }
+            // Where the files show other money, any part of the credit may be elsewhere.
+            let is_contradicted = stated_invoices.any(|known| known.difference + known.overtaken_amount > Amount::ZERO);
+            let credit = self.account.find_exact(kind, &number)?.filter(|_| !is_contradicted);
+            let amount = credit.map_or(Amount(1), |credit| credit.amount);
+            if !is_contradicted && invoices.iter().all(|invoice| !unconfirmed_invoices.contains(invoice)) {
+                placements.confirmed_credits.insert((kind, amount));
+                continue;
+            }
             placements.least_deductions.entry(kind).and_modify(|least| *least = amount.min(*least)).or_insert(amount);
         }
         Ok(placements)

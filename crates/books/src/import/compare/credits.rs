@@ -50,7 +50,7 @@ struct NodeCredit {
     has_displaced_credit_note: bool,
     /// The amounts of the credits and exported set-offs that the files' invoices lack, and their sums.
     displaced_amounts: HashSet<Amount>,
-    /// The least of those that is a payment.
+    /// The least of those that is a payment, or the credit that is taken to be `overtaken_rest`.
     least_displaced_payment: Option<Amount>,
     /// The amounts that [`Comparison::remove_overtaken_credit`] has removed. The program may have got those set-offs in
     /// another way.
@@ -115,6 +115,9 @@ impl Comparison<'_> {
         let overtaken_amount = credit.overtaken_rest.min(credit.unmatched).max(Amount::ZERO);
         credit.unmatched -= overtaken_amount;
         credit.overtaken_amounts.insert(overtaken_amount);
+        // It may as well be a deposit for a new invoice.
+        let deposit_amount = (overtaken_amount > Amount::ZERO).then_some(overtaken_amount);
+        credit.least_displaced_payment = credit.least_displaced_payment.into_iter().chain(deposit_amount).min();
         let (new_payments, used_numbers) = self.list_missing_receipts(payments, receipts, known_invoices)?;
         // A payment that records one receipt cannot stand for another one too.
         let used_payments = (credit.payments.iter().chain(&credit.undeducted_payments))
@@ -461,7 +464,8 @@ impl Comparison<'_> {
                 };
                 let message = format!(
                     "{subject} it shows as paid may include credit that the node has deducted already; \
-                     export all open invoices and credit notes of this customer, or issue it by hand without that credit"
+                     export all open invoices and credit notes of this customer and record what is held as paid, or issue \
+                     it by hand without that credit"
                 );
                 row.item.status = ItemStatus::Unclear(message.clone());
                 row.outcome.set_error(RowError::new("unclear", message));

@@ -34,12 +34,12 @@ impl Comparison<'_> {
                 *match &reduction.source {
                     None if !self.is_exported(reduction.booked_at) => continue,
                     None => &mut pending_amount,
+                    Some(_) if age_days <= MAX_BOOKING_DELAY_DAYS => &mut pending_amount,
                     Some(key) if listed_as_unapplied.contains(key) => &mut pending_amount,
                     Some((kind, number)) if !self.list_named_invoices(*kind, number)?.contains(&reduction.invoice) => {
                         &mut unnamed_amount
                     }
-                    Some(_) if age_days > MAX_BOOKING_DELAY_DAYS => &mut overdue_amount,
-                    Some(_) => &mut pending_amount,
+                    Some(_) => &mut overdue_amount,
                 } += reduction.amount;
             }
             let surplus = (invoice.surplus - pending_amount).max(Amount::ZERO);

@@ -365,15 +365,23 @@ impl Comparison<'_> {
         Ok(Document { number: row.get_saved_number().into(), body })
     }
 
-    /// Returns the saved number of the invoice that `credit_note` names, if the trustline has that much of it open.
-    /// Otherwise the credit note lowers the customer's debt as a whole.
+    /// Returns the saved number of the invoice that `credit_note` names, if the trustline has that much of it open, or
+    /// holds it and has that much uncredited. Otherwise the credit note lowers the customer's debt as a whole.
     fn find_credited_invoice(&self, credit_note: &ImportItem) -> Result<Option<String>, ReportError> {
         let Some(number) = &credit_note.invoice else { return Ok(None) };
         let mut invoices = self.account.find_similar_documents(DocumentKind::Invoice, number)?;
         for original in invoices.clone().iter().filter(|invoice| invoice.remainder < credit_note.amount) {
             invoices.extend(self.account.list_restored_parts(&original.number)?);
         }
-        invoices.retain(|invoice| invoice.remainder >= credit_note.amount);
+        if invoices.iter().any(|invoice| invoice.remainder >= credit_note.amount) {
+            invoices.retain(|invoice| invoice.remainder >= credit_note.amount);
+        } else {
+            // Credit that names no invoice skips a held one.
+            invoices.retain(|invoice| {
+                invoice.amount - invoice.credited_amount >= credit_note.amount
+                    && self.account.list_own_holds(&invoice.number).next().is_some()
+            });
+        }
         Ok(<[_; 1]>::try_from(invoices).ok().map(|[invoice]| invoice.number))
     }
 

@@ -229,3 +229,16 @@ fn restores_the_debt_of_a_return_in_a_later_file_and_ignores_other_debits() {
     assert_eq!((mill.import_rows(&[(9, 500, "INV-1041")]).as_str(), mill.get_debts()), ("saved", (700, 700)));
     assert!(mill.list_transfers().is_empty());
 }
+
+#[test]
+#[should_panic(expected = "bug 276")]
+fn restores_the_debt_that_a_refunded_credit_note_has_lowered() {
+    let mill = Mill::launch();
+    mill.issue_document(&mill.node, "credit_note", "CN-1", json!({"amount": "100"}));
+    assert_eq!(mill.get_debts(), (1600, 1600));
+    mill.import_rows(&[(3, -100, "Refund CN-1")]);
+    for transfer in mill.list_transfers() {
+        mill.resolve_transfer(&transfer, "returned");
+    }
+    assert_eq!(mill.get_debts(), (1700, 1700), "bug 276: the refund is not booked");
+}

@@ -229,9 +229,10 @@ fn asks_for_no_payment_that_the_program_may_have_on_another_invoice() {
 #[test]
 fn warns_of_debt_that_the_export_has_and_the_node_lacks() {
     for (paid_units, rows, day, expected_units) in [
-        (600, &["2,800,800"][..], 1, Some(100)),
-        (600, &["2,800,700"], 1, None),
-        (600, &["2,800,800", "R-1,-600,-100,,Payment"], 1, None),
+        (600, &["2,800,800"][..], 1, None),
+        (600, &["2,800,800"], 31, Some(100)),
+        (600, &["2,800,700"], 31, None),
+        (600, &["2,800,800", "R-1,-600,-100,,Payment"], 31, None),
         (300, &["1,500,500"], 1, None),
         (300, &["1,500,500"], 31, Some(300)),
         (300, &["1,500,200"], 31, None),
@@ -286,4 +287,74 @@ fn holds_no_more_in_a_repeat_for_open_credit_notes_beside_a_set_off() {
         mill.import_file("Customer,Number,Total\nBakery,C-1,-400\nBakery,2,500", "complete=true&release=true");
         assert_eq!(mill.get_debts(), (400, 100));
     }
+}
+
+#[test]
+fn posts_a_partly_paid_invoice_beside_credit_on_an_invoice_that_the_export_confirms() {
+    for (credit_units, query) in [(20, "complete=true"), (20, ""), (500, "complete=true"), (500, "")] {
+        for rows in [&["4,3000,2000", "2,300,300"][..], &["4,3000,2000", "2,300,300", "1,500,0"]] {
+            let mut mill = Mill::with_invoices("Bakery,1,500\nBakery,2,300");
+            if credit_units == 500 {
+                mill.issue_document("P-1", build_payment(500, &[], None));
+            } else {
+                mill.issue_document("C-1", build_credit_note(20, None));
+                mill.issue_document("P-1", build_payment(480, &["1"], None));
+            }
+            mill.import_file(&build_export(rows), query);
+            assert_eq!(mill.get_debts(), (2300, 2300), "{credit_units} {rows:?} {query}");
+        }
+    }
+}
+
+#[test]
+fn posts_a_partly_paid_invoice_once_the_other_money_beside_a_credit_is_recorded() {
+    let (mut mill, export) = (Mill::with_invoices("Bakery,1,500"), build_export(&["4,3000,2000"]));
+    mill.issue_document("C-1", build_credit_note(20, None));
+    assert_eq!(mill.import_file(&export, "complete=true")[0], "4 unclear");
+    mill.issue_document("P-1", build_payment(480, &["1"], None));
+    mill.import_file(&export, "complete=true");
+    assert_eq!(mill.get_debts(), (2000, 2000));
+}
+
+#[test]
+fn posts_an_invoice_without_a_total_beside_credit_on_an_invoice_that_other_money_has_paid() {
+    for has_set_off in [false, true] {
+        let mut mill = Mill::with_invoices("Bakery,1,500\nBakery,2,300");
+        if has_set_off {
+            mill.append_lift(200);
+            mill.issue_document("P-1", build_payment(500, &["1"], None));
+        } else {
+            mill.issue_document("C-1", build_credit_note(20, None));
+        }
+        let results = mill.import_file("Customer,Number,Open Balance\nBakery,4,800", "complete=true");
+        assert_eq!((results[0].as_str(), mill.get_debts().1), ("4 new", 800), "{has_set_off}");
+    }
+}
+
+#[test]
+fn refuses_a_new_invoice_whose_larger_reduction_may_include_a_deposit_that_follows_a_set_off() {
+    for (invoices, expected) in [(&[][..], "2 unclear"), (&["1"], "2 new")] {
+        let mut mill = Mill::with_invoices("Bakery,1,400");
+        mill.append_lift(400);
+        mill.issue_document("P-1", build_payment(200, invoices, None));
+        assert_eq!(mill.import_file(&build_export(&["2,1200,800", "1,400,0"]), "")[0], expected, "{invoices:?}");
+    }
+}
+
+#[test]
+fn lowers_the_held_invoice_that_a_credit_note_above_its_remainder_names() {
+    let mut mill = Mill::with_invoices("Bakery,1,400\nBakery,2,600");
+    mill.append_lift(150);
+    mill.import_file(&build_export(&["1,400,0"]), "");
+    mill.import_file("Type,Customer,Number,Amount,Invoice\nCredit note,Bakery,C-1,400,1", "");
+    assert_eq!(mill.get_debts(), (450, 450));
+}
+
+#[test]
+fn posts_credit_notes_that_together_exceed_a_held_invoice() {
+    let mut mill = Mill::with_invoices("Bakery,1,400\nBakery,2,600");
+    mill.append_lift(150);
+    mill.import_file(&build_export(&["1,400,0"]), "");
+    let file = "Type,Customer,Number,Amount,Invoice\nCredit note,Bakery,C-1,100,1\nCredit note,Bakery,C-2,400,1";
+    assert_eq!(mill.import_file(file, ""), ["C-1 new", "C-2 new"]);
 }
