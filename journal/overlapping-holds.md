@@ -42,3 +42,9 @@ only after the review.
 Requiring one for every invoice of such a trustline would be simpler, but would keep a busy trustline out of clearing for as long as
 one transfer is open. The first version also deferred the set-offs of every restored trustline and of every one with held debt.
 A test of the earlier formats failed on that delay, and the conditions were narrowed.
+
+## Limits
+
+- A review that keeps failing, as on a damaged `transfers.sqlite`, keeps its trustline out of set-offs, because its holds are unknown.
+- A batch that credits an announced invoice and issues a new one can set that one off, unless the trustline has derived holds. This
+  is from reading the code.
