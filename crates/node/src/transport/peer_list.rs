@@ -39,6 +39,8 @@ pub struct PeerList {
     records: BTreeMap<PublicKey, PeerRecord>,
     /// `None` if the last line may be incomplete, so that the next change must rewrite the file.
     line_count: Option<usize>,
+    /// The last change of the file before this run. The node is known to have been running then.
+    pub earlier_change_time: Option<Time>,
 }
 
 impl PeerList {
@@ -49,7 +51,10 @@ impl PeerList {
         let mut records = BTreeMap::new();
         records.extend(text.lines().filter_map(parse_line));
         let line_count = (text.is_empty() || text.ends_with('\n')).then(|| text.lines().count());
-        Self { data_directory: data_directory.into(), records, line_count }
+        let modified = fs::metadata(data_directory.join(PEER_LIST_FILE_NAME)).and_then(|metadata| metadata.modified());
+        let earlier_change_time =
+            modified.ok().and_then(|time| Some(Time::default() + time.duration_since(std::time::UNIX_EPOCH).ok()?));
+        Self { data_directory: data_directory.into(), records, line_count, earlier_change_time }
     }
 
     /// Returns the record of each peer.

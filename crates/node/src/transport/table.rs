@@ -96,9 +96,10 @@ impl PeerTable {
         }
     }
 
-    /// Returns the time since the start of the recorded outage of `peer_key`, if there is one.
+    /// Returns for how long earlier runs have seen the outage of `peer_key`. The time since they stopped does not count.
     pub(crate) fn find_outage_duration(&self, peer_key: PublicKey) -> Option<Duration> {
-        Some(read_wall_clock() - self.lock_peers().list.get_records().get(&peer_key)?.disconnected_at?)
+        let list = &self.lock_peers().list;
+        Some(list.earlier_change_time? - list.get_records().get(&peer_key)?.disconnected_at?)
     }
 
     /// Returns the relay that carries the trustline with `peer_key`, if neither end has another one.

@@ -182,8 +182,22 @@ fn restarts_of_a_firm_with_a_long_absent_customer_do_not_add_up_their_waits() {
     }
     simulation.run_for(5 * SECOND);
     post_invoices(&mut simulation, &triangle);
-    simulation.run_for(20 * SECOND);
-    assert_eq!(simulation.get_debt(0, 1), Amount::ZERO, "the triangle is not lifted after 20 s");
+    simulation.run_for(150 * SECOND);
+    assert_eq!(simulation.get_debt(0, 1), Amount::ZERO, "the triangle is not lifted after 150 s");
+}
+
+#[test]
+fn lifts_wait_for_a_firm_that_stops_first_and_starts_last() {
+    assert_scores(&[10, 60], 3, |late_seconds, seed| {
+        let mut simulation = build_ring_with_shortcut(seed, 0, (0, 1));
+        simulation.start_fault(FaultKind::Crash(5, CrashKind::Shutdown), (126 + late_seconds) * SECOND);
+        post_invoice(&mut simulation, (0, 1), DEBT);
+        simulation.run_for(SECOND);
+        for firm in (0..RING_LENGTH).filter(|&firm| firm != 5) {
+            simulation.start_fault(FaultKind::Crash(firm, CrashKind::Shutdown), 125 * SECOND);
+        }
+        measure_score(&mut simulation)
+    });
 }
 
 #[test]
