@@ -95,10 +95,10 @@ impl Books {
         self.projection.sync_commits()
     }
 
-    /// Records the length of each log, and the closings of new trustlines. The next run can derive neither.
+    /// Records the length of each log, and what its catch-up means for the closings. The next run can derive neither.
     pub async fn save_entry_counts(self: &Arc<Self>) {
-        if let Err(error) = self.close_backdated_trustlines().await {
-            tracing::warn!("cannot record the closed periods of a new trustline: {error}");
+        if let Err(error) = self.update_closings().await {
+            tracing::warn!("cannot record the closed periods of a trustline: {error}");
         }
         let (books, counts) = (self.clone(), self.engine.read(EntryCounts::collect_counts).await);
         if let Ok(Err(error)) = tokio::task::spawn_blocking(move || books.entry_counts.save(counts)).await {
@@ -106,25 +106,29 @@ impl Books {
         }
     }
 
-    async fn close_backdated_trustlines(&self) -> Result<(), ConfigError> {
+    async fn update_closings(&self) -> Result<(), ConfigError> {
         let contacts = self.contacts.get();
         if contacts.export_closings.is_empty() {
             return Ok(());
         }
         let list_ids = move |node: &Node| {
-            let views = node.iter_links().map(|link| node.get_trustline(link));
-            let backdated = views.filter(|view| contacts.export_closings.is_backdated(view.id, &view.record.state));
-            Vec::from_iter(backdated.filter(|&view| LinkStatus::from_view(view, false).is_new).map(|view| view.id))
+            let (views, closings) =
+                (|| node.iter_links().map(|link| node.get_trustline(link)), &contacts.export_closings);
+            let backdated = views().filter(|view| closings.is_backdated(view.id, &view.record.state));
+            let new = backdated.filter(|&view| LinkStatus::from_view(view, false).is_new);
+            let confirmed = views().filter(|view| view.has_caught_up && closings.has_unconfirmed_closing(view.id));
+            (Vec::from_iter(new.map(|view| view.id)), Vec::from_iter(confirmed.map(|view| view.id)))
         };
-        let ids = self.engine.look_up(list_ids).await;
-        if ids.is_empty() {
+        let (new_ids, confirmed_ids) = self.engine.look_up(list_ids).await;
+        if new_ids.is_empty() && confirmed_ids.is_empty() {
             return Ok(());
         }
-        let add_trustlines = move |contacts: &mut Contacts| {
-            ids.into_iter().for_each(|id| contacts.export_closings.add_new_trustline(id));
+        let update_trustlines = move |contacts: &mut Contacts| {
+            new_ids.into_iter().for_each(|id| contacts.export_closings.add_new_trustline(id));
+            confirmed_ids.into_iter().for_each(|id| contacts.export_closings.confirm_closings(id));
             Ok(())
         };
-        self.contacts.update(add_trustlines).await
+        self.contacts.update(update_trustlines).await
     }
 
     fn start_following(self: &Arc<Self>) {

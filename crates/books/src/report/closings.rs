@@ -155,6 +155,17 @@ impl Closings {
         backup.trustlines.into_iter().for_each(|(id, other)| keep_later(self.trustlines.entry(id).or_default(), other));
     }
 
+    /// Returns whether trustline `id` has a closing that the proof of a rollback would remove.
+    pub fn has_unconfirmed_closing(&self, id: TrustlineId) -> bool {
+        self.get_trustline(id).0.iter().any(|closing| closing.is_unconfirmed)
+    }
+
+    /// Records that trustline `id` has caught up without the proof of a rollback.
+    pub fn confirm_closings(&mut self, id: TrustlineId) {
+        let closings = self.trustlines.get_mut(&id).into_iter().flat_map(|closings| &mut closings.0);
+        closings.for_each(|closing| closing.is_unconfirmed = false);
+    }
+
     /// Removes the closings that may have been made after a rollback, which a peer has now proved.
     pub fn remove_unconfirmed_closings(&mut self) {
         self.trustlines.values_mut().for_each(|closings| closings.0.retain(|closing| !closing.is_unconfirmed));
@@ -213,9 +224,11 @@ impl Closings {
         }
         for (trustline, status) in snapshot.trustlines.iter().zip(scope.statuses) {
             if trustline.can_close_period(status) && scope.link.is_none_or(|link| link == trustline.link) {
+                if status.has_caught_up {
+                    self.confirm_closings(trustline.id);
+                }
                 let (closings, state) = (self.trustlines.entry(trustline.id).or_default(), &trustline.record.state);
                 let (entry_count, is_unconfirmed) = (state.head.entry_count, !status.has_caught_up);
-                closings.0.iter_mut().for_each(|closing| closing.is_unconfirmed &= is_unconfirmed);
                 closings.remove_obsolete_closings(trustline, ledger)?;
                 // Booking dates never decrease, so a log with a later entry gets no late one.
                 if state.booked_at.get_date() <= last_date {

@@ -121,7 +121,7 @@ impl OpenLog<'_> {
         let ([first_date, last_date], state) = (self.scope.period.get_dates(), &self.trustline.record.state);
         let booking_date = first_date.max(state.booked_at.get_date());
         let has_ended = last_date < get_first_provisional_date(self.scope.now);
-        is_closing && has_ended && self.trustline.can_close_period(self.status)
+        is_closing && has_ended && self.status.has_caught_up
             || self.trustline.export_closings.get_export_date(state.head.entry_count + 1, booking_date) > last_date
     }
 
@@ -177,8 +177,11 @@ impl OpenLog<'_> {
         let is_before_period = |absence: &Absence| {
             self.get_file_time(next_sequence, Time(absence.since.as_microsecond()) + MAX_IN_FLIGHT_LEAD) < first_time
         };
+        let will_be_closed = self.options.kind == FileKind::Export { is_closing: true }
+            && last_time.get_date() < get_first_provisional_date(self.scope.now)
+            && self.trustline.can_close_period(self.status);
         match absence {
-            _ if *is_synced || (*is_stale && self.options.allow_stale) => Growth::None,
+            _ if *is_synced || will_be_closed || (*is_stale && self.options.allow_stale) => Growth::None,
             Some(absence) if !is_offline || is_after_period(absence) => Growth::None,
             Some(absence) if is_before_period(absence) => Growth::Possible,
             _ => Growth::Expected("the peer may have an entry of that period that its last connection did not deliver"),

@@ -126,6 +126,19 @@ fn export_of_a_stale_trustline_moves_late_set_offs_unless_a_rollback_has_lost_th
             wait_for_question(&node);
         }
         post_bill(&node, &peer);
+        if !is_rolled_back {
+            // The catch-up has confirmed the closing, so a later rollback keeps it.
+            node.stop(Signal::TERM);
+            let snapshot = read_files(&node);
+            node.start();
+            node.post_invoice(trustline, "INV-2", "1").unwrap();
+            wait_for_agreement(&node, &peer, trustline);
+            node.stop(Signal::TERM);
+            reset_directory(&node, &snapshot);
+            node.start();
+            wait_for_question(&node);
+            wait_for_agreement(&node, &peer, trustline);
+        }
         let periods = [("--to", format_date(2)), ("--from", format_date(3))];
         let row_counts = periods.map(|(option, date)| count_rows(&node, &["--allow-provisional", option, &date]));
         assert_eq!(row_counts, if is_rolled_back { [1, 0] } else { [0, 1] }, "node {index}");

@@ -369,6 +369,26 @@ fn slow_clock_of_a_sequencer_gets_each_daily_approval_limit() {
 }
 
 #[test]
+fn raised_approval_limits_of_one_past_day_count_as_one() {
+    let (mut attack, _) = prepare_backdated_invoices();
+    let (simulation, sequencer, follower) = (&mut attack.simulation, attack.attacker, attack.victim);
+    simulation.start_fault(FaultKind::ClockStep(sequencer, -(5 * DAY.as_micros() as i64)), Duration::ZERO);
+    simulation.run_for(SECOND);
+    let mut total = Amount::ZERO;
+    for limit in [1, 2, 4, 8, 1].map(|factor| Amount(factor * APPROVAL_LIMIT.0)) {
+        let body = DocumentBody::Amend(vec![Setting::DailyApprovalLimit(Some(limit))]);
+        assert_eq!(
+            simulation.post_document(follower, sequencer, Document { number: format!("limit {total}"), body }),
+            SAVED
+        );
+        let invoice = build_invoice(format!("after {total}"), (limit - total).max(Amount(1)));
+        assert_eq!(simulation.post_document(sequencer, follower, invoice), SAVED);
+        total = total.max(limit);
+    }
+    assert_eq!(get_approved_amount(&attack), total);
+}
+
+#[test]
 #[should_panic(expected = "bug 804")]
 fn sequencer_cannot_backdate_invoices_in_the_first_catch_up_of_a_run() {
     let (mut attack, entries) = prepare_backdated_invoices();

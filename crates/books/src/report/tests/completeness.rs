@@ -130,7 +130,9 @@ fn stale_sequencer_refuses_a_final_file_that_cannot_close_its_period() {
     let options = CompletenessOptions::default();
     assert_eq!(check_each_kind(status.clone(), options, |_| ()), [None, None, None, Some(2)]);
     let closable_status = LinkStatus { has_rollback_proofs: true, ..status.clone() };
-    assert_eq!(check_each_kind(closable_status, options, |_| ()), [None, None, Some(2), Some(2)]);
+    assert_eq!(check_each_kind(closable_status.clone(), options, |_| ()), [None, None, Some(2), Some(2)]);
+    let append_lift = |network: &mut Network| network.append_lift(0, 1, 1, 30);
+    assert_eq!(check_each_kind(closable_status, options, append_lift), [None, None, None, Some(2)]);
     assert_eq!(check_each_kind(status, CompletenessOptions { allow_stale: true, ..options }, |_| ()), [Some(2); 4]);
 }
 
