@@ -194,3 +194,36 @@ fn holds_what_a_credit_note_cuts_of_an_announcement_before_the_catch_up() {
         });
     }
 }
+
+#[test]
+fn sets_off_no_difference_of_an_export_that_precedes_the_catch_up() {
+    let exports = [("INV-1041,500,300", "false", 200), ("INV-1041,500,0", "false", 500), ("INV-9,50,50", "true", 500)];
+    for ((row, is_complete, held_units), has_restart) in
+        exports.into_iter().flat_map(|case| [(case, false), (case, true)])
+    {
+        check_both_sides(&[], |mut mill| {
+            let backup = mill.write_backup();
+            mill.node.post_invoice(mill.trustline, "INV-1041", "500").unwrap();
+            mill.node.stop(Signal::TERM);
+            mill.bakery.post_invoice(mill.trustline, "B-1", "5000").unwrap();
+            mill.bakery.stop(Signal::TERM);
+            mill.node.start();
+            mill.restore_backup(&backup, "");
+            let export = format!("customer,number,total,open amount\nCorner Bakery,{row}\n");
+            let query = [("complete", is_complete)];
+            mill.node.client.post_bytes::<serde_json::Value>("/v1/imports", &query, export.as_bytes()).unwrap();
+            if has_restart {
+                mill.node.stop(Signal::KILL);
+            }
+            mill.bakery.start();
+            if has_restart {
+                mill.node.start();
+            }
+            assert_eq!(
+                sum_remainders(&mill, held_units),
+                held_units,
+                "bug 270: paid debt is set off: {row} {has_restart}"
+            );
+        });
+    }
+}
