@@ -33,6 +33,8 @@ pub(super) enum Note {
     Restores(String, String, Amount),
     /// The same two invoices, and the part of that amount that an import had deducted, so that no entry has paid it.
     RestoresDeduction(String, String, Amount),
+    /// The hash of the number of a payment, and what a refund has taken of its credit before that was recorded.
+    Refunded(String, Amount),
     /// The date, the amount and the hash of the number of a receipt in a list of transactions, and its ordinal among
     /// equal ones. An import has held debt for it.
     Receipt(Option<Date>, Amount, String, usize),
@@ -263,6 +265,8 @@ pub(super) struct NoteIndex {
     pub restoring_invoices: HashMap<String, Vec<String>>,
     /// What is restored of a deduction, by the number of the original invoice and then that of the restoring one.
     pub restored_deductions: HashMap<String, HashMap<String, Amount>>,
+    /// The content of each [`Note::Refunded`].
+    pub refunded_amounts: HashMap<String, Amount>,
     /// The sum of the receipts.
     pub receipt_amount: Amount,
     /// By id.
@@ -359,6 +363,7 @@ impl NoteIndex {
             Note::RestoresDeduction(restoring, original, amount) => {
                 self.restored_deductions.entry(original).or_default().insert(restoring, amount);
             }
+            Note::Refunded(payment_hash, amount) => drop(self.refunded_amounts.insert(payment_hash, amount)),
             Note::Includes(invoice, credit_note, amount) => {
                 self.invoices.entry(invoice.clone()).or_default().credited_amount += amount;
                 self.including_invoices.insert(get_number_key(&credit_note), invoice);

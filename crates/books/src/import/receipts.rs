@@ -120,15 +120,25 @@ impl Account<'_> {
         let mut add_match = |receipt: usize, payment: usize| {
             assignment.matches.entry(receipts[receipt].0.clone()).or_default().push(payments[payment].0.clone());
         };
-        for distance in 0..=MAX_RECORDING_DELAY_DAYS {
-            for max_count in [1, MAX_PART_COUNT] {
-                for (parts, payment) in open_receipts.take_sums(&mut open_payments, distance, max_count, &is_match) {
-                    parts.into_iter().for_each(|receipt| add_match(receipt, payment));
-                }
+        // The receipt of a partly refunded credit has the amount before that refund, or else that of its payment.
+        let get_refund = |index: usize| self.notes.refunded_amounts.get(&hash_text(&payments[index].0.number)).copied();
+        for sign in [1, -1] {
+            let has_refund = open_payments.add_amounts(|index| get_refund(index).map(|refund| Amount(sign * refund.0)));
+            if sign < 0 && !has_refund {
+                break;
             }
-            let is_part = |payment, receipt| is_match(receipt, payment);
-            for (parts, receipt) in open_payments.take_sums(&mut open_receipts, distance, MAX_PART_COUNT, &is_part) {
-                parts.into_iter().for_each(|payment| add_match(receipt, payment));
+            for distance in 0..=MAX_RECORDING_DELAY_DAYS {
+                for max_count in [1, MAX_PART_COUNT] {
+                    for (parts, payment) in open_receipts.take_sums(&mut open_payments, distance, max_count, &is_match)
+                    {
+                        parts.into_iter().for_each(|receipt| add_match(receipt, payment));
+                    }
+                }
+                let is_part = |payment, receipt| is_match(receipt, payment);
+                for (parts, receipt) in open_payments.take_sums(&mut open_receipts, distance, MAX_PART_COUNT, &is_part)
+                {
+                    parts.into_iter().for_each(|payment| add_match(receipt, payment));
+                }
             }
         }
         let is_candidate =
@@ -206,6 +216,12 @@ impl OpenItems {
             days.entry(date).or_default().insert(index, amount);
         }
         Self(days)
+    }
+
+    /// Adds to each item what `get_addend` returns for its index. Returns whether that has changed any.
+    fn add_amounts(&mut self, get_addend: impl Fn(usize) -> Option<Amount>) -> bool {
+        let items = self.0.values_mut().flatten();
+        items.filter_map(|(index, amount)| get_addend(*index).map(|addend| *amount += addend)).count() > 0
     }
 
     /// Removes and returns the runs of up to `max_count` consecutive items of one date that add up to one of `totals` that

@@ -11,6 +11,7 @@ use super::deductions::DEDUCTION_NUMBER_PREFIX;
 use super::notes::{Note, NoteIndex};
 use super::outcome::Submission;
 use super::preview::Account;
+use crate::numbers::hash_text;
 use crate::report::receivables::Receivable;
 use crate::report::{LedgerReader, ReportError, Trustline};
 
@@ -75,6 +76,16 @@ impl Account<'_> {
             self.plan_note(&Note::Restores(restoring.into(), original, share), submissions)?;
         }
         Ok(())
+    }
+
+    /// Notes that the credit which `payment` records was larger by `amount`, which was refunded and never booked.
+    pub fn plan_refund_note(
+        &mut self,
+        payment: &str,
+        amount: Amount,
+        submissions: &mut Vec<Submission>,
+    ) -> Result<(), ReportError> {
+        self.plan_note(&Note::Refunded(hash_text(payment), amount), submissions).map(drop)
     }
 
     /// Returns the original invoices that `payment` has paid, each with what is returned of that. A partial return first

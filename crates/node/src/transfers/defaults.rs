@@ -9,7 +9,7 @@ use sinbrook_protocol::ledger::{DocumentBody, DocumentKind, DocumentRecord, Hold
 use super::comparison::{MAX_TYPING_DELAY_DAYS, Payment, count_days, is_similar_amount, share_invoice};
 use super::holds::{is_transfer_hold, sum_transfer_holds};
 use super::invoices::add_named_invoices;
-use super::record::{Transfer, TransferState};
+use super::record::{NO_TRUSTLINE, Transfer, TransferState};
 use super::register::Register;
 use super::typed::{PaymentError, PaymentRequest};
 
@@ -228,7 +228,8 @@ fn find_row_limit(register: &mut Register, transfer: &Transfer) -> Result<Option
         (register.planner.store.find_by_row(&transfer.rows[0].key)?, transfer.get_transaction());
     let recorded_amount = Amount::sum_capped(shares.iter().flat_map(Transfer::list_payments).map(|(_, amount)| amount));
     let limit = (transaction.amount + transaction.charge - recorded_amount).max(Amount::ZERO);
-    Ok((shares.len() > 1 && !transfer.is_foreign).then_some(limit))
+    let share_count = shares.iter().filter(|share| share.trustline_id != NO_TRUSTLINE).count();
+    Ok((share_count > 1 && !transfer.is_foreign).then_some(limit))
 }
 
 /// Returns whether `transfer` is a credit with the amount of `payment`, and has neither another date nor other invoices.

@@ -15,6 +15,8 @@ pub(super) const BANK_NUMBER_PREFIX: &str = "bank ";
 pub(super) const RETURN_NUMBER_PREFIX: &str = "return ";
 /// The trustline of a return whose credit is not known yet, and of another payer's credit whose invoice is not.
 pub(super) const NO_TRUSTLINE: TrustlineId = TrustlineId([0; 16]);
+/// The trustline of the debits to other parties, which are read only when an unassigned credit finds its invoice.
+pub(super) const OTHER_PARTIES: TrustlineId = TrustlineId([0xff; 16]);
 
 /// How far a transfer has come. The store keeps the discriminant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -13,8 +13,9 @@ use super::comparison::{InvoiceSums, Payment};
 use super::holds::{HeldAmount, has_transfer_holds, update_holds};
 use super::invoices::assign_invoices;
 use super::record::{Transfer, TransferState};
+use super::returns::note_refunds;
 use super::store::TransferStore;
-use super::unassigned::{UnassignedCredits, adopt_credits};
+use super::unassigned::{UnassignedCredits, adopt_credits, lower_shares};
 use crate::calendar::to_protocol_date;
 
 /// The first version of the log protocol that has [`DocumentBody::Transfer`] and [`DocumentBody::Acknowledgement`].
@@ -94,6 +95,7 @@ impl<'p, 'a> Register<'p, 'a> {
             register.verify_documents(index)?;
         }
         adopt_credits(&mut register)?;
+        lower_shares(&mut register)?;
         register.verify_pairings()?;
         Ok(register)
     }
@@ -244,6 +246,7 @@ impl<'p, 'a> Register<'p, 'a> {
                 self.account.plan_deduction_claim(payment, amount, date, &mut self.planner.submissions)?;
             }
         }
+        note_refunds(self)?;
         let claims = assign_invoices(self)?;
         let uncovered_amounts = claims.iter().map(|claims| (claims.index, claims.uncovered_amount)).collect();
         let held_amounts = update_holds(self, claims)?;

@@ -20,7 +20,7 @@ use super::returns::{
     UNPAIRED_RETURN_MESSAGE, add_cancelled_credits, attribute_returns, find_open_rest, names_payable,
     open_changed_status,
 };
-use super::unassigned::{UnassignedCredits, list_awaited_keys};
+use super::unassigned::{UnassignedCredits, store_unassigned_row};
 
 const OUTGOING_MESSAGE: &str = "it is no incoming payment";
 const OWN_RETURN_MESSAGE: &str = "it returns a payment of this firm";
@@ -187,13 +187,10 @@ fn group_rows(
                 (false, false) => OUTGOING_MESSAGE,
             }));
         }
-        let may_precede_invoice = transaction.amount > Amount::ZERO
-            && !transaction.is_reversal
-            && attributions.is_empty()
-            && !is_known
-            && !list_awaited_keys(transaction).is_empty();
-        has_unassigned_credit |= may_precede_invoice;
-        if may_precede_invoice || (are_vague[row_index] && !is_known) {
+        if !is_known {
+            has_unassigned_credit |= store_unassigned_row(planner.store, build_row(), &attributions)?;
+        }
+        if are_vague[row_index] && !is_known {
             let transfer = Transfer::new(NO_TRUSTLINE, build_row());
             planner.store.write_transfer(&Transfer { state: TransferState::Outgoing, ..transfer })?;
         }

@@ -174,10 +174,11 @@ impl TransferStore {
         self.query_transfers(filter, params![amounts.start().0, amounts.end().0, first_date, last_date, NO_TRUSTLINE.0])
     }
 
-    /// Returns up to `limit` credits from `first_date` on that belong to no trustline, newest first.
-    pub(super) fn list_unassigned_credits(&self, first_date: Date, limit: usize) -> Result<Vec<Transfer>> {
+    /// Returns up to `limit` credits that belong to no trustline, newest first. None precedes `first_date`.
+    pub(super) fn list_unassigned_credits(&self, first_date: Option<Date>, limit: usize) -> Result<Vec<Transfer>> {
         let filter = "WHERE trustline = ? AND value_date >= ? AND +amount > 0 ORDER BY value_date DESC LIMIT ?";
-        self.query_transfers(filter, params![NO_TRUSTLINE.0, first_date.to_string(), limit as i64])
+        let first_date = first_date.map(|date| date.to_string()).unwrap_or_default();
+        self.query_transfers(filter, params![NO_TRUSTLINE.0, first_date, limit as i64])
     }
 
     pub(super) fn list_unfinished(&self, trustline: TrustlineId) -> Result<Vec<Transfer>> {

@@ -1,50 +1,83 @@
-//! The credits of other payers that name no known invoice. Such a credit belongs to no trustline until an invoice
-//! arrives that its text names. That invoice enters the outbox with a hold, and the next review lists the credit.
+//! The rows of other payers that may concern an invoice which the node lacks. When such an invoice arrives, it enters the
+//! outbox with a hold. The next review attributes its credits and their returns as a statement of that time would.
 
 use std::collections::{HashMap, HashSet};
 
 use jiff::ToSpan;
 use jiff::civil::Date;
-use sinbrook_books::import::bank::{BankTransaction, attribute_transactions, list_clear_number_keys};
+use sinbrook_books::import::bank::{Attribution, BankTransaction, attribute_transactions, list_clear_number_keys};
 use sinbrook_books::report::ReportError;
 use sinbrook_protocol::ledger::{Document, DocumentKind};
-use sinbrook_protocol::{Amount, TrustlineId};
+use sinbrook_protocol::{Amount, LinkId, TrustlineId};
 
 use super::awaited::list_invoice_keys;
 use super::holds::{build_first_hold, parse_transfer_id};
 use super::identification::identify_transfers;
-use super::record::{StatementRow, Transfer};
+use super::record::{Counterpart, NO_TRUSTLINE, OTHER_PARTIES, Part, StatementRow, Transfer, TransferState};
 use super::register::Register;
+use super::returns::{MAX_RETURN_DELAY_DAYS, attribute_returns, may_have_payer};
 use super::statement::add_rows;
 use super::store::{TransferStore, TransferStoreError};
+use crate::calendar::{read_wall_clock, to_civil_date};
 
 /// The oldest credit that waits for an invoice. Numbers may start again each year.
 const MAX_AGE_DAYS: i64 = 180;
 /// The most credits that wait, which bounds their memory.
 const MAX_CREDIT_COUNT: usize = 10_000;
 
-/// The row keys and the amounts of the unassigned credits, by each number key of their texts.
+/// The row keys, the amounts and the value dates of the unassigned credits, by each number key of their texts.
 #[derive(Default)]
-pub struct UnassignedCredits(HashMap<String, Vec<(String, Amount)>>);
+pub struct UnassignedCredits(HashMap<String, Vec<(String, Amount, Date)>>);
 
-/// Returns the number keys of `credit` that may be those of an invoice.
-pub(super) fn list_awaited_keys(credit: &BankTransaction) -> HashSet<String> {
-    let mut keys = list_clear_number_keys(&credit.reference);
+/// Returns the number keys of `transaction` that may be those of an invoice.
+fn list_awaited_keys(transaction: &BankTransaction) -> HashSet<String> {
+    let mut keys = list_clear_number_keys(&transaction.reference);
     keys.retain(|key| key.contains(char::is_numeric));
     keys
 }
 
-fn list_rows(store: &TransferStore, today: Date) -> Result<Vec<StatementRow>, TransferStoreError> {
-    let credits = store.list_unassigned_credits(today.saturating_sub(MAX_AGE_DAYS.days()), MAX_CREDIT_COUNT)?;
+/// Returns the value date of the oldest credit that waits for an invoice `today`.
+fn get_first_date(today: Date) -> Date {
+    today.saturating_sub(MAX_AGE_DAYS.days())
+}
+
+fn list_credit_rows(store: &TransferStore, first_date: Option<Date>) -> Result<Vec<StatementRow>, TransferStoreError> {
+    let credits = store.list_unassigned_credits(first_date, MAX_CREDIT_COUNT)?;
     Ok(credits.into_iter().flat_map(|credit| credit.rows).collect())
+}
+
+/// Stores the new `row` if a later invoice may change its `attributions`. Returns whether it has stored a credit.
+pub(super) fn store_unassigned_row(
+    store: &TransferStore,
+    row: StatementRow,
+    attributions: &[(LinkId, Attribution)],
+) -> Result<bool, TransferStoreError> {
+    let (transaction, mut parts) = (&row.transaction, attributions.iter().map(|(_, part)| part));
+    let is_credit = transaction.amount > Amount::ZERO;
+    let is_unassigned = match is_credit {
+        true => {
+            !transaction.is_reversal
+                && (attributions.is_empty() || parts.any(|part| part.has_unrelated_excess))
+                && !list_awaited_keys(transaction).is_empty()
+        }
+        false => !parts.any(|part| part.is_from_peer),
+    };
+    if is_unassigned {
+        // A debit is `Dismissed`, so that no decision about its other listings concerns it.
+        let (trustline_id, state) =
+            if is_credit { (NO_TRUSTLINE, TransferState::Outgoing) } else { (OTHER_PARTIES, TransferState::Dismissed) };
+        store.write_transfer(&Transfer { state, ..Transfer::new(trustline_id, row) })?;
+    }
+    Ok(is_unassigned && is_credit)
 }
 
 impl UnassignedCredits {
     pub fn load(store: &TransferStore, today: Date) -> Result<Self, TransferStoreError> {
         let mut credits = Self::default();
-        for StatementRow { key, transaction, .. } in list_rows(store, today)? {
+        for StatementRow { key, transaction, .. } in list_credit_rows(store, Some(get_first_date(today)))? {
+            let credit = (key, transaction.amount + transaction.charge, transaction.value_date);
             for number_key in list_awaited_keys(&transaction) {
-                credits.0.entry(number_key).or_default().push((key.clone(), transaction.amount + transaction.charge));
+                credits.0.entry(number_key).or_default().push(credit.clone());
             }
         }
         Ok(credits)
@@ -57,50 +90,205 @@ impl UnassignedCredits {
         let total = document.get_amount().filter(|_| is_awaited)?;
         let keys = list_invoice_keys(&document.number);
         let mut credits: Vec<_> = keys.iter().filter_map(|key| self.0.get(key)).flatten().collect();
+        credits.retain(|(.., date)| *date >= get_first_date(to_civil_date(read_wall_clock().get_date())));
         credits.sort();
         credits.dedup();
         let id = Transfer::compute_id(trustline_id, &credits.first()?.0);
-        let amount = Amount::sum_capped(credits.iter().map(|(_, amount)| *amount)).min(total);
+        let amount = Amount::sum_capped(credits.iter().map(|(_, amount, _)| *amount)).min(total);
         Some(build_first_hold(&id, amount, &document.number, ledger_version))
     }
 }
 
-/// Opens the unassigned credits that name an invoice with a hold of no known transfer. If the credit after which that
-/// hold is named turns out to name none, its id becomes known, so that the hold is released.
+/// Lists the unassigned credits that name a newly held invoice, and the debits that may return them.
 pub(super) fn adopt_credits(register: &mut Register) -> Result<(), ReportError> {
-    let (id, mut hold_ids, mut invoice_keys) = (register.account.id, HashSet::new(), HashSet::new());
+    let (mut rows, invoice_keys) = list_named_credits(register)?;
+    if rows.is_empty() {
+        return Ok(());
+    }
+    let (credit_keys, credit_count) = (HashSet::from_iter(rows.iter().map(|row| row.key.clone())), rows.len());
+    rows.extend(list_related_debits(register.planner.store, &rows, &invoice_keys)?);
+    let transactions: Vec<_> = rows.iter().map(|row| row.transaction.clone()).collect();
+    let mut attributions = attribute_transactions(register.planner.firm, &transactions)?;
+    for (index, row) in rows.into_iter().enumerate() {
+        register.write_transfers(|_| true)?;
+        // The shares of a debit follow those that the store has of its credit.
+        if index == credit_count {
+            attribute_returns(register.planner, &transactions, &mut attributions)?;
+        }
+        adopt_row(register, row, &attributions[index], &credit_keys)?;
+    }
+    Ok(())
+}
+
+/// Returns the unassigned credits that name an invoice whose hold no transfer explains, and the number keys of those
+/// invoices. The id after which such a hold is named becomes known, so the hold is released unless a credit needs it.
+fn list_named_credits(register: &Register) -> Result<(Vec<StatementRow>, HashSet<String>), ReportError> {
+    let (store, mut hold_ids, mut invoice_keys) = (register.planner.store, HashSet::new(), HashSet::new());
     for share in register.account.list_held_shares().filter(|share| !share.is_announced) {
-        if let Some(transfer_id) = parse_transfer_id(&share.hold)
-            && register.read_transfer(transfer_id)?.is_none()
-        {
-            hold_ids.insert(transfer_id.to_owned());
+        let Some(id) = parse_transfer_id(&share.hold) else { continue };
+        let is_unexplained = match register.read_transfer(id)? {
+            None => true,
+            Some(transfer) => {
+                let (row, keys) = (&transfer.rows[0], list_invoice_keys(&share.invoice));
+                !transfer.invoices.contains(&share.invoice)
+                    && is_stored_as_unassigned(store, &transfer)?
+                    && list_awaited_keys(&row.transaction).iter().any(|key| keys.contains(key))
+            }
+        };
+        if is_unexplained {
+            hold_ids.insert(id);
             invoice_keys.extend(list_invoice_keys(&share.invoice));
         }
     }
-    if hold_ids.is_empty() {
-        return Ok(());
-    }
-    let (store, mut credits) = (register.planner.store, Vec::new());
-    for row in list_rows(store, register.planner.firm.view.today)? {
-        let is_listed = |other: &Transfer| other.trustline_id == id || other.was_listed_on(id);
+    let (first_date, mut rows) = (get_first_date(register.planner.firm.view.today), Vec::new());
+    for row in if hold_ids.is_empty() { Vec::new() } else { list_credit_rows(store, None)? } {
         if !list_awaited_keys(&row.transaction).is_disjoint(&invoice_keys) {
-            let is_new = !store.find_by_row(&row.key)?.iter().any(is_listed);
-            let credit = Transfer::new(id, row);
-            hold_ids.contains(&credit.id).then(|| store.note_id(&credit)).transpose()?;
-            credits.extend(is_new.then_some(credit));
+            let mut credit = Transfer::new(register.account.id, row);
+            // It may have passed `MAX_AGE_DAYS` since its hold was issued.
+            let has_hold = hold_ids.contains(credit.id.as_str());
+            has_hold.then(|| store.note_id(&credit)).transpose()?;
+            rows.extend(credit.rows.pop().filter(|row| has_hold || row.transaction.value_date >= first_date));
         }
     }
-    let transactions: Vec<_> = credits.iter().map(|credit| credit.get_transaction().clone()).collect();
-    let attributions = attribute_transactions(register.planner.firm, &transactions)?;
-    for (mut credit, parts) in credits.into_iter().zip(attributions) {
-        let Some((_, part)) = parts.into_iter().find(|(link, _)| *link == register.account.link) else { continue };
-        credit.message = format!(
-            "it names an invoice that was posted after its statement, but its payer is {:?}",
-            credit.get_transaction().counterparty
-        );
-        // The credits may come from different files, so each is compared with the others.
-        let mut index = add_rows(register, vec![(0, credit, Some(part))])?[0].transfer_index;
-        identify_transfers(register, vec![&mut index], &HashSet::new())?;
+    Ok((rows, invoice_keys))
+}
+
+/// Returns the stored debits that may go to the payer of one of `credits`, or that have one of `invoice_keys`.
+fn list_related_debits(
+    store: &TransferStore,
+    credits: &[StatementRow],
+    invoice_keys: &HashSet<String>,
+) -> Result<Vec<StatementRow>, ReportError> {
+    let dates = credits.iter().map(|credit| credit.transaction.value_date);
+    let Some((first_date, last_date)) = dates.clone().min().zip(dates.max()) else { return Ok(Vec::new()) };
+    // A debit may have an earlier value date than the credit that it returns.
+    let delay = MAX_RETURN_DELAY_DAYS.days();
+    let (first_date, last_date) = (first_date.saturating_sub(delay), last_date.saturating_add(delay));
+    let debits = store.list_period(OTHER_PARTIES, first_date..=first_date, last_date)?;
+    let is_related = |StatementRow { transaction: debit, .. }: &StatementRow| {
+        !list_awaited_keys(debit).is_disjoint(invoice_keys)
+            || credits.iter().any(|credit| may_have_payer(debit, Some(&credit.transaction)))
+    };
+    Ok(debits.into_iter().flat_map(|debit| debit.rows).filter(is_related).collect())
+}
+
+/// Lists this trustline's share of `row`, unless a decision has settled it. `credit_keys` are those of the adopted credits.
+fn adopt_row(
+    register: &mut Register,
+    row: StatementRow,
+    parts: &[(LinkId, Attribution)],
+    credit_keys: &HashSet<String>,
+) -> Result<(), ReportError> {
+    let Some((_, mut part)) = parts.iter().find(|(link, _)| *link == register.account.link).cloned() else {
+        return Ok(());
+    };
+    let (id, listings) = (register.account.id, list_listings(register.planner.store, &row.key)?);
+    let (mut own, others): (Vec<_>, Vec<_>) =
+        listings.into_iter().partition(|listing| listing.trustline_id == id || listing.was_listed_on(id));
+    let transfer = own.pop().unwrap_or_else(|| {
+        let payer = &row.transaction.counterparty;
+        let message = format!("it names an invoice that was posted after its statement, but its payer is {payer:?}");
+        Transfer { message, ..Transfer::new(id, row) }
+    });
+    if transfer.trustline_id != id || transfer.state != TransferState::Open || !transfer.parts.is_empty() {
+        return Ok(());
+    }
+    for other in others.iter().filter(|other| !other.is_credit() && other.is_confirmed_return()) {
+        let credit = match &other.reversal {
+            Some(Counterpart::Transfer(id)) => register.read_transfer(id)?,
+            _ => None,
+        };
+        if !credit.is_some_and(|credit| credit.rows.iter().any(|row| credit_keys.contains(&row.key))) {
+            return Ok(());
+        }
+    }
+    if transfer.is_credit() && !others.is_empty() {
+        // A review lacks the invoices of the other trustlines, so its attribution gives this one the whole row.
+        part.amount = part.amount.min(register.sum_invoices(&part.invoices)?.total);
+    }
+    if !register.has_transfer(&transfer.id) || (transfer.is_credit() && part.amount > transfer.amount) {
+        register.planner.affected_trustlines.extend(others.iter().map(|other| other.trustline_id));
+    }
+    // The rows may come from different files, so each is compared with the others.
+    let mut index = add_rows(register, vec![(0, transfer, Some(part))])?[0].transfer_index;
+    identify_transfers(register, vec![&mut index], &HashSet::new())?;
+    if !register.get_transfers()[index].rows.is_empty() {
+        register.verify_documents(index)?;
     }
     Ok(())
+}
+
+/// Lowers each open share of an unassigned credit, or of its return, by what later invoices have given to other
+/// trustlines. A credit keeps the sum of its invoices, and a debit the amount of its credit. A review sees only its own
+/// trustline's invoices, so each trustline does this itself.
+pub(super) fn lower_shares(register: &mut Register) -> Result<(), ReportError> {
+    let (store, mut indexes) = (register.planner.store, register.list_open_indexes());
+    indexes.retain(|index| !register.get_transfers()[*index].is_from_peer);
+    indexes.sort_by_key(|index| !register.get_transfers()[*index].is_credit());
+    for index in indexes {
+        let share = &register.get_transfers()[index];
+        let credit = match &share.reversal {
+            _ if share.is_credit() => Some(share.clone()),
+            Some(Counterpart::Transfer(id)) => register.read_transfer(id)?,
+            _ => None,
+        };
+        let Some(credit) = credit.filter(|credit| !credit.is_foreign && !credit.invoices.is_empty()) else { continue };
+        if !is_stored_as_unassigned(store, &credit)? {
+            continue;
+        }
+        let (transaction, others) = (share.get_transaction(), list_listings(store, &share.rows[0].key)?);
+        let other_amounts = others.iter().filter(|other| other.id != share.id).map(|other| other.amount.abs());
+        let other_amount = Amount::sum_capped(other_amounts);
+        let least_amount = match share.is_credit() {
+            true => register.sum_invoices(&share.invoices)?.total,
+            false if credit.amount < credit.get_transaction().amount => credit.amount,
+            false => continue,
+        };
+        let amount = least_amount.max(transaction.amount.abs() + transaction.charge - other_amount);
+        let difference = (share.amount.abs() - amount).min(share.get_open_amount().abs());
+        if other_amount == Amount::ZERO || difference <= Amount::ZERO {
+            continue;
+        }
+        let share = register.change_transfer(index);
+        share.amount += if share.is_credit() { -difference } else { difference };
+        if share.get_open_amount() == Amount::ZERO {
+            match share.parts.pop_if(|part| matches!(part.counterpart, Counterpart::Payment(_))) {
+                Some(Part { counterpart: Counterpart::Payment(number), .. }) => share.set_document(&number),
+                _ => share.set_state(TransferState::Dismissed, "its rest pays an invoice of another firm"),
+            }
+            register.verify_documents(index)?;
+        }
+    }
+    Ok(())
+}
+
+fn is_stored_as_unassigned(store: &TransferStore, credit: &Transfer) -> Result<bool, TransferStoreError> {
+    store.has_known_id(&Transfer::compute_id(NO_TRUSTLINE, &credit.rows[0].key))
+}
+
+/// Returns the transfers that trustlines have of the row with `key`.
+fn list_listings(store: &TransferStore, key: &str) -> Result<Vec<Transfer>, TransferStoreError> {
+    let mut listings = store.find_by_row(key)?;
+    listings.retain(|listing| ![NO_TRUSTLINE, OTHER_PARTIES].contains(&listing.trustline_id));
+    Ok(listings)
+}
+
+#[cfg(test)]
+mod tests {
+    use sinbrook_protocol::ledger::DocumentBody;
+
+    use super::*;
+
+    #[test]
+    fn credit_that_has_aged_in_memory_holds_no_invoice() {
+        let today = to_civil_date(read_wall_clock().get_date());
+        let body = DocumentBody::Invoice { amount: Amount(1000), issue_date: None, due_date: None };
+        let invoice = Document { number: "INV-1001".into(), body };
+        for (age_days, is_held) in [(170, true), (200, false)] {
+            let [key, _] = list_invoice_keys(&invoice.number);
+            let credit = ("row 1".into(), Amount(300), today - age_days.days());
+            let credits = UnassignedCredits(HashMap::from([(key, vec![credit])]));
+            assert_eq!(credits.find_hold(TrustlineId([1; 16]), &invoice, 5).is_some(), is_held);
+        }
+    }
 }

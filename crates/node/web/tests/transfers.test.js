@@ -63,3 +63,12 @@ test("pays the invoice that another payer names, and restores the debt after a r
   await mill.getCard(TRANSFERS).waitFor({ state: "hidden" });
   assert.equal((await mill.node.getTrustline(id)).balance, "1200.00");
 });
+
+test("posts a statement whose rows are all skipped, so that a later invoice is held", async () => {
+  const { mill, id } = await startWithInvoice();
+  await mill.previewStatement("J Smith,500,INV-1001");
+  await mill.clickButton("Remember skipped rows");
+  await mill.getCard("Result").waitFor();
+  await mill.node.issueDocument(id, "invoice", "INV-1001", { amount: "500" });
+  assert.equal((await mill.node.sendRequest("GET", "/v1/holds")).items.length, 1);
+});

@@ -53,7 +53,7 @@ pub(super) fn list_runs<T>(payments: &[T], get_date: impl Fn(&T) -> Option<Date>
 
 impl Transfer {
     /// Returns whether it is a debit for which the owner has decided `returned`.
-    pub(super) fn is_confirmed_return(&self) -> bool {
+    pub(in crate::transfers) fn is_confirmed_return(&self) -> bool {
         !self.rows.is_empty() && !self.is_credit() && (self.document.is_some() || self.is_closed_as_returned())
     }
 

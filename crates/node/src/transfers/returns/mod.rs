@@ -41,7 +41,7 @@ fn get_max_delay() -> Span {
 }
 
 /// Returns whether `debit`, which names no peer, may go to the payer of `credit`. A typed payment has no credit.
-fn may_have_payer(debit: &BankTransaction, credit: Option<&BankTransaction>) -> bool {
+pub(super) fn may_have_payer(debit: &BankTransaction, credit: Option<&BankTransaction>) -> bool {
     match credit {
         Some(credit) if !credit.is_anonymous() && !debit.is_anonymous() => has_same_party(debit, credit),
         _ => debit.is_reversal,
@@ -111,6 +111,29 @@ pub(super) fn note_returns(register: &mut Register, payments: &mut [Payment]) ->
         {
             payments[index].return_date = Some((date, is_confirmed));
         }
+    }
+    Ok(())
+}
+
+/// Notes in the log what returns have taken of each recorded credit before a payment recorded that amount. An accounting
+/// program has a receipt of the whole credit.
+pub(super) fn note_refunds(register: &mut Register) -> Result<(), ReportError> {
+    let mut refunds = Vec::new();
+    for credit in register.get_transfers().iter().filter(|credit| credit.trustline_id == register.account.id) {
+        let payment = credit.list_payments().last().filter(|_| credit.state != TransferState::Open);
+        let Some((payment, _)) = payment else { continue };
+        let mut amount = Amount::ZERO;
+        for part in &credit.parts {
+            if let Counterpart::Transfer(id) = &part.counterpart
+                && register.read_transfer(id)?.is_some_and(|other| !other.is_credit())
+            {
+                amount += part.amount;
+            }
+        }
+        refunds.extend((amount > Amount::ZERO).then(|| (payment.clone(), amount)));
+    }
+    for (payment, amount) in refunds {
+        register.account.plan_refund_note(&payment, amount, &mut register.planner.submissions)?;
     }
     Ok(())
 }

@@ -145,7 +145,7 @@ fn credit_with_a_word_for_a_return_is_open_unless_it_names_a_debt_of_this_firm()
 }
 
 /// Decides `returned` for each listed debit that offers it, and returns how many decisions that took.
-fn confirm_returns(mill: &Mill) -> usize {
+pub fn confirm_returns(mill: &Mill) -> usize {
     let is_paired = |transfer: &Value| {
         parse_units(&transfer["amount"]) < 0 && transfer["resolutions"].as_array().unwrap().contains(&json!("returned"))
     };
@@ -154,14 +154,14 @@ fn confirm_returns(mill: &Mill) -> usize {
 }
 
 /// Records each listed credit on its own trustline.
-fn record_credits(mill: &Mill) {
+pub fn record_credits(mill: &Mill) {
     for credit in mill.list_transfers().iter().filter(|transfer| parse_units(&transfer["amount"]) > 0) {
         let [peer, id] = ["trustline_id", "id"].map(|field| credit[field].as_str().unwrap());
         mill.node.run_json(&["confirm-payment", peer, "P-1", "--transfer", id, "--yes"]);
     }
 }
 
-fn import_party_row(mill: &Mill, party: &'static str, (day, amount, text): (i64, i64, &str)) -> String {
+pub fn import_party_row(mill: &Mill, party: &'static str, (day, amount, text): (i64, i64, &str)) -> String {
     mill.import_file(&write_csv(&[Transaction { party, ..Transaction::new(day, amount, text) }]))
 }
 
@@ -448,4 +448,58 @@ fn customer_announces_and_disputes_restored_debt_by_the_numbers_of_its_invoices(
     assert_eq!(issue_hold("announcement", "TX-77", "INV-1041"), "hold_ended");
     assert_eq!(issue_hold("dispute", "D-1", "INV-1042"), "new");
     wait_until("the dispute holds its part", || mill.get_debts() == (1200, 900));
+}
+
+#[test]
+fn receipt_of_a_partly_refunded_credit_is_recorded_by_the_payment_of_its_rest() {
+    for (receipt_amounts, is_day_book_first, expected_held_amount) in
+        [(&[600][..], false, 0), (&[600], true, 0), (&[500], false, 0), (&[600, 600], false, 600)]
+    {
+        let mill = Mill::launch_with_invoices(&[("INV-1", 500), ("INV-2", 2000)]);
+        let rows = receipt_amounts.iter().zip(1..);
+        let rows = rows.map(|(amount, index)| format!("\nCorner Bakery,payment,{},R{index},{amount}", get_date(12)));
+        let day_book = format!("counterparty,kind,date,number,amount{}", rows.collect::<String>());
+        let import_day_book =
+            || drop(mill.node.client.post_bytes::<Value>("/v1/imports", &[], day_book.as_bytes()).unwrap());
+        is_day_book_first.then(import_day_book);
+        mill.import_rows(&[(12, 600, "INV-1"), (15, -100, "Refund INV-1")]);
+        assert_eq!(confirm_returns(&mill), 1);
+        assert_eq!(mill.record_transfer(&mill.list_transfers()[0], None), "new");
+        (!is_day_book_first).then(import_day_book);
+        wait_until("only a second receipt is held", || mill.get_debts() == (2000, 2000 - expected_held_amount));
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 3215")]
+fn refund_of_an_old_overpayment_is_listed() {
+    let mill = Mill::launch_with_invoices(&[("INV-1", 500), ("INV-2", 2000)]);
+    mill.import_rows(&[(-60, 600, "INV-1")]);
+    record_credits(&mill);
+    assert_eq!(mill.get_debts(), (1900, 1900));
+    mill.import_rows(&[(10, -100, "Refund of overpayment INV-1")]);
+    assert_eq!(mill.list_open_amounts(), [-100], "bug 3215");
+}
+
+#[test]
+#[should_panic(expected = "bug 3216")]
+fn return_without_a_party_finds_the_later_typed_payments_of_two_customers() {
+    let mill = Mill::launch();
+    let (_deli, _) = mill.launch_deli(300);
+    mill.import_file(&write_anonymous_return(4, 800));
+    assert_eq!(type_cheque(&mill), "new");
+    let options = ["--unannounced", "--amount", "300", "--invoice", "INV-7", "--value-date", &get_date(2).to_string()];
+    mill.node.run_json(&[&["confirm-payment", "Deli", "P-2"], &options[..]].concat());
+    assert_eq!(mill.list_open_amounts().iter().sum::<i64>(), -800, "bug 3216");
+}
+
+#[test]
+#[should_panic(expected = "bug 3217")]
+fn return_between_an_export_without_totals_and_its_import_restores_the_deduction() {
+    let mill = Mill::launch_with_invoices(&[("INV-0", 1)]);
+    import_export(&mill, "open_amount", &[("INV-1", "600")]);
+    mill.import_rows(&[(14, 400, "INV-1"), (17, -400, "Returned payment INV-1")]);
+    assert_eq!(mill.resolve_transfer(mill.list_transfers().last().unwrap(), "dismiss"), "new");
+    confirm_returns(&mill);
+    assert_eq!(mill.get_debts().0, 1001, "bug 3217");
 }

@@ -53,7 +53,9 @@ function renderReport(report, actions) {
   const newCount = items.filter(({ state }) => state === "new").length;
   const unmatched = items.filter(({ state }) => state === "unmatched" || state === "refused");
   const unmatchedLabel = unmatched.some(({ invoices }) => invoices.length > 0) ? "Hold these invoices" : "Decide later";
-  const label = newCount > 0 ? `Record ${formatCount(newCount, "payment")}` : unmatched.length > 0 && unmatchedLabel;
+  // The node stores a skipped row for a later invoice or credit.
+  const otherLabel = unmatched.length > 0 ? unmatchedLabel : skipped.length > 0 && "Remember skipped rows";
+  const label = newCount > 0 ? `Record ${formatCount(newCount, "payment")}` : otherLabel;
   return renderResults({
     rows: /** @type {Row[]} */ ([...(post ? items.map(convertToPreview) : items), ...skipped.map(convertSkippedItem)]),
     stateOrder: STATE_ORDER,
