@@ -132,3 +132,6 @@ holds on an overloaded machine. They were not reduced.
 
 The 2,000 seeds raised 7,599 questions, none in a plain history. More refusals alone did not lower the rate of failures: the owner
 then issues the invoice by hand, which needed a hold of its own (279).
+
+Seed 701939 failed in two of three runs, and has the pattern of the race of 200013. Its history up to the failing step passed five
+of five runs with two restarts before that step, which give the review time.
