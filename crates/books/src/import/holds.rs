@@ -201,8 +201,8 @@ impl Account<'_> {
         })
     }
 
-    /// Returns whether `credit` names only the invoice of `target`, and is the first to lower it. A file that had it would
-    /// have shown all of it as a difference.
+    /// Returns whether `credit` names only the invoice of `target`, which nothing had lowered before its holds. A file that
+    /// had it would have shown all of it as a difference.
     fn is_only_credit(
         &self,
         target: &HoldTarget,
@@ -210,7 +210,13 @@ impl Account<'_> {
         document: &Document,
     ) -> Result<bool, ReportError> {
         let amount = self.find_exact(DocumentKind::Invoice, &target.invoice)?.map(|invoice| invoice.amount);
-        Ok(document.get_named_invoices().len() == 1 && amount == Some(credit.paid_amount + credit.remainder))
+        let first_sequence = self.list_import_holds(target).iter().map(|share| share.hold_sequence).min();
+        let is_since_hold =
+            |other: &&AppliedCredit| Some(other.sequence) > first_sequence && other.sequence <= credit.sequence;
+        let paid_amounts =
+            self.list_applied_credits(&target.invoice).iter().filter(is_since_hold).map(|other| other.paid_amount);
+        Ok(document.get_named_invoices().len() == 1
+            && amount == Some(Amount::sum_capped(paid_amounts) + credit.remainder))
     }
 
     /// Returns the day of the last import that has raised the holds of `target` before entry `sequence`. A hold has it

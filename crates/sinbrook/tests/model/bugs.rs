@@ -551,3 +551,16 @@ fn keeps_the_rest_of_a_hold_that_other_money_cuts_before_its_review() {
         14 {"Payment":{"id":10,"amount":270,"invoices":[2],"text":"Invoices"}}"#;
     assert_history("bug 296", history);
 }
+
+#[test]
+fn keeps_a_hold_beside_two_larger_payments_of_the_day_of_its_import() {
+    let history = r#"
+        4 {"Invoice":{"id":8,"total":1200}}
+        4 {"Type":{"id":8,"has_date":true}}
+        14 {"Payment":{"id":17,"amount":130,"invoices":[8],"text":"Nothing"}}
+        24 {"Export":{"made":16,"options":["Totals","ClosedItems"]}}
+        24 {"Payment":{"id":23,"amount":200,"invoices":[8],"text":"Invoices"}}
+        24 {"Payment":{"id":24,"amount":600,"invoices":[8],"text":"Invoices"}}
+        28 {"Statement":{"format":"Camt","first":22,"last":26}}"#;
+    assert_history("bug 295", history);
+}
