@@ -168,11 +168,13 @@ impl OpenLog<'_> {
 
     /// Returns whether the sequencer may have appended entries of the period that its last connection did not deliver.
     fn find_absence_growth(&self) -> Growth {
-        let LinkStatus { has_caught_up, is_synced, is_offline, is_stale, absence, .. } = self.status;
+        let LinkStatus { has_caught_up, has_interrupted_catch_up, is_synced, is_offline, is_stale, absence, .. } =
+            self.status;
         let (first_time, last_time) = self.scope.period.get_bounds();
-        // Without a catch-up in this run, the connection may have ended at any time between the last entry and `since`.
-        let is_after_period =
-            |absence: &Absence| *has_caught_up && absence.since > to_timestamp(last_time + FINALITY_DELAY);
+        // Unless the last connection was synced, the last one that was may have ended at any time since the last entry.
+        let is_after_period = |absence: &Absence| {
+            *has_caught_up && !has_interrupted_catch_up && absence.since > to_timestamp(last_time + FINALITY_DELAY)
+        };
         let next_sequence = self.trustline.record.state.head.entry_count + 1;
         let is_before_period = |absence: &Absence| {
             self.get_file_time(next_sequence, Time(absence.since.as_microsecond()) + MAX_IN_FLIGHT_LEAD) < first_time

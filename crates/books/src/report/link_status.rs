@@ -19,6 +19,8 @@ pub struct LinkStatus {
     pub has_caught_up: bool,
     /// Both were empty then, so no export can have had an entry of this trustline.
     pub is_new: bool,
+    /// The last connection has ended before it found them equal.
+    pub has_interrupted_catch_up: bool,
     /// The current connection has found both logs equal.
     pub is_synced: bool,
     /// Set while there is no connection.
@@ -79,6 +81,7 @@ impl LinkStatus {
             is_offline: !is_connected && (is_in_use || pending_count > 0),
             is_stale: !has_caught_up && (is_in_use || is_connected || !has_known_entries),
             has_caught_up,
+            has_interrupted_catch_up: view.has_interrupted_catch_up,
             is_new: view.caught_up_count == Some(0),
             has_known_entries,
             has_rollback_proofs: record.ledger_version >= CREDENTIAL_VERSION,

@@ -118,6 +118,8 @@ pub struct Replica {
     pub has_appended: bool,
     /// The trustline has been synced in this run.
     pub has_caught_up: bool,
+    /// The last connection that has ended was not synced by then.
+    pub has_interrupted_catch_up: bool,
     /// The last comparison found that neither log continues the other.
     pub has_conflict: bool,
     /// On this connection, the peer has said that it refuses this node's documents.
@@ -169,6 +171,7 @@ impl Replica {
             is_dirty: false,
             has_appended: false,
             has_caught_up: false,
+            has_interrupted_catch_up: false,
             has_conflict: false,
             is_blocked_by_peer: false,
             is_set_off_paused: false,
@@ -289,6 +292,7 @@ impl Replica {
     /// Ends the connection, and answers the waiting submissions as queued.
     pub fn handle_disconnected(&mut self, clocks: Clocks, effects: &mut dyn Effects) {
         self.connection.generation = self.connection.generation.wrapping_add(1);
+        self.has_interrupted_catch_up = !self.is_synced();
         self.phase = Phase::Disconnected;
         self.is_blocked_by_peer = false;
         self.proposals = BTreeMap::new();

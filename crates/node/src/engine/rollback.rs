@@ -88,9 +88,11 @@ impl LogLengths {
         self.find_length(id).or((link.get_index() >= self.first_new_index).then_some(0))
     }
 
-    /// Returns the time of the last restore, unless a clock that was ahead has recorded it.
+    /// Returns the time of the last restore, unless a clock that was ahead has recorded it. Zero is a damaged record.
     fn find_restore_time(&self) -> Option<Time> {
-        self.find_length(RESTORE_ID).map(|time| Time(time as i64)).filter(|&time| time <= read_wall_clock())
+        self.find_length(RESTORE_ID)
+            .map(|time| Time(time as i64))
+            .filter(|time| (1..=read_wall_clock().0).contains(&time.0))
     }
 
     fn find_length(&self, id: TrustlineId) -> Option<u64> {

@@ -75,6 +75,8 @@ pub struct TrustlineView<'a> {
     pub is_synced: bool,
     /// The trustline has been synced at some time in this run, so the view is not that of an old disk.
     pub has_caught_up: bool,
+    /// The last connection that has ended was not synced by then.
+    pub has_interrupted_catch_up: bool,
     /// The number of this node's documents that are not saved yet.
     pub pending_count: usize,
     /// The last protocol violation that either end found since the trustline was last synced.

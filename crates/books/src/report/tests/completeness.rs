@@ -124,6 +124,12 @@ fn sequencer_that_left_before_the_end_of_the_period_has_not_confirmed_it() {
 }
 
 #[test]
+fn later_connection_without_a_catch_up_does_not_confirm_the_period() {
+    let status = LinkStatus { has_interrupted_catch_up: true, ..build_absent_status(get_noon(2)) };
+    assert_eq!(check_each_kind(status, CompletenessOptions::default(), |_| ())[..3], [None, None, Some(0)]);
+}
+
+#[test]
 fn stale_sequencer_refuses_a_final_file_that_cannot_close_its_period() {
     let (has_caught_up, is_stale, has_known_entries) = (false, true, true);
     let status = LinkStatus { has_caught_up, is_stale, has_known_entries, ..build_absent_status(get_noon(2)) };
