@@ -81,6 +81,11 @@ pub fn normalize_keyword(text: &str) -> String {
     text.nfkc().filter(|character| character.is_alphanumeric()).flat_map(char::to_lowercase).collect()
 }
 
+/// Returns `text` in NFC, so that an accent compares equal whether or not it is a separate character.
+pub(crate) fn to_nfc(text: &str) -> Cow<'_, str> {
+    if text.is_ascii() { text.into() } else { text.nfc().collect() }
+}
+
 /// Returns whether two texts have the same [`fold_case`].
 pub fn is_equal_ignoring_case(first: &str, second: &str) -> bool {
     if first.is_ascii() && second.is_ascii() {

@@ -17,7 +17,7 @@ use crate::import::layout::ColumnLayout;
 use crate::import::receipts::TRANSACTION_SEPARATOR;
 use crate::import::vocabulary::{VOCABULARY, WordList, fold_word};
 use crate::numbers::{format_missing_number, get_number_key};
-use crate::table::{Column, Row, TableError, fold_case};
+use crate::table::{Column, Row, TableError, fold_case, to_nfc};
 
 /// The rows that share a kind, a counterparty and a number.
 struct DocumentRows {
@@ -141,6 +141,17 @@ fn reopen_paid_split(split: &mut ImportItem, other: &ImportItem) {
     }
 }
 
+/// Returns whether two rows have the same dates, currency, credited invoice and payee, in any Unicode normalization.
+fn has_equal_terms(first: &ImportItem, second: &ImportItem) -> bool {
+    let has_equal_texts = |first: &[String], second: &[String]| {
+        first.iter().map(|text| to_nfc(text)).eq(second.iter().map(|text| to_nfc(text)))
+    };
+    (first.issue_date, first.due_date) == (second.issue_date, second.due_date)
+        && has_equal_texts(first.currency.as_slice(), second.currency.as_slice())
+        && has_equal_texts(first.invoice.as_slice(), second.invoice.as_slice())
+        && has_equal_texts(&first.payee, &second.payee)
+}
+
 impl RowMerger<'_> {
     /// Adds `item` as unclear, under a number that every file with its row gives it, so that its amount is held once.
     fn add_unnumbered_credit_note(&mut self, item: ImportItem) {
@@ -170,7 +181,7 @@ impl RowMerger<'_> {
         let index = *self.indexes.entry(key).or_insert(self.documents.len());
         let total = i128::from(item.total.unwrap_or(item.amount).0);
         let transaction = self.transaction_column.map(|column| row.get_text(column)).filter(|text| !text.is_empty());
-        let cells = transaction.map_or_else(|| row.get_cells().collect(), |number| vec![number]);
+        let cells = transaction.map_or_else(|| row.get_cells().map(to_nfc).collect(), |number| vec![to_nfc(number)]);
         let is_known = !self.row_hashes.insert(self.indexes.hasher().hash_one((index, total, cells)));
         let Some(document) = self.documents.get_mut(index) else {
             self.documents.push(DocumentRows {
@@ -184,8 +195,7 @@ impl RowMerger<'_> {
         };
         document.total_sum += total;
         let first = &mut document.item;
-        let has_equal_terms = (first.issue_date, first.due_date, &first.currency, &first.invoice, &first.payee)
-            == (item.issue_date, item.due_date, &item.currency, &item.invoice, &item.payee);
+        let has_equal_terms = has_equal_terms(first, &item);
         // Without their transaction numbers, consecutive splits in Sage may be equal.
         let is_consecutive = std::mem::replace(&mut document.last_row_number, row.number) + 1 == row.number;
         let is_repeat = is_known && !(self.file.layout == Layout::Sage && transaction.is_none() && is_consecutive);

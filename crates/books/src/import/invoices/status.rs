@@ -11,7 +11,7 @@ use crate::import::dates::is_informal_date;
 use crate::import::field::Field;
 use crate::import::item::{ImportItem, ItemKind};
 use crate::import::vocabulary::{RowStatus, RowType, VOCABULARY};
-use crate::table::{Column, DecimalError, Row, is_blank, parse_decimal};
+use crate::table::{Column, DecimalError, Row, is_blank, parse_decimal, to_nfc};
 
 /// A shorter word in free text is more likely a code than a type.
 pub(super) const MIN_KEYWORD_LETTERS: usize = 4;
@@ -32,6 +32,8 @@ pub(super) fn read_status(cells: &CellReader, amounts: &AmountReader, row: &Row)
             Field::PaidDate => RowStatus::Paid,
             _ => return None,
         };
+        // The lines of a document must have equal causes.
+        let text = &*to_nfc(text);
         let cause = match status {
             RowStatus::Open => return None,
             RowStatus::Unknown => describe_unknown_value(column, text),

@@ -202,3 +202,37 @@ fn reads_past_footers_and_the_name_of_a_currency() {
     let text = "Number,Customer,Total,Currency\n1,Nord,10.00,Euro - EUR\nPrinted by admin\nPage 1 of 1,,,";
     assert_content(text, Layout::Plain, &["Invoice 1 to Nord: 10.00 EUR"]);
 }
+
+/// Asserts that a file reads the same whether the accents of its last row are in NFC or in NFD.
+#[track_caller]
+fn assert_content_in_nfc_and_nfd(first_rows: &str, last_row: &str, layout: Layout, expected_lines: &[&str]) {
+    for last_row in [last_row.to_owned(), last_row.replace('é', "e\u{301}")] {
+        assert_content(&format!("{first_rows}\n{last_row}\n"), layout, expected_lines);
+    }
+}
+
+#[test]
+fn merges_lines_whose_terms_differ_only_in_unicode_normalization() {
+    for (column, text, total, expected) in [
+        ("Currency", "Pesé", "60.00", "Invoice 7 to Nord: 60.00 Pesé"),
+        ("Pay To", "Société Sud", "60.00", "Invoice 7 to Nord: 60.00"),
+        ("Original Invoice", "Fé-1", "-60.00", "CreditNote 7 to Nord: 60.00 Fé-1"),
+    ] {
+        let first_rows = format!("ContactName,InvoiceNumber,Total,{column}\nNord,7,{total},{text}");
+        assert_content_in_nfc_and_nfd(&first_rows, &format!("Nord,7,{total},{text}"), Layout::Xero, &[expected]);
+        assert_error(&format!("{first_rows}\nNord,7,{total},{}\n", text.replace('é', "e")), "is also in row 2");
+    }
+}
+
+#[test]
+fn merges_lines_whose_status_differs_only_in_unicode_normalization() {
+    let first_rows = "ContactName,InvoiceNumber,Total,Status\nNord,7,60.00,Payée";
+    assert_content_in_nfc_and_nfd(first_rows, "Nord,7,60.00,Payée", Layout::Xero, &["row 2: its status is \"Payée\""]);
+}
+
+#[test]
+fn does_not_add_a_repeated_line_that_differs_only_in_unicode_normalization() {
+    let first_rows = "Type,Num,Name,Memo,Qty,Sales Price,Amount\nInvoice,611,Nord,Café,2,24.00,48.00";
+    let expected = ["row 2: row 3 has the same number and amount, and may be a repeat or another line"];
+    assert_content_in_nfc_and_nfd(first_rows, "Invoice,611,Nord,Café,2,24.00,48.00", Layout::Quickbooks, &expected);
+}
