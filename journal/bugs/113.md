@@ -18,3 +18,9 @@ the first case of `lists_neither_the_retry_of_a_saved_payment_nor_the_hold_of_it
 
 **Cost:** None. If `transfers.sqlite` is lost too, a retry can get more defaults than the original. It is then listed as a conflict, and
 books nothing. To tell it from another payment under that number, the outbox would have to store which fields are defaults.
+That is a new store format. Two ways without one were rejected after reading the code, and not built:
+
+- `Submission::is_repeat_of` could ignore a date or invoices that the saved payment lacks. A second payment with the same number and
+  amount, but a date that the owner has typed, would then be answered as saved and never booked.
+- `fill_defaults` could skip the open transfers until the catch-up. After every restart with the peer offline, an ordinary payment
+  would then lose the date and the invoices of its row.

@@ -12,7 +12,9 @@ the node's peak was 183, 438, 533 and 797 MB.
 
 **Fix:** None. Freeing the spare capacity of each decoded transfer's rows gave 702 MB in place of 797 MB in one run, and the same
 growth, so it was dropped. A fix has to keep only the index keys in memory, read each candidate from the store, and derive the holds from
-running sums. That changes each comparison that keeps a transfer from being booked twice, and was not tried.
+running sums. That changes each comparison that keeps a transfer from being booked twice, and was not tried. A second reading
+counted about 100 uses of the loaded transfers in 16 files. It also rejected loading fewer outgoing debits: that could pass the test, whose
+rows are debits, and would leave the open credits as they are.
 
 **Test:** `imports_one_row_without_loading_the_earlier_rows_of_its_days`, which is expected to fail.
 
