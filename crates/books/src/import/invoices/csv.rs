@@ -152,6 +152,16 @@ fn has_equal_terms(first: &ImportItem, second: &ImportItem) -> bool {
         && has_equal_texts(&first.payee, &second.payee)
 }
 
+/// Adds the amounts of `line`, which is in `row`, to `document`.
+fn add_line_amounts(document: &mut ImportItem, line: &ImportItem, row: &Row) -> Result<(), TableError> {
+    document.amount += line.amount;
+    document.total = document.total.zip(line.total).map(|(first, second)| first + second);
+    if document.amount.abs().max(document.total.unwrap_or_default().abs()) > Amount::MAX {
+        return Err(row.create_error(format_args!("the lines add up to more than {}", Amount::MAX)));
+    }
+    Ok(())
+}
+
 impl RowMerger<'_> {
     /// Adds `item` as unclear, under a number that every file with its row gives it, so that its amount is held once.
     fn add_unnumbered_credit_note(&mut self, item: ImportItem) {
@@ -217,16 +227,16 @@ impl RowMerger<'_> {
                 (unclear @ ItemStatus::Unclear(_), _) | (_, unclear @ ItemStatus::Unclear(_)) => unclear.clone(),
                 _ => ItemStatus::Unclear(format!("row {} has the same number and another status", row.number)),
             };
+            // The amount of an unclear credit note is held, so it must have all lines.
+            if has_equal_terms && is_line && (first.kind == ItemKind::CreditNote || first.amount < Amount::ZERO) {
+                add_line_amounts(first, &item, row)?;
+            }
         } else if has_equal_terms && is_line {
             // A line that nothing has lowered says nothing about the kind of the reduction.
             if first.total == Some(first.amount) && item.total != Some(item.amount) {
                 first.settlement = item.settlement;
             }
-            first.amount += item.amount;
-            first.total = first.total.zip(item.total).map(|(first, second)| first + second);
-            if first.amount.abs().max(first.total.unwrap_or_default().abs()) > Amount::MAX {
-                return Err(row.create_error(format_args!("the lines add up to more than {}", Amount::MAX)));
-            }
+            add_line_amounts(first, &item, row)?;
         } else if !has_equal_terms || (first.amount != item.amount && !has_line_scope) {
             document.conflicting_row.get_or_insert(row.number);
         } else if scope == AmountScope::Line || (may_be_line && !is_repeat) {

@@ -236,3 +236,30 @@ fn does_not_add_a_repeated_line_that_differs_only_in_unicode_normalization() {
     let expected = ["row 2: row 3 has the same number and amount, and may be a repeat or another line"];
     assert_content_in_nfc_and_nfd(first_rows, "Invoice,611,Nord,Café,2,24.00,48.00", Layout::Quickbooks, &expected);
 }
+
+#[test]
+fn sums_all_lines_of_a_credit_note_of_which_one_is_unclear() {
+    for (kind, sign) in [("SC", ""), ("SI", "-")] {
+        for [first, second, third] in [["Cash", "", ""], ["", "Cash", ""], ["", "", "Cash"], ["Cash"; 3]] {
+            let text = format!(
+                "Type,Account Reference,Date,Reference,Payment Method,Net Amount,Tax Amount\n\
+                 {kind},NORD01,01/02/2027,7,{first},{sign}20.00,0.00\n\
+                 {kind},NORD01,01/02/2027,7,{second},{sign}50.00,0.00\n\
+                 {kind},NORD01,01/02/2027,7,{third},{sign}30.00,0.00\n"
+            );
+            assert_refusal(&text, "its means of payment");
+            let amounts: Vec<_> = list_file(&text, "").unwrap().refused.iter().map(|row| row.amount).collect();
+            assert_eq!(amounts, [Some(sinbrook_protocol::Amount(10_000))], "{text}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 458")]
+fn sums_a_row_of_a_credit_note_that_may_be_a_further_line() {
+    let line = "Credit Memo,7,Nord,Rye,-2,24.00,-48.00\n";
+    let text = format!("Type,Num,Name,Memo,Qty,Sales Price,Amount\n{line}{line}");
+    assert_refusal(&text, "may be a repeat or another line");
+    let amount = list_file(&text, "").unwrap().refused[0].amount;
+    assert!(amount == Some(sinbrook_protocol::Amount(9600)), "bug 458: only {amount:?} is held");
+}
