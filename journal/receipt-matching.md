@@ -44,4 +44,5 @@ correct that change. 13 more were left out, because a bank row raised a question
 ## Cost
 
 An allocated receipt of a Sage file writes two notes, unless it is over 90 days older than today and than the node's payments. A
-missing receipt writes one more than before. The time was not measured.
+missing receipt writes one more than before. A first import of an audit trail with 10,000 allocated receipts took 5.4 s instead of 1.2 s, and a
+repeat 1.3 s instead of 0.8 s (one run each, dev profile, loaded machine).

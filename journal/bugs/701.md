@@ -21,10 +21,11 @@ trustline without a later entry; not measured. A peer's slow clock delays journa
 waits for its return, a write-off or `allow_provisional`. After a restart, so does each journal since the last entry with an absent sequencer.
 The reproduction `journal_accrual_not_reversed` asks for such a journal, and now passes only with `allow_provisional`.
 
-**Open:** A late entry is only in a repeat of its own period in three cases.
+**Open:** A late entry is only in a repeat of its own period in four cases.
 
 | Case | Why it stays | Test, expected to fail |
 |---|---|---|
 | A sequencer resumes from a pause, appends an entry before it notices the lost connection, and stays away until a journal of that day is written | Only refusing every journal during any absence covers it. Jobs would then always set `allow_provisional`, which turns off the other checks. It gives a warning | `late_entry_of_a_resumed_sequencer_is_in_one_of_two_consecutive_journals` |
 | A restore loses the closing | The restored node has the same files and logs whether the entry arrived before the export or after it, and the two need different answers | `late_entry_is_exported_after_a_restore_that_loses_the_closing` |
+| A sequencer exports a stale trustline whose peer runs 0.3.0 | That peer proves no rollback, so the export closes nothing. It gives a warning. No fix was tried | `late_entry_is_exported_after_an_export_of_a_stale_trustline_without_rollback_proofs` |
 | A slow clock appears after a journal was written | A journal closes nothing. It gives `wrong_clock` | None of its own |

@@ -9,5 +9,7 @@
 **Fix:** Accruals follow from the snapshot alone: its open reservations, its committed edges, and a new table of aborted edges.
 
 **Test:** `journal_accrues_an_edge_that_settles_after_its_snapshot` and `next_journal_reverses_the_accrual_of_an_aborted_edge`. Both failed before.
+Since the fix of [701](701.md), the reproduction `journal_accrual_not_reversed` gets 409 for its first journal whenever the cut-off neighbour is
+the sequencer. A copy with `allow_provisional=true` fails on 992c475, and passed 3 of 3 runs. A second reader, a model, found it as strict.
 
 **Cost:** One row in the books for each aborted edge. The books are rebuilt once. Speed was not measured.

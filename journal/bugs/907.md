@@ -6,6 +6,7 @@
   one more at the other.
 - **Cause:** `wait_for_agreement` reads the two logs one after the other. A restored node restates its name after its catch-up, and
   that entry came between the two requests.
-- **Fix:** The helper reads again until the lengths are equal. Any difference in the common entries still fails at once.
+- **Fix:** The helper reads again until the lengths are equal. Any difference in the common entries still fails at once, and so does a
+  list that ends before the agreed head. A second reader, a model, asked for that last check.
 - **Test:** The same test.
 - **Cost:** None.

@@ -15,8 +15,7 @@
 //!
 //! No program could tell these from ordinary work, so the seeds lack them: a statement between two equal payments of one
 //! day, an undated typed payment that is a part of a deduction or of an unknown one, and what only a lost disk had. The
-//! exclusions for open bugs are in `exclusions.rs`. `journal/payment-model.md`
-//! lists both kinds.
+//! exclusions for open bugs are in `exclusions.rs`, and that of bug 378 in `run.rs`. `journal/payment-model.md` lists both kinds.
 //!
 //! `TMPDIR=/dev/shm` keeps the nodes' directories in memory. `preload.c` sets their date, and needs x86-64.
 

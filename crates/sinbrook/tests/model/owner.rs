@@ -306,11 +306,7 @@ impl Run {
         self.check_node(Duration::ZERO)?;
         let Some(debit) = self.accounts.events.values().find(|event| event.amount < 0).cloned() else { return Ok(()) };
         let amount = self.accounts.get_balance() - self.oracle.surplus_amount - self.view.debt;
-        let is_deducted = self
-            .accounts
-            .iter_payments()
-            .any(|event| debit.kind == EventKind::Return(event.id) && self.oracle.get_deducted_amount(event) > 0);
-        if (is_deducted || self.oracle.is_return_dismissed || !self.oracle.rejected_payments.is_empty())
+        if (self.oracle.is_return_dismissed || !self.oracle.rejected_payments.is_empty())
             && (1..=-debit.amount).contains(&amount)
         {
             self.force_document("invoice", json!({"number": "returned payment", "amount": amount.to_string()}))?;

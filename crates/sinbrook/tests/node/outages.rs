@@ -62,8 +62,18 @@ fn get_balance_after_credit(sequencer: &TestNode) -> Amount {
     if list_field(sequencer, "/v1/refusals", "number") == json!(["B"]) { Amount::ZERO } else { Amount(-20_000) }
 }
 
+/// The two outboxes race. `check_case` asserts the right result of either order, and returns whether the sequencer's
+/// invoice came first. Only then is the credit proposed again.
+fn repeat_until_invoice_precedes_credit(check_case: fn() -> bool) {
+    assert!((0..30).any(|_| check_case()), "the credit was not proposed again in 30 runs");
+}
+
 #[test]
 fn queued_credit_of_a_follower_raises_the_limit_that_the_queued_credit_of_the_peer_needs() {
+    repeat_until_invoice_precedes_credit(check_raised_limit_of_a_follower);
+}
+
+fn check_raised_limit_of_a_follower() -> bool {
     let (mut nodes, trustline) = launch_pair();
     nodes[1].run_json(&["limit", &trustline.to_string(), "--accepted-limit", "0"]);
     nodes[1].post_invoice(trustline, "A", "500").unwrap();
@@ -72,10 +82,15 @@ fn queued_credit_of_a_follower_raises_the_limit_that_the_queued_credit_of_the_pe
     queue_at_both_ends(&mut nodes, trustline, items, peer_items);
     assert_eq!(list_field(&nodes[1], "/v1/refusals", "number"), json!([]));
     assert_eq!(nodes[1].get_trustline(trustline).unwrap().balance, get_balance_after_credit(&nodes[0]));
+    get_balance_after_credit(&nodes[0]) != Amount::ZERO
 }
 
 #[test]
 fn credit_that_is_proposed_again_does_not_undo_a_later_limit() {
+    repeat_until_invoice_precedes_credit(check_limit_after_a_queued_credit);
+}
+
+fn check_limit_after_a_queued_credit() -> bool {
     let (mut nodes, trustline) = launch_pair();
     let arguments = ["limit", &trustline.to_string(), "--accepted-limit", "0"];
     nodes[1].run_json(&arguments);
@@ -96,10 +111,15 @@ fn credit_that_is_proposed_again_does_not_undo_a_later_limit() {
     wait_for_agreement(sequencer, follower, trustline);
     let view = follower.get_trustline(trustline).unwrap();
     assert_eq!([view.balance, view.own.accepted_limit], [get_balance_after_credit(sequencer), Amount::ZERO]);
+    get_balance_after_credit(sequencer) != Amount::ZERO
 }
 
 #[test]
 fn invoice_that_needs_an_earlier_credit_is_saved_although_that_is_proposed_again() {
+    repeat_until_invoice_precedes_credit(check_invoice_after_a_queued_credit);
+}
+
+fn check_invoice_after_a_queued_credit() -> bool {
     let (mut nodes, trustline) = launch_pair();
     let id = trustline.to_string();
     nodes[1].run_json(&["limit", &id, "--accepted-limit", "0", "--granted-limit", "500"]);
@@ -109,6 +129,7 @@ fn invoice_that_needs_an_earlier_credit_is_saved_although_that_is_proposed_again
     queue_at_both_ends(&mut nodes, trustline, items, json!([{"kind": "invoice", "number": "B", "amount": "200"}]));
     let refusals = list_field(&nodes[1], "/v1/refusals", "number");
     assert_eq!(refusals, json!([]), "the invoice has passed the credit note");
+    list_field(&nodes[0], "/v1/refusals", "number") == json!([])
 }
 
 #[test]

@@ -239,17 +239,16 @@ pub fn open_trustline(first: &TestNode, second: &TestNode) -> TrustlineId {
 pub fn wait_for_agreement(first: &TestNode, second: &TestNode, trustline: TrustlineId) -> Vec<LogEntry> {
     let get_head = |node: &TestNode| {
         let view = node.get_trustline(trustline).ok()?;
-        (view.synced && view.open && view.pending_count == 0).then_some(view.head_hash)
+        (view.synced && view.open && view.pending_count == 0).then_some((view.entry_count, view.head_hash))
     };
     let mut entries = Vec::new();
     wait_until("both ends agree", || {
-        if get_head(first).is_none_or(|head| get_head(second) != Some(head)) {
-            return false;
-        }
+        let Some(head) = get_head(first).filter(|head| get_head(second).as_ref() == Some(head)) else { return false };
         entries = first.list_entries(trustline).unwrap();
         let peer_entries = second.list_entries(trustline).unwrap();
         // A node can append an entry of its own between the two requests.
         let common_count = entries.len().min(peer_entries.len());
+        assert!(common_count as u64 >= head.0, "a list has {common_count} entries, and the agreed head has {}", head.0);
         assert_eq!(entries[..common_count], peer_entries[..common_count]);
         entries.len() == peer_entries.len()
     });

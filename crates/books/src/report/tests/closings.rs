@@ -214,6 +214,17 @@ fn late_entry_is_exported_after_an_export_of_a_stale_trustline() {
     assert_eq!([[1, 1, 3], [2, 2, 3]].map(|days| export_days(&network, closings, days).len()), [0, 1]);
 }
 
+/// A peer of release 0.3.0 proves no rollback, so the export closes nothing. Only a follower refuses it.
+#[test]
+#[should_panic(expected = "bug 701")]
+fn late_entry_is_exported_after_an_export_of_a_stale_trustline_without_rollback_proofs() {
+    let (mut network, closings) = (create_network(), &mut Closings::default());
+    let first_rows = export_with_status(&network, closings, [1, 1, 2], build_stale_status());
+    network.append_lift(0, 1, 1, 30);
+    let rows = [first_rows, export_days(&network, closings, [2, 2, 3])].concat();
+    assert_eq!(rows.len(), 1, "bug 701: the exports have {rows:?}");
+}
+
 #[test]
 fn backdated_entries_of_a_new_trustline_are_in_the_next_period() {
     let closings = &mut Closings::default();
