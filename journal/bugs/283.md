@@ -8,7 +8,7 @@
   contradicts its invoice, and took other money as a reason to doubt a row without a total.
 - **Fix:** A misplaced credit ends up on an open invoice, unapplied, or beside a set-off, unless other money of exactly its amount
   has replaced it. So where the files agree with its invoices, or omit ones that credits alone have closed, only a reduction of
-  exactly its amount is doubtful. A row without a total is doubtful only if the credit lies on a void invoice.
+  exactly its amount is doubtful. A row without a total is doubtful only if the credit lies on a void invoice, or as in 2101.
 - **Not chosen:** Posting the invoice without that part of its reduction, and holding it. The balance would then be too high in the
   ordinary case, and the hold would be a question too.
 - **Test:** `posts_a_partly_paid_invoice_beside_credit_on_an_invoice_that_the_export_confirms`,

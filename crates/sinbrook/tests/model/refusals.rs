@@ -113,3 +113,32 @@ fn clears_no_invoice_that_a_credit_note_above_its_remainder_cancels() {
         8 {"Type":{"id":15,"has_date":true}}"#;
     assert_history("bug 286", history);
 }
+
+#[test]
+fn counts_a_later_payment_once_for_an_invoice_without_a_total() {
+    let history = r#"
+        6 {"Invoice":{"id":9,"total":1200}}
+        6 {"Type":{"id":9,"has_date":true}}
+        12 {"Invoice":{"id":17,"total":600}}
+        22 {"Payment":{"id":21,"amount":1200,"invoices":[9],"text":"Invoices"}}
+        32 {"Payment":{"id":28,"amount":200,"invoices":[17],"text":"Announcement"}}
+        32 {"Announce":{"id":28,"has_invoices":false}}
+        36 {"Statement":{"format":"DetailedCsv","first":28,"last":36}}
+        36 {"Export":{"made":34,"options":["Complete"]}}"#;
+    assert_history("bug 2101", history);
+}
+
+#[test]
+#[should_panic(expected = "bug 2101: money is booked twice")]
+fn counts_a_deposit_once_for_an_invoice_without_a_total() {
+    let history = r#"
+        6 {"Invoice":{"id":9,"total":1200}}
+        6 {"Type":{"id":9,"has_date":true}}
+        22 {"Payment":{"id":21,"amount":1200,"invoices":[9],"text":"Invoices"}}
+        30 {"Payment":{"id":28,"amount":200,"invoices":[17],"text":"Announcement"}}
+        30 {"Announce":{"id":28,"has_invoices":false}}
+        34 {"Invoice":{"id":17,"total":600}}
+        36 {"Statement":{"format":"DetailedCsv","first":28,"last":36}}
+        36 {"Export":{"made":34,"options":["Complete"]}}"#;
+    assert_history("bug 2101", history);
+}

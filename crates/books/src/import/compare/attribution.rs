@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use jiff::ToSpan;
+use jiff::civil::Date;
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::DocumentKind;
 
@@ -30,7 +31,7 @@ pub(super) struct Claim<'a> {
 impl Claim<'_> {
     /// Returns the part of its reduction that is taken to be money which the node lacks.
     fn get_other_amount(&self) -> Amount {
-        // Without a total, only credit that lies on a void invoice is a reason for doubt.
+        // Without a total, only credit that the files contradict elsewhere is a reason for doubt.
         if has_unknown_reduction(self.item) { Amount(1) } else { get_reduction(self.item) - self.share }
     }
 
@@ -50,6 +51,8 @@ struct Placements {
     confirmed_credits: HashSet<(DocumentKind, Amount)>,
     /// The kinds of the credits that lie on an invoice which the files show as cancelled.
     kinds_on_void_invoices: HashSet<DocumentKind>,
+    /// The date of the latest credit that names no invoice, and lies where the files show other money.
+    last_contradicted_date: Option<Date>,
     /// What set-offs that were never exported have taken from the invoices that the files do not state.
     unstated_set_off_amount: Amount,
 }
@@ -58,10 +61,14 @@ impl Placements {
     /// Returns whether the deduction of `claim` may include one of these credits of `kind`.
     fn may_be_deducted(&self, kind: DocumentKind, claim: &Claim) -> bool {
         let amount = claim.get_other_amount();
-        self.kinds_on_void_invoices.contains(&kind)
-            || (!has_unknown_reduction(claim.item)
-                && (self.least_deductions.get(&kind).is_some_and(|least| *least <= amount)
-                    || self.confirmed_credits.contains(&(kind, amount))))
+        let is_doubtful = if has_unknown_reduction(claim.item) {
+            // Nothing shows that it is reduced, so an earlier credit is taken to be no deposit for it.
+            claim.item.issue_date.zip(self.last_contradicted_date).is_some_and(|(date, last_date)| date < last_date)
+        } else {
+            self.least_deductions.get(&kind).is_some_and(|least| *least <= amount)
+                || self.confirmed_credits.contains(&(kind, amount))
+        };
+        is_doubtful || self.kinds_on_void_invoices.contains(&kind)
     }
 }
 
@@ -179,8 +186,12 @@ impl Comparison<'_> {
             }
             // Where the files show other money, any part of the credit may be elsewhere.
             let is_contradicted = stated_invoices.any(|known| known.difference + known.overtaken_amount > Amount::ZERO);
-            let credit = self.account.find_exact(kind, &number)?.filter(|_| !is_contradicted);
-            let amount = credit.map_or(Amount(1), |credit| credit.amount);
+            let credit = self.account.find_exact(kind, &number)?;
+            if is_contradicted && named.is_empty() {
+                let date = credit.as_ref().and_then(|credit| credit.issue_date.or(credit.booking_date));
+                placements.last_contradicted_date = placements.last_contradicted_date.max(date);
+            }
+            let amount = credit.filter(|_| !is_contradicted).map_or(Amount(1), |credit| credit.amount);
             if !is_contradicted && invoices.iter().all(|invoice| !unconfirmed_invoices.contains(invoice)) {
                 placements.confirmed_credits.insert((kind, amount));
                 continue;
