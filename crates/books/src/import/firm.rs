@@ -65,6 +65,11 @@ impl<'a> Firm<'a> {
         self.get_trustline(link).id
     }
 
+    /// Returns the links that the snapshot covers.
+    pub fn iter_links(&self) -> impl Iterator<Item = LinkId> {
+        self.links.values().copied()
+    }
+
     /// Returns the account of `link`, with its queued documents applied.
     pub fn load_account(&self, link: LinkId) -> Result<Account<'a>, ReportError> {
         let queued_documents = self.view.queued_documents.get(&link).map_or(&[][..], Vec::as_slice);

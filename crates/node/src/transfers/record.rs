@@ -13,7 +13,7 @@ use super::context::RowContext;
 pub(super) const BANK_NUMBER_PREFIX: &str = "bank ";
 /// The start of the numbers of the invoices that restore a debt after a return.
 pub(super) const RETURN_NUMBER_PREFIX: &str = "return ";
-/// The trustline of a return whose credit is not known yet, and of another payer's credit whose invoice is not.
+/// The trustline of a return whose credit is not known yet, and of a credit whose invoice is not.
 pub(super) const NO_TRUSTLINE: TrustlineId = TrustlineId([0; 16]);
 /// The trustline of the debits to other parties, which are read only when an unassigned credit finds its invoice.
 pub(super) const OTHER_PARTIES: TrustlineId = TrustlineId([0xff; 16]);
@@ -98,6 +98,9 @@ pub struct Transfer {
     /// The trustline to which it returns unless its payment on `trustline_id` is saved.
     #[serde(default)]
     pub former_trustline_id: Option<TrustlineId>,
+    /// For an unassigned credit of a peer, the trustline of that peer.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub payer_trustline_id: Option<TrustlineId>,
     /// The numbers of its holds that the node has released. Any other release is the owner's.
     #[serde(default)]
     pub released_holds: Vec<String>,
@@ -148,6 +151,7 @@ impl Transfer {
             document: None,
             deduction: None,
             former_trustline_id: None,
+            payer_trustline_id: None,
             released_holds: Vec::new(),
             duplicate_of: None,
             reversal: None,

@@ -17,12 +17,14 @@ use super::identification::identify_transfers;
 use super::record::{Counterpart, NO_TRUSTLINE, StatementRow, Transfer, TransferState, describe_content, hash_text};
 use super::register::{Planner, Register, get_document_kind};
 use super::returns::{
-    UNPAIRED_RETURN_MESSAGE, add_cancelled_credits, attribute_returns, find_open_rest, names_payable,
-    open_changed_status,
+    UNPAIRED_RETURN_MESSAGE, add_cancelled_credits, attribute_returns, find_open_rest, may_refund_old_receipt,
+    names_payable, open_changed_status,
 };
-use super::unassigned::{UnassignedCredits, store_unassigned_row};
+use super::unassigned::{UnassignedCredits, expire_debits, store_unassigned_row};
 
 const OUTGOING_MESSAGE: &str = "it is no incoming payment";
+const UNPAIRED_REFUND_MESSAGE: &str =
+    "it may refund a payment that no recent credit shows; post an invoice if it raises the debt, and then dismiss it";
 const OWN_RETURN_MESSAGE: &str = "it returns a payment of this firm";
 
 /// A transaction that concerns a trustline, with its result.
@@ -188,7 +190,7 @@ fn group_rows(
             }));
         }
         if !is_known {
-            has_unassigned_credit |= store_unassigned_row(planner.store, build_row(), &attributions)?;
+            has_unassigned_credit |= store_unassigned_row(planner, build_row(), &attributions)?;
         }
         if are_vague[row_index] && !is_known {
             let transfer = Transfer::new(NO_TRUSTLINE, build_row());
@@ -202,6 +204,7 @@ fn group_rows(
             rows_by_link.entry(link).or_default().push((row_index, transfer, Some(attribution)));
         }
     }
+    expire_debits(planner.store, planner.firm.view.today)?;
     if has_unassigned_credit {
         planner.unassigned_credits = Some(UnassignedCredits::load(planner.store, planner.firm.view.today)?);
     }
@@ -223,6 +226,10 @@ pub(super) fn add_rows(register: &mut Register, mut rows: TrustlineRows) -> Resu
                 transfer.is_credit() && is_marked && attribution.invoices.is_empty() && transfer.parts.is_empty();
             let is_own_payment =
                 (is_outgoing || may_be_own_return) && names_payable(&register.account, &transaction.reference)?;
+            let is_old_refund = is_outgoing
+                && !is_own_payment
+                && attribution.is_from_peer
+                && may_refund_old_receipt(register, transaction)?;
             let mut amount = if transfer.is_credit() { attribution.amount } else { -attribution.amount };
             if let (Err(error), true) =
                 (register.planner.firm.check_currency(transaction.currency.as_deref()), transfer.is_credit())
@@ -243,7 +250,9 @@ pub(super) fn add_rows(register: &mut Register, mut rows: TrustlineRows) -> Resu
             if is_only_row || !attribution.invoices.is_empty() {
                 transfer.invoices = invoices;
             }
-            if is_outgoing {
+            if is_old_refund {
+                transfer.message = UNPAIRED_REFUND_MESSAGE.into();
+            } else if is_outgoing {
                 transfer.set_state(TransferState::Outgoing, OUTGOING_MESSAGE);
             } else if !transfer.is_credit() && transfer.is_unpaired() {
                 transfer.message = UNPAIRED_RETURN_MESSAGE.into();

@@ -11,7 +11,7 @@ use sinbrook_protocol::{Amount, TrustlineId};
 use sinbrook_sqlite::sql::{execute_statement, query_row, query_rows};
 
 use super::comparison::Payment;
-use super::record::{NO_TRUSTLINE, Transfer, TransferState};
+use super::record::{NO_TRUSTLINE, OTHER_PARTIES, Transfer, TransferState};
 use crate::files::{FileError, attach_path, create_private_file};
 
 /// The file is absent until the firm's first payment or statement.
@@ -179,6 +179,22 @@ impl TransferStore {
         let filter = "WHERE trustline = ? AND value_date >= ? AND +amount > 0 ORDER BY value_date DESC LIMIT ?";
         let first_date = first_date.map(|date| date.to_string()).unwrap_or_default();
         self.query_transfers(filter, params![NO_TRUSTLINE.0, first_date, limit as i64])
+    }
+
+    /// Deletes the debits to other parties that precede `first_date`. Their listings on trustlines stay.
+    pub(super) fn delete_other_debits(&self, first_date: Date) -> Result<()> {
+        let source = "FROM transfers WHERE trustline = ? AND value_date < ?";
+        for sql in [format!("DELETE FROM transfer_rows WHERE id IN (SELECT id {source})"), format!("DELETE {source}")] {
+            execute_statement(&self.0, &sql, params![OTHER_PARTIES.0, first_date.to_string()])?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether `trustline` has a credit or a typed payment that precedes `date`.
+    pub(super) fn has_receipt_before(&self, trustline: TrustlineId, date: Date) -> Result<bool> {
+        let values = params![trustline.0, date.to_string()];
+        Ok(self.has_row("typed_payments WHERE trustline = ? AND date < ?", values)?
+            || self.has_row("transfers WHERE trustline = ? AND value_date < ? AND +amount > 0", values)?)
     }
 
     pub(super) fn list_unfinished(&self, trustline: TrustlineId) -> Result<Vec<Transfer>> {

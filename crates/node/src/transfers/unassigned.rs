@@ -1,7 +1,7 @@
-//! The rows of other payers that may concern an invoice which the node lacks. When such an invoice arrives, it enters the
+//! The rows that may concern an invoice which the node lacks. When such an invoice arrives, it enters the
 //! outbox with a hold. The next review attributes its credits and their returns as a statement of that time would.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use jiff::ToSpan;
 use jiff::civil::Date;
@@ -14,7 +14,7 @@ use super::awaited::list_invoice_keys;
 use super::holds::{build_first_hold, parse_transfer_id};
 use super::identification::identify_transfers;
 use super::record::{Counterpart, NO_TRUSTLINE, OTHER_PARTIES, Part, StatementRow, Transfer, TransferState};
-use super::register::Register;
+use super::register::{Planner, Register};
 use super::returns::{MAX_RETURN_DELAY_DAYS, attribute_returns, may_have_payer};
 use super::statement::add_rows;
 use super::store::{TransferStore, TransferStoreError};
@@ -22,12 +22,17 @@ use crate::calendar::{read_wall_clock, to_civil_date};
 
 /// The oldest credit that waits for an invoice. Numbers may start again each year.
 const MAX_AGE_DAYS: i64 = 180;
+/// The oldest stored debit to another party. It may precede its credit, and a review may follow a hold much later.
+const MAX_DEBIT_AGE_DAYS: i64 = MAX_AGE_DAYS + MAX_RETURN_DELAY_DAYS + 30;
 /// The most credits that wait, which bounds their memory.
 const MAX_CREDIT_COUNT: usize = 10_000;
 
-/// The row keys, the amounts and the value dates of the unassigned credits, by each number key of their texts.
+/// The row key, the amount and the value date of a credit, and the trustline of its payer if that is a peer.
+type UnassignedCredit = (String, Amount, Date, Option<TrustlineId>);
+
+/// The unassigned credits, by each number key of their texts.
 #[derive(Default)]
-pub struct UnassignedCredits(HashMap<String, Vec<(String, Amount, Date)>>);
+pub struct UnassignedCredits(HashMap<String, Vec<UnassignedCredit>>);
 
 /// Returns the number keys of `transaction` that may be those of an invoice.
 fn list_awaited_keys(transaction: &BankTransaction) -> HashSet<String> {
@@ -41,14 +46,14 @@ fn get_first_date(today: Date) -> Date {
     today.saturating_sub(MAX_AGE_DAYS.days())
 }
 
-fn list_credit_rows(store: &TransferStore, first_date: Option<Date>) -> Result<Vec<StatementRow>, TransferStoreError> {
-    let credits = store.list_unassigned_credits(first_date, MAX_CREDIT_COUNT)?;
-    Ok(credits.into_iter().flat_map(|credit| credit.rows).collect())
+/// Deletes the debits to other parties that can return no credit which waits for an invoice `today`.
+pub(super) fn expire_debits(store: &TransferStore, today: Date) -> Result<(), TransferStoreError> {
+    store.delete_other_debits(today.saturating_sub(MAX_DEBIT_AGE_DAYS.days()))
 }
 
 /// Stores the new `row` if a later invoice may change its `attributions`. Returns whether it has stored a credit.
 pub(super) fn store_unassigned_row(
-    store: &TransferStore,
+    planner: &Planner,
     row: StatementRow,
     attributions: &[(LinkId, Attribution)],
 ) -> Result<bool, TransferStoreError> {
@@ -57,7 +62,8 @@ pub(super) fn store_unassigned_row(
     let is_unassigned = match is_credit {
         true => {
             !transaction.is_reversal
-                && (attributions.is_empty() || parts.any(|part| part.has_unrelated_excess))
+                && (attributions.is_empty()
+                    || parts.any(|part| part.has_unrelated_excess || part.may_pay_unknown_invoice))
                 && !list_awaited_keys(transaction).is_empty()
         }
         false => !parts.any(|part| part.is_from_peer),
@@ -66,7 +72,9 @@ pub(super) fn store_unassigned_row(
         // A debit is `Dismissed`, so that no decision about its other listings concerns it.
         let (trustline_id, state) =
             if is_credit { (NO_TRUSTLINE, TransferState::Outgoing) } else { (OTHER_PARTIES, TransferState::Dismissed) };
-        store.write_transfer(&Transfer { state, ..Transfer::new(trustline_id, row) })?;
+        let payer = attributions.iter().find(|(_, part)| part.is_from_peer);
+        let payer_trustline_id = payer.map(|(link, _)| planner.firm.get_trustline_id(*link));
+        planner.store.write_transfer(&Transfer { state, payer_trustline_id, ..Transfer::new(trustline_id, row) })?;
     }
     Ok(is_unassigned && is_credit)
 }
@@ -74,9 +82,11 @@ pub(super) fn store_unassigned_row(
 impl UnassignedCredits {
     pub fn load(store: &TransferStore, today: Date) -> Result<Self, TransferStoreError> {
         let mut credits = Self::default();
-        for StatementRow { key, transaction, .. } in list_credit_rows(store, Some(get_first_date(today)))? {
-            let credit = (key, transaction.amount + transaction.charge, transaction.value_date);
-            for number_key in list_awaited_keys(&transaction) {
+        for transfer in store.list_unassigned_credits(Some(get_first_date(today)), MAX_CREDIT_COUNT)? {
+            let StatementRow { key, transaction, .. } = &transfer.rows[0];
+            let amount = transaction.amount + transaction.charge;
+            let credit = (key.clone(), amount, transaction.value_date, transfer.payer_trustline_id);
+            for number_key in list_awaited_keys(transaction) {
                 credits.0.entry(number_key).or_default().push(credit.clone());
             }
         }
@@ -90,11 +100,13 @@ impl UnassignedCredits {
         let total = document.get_amount().filter(|_| is_awaited)?;
         let keys = list_invoice_keys(&document.number);
         let mut credits: Vec<_> = keys.iter().filter_map(|key| self.0.get(key)).flatten().collect();
-        credits.retain(|(.., date)| *date >= get_first_date(to_civil_date(read_wall_clock().get_date())));
+        credits.retain(|(.., date, _)| *date >= get_first_date(to_civil_date(read_wall_clock().get_date())));
+        // A peer's credit is a transfer of its own trustline already.
+        credits.retain(|(.., payer_trustline_id)| *payer_trustline_id != Some(trustline_id));
         credits.sort();
         credits.dedup();
         let id = Transfer::compute_id(trustline_id, &credits.first()?.0);
-        let amount = Amount::sum_capped(credits.iter().map(|(_, amount, _)| *amount)).min(total);
+        let amount = Amount::sum_capped(credits.iter().map(|(_, amount, ..)| *amount)).min(total);
         Some(build_first_hold(&id, amount, &document.number, ledger_version))
     }
 }
@@ -109,6 +121,9 @@ pub(super) fn adopt_credits(register: &mut Register) -> Result<(), ReportError> 
     rows.extend(list_related_debits(register.planner.store, &rows, &invoice_keys)?);
     let transactions: Vec<_> = rows.iter().map(|row| row.transaction.clone()).collect();
     let mut attributions = attribute_transactions(register.planner.firm, &transactions)?;
+    // A text may name an invoice of a trustline that the snapshot of a review lacks.
+    let links = BTreeSet::from_iter(register.planner.firm.iter_links());
+    attributions.iter_mut().for_each(|parts| parts.retain(|(link, _)| links.contains(link)));
     for (index, row) in rows.into_iter().enumerate() {
         register.write_transfers(|_| true)?;
         // The shares of a debit follow those that the store has of its credit.
@@ -130,7 +145,8 @@ fn list_named_credits(register: &Register) -> Result<(Vec<StatementRow>, HashSet
             None => true,
             Some(transfer) => {
                 let (row, keys) = (&transfer.rows[0], list_invoice_keys(&share.invoice));
-                !transfer.invoices.contains(&share.invoice)
+                !transfer.is_from_peer
+                    && !transfer.invoices.contains(&share.invoice)
                     && is_stored_as_unassigned(store, &transfer)?
                     && list_awaited_keys(&row.transaction).iter().any(|key| keys.contains(key))
             }
@@ -141,7 +157,10 @@ fn list_named_credits(register: &Register) -> Result<(Vec<StatementRow>, HashSet
         }
     }
     let (first_date, mut rows) = (get_first_date(register.planner.firm.view.today), Vec::new());
-    for row in if hold_ids.is_empty() { Vec::new() } else { list_credit_rows(store, None)? } {
+    let mut credits =
+        if hold_ids.is_empty() { Vec::new() } else { store.list_unassigned_credits(None, MAX_CREDIT_COUNT)? };
+    credits.retain(|credit| credit.payer_trustline_id != Some(register.account.id));
+    for row in credits.into_iter().flat_map(|credit| credit.rows) {
         if !list_awaited_keys(&row.transaction).is_disjoint(&invoice_keys) {
             let mut credit = Transfer::new(register.account.id, row);
             // It may have passed `MAX_AGE_DAYS` since its hold was issued.
@@ -164,7 +183,19 @@ fn list_related_debits(
     // A debit may have an earlier value date than the credit that it returns.
     let delay = MAX_RETURN_DELAY_DAYS.days();
     let (first_date, last_date) = (first_date.saturating_sub(delay), last_date.saturating_add(delay));
-    let debits = store.list_period(OTHER_PARTIES, first_date..=first_date, last_date)?;
+    let mut debits = store.list_period(OTHER_PARTIES, first_date..=first_date, last_date)?;
+    // A debit to a peer is stored only on the trustline of that peer.
+    let mut payer_trustline_ids = BTreeSet::new();
+    for credit in credits {
+        let unassigned = store.find_transfer(&Transfer::compute_id(NO_TRUSTLINE, &credit.key))?;
+        payer_trustline_ids.extend(unassigned.and_then(|credit| credit.payer_trustline_id));
+    }
+    for id in payer_trustline_ids {
+        let transfers = store.list_period(id, first_date..=first_date, last_date)?.into_iter();
+        // `dismiss` has said that a debit returns nothing.
+        let may_return = |debit: &Transfer| debit.state != TransferState::Dismissed || debit.is_confirmed_return();
+        debits.extend(transfers.filter(|debit| !debit.is_credit() && !debit.is_rest() && may_return(debit)));
+    }
     let is_related = |StatementRow { transaction: debit, .. }: &StatementRow| {
         !list_awaited_keys(debit).is_disjoint(invoice_keys)
             || credits.iter().any(|credit| may_have_payer(debit, Some(&credit.transaction)))
@@ -187,7 +218,13 @@ fn adopt_row(
         listings.into_iter().partition(|listing| listing.trustline_id == id || listing.was_listed_on(id));
     let transfer = own.pop().unwrap_or_else(|| {
         let payer = &row.transaction.counterparty;
-        let message = format!("it names an invoice that was posted after its statement, but its payer is {payer:?}");
+        let mut message =
+            format!("it names an invoice that was posted after its statement, but its payer is {payer:?}");
+        let is_recorded =
+            |other: &&Transfer| other.is_credit() && (other.document.is_some() || !other.parts.is_empty());
+        if let Some(other) = others.iter().find(is_recorded) {
+            message += &format!("; dismiss it if a payment or a refund of {} includes it", other.format_label());
+        }
         Transfer { message, ..Transfer::new(id, row) }
     });
     if transfer.trustline_id != id || transfer.state != TransferState::Open || !transfer.parts.is_empty() {
@@ -223,7 +260,6 @@ fn adopt_row(
 /// trustline's invoices, so each trustline does this itself.
 pub(super) fn lower_shares(register: &mut Register) -> Result<(), ReportError> {
     let (store, mut indexes) = (register.planner.store, register.list_open_indexes());
-    indexes.retain(|index| !register.get_transfers()[*index].is_from_peer);
     indexes.sort_by_key(|index| !register.get_transfers()[*index].is_credit());
     for index in indexes {
         let share = &register.get_transfers()[index];
@@ -233,7 +269,9 @@ pub(super) fn lower_shares(register: &mut Register) -> Result<(), ReportError> {
             _ => None,
         };
         let Some(credit) = credit.filter(|credit| !credit.is_foreign && !credit.invoices.is_empty()) else { continue };
-        if !is_stored_as_unassigned(store, &credit)? {
+        // A refund to a peer may have taken the amount that the later invoice claims.
+        let is_refunded = credit.parts.iter().any(|part| matches!(part.counterpart, Counterpart::Transfer(_)));
+        if (credit.is_from_peer && is_refunded) || !is_stored_as_unassigned(store, &credit)? {
             continue;
         }
         let (transaction, others) = (share.get_transaction(), list_listings(store, &share.rows[0].key)?);
@@ -286,9 +324,27 @@ mod tests {
         let invoice = Document { number: "INV-1001".into(), body };
         for (age_days, is_held) in [(170, true), (200, false)] {
             let [key, _] = list_invoice_keys(&invoice.number);
-            let credit = ("row 1".into(), Amount(300), today - age_days.days());
+            let credit = ("row 1".into(), Amount(300), today - age_days.days(), None);
             let credits = UnassignedCredits(HashMap::from([(key, vec![credit])]));
             assert_eq!(credits.find_hold(TrustlineId([1; 16]), &invoice, 5).is_some(), is_held);
+        }
+    }
+
+    #[test]
+    fn debit_to_another_party_expires_with_its_row_key() {
+        let (directory, today) = (tempfile::tempdir().unwrap(), Date::constant(2027, 1, 9));
+        let store = TransferStore::open(directory.path()).unwrap();
+        let cases = [(OTHER_PARTIES, 240, true), (OTHER_PARTIES, 300, false), (NO_TRUSTLINE, 300, true)];
+        let cases = cases.into_iter().chain([(TrustlineId([1; 16]), 300, true)]);
+        for (trustline_id, age_days, is_kept) in cases {
+            let value_date = today - age_days.days();
+            let transaction = BankTransaction { value_date, amount: Amount(-700), ..Default::default() };
+            let (key, source, file) = (format!("row {age_days}"), String::new(), String::new());
+            let debit = Transfer::new(trustline_id, StatementRow { key, source, file, context: None, transaction });
+            store.write_transfer(&debit).unwrap();
+            expire_debits(&store, today).unwrap();
+            assert_eq!(store.find_transfer(&debit.id).unwrap().is_some(), is_kept);
+            assert_eq!(store.has_known_id(&debit.id).unwrap(), is_kept);
         }
     }
 }

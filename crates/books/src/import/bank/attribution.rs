@@ -32,6 +32,8 @@ pub struct Attribution {
     pub is_from_peer: bool,
     /// What exceeds `invoices` is no money of this trustline: the payer is another firm, and names unknown invoices.
     pub has_unrelated_excess: bool,
+    /// The amount exceeds the named invoices of all trustlines, and the text also names one that the node lacks.
+    pub may_pay_unknown_invoice: bool,
 }
 
 struct InvoiceFinder<'a> {
@@ -142,6 +144,7 @@ impl InvoiceFinder<'_> {
                 certain_invoices: list_numbers(Confidence::High),
                 is_from_peer: peer == Some(link) && !is_split,
                 has_unrelated_excess: has_unknown_invoice && !payer.links.contains(&link),
+                may_pay_unknown_invoice: has_unknown_invoice && excess > Amount::ZERO,
             };
             (link, attribution)
         };

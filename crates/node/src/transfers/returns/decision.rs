@@ -87,9 +87,9 @@ fn check_order(
         )));
     }
     if let Some(credit) = credit.filter(|credit| is_for_debit && credit.state == TransferState::Open)
-        && let Some(deduction) = find_unknown_deduction(register, debit, credit)?
+        && let Some(deduction) = find_unknown_deduction(register, credit)?
     {
-        let advice = format_deduction_advice(&deduction);
+        let advice = format_deduction_advice(&deduction, debit);
         return Err(PaymentError::Invalid(format!("resolve {} first: {advice}", credit.format_label())));
     }
     if !is_for_debit && debit.state == TransferState::Open && debit.duplicate_of.is_some() {
@@ -101,19 +101,14 @@ fn check_order(
     }
 }
 
-/// Returns the deduction of a file without totals that may include `credit`, and cannot include its return `debit`.
-pub(super) fn find_unknown_deduction(
-    register: &Register,
-    debit: &Transfer,
-    credit: &Transfer,
-) -> Result<Option<Deduction>, ReportError> {
+/// Returns the deduction of a file without totals that may include `credit`.
+pub(super) fn find_unknown_deduction(register: &Register, credit: &Transfer) -> Result<Option<Deduction>, ReportError> {
     if credit.document.is_some() || credit.is_foreign || credit.is_closed_as_returned() {
         return Ok(None);
     }
     for invoice in &credit.invoices {
         let payment = Payment::from_transfer(credit, credit.get_open_amount(), std::slice::from_ref(invoice));
         if let Some(deduction) = register.account.find_deduction(invoice)?
-            && deduction.date <= debit.get_transaction().value_date
             && register.find_unknown_deduction(&payment)?.is_some()
         {
             return Ok(Some(deduction));
@@ -122,8 +117,15 @@ pub(super) fn find_unknown_deduction(
     Ok(None)
 }
 
-pub(super) fn format_deduction_advice(deduction: &Deduction) -> String {
-    format!("it may be part of {}; `dismiss` it if it is, and otherwise decide `returned`", deduction.format_label())
+/// Returns whether the export of `deduction` may include `debit`. Only the date of its import is known.
+pub(super) fn may_include_return(deduction: &Deduction, debit: &Transfer) -> bool {
+    debit.get_transaction().value_date < deduction.date
+}
+
+pub(super) fn format_deduction_advice(deduction: &Deduction, debit: &Transfer) -> String {
+    let condition = if may_include_return(deduction, debit) { " and that export lacks its return" } else { "" };
+    let label = deduction.format_label();
+    format!("it may be part of {label}; `dismiss` it if it is{condition}, and otherwise decide `returned`")
 }
 
 /// Returns the most that `debit` can return. Its amount says nothing if it is in another currency.
@@ -168,7 +170,7 @@ fn compute_credit_reversal(register: &Register, debit: &Transfer, credit: &Trans
     let unrecorded_amount = own_part.map_or(open_amount.min(undone_amount), |part| part.amount);
     let mut payments = Vec::new();
     if credit.state == TransferState::Dismissed
-        && let Some(deduction) = find_unknown_deduction(register, debit, credit)?
+        && let Some(deduction) = find_unknown_deduction(register, credit)?
     {
         payments.push((format!("{DEDUCTION_NUMBER_PREFIX}{}", deduction.invoice.number), unrecorded_amount));
     }

@@ -64,6 +64,15 @@ pub(super) fn names_payable(account: &Account, text: &str) -> Result<bool, Repor
     Ok(false)
 }
 
+/// Returns whether `debit` is a refund, and the trustline has a credit or a typed payment that is too old for a pairing.
+pub(super) fn may_refund_old_receipt(register: &Register, debit: &BankTransaction) -> Result<bool, ReportError> {
+    let date = debit.booking_date.max(debit.value_date).saturating_sub(get_max_delay());
+    let is_old_credit = |credit: &Transfer| credit.is_credit() && credit.get_transaction().value_date < date;
+    Ok(debit.is_refund()
+        && (register.planner.store.has_receipt_before(register.account.id, date)?
+            || register.get_transfers().iter().any(is_old_credit)))
+}
+
 /// Notes in each of `payments` the date of a debit or a return invoice that may have undone it.
 pub(super) fn note_returns(register: &mut Register, payments: &mut [Payment]) -> Result<(), ReportError> {
     let Some(first_date) = payments.iter().map(|payment| payment.date).min() else { return Ok(()) };

@@ -10,7 +10,7 @@ use super::amounts::{
     MAX_UNNAMED_CHARGE_PERCENT, ReturnedAmounts, get_returned_amounts, has_returned_amount, is_partial_return,
     list_runs,
 };
-use super::decision::{find_unknown_deduction, format_deduction_advice};
+use super::decision::{find_unknown_deduction, format_deduction_advice, may_include_return};
 use super::{MAX_RETURN_DELAY_DAYS, UNPAIRED_RETURN_MESSAGE, has_same_party, match_return_invoices, may_have_payer};
 use crate::transfers::comparison::{Payment, count_days, is_within_percent, share_invoice};
 use crate::transfers::index::{Candidate, CandidateIndex};
@@ -63,6 +63,14 @@ pub fn pair_returns(
         if !is_partial {
             returnables.index.set_candidate(credit, credit.get_key(transfers, payments), false);
         }
+        let deduction = match credit {
+            Candidate::Transfer(index) => find_unknown_deduction(register, &transfers[index])?,
+            Candidate::Payment(_) => None,
+        };
+        let advice = match deduction.is_some_and(|deduction| may_include_return(&deduction, debit)) {
+            true => "; `dismiss` it if the imported open amount of its invoice includes this return already",
+            false => "",
+        };
         let own_counterpart = Some(Counterpart::Transfer(debit.id.clone()));
         if let Candidate::Transfer(index) = credit
             && (!is_partial || transfers[index].reversal.is_none())
@@ -81,7 +89,7 @@ pub fn pair_returns(
         debit.reversal = Some(counterpart);
         if debit.document.is_none() {
             let part = if debited_amount < amount { format!("{debited_amount} of ") } else { String::new() };
-            debit.set_state(TransferState::Open, format!("{part}{label} may have been returned by it"));
+            debit.set_state(TransferState::Open, format!("{part}{label} may have been returned by it{advice}"));
         }
     }
     match_return_invoices(register)
@@ -89,10 +97,10 @@ pub fn pair_returns(
 
 fn describe_returned_credit(register: &Register, debit: &Transfer, credit: &Transfer) -> Result<String, ReportError> {
     let message = format!("it may have been returned by {}", debit.format_label());
-    Ok(match find_unknown_deduction(register, debit, credit)? {
+    Ok(match find_unknown_deduction(register, credit)? {
         _ if credit.may_be_recorded() => format!("{}, and {message}", credit.message),
         Some(deduction) if credit.state == TransferState::Open => {
-            format!("{message}, and {}", format_deduction_advice(&deduction))
+            format!("{message}, and {}", format_deduction_advice(&deduction, debit))
         }
         _ => message,
     })

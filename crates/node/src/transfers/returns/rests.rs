@@ -18,7 +18,7 @@ fn format_rest_key(debit: &Transfer) -> String {
 }
 
 impl Transfer {
-    pub(super) fn is_rest(&self) -> bool {
+    pub(in crate::transfers) fn is_rest(&self) -> bool {
         self.rows[0].key.starts_with(REST_KEY_PREFIX)
     }
 }

@@ -87,7 +87,6 @@ fn credit_that_a_typed_payment_records_keeps_no_hold_of_a_later_invoice() {
 }
 
 #[test]
-#[should_panic(expected = "bug 3218")]
 fn credit_of_a_customer_holds_the_later_invoice_of_another_customer() {
     let mill = Mill::launch_with_invoices(&[("INV-1001", 500)]);
     let (_deli, trustline) = mill.launch_deli(20);
@@ -95,6 +94,85 @@ fn credit_of_a_customer_holds_the_later_invoice_of_another_customer() {
     mill.node.post_invoice(trustline, "INV-1002", "300").unwrap();
     wait_until("the deli has all entries", || mill.node.get_trustline(trustline).unwrap().pending_count == 0);
     assert_eq!(mill.node.get_trustline(trustline).unwrap().peer.held.0, 30_000, "bug 3218");
+}
+
+#[test]
+fn credit_of_a_customer_and_its_return_are_shared_with_a_later_invoice() {
+    for return_text in [
+        None,
+        Some("Returned payment"),
+        Some("Returned INV-1001 INV-1002"),
+        Some("Returned INV-1001"),
+        Some("Returned INV-1002"),
+        Some("sent back"),
+    ] {
+        let mill = Mill::launch_with_invoices(&[("INV-1001", 500)]);
+        let (_deli, trustline) = mill.launch_deli(20);
+        mill.import_rows(&[(1, 800, "INV-1001 INV-1002"), (2, -90, "Bread 4711")]);
+        return_text.map(|text| mill.import_rows(&[(3, -800, text)]));
+        mill.node.post_invoice(trustline, "INV-1002", "300").unwrap();
+        wait_for_amounts(&mill, if return_text.is_some() { &[-500, -300, 300, 500] } else { &[300, 500] });
+        confirm_returns(&mill);
+        record_credits(&mill);
+        let debts = (mill.get_debts().0, mill.node.get_trustline(trustline).unwrap().balance.0 / 100);
+        assert_eq!((debts, mill.list_transfers().len()), (if return_text.is_some() { (500, 320) } else { (0, 20) }, 0));
+    }
+}
+
+#[test]
+fn return_that_names_the_invoices_of_two_customers_is_shared_with_the_later_one() {
+    let mill = Mill::launch_with_invoices(&[("INV-1001", 500)]);
+    let (_deli, trustline) = mill.launch_deli(20);
+    import_party_row(&mill, "Holding AG", (1, 800, "INV-1001 INV-1002"));
+    import_party_row(&mill, "Holding AG", (3, -800, "Returned INV-1001 INV-1002"));
+    mill.node.post_invoice(trustline, "INV-1002", "300").unwrap();
+    wait_for_amounts(&mill, &[-500, -300, 300, 500]);
+}
+
+#[test]
+fn returned_credit_of_a_customer_pays_no_later_invoice() {
+    let mill = Mill::launch_with_invoices(&[("INV-1001", 500)]);
+    let (_deli, trustline) = mill.launch_deli(20);
+    mill.import_rows(&[(1, 800, "INV-1001 INV-1002"), (3, -800, "Returned payment")]);
+    assert_eq!(confirm_returns(&mill), 1);
+    mill.node.post_invoice(trustline, "INV-1002", "300").unwrap();
+    wait_for_amounts(&mill, &[-300, 300]);
+    confirm_returns(&mill);
+    let debts = (mill.get_debts().0, mill.node.get_trustline(trustline).unwrap().balance.0 / 100);
+    assert_eq!((debts, mill.list_transfers().len()), ((500, 320), 0));
+}
+
+#[test]
+fn recorded_credit_of_a_customer_does_not_hold_its_own_later_invoice() {
+    let mill = Mill::launch_with_invoices(&[("INV-1001", 500), ("INV-1", 1000)]);
+    mill.import_rows(&[(1, 800, "INV-1001 INV-1002")]);
+    record_credits(&mill);
+    mill.node.post_invoice(mill.trustline, "INV-1002", "300").unwrap();
+    assert_eq!((mill.list_transfers(), mill.get_debts()), (Vec::new(), (1000, 1000)));
+}
+
+#[test]
+#[should_panic(expected = "bug 3219")]
+fn credit_of_a_customer_that_names_no_known_invoice_holds_the_later_one_of_another_customer() {
+    let mill = Mill::launch_with_invoices(&[("INV-1001", 500)]);
+    let (_deli, trustline) = mill.launch_deli(20);
+    assert_eq!(mill.import_rows(&[(1, 300, "INV-1002")]), "unmatched");
+    mill.node.post_invoice(trustline, "INV-1002", "300").unwrap();
+    wait_until("the deli has all entries", || mill.node.get_trustline(trustline).unwrap().pending_count == 0);
+    assert_eq!(mill.node.get_trustline(trustline).unwrap().peer.held.0, 30_000, "bug 3219");
+}
+
+#[test]
+fn later_invoice_takes_nothing_of_what_a_refund_leaves_a_customer() {
+    let mill = Mill::launch_with_invoices(&[("INV-1001", 500)]);
+    let (_deli, trustline) = mill.launch_deli(20);
+    mill.import_rows(&[(1, 800, "INV-1001 INV-1002"), (3, -300, "Refund")]);
+    assert_eq!((confirm_returns(&mill), mill.list_open_amounts()), (1, vec![500]));
+    mill.node.post_invoice(trustline, "INV-1002", "300").unwrap();
+    wait_until("the later invoice is listed", || mill.list_open_amounts().contains(&300));
+    mill.import_rows(&[(9, 20, "Deposit")]);
+    assert!(mill.list_open_amounts().contains(&500), "{:?}", mill.list_open_amounts());
+    assert_eq!(mill.get_debts(), (500, 0));
 }
 
 #[test]

@@ -471,7 +471,6 @@ fn receipt_of_a_partly_refunded_credit_is_recorded_by_the_payment_of_its_rest() 
 }
 
 #[test]
-#[should_panic(expected = "bug 3215")]
 fn refund_of_an_old_overpayment_is_listed() {
     let mill = Mill::launch_with_invoices(&[("INV-1", 500), ("INV-2", 2000)]);
     mill.import_rows(&[(-60, 600, "INV-1")]);
@@ -479,6 +478,37 @@ fn refund_of_an_old_overpayment_is_listed() {
     assert_eq!(mill.get_debts(), (1900, 1900));
     mill.import_rows(&[(10, -100, "Refund of overpayment INV-1")]);
     assert_eq!(mill.list_open_amounts(), [-100], "bug 3215");
+    assert_eq!(mill.resolve_transfer(&mill.list_transfers()[0], "dismiss"), "new");
+    let rows = [(10, -100, "Refund of overpayment INV-1"), (12, -70, "Refund"), (13, -90, "Flour 4711")];
+    mill.import_rows(&rows);
+    assert_eq!(mill.list_open_amounts(), [-70]);
+}
+
+#[test]
+#[should_panic(expected = "bug 3220")]
+fn refund_of_an_old_overpayment_of_another_payer_is_listed() {
+    let mill = Mill::launch_with_invoices(&[("INV-1", 500), ("INV-2", 2000)]);
+    import_party_row(&mill, "Holding AG", (-60, 600, "INV-1"));
+    record_credits(&mill);
+    assert_eq!(mill.get_debts(), (1900, 1900));
+    import_party_row(&mill, "Holding AG", (10, -100, "Refund of overpayment INV-1"));
+    assert_eq!(mill.list_open_amounts(), [-100], "bug 3220");
+}
+
+#[test]
+fn refund_to_a_peer_that_has_never_paid_or_to_another_party_is_skipped() {
+    let mill = Mill::launch();
+    assert_eq!(mill.import_rows(&[(10, -100, "Refund of freight")]), "");
+    mill.import_rows(&[(-60, 500, "INV-1041")]);
+    assert_eq!(import_party_row(&mill, "J Smith", (11, -80, "Refund of expenses")), "");
+    assert_eq!(mill.list_transfers().len(), 0);
+}
+
+fn type_two_payments_after_their_return(mill: &Mill) {
+    mill.import_file(&write_anonymous_return(4, 800));
+    assert_eq!(type_cheque(mill), "new");
+    let options = ["--unannounced", "--amount", "300", "--invoice", "INV-7", "--value-date", &get_date(2).to_string()];
+    mill.node.run_json(&[&["confirm-payment", "Deli", "P-2"], &options[..]].concat());
 }
 
 #[test]
@@ -486,15 +516,20 @@ fn refund_of_an_old_overpayment_is_listed() {
 fn return_without_a_party_finds_the_later_typed_payments_of_two_customers() {
     let mill = Mill::launch();
     let (_deli, _) = mill.launch_deli(300);
-    mill.import_file(&write_anonymous_return(4, 800));
-    assert_eq!(type_cheque(&mill), "new");
-    let options = ["--unannounced", "--amount", "300", "--invoice", "INV-7", "--value-date", &get_date(2).to_string()];
-    mill.node.run_json(&[&["confirm-payment", "Deli", "P-2"], &options[..]].concat());
+    type_two_payments_after_their_return(&mill);
     assert_eq!(mill.list_open_amounts().iter().sum::<i64>(), -800, "bug 3216");
 }
 
 #[test]
-#[should_panic(expected = "bug 3217")]
+fn second_import_of_a_return_finds_the_later_typed_payments_of_two_customers() {
+    let mill = Mill::launch();
+    let (_deli, _) = mill.launch_deli(300);
+    type_two_payments_after_their_return(&mill);
+    mill.import_file(&write_anonymous_return(4, 800));
+    assert_eq!(mill.list_open_amounts().iter().sum::<i64>(), -800);
+}
+
+#[test]
 fn return_between_an_export_without_totals_and_its_import_restores_the_deduction() {
     let mill = Mill::launch_with_invoices(&[("INV-0", 1)]);
     import_export(&mill, "open_amount", &[("INV-1", "600")]);
@@ -502,4 +537,26 @@ fn return_between_an_export_without_totals_and_its_import_restores_the_deduction
     assert_eq!(mill.resolve_transfer(mill.list_transfers().last().unwrap(), "dismiss"), "new");
     confirm_returns(&mill);
     assert_eq!(mill.get_debts().0, 1001, "bug 3217");
+    assert_eq!(import_export(&mill, "open_amount", &[("INV-1", "1000")]), ["already_saved"]);
+    assert_eq!(mill.get_debts(), (1001, 1001));
+}
+
+#[test]
+fn return_that_an_export_without_totals_includes_restores_nothing() {
+    for is_one_file in [false, true] {
+        let mill = Mill::launch_with_invoices(&[("INV-0", 1)]);
+        import_export(&mill, "open_amount", &[("INV-1", "1000")]);
+        let rows = [(14, 400, "INV-1"), (17, -400, "Returned payment INV-1")];
+        if !is_one_file {
+            mill.import_rows(&rows[..1]);
+            mill.resolve_transfer(&mill.list_transfers()[0], "dismiss");
+        }
+        mill.import_rows(&rows);
+        let transfer = mill.list_transfers().pop().unwrap();
+        let (advice, resolution) =
+            if is_one_file { ("lacks its return", "returned") } else { ("includes this return", "dismiss") };
+        assert!(transfer["message"].as_str().unwrap().contains(advice), "{transfer}");
+        assert_eq!(mill.resolve_transfer(&transfer, resolution), "new");
+        assert_eq!((mill.list_transfers(), mill.get_debts()), (Vec::new(), (1001, 1001)));
+    }
 }
