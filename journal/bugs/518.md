@@ -1,6 +1,6 @@
 # A pause during the claim extends the release after a later failure
 
-**Status:** Fixed for pauses of over 1 s. Shorter ones count as a slow loop if they delay both the walk and the claim.
+**Status:** Fixed for one pause. Open for a pause during the walk and a second one during the claim.
 
 **Found by:** An independent test of the core on real processes (by a model): the reproduction `pause_during_claim_extends_stall`.
 
@@ -13,13 +13,13 @@ free after 23.7 s instead of 8.7 s.
 a lift changes. Two other fixes were weighed and not built. A cap on the extension aborts every lift on a loop with slow links
 beyond the first. Pinging from the unextended timeout on would end both parts, but aborts lifts behind a slow disk, and changes the rules.
 
-For several pauses, the receiver of a claim whose frame has waited for over 1 s refuses it, and a later walk measures the loop again. It refuses only one claim until a
-prompt frame has arrived on that link, so a lasting delay stops no loop.
+For several pauses, the receiver of a claim whose frame had waited for over 1 s refused it. That stopped loops with recurring pauses
+for good, and was undone ([531](531.md)).
 
 A first edge whose lifts have failed three times still gets a timeout of 12 s ([511](511.md)), which also exceeds the 10 s.
 
 **Test:** `pause_during_the_walk_or_the_claim_does_not_delay_the_release_after_a_failure` failed before.
 `slow_links_beyond_the_first_extend_the_reveal_timeout` keeps the extension.
-`pauses_during_both_the_walk_and_the_claim_do_not_delay_the_release_after_a_failure` failed before the refusal.
+`pauses_during_both_the_walk_and_the_claim_do_not_delay_the_release_after_a_failure` is expected to fail.
 
-**Cost:** A loop that becomes slow between its walk and its claim can abort once more. A refused claim waits for the next walk. Not measured.
+**Cost:** A loop that becomes slow between its walk and its claim can abort once more. Not measured.

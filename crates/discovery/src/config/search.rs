@@ -50,8 +50,6 @@ pub const SUSPENSION_INCREMENT: Duration = Duration::from_secs(10);
 /// timeout of 12 s from the third failure on, and of 40 s from about the fifth.
 pub const RETRY_CLAIM_DURATIONS: [(Duration, Duration); 2] =
     [(SUSPENSION_INCREMENT, Duration::from_secs(3)), (Duration::from_secs(60), Duration::from_secs(10))];
-/// A claim that has waited this long in a queue has met a pause, and no longer measures the speed of its loop.
-pub const MAX_CLAIM_QUEUEING_DELAY: Duration = Duration::from_secs(1);
 /// A link leaves the plan after this many lost walks without an answer of its debtor, or without a change of its plan.
 /// `journal/lost-walks.md` has the counts of honest networks.
 pub const MAX_UNANSWERED_WALK_COUNT: u8 = 2;

@@ -2,10 +2,13 @@
 
 use std::time::Duration;
 
+use rand::rngs::Xoshiro256PlusPlus as Random;
+use rand::{RngExt, SeedableRng};
 use rayon::prelude::*;
 use sinbrook_protocol::Amount;
 use sinbrook_testnet::simulator::{Fault, FaultKind, Options, Simulation};
 
+use crate::debt_graph::{assert_scores, build_network, list_ring_edges, measure_score, post_invoices};
 use crate::invariants::REST_TIMEOUT;
 use crate::support::{SECOND, SimulationExt, add_loop};
 
@@ -66,10 +69,11 @@ fn pause_during_the_walk_or_the_claim_does_not_delay_the_release_after_a_failure
 }
 
 #[test]
+#[should_panic(expected = "bug 518")]
 fn pauses_during_both_the_walk_and_the_claim_do_not_delay_the_release_after_a_failure() {
     let first_lead_times = (1..=30).into_par_iter().map(|step_count| step_count * SECOND / 20);
     let count: usize = first_lead_times.map(|lead_time| count_unreleased_edges(&[lead_time, SECOND / 4])).sum();
-    assert_eq!(count, 0, "edges between running firms are reserved after 10 s");
+    assert_eq!(count, 0, "bug 518: edges between running firms are reserved after 10 s");
 }
 
 #[test]
@@ -80,5 +84,23 @@ fn slow_links_beyond_the_first_extend_the_reveal_timeout() {
         simulation.switch_clearing(true);
         let history = simulation.assert_promises(&[]);
         assert_eq!((history.total_debt, history.aborted_lift_count), (Amount::ZERO, 0), "seed {seed}");
+    });
+}
+
+#[test]
+fn loop_with_many_firms_that_keep_pausing_clears() {
+    assert_scores(&[12, 20, 30], 4, |firm_count, seed| {
+        let edges = list_ring_edges(0..firm_count);
+        let mut simulation = build_network(seed, Duration::from_millis(10), &edges);
+        post_invoices(&mut simulation, &edges);
+        let (mut random, now, duration) = (Random::seed_from_u64(seed), simulation.get_time(), 5 * SECOND / 2);
+        for firm in (0..firm_count).step_by(2) {
+            let mut start = now + duration.mul_f64(random.random());
+            while start < now + REST_TIMEOUT {
+                simulation.add_fault(Fault { start, duration, kind: FaultKind::Pause(firm) });
+                start = start + duration + SECOND.mul_f64(random.random_range(1.0..3.0));
+            }
+        }
+        measure_score(&mut simulation)
     });
 }

@@ -331,6 +331,20 @@ fn frozen_node_that_returns_during_the_pings_holds_the_other_edges_for_at_most_t
 }
 
 #[test]
+fn proposal_after_idle_days_and_a_restart_with_a_slow_clock_cause_no_violation() {
+    Scenario::new(14_006_880, NetworkSize::Small, WORKING_WEEK, 1).run().unwrap();
+}
+
+#[test]
+#[should_panic(expected = "bug 514: release")]
+fn retried_lift_through_a_slow_disk_holds_the_other_edges_for_at_most_ten_seconds_and_two_syncs() {
+    for seed in [14_011_387, 14_011_542, 14_024_078, 14_048_050] {
+        let result = Scenario::new(seed, NetworkSize::Small, WORKING_WEEK, 1).run();
+        result.unwrap_or_else(|error| panic!("bug 514: {error} with seed {seed}"));
+    }
+}
+
+#[test]
 fn random_faults_past_the_deadlines_split_only_firms_that_were_away() {
     assert!(run_campaign(NetworkSize::Small, &[Severity::Overdue])["committed lifts"] > 0);
 }
