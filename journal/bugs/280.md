@@ -9,4 +9,5 @@
   beside it.
 - **Test:** `posts_no_invoice_in_full_after_its_refused_credit_note`, whose history failed before, and
   `posts_no_invoice_in_full_that_a_refused_credit_note_has_named`.
-- **Cost:** A question if an e-invoice is imported after its credit note and without it.
+- **Cost:** A question if an e-invoice, a day book or an export that may be older is imported after the credit note and without it.
+  See [2402](2402.md).

@@ -16,3 +16,4 @@
   assert the hold and its end. Expected to fail: `holds_a_credit_note_that_only_equals_the_deduction_of_the_export_beside_it`.
 - **Cost:** One more entry for an import that deducts something from an invoice before its latest one. The hold lasts until the next
   export, and the import that issues it exits with 1. A credit note that is dated back before an export still counts as deducted.
+  After a set-off the hold can last until `--release`: see [2401](2401.md).

@@ -15,6 +15,7 @@ use crate::import::notes::{DoubtfulCredit, Note};
 use crate::import::outcome::{ImportState, RowError};
 use crate::numbers::get_number_key;
 use crate::report::ReportError;
+use crate::report::receivables::Reduction;
 
 /// The most invoices with which a credit note that names none is compared.
 const MAX_COMPARED_INVOICE_COUNT: usize = 100;
@@ -45,7 +46,7 @@ impl CreditNoteEvidence {
     }
 
     /// Returns the earliest day on which the export can have been made. An invoice may be dated after `today`.
-    fn find_export_date(&self, today: Date) -> Option<Date> {
+    pub fn find_export_date(&self, today: Date) -> Option<Date> {
         self.issue_dates.range(..=today).next_back().copied()
     }
 
@@ -160,10 +161,31 @@ impl Comparison<'_> {
     ) -> Result<bool, ReportError> {
         let invoice = &deduction.invoice;
         let is_later_export = self.options.release || evidence.find_export_date(self.firm.view.today) > Some(date);
-        let is_unchanged = evidence.find_open_amount(deduction).is_some_and(|amount| amount >= invoice.remainder);
+        // An open amount of zero would hide a further reduction.
+        let expected_amount = if invoice.remainder > Amount::ZERO { invoice.remainder } else { invoice.amount };
+        let is_unchanged = evidence.find_open_amount(deduction).is_some_and(|amount| amount >= expected_amount);
         Ok(self.account.notes.export_dates.get(&deduction.date).is_some_and(|export_date| *export_date > date)
-            || (is_later_export && is_unchanged && invoice.remainder > Amount::ZERO)
-            || self.account.sum_named_credits(invoice)? == invoice.amount)
+            || (is_later_export && is_unchanged)
+            || self.account.sum_named_credits(invoice)? == invoice.amount
+            || self.is_paid_after_set_offs(deduction)?)
+    }
+
+    /// Returns whether a payment of exactly the remainder has closed the invoice of `deduction` after its set-offs. That
+    /// proves nothing if they equal the deduction, because the customer may have deducted a credit note and no set-off.
+    fn is_paid_after_set_offs(&self, deduction: &Deduction) -> Result<bool, ReportError> {
+        let invoice = &deduction.invoice;
+        let reductions = self.account.list_reductions(invoice.sequence.as_slice())?.remove(&invoice.number);
+        let reductions = reductions.unwrap_or_default();
+        let Some(Reduction { amount, source: Some((DocumentKind::Payment, number)), .. }) = reductions.last() else {
+            return Ok(false);
+        };
+        let set_offs = reductions.iter().filter(|reduction| reduction.source.is_none());
+        let set_off_amounts: Vec<_> = set_offs.map(|reduction| reduction.amount).collect();
+        let set_off_sum = Amount::sum_capped(set_off_amounts.iter().copied());
+        let payment = self.account.find_exact(DocumentKind::Payment, number)?;
+        Ok(payment.is_some_and(|payment| payment.amount == *amount)
+            && deduction.amount.is_some_and(|deducted| deducted != set_off_sum && !set_off_amounts.contains(&deducted))
+            && self.account.sum_named_credits(invoice)? + set_off_sum == invoice.amount)
     }
 
     /// Ends the holds of the credit notes that equal a deduction, as far as the files or the log now prove them to be that.

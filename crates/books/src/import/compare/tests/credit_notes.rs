@@ -371,3 +371,38 @@ fn queues_no_construction_invoice_while_the_log_may_lack_an_earlier_one() {
     mill.view.stale_links.insert(LinkId(0));
     assert_eq!(mill.import_file(&text, ""), ["17 already_saved"]);
 }
+
+/// Returns the debts after invoice 1, of 700 with a deduction of 300, has had a set-off, its credit note and a payment.
+fn get_debts_after_set_off(set_off_units: i64, paid_units: i64, export_rows: &[&str]) -> (i64, i64) {
+    let mut mill = create_mill_with_deduction();
+    mill.network.append_lift(0, 1, 1, set_off_units);
+    mill.issue_document("2", build_invoice(500, 0));
+    assert_eq!(mill.import_file(&build_credit_notes(&["C-1,300,1,2026-12-20"]), "")[0], "C-1 held");
+    if paid_units > 0 {
+        mill.issue_document("P-1", build_payment(paid_units, &["1"], None));
+    }
+    let rows: String = export_rows.iter().map(|row| format!("Bakery,{row}\n")).collect();
+    mill.import_file(&format!("Customer,No,Date,Total,Amount Due\n{rows}Bakery,3,2026-12-30,50,50"), "");
+    mill.get_debts()
+}
+
+#[test]
+fn ends_the_hold_of_a_credit_note_that_equals_the_deduction_although_its_invoice_was_set_off() {
+    assert_eq!(get_debts_after_set_off(200, 500, &[]), (550, 550));
+    // The accounting program lacks the set-off.
+    assert_eq!(get_debts_after_set_off(700, 0, &["1,,1000,700"]), (550, 550));
+}
+
+#[test]
+fn keeps_the_hold_of_a_credit_note_that_a_set_off_may_have_collected() {
+    // The customer has paid 400, which is the debt if the credit note is further credit.
+    assert_eq!(get_debts_after_set_off(300, 400, &[]), (550, 250));
+    assert_eq!(get_debts_after_set_off(350, 400, &[]), (500, 200));
+    assert_eq!(get_debts_after_set_off(700, 0, &["1,,1000,0"]), (550, 250));
+}
+
+#[test]
+#[should_panic(expected = "bug 2401")]
+fn ends_the_hold_of_a_deducted_credit_note_whose_invoice_was_set_off_in_full() {
+    assert_eq!(get_debts_after_set_off(700, 0, &[]), (550, 550), "bug 2401: owed debt stays held");
+}

@@ -206,3 +206,34 @@ fn posts_no_invoice_in_full_that_a_refused_credit_note_has_named() {
         assert_eq!(mill.get_debts(), (expected_units, expected_units), "{open_units} {has_credit_note}");
     }
 }
+
+#[test]
+fn posts_an_open_amount_without_a_total_from_an_export_that_is_later_than_its_refused_credit_note() {
+    // Today is 2027-01-08, and the credit note was imported on 2027-01-01.
+    for (amount_column, date, expected_units) in [
+        ("Open Balance", "2027-01-02", 450),
+        ("Open Balance", "2027-01-01", 50),
+        ("Open Balance", "2027-01-09", 50),
+        ("Total", "2027-01-02", 50),
+    ] {
+        let mut mill = Mill::new();
+        assert_eq!(mill.import_file("counterparty,number,amount,invoice\nBakery,C-1,-100,1", ""), ["C-1 unclear"]);
+        mill.view.today = jiff::civil::date(2027, 1, 8);
+        let export = format!("Customer,Number,Date,{amount_column}\nBakery,1,2026-12-20,400\nBakery,2,{date},50");
+        for _ in 0..2 {
+            mill.import_file(&export, "");
+            assert_eq!(mill.get_debts(), (expected_units, expected_units), "{amount_column} {date}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 2402")]
+fn posts_an_invoice_and_its_earlier_credit_note_that_are_imported_separately() {
+    let mut mill = Mill::new();
+    for _ in 0..2 {
+        mill.import_file("counterparty,number,amount,invoice\nBakery,C-1,-100,1", "");
+        mill.import_file("counterparty,number,amount\nBakery,1,500", "");
+    }
+    assert_eq!(mill.get_debts(), (400, 400), "bug 2402: the files refuse each other");
+}
