@@ -19,7 +19,7 @@ They use the new interface, so only the reproduction ran before the fix. `late_e
 **Cost:** An export writes `contacts.json`, which has the new optional field `export_closings.initial`, and accounting exports run one at a time. A file of a period that has ended costs one more query for each
 trustline without a later entry; not measured. A peer's slow clock delays journals by as much. The journal of the period in which a sequencer left
 waits for its return, a write-off or `allow_provisional`. After a restart, so does each journal since the last entry with an absent sequencer.
-The reproduction `journal_accrual_not_reversed` asks for such a journal, and now passes only with `allow_provisional`.
+The reproduction `journal_accrual_not_reversed` asks for such a journal if the cut-off neighbour is the sequencer; see [704](704.md).
 
 **Open:** A late entry is only in a repeat of its own period in four cases.
 
