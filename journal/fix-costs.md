@@ -17,11 +17,27 @@ Release builds on an idle 32-core AMD EPYC VM, alternately, three runs each. `te
 | | To 99% (s) | 17.6, 18.3, 23.2 | 18.5, 22.2, 21.8 |
 | | Messages (millions) | 2.22, 2.23, 2.57 | 2.15, 2.30, 2.43 |
 | | Starting the nodes (s) | 11.7, 10.4, 12.2 | 13.9, 16.0, 16.8 |
+| The same; at 5a138b4 | To 90% (s) | 12.7, 11.2, 13.4 | 13.2, 15.1, 13.9 |
+| | To 99% (s) | 21.3, 18.0, 19.2 | 22.2, 23.9, 23.2 |
+| | Messages (millions) | 2.02, 2.09, 2.05 | 2.17, 1.99, 2.18 |
+| | CPU of the nodes (s) | 432, 385, 398 | 466, 510, 505 |
 | 1,000 firms, seed 11; at 68a4ca1 | To 90% (s) | 4.5, 5.3, 5.2 | 6.1, 4.6, 4.6 |
 
-At 13f4298, 90% takes about 2 s longer than before, with about as many messages. The latency of a single invoice, which now waits for a second sync at the
-sequencer, is not measured. Imports and bank statements have only single runs of a development build on a busy machine, in
-[transfer-conservation.md](transfer-conservation.md) and [import-notes.md](import-notes.md).
+At 5a138b4, the median time to 90% is 1.2 s longer than before, and the nodes use about a quarter more CPU.
+
+## Invoices and imports
+
+Two nodes on the same VM, in the same runs. The times are those of the client. Both builds end with the same balance.
+
+| Figure | 992c475 | 5a138b4 |
+|---|---|---|
+| Median of 500 consecutive invoices of one firm (ms) | 2.9, 3.0, 3.2 | 2.4, 1.7, 2.0 |
+| The same for the other firm (ms) | 3.7, 2.8, 3.3 | 1.9, 2.0, 1.6 |
+| Import of 10,000 unpaid invoices with totals (s) | 2.16, 2.07, 2.12 | 2.55, 2.32, 2.34 |
+| The same file again (s) | 0.41, 0.36, 0.37 | 0.64, 0.61, 0.59 |
+| A statement that pays 1,000 of them (s) | 0.35, 0.28, 0.29 | 0.51, 0.47, 0.45 |
+
+The cause of the lower latency is not known. This VM's syncs are fast, so the sequencer's second sync may cost more on another disk.
 
 ## Independent tests
 
@@ -33,7 +49,14 @@ All were made by models that had written none of the code, on real processes.
 | 68a4ca1 | The fixes of the core, payments and imports, operator, reports and page, clearing | 37 finds, most of them caused by the fixes. A record of 84,734 requests in 20 seeds, four with mixed releases, showed none of those four faults. Its checker follows the rules of ledger version 4, but does not model unreconciled holds |
 | f5cdb0c | The fixes of those finds, but for clearing | Ten finds in imports and payments, most of them caused by those fixes. Three fixes were undone, and six finds were left open |
 | 36c208b | Core, clients, operator | 47 finds, most of them also in 0.3.0. Of 92 load seeds, 90 were clean, and two stopped at a lost address ([656](bugs/656.md), by inference) |
-| ff8add3, eecb67b, 98f0193 | The fixes of the core and reports, payments, file readers and operator, clearing | Each test found regressions of those fixes. 16 fresh load seeds of ff8add3 were clean. No test has tried the fixes of the last three |
+| ff8add3, eecb67b, 98f0193 | The fixes of the core and reports, payments, file readers and operator, clearing | Each test found regressions of those fixes. 16 fresh load seeds of ff8add3 were clean |
+| 9b7804b | Core, clients, operator | 28 finds, nearly all of them also in 36c208b. A record of 120,115 answers under 581 faults showed no broken promise. 198 of 200 networks reached 90% |
+| 182bec2, 8b9b580 | The fixes of payments, of the core and reports, and of clearing | 19 finds, of which 14 were regressions. The fix of 518 was undone. A port of the load's checker passed 9 of 10 seeds once it knew the derived holds; the tenth reported deferred set-offs beside such holds |
+| 1d4f61c | The repairs of payments and of the review of holds | Two regressions that hold or refuse owed debt (2401, 2402), and none that books money wrongly. No test has tried the fixes after that commit |
+
+A second reader, a model, judged 51 changes of existing tests from 36c208b to cd65aaa: 36 as strict, 11 weaker with a reason, and 4
+weaker without one. Those four have its replacements. Two reasons matter to users: the Odoo month with its original dates raises two
+questions, and a cheque that clears after over 10 days raises one.
 
 The lesson of the second and third row: every fix that added a guess (an equal amount is the deduction; a download closes its period; a link that fails
 often is left out) caused a new bug in plain use.
