@@ -52,7 +52,8 @@ All were made by models that had written none of the code, on real processes.
 | ff8add3, eecb67b, 98f0193 | The fixes of the core and reports, payments, file readers and operator, clearing | Each test found regressions of those fixes. 16 fresh load seeds of ff8add3 were clean |
 | 9b7804b | Core, clients, operator | 28 finds, nearly all of them also in 36c208b. A record of 120,115 answers under 581 faults showed no broken promise. 198 of 200 networks reached 90% |
 | 182bec2, 8b9b580 | The fixes of payments, of the core and reports, and of clearing | 19 finds, of which 14 were regressions. The fix of 518 was undone. A port of the load's checker passed 9 of 10 seeds once it knew the derived holds; the tenth reported deferred set-offs beside such holds |
-| 1d4f61c | The repairs of payments and of the review of holds | Two regressions that hold or refuse owed debt (2401, 2402), and none that books money wrongly. No test has tried the fixes after that commit |
+| 1d4f61c | The repairs of payments and of the review of holds | Two regressions that hold or refuse owed debt (2401, 2402), and none that books money wrongly. No tester has tried the fixes after that commit |
+| 1f908b0 | That port of the load, which knows the derived holds | Ten fresh seeds were clean. It bounds no deferral of a set-off |
 
 A second reader, a model, judged 51 changes of existing tests from 36c208b to cd65aaa: 36 as strict, 11 weaker with a reason, and 4
 weaker without one. Those four have its replacements. Two reasons matter to users: the Odoo month with its original dates raises two
@@ -61,4 +62,5 @@ questions, and a cheque that clears after over 10 days raises one.
 The lesson of the second and third row: every fix that added a guess (an equal amount is the deduction; a download closes its period; a link that fails
 often is left out) caused a new bug in plain use.
 
-All 124 reproductions of the known list passed once at 13f4298.
+All 124 reproductions of the known list passed once at 1f908b0. That of [704](bugs/704.md) now passes only with one of its random choices of sides.
+`cargo install --locked` from a git URL of e9b94ff gave a program whose demo kept all five promises.

@@ -51,6 +51,7 @@ bugs. The other open bugs have none, so fresh seeds still hit them.
 | Bug | Exclusion |
 |---|---|
 | 243 | An import's hold may remain if the node has applied credit to another invoice than the accounts do |
+| 378 | A typed payment that an export without totals has deducted gets its date |
 
 ## Not covered
 
@@ -102,7 +103,8 @@ exit status and the log.
 Weaknesses of the oracle that remain:
 
 - After a fault or a restart, each later check of that history waits for holds. It counts a set-off in that time, but no gap without one.
-- The owner issues an invoice for what is missing after some returns, which hides a wrong debt up to the returned amount (397).
+- After a wrong decision about a payment or a return, the owner issues an invoice for what is missing, which hides a wrong debt up to
+  the returned amount. Until b6fc084 it also did so after the return of any deducted payment.
 - `correct_deductions` accepts any subset of events that explains a posted amount, so only the final debt shows a wrong choice (394).
 - A request's own holds are checked at once, without a wait. A seed whose holds only follow in the background would depend on timing.
 
@@ -135,3 +137,5 @@ then issues the invoice by hand, which needed a hold of its own (279).
 
 Seed 701939 failed in two of three runs, and has the pattern of the race of 200013. Its history up to the failing step passed five
 of five runs with two restarts before that step, which give the review time.
+
+[Bug 2102](bugs/2102.md) has the latest run of 10,000 seeds.

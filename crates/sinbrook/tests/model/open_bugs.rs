@@ -1,6 +1,7 @@
-//! Reduced histories of open bugs. Each is expected to break one invariant; a fix moves it to `bugs.rs`.
+//! Reduced histories of open bugs, and seeds that are not traced yet.
+//! Each is expected to break one invariant; a fix moves it to `bugs.rs`.
 
-use crate::runner::assert_history;
+use crate::runner::{assert_history, assert_seed};
 
 #[test]
 #[should_panic(expected = "bug 378: money is booked twice")]
@@ -52,4 +53,22 @@ fn holds_an_announcement_that_a_larger_recent_payment_has_cut() {
         24 {"Announce":{"id":33,"has_invoices":false}}
         32 {"Type":{"id":26,"has_date":true}}"#;
     assert_history("bug 267", history);
+}
+
+#[test]
+#[should_panic(expected = "bug 2102: final debt is wrong")]
+fn ends_with_the_true_debt_in_seed_800868() {
+    assert_seed("bug 2102", 800868);
+}
+
+#[test]
+#[should_panic(expected = "bug 2102: money is booked twice")]
+fn books_no_money_twice_in_seed_801756() {
+    assert_seed("bug 2102", 801756);
+}
+
+#[test]
+#[should_panic(expected = "bug 2102: paid debt is clearable")]
+fn leaves_no_paid_debt_clearable_in_seed_801377() {
+    assert_seed("bug 2102", 801377);
 }

@@ -76,9 +76,17 @@ fn describe_failure(steps: &[Step], outcome: &Outcome) -> String {
 
 /// Runs the history in `text`. If it fails, the message starts with `label` and the name of the invariant.
 pub fn assert_history(label: &str, text: &str) {
-    let steps = parse_history(text);
-    let outcome = run_history(&steps, compile_preload().path(), true);
-    assert!(outcome.violation.is_none(), "{label}: {}", describe_failure(&steps, &outcome));
+    assert_steps(label, &parse_history(text));
+}
+
+/// Runs the history of `seed` without its faults, whose timing varies.
+pub fn assert_seed(label: &str, seed: u64) {
+    assert_steps(label, &Vec::from_iter(draw_history(seed).into_iter().map(|step| Step { fault: None, ..step })));
+}
+
+fn assert_steps(label: &str, steps: &[Step]) {
+    let outcome = run_history(steps, compile_preload().path(), true);
+    assert!(outcome.violation.is_none(), "{label}: {}", describe_failure(steps, &outcome));
 }
 
 /// Parses a seed, or a range such as `0..100`.
