@@ -23,16 +23,13 @@ fn get_fixture_path(file_name: &str) -> String {
 }
 
 pub fn extract_archive(format_version: u8) -> TempDir {
+    extract_fixture(&format!("format-{format_version}.tar.gz"))
+}
+
+fn extract_fixture(file_name: &str) -> TempDir {
     let directory = tempfile::tempdir().unwrap();
-    let mut command = Command::new("tar");
-    assert!(
-        command
-            .args(["-xzf", &get_fixture_path(&format!("format-{format_version}.tar.gz"))])
-            .current_dir(&directory)
-            .status()
-            .unwrap()
-            .success()
-    );
+    let status = Command::new("tar").args(["-xzf", &get_fixture_path(file_name)]).current_dir(&directory).status();
+    assert!(status.unwrap().success());
     directory
 }
 
@@ -357,6 +354,36 @@ fn keeps_the_paid_invoices_and_unknown_deductions_that_imports_of_format_5_have_
     }
     assert_eq!(list_fields(orchard, &["transfers"], &["amount"]), json!([["230.00"]]));
     verify_log(orchard, "grocer");
+}
+
+#[test]
+fn keeps_the_unassigned_credits_open_amounts_and_held_credit_notes_of_format_5() {
+    let archive = extract_fixture("format-5-late.tar.gz");
+    let mut nodes = ["nursery", "florist"].map(|name| load_node(&archive, name));
+    start_nodes(&mut nodes);
+    let [nursery, florist] = &nodes;
+    nursery.run_json(&["limit", "florist", "--granted-limit", "9000"]);
+    florist.run_json(&["limit", "nursery", "--accepted-limit", "9000"]);
+    wait_for_agreement(nursery, florist, TrustlineId::from_keys(nursery.public_key, florist.public_key));
+    let list_invoices = || list_fields(nursery, &["invoices"], &["number", "remainder", "held_amount"]);
+    let import_rows = |rows: &[&str]| {
+        let path = archive.path().join("export.csv");
+        fs::write(&path, format!("counterparty,number,issue_date,total,open_amount\n{}\n", rows.join("\n"))).unwrap();
+        let output = nursery.build_command(&["import", path.to_str().unwrap()]).output().unwrap();
+        String::from_utf8(output.stdout).unwrap()
+    };
+    assert_eq!(list_invoices(), json!([["INV-101", "600.00", "400.00"]]));
+
+    // The later invoice proves that this export has the credit note, and the stored bank credit names that invoice.
+    import_rows(&["florist,INV-101,2026-11-02,1000.00,600.00", "florist,INV-102,2026-12-01,120.00,120.00"]);
+    wait_until("the bank credit holds its invoice", || list_invoices()[0][2] == "120.00");
+    assert_eq!(list_invoices(), json!([["INV-102", "120.00", "120.00"], ["INV-101", "600.00", "0.00"]]));
+    assert_eq!(list_fields(nursery, &["transfers"], &["amount"]), json!([["120.00"]]));
+
+    let report = import_rows(&["florist,INV-103,2026-11-04,3000.00,3000.00"]);
+    assert!(report.contains("an earlier file shows only 1500.00 of it as open"), "{report}");
+    assert_eq!(list_fields(nursery, &["trustlines"], &["balance"]), json!([["720.00"]]));
+    verify_log(nursery, "florist");
 }
 
 #[test]
