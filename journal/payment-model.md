@@ -139,3 +139,10 @@ Seed 701939 failed in two of three runs, and has the pattern of the race of 2000
 of five runs with two restarts before that step, which give the review time.
 
 [Bug 2102](bugs/2102.md) has the latest run of 10,000 seeds.
+
+## Corrections after bug 2102: wrong final debts
+
+| Seed | Error of the model's owner | Correction |
+|---|---|---|
+| 806052 | Of two equal rows, it recorded the halves of one under the references of both payments, and then recorded only half of the other | It takes the rest of a row for the payment that the message names |
+| 806236 | Of two equal rows, it took both for the payment that was not returned, because `returned` is not offered for a possible duplicate. So it denied a true duplicate | It also reads the return in the message |

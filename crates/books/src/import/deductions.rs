@@ -160,7 +160,7 @@ impl Account<'_> {
     }
 
     /// Returns those, and the deductions of the invoices whose files had no totals.
-    pub(super) fn list_all_deductions(&self) -> Result<Vec<Deduction>, ReportError> {
+    pub fn list_all_deductions(&self) -> Result<Vec<Deduction>, ReportError> {
         self.select_deductions(|_| true)
     }
 

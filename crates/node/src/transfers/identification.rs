@@ -22,7 +22,7 @@ use super::index::{Candidate, CandidateIndex};
 use super::record::{Counterpart, Transfer, TransferState};
 use super::register::Register;
 use super::returns::{MAX_RETURN_DELAY_DAYS, list_unassigned_returns, note_returns, pair_returns};
-use super::rows::{compare_accounts, compare_transfers, count_days_between};
+use super::rows::{compare_accounts, compare_transfers, count_days_between, get_day_distance};
 
 /// Stored transfers are compared up to this far from a file's dates, because one file may have only booking dates.
 const DATE_MARGIN_DAYS: i64 = 14;
@@ -164,12 +164,16 @@ fn merge_known_rows(
 }
 
 /// Compares the open credits that may have been returned with the deductions. `returned` takes a credit that nothing may
-/// record for one that has lowered no debt.
+/// record for one that has lowered no debt. A credit with advice about a deduction keeps that, because `dismiss` would
+/// otherwise turn into the opposite answer.
 pub(super) fn mark_deducted_returns(register: &mut Register) -> Result<(), ReportError> {
     let (mut indexes, transfers) = (register.list_open_indexes(), register.get_transfers());
     indexes.retain(|index| {
         let transfer = &transfers[*index];
-        transfer.is_credit() && transfer.reversal.is_some() && transfer.duplicate_of.is_none()
+        transfer.is_credit()
+            && transfer.reversal.is_some()
+            && transfer.duplicate_of.is_none()
+            && !transfer.has_deduction_advice
     });
     let dates = indexes.iter().map(|index| transfers[*index].get_transaction().value_date);
     let Some(first_date) = dates.min() else { return Ok(()) };
@@ -264,7 +268,8 @@ fn find_candidate(
 }
 
 /// Returns a smaller typed payment that shares no invoice with the text of the credit at `index`, but may be a part of
-/// it: it has paid the credit's invoices or nothing, or has followed its announcement.
+/// it: it has paid the credit's invoices or nothing, has followed its announcement, or has the date of a credit that
+/// names nothing, as a recorded part has after a restore.
 fn find_unnamed_part(
     register: &Register,
     index: usize,
@@ -285,6 +290,17 @@ fn find_unnamed_part(
                 && payment.date >= announcement.date.saturating_sub(MAX_BANK_DELAY_DAYS.days())
                 && amount + payment.amount > announcement.amount
                 && payment.amount < amount
+        });
+        if let Some((part, _)) = part {
+            return Ok(Some(part));
+        }
+    } else if transfer.invoices.is_empty() {
+        let key = (&[][..], amount, transfer.get_transaction().value_date);
+        let mut parts = candidates.index.list_neighbors(key).into_iter().filter_map(find_typed);
+        let part = parts.find(|(_, payment)| {
+            payment.amount < amount
+                && payment.has_value_date
+                && get_day_distance(transfer.get_transaction(), payment.date) == 0
         });
         if let Some((part, _)) = part {
             return Ok(Some(part));

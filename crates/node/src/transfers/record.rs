@@ -108,6 +108,9 @@ pub struct Transfer {
     pub duplicate_of: Option<Counterpart>,
     /// The debit that may return this credit, or the credit that this debit may return.
     pub reversal: Option<Counterpart>,
+    /// Its message has told the owner to dismiss this returned credit if an import has deducted it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_deduction_advice: bool,
     /// Why it is not booked.
     pub message: String,
     /// Each way in which a statement has shown it. A transfer that has given its rows to another is deleted.
@@ -155,6 +158,7 @@ impl Transfer {
             released_holds: Vec::new(),
             duplicate_of: None,
             reversal: None,
+            has_deduction_advice: false,
             message: String::new(),
             rows: vec![row],
         }

@@ -10,6 +10,7 @@ use utoipa::ToSchema;
 
 use super::comparison::is_similar_amount;
 use super::identification::identify_transfers;
+use super::invoices::add_named_invoices;
 use super::record::{Counterpart, Transfer, TransferState};
 use super::register::{Planner, Register};
 use super::returns::{link_return_invoice, resolve_return};
@@ -70,6 +71,8 @@ fn apply_resolution(
         _ if transfer.state != TransferState::Open => return Err(PaymentError::Resolved(transfer.id)),
         (Resolution::Dismiss, ..) => {
             check_saved(register, transfer.list_payments().map(|(number, _)| number))?;
+            // A later return needs the invoices that were posted since the last review.
+            add_named_invoices(register, transfer.is_credit().then_some(index).as_slice())?;
             register.change_transfer(index).set_state(TransferState::Dismissed, "it was dismissed");
             if let Some(Counterpart::Transfer(id)) = &transfer.reversal
                 && let Some(credit_index) = register.find_transfer(id)?.filter(|_| !transfer.is_credit())

@@ -419,6 +419,11 @@ fn link_transfers(register: &mut Register, draft: &Draft) -> Result<Vec<String>,
     let mut rest = payment.amount;
     for &index in transfer_indexes {
         move_transfer(register, index);
+        let Transfer { duplicate_of, message, .. } = register.get_transfers()[index].clone();
+        let duplicate_amount = match &duplicate_of {
+            Some(Counterpart::Payment(number)) => register.find_unclaimed_amount(number)?,
+            _ => None,
+        };
         let transfer = register.change_transfer(index);
         let open_amount = transfer.get_open_amount();
         // The shares of a row that concerns several trustlines are only a guess.
@@ -427,6 +432,12 @@ fn link_transfers(register: &mut Register, draft: &Draft) -> Result<Vec<String>,
             transfer.amount += share - open_amount;
         }
         transfer.add_payment(&payment.number, rest);
+        // The other payment may still record what this one leaves.
+        if transfer.state == TransferState::Open
+            && duplicate_amount.is_some_and(|amount| amount <= transfer.get_open_amount())
+        {
+            (transfer.duplicate_of, transfer.message) = (duplicate_of, message);
+        }
         rest = (rest - open_amount).max(Amount::ZERO);
         labels.push(match transfer.state {
             TransferState::Open => {

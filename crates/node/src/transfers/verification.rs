@@ -13,7 +13,7 @@ use super::holds::build_deduction_hold;
 use super::identification::{identify_transfers, mark_deducted_returns};
 use super::record::{Counterpart, Part, Transfer, TransferState};
 use super::register::{Register, get_document_kind};
-use super::returns::link_return_invoice;
+use super::returns::{link_return_invoice, update_deduction_advice};
 use super::rows::compare_transfers;
 use crate::calendar::to_civil_date;
 
@@ -170,7 +170,8 @@ impl Register<'_, '_> {
         }
         mark_deducted_returns(self)?;
         // Another payment or row may take its place.
-        identify_transfers(self, unpaired_indexes.iter_mut().collect(), &HashSet::new())
+        identify_transfers(self, unpaired_indexes.iter_mut().collect(), &HashSet::new())?;
+        update_deduction_advice(self)
     }
 
     /// Returns what can still record the money of `transfer` in place of its `duplicate_of`, with its description.

@@ -32,6 +32,7 @@ mod open_bugs;
 mod oracle;
 mod owner;
 mod refusals;
+mod returns;
 mod run;
 mod runner;
 #[expect(dead_code, reason = "this test needs only the addresses")]

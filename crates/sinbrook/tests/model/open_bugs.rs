@@ -56,12 +56,6 @@ fn holds_an_announcement_that_a_larger_recent_payment_has_cut() {
 }
 
 #[test]
-#[should_panic(expected = "bug 2102: final debt is wrong")]
-fn ends_with_the_true_debt_in_seed_800868() {
-    assert_seed("bug 2102", 800868);
-}
-
-#[test]
 #[should_panic(expected = "bug 2102: money is booked twice")]
 fn books_no_money_twice_in_seed_801756() {
     assert_seed("bug 2102", 801756);

@@ -78,12 +78,14 @@ impl Run {
         let [value_date, amount, message] = ["value_date", "amount", "message"].map(|field| get_text(transfer, field));
         self.outcome.trace.push(format!("    transfer {value_date} {amount} {}: {message}", transfer["resolutions"]));
         let is_offered = |resolution: &str| transfer["resolutions"].as_array().unwrap().contains(&json!(resolution));
+        let may_be_returned = is_offered("returned") || message.contains("returned by transfer");
         let events = list_matching_events(&self.accounts, transfer).into_iter();
         let event = events
             .max_by_key(|event| {
                 (
                     self.oracle.bookable_events.contains(&event.id),
-                    self.accounts.find_return(event.id).is_some() == is_offered("returned"),
+                    message.contains(&format!("{} ", format_event_number(event))) && message.contains(" records "),
+                    self.accounts.find_return(event.id).is_some() == may_be_returned,
                     self.get_uncounted_amount(event),
                 )
             })

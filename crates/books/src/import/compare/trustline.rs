@@ -12,6 +12,7 @@ use super::identity::{DocumentMatch, find_conflict, find_unlisted_document, iden
 use super::report::ImportedItem;
 use super::skipped::describe_skipped;
 use crate::calendar::to_protocol_date;
+use crate::import::deductions::Deduction;
 use crate::import::item::{ImportItem, ItemKind, ItemStatus};
 use crate::import::matching::is_same_firm;
 use crate::import::notes::Note;
@@ -108,7 +109,10 @@ impl Comparison<'_> {
         are_new: bool,
     ) -> Result<(), ReportError> {
         let (mut numbers_without_total, today) = (Vec::new(), self.firm.view.today);
-        for row in rows.filter(|row| !row.is_refused()) {
+        for row in rows {
+            if row.is_refused() && !self.has_regained_deduction(row)? {
+                continue;
+            }
             let (item, number) = (&row.item, row.get_saved_number());
             let notes = self.account.notes.invoices.get(number);
             let noted_total = notes.map(|notes| notes.total);
@@ -145,6 +149,18 @@ impl Comparison<'_> {
             self.account.plan_note(&note, &mut self.findings.submissions)?;
         }
         Ok(())
+    }
+
+    /// Returns whether `row` has more open of an invoice than a file without totals had, as after a deducted payment is
+    /// returned.
+    fn has_regained_deduction(&self, row: &ImportedItem) -> Result<bool, ReportError> {
+        let deduction = self.account.find_deduction(row.get_saved_number())?;
+        Ok(deduction.is_some_and(|Deduction { invoice, amount, .. }| {
+            amount.is_none()
+                && row.item.status == ItemStatus::Open
+                && row.item.amount > invoice.amount
+                && row.item.issue_date == invoice.issue_date
+        }))
     }
 
     fn identify_rows<'r>(

@@ -7,9 +7,9 @@ use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind};
 
 use super::amounts::{RETURNED_MESSAGE, ReturnedAmounts, is_charge};
+use super::deductions::{DeductionFinder, format_credit_advice, format_deduction_number, link_deduction};
 use super::rests::split_debit;
 use crate::calendar::to_protocol_date;
-use crate::transfers::comparison::Payment;
 use crate::transfers::record::{Counterpart, NO_TRUSTLINE, Transfer, TransferState};
 use crate::transfers::register::Register;
 use crate::transfers::resolution::check_saved;
@@ -45,14 +45,21 @@ pub fn resolve_return(
         (debit_index, credit_index) = if is_credit { (other_index, Some(index)) } else { (index, Some(other_index)) };
     }
     let get_transfer = |index: usize| register.get_transfers()[index].clone();
-    let (debit, credit) = (get_transfer(debit_index), credit_index.map(get_transfer));
-    check_order(register, &debit, credit.as_ref(), debit_index == index)?;
+    let (debit, mut credit) = (get_transfer(debit_index), credit_index.map(get_transfer));
+    let find_deduction = |credit| DeductionFinder::default().find_deduction(register, credit, &debit);
+    let mut deduction = credit.as_ref().map(find_deduction).transpose()?.flatten();
+    check_order(&debit, credit.as_ref(), deduction.as_ref(), debit_index == index)?;
+    deduction.take_if(|_| credit.as_ref().is_some_and(|credit| credit.state != TransferState::Dismissed));
+    if let Some((known, index)) = deduction.take_if(|deduction| deduction.amount.is_some()).zip(credit_index) {
+        link_deduction(register.change_transfer(index), &known);
+        credit = Some(register.get_transfers()[index].clone());
+    }
     let first_date = debit.get_transaction().value_date.saturating_sub(super::get_max_delay());
     for other in register.planner.store.list_period(register.account.id, first_date..=first_date, Date::MAX)? {
         register.add_transfer(other);
     }
     let reversal = match (&credit, &counterpart) {
-        (Some(credit), _) => compute_credit_reversal(register, &debit, credit)?,
+        (Some(credit), _) => compute_credit_reversal(register, &debit, credit, deduction.as_ref())?,
         (None, Counterpart::Payment(number) | Counterpart::Transfer(number)) => {
             compute_payment_reversal(register, &debit, number)?
         }
@@ -74,9 +81,9 @@ pub fn resolve_return(
 
 /// Fails if another decision must come first. With `is_for_debit`, the owner has named the debit and not the credit.
 fn check_order(
-    register: &Register,
     debit: &Transfer,
     credit: Option<&Transfer>,
+    deduction: Option<&Deduction>,
     is_for_debit: bool,
 ) -> Result<(), PaymentError> {
     if let Some(credit) = credit.filter(|credit| credit.may_be_recorded()) {
@@ -87,10 +94,10 @@ fn check_order(
         )));
     }
     if let Some(credit) = credit.filter(|credit| is_for_debit && credit.state == TransferState::Open)
-        && let Some(deduction) = find_unknown_deduction(register, credit)?
+        && let Some(deduction) = deduction
     {
-        let advice = format_deduction_advice(&deduction, debit);
-        return Err(PaymentError::Invalid(format!("resolve {} first: {advice}", credit.format_label())));
+        let (label, advice) = (credit.format_label(), format_credit_advice(deduction, debit));
+        return Err(PaymentError::Invalid(format!("resolve {label} first: it may be part of {advice}")));
     }
     if !is_for_debit && debit.state == TransferState::Open && debit.duplicate_of.is_some() {
         return Err(PaymentError::Invalid(format!("resolve {} first: {}", debit.format_label(), debit.message)));
@@ -99,33 +106,6 @@ fn check_order(
         Some(number) => Err(PaymentError::Invalid(format!("invoice {number:?} has restored the debt already"))),
         None => Ok(()),
     }
-}
-
-/// Returns the deduction of a file without totals that may include `credit`.
-pub(super) fn find_unknown_deduction(register: &Register, credit: &Transfer) -> Result<Option<Deduction>, ReportError> {
-    if credit.document.is_some() || credit.is_foreign || credit.is_closed_as_returned() {
-        return Ok(None);
-    }
-    for invoice in &credit.invoices {
-        let payment = Payment::from_transfer(credit, credit.get_open_amount(), std::slice::from_ref(invoice));
-        if let Some(deduction) = register.account.find_deduction(invoice)?
-            && register.find_unknown_deduction(&payment)?.is_some()
-        {
-            return Ok(Some(deduction));
-        }
-    }
-    Ok(None)
-}
-
-/// Returns whether the export of `deduction` may include `debit`. Only the date of its import is known.
-pub(super) fn may_include_return(deduction: &Deduction, debit: &Transfer) -> bool {
-    debit.get_transaction().value_date < deduction.date
-}
-
-pub(super) fn format_deduction_advice(deduction: &Deduction, debit: &Transfer) -> String {
-    let condition = if may_include_return(deduction, debit) { " and that export lacks its return" } else { "" };
-    let label = deduction.format_label();
-    format!("it may be part of {label}; `dismiss` it if it is{condition}, and otherwise decide `returned`")
 }
 
 /// Returns the most that `debit` can return. Its amount says nothing if it is in another currency.
@@ -150,8 +130,14 @@ fn compute_payment_reversal(register: &Register, debit: &Transfer, number: &str)
     Ok(Reversal { amount, is_whole: amount == returnable_amount, payments, ..Reversal::default() })
 }
 
-/// The debit first takes what nothing records of `credit`, and then its latest payments.
-fn compute_credit_reversal(register: &Register, debit: &Transfer, credit: &Transfer) -> Result<Reversal, PaymentError> {
+/// The debit first takes what nothing records of `credit`, and then its latest payments. The former is a part of
+/// `unknown_deduction`, if that is given.
+fn compute_credit_reversal(
+    register: &Register,
+    debit: &Transfer,
+    credit: &Transfer,
+    unknown_deduction: Option<&Deduction>,
+) -> Result<Reversal, PaymentError> {
     let (returned_amounts, counterpart) =
         (ReturnedAmounts::collect(register.get_transfers()), Counterpart::Transfer(credit.id.clone()));
     let (returnable_amount, debited_amount) = match credit.is_foreign {
@@ -168,20 +154,19 @@ fn compute_credit_reversal(register: &Register, debit: &Transfer, credit: &Trans
     let own_part = credit.parts.iter().find(|part| part.counterpart == Counterpart::Transfer(debit.id.clone()));
     let open_amount = if credit.document.is_none() { credit.get_open_amount() } else { Amount::ZERO };
     let unrecorded_amount = own_part.map_or(open_amount.min(undone_amount), |part| part.amount);
-    let mut payments = Vec::new();
-    if credit.state == TransferState::Dismissed
-        && let Some(deduction) = find_unknown_deduction(register, credit)?
-    {
-        payments.push((format!("{DEDUCTION_NUMBER_PREFIX}{}", deduction.invoice.number), unrecorded_amount));
-    }
+    let mut payments =
+        Vec::from_iter(unknown_deduction.map(|deduction| (format_deduction_number(deduction), unrecorded_amount)));
     let mut recorded_amount = if credit.is_foreign { Amount::MAX } else { undone_amount - unrecorded_amount };
     for (number, claimed_amount) in list_claims(register, credit)?.into_iter().rev() {
         let (paid_amount, unclaimed_amount) =
             (find_returnable_amount(register, &number)?, register.find_unclaimed_amount(&number)?.unwrap_or_default());
         let amount = claimed_amount.min(recorded_amount);
         recorded_amount -= amount;
-        // A typed payment may include a charge that its row does not state.
-        let has_charge = is_whole && amount == claimed_amount && is_charge(unclaimed_amount, amount);
+        // A typed payment may include a charge that its row does not state. The rest of a deduction is other credit.
+        let has_charge = is_whole
+            && !number.starts_with(DEDUCTION_NUMBER_PREFIX)
+            && amount == claimed_amount
+            && is_charge(unclaimed_amount, amount);
         payments.push((number, paid_amount.min(if has_charge { amount + unclaimed_amount } else { amount })));
     }
     Ok(Reversal { amount: undone_amount.min(debited_amount), is_whole, unrecorded_amount, payments })

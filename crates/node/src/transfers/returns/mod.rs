@@ -3,6 +3,7 @@
 mod amounts;
 mod attribution;
 mod decision;
+mod deductions;
 mod pairing;
 mod rests;
 mod statuses;
@@ -12,6 +13,7 @@ use std::collections::HashMap;
 use amounts::{ReturnedAmounts, has_returned_amount, is_partial_return};
 pub(super) use attribution::attribute_returns;
 pub(super) use decision::resolve_return;
+pub(super) use deductions::update_deduction_advice;
 use jiff::civil::Date;
 use jiff::{Span, ToSpan};
 use pairing::may_return;

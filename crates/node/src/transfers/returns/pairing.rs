@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use sinbrook_books::numbers::get_number_key;
 use sinbrook_books::report::ReportError;
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::DocumentKind;
@@ -10,7 +11,6 @@ use super::amounts::{
     MAX_UNNAMED_CHARGE_PERCENT, ReturnedAmounts, get_returned_amounts, has_returned_amount, is_partial_return,
     list_runs,
 };
-use super::decision::{find_unknown_deduction, format_deduction_advice, may_include_return};
 use super::{MAX_RETURN_DELAY_DAYS, UNPAIRED_RETURN_MESSAGE, has_same_party, match_return_invoices, may_have_payer};
 use crate::transfers::comparison::{Payment, count_days, is_within_percent, share_invoice};
 use crate::transfers::index::{Candidate, CandidateIndex};
@@ -32,7 +32,7 @@ struct Returnables<'a> {
 }
 
 /// Opens each debit that may return a credit or one of `payments`, and keeps such a credit from being booked. An open
-/// debit changes to a credit whose amount is nearer to its own.
+/// debit changes to a credit whose amount is nearer to its own, or whose text it repeats.
 pub fn pair_returns(
     register: &mut Register,
     payments: &[Payment],
@@ -56,26 +56,18 @@ pub fn pair_returns(
     for debit_index in debit_indexes {
         let (earlier_index, earlier_amount) = find_paired_credit(register, debit_index)?;
         let (transfers, debit) = (register.get_transfers(), &register.get_transfers()[debit_index]);
-        let Some(credit) = returnables.find_credit(register, debit, earlier_amount)? else { continue };
+        let Some(credit) = returnables.find_credit(register, debit, earlier_index, earlier_amount)? else { continue };
         let (counterpart, label) = credit.describe_counterpart(transfers, payments);
         let (amount, debited_amount) = (returnables.get_amount(credit, transfers), debit.amount.abs());
         let is_partial = is_partial_return(debited_amount, amount);
         if !is_partial {
             returnables.index.set_candidate(credit, credit.get_key(transfers, payments), false);
         }
-        let deduction = match credit {
-            Candidate::Transfer(index) => find_unknown_deduction(register, &transfers[index])?,
-            Candidate::Payment(_) => None,
-        };
-        let advice = match deduction.is_some_and(|deduction| may_include_return(&deduction, debit)) {
-            true => "; `dismiss` it if the imported open amount of its invoice includes this return already",
-            false => "",
-        };
         let own_counterpart = Some(Counterpart::Transfer(debit.id.clone()));
         if let Candidate::Transfer(index) = credit
             && (!is_partial || transfers[index].reversal.is_none())
         {
-            let message = describe_returned_credit(register, debit, &transfers[index])?;
+            let message = describe_returned_credit(debit, &transfers[index]);
             let credit = register.change_transfer(index);
             (credit.reversal, credit.message) = (own_counterpart.clone(), message);
         }
@@ -89,21 +81,15 @@ pub fn pair_returns(
         debit.reversal = Some(counterpart);
         if debit.document.is_none() {
             let part = if debited_amount < amount { format!("{debited_amount} of ") } else { String::new() };
-            debit.set_state(TransferState::Open, format!("{part}{label} may have been returned by it{advice}"));
+            debit.set_state(TransferState::Open, format!("{part}{label} may have been returned by it"));
         }
     }
     match_return_invoices(register)
 }
 
-fn describe_returned_credit(register: &Register, debit: &Transfer, credit: &Transfer) -> Result<String, ReportError> {
+fn describe_returned_credit(debit: &Transfer, credit: &Transfer) -> String {
     let message = format!("it may have been returned by {}", debit.format_label());
-    Ok(match find_unknown_deduction(register, credit)? {
-        _ if credit.may_be_recorded() => format!("{}, and {message}", credit.message),
-        Some(deduction) if credit.state == TransferState::Open => {
-            format!("{message}, and {}", format_deduction_advice(&deduction, debit))
-        }
-        _ => message,
-    })
+    if credit.may_be_recorded() { format!("{}, and {message}", credit.message) } else { message }
 }
 
 impl<'a> Returnables<'a> {
@@ -162,12 +148,13 @@ impl<'a> Returnables<'a> {
         runs.take(MAX_COMPARED_RUNS).map(Vec::as_slice).find(|run| run.iter().any(is_returnable))
     }
 
-    /// Returns what `debit` returns most likely, unless it is paired with that already. `earlier_amount` is that of its
-    /// counterpart. A credit of about its amount comes first, then a run of payments, and then a credit of any amount.
+    /// Returns what `debit` returns most likely, unless it is paired with that already. `earlier_index` and
+    /// `earlier_amount` are those of its counterpart. A credit of about its amount comes first, then a run of payments, and then a credit of any amount.
     fn find_credit(
         &self,
         register: &Register,
         debit: &Transfer,
+        earlier_index: Option<usize>,
         earlier_amount: Option<Amount>,
     ) -> Result<Option<Candidate>, ReportError> {
         let (transfers, payments, debited_amount) = (register.get_transfers(), self.payments, debit.amount.abs());
@@ -177,12 +164,27 @@ impl<'a> Returnables<'a> {
             earlier_amount.map(|(earlier, amount)| self.returned_amounts.get_returnable_amount(earlier, amount));
         let mut neighbors =
             self.index.list_neighbors((&debit.invoices, debited_amount, debit.get_transaction().value_date));
+        let is_named =
+            |credit: Candidate| share_invoice(&debit.invoices, credit.get_key(transfers, payments).0) == Some(true);
+        let is_guess = earlier_index
+            .map(Candidate::Transfer)
+            .is_some_and(|earlier| !is_named(earlier) && !is_quoted(debit, earlier, transfers));
         neighbors.retain(|credit| {
             let distance = (debited_amount - get_amount(*credit)).abs();
-            earlier_amount.is_none_or(|earlier| distance < (debited_amount - earlier).abs())
+            earlier_amount.is_none_or(|earlier| {
+                distance < (debited_amount - earlier).abs()
+                    || (is_guess && get_amount(*credit) == earlier && is_quoted(debit, *credit, transfers))
+            })
         });
-        let whole =
-            neighbors.iter().find(|credit| may_return(debit, **credit, get_amount(**credit), transfers, payments));
+        let mut wholes =
+            neighbors.iter().filter(|credit| may_return(debit, **credit, get_amount(**credit), transfers, payments));
+        let whole = wholes.next().map(|nearest| {
+            let equals = wholes.filter(|credit| !is_named(*nearest) && get_amount(**credit) == get_amount(*nearest));
+            std::iter::once(nearest)
+                .chain(equals)
+                .find(|credit| is_quoted(debit, **credit, transfers))
+                .unwrap_or(nearest)
+        });
         let best_amount = whole.map(|credit| get_amount(*credit)).or(earlier_amount);
         if !best_amount.is_some_and(|amount| is_within_percent(debited_amount, amount, MAX_UNNAMED_CHARGE_PERCENT))
             && let Some(run) = self.find_run(debit, transfers)
@@ -267,6 +269,15 @@ fn is_plausible_return(debit: &Transfer, credit: Candidate, transfers: &[Transfe
     (transaction.is_reversal || is_to_payer(debit, credit, transfers) || transaction.is_anonymous())
         && (delay_days >= 0 || !is_dated)
         && delay_days <= MAX_RETURN_DELAY_DAYS
+}
+
+/// Returns whether the text of `debit` repeats that of `credit`. A single word such as `Payment` proves nothing.
+fn is_quoted(debit: &Transfer, credit: Candidate, transfers: &[Transfer]) -> bool {
+    let Candidate::Transfer(index) = credit else { return false };
+    let [text, quote] =
+        [debit, &transfers[index]].map(|transfer| get_number_key(&transfer.get_transaction().reference));
+    quote.contains(|character: char| character == ' ' || character.is_numeric())
+        && format!(" {text} ").contains(&format!(" {quote} "))
 }
 
 fn is_to_payer(debit: &Transfer, credit: Candidate, transfers: &[Transfer]) -> bool {

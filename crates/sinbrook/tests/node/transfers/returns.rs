@@ -205,6 +205,43 @@ fn return_restores_nothing_for_a_credit_that_has_lowered_no_debt() {
 }
 
 #[test]
+fn return_restores_an_unnamed_credit_only_if_the_owner_says_that_it_was_deducted() {
+    for (resolution, debt) in [("dismiss", 1001), ("returned", 601)] {
+        let mill = Mill::launch_with_invoices(&[("INV-0", 1)]);
+        import_export(&mill, "open_amount", &[("INV-1", "600")]);
+        mill.import_rows(&[(17, 400, "Thanks"), (22, -400, "Returned payment")]);
+        assert_eq!(mill.resolve_transfer(&mill.list_transfers()[0], "returned"), "invalid");
+        assert_eq!(mill.resolve_transfer(&mill.list_transfers()[1], resolution), "new");
+        confirm_returns(&mill);
+        assert_eq!((mill.list_transfers(), mill.get_debts()), (Vec::new(), (debt, debt)));
+    }
+}
+
+#[test]
+fn return_restores_nothing_for_a_dismissed_credit_whose_invoice_was_never_posted() {
+    for (columns, cells) in
+        [("open_amount", "600"), ("open_amount,total", "600,1100"), ("open_amount,total", "600,1000")]
+    {
+        let mill = Mill::launch_with_invoices(&[("INV-0", 1)]);
+        import_export(&mill, columns, &[("INV-1", cells)]);
+        mill.import_rows(&[(17, 400, "Thanks")]);
+        assert_eq!(mill.resolve_transfer(&mill.list_transfers()[0], "dismiss"), "new");
+        mill.import_rows(&[(22, -400, "Returned payment")]);
+        assert_eq!((confirm_returns(&mill), mill.get_debts()), (1, (601, 601)));
+    }
+}
+
+#[test]
+fn returns_of_two_dismissed_credits_restore_one_deduction_once() {
+    let mill = Mill::launch_with_invoices(&[("INV-0", 1)]);
+    mill.import_rows(&[(10, 400, "INV-1"), (17, 400, "INV-1")]);
+    import_export(&mill, "open_amount,total", &[("INV-1", "600,1020")]);
+    mill.list_transfers().iter().for_each(|credit| assert_eq!(mill.resolve_transfer(credit, "dismiss"), "new"));
+    mill.import_rows(&[(22, -400, "Returned payment INV-1"), (23, -400, "Returned payment INV-1")]);
+    assert_eq!((confirm_returns(&mill), mill.get_debts()), (2, (1001, 1001)));
+}
+
+#[test]
 fn return_of_a_credit_for_two_customers_restores_both_debts() {
     for (party, is_return_first) in
         [("Holding AG", false), ("Corner Bakery", false), ("Holding AG", true), ("Corner Bakery", true)]
