@@ -39,6 +39,7 @@ or the dismissal of a row whose invoice the node had posted in full. The owner n
 | A typed payment without a date that is only a part of a deduction, or whose export had no totals | A new payment |
 | The bound counts a dated event as part of an export's reduction if it fits, up to 5 days after the import | The export has that event |
 | It counts an announcement, an undated payment or a receipt as an equal payment that came by another route | They are one payment |
+| That includes a payment that is known only without a date, and a receipt over 10 days from its true date (seed 806147) | The payment is that receipt. The same requests result, and no input has the true date |
 | It counts two consecutive receipts of one day as a payment of their sum that has no receipt | The accounting program has split that payment |
 | The last export may post a paid invoice for what the owner has wrongly recorded without invoices | That payment has paid this invoice |
 | After a restore it forgets the later bank rows, and the outbox is emptied first | The disk had the only copy |

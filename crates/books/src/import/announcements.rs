@@ -13,6 +13,7 @@ use super::holds::MAX_VALUE_DELAY_DAYS;
 use super::notes::{DoubtfulCredit, Note};
 use super::outcome::Submission;
 use super::preview::{Account, is_near_date};
+use super::receipts::MAX_PART_COUNT;
 use crate::calendar::to_civil_date;
 use crate::report::ReportError;
 
@@ -65,9 +66,7 @@ impl Account<'_> {
         if shortfall == Amount::ZERO {
             return Ok((Amount::ZERO, true));
         }
-        Ok(self
-            .find_recording_payments(announcement, shortfall)?
-            .map_or((shortfall, true), |is_saved| (Amount::ZERO, is_saved)))
+        Ok(self.find_recording_payments(announcement)?.map_or((shortfall, true), |is_saved| (Amount::ZERO, is_saved)))
     }
 
     /// Returns by how much the announcement of `amount` in entry `sequence` overlaps the holds of differences. A difference
@@ -94,16 +93,12 @@ impl Account<'_> {
         Ok(sum)
     }
 
-    /// Finds the payments that may record the money of `announcement`, which lacks `shortfall`, without naming it: one of its
-    /// amount, or recent ones that add up to `shortfall` or to at least its amount. Returns whether they are saved.
-    fn find_recording_payments(
-        &self,
-        announcement: &DocumentRecord,
-        shortfall: Amount,
-    ) -> Result<Option<bool>, ReportError> {
+    /// Finds the payments that record the money of `announcement` without naming it: one of its amount, recent ones that
+    /// add up to about that, or a recent one for several announcements. Returns whether they are saved.
+    fn find_recording_payments(&self, announcement: &DocumentRecord) -> Result<Option<bool>, ReportError> {
         let amount = announcement.document.get_amount().unwrap_or_default();
-        let date = to_civil_date(announcement.booked_at.get_date());
-        let mut sum = Amount::ZERO;
+        let (date, tolerance) = (to_civil_date(announcement.booked_at.get_date()), Amount(amount.0 / 10));
+        let (mut sum, mut totals) = (Amount::ZERO, None);
         for (payment, payment_date) in self.list_recorded_payments(date, self.today)? {
             let is_recent = (date - payment_date).get_days() <= MAX_VALUE_DELAY_DAYS;
             let is_later = payment.sequence.is_none_or(|sequence| sequence > announcement.sequence);
@@ -116,12 +111,38 @@ impl Account<'_> {
             let confirmed = confirmed.map(|number| self.find_peer_document(DocumentKind::Hold, number)).transpose()?;
             let confirmed_amount = confirmed.flatten().and_then(|record| record.document.get_amount());
             let rest = (payment.amount - confirmed_amount.unwrap_or_default()).max(Amount::ZERO);
-            sum = Amount::sum_capped([sum, if is_recent && is_later { rest } else { Amount::ZERO }]);
-            if rest == amount || sum >= amount || sum == shortfall {
+            let mut is_recording = rest == amount;
+            if is_recent && is_later && rest <= amount + tolerance {
+                sum = Amount::sum_capped([sum, rest]);
+                is_recording |= sum >= amount - tolerance;
+            } else if is_recent && is_later {
+                if totals.is_none() {
+                    totals = Some(self.list_combined_amounts(announcement)?);
+                }
+                is_recording = totals.iter().any(|totals| totals.contains(&payment.amount) || totals.contains(&rest));
+            }
+            if is_recording {
                 // The unsaved payments follow the saved ones.
                 return Ok(Some(payment.sequence.is_some()));
             }
         }
         Ok(None)
+    }
+
+    /// Returns the sums of the runs of the peer's announcements that include `announcement`.
+    fn list_combined_amounts(&self, announcement: &DocumentRecord) -> Result<HashSet<Amount>, ReportError> {
+        let mut records = self.list_peer_documents(DocumentKind::Hold)?;
+        records.retain(|record| matches!(record.document.body, DocumentBody::Hold { reason: HoldReason::Payment, .. }));
+        let amounts: Vec<_> = records.iter().map(|record| record.document.get_amount().unwrap_or_default()).collect();
+        let index = records.partition_point(|record| record.sequence < announcement.sequence);
+        let mut totals = HashSet::new();
+        for start in index.saturating_sub(MAX_PART_COUNT - 1)..=index {
+            let mut sum = Amount::sum_capped(amounts[start..index].iter().copied());
+            for amount in amounts[index..].iter().take(MAX_PART_COUNT - (index - start)) {
+                sum = Amount::sum_capped([sum, *amount]);
+                totals.insert(sum);
+            }
+        }
+        Ok(totals)
     }
 }

@@ -134,7 +134,8 @@ fn collect_demands(
     for Claims { index, shares, .. } in credits {
         let transfer = &register.get_transfers()[index];
         let invoice_indexes: HashMap<_, _> = transfer.list_invoices().zip(0..).collect();
-        held_amounts.insert(transfer.id.clone(), (Amount::sum_capped(shares.iter().map(|share| share.1)), None));
+        let held_amount = Amount::sum_capped(shares.iter().map(|share| share.1)).min(transfer.get_holdable_amount());
+        held_amounts.insert(transfer.id.clone(), (held_amount, None));
         for (invoice, amount) in shares {
             let demand = demands.entry(invoice.clone()).or_default();
             demand.remainder = register.sum_invoices(std::slice::from_ref(&invoice))?.open_amount;
@@ -241,6 +242,16 @@ pub(super) fn list_released_amounts<'a>(
         }
     }
     Ok(released_amounts)
+}
+
+/// Returns the amount of a hold of `transfer` on `invoice` that the owner has released.
+pub(super) fn find_released_amount(
+    register: &Register,
+    transfer: &Transfer,
+    invoice: &str,
+) -> Result<Option<Amount>, ReportError> {
+    let invoice_index = transfer.list_invoices().take_while(|number| *number != invoice).count();
+    Ok(choose_number(register, transfer, invoice, invoice_index)?.err())
 }
 
 /// Returns an unused number for a hold of `transfer` on `invoice`, or else the amount of such a hold that the owner has

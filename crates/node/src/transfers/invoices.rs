@@ -2,14 +2,14 @@
 
 use std::collections::{HashMap, HashSet};
 
-use sinbrook_books::import::Account;
 use sinbrook_books::import::bank::attribute_transactions;
 use sinbrook_books::report::ReportError;
 use sinbrook_books::report::receivables::Receivable;
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::HoldReason;
 
-use super::holds::{is_transfer_hold, list_released_amounts, sum_transfer_holds};
+use super::comparison::is_similar_amount;
+use super::holds::{find_released_amount, is_transfer_hold, list_released_amounts, sum_transfer_holds};
 use super::register::Register;
 
 /// What one open credit holds.
@@ -34,11 +34,31 @@ struct Allocation {
     claimed_amounts: HashMap<String, Amount>,
     /// What other holds than those of transfers cover of each invoice. They may be about other money.
     held_amounts: HashMap<String, Amount>,
+    /// What announcements of other money hold of each invoice without naming it, less what the claims overlap of that.
+    announced_amounts: HashMap<String, Amount>,
 }
 
 impl Allocation {
-    fn load(account: &Account) -> Result<Self, ReportError> {
-        let mut allocation = Self::default();
+    /// `indexes` are those of the open credits.
+    fn load(register: &Register, indexes: &[usize]) -> Result<Self, ReportError> {
+        let (mut allocation, account) = (Self::default(), &register.account);
+        let unnamed = register.announcements.by_number.values().filter(|open| !open.names_invoices);
+        // The sum of the credits that refer to each announcement, unless they may be its money.
+        let mut sums: HashMap<_, _> = unnamed.map(|open| (&open.number, Amount::ZERO)).collect();
+        for transfer in indexes.iter().map(|index| &register.get_transfers()[*index]) {
+            let Some(open) = register.announcements.find_named(transfer) else { continue };
+            let Some(sum) = sums.get_mut(&open.number) else { continue };
+            *sum = Amount::sum_capped([*sum, transfer.amount]);
+            let has_amount = [transfer.amount, *sum].into_iter().any(|amount| is_similar_amount(amount, open.amount));
+            if has_amount || open.is_named_by(transfer) {
+                sums.remove(&open.number);
+            }
+        }
+        for share in account.list_held_shares().filter(|share| share.is_announced) {
+            if sums.contains_key(&share.hold) {
+                *allocation.announced_amounts.entry(share.invoice.clone()).or_default() += share.amount;
+            }
+        }
         let shares = account.list_held_shares().filter(|share| share.is_announced || !is_transfer_hold(&share.hold));
         for share in shares.chain(&account.list_disputed_shares()?) {
             *allocation.held_amounts.entry(share.invoice.clone()).or_default() += share.amount;
@@ -49,6 +69,15 @@ impl Allocation {
     /// Returns what no other hold covers of the `remainder` of `invoice`.
     fn get_unheld_amount(&self, invoice: &str, remainder: Amount) -> Amount {
         remainder - self.held_amounts.get(invoice).copied().unwrap_or_default()
+    }
+
+    /// Returns by how much more the claims overlap those announcements on `invoice`, of which `remainder` is open.
+    fn take_announced_overlap(&mut self, invoice: &str, remainder: Amount) -> Amount {
+        let Some(announced_amount) = self.announced_amounts.get_mut(invoice) else { return Amount::ZERO };
+        let claimed_amount = self.claimed_amounts.get(invoice).copied().unwrap_or_default();
+        let overlap = (claimed_amount + *announced_amount - remainder).clamp(Amount::ZERO, *announced_amount);
+        *announced_amount -= overlap;
+        overlap
     }
 
     /// Adds to `claims` what the other claims leave of `limit` of `invoice`. Returns whether that covers its credit.
@@ -101,7 +130,7 @@ pub(super) fn assign_invoices(register: &mut Register) -> Result<Vec<Claims>, Re
         return Ok(Vec::new());
     }
     let unrelated_indexes = add_named_invoices(register, &indexes)?;
-    let (mut allocation, mut credits) = (Allocation::load(&register.account)?, Vec::new());
+    let (mut allocation, mut credits) = (Allocation::load(register, &indexes)?, Vec::new());
     let get_remainder = |register: &Register, number: &String| {
         register.sum_invoices(std::slice::from_ref(number)).map(|sums| sums.open_amount)
     };
@@ -122,8 +151,12 @@ pub(super) fn assign_invoices(register: &mut Register) -> Result<Vec<Claims>, Re
             remainders.push((number, remainder));
         }
         // Another hold of its own invoices may well be about the same money.
+        for (number, remainder) in &remainders {
+            allocation.add_claim(&mut claims, number, *remainder);
+        }
+        // An announcement that names none is not, and the ledger does not move it.
         for (number, remainder) in remainders {
-            allocation.add_claim(&mut claims, number, remainder);
+            claims.rest = Amount::sum_capped([claims.rest, allocation.take_announced_overlap(number, remainder)]);
         }
         let announcement = announcement.map(|announcement| announcement.number.clone());
         if announcement != transfer.announcement {
@@ -163,6 +196,7 @@ pub(super) fn assign_invoices(register: &mut Register) -> Result<Vec<Claims>, Re
             allocation.claim_oldest_invoices(&mut uncovered, whole);
         }
     }
+    reassign_released_shares(register, &allocation, &mut credits)?;
     for claims in &credits {
         let transfer = &register.get_transfers()[claims.index];
         let mut numbers: HashSet<_> = transfer.invoices.iter().collect();
@@ -176,6 +210,44 @@ pub(super) fn assign_invoices(register: &mut Register) -> Result<Vec<Claims>, Re
         }
     }
     Ok(credits)
+}
+
+/// Gives the shares whose holds the owner has released to those of `credits` that lack room. It concerns only invoices
+/// that transfers hold in part, and leaves the sum of the claims of each unchanged, so no hold shrinks.
+fn reassign_released_shares(
+    register: &Register,
+    allocation: &Allocation,
+    credits: &mut [Claims],
+) -> Result<(), ReportError> {
+    let mut released_shares = Vec::new();
+    for (credit_index, claims) in credits.iter().enumerate() {
+        for (share_index, (invoice, _)) in claims.shares.iter().enumerate() {
+            if (Amount(1)..allocation.claimed_amounts[invoice])
+                .contains(&sum_transfer_holds(&register.account, invoice))
+                && find_released_amount(register, &register.get_transfers()[claims.index], invoice)?.is_some()
+            {
+                released_shares.push((credit_index, share_index, invoice.clone()));
+            }
+        }
+    }
+    for (credit_index, share_index, invoice) in released_shares {
+        let mut free_amount = credits[credit_index].shares[share_index].1;
+        for claims in credits.iter_mut() {
+            let transfer = &register.get_transfers()[claims.index];
+            let own_shares = claims.shares.iter().filter(|(number, _)| transfer.invoices.contains(number));
+            let missing_amount = match transfer.invoices.contains(&invoice) {
+                true => transfer.get_holdable_amount() - Amount::sum_capped(own_shares.map(|share| share.1)),
+                false => claims.rest.min(claims.uncovered_amount),
+            };
+            let amount = missing_amount.min(free_amount);
+            if amount > Amount::ZERO && find_released_amount(register, transfer, &invoice)?.is_none() {
+                (free_amount, claims.rest) = (free_amount - amount, claims.rest - amount.min(claims.rest));
+                claims.shares.push((invoice.clone(), amount));
+            }
+        }
+        credits[credit_index].shares[share_index].1 = free_amount;
+    }
+    Ok(())
 }
 
 /// Takes from `claims` what the owner has released of invoices that have since been paid or set off, so that it does

@@ -31,6 +31,7 @@ mod nodes;
 mod open_bugs;
 mod oracle;
 mod owner;
+mod paid_debt;
 mod refusals;
 mod returns;
 mod run;

@@ -41,28 +41,7 @@ fn keeps_a_hold_beside_a_larger_payment_after_a_set_off() {
 }
 
 #[test]
-#[should_panic(expected = "bug 267: paid debt is clearable")]
-fn holds_an_announcement_that_a_larger_recent_payment_has_cut() {
-    let history = r#"
-        20 {"Invoice":{"id":20,"total":1000}}
-        20 {"Type":{"id":20,"has_date":true}}
-        20 {"Payment":{"id":26,"amount":1000,"invoices":[20],"text":"Invoices"}}
-        20 {"Invoice":{"id":30,"total":1000}}
-        20 {"Type":{"id":30,"has_date":true}}
-        24 {"Payment":{"id":33,"amount":200,"invoices":[30],"text":"Announcement"}}
-        24 {"Announce":{"id":33,"has_invoices":false}}
-        32 {"Type":{"id":26,"has_date":true}}"#;
-    assert_history("bug 267", history);
-}
-
-#[test]
 #[should_panic(expected = "bug 2102: money is booked twice")]
 fn books_no_money_twice_in_seed_801756() {
     assert_seed("bug 2102", 801756);
-}
-
-#[test]
-#[should_panic(expected = "bug 2102: paid debt is clearable")]
-fn leaves_no_paid_debt_clearable_in_seed_801377() {
-    assert_seed("bug 2102", 801377);
 }

@@ -108,6 +108,13 @@ impl Oracle {
         event.amount > 0 && accounts.find_return(event.id).is_none() && !is_rejected
     }
 
+    /// Returns whether the dates that the node knows allow `payment` to be the money of `receipt`.
+    fn may_record_receipt(&self, payment: &Event, receipt: &Event) -> bool {
+        let mut messages = self.messages.iter().filter(|(_, id)| *id == payment.id);
+        (payment.day - receipt.day).abs() <= MAX_RECEIPT_DELAY_DAYS
+            || messages.all(|(route, _)| *route == Route::UndatedPayment)
+    }
+
     /// Returns the events that the messages prove to be distinct, and for each whether they name its only invoice.
     fn list_proven_events<'a>(&self, accounts: &'a Accounts) -> Vec<(&'a Event, bool)> {
         let (mut events, mut paired_events) = (BTreeMap::<Id, bool>::new(), BTreeSet::new());
@@ -116,7 +123,7 @@ impl Oracle {
             let may_be_same = |other: &&Id| {
                 let other = &accounts.events[other];
                 (other.amount == event.amount && !self.has_message(route, other.id))
-                    && (route != Route::Receipt || (other.day - event.day).abs() <= MAX_RECEIPT_DELAY_DAYS)
+                    && (route != Route::Receipt || self.may_record_receipt(other, event))
                     && !paired_events.contains(&(route, other.id))
             };
             if let Some(other) =

@@ -42,3 +42,22 @@ fn larger_transfer_ends_an_announcement_only_if_it_names_that() {
         assert_eq!(mill.get_debts(), expected_debts, "{text}");
     }
 }
+
+#[test]
+fn open_credit_of_another_amount_adds_to_an_announcement_without_invoices() {
+    for (rows, held_amount) in [
+        (&[(19, 900, "INV-1041")][..], 1500),
+        (&[(19, 900, "T-1 INV-1041")], 1000),
+        (&[(19, 590, "INV-1041")], 1000),
+        (&[(19, 400, "INV-1041"), (19, 200, "INV-1041")], 1000),
+    ] {
+        let mill = Mill::launch_with_invoices(&[("INV-1041", 1000), ("INV-1042", 2000)]);
+        assert_eq!(mill.issue_document(&mill.bakery, "announcement", "T-1", json!({"amount": "600"})), "new");
+        assert!(mill.import_rows(rows).split(' ').all(|state| state == "unmatched"), "{rows:?}");
+        assert_eq!(mill.get_debts(), (3000, 3000 - held_amount), "{rows:?}");
+        for transfer in mill.list_transfers() {
+            assert_eq!(mill.resolve_transfer(&transfer, "dismiss"), "new");
+        }
+        assert_eq!(mill.get_debts(), (3000, 2400), "{rows:?}");
+    }
+}

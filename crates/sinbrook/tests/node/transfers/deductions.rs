@@ -597,7 +597,6 @@ fn holds_a_credit_note_that_only_equals_the_deduction_of_the_export_beside_it() 
 }
 
 #[test]
-#[should_panic(expected = "bug 353")]
 fn holds_a_third_credit_in_full_beside_a_released_and_a_held_one() {
     let (mill, text) = (Mill::launch_with_export("total,open_amount", "400,140"), "Invoice INV-1041");
     assert_eq!(mill.import_rows(&[(1, 130, text)]), "unmatched");

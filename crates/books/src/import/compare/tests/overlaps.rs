@@ -189,3 +189,25 @@ fn keeps_a_hold_beside_a_larger_payment_that_precedes_the_import() {
         assert_eq!(mill.get_debts(), (500, 500), "{age_days}");
     }
 }
+
+#[test]
+fn holds_an_announcement_unless_the_payment_that_cuts_it_has_about_its_amount() {
+    for (units, held_units) in [(300, 500), (440, 500), (490, 0), (500, 0), (540, 0), (560, 500), (1000, 500)] {
+        let mut mill = Mill::with_invoices("Bakery,1,500\nBakery,2,2000");
+        issue_peer_document(&mut mill, "T-1", build_hold(500, HoldReason::Payment, &[]));
+        issue_dated_payment(&mut mill, units, &["1"], 0);
+        // The announcement still holds what is open of the first invoice.
+        let held_units = held_units.max(500 - units);
+        assert_eq!(mill.get_debts(), (2500 - units, 2500 - units - held_units), "{units}");
+    }
+}
+
+#[test]
+fn holds_nothing_for_announcements_whose_sum_one_payment_records() {
+    let mut mill = Mill::with_invoices("Bakery,1,500\nBakery,2,300\nBakery,3,200\nBakery,4,2000");
+    for units in [500, 300, 200] {
+        issue_peer_document(&mut mill, &format!("T-{units}"), build_hold(units, HoldReason::Payment, &[]));
+    }
+    issue_dated_payment(&mut mill, 1000, &["1", "2", "3"], 0);
+    assert_eq!(mill.get_debts(), (2000, 2000));
+}

@@ -1,0 +1,13 @@
+# 2141: An open bank credit overlapped an announcement without invoices
+
+- **Status:** fixed.
+- **Found by:** the model test of payments and imports, written by a model (seed 804651).
+- **Symptom:** An announcement of 600 without invoices holds the oldest invoice of 1,200. A bank credit of 1,270 names that invoice and
+  stays open. Only 1,270 of 1,800 are held, although 1,870 are paid.
+- **Cause:** A credit may overlap other holds of its own invoices, because those may be about the same money. The ledger had only
+  guessed the invoice of this announcement.
+- **Fix:** The credit also holds that overlap of other invoices (`transfers/invoices.rs`). It does not if an open credit names the announcement,
+  or if one or all of those that refer to it have its amount within 10%.
+- **Test:** `holds_an_announcement_without_invoices_beside_a_larger_open_credit`,
+  `open_credit_of_another_amount_adds_to_an_announcement_without_invoices`.
+- **Cost:** If the credit includes the announced money after all, that much too much is held until it is decided.
