@@ -8,4 +8,4 @@
   while its age and that error are within the 2 s before `queued`.
 - **Test:** `no_set_off_passes_a_hold_that_is_queued_while_late_pongs_are_in_flight`, which failed before.
 - **Cost:** While a link is that slow, documents are saved, but the sequencer keeps pinging, and appends no `mature` entry if the follower has open invoices.
-  So bilateral set-offs and delayed invoices wait. That lasts for good on a connection whose round trip is always over 2 s.
+  So bilateral set-offs and delayed invoices waited, until the fix of [146](146.md).

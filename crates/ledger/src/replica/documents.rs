@@ -4,6 +4,7 @@
 //! the client was told, and its retry is idempotent.
 
 use super::outbox::PendingDocument;
+use super::waiting_holds::find_hold_scope;
 use super::{Clocks, Phase, Replica};
 use crate::{
     Document, DocumentBody, DocumentKind, DocumentRecord, DocumentState, Effects, LedgerEffect, OutboxRecord, Refusal,
@@ -88,14 +89,19 @@ impl Replica {
     }
 
     /// Answers the submissions of a document as queued, unless the confirmed log or an earlier document has its identity.
+    /// During a hold lease, a document that may hold debt is only stored, and its submissions keep waiting.
     pub fn queue_document(&mut self, position: u64, clocks: Clocks, effects: &mut dyn Effects) {
         if let Some(result) = self.find_pending_result(position, effects) {
             return self.resolve_document(position, result, clocks, effects);
         }
         let has_predecessor = self.outbox.find_predecessor(position).is_some();
         let Some(pending) = self.outbox.get_mut(position) else { return };
+        let has_conflict = has_predecessor && !pending.is_stored;
+        if clocks.is_hold_lease_granted && !has_conflict && find_hold_scope(&pending.record.submission).is_some() {
+            return self.store_document(position, effects);
+        }
         let requests = std::mem::take(&mut pending.requests);
-        let result = if has_predecessor && !pending.is_stored {
+        let result = if has_conflict {
             self.outbox.remove(position);
             Err(self.get_pending_conflict())
         } else {

@@ -87,6 +87,8 @@ pub struct Clocks {
     pub later_time: Time,
     /// The peer sent its last frame so long ago that it may have answered a hold as queued since.
     pub is_hold_report_stale: bool,
+    /// This follower has promised the sequencer to answer no hold as queued yet.
+    pub is_hold_lease_granted: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -41,7 +41,9 @@ impl Node {
     pub(super) fn return_clock_proof(&mut self, now: Time, link: LinkId) {
         let state = &self.links[link.get_index()];
         let is_needed = |proof: &ClockProof| state.get_booking_limit(now).is_some_and(|(limit, _)| limit < proof.time);
-        if let Some(proof) = state.replica.record.clock_proof.filter(is_needed) {
+        if state.replica.side == Side::Sequencer
+            && let Some(proof) = state.replica.record.clock_proof.filter(is_needed)
+        {
             self.send_message(link, Message::Clock(proof));
         }
     }

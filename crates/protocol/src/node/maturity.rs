@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::Node;
+use crate::ledger::Clocks;
 use crate::{LinkId, Time};
 
 /// Booking times follow the wall clock, which may step, so a distant one is checked again after this long.
@@ -27,8 +28,10 @@ impl Node {
         let delay = if due_time > clocks.booking_time {
             (due_time - clocks.booking_time).min(MAX_TIMER_DELAY)
         } else if !state.replica.is_due_entry_deferred() {
+            let has_lease = state.connection.as_ref().is_some_and(|connection| connection.peer_activity.has_lease(now));
+            let clocks = Clocks { is_hold_report_stale: clocks.is_hold_report_stale && !has_lease, ..clocks };
             if clocks.is_hold_report_stale && state.replica.depends_on_hold_report() {
-                return self.send_ping(link);
+                return self.request_hold_report(link);
             }
             // Its acknowledgement activates the link again.
             return state.replica.append_due_entry(clocks, &mut self.effects);

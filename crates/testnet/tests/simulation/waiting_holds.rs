@@ -7,6 +7,7 @@ use sinbrook_protocol::ledger::{
     Document, DocumentBody, DocumentKind, EntryRules, HoldReason, Operation, Setting, Side,
 };
 use sinbrook_protocol::storage::StoredEntry;
+use sinbrook_protocol::wire::Message;
 use sinbrook_testnet::simulator::{CrashKind, FaultKind, Options, Simulation, build_invoice};
 
 use crate::support::{
@@ -191,31 +192,108 @@ fn set_offs_continue_after_the_delay_of_a_connection_has_risen() {
     }
 }
 
+/// Returns the follower and the sequencer of a link with a one-way delay of `seconds`. The follower is owed the invoice
+/// "A", and the sequencer has just issued the opposite invoice "X".
+fn build_slow_pair(seconds: f64) -> (Simulation, [u32; 2]) {
+    let (mut simulation, follower, sequencer) = build_pair(Side::Follower);
+    assert_eq!(simulation.post_document(follower, sequencer, build_invoice("A", DEBT)), SAVED);
+    simulation.run_for(10 * SECOND);
+    simulation.set_extra_delay([follower, sequencer], SECOND.mul_f64(seconds));
+    simulation.submit(simulation.get_time(), sequencer, follower, build_invoice("X", DEBT));
+    (simulation, [follower, sequencer])
+}
+
+fn build_receivable_hold() -> Document {
+    let body = DocumentBody::Hold { amount: DEBT, reason: HoldReason::Receivable, invoices: vec!["A".into()] };
+    Document { number: "H".into(), body }
+}
+
+/// Posts a hold on the invoice "A" of [`build_slow_pair`]. Returns whether it is answered as queued, and a later entry then
+/// sets that invoice off.
+fn is_queued_hold_passed(simulation: &mut Simulation, [follower, sequencer]: [u32; 2]) -> bool {
+    let reply = simulation.post_document(follower, sequencer, build_receivable_hold());
+    // A set-off that the sequencer has appended by now is concurrent with the hold.
+    let link = simulation.get_link(sequencer, follower).unwrap();
+    let is_final = |stored: StoredEntry| match stored.entry.operation {
+        Operation::Document(document) => {
+            document.number == "X" && stored.entry.rules == EntryRules::Version4 { is_set_off_deferred: false }
+        }
+        operation => operation == Operation::Mature,
+    };
+    let is_concurrent = simulation.get_disk(sequencer).read_entries(link, 1).any(is_final);
+    simulation.run_for(MINUTE);
+    simulation.set_extra_delay([follower, sequencer], Duration::ZERO);
+    simulation.assert_promises(&[]);
+    reply == QUEUED && !is_concurrent && get_state(simulation, [follower, sequencer]).0 != DEBT
+}
+
 #[test]
 fn no_set_off_passes_a_hold_that_is_queued_while_late_pongs_are_in_flight() {
     for tenth_count in (0..150).step_by(3) {
-        let (mut simulation, follower, sequencer) = build_pair(Side::Follower);
-        assert_eq!(simulation.post_document(follower, sequencer, build_invoice("A", DEBT)), SAVED);
-        simulation.run_for(10 * SECOND);
-        simulation.set_extra_delay([follower, sequencer], SECOND.mul_f64(2.8));
-        simulation.submit(simulation.get_time(), sequencer, follower, build_invoice("X", DEBT));
+        let (mut simulation, pair) = build_slow_pair(2.8);
         simulation.run_for(tenth_count * SECOND / 10);
-        let body = DocumentBody::Hold { amount: DEBT, reason: HoldReason::Receivable, invoices: vec!["A".into()] };
-        let reply = simulation.post_document(follower, sequencer, Document { number: "H".into(), body });
-        // A set-off that the sequencer has appended by now is concurrent with the hold.
-        let link = simulation.get_link(sequencer, follower).unwrap();
-        let is_final = |stored: StoredEntry| match stored.entry.operation {
-            Operation::Document(document) => {
-                document.number == "X" && stored.entry.rules == EntryRules::Version4 { is_set_off_deferred: false }
-            }
-            operation => operation == Operation::Mature,
-        };
-        let is_concurrent = simulation.get_disk(sequencer).read_entries(link, 1).any(is_final);
+        assert!(!is_queued_hold_passed(&mut simulation, pair), "after {tenth_count} tenths of a second");
+    }
+}
+
+#[test]
+fn no_set_off_passes_a_hold_that_is_queued_after_a_failure_during_a_lease() {
+    for (fault_index, tenth_count) in (0..4).flat_map(|index| (0..300).step_by(4).map(move |count| (index, count))) {
+        let (mut simulation, pair @ [follower, sequencer]) = build_slow_pair(2.8);
+        simulation.run_for(tenth_count * SECOND / 10);
+        let faults = [
+            None,
+            Some(FaultKind::ResetConnection(follower, sequencer)),
+            Some(FaultKind::Crash(follower, CrashKind::Kill)),
+            Some(FaultKind::Crash(follower, CrashKind::PowerLoss)),
+        ];
+        faults[fault_index].clone().into_iter().for_each(|kind| simulation.start_fault(kind, SECOND / 100));
+        simulation.run_for(SECOND / 10);
+        assert!(!is_queued_hold_passed(&mut simulation, pair), "{:?} after {tenth_count} tenths", faults[fault_index]);
+    }
+}
+
+#[test]
+fn set_offs_and_maturity_continue_on_a_link_whose_round_trip_is_always_over_two_seconds() {
+    for (seconds, is_reset) in [1.1, 2.0, 2.8, 3.2].into_iter().flat_map(|delay| [(delay, false), (delay, true)]) {
+        let (mut simulation, pair @ [follower, sequencer]) = build_slow_pair(seconds);
+        if is_reset {
+            simulation.start_fault(FaultKind::ResetConnection(follower, sequencer), Duration::ZERO);
+        }
+        let get_claims =
+            |simulation: &Simulation| simulation.get_view(follower, sequencer).record.state.get_claims(Side::Follower);
+        let has_mutual_claims =
+            |simulation: &Simulation| simulation.get_view(follower, sequencer).record.state.may_have_mutual_claims();
         simulation.run_for(MINUTE);
-        simulation.set_extra_delay([follower, sequencer], Duration::ZERO);
+        assert!(!has_mutual_claims(&simulation), "bug 146: no set-off with a delay of {seconds} s");
+        let delay = Document { number: "delay".into(), body: DocumentBody::Amend(vec![Setting::DelayHours(1)]) };
+        simulation.post_document(follower, sequencer, delay);
+        simulation.post_document(follower, sequencer, build_invoice("B", DEBT));
+        simulation.post_document(sequencer, follower, build_invoice("Y", DEBT));
+        simulation.run_for(MINUTE);
+        assert_eq!(get_claims(&simulation), DEBT, "{seconds} s");
+        simulation.run_for(HOUR + 2 * MINUTE);
+        assert_eq!((get_claims(&simulation), get_state(&simulation, pair).1), (Amount::ZERO, false), "{seconds} s");
         simulation.assert_promises(&[]);
-        let held_amount = get_state(&simulation, [follower, sequencer]).0;
-        assert!(reply != QUEUED || is_concurrent || held_amount == DEBT, "after {tenth_count} tenths of a second");
+    }
+}
+
+#[test]
+fn repeated_leases_delay_a_hold_once_and_no_invoice() {
+    let (mut simulation, follower, sequencer) = build_pair(Side::Follower);
+    assert_eq!(simulation.post_document(follower, sequencer, build_invoice("A", DEBT)), SAVED);
+    simulation.withhold_messages(follower, |_, message| matches!(message, Message::Ledger(_)));
+    let request_lease = |simulation: &mut Simulation| {
+        let messages = vec![Message::HoldLease { duration_ms: u32::MAX }];
+        simulation.inject_messages(simulation.get_time(), sequencer, follower, messages);
+        simulation.run_for(SECOND);
+    };
+    request_lease(&mut simulation);
+    let indexes = [build_receivable_hold(), build_invoice("B", Amount(100))]
+        .map(|document| simulation.submit(simulation.get_time(), follower, sequencer, document));
+    for (seconds, expected) in [(3, [false, true]), (20, [true, true])] {
+        (0..seconds).for_each(|_| request_lease(&mut simulation));
+        assert_eq!(indexes.map(|index| simulation.get_submissions(follower)[index].reply == QUEUED), expected);
     }
 }
 
