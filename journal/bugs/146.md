@@ -11,6 +11,8 @@
   A longer timeout for every hold would slow the answer wherever a peer is silent.
 - **Test:** `set_offs_and_maturity_continue_on_a_link_whose_round_trip_is_always_over_two_seconds` and `repeated_leases_delay_a_hold_once_and_no_invoice`,
   which failed before. `no_set_off_passes_a_hold_that_is_queued_after_a_failure_during_a_lease` fails if the follower ignores the lease, or forgets it at a restart.
+  In 10,000 seeds of `campaign::answers` with one link of a 2 to 5.8 s round trip, no set-off passed any of 61,455 queued holds. 23 seeds missed the time limits
+  of lifts and of silence, which assume faster links.
 - **Cost:** Ledger version 6, with one new message and no new stored format. On such a link, a set-off takes about three more round trips and one sync, and the answer
   to a hold can take up to 22 s instead of 2 s. A dishonest sequencer can cause that delay on its own trustline. A round trip that is always over 20 s gets no lease,
   but no connection can be made over it either. A second import that runs during the wait reports the first one's documents as queued, as it does in the first 2 s.

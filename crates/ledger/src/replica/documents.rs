@@ -180,9 +180,19 @@ impl Replica {
             Rejection::Duplicate | Rejection::Conflict => get_conflict(document),
             rejection => rejection,
         };
+        // The user is told that such a release is done, so the entry that ended its hold must be at both ends.
+        if rejection == Rejection::NoEffect && !self.is_confirmed_without_effect(document, effects) {
+            return self.block_document(position, effects);
+        }
         // Only this node's own log proves that a document is saved.
         let result = self.find_pending_result(position, effects).unwrap_or(Err(rejection));
         self.resolve_document(position, result, clocks, effects);
+    }
+
+    /// Returns whether the confirmed log has ended the hold or the invoice that the release `document` names.
+    fn is_confirmed_without_effect(&self, document: &Document, effects: &dyn Effects) -> bool {
+        let result = self.try_document(&self.record.state, document, &mut self.get_confirmed_history(effects));
+        matches!(result, Err(Rejection::NoEffect | Rejection::Duplicate | Rejection::Conflict))
     }
 
     /// Returns whether a document before `position` waits for the peer to open its side.
@@ -217,6 +227,7 @@ impl Replica {
             self.outbox.unblock_selected(|blocked| match blocked.body {
                 DocumentBody::Invoice { .. } => creditor != side,
                 DocumentBody::Hold { reason, .. } => reason.get_creditor(side) == creditor,
+                DocumentBody::Release(_) => true,
                 _ => creditor == side,
             });
         } else {

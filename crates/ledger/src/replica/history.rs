@@ -74,4 +74,12 @@ impl Replica {
         let link = self.connection.link;
         StoredHistory::new(effects, link, move |key| effects.find_document(link, key))
     }
+
+    /// Returns the history without the documents of the sequencer's tail.
+    pub(super) fn get_confirmed_history(&self, effects: &dyn Effects) -> impl History {
+        let (link, entry_count) = (self.connection.link, self.record.state.head.entry_count);
+        let find_document =
+            move |key: &_| effects.find_document(link, key).filter(|found| found.sequence <= entry_count);
+        StoredHistory::new(effects, link, find_document)
+    }
 }

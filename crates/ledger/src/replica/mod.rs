@@ -483,7 +483,7 @@ impl Replica {
                 effects.emit(LedgerEffect::Reserved(link, reservation, self.has_queued_hold_on_own_debt()))
             }
             (Operation::Document(document), _) => self.handle_confirmed_document(stored, document, clocks, effects),
-            (Operation::Mature, _) => self.outbox.unblock_documents(),
+            (Operation::Mature | Operation::Upgrade { .. }, _) => self.outbox.unblock_documents(),
             _ => {}
         }
     }

@@ -494,3 +494,28 @@ fn reservation_names_the_peer_that_has_not_answered_the_offer() {
         assert_eq!(Some(reservations[0].awaited_link), simulation.get_link(firm, paused_firm));
     }
 }
+
+#[test]
+fn release_has_no_effect_only_when_both_ends_have_the_entry_that_ended_its_hold() {
+    for (side, reason) in Side::ALL
+        .into_iter()
+        .flat_map(|side| [HoldReason::Dispute, HoldReason::Receivable].map(|reason| (side, reason)))
+    {
+        let (mut simulation, creditor, debtor) = build_pair(side);
+        let holder = if reason.is_of_creditor() { creditor } else { debtor };
+        assert_eq!(simulation.post_document(creditor, debtor, build_invoice("A", DEBT)), SAVED);
+        assert_eq!(simulation.post_document(holder, 1 - holder, build_hold("H", DEBT, reason)), SAVED);
+        let sequencer = if side == Side::Sequencer { creditor } else { debtor };
+        simulation.start_fault(FaultKind::SlowDisk(sequencer, SECOND / 4), MINUTE);
+        simulation.submit(simulation.get_time(), creditor, debtor, build_payment("P", DEBT, &["A"]));
+        simulation.run_for(SECOND / 20);
+        let release = build_document("H", DocumentBody::Release(ReleaseTarget::Hold));
+        let reply = simulation.post_document(holder, 1 - holder, release);
+        assert_eq!(reply, Reply::Answered(Err(Rejection::NoEffect.into())), "{side:?} {reason:?}");
+        for firm in [creditor, debtor] {
+            let link = simulation.get_link(firm, 1 - firm).unwrap();
+            assert_eq!(simulation.get_disk(firm).read_entries(link, 1).count(), 5, "bug 147: {side:?} {reason:?}");
+        }
+        simulation.assert_promises(&[]);
+    }
+}
