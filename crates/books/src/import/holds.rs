@@ -48,6 +48,14 @@ impl HoldTarget {
     }
 }
 
+/// Returns the hold of `amount` that follows the new `invoice`. `since` has the date of the import that has shown the
+/// difference, and a count that makes the number unique.
+pub(super) fn build_import_hold(invoice: &str, amount: Amount, since: (Date, u64), ledger_version: u16) -> Document {
+    let number = HoldTarget::new(invoice, invoice).format_number(since.1, amount, since.0);
+    let (reason, invoices) = (HoldReason::get_derived(ledger_version), vec![invoice.into()]);
+    Document { number, body: DocumentBody::Hold { amount, reason, invoices } }
+}
+
 impl Account<'_> {
     /// Returns whether an import holds anything, or waits for an invoice to hold.
     pub fn has_import_holds(&self) -> bool {

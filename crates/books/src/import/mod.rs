@@ -6,6 +6,7 @@
 mod announcements;
 pub mod bank;
 mod cells;
+mod closed_invoices;
 mod columns;
 mod compare;
 mod dates;
@@ -40,6 +41,7 @@ mod vocabulary;
 mod xml;
 
 pub use announcements::is_unnamed_announcement;
+pub use closed_invoices::ClosedInvoices;
 pub use columns::check_shared_columns;
 pub use compare::{CompareOptions, Difference, ImportReport, ImportedItem, compare_files};
 pub use dates::DateOrder;

@@ -184,6 +184,11 @@ impl SkippedInvoice {
         issue_date.map(|date| date.year().rem_euclid(100) as u8)
     }
 
+    /// Returns the invoices in the `text` of a [`Note::Skipped`].
+    pub fn parse_list(text: &str) -> impl Iterator<Item = Self> {
+        text.split(' ').filter_map(Self::parse_text)
+    }
+
     fn parse_text(text: &str) -> Option<Self> {
         let causes = [SkipCause::Closed, SkipCause::Unclear, SkipCause::Receipt];
         let cause = causes.into_iter().find(|cause| text.starts_with(char::from(*cause as u8)))?;
@@ -395,7 +400,7 @@ impl NoteIndex {
             }
             Note::Candidate(..) | Note::BookedNotice(..) => {}
             Note::Skipped(date, text) => {
-                for invoice in text.split(' ').filter_map(SkippedInvoice::parse_text) {
+                for invoice in SkippedInvoice::parse_list(&text) {
                     if invoice.cause == SkipCause::Closed {
                         self.closing_dates.entry(invoice.amount_hash.clone()).or_default().push(date);
                     }

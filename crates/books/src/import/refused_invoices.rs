@@ -7,9 +7,9 @@ use std::collections::HashMap;
 
 use jiff::civil::Date;
 use sinbrook_protocol::Amount;
-use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind, HoldReason};
+use sinbrook_protocol::ledger::{Document, DocumentKind};
 
-use super::holds::HoldTarget;
+use super::holds::build_import_hold;
 use super::notes::{Note, OpenAmount, SkippedInvoice};
 use super::preview::{Account, is_near_date};
 use crate::calendar::to_civil_date;
@@ -58,11 +58,7 @@ impl RefusedInvoices {
         let notes: Vec<_> = notes.extract_if(.., |note| note.has_year_of(issue_date)).collect();
         let least = notes.iter().min_by_key(|note| note.get_owed_amount(amount));
         let hold = least.filter(|note| note.get_owed_amount(amount) < amount).map(|note| {
-            let (amount, (import_date, entry_count)) = (amount - note.get_owed_amount(amount), note.since);
-            let number =
-                HoldTarget::new(&document.number, &document.number).format_number(entry_count, amount, import_date);
-            let (reason, invoices) = (HoldReason::get_derived(ledger_version), vec![document.number.clone()]);
-            Document { number, body: DocumentBody::Hold { amount, reason, invoices } }
+            build_import_hold(&document.number, amount - note.get_owed_amount(amount), note.since, ledger_version)
         });
         hold.into_iter().chain(notes.iter().map(|note| note.build_end().to_document())).collect()
     }

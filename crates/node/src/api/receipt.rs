@@ -237,7 +237,7 @@ impl AppState {
             let submissions: Vec<_> = build(node).into_iter().map(|item| item.map(&mut add_document)).collect();
             let issued = submissions.iter().flatten().map(|submission| (submission.link, &submission.document));
             documents.extend(
-                watch.list_following_holds(node, issued).into_iter().map(|(link, hold)| Ok((link, hold.into()))),
+                watch.list_following_holds(node, issued, false).into_iter().map(|(link, hold)| Ok((link, hold.into()))),
             );
             sender.send(submissions).ok();
             documents

@@ -1,5 +1,6 @@
 //! The routes of bank statements and open transfers, and the step from a typed payment to its document.
 
+mod closed_invoices;
 mod imported;
 mod review;
 

@@ -51,7 +51,6 @@ fn posts_no_invoice_in_full_after_its_refused_credit_note() {
 }
 
 #[test]
-#[should_panic(expected = "bug 281: paid debt is clearable")]
 fn holds_a_skipped_paid_invoice_that_is_issued_by_hand() {
     let history = r#"
         0 {"Invoice":{"id":1,"total":1000}}

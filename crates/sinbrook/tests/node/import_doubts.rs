@@ -1,5 +1,6 @@
-//! Credit notes that an import refuses while their trustline has no open invoice.
+//! What an import knows about invoices that are not on their trustline yet.
 
+use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::support::{TestNode, open_trustline, wait_for_agreement, wait_until};
@@ -83,4 +84,38 @@ fn sets_off_no_part_of_a_new_invoice_that_its_own_file_credits() {
         set_off_amounts.extend(set_offs.map(|event| event["amount"].as_str().unwrap().parse::<f64>().unwrap()));
     }
     assert_eq!(set_off_amounts.iter().sum::<f64>(), 600.0);
+}
+
+#[test]
+fn holds_an_invoice_that_is_issued_without_a_file_after_an_import_has_skipped_it_as_paid() {
+    let [mut mill, bakery] = ["Mill", "Bakery"].map(TestNode::launch);
+    let trustline = open_trustline(&mill, &bakery);
+    let import_rows = |node: &TestNode, rows: &str, query| {
+        let text = format!("counterparty,number,total,open_amount\n{rows}\n");
+        node.client.post_bytes::<Value>("/v1/imports", query, text.as_bytes()).unwrap();
+    };
+    let get_amounts = |node: &TestNode, number: &str| {
+        let invoices: Vec<Value> = node.client.list_all("/v1/invoices", &[]).unwrap();
+        let invoice = invoices.iter().find(|invoice| invoice["number"] == number).unwrap();
+        ["remainder", "held_amount"].map(|field| invoice[field].as_str().unwrap().to_owned())
+    };
+    import_rows(&mill, "Bakery,A-1,100,0\nBakery,A-2,200,0\nBakery,A-3,300,0", &[]);
+    import_rows(&bakery, "Mill,B-1,400,0", &[]);
+    import_rows(&mill, "Bakery,A-3,300,300", &[("release", "true")]);
+    mill.post_invoice(trustline, "a 001", "100").unwrap();
+    wait_for_agreement(&mill, &bakery, trustline);
+    mill.stop(Signal::KILL);
+    mill.start();
+    for (number, amount) in [("A-2", "200"), ("A-3", "300"), ("B-1", "400")] {
+        mill.post_invoice(trustline, number, amount).unwrap();
+    }
+    wait_for_agreement(&mill, &bakery, trustline);
+    assert_eq!(
+        ["a 001", "A-2", "A-3", "B-1"].map(|number| get_amounts(&mill, number)),
+        [["100.00", "100.00"], ["200.00", "200.00"], ["300.00", "0.00"], ["400.00", "0.00"]]
+    );
+    mill.run_json(&["credit-note", "Bakery", "C-1", "50", "--invoice", "A-2"]);
+    wait_until("the credit note has lowered the hold", || get_amounts(&mill, "A-2") == ["150.00"; 2]);
+    import_rows(&mill, "Bakery,A-1,100,100", &[("release", "true")]);
+    assert_eq!(get_amounts(&mill, "a 001"), ["100.00", "0.00"]);
 }

@@ -136,7 +136,7 @@ async fn submit_documents(state: &AppState, documents: &[(LinkId, Document)]) ->
         let holds = indexes.filter(|index| **index >= first_index + document_count).map(|index| &documents[*index]);
         let chunk: Vec<_> = chunk.iter().chain(holds).cloned().collect();
         let add_holds = move |node: &Node| {
-            let holds = watch.list_following_holds(node, chunk.iter().map(|(link, document)| (*link, document)));
+            let holds = watch.list_following_holds(node, chunk.iter().map(|(link, document)| (*link, document)), true);
             chunk.into_iter().chain(holds).map(Ok).collect()
         };
         tasks.push(tokio::spawn(async move {

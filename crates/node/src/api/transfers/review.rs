@@ -17,6 +17,7 @@ use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind, HoldReason
 use sinbrook_protocol::{Amount, LinkId, Node, TrustlineId};
 use tokio::sync::Notify;
 
+use super::closed_invoices::{ClosedInvoiceIndex, ClosedInvoiceLoader, load_closed_invoices};
 use super::imported::select_links;
 use super::{read_store, run_plan};
 use crate::api::{ApiError, AppState};
@@ -52,6 +53,7 @@ struct WatchedTrustline {
 pub struct TransferWatch {
     trustlines: Mutex<BTreeMap<TrustlineId, WatchedTrustline>>,
     unassigned_credits: Mutex<UnassignedCredits>,
+    pub(super) closed_invoices: ClosedInvoiceIndex,
     changes: Notify,
 }
 
@@ -82,11 +84,13 @@ impl TransferWatch {
     }
 
     /// Returns the holds that must enter the outbox in the same turn as `documents`: one for each new invoice for which
-    /// an open or an unassigned credit waits.
+    /// an open or an unassigned credit waits, or that an earlier import has shown as reduced. The documents of an import
+    /// `are_compared` with the closed invoices already.
     pub fn list_following_holds<'d>(
         &self,
         node: &Node,
         documents: impl Iterator<Item = (LinkId, &'d Document)>,
+        are_compared: bool,
     ) -> Vec<(LinkId, Document)> {
         let (mut trustlines, unassigned_credits) = (self.lock_trustlines(), self.lock_unassigned_credits());
         let find_holds = |(link, document): (LinkId, &Document)| {
@@ -99,11 +103,25 @@ impl TransferWatch {
             let awaited_invoices = trustlines.get_mut(&id).map(|watched| &mut watched.awaited_invoices);
             let holds = awaited_invoices.map(|awaited| awaited.take_holds(document, ledger_version, is_new));
             let mut holds = holds.unwrap_or_default();
+            let mut needs_review = false;
             if let Some(hold) = unassigned_credits.find_hold(id, document, ledger_version)
                 && holds.iter().all(|other| other.number != hold.number)
                 && is_new()
             {
                 holds.push(hold);
+                needs_review = true;
+            }
+            self.closed_invoices.add_document(id, document);
+            if !are_compared
+                && let Some(hold) = self.closed_invoices.find_hold(&view, document)
+                && is_new()
+            {
+                // It takes the whole invoice, and a peer of release 0.3.0 has room only for the first hold.
+                holds.retain(|other| !other.number.starts_with(IMPORT_NUMBER_PREFIX));
+                holds.insert(0, hold);
+                needs_review = true;
+            }
+            if needs_review {
                 trustlines.entry(id).or_default().reviewed_version = None;
                 self.changes.notify_one();
             }
@@ -235,6 +253,7 @@ pub(crate) async fn require_first_reviews(state: &AppState) {
     // An error is logged, and each request that needs the store reports it.
     let credits = read_store(state, move |store| UnassignedCredits::load(store, today)).await;
     *state.transfer_watch.lock_unassigned_credits() = credits.unwrap_or_default();
+    load_closed_invoices(state, state.engine.look_up(|node| node.iter_links().collect()).await).await.ok();
     let ids = list_unfinished_trustlines(state).await;
     state.engine.call_node(|node| node.enable_hold_reviews(ids)).await;
     require_hold_reviews(state, state.engine.look_up(|node| node.iter_links().collect()).await).await;
@@ -315,9 +334,12 @@ pub(crate) async fn follow_transfers(state: AppState) {
     // The last run may have ended between a credit note and its review.
     let ids = state.engine.look_up(|node| node.iter_links().map(|link| node.get_trustline(link).id).collect()).await;
     watch_announcements(&state, ids).await.ok();
+    let mut loader = ClosedInvoiceLoader::default();
     loop {
         commits.mark_unchanged();
         document_commits.mark_unchanged();
+        // The error is logged, and the next iteration tries again.
+        loader.load_caught_up_trustlines(&state).await.ok();
         watch_due_reviews(&state).await;
         let trustlines =
             watch.list_trustlines(|watched| watched.requests.iter().all(|other| other.strong_count() == 0));
