@@ -25,6 +25,9 @@ const MIN_HEADER_NAME_COUNT: usize = 3;
 /// Abbreviations that have the form of a currency code, as in `Total VAT`.
 const NON_CURRENCY_CODES: [&str; 14] =
     ["VAT", "TAX", "GST", "TTC", "TVA", "IVA", "BTW", "UST", "NET", "DUE", "LCY", "FCY", "UTC", "YTD"];
+/// Also the full-width forms, which East Asian keyboards write.
+const OPENING_BRACKETS: [char; 5] = ['(', '[', '（', '［', '【'];
+const CLOSING_BRACKETS: [char; 5] = [')', ']', '）', '］', '】'];
 
 /// What a cell or a column has. The first four say little, so a later cell overrides them.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -238,11 +241,12 @@ pub(super) fn get_header_key(header: &Row) -> String {
 
 /// Separates the currency from a column name such as `Amount (USD)` or `Betrag in €`.
 pub(super) fn split_header(name: &str) -> (&str, Option<&str>) {
-    let Some((rest, suffix)) = name.trim_end_matches([')', ']']).rsplit_once([' ', '(', '[']) else {
+    let is_separator = |character: char| character.is_whitespace() || OPENING_BRACKETS.contains(&character);
+    let Some((rest, suffix)) = name.trim_end_matches(CLOSING_BRACKETS).trim_end().rsplit_once(is_separator) else {
         return (name, None);
     };
     // In a header of capitals, any word of three letters has the form of a code.
-    let is_distinct = name.ends_with([')', ']']) || rest.contains(char::is_lowercase) || !suffix.is_ascii();
+    let is_distinct = name.ends_with(CLOSING_BRACKETS) || rest.contains(char::is_lowercase) || !suffix.is_ascii();
     if is_distinct && is_currency(suffix) && !NON_CURRENCY_CODES.contains(&suffix) {
         return (rest.trim_end().trim_end_matches(" in"), Some(suffix));
     }
@@ -262,7 +266,7 @@ pub(super) fn find_heading_currency(heading: &str, own_name: &str) -> Option<Str
     };
     let find_code = |(index, word): (usize, &&str)| {
         let follows_preposition = index > 0 && ["in", "en"].contains(&&*words[index - 1].to_lowercase());
-        let is_marked = has_label || follows_preposition || words.len() == 1 || word.ends_with([')', ']']);
+        let is_marked = has_label || follows_preposition || words.len() == 1 || word.ends_with(CLOSING_BRACKETS);
         let mut parts = word.split(|character: char| !character.is_alphanumeric());
         parts.find(|part| is_marked && is_common_currency_code(part) && !is_own_name(index)).map(String::from)
     };

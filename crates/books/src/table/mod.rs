@@ -262,13 +262,16 @@ impl<'a> Table<'a> {
         let is_data = move |row: &Row| row.number > self.header.number && !is_header(row);
         rows.filter(move |row| row.as_ref().map_or(true, is_data)).map(move |row| {
             let row = row?;
-            if row.get_cells().skip(column_count).any(|cell| !cell.is_empty()) {
-                return Err(row.create_error(format_args!(
-                    "it has more values than the header's {column_count} columns; quote values that contain {:?}",
-                    char::from(self.separator)
-                )));
-            }
-            Ok(row)
+            let last_index = row.get_cells().enumerate().skip(column_count).filter(|(_, cell)| !cell.is_empty()).last();
+            let cause = match last_index {
+                None => return Ok(row),
+                Some((index, cell)) if index < self.header.cells.len() => format!(
+                    "column {} has the value {cell:?} but no name; name that column in the header, move it before the named ones, or",
+                    index + 1
+                ),
+                Some(_) => format!("it has more values than the header's {column_count} columns;"),
+            };
+            Err(row.create_error(format_args!("{cause} quote values that contain {:?}", char::from(self.separator))))
         })
     }
 }
@@ -347,6 +350,8 @@ mod tests {
             (b"firm_name,limit,Limit\n", "more than one column named \"limit\""),
             (b"firm_name,limit\nM\xfcller,1\n", "not UTF-8 text"),
             (b"firm_name,limit\nmill,1,240.00\n", "row 2: it has more values"),
+            (b"firm_name,limit,\nmill,1,CR\n", "row 2: column 3 has the value \"CR\" but no name; name that column"),
+            (b"firm_name,limit,\nmill,1,240.00\n", "or quote values that contain ','"),
             (b"firm_name,limit,note\nmill,1,\"open\nfarm,2,\n", "row 2: a quote is not closed"),
             (b"firm_name;limit\nmill;1.240\n", "row 2: column \"limit\": amount \"1.240\" is ambiguous"),
         ] {

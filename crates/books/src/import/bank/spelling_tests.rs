@@ -75,3 +75,16 @@ fn finds_the_number_after_the_name_of_a_sales_invoice() {
         assert_eq!(rate_text(text), None, "{text}");
     }
 }
+
+#[test]
+fn reads_the_currency_of_a_column_name_in_any_brackets() {
+    for suffix in [" (EUR)", " （EUR）", "（EUR）", "［EUR］", "【EUR】", "\u{a0}EUR", " ( EUR )"] {
+        let rows = "2027-01-04,A-1,1240.50,2000.00\n2027-01-05,F-88,900.00,1100.00\n";
+        for amount_column in ["Amount".into(), format!("Amount{suffix}")] {
+            let items = parse_items(&format!("Date,Reference,{amount_column},Saldo{suffix}\n{rows}")).unwrap();
+            assert!(items.iter().all(|item| item.balance.is_some()), "{suffix}");
+            assert!(items[1].amount.0 < 0 || items[1].ambiguity.is_some(), "{suffix}: the debit is a credit");
+            assert_eq!(items[0].currency.as_deref(), Some("EUR"), "{suffix}");
+        }
+    }
+}

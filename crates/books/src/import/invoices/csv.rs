@@ -30,6 +30,8 @@ struct DocumentRows {
     total_sum: i128,
     /// The first row that differs from `item`.
     conflicting_row: Option<u64>,
+    /// The amounts of the rows that `item` lacks, and that may be further lines of it.
+    possible_lines: Vec<Amount>,
 }
 
 /// Collects the rows of each document.
@@ -162,6 +164,25 @@ fn add_line_amounts(document: &mut ImportItem, line: &ImportItem, row: &Row) -> 
     Ok(())
 }
 
+fn is_credit(document: &ImportItem) -> bool {
+    document.kind == ItemKind::CreditNote || document.amount < Amount::ZERO
+}
+
+/// Returns whether `document` is a credit note, and a line of `amount` would not lower it.
+fn raises_credit(document: &ImportItem, amount: Amount) -> bool {
+    is_credit(document) && document.amount.0.signum() * amount.0.signum() >= 0
+}
+
+/// Gives an unclear credit note the most that it and `possible_lines` may add up to, because that amount is held.
+fn add_possible_lines(document: &mut ImportItem, possible_lines: Vec<Amount>) {
+    for amount in possible_lines {
+        if matches!(document.status, ItemStatus::Unclear(_)) && raises_credit(document, amount) {
+            let add_line = |sum: Amount| (sum + amount).clamp(-Amount::MAX, Amount::MAX);
+            (document.amount, document.total) = (add_line(document.amount), document.total.map(add_line));
+        }
+    }
+}
+
 impl RowMerger<'_> {
     /// Adds `item` as unclear, under a number that every file with its row gives it, so that its amount is held once.
     fn add_unnumbered_credit_note(&mut self, item: ImportItem) {
@@ -200,6 +221,7 @@ impl RowMerger<'_> {
                 last_row_number: row.number,
                 total_sum: total,
                 conflicting_row: None,
+                possible_lines: Vec::new(),
             });
             return Ok(());
         };
@@ -213,6 +235,7 @@ impl RowMerger<'_> {
         let is_line = has_line_scope && !is_repeat;
         let may_be_line = scope == AmountScope::Unknown
             || (scope == AmountScope::DocumentOrLine && document.scope != AmountScope::Document);
+        let may_be_further_line = scope == AmountScope::Line || (may_be_line && !is_repeat);
         if self.has_paid_splits && has_equal_terms && is_line {
             reopen_paid_split(first, &item);
             reopen_paid_split(&mut item, first);
@@ -227,9 +250,12 @@ impl RowMerger<'_> {
                 (unclear @ ItemStatus::Unclear(_), _) | (_, unclear @ ItemStatus::Unclear(_)) => unclear.clone(),
                 _ => ItemStatus::Unclear(format!("row {} has the same number and another status", row.number)),
             };
-            // The amount of an unclear credit note is held, so it must have all lines.
-            if has_equal_terms && is_line && (first.kind == ItemKind::CreditNote || first.amount < Amount::ZERO) {
+            if is_credit(first) && has_equal_terms && is_line {
                 add_line_amounts(first, &item, row)?;
+            } else if may_be_further_line {
+                document.possible_lines.push(item.amount);
+            } else if raises_credit(first, item.amount) && item.amount.abs() > first.amount.abs() {
+                (first.amount, first.total) = (item.amount, item.total);
             }
         } else if has_equal_terms && is_line {
             // A line that nothing has lowered says nothing about the kind of the reduction.
@@ -239,12 +265,13 @@ impl RowMerger<'_> {
             add_line_amounts(first, &item, row)?;
         } else if !has_equal_terms || (first.amount != item.amount && !has_line_scope) {
             document.conflicting_row.get_or_insert(row.number);
-        } else if scope == AmountScope::Line || (may_be_line && !is_repeat) {
+        } else if may_be_further_line {
             let reason =
                 format!("row {} has the same number and amount, and may be a repeat or another line", row.number);
             if first.status == ItemStatus::Open {
                 first.status = ItemStatus::Unclear(reason);
             }
+            document.possible_lines.push(item.amount);
         } else if self.file.layout != Layout::Xero {
             self.file.skipped.push(item.to_skipped(&format!("it repeats row {}", first.row.unwrap_or_default())));
         }
@@ -252,7 +279,7 @@ impl RowMerger<'_> {
     }
 
     fn into_file(mut self) -> Result<ParsedFile, TableError> {
-        for DocumentRows { mut item, total_sum, conflicting_row, .. } in self.documents {
+        for DocumentRows { mut item, total_sum, conflicting_row, possible_lines, .. } in self.documents {
             // QuickBooks lists a transaction with its splits, which balance it.
             let is_split = self.file.layout == Layout::Quickbooks && total_sum == 0;
             if let Some(row_number) = conflicting_row.filter(|_| !is_split) {
@@ -261,6 +288,7 @@ impl RowMerger<'_> {
                     format!("number {number:?} is also in row {first_row}, with another amount, date or currency");
                 return Err(TableError::Row { row_number, cause });
             }
+            add_possible_lines(&mut item, possible_lines);
             if item.kind == ItemKind::CreditNote {
                 // Programs differ in the sign that they give to a credit note.
                 (item.amount, item.total) = (item.amount.abs(), item.total.map(Amount::abs));

@@ -15,7 +15,7 @@ use crate::import::field::{Field, Layout};
 use crate::import::item::{ImportItem, ItemKind, ItemStatus, SettlementKind, SkippedItem};
 use crate::import::matching::MAX_JOB_DEPTH;
 use crate::import::vocabulary::{RowStatus, RowType, VOCABULARY, fold_word};
-use crate::table::{Column, Row, TableError, is_blank};
+use crate::table::{Column, Row, TableError, is_blank, to_nfc};
 
 /// The prefixes of Odoo's default numbering.
 const ODOO_PREFIXES: [&str; 4] = ["inv", "rinv", "bill", "rbill"];
@@ -209,6 +209,7 @@ impl<'a> RowReader<'a> {
             (_, Some(RowType::Journal), _) => return Ok(RowType::Other),
             (_, Some(row_type), _) => return Ok(row_type),
             (Some(name), None, _) => {
+                let name = to_nfc(name);
                 return Err(format!("its type {name:?} is unknown; if all rows are invoices, set --columns kind="));
             }
             (None, None, None) => {}

@@ -255,11 +255,36 @@ fn sums_all_lines_of_a_credit_note_of_which_one_is_unclear() {
 }
 
 #[test]
-#[should_panic(expected = "bug 458")]
 fn sums_a_row_of_a_credit_note_that_may_be_a_further_line() {
     let line = "Credit Memo,7,Nord,Rye,-2,24.00,-48.00\n";
     let text = format!("Type,Num,Name,Memo,Qty,Sales Price,Amount\n{line}{line}");
     assert_refusal(&text, "may be a repeat or another line");
     let amount = list_file(&text, "").unwrap().refused[0].amount;
     assert!(amount == Some(sinbrook_protocol::Amount(9600)), "bug 458: only {amount:?} is held");
+}
+
+#[test]
+fn gives_an_unclear_credit_note_the_most_that_its_rows_may_add_up_to() {
+    let lines =
+        "Type,Num,Name,Date,Qty,Sales Price,Amount,Payment Method\nCredit Memo,7,Nord,2027-01-04,-2,24.00,-48.00,";
+    let documents = "kind,number,counterparty,total,open_amount,payment_method\ncredit_note,7,Nord,48.00,20.00,";
+    for (first_rows, further_rows, expected_cents) in [
+        (lines, &["Credit Memo,7,Nord,2027-01-05,-1,10.00,-10.00,Cash"][..], 5800),
+        (lines, &["Credit Memo,7,Nord,2027-01-05,1,10.00,10.00,Cash"], 4800),
+        (lines, &["Credit Memo,7,Nord,2027-01-04,-2,24.00,-48.00,"; 2], 14_400),
+        (documents, &["credit_note,7,Nord,48.00,20.00,Cash"], 4800),
+        (documents, &["credit_note,7,Nord,60.00,60.00,Cash"], 6000),
+    ] {
+        let file = list_file(format!("{first_rows}\n{}\n", further_rows.join("\n")), "").unwrap();
+        let amounts: Vec<_> = file.refused.iter().map(|row| row.amount).collect();
+        assert_eq!(amounts, [Some(sinbrook_protocol::Amount(expected_cents))], "{further_rows:?}");
+    }
+}
+
+#[test]
+fn merges_lines_whose_unknown_type_differs_only_in_unicode_normalization() {
+    let text =
+        "Type,Account Reference,Reference,Net Amount,Tax Amount\nNé,NORD01,7,20.00,0\nNe\u{301},NORD01,7,30.00,0\n";
+    assert_refusal(text, "its type \"Né\" is unknown");
+    assert_eq!(list_file(text, "").unwrap().refused[0].amount, Some(sinbrook_protocol::Amount(5000)));
 }
