@@ -292,6 +292,10 @@ impl ExportArguments {
     /// Streams `path`. The output file appears only once it is complete.
     fn download_file(&self, path: &str, parameters: &impl Serialize) -> anyhow::Result<()> {
         let query = [build_query(self)?, build_query(parameters)?].concat();
+        let describe_failure = |output: &Path| format!("cannot export to {}", output.display());
+        // The request may record an export, so an invalid `--output` must fail first.
+        let create_file = |output| create_partial_file(output).with_context(|| describe_failure(output));
+        let partial_file = self.output.as_deref().map(create_file).transpose()?;
         let (mut body, stale_count) = self.connection.connect()?.get_export(path, &borrow_query(&query))?;
         if stale_count > 0 {
             eprintln!(
@@ -299,24 +303,31 @@ impl ExportArguments {
                  again when every peer is connected, and compare the files"
             );
         }
-        let Some(output) = &self.output else {
+        let Some((output, mut file)) = self.output.as_deref().zip(partial_file) else {
             return io::copy(&mut body, &mut io::stdout().lock()).map(drop).context("the export is incomplete");
         };
-        // The rename would replace a device or a symbolic link.
-        let is_replaceable = output.symlink_metadata().map_or(true, |metadata| metadata.is_file());
-        ensure!(is_replaceable, "--output {} is not a regular file", output.display());
-        let mut write_file = || -> io::Result<()> {
+        let write_file = || -> io::Result<()> {
             let output = std::path::absolute(output)?;
-            let output_directory = output.parent().unwrap_or(&output);
-            let mut file =
-                tempfile::NamedTempFile::with_prefix_in(sinbrook_node::files::PARTIAL_PREFIX, output_directory)?;
             io::copy(&mut body, &mut file)?;
             file.as_file().sync_all()?;
             file.persist(&output)?;
-            std::fs::File::open(output_directory)?.sync_all()
+            std::fs::File::open(output.parent().unwrap_or(&output))?.sync_all()
         };
-        write_file().with_context(|| format!("cannot export to {}", output.display()))
+        write_file().with_context(|| describe_failure(output))
     }
+}
+
+/// Creates the temporary file that will be renamed to `output`.
+fn create_partial_file(output: &Path) -> anyhow::Result<tempfile::NamedTempFile> {
+    // The rename would replace a device or a symbolic link.
+    let is_replaceable = match output.symlink_metadata() {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => !output.to_string_lossy().ends_with('/'),
+        metadata => metadata?.is_file(),
+    };
+    ensure!(is_replaceable, "--output {} is not a regular file", output.display());
+    let output = std::path::absolute(output)?;
+    let output_directory = output.parent().unwrap_or(&output);
+    Ok(tempfile::NamedTempFile::with_prefix_in(sinbrook_node::files::PARTIAL_PREFIX, output_directory)?)
 }
 
 fn write_statement(arguments: StatementArguments) -> anyhow::Result<()> {

@@ -30,6 +30,28 @@ fn expects_set_offs_in_the_accounting_program_only_after_an_export_with_the_full
 }
 
 #[test]
+fn export_to_an_invalid_output_does_not_count_as_exported() {
+    let [mill, bakery] = ["Mill", "Bakery"].map(TestNode::launch);
+    let trustline = open_trustline(&mill, &bakery);
+    mill.post_invoice(trustline, "INV-1", "1000").unwrap();
+    bakery.post_invoice(trustline, "B-1", "400").unwrap();
+    wait_for_agreement(&mill, &bakery, trustline);
+    let directory = tempfile::tempdir().unwrap();
+    let long_name = "x".repeat(300);
+    for (name, expected) in
+        [("missing/x.csv", "held"), (".", "held"), ("x/", "held"), (&long_name, "held"), ("x.csv", "already_saved")]
+    {
+        let output = format!("{}/{name}", directory.path().display());
+        let mut command = mill.build_command(&["export", "xero", "--allow-provisional", "--output", &output]);
+        assert_eq!(command.output().unwrap().status.success(), name == "x.csv", "{name}");
+        let file = b"counterparty,number,total,open_amount\nBakery,INV-1,1000,600";
+        let report: Value = mill.client.post_bytes("/v1/imports", &[("dry_run", "true")], file).unwrap();
+        assert_eq!(report["items"][0]["state"], expected, "{name}");
+    }
+    assert_eq!(directory.path().read_dir().unwrap().count(), 1);
+}
+
+#[test]
 fn books_no_statement_if_a_later_one_is_malformed_or_unconfirmed() {
     let [mill, bakery] = ["Mill", "Bakery"].map(TestNode::launch);
     let trustline = open_trustline(&mill, &bakery);
