@@ -87,7 +87,8 @@ async fn wait_for_first_bytes(listener: TcpListener, kind: SocketKind, sender: m
         };
         let sender = sender.clone();
         let wait_for_byte = async move {
-            if timeout(FIRST_BYTE_TIMEOUT, stream.readable()).await.is_ok() {
+            // Tokio assumes that an accepted stream is readable, so `readable` would return at once.
+            if timeout(FIRST_BYTE_TIMEOUT, stream.peek(&mut [0])).await.is_ok() {
                 sender.send((stream, address)).await.ok();
             }
         };

@@ -71,6 +71,15 @@ fn silent_connections_and_stalled_small_bodies_keep_no_client_out() {
 }
 
 #[test]
+fn silent_connections_do_not_count_as_unfinished_requests() {
+    let ([node, _peer], trustline) = launch_limited_pair();
+    let mut streams: Vec<_> = (0..600).map(|_| TcpStream::connect(node.config.api_address).unwrap()).collect();
+    assert_serving(&node, trustline);
+    streams[0].write_all(b"GET /health HTTP/1.1\r\n\r\n").unwrap();
+    assert_eq!(read_status_codes(&streams[..1]), [200]);
+}
+
+#[test]
 fn unread_exports_are_refused_beyond_the_limit() {
     let ([node, peer], trustline) = launch_limited_pair();
     // The statement must exceed the socket buffers.
