@@ -14,7 +14,7 @@ does not, the promise stays as it is and the difference is an open bug. A resolu
 | 7 | Look-alike numbers are a repeat; two routes ignore only case | The stronger one: every route now applies the rule |
 | 8 | Each transfer is booked once; equal rows of two files count as one, and split typed payments go unrecognized | The stronger one for typed payments. **Open** for equal rows: bug 314 |
 | 9 | Clearing starts on except after a restore; `init` with a key switches it off | The safer one, which the code keeps |
-| 10 | A node lists nothing before it has caught up; three cases export a stale trustline | Wording. The list of entries has no exception, and `backup.md` now points to those of statements. **Open** after the rollback of a whole directory: bug 805 |
+| 10 | A node lists nothing before it has caught up; three cases export a stale trustline | Wording. Only the list of entries waits without exception. `backup.md` says that other lists count a stale trustline, and points to the exceptions of statements. **Open** after the rollback of a whole directory: bug 805 |
 | 11 | An export is refused only for today; a notice can change later | The stronger one: a period that can still grow is refused, and a late entry is in the next export. Bug 701 remains where no export closes the period and the node has no sign of that entry |
 | 12 | The read-only token changes nothing; its exports change later imports | The stronger one: its requests record nothing, and close no period |
 | 13 | SIGTERM takes 10 s; a relay takes 15 s | Wording. `operations.md` gives both bounds. A relay drains for 15 s, and its requests get 3 s more |
@@ -22,4 +22,4 @@ does not, the promise stays as it is and the difference is an open bug. A resolu
 | 15 | Loops of hundreds of hops take three to six minutes; `spatial` takes 77 s | `performance.md` is right: 77 to 340 s to 99%, by shape. The README gives only the slow shapes |
 | 16 | Only relayed connections name a third firm; every connection and invitation names the firm's relays | Wording of `architecture.md`. The code does not keep the stronger one, which is not a promise of `promises.md` |
 | 17 | An earlier format is converted; one of 0.1.0 with an unfinished lift is refused | Wording of `backup.md`. Converting at once would split the lift |
-| 18 | At most 4,096 connections; 8,192 silent ones | Wording. Silent connections do not count among the 4,096 |
+| 18 | At most 4,096 connections; 8,192 silent ones | Silent connections do not count among the 4,096. They did until the fix of bug 668 |
