@@ -250,7 +250,8 @@ impl RowMerger<'_> {
                 (unclear @ ItemStatus::Unclear(_), _) | (_, unclear @ ItemStatus::Unclear(_)) => unclear.clone(),
                 _ => ItemStatus::Unclear(format!("row {} has the same number and another status", row.number)),
             };
-            if is_credit(first) && has_equal_terms && is_line {
+            // The amount of an unclear credit note is held, and only the sum of all lines shows a negative invoice.
+            if has_equal_terms && is_line {
                 add_line_amounts(first, &item, row)?;
             } else if may_be_further_line {
                 document.possible_lines.push(item.amount);

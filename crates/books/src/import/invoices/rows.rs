@@ -230,10 +230,16 @@ impl<'a> RowReader<'a> {
         if !self.is_kind_given && notes.chain([prefix]).any(names_payment) && is_negative() {
             return Ok(RowType::Payment);
         }
+        // A credit note that is applied in full has its sign only in its total.
+        let is_applied_credit = || {
+            let open_amount = self.cells.read_amount(row, self.amounts.get_main_field());
+            open_amount.is_ok_and(|amount| amount == Some(Amount::ZERO))
+                && self.amounts.read_total(&self.cells, row).ok().flatten().is_some_and(|total| total < Amount::ZERO)
+        };
         // Odoo's `Amount Due` is positive for every type, but its default numbering shows the type.
         match (self.layout, VOCABULARY.find_type(prefix)) {
             (Layout::Odoo, Some(row_type)) if ODOO_PREFIXES.contains(&fold_word(prefix).as_str()) => Ok(row_type),
-            _ if is_doubtful && !is_negative() => Err(format!(
+            _ if is_doubtful && !is_negative() && !is_applied_credit() => Err(format!(
                 "{number:?} may be an invoice, a credit note or a bill; export the column \"Type\", \
                  or set --columns kind= if all such rows are invoices"
             )),

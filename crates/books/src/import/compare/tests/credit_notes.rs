@@ -406,3 +406,23 @@ fn keeps_the_hold_of_a_credit_note_that_a_set_off_may_have_collected() {
 fn ends_the_hold_of_a_deducted_credit_note_whose_invoice_was_set_off_in_full() {
     assert_eq!(get_debts_after_set_off(700, 0, &[]), (550, 550), "bug 2401: owed debt stays held");
 }
+
+#[test]
+fn skips_an_applied_credit_note_of_an_export_without_types() {
+    for (total, expected) in [(-100, &["INV-101 new"][..]), (100, &["INV-101 new", "CN-1 unclear"])] {
+        let text = format!("customer,number,total,open amount\nBakery,INV-101,1000,900\nBakery,CN-1,{total},0");
+        let mut mill = Mill::new();
+        assert_eq!(mill.import_file(&text, ""), expected);
+        assert_eq!(mill.get_debts(), (900, 900));
+    }
+}
+
+/// The files are the same if the credit note is the deduction, and then the hold must end.
+#[test]
+#[should_panic(expected = "bug 489")]
+fn holds_an_unallocated_credit_note_that_only_equals_the_deduction_after_a_later_export() {
+    let mut mill = create_mill_with_deduction();
+    mill.import_file(&build_credit_notes(&["C-1,300,1,2026-12-20"]), "");
+    mill.import_file(LATER_EXPORT, "");
+    assert_eq!(mill.get_debts().1, 400, "bug 489: credited debt is clearable");
+}

@@ -193,3 +193,20 @@ fn releases_the_hold_of_an_unclear_credit_note_on_restored_debt() {
     mill.import_file(&build_export(&["1,300,300"]), "release=true");
     assert_eq!(mill.get_debts(), (300, 300));
 }
+
+#[test]
+fn holds_the_sum_of_an_unclear_negative_invoice_whatever_its_first_line() {
+    for (lines, expected_units) in [
+        (&[(10, ""), (-200, "Cash")][..], 810),
+        (&[(-200, "Cash"), (10, "")], 810),
+        (&[(10, ""), (20, "Cash"), (-200, "")], 830),
+        (&[(100, ""), (200, "Cash"), (-150, "")], 1000),
+        (&[(-20, ""), (500, "Cash")], 1000),
+    ] {
+        let mut text = String::from("type,customer,number,quantity,price,amount,payment method");
+        text.extend(lines.iter().map(|(units, method)| format!("\nInvoice,Bakery,2,1,{units},{units},{method}")));
+        let mut mill = Mill::with_invoices("Bakery,1,1000");
+        assert_eq!(mill.import_file(&text, "")[0], "2 unclear");
+        assert_eq!(mill.get_debts(), (1000, expected_units), "{lines:?}");
+    }
+}
