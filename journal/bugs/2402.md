@@ -1,15 +1,14 @@
 # 2402: A credit note that is imported before its invoice blocks that invoice
 
-- **Status:** partly fixed. It is a regression of the fix of [280](280.md), which stays, because that bug made credited debt clearable.
+- **Status:** fixed. It was a regression of the fix of [280](280.md).
 - **Found by:** a model that tested the fix of 280 on real nodes.
 - **Symptom:** A credit note of 100 is refused because its invoice of 500 is not on the trustline. Each later export without totals shows
-  400 open, and was refused until `--release`. A day book with the 500 and the file of the credit note refuse each other.
-- **Cause:** An open amount without a total counted as the total, however late its export was.
-- **Fix:** It counts as net of the credit note if the export has an invoice of that customer that is dated after the credit note's import.
-  That is the proof of [379](379.md).
-- **Still open:** An export without such an invoice may be older than the credit note, and is refused until `--release`. A day book is
-  refused until one command has both files, as its message says. To post the invoice with a hold of the credit note's amount would
-  end both refusals, and was not tried. An invoice that is issued by hand net of the credit note is held for that amount too.
-- **Test:** `posts_an_open_amount_without_a_total_from_an_export_that_is_later_than_its_refused_credit_note`, which failed before. Expected
-  to fail: `posts_an_invoice_and_its_earlier_credit_note_that_are_imported_separately`.
-- **Cost:** None measured. As in 379, the CSV files of one request count as one export.
+  400 open, and was refused until `--release`. A day book with the 500 and the file of the credit note refused each other.
+- **Cause:** The note of the refusal lacked the credit note's number, so no hold could wait for it, and the invoice was refused instead.
+- **Fix:** A note has that number (`compare/early_credit_notes.rs`). A day book, an e-invoice or an export without totals posts the invoice, and the
+  credit note is then held like any refused one. A first fix took a later export for proof that its open amount is net, and caused [2403](2403.md).
+- **Test:** `posts_an_invoice_and_its_earlier_credit_note_that_are_imported_separately`, which failed before,
+  `holds_all_earlier_credit_notes_of_an_invoice_until_they_are_saved`, and four more in `earlier_files.rs`.
+- **Cost:** One more entry for such a credit note, and its hold until it is imported again. If an open amount without a total was net of it,
+  the hold lasts until `--release` or a later export with totals. An invoice that is issued by hand net of the credit note is held for that
+  amount too. A credit note that an earlier build has refused still blocks its invoice, until it is imported again.

@@ -8,3 +8,4 @@
 - **Fix:** None, by argument. A deposit of 1,000 and an earlier invoice of 1,000 that other money has paid give the same files, and
   ending the hold would then set off the invoice that the deposit pays.
 - **Test:** `holds_no_later_invoice_for_a_receipt_whose_invoice_an_export_shows_as_paid` is expected to fail.
+- **Cost:** None, as nothing has changed. The receipt's amount is not set off until `--release`.

@@ -8,3 +8,4 @@
 - **Fix:** None, by argument. A program that lacks the set-off and has a further payment of 300 for that invoice writes the same file.
   Exporting the set-off, or `--set-offs-booked`, tells them apart.
 - **Test:** `holds_nothing_for_an_overpayment_after_a_set_off_that_the_program_lacks` is expected to fail.
+- **Cost:** None, as nothing has changed. The overpayment's amount is not set off until the set-off is exported.

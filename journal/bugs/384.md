@@ -6,3 +6,4 @@
 - **Cause:** The earlier hold has no note that says what it is for.
 - **Fix:** None, by argument. The earlier hold may as well be an export's difference of the same amount, which is other money.
 - **Test:** `holds_no_refused_credit_note_again_that_an_earlier_version_has_held` is expected to fail.
+- **Cost:** None, as nothing has changed. The credit note's amount is held a second time until it is issued.

@@ -304,17 +304,22 @@ fn list_settlement_commands(item: &Value) -> Vec<String> {
     if item["state"] != "held" || difference.is_null() || difference["remedy"] == "release" {
         return Vec::new();
     }
-    let number = format_cell(item.get("saved_number").unwrap_or(&item["number"])).replace('\'', r"'\''");
+    let quote_text = |text: &Value| format!("'{}'", format_cell(text).replace('\'', r"'\''"));
+    let number = quote_text(item.get("saved_number").unwrap_or(&item["number"]));
+    // A number that starts with a hyphen would be read as an option.
+    let credit_note_number = item.get("credit_note_number").map(quote_text).filter(|text| !text.starts_with("'-"));
     let (trustline, amount) = (format_cell(&item["trustline_id"]), format_cell(&difference["amount"]));
-    let commands =
-        [("payment", "confirm-payment", "REFERENCE --unannounced --amount"), ("credit_note", "credit-note", "NUMBER")];
+    let commands = [
+        ("payment", "confirm-payment", "REFERENCE --unannounced --amount"),
+        ("credit_note", "credit-note", credit_note_number.as_deref().unwrap_or("NUMBER")),
+    ];
     let condition =
         if difference["remedy"] == "document_unless_set_off" { "  # unless it is a booked set-off" } else { "" };
     // An accounting program also shows an invoice as paid if a credit note was applied to it.
     (commands.into_iter())
         .filter(|(kind, ..)| difference["kind"] != "credit_note" || *kind == "credit_note")
         .map(|(_, command, rest)| {
-            format!("  sinbrook {command} {trustline} {rest} {amount} --invoice='{number}'{condition}\n")
+            format!("  sinbrook {command} {trustline} {rest} {amount} --invoice={number}{condition}\n")
         })
         .collect()
 }

@@ -72,6 +72,8 @@ pub(super) enum Note {
     Stale(String, u64, Option<String>),
     /// The id of such an import, once the invoices that it could not see are compared with its notes.
     Compared(String),
+    /// The hash of the number of an invoice that the trustline lacks, as in [`SkippedInvoice`], and a credit note for it.
+    EarlyCredit(String, EarlyCreditNote),
 }
 
 /// What a file shows as open of an invoice that is new to its import. The keys are short, because a note has 200 bytes.
@@ -90,6 +92,23 @@ pub(super) struct OpenAmount {
     pub missing_credit: Amount,
     /// The date of the import, and the number of entries then.
     pub since: (Date, u64),
+}
+
+/// A credit note that an import has refused before its invoice was posted. The keys are short, because a note has 200 bytes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct EarlyCreditNote {
+    #[serde(rename = "no")]
+    pub number: String,
+    pub amount: Amount,
+    #[serde(rename = "on")]
+    pub import_date: Date,
+}
+
+impl EarlyCreditNote {
+    /// Returns what the spellings of its number share.
+    pub fn get_identity(&self) -> String {
+        DocumentKind::CreditNote.get_identity(&self.number)
+    }
 }
 
 /// What the notes say about an import before the catch-up.
@@ -312,6 +331,8 @@ pub(super) struct NoteIndex {
     pub open_amounts: HashMap<String, Vec<OpenAmount>>,
     /// Those that are not compared yet, by id.
     pub stale_imports: BTreeMap<String, StaleImport>,
+    /// The last note of each, by the hash of the number of the invoice and then by its own identity.
+    pub early_credit_notes: HashMap<String, BTreeMap<String, EarlyCreditNote>>,
 }
 
 impl Note {
@@ -423,6 +444,9 @@ impl NoteIndex {
                 if let Some(hashes) = hashes {
                     import.listed_hashes.get_or_insert_default().extend(hashes.split(' ').map(String::from));
                 }
+            }
+            Note::EarlyCredit(invoice_hash, note) => {
+                self.early_credit_notes.entry(invoice_hash).or_default().insert(note.get_identity(), note);
             }
             Note::Compared(id) => drop(self.stale_imports.remove(&id)),
             Note::HoldFloor(holds_hash, amount) => {

@@ -119,3 +119,20 @@ fn holds_an_invoice_that_is_issued_without_a_file_after_an_import_has_skipped_it
     import_rows(&mill, "Bakery,A-1,100,100", &[("release", "true")]);
     assert_eq!(get_amounts(&mill, "a 001"), ["100.00", "0.00"]);
 }
+
+#[test]
+fn prints_the_command_that_ends_the_hold_of_a_refused_credit_note() {
+    let [mill, bakery] = ["Mill", "Bakery"].map(TestNode::launch);
+    let (trustline, path) = (open_trustline(&mill, &bakery), mill.data_directory.join("sales.csv"));
+    let import_row = |row: &str| {
+        std::fs::write(&path, format!("counterparty,number,amount,invoice\n{row}\n")).unwrap();
+        String::from_utf8(mill.build_command(&["import", path.to_str().unwrap()]).output().unwrap().stdout).unwrap()
+    };
+    import_row("Bakery,Return 7,-100,1");
+    let output = import_row("Bakery,1,500,");
+    let command = format!("sinbrook credit-note {trustline} 'Return 7' 100.00 --invoice='1'\n");
+    assert!(output.contains(&command), "{output}");
+    mill.run_json(&["credit-note", &trustline.to_string(), "Return 7", "100.00", "--invoice=1"]);
+    let invoices: Vec<Value> = mill.client.list_all("/v1/invoices", &[("number", "1")]).unwrap();
+    assert_eq!([&invoices[0]["remainder"], &invoices[0]["held_amount"]], ["400.00", "0.00"]);
+}

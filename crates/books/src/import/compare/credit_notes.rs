@@ -194,6 +194,7 @@ impl Comparison<'_> {
             if !self.account.notes.including_invoices.contains_key(&get_number_key(&number))
                 && self.account.find_similar_documents(DocumentKind::CreditNote, &number)?.is_empty()
                 && let Some(deduction) = self.account.find_deduction(&invoice)?
+                && deduction.amount == Some(amount)
                 && deduction.has_room_for(amount)
                 && self.is_fully_owed(&deduction, date, evidence)?
             {

@@ -126,8 +126,7 @@ impl Comparison<'_> {
             (receipt_notes, rows.evidence.receipt_parts) =
                 self.reconcile_credits(&mut invoices, unmatched_rows, payments, &credits)?;
         }
-        let export_date = rows.evidence.find_export_date(self.firm.view.today);
-        self.refuse_covered_invoices(&mut rows.new_invoices, shown_credit, export_date)?;
+        self.refuse_covered_invoices(&mut rows.new_invoices, shown_credit)?;
         let mut receipt_amounts = HashMap::<_, Amount>::new();
         for part in &rows.evidence.receipt_parts {
             *receipt_amounts.entry(part.invoice_hash.clone()).or_default() += part.amount;

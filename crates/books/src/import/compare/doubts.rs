@@ -9,7 +9,7 @@ use sinbrook_protocol::ledger::DocumentKind;
 use super::comparison::Comparison;
 use super::report::{Difference, ImportedItem, Remedy};
 use crate::import::item::{ItemKind, ItemStatus, SettlementKind};
-use crate::import::notes::DoubtfulCredit;
+use crate::import::notes::{DoubtfulCredit, EarlyCreditNote};
 use crate::import::outcome::ImportState;
 use crate::numbers::{append_year, format_missing_number, hash_text};
 use crate::report::ReportError;
@@ -32,6 +32,10 @@ impl Doubt {
     pub fn new(row: &ImportedItem, invoice: Option<String>) -> Self {
         let (amount, issue_date) = (row.item.amount, row.item.issue_date);
         Self { number: row.get_saved_number().into(), amount, issue_date, invoice }
+    }
+
+    pub fn from_early_credit_note(EarlyCreditNote { number, amount, .. }: EarlyCreditNote, invoice: String) -> Self {
+        Self { number, amount, issue_date: None, invoice: Some(invoice) }
     }
 
     /// Returns the doubt of a credit note whose number another one of `other_date` has. With a date of its own it may be
@@ -136,14 +140,20 @@ impl Comparison<'_> {
             .filter_map(|(index, planned)| Some((planned.document.as_ref().ok()?.number.clone(), index)))
             .collect();
         let (mut invoices, mut credit_amounts) = (BTreeMap::<_, (Amount, Vec<_>, _)>::new(), HashMap::new());
+        // The numbers of the credit notes that have one hold, by its invoice and its amount.
+        let mut whole_credits = HashMap::new();
         for (id, shares) in self.account.group_imported_credit_shares() {
             for share in
                 shares.into_iter().filter(|share| listed_ids.contains(&id) || indexes.contains_key(&share.hold))
             {
-                let (amount, numbers, index) = invoices.entry(share.invoice).or_default();
+                let invoice = share.invoice;
+                let (amount, numbers, index) = invoices.entry(invoice.clone()).or_default();
                 *amount = Amount::sum_capped([*amount, share.amount]);
                 let credit = &self.account.notes.doubtful_credits[&id];
                 credit_amounts.extend(credit.receipt.is_none().then(|| (id.clone(), credit.amount)));
+                if credit.receipt.is_none() && share.amount == credit.amount {
+                    whole_credits.insert((invoice, share.amount), credit.number.clone());
+                }
                 numbers.push(match credit.receipt {
                     Some((date, amount)) => (SettlementKind::Payment, format!("receipt of {amount} on {date}")),
                     None => (SettlementKind::CreditNote, format!("refused credit note {:?}", credit.number)),
@@ -160,7 +170,9 @@ impl Comparison<'_> {
             if kind == Some(SettlementKind::Payment) && held_amount - amount >= invoice.remainder {
                 continue;
             }
+            let credit_note_number = whole_credits.remove(&(number, amount)).filter(|_| amount <= invoice.remainder);
             let (amount, mut row) = (amount.min(invoice.remainder), self.build_row(invoice, None));
+            row.credit_note_number = credit_note_number;
             numbers.dedup();
             let labels: Vec<_> = numbers.into_iter().take(MAX_QUOTED_NUMBER_COUNT).map(|(_, label)| label).collect();
             let end = if kind == Some(SettlementKind::Payment) { "recorded" } else { "saved under its own number" };

@@ -9,6 +9,7 @@ mod credits;
 mod cumulative;
 mod differences;
 mod doubts;
+mod early_credit_notes;
 mod identity;
 mod missing_credit;
 mod open_amounts;

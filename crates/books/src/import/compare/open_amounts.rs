@@ -5,7 +5,6 @@ use std::collections::hash_map::Entry;
 use std::collections::{HashMap, HashSet};
 
 use jiff::ToSpan;
-use jiff::civil::Date;
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::DocumentKind;
 
@@ -164,12 +163,11 @@ impl Comparison<'_> {
 
     /// Refuses each of `new_invoices` that the credit of an earlier file has covered, unless its amount is net of that, or
     /// the later payments on the node and the `shown_credit` of the files have all of that credit. The notes of the others
-    /// end, so that no hold follows those invoices. `export_date` is the earliest day on which the export can have been made.
+    /// end, so that no hold follows those invoices.
     pub(super) fn refuse_covered_invoices(
         &mut self,
         new_invoices: &mut [&mut ImportedItem],
         shown_credit: Amount,
-        export_date: Option<Date>,
     ) -> Result<(), ReportError> {
         let mut recorded_amounts = HashMap::new();
         for row in new_invoices.iter_mut().filter(|row| row.item.status == ItemStatus::Open && !row.is_refused()) {
@@ -180,8 +178,7 @@ impl Comparison<'_> {
             for note in
                 notes.iter().filter(|note| note.get_owed_amount(total) < row.item.amount && !self.may_release(row))
             {
-                // An open amount is net of a credit note that names its invoice and precedes its export.
-                if note.amount == Amount::MAX && has_unknown_reduction(&row.item) && export_date > Some(note.since.0) {
+                if note.amount == Amount::MAX && self.can_hold_early_credit(row, note.covered_amount) {
                     continue;
                 }
                 if let Entry::Vacant(entry) = recorded_amounts.entry(note.since) {

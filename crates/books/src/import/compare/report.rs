@@ -69,6 +69,9 @@ pub struct ImportedItem {
     /// What is held or booked.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub difference: Option<Difference>,
+    /// The number under which a credit note of `difference` ends its hold, if that is for all of one refused credit note.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub credit_note_number: Option<String>,
     /// It shows no payment that followed its issue.
     #[serde(skip)]
     pub(super) is_e_invoice: bool,
@@ -141,7 +144,17 @@ impl ImportedItem {
     pub(super) fn new(item: ImportItem, outcome: RowOutcome) -> Self {
         let (saved_number, difference, is_e_invoice, missing_credit, covered_amount, stated_amount) =
             Default::default();
-        Self { item, outcome, saved_number, difference, is_e_invoice, missing_credit, covered_amount, stated_amount }
+        Self {
+            item,
+            outcome,
+            saved_number,
+            difference,
+            credit_note_number: None,
+            is_e_invoice,
+            missing_credit,
+            covered_amount,
+            stated_amount,
+        }
     }
 
     pub(super) fn get_saved_number(&self) -> &str {

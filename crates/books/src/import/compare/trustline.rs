@@ -72,6 +72,8 @@ impl Comparison<'_> {
         new_invoices.retain(|row| row.item.status == ItemStatus::Open);
         self.note_totals(new_invoices.iter_mut().map(|row| &mut **row), true)?;
         self.note_export_date(&new_invoices, &evidence)?;
+        let undeducted = self.list_undeducted_credit_notes(&new_invoices, &unchecked_rows);
+        let mut awaited_ids = self.plan_undeducted_credits(&undeducted)?;
         let may_be_set_off = !new_invoices.is_empty() && self.account.has_clearable_payables();
         // An invoice that is over the limit may fit after the credit notes.
         let mut deferred_invoices = Vec::new();
@@ -81,9 +83,8 @@ impl Comparison<'_> {
             }
         }
         deferred_rows.into_iter().try_for_each(|row| self.plan_credit_note(row, &mut evidence.doubts))?;
-        let mut awaited_ids = HashSet::new();
         if may_be_set_off && self.account.can_defer_set_offs() {
-            awaited_ids = self.hold_for_credit_notes(&unchecked_rows)?;
+            awaited_ids.extend(self.hold_for_credit_notes(&unchecked_rows)?);
         }
         let mut unheld_credit_notes = Vec::new();
         for row in unchecked_rows {
@@ -91,10 +92,12 @@ impl Comparison<'_> {
             if self.check_credit_note(row, &mut evidence)? {
                 self.plan_credit_note(row, &mut evidence.doubts)?;
             } else if row.is_refused() && evidence.doubts.len() == doubt_count {
+                self.note_early_credit_note(row)?;
                 unheld_credit_notes.push(&row.item);
             }
         }
         deferred_invoices.into_iter().try_for_each(|row| self.plan_row(row))?;
+        evidence.doubts.extend(self.list_undeducted_doubts(undeducted)?);
         self.note_open_amounts(stated_invoices, &unheld_credit_notes)?;
         self.hold_doubts(evidence.doubts, evidence.receipt_parts, &awaited_ids, &released_invoices)?;
         self.limit_settlements(&mut known_invoices, first_unlisted_index)?;

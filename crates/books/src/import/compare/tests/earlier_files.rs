@@ -208,27 +208,26 @@ fn posts_no_invoice_in_full_that_a_refused_credit_note_has_named() {
 }
 
 #[test]
-fn posts_an_open_amount_without_a_total_from_an_export_that_is_later_than_its_refused_credit_note() {
+fn holds_an_earlier_credit_note_on_an_open_amount_without_a_total_of_any_date() {
     // Today is 2027-01-08, and the credit note was imported on 2027-01-01.
-    for (amount_column, date, expected_units) in [
-        ("Open Balance", "2027-01-02", 450),
-        ("Open Balance", "2027-01-01", 50),
-        ("Open Balance", "2027-01-09", 50),
-        ("Total", "2027-01-02", 50),
+    for (amount_column, date) in [
+        ("Open Balance", "2027-01-02"),
+        ("Open Balance", "2027-01-01"),
+        ("Open Balance", "2027-01-09"),
+        ("Total", "2027-01-02"),
     ] {
         let mut mill = Mill::new();
-        assert_eq!(mill.import_file("counterparty,number,amount,invoice\nBakery,C-1,-100,1", ""), ["C-1 unclear"]);
+        assert_eq!(mill.import_file(EARLY_CREDIT_NOTE, ""), ["C-1 unclear"]);
         mill.view.today = jiff::civil::date(2027, 1, 8);
         let export = format!("Customer,Number,Date,{amount_column}\nBakery,1,2026-12-20,400\nBakery,2,{date},50");
-        for _ in 0..2 {
-            mill.import_file(&export, "");
-            assert_eq!(mill.get_debts(), (expected_units, expected_units), "{amount_column} {date}");
+        for (query, clearable_units) in [("", 350), ("", 350), ("release=true", 450)] {
+            mill.import_file(&export, query);
+            assert_eq!(mill.get_debts(), (450, clearable_units), "bug 2403: {amount_column} {date} {query}");
         }
     }
 }
 
 #[test]
-#[should_panic(expected = "bug 2402")]
 fn posts_an_invoice_and_its_earlier_credit_note_that_are_imported_separately() {
     let mut mill = Mill::new();
     for _ in 0..2 {
@@ -236,4 +235,82 @@ fn posts_an_invoice_and_its_earlier_credit_note_that_are_imported_separately() {
         mill.import_file("counterparty,number,amount\nBakery,1,500", "");
     }
     assert_eq!(mill.get_debts(), (400, 400), "bug 2402: the files refuse each other");
+}
+
+const EARLY_CREDIT_NOTE: &str = "counterparty,number,amount,invoice\nBakery,C-1,-100,1";
+
+#[test]
+fn holds_all_earlier_credit_notes_of_an_invoice_until_they_are_saved() {
+    let (mut mill, second) = (Mill::with_invoices("Bakery,7,30"), EARLY_CREDIT_NOTE.replace("C-1", "C-2"));
+    for file in [EARLY_CREDIT_NOTE, &second, EARLY_CREDIT_NOTE] {
+        mill.import_file(file, "");
+        assert_eq!(mill.get_debts(), (30, 30));
+    }
+    assert_eq!(mill.import_file("counterparty,number,amount\nBakery,1,500", ""), ["1 new", "1 held 200.00"]);
+    assert_eq!(mill.get_debts(), (530, 330));
+    mill.import_file(&second, "");
+    assert_eq!(mill.get_debts(), (430, 330));
+    mill.issue_document("C-1", build_credit_note(100, Some("1")));
+    assert_eq!(mill.get_debts(), (330, 330));
+}
+
+#[test]
+fn holds_earlier_credit_notes_of_which_an_export_has_deducted_only_one() {
+    let mut mill = Mill::new();
+    mill.import_file(EARLY_CREDIT_NOTE, "");
+    mill.import_file(&EARLY_CREDIT_NOTE.replace("C-1", "C-2"), "");
+    mill.import_file(&build_export(&["1,500,400"]), "");
+    assert_eq!(mill.get_debts(), (400, 200), "bug 2404: credited debt is clearable");
+}
+
+#[test]
+fn holds_nothing_for_an_earlier_credit_note_that_is_saved_listed_or_released() {
+    let invoice = "counterparty,number,amount\nBakery,1,500";
+    for (is_saved, files, query, expected_units) in [
+        (true, &[invoice][..], "", 700),
+        (false, &[invoice, EARLY_CREDIT_NOTE], "", 700),
+        (false, &[invoice], "release=true", 800),
+    ] {
+        let mut mill = Mill::with_invoices("Bakery,7,300");
+        mill.import_file(EARLY_CREDIT_NOTE, "");
+        if is_saved {
+            mill.issue_document("C-1", build_credit_note(100, None));
+        }
+        mill.import_files(files, query);
+        assert_eq!(mill.get_debts(), (expected_units, expected_units), "{is_saved} {files:?} {query}");
+    }
+}
+
+#[test]
+fn holds_nothing_for_an_earlier_credit_note_while_its_invoice_is_over_the_limit() {
+    let mut mill = Mill::with_invoices("Bakery,7,300");
+    let terms = Terms { granted_limit: Amount(100_000), ..Terms::default() };
+    mill.issue_document("limit", DocumentBody::Limit(terms));
+    mill.import_file(EARLY_CREDIT_NOTE, "");
+    assert_eq!(mill.import_file("counterparty,number,amount\nBakery,1,900", ""), ["1 rejected"]);
+    assert_eq!(mill.get_debts(), (300, 300));
+    mill.import_file("counterparty,number,amount\nBakery,1,500", "");
+    assert_eq!(mill.get_debts(), (800, 700));
+}
+
+#[test]
+fn ends_the_hold_of_an_earlier_credit_note_once_a_later_export_shows_it_as_the_deduction() {
+    for (total_units, clearable_units) in [(500, 450), (400, 350), (700, 350)] {
+        let mut mill = Mill::new();
+        mill.import_file(EARLY_CREDIT_NOTE, "");
+        mill.view.today = jiff::civil::date(2027, 1, 8);
+        mill.import_file("Customer,Number,Date,Open Balance\nBakery,1,2026-12-20,400", "");
+        assert_eq!(mill.get_debts(), (400, 300));
+        let rows = format!("Bakery,1,2026-12-20,{total_units},400\nBakery,2,2027-01-05,50,50");
+        mill.import_file(&format!("Customer,Number,Date,Total,Open Balance\n{rows}"), "");
+        assert_eq!(mill.get_debts(), (450, clearable_units), "{total_units}");
+    }
+}
+
+#[test]
+fn holds_an_earlier_credit_note_beside_a_larger_deduction() {
+    let mut mill = Mill::new();
+    mill.import_file(EARLY_CREDIT_NOTE, "");
+    mill.import_file(&build_export(&["1,500,200"]), "");
+    assert_eq!(mill.get_debts(), (200, 100), "bug 2404: credited debt is clearable");
 }

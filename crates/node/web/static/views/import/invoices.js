@@ -63,11 +63,13 @@ function listRows(reports) {
  * @param {Row} row
  * @param {() => unknown} handleIssued
  */
-function createSettlementButtons({ difference, trustline_id, peer_name, number, saved_number }, handleIssued) {
+function createSettlementButtons(row, handleIssued) {
+  const { difference, trustline_id, peer_name, number, saved_number, credit_note_number } = row;
   if (!difference || difference.remedy === "release" || !trustline_id || !peer_name) return false;
   const subject = { trustline_id, peer_name, number: saved_number ?? number };
   const confirmation = difference.remedy === "document_unless_set_off" ? SET_OFF_CONFIRMATION : undefined;
-  const options = { initialValues: { amount: difference.amount }, confirmation, handleIssued };
+  const initialValues = { amount: difference.amount, ...(credit_note_number && { number: credit_note_number }) };
+  const options = { initialValues, confirmation, handleIssued };
   // An accounting program also shows an invoice as paid if a credit note was applied to it.
   const kinds =
     difference.kind === "credit_note" ? [difference.kind] : /** @type {const} */ (["payment", "credit_note"]);
