@@ -12,6 +12,4 @@
 - **Test:** `takes_a_payment_without_invoices_for_the_one_that_an_export_shows_as_paid`,
   `ends_the_hold_that_keeps_a_payment_without_invoices_unapplied`.
 - **Cost:** If the program lacks that payment and has another one of the same amount, that one is not held until the next export.
-- **Open:** The model test found that a combined payment that follows a returned one leaves a hold. The node has
-  divided that payment between its two invoices in another way than the program, which no rule explains.
-  `holds_nothing_after_a_combined_payment_that_follows_a_returned_one` is expected to fail.
+- **See also:** [2405](2405.md), the hold that a combined payment had left.

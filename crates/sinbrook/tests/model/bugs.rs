@@ -232,7 +232,6 @@ fn remembers_the_open_amount_of_a_refused_invoice() {
 }
 
 #[test]
-#[should_panic(expected = "bug 243: hold is left over")]
 fn holds_nothing_after_a_combined_payment_that_follows_a_returned_one() {
     let history = r#"
         0 {"Invoice":{"id":1,"total":1200}}

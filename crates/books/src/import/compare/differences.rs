@@ -106,6 +106,7 @@ impl Comparison<'_> {
             invoices.push(invoice);
         }
         self.compute_differences(&mut invoices, rows.first_unapplied_set_off, payments)?;
+        self.explain_combined_payments(&mut invoices)?;
         for invoice in &mut invoices {
             let open_amount = rows.ambiguous_invoices.get(&invoice.saved.number).filter(|_| !invoice.is_stated);
             if let Some(open_amount) = open_amount.filter(|amount| **amount < invoice.saved.remainder) {

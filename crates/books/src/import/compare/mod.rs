@@ -2,6 +2,7 @@
 
 mod allocations;
 mod attribution;
+mod combined_payments;
 mod comparison;
 mod counterparties;
 mod credit_notes;

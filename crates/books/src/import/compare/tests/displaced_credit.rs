@@ -358,3 +358,41 @@ fn posts_credit_notes_that_together_exceed_a_held_invoice() {
     let file = "Type,Customer,Number,Amount,Invoice\nCredit note,Bakery,C-1,100,1\nCredit note,Bakery,C-2,400,1";
     assert_eq!(mill.import_file(file, ""), ["C-1 new", "C-2 new"]);
 }
+
+#[test]
+fn holds_nothing_if_the_program_has_divided_a_combined_payment_in_another_way() {
+    for (paid_units, rows) in [
+        (1900, ["1,1200,200", "2,1200,300", "3,500,500"]),
+        (1900, ["1,1200,500", "2,1200,0", "3,500,500"]),
+        (1000, ["1,1200,700", "2,1200,700", "3,500,500"]),
+    ] {
+        for is_export_first in [false, true] {
+            let mut mill = Mill::with_invoices("Bakery,1,1200\nBakery,2,1200\nBakery,3,500");
+            if is_export_first {
+                mill.import_file(&build_export(&rows), "");
+            }
+            mill.issue_document("P-1", build_payment(paid_units, &["1", "2"], None));
+            mill.import_file(&build_export(&rows), "");
+            let debt = 2900 - paid_units;
+            assert_eq!((mill.get_debts(), &*mill.commands), ((debt, debt), &[][..]), "{rows:?} {is_export_first}");
+        }
+    }
+}
+
+#[test]
+fn holds_a_difference_that_the_division_of_a_combined_payment_does_not_explain() {
+    for (earlier_units, rows, held_units) in [
+        (0, ["1,1200,200", "2,1200,250", "3,500,500"], 250),
+        (0, ["1,1200,200", "2,1200,500", "3,500,300"], 200),
+        (0, ["1,1200,200", "2,1000,300", "3,500,500"], 200),
+        (200, ["1,1200,200", "2,1200,100", "3,500,500"], 200),
+    ] {
+        let mut mill = Mill::with_invoices("Bakery,1,1200\nBakery,2,1200\nBakery,3,500");
+        if earlier_units > 0 {
+            mill.issue_document("P-0", build_payment(earlier_units, &["1"], None));
+        }
+        mill.issue_document("P-1", build_payment(1900, &["1", "2"], None));
+        mill.import_file(&build_export(&rows), "");
+        assert_eq!(mill.get_debts(), (1000 - earlier_units, 1000 - earlier_units - held_units), "{rows:?}");
+    }
+}
