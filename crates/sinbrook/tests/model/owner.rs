@@ -15,6 +15,8 @@ use crate::view::{get_text, list_matching_events, parse_units};
 
 /// More decisions than the transfers of any history need.
 const MAX_DECISION_COUNT: usize = 60;
+/// The invoice by which the owner restores a return. The accounting program lacks it.
+const MANUAL_INVOICE_NUMBER: &str = "returned payment";
 
 impl Run {
     /// Returns the part of `event` that the posted invoices are net of, unless they also have its return.
@@ -107,6 +109,11 @@ impl Run {
             });
             // The node may have paired it with the other of two equal rows, which must stay booked.
             let is_neutral = has_equal_row && self.get_uncounted_amount(payment_event) == payment_event.amount;
+            // Or with the one that the owner has dismissed, after recording the other.
+            let is_paired = is_paired
+                && !(has_equal_row
+                    && self.view.sum_booked_amounts(&self.accounts)[&payment] > 0
+                    && self.dismissed_transfers.iter().any(|id| message.contains(id)));
             return match () {
                 () if is_duplicate || is_restored => self.resolve_transfer(transfer, rejection),
                 () if is_credit_open || !self.oracle.has_message(Route::BankRow, payment) => Ok(false),
@@ -138,6 +145,10 @@ impl Run {
             Answer::Reject => 0,
         };
         if amount == 0 {
+            let is_dismissed = !is_duplicate && open_amount == event.amount;
+            self.dismissed_transfers.extend(is_dismissed.then(|| get_text(transfer, "id").to_owned()));
+            self.has_wrong_deduction |=
+                is_duplicate && message.contains("deducted") && !self.is_mentioned(&event, message);
             self.oracle.rejected_payments.extend((missing_amount > 0 && !is_returned).then_some(event.id));
             return self.resolve_transfer(transfer, rejection);
         }
@@ -308,12 +319,28 @@ impl Run {
         self.check_node(Duration::ZERO)?;
         let Some(debit) = self.accounts.events.values().find(|event| event.amount < 0).cloned() else { return Ok(()) };
         let amount = self.accounts.get_balance() - self.oracle.surplus_amount - self.view.debt;
-        if (self.oracle.is_return_dismissed || !self.oracle.rejected_payments.is_empty())
+        if (self.oracle.is_return_dismissed || self.has_wrong_deduction || !self.oracle.rejected_payments.is_empty())
             && (1..=-debit.amount).contains(&amount)
         {
-            self.force_document("invoice", json!({"number": "returned payment", "amount": amount.to_string()}))?;
+            self.force_document("invoice", json!({"number": MANUAL_INVOICE_NUMBER, "amount": amount.to_string()}))?;
         }
         Ok(())
+    }
+
+    /// Returns whether `hold` follows from the owner's own documents, so that no export can end it.
+    fn is_caused_by_owner(&self, hold: &Value) -> bool {
+        let number = get_text(hold, "number");
+        // An export that lacks an invoice does not show whether a receipt has paid it.
+        let is_unlisted = number.starts_with("doubtful credit") && hold["invoices"] == json!([MANUAL_INVOICE_NUMBER]);
+        // A payment that was recorded twice stands for an equal one, which it has not taken from the right invoice.
+        let is_exchanged = number.starts_with("import")
+            && parse_units(&hold["amount"]) == self.oracle.surplus_amount
+            && self.accounts.iter_payments().any(|event| {
+                self.get_uncounted_amount(event) == self.oracle.surplus_amount
+                    && self.get_missing_amount(event) == 0
+                    && list_invoice_numbers(event).iter().any(|number| hold["invoices"][0] == *number)
+            });
+        is_unlisted || is_exchanged
     }
 
     /// The owner releases the hold of a small remainder, which is documented as a possible discount.
@@ -321,7 +348,7 @@ impl Run {
         let mut holds = Vec::new();
         poll_with_timeout(*REVIEW_TIMEOUT, || {
             holds = self.nodes.creditor.list_items("/v1/holds");
-            holds.retain(|hold| !get_text(hold, "number").starts_with("remainder"));
+            holds.retain(|hold| !get_text(hold, "number").starts_with("remainder") && !self.is_caused_by_owner(hold));
             holds.retain(|hold| !self.is_hold_excluded(get_text(hold, "number")));
             holds.is_empty().then_some(())
         });

@@ -47,6 +47,10 @@ pub struct Run {
     /// A queued document may have changed the debt since `view`.
     pub is_view_outdated: bool,
     pub billed_amount: i64,
+    /// The ids of the credits that the owner has dismissed in full.
+    pub dismissed_transfers: Vec<String>,
+    /// The owner has wrongly called a credit a part of a deduction, which then has no room for its true payment.
+    pub has_wrong_deduction: bool,
     fault: Option<Fault>,
     /// A review in the background may still be due.
     has_restarted: bool,
@@ -70,6 +74,8 @@ pub fn run_history(steps: &[Step], preload_directory: &Path, is_strict: bool) ->
         invoices_without_totals: BTreeSet::new(),
         is_view_outdated: false,
         billed_amount: 0,
+        dismissed_transfers: Vec::new(),
+        has_wrong_deduction: false,
         fault: None,
         has_restarted: false,
         backup_messages: None,
