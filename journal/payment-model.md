@@ -147,3 +147,7 @@ of five runs with two restarts before that step, which give the review time.
 |---|---|---|
 | 806052 | Of two equal rows, it recorded the halves of one under the references of both payments, and then recorded only half of the other | It takes the rest of a row for the payment that the message names |
 | 806236 | Of two equal rows, it took both for the payment that was not returned, because `returned` is not offered for a possible duplicate. So it denied a true duplicate | It also reads the return in the message |
+| 800176 | Of two equal rows, it recorded the returned one and dismissed the other. It confirmed a return that named the dismissed one. Nothing in the statement tells the rows apart | It dismisses that return, and restores it by hand |
+| 806018 | It wrongly called a credit a part of a deduction, which then had no room for the returned payment | That is a wrong decision, after which it restores the return by hand |
+| 800911, 801342 | It expected `--release` to end the hold of a receipt on the invoice that it had issued by hand for a return. The export lacks that invoice, as it would if the receipt had paid it | It releases such a hold by hand |
+| 800553 | It recorded a payment twice, and dismissed an equal one for another invoice to make up for that. The export rightly holds that invoice | That invoice may keep an import's hold of exactly the surplus |

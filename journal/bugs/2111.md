@@ -1,12 +1,14 @@
-# 2111: `returned` restores nothing for an unnamed credit that was dismissed earlier, while its invoice has no total
+# 2111: `returned` restores nothing for an earlier dismissed credit that nothing shows to be deducted
 
 - **Status:** open.
-- **Found by:** a model, while it fixed [2110](2110.md).
-- **Symptom:** An export without totals has deducted a credit that names no invoice. It is dismissed, and later returned. `returned` leaves the debt too
-  low, unless an export with totals precedes the decision. The debit's message says so. A later export is refused as a conflict.
-- **Cause:** The node has the same inputs if that credit has paid an invoice that was never posted. Its return reopens that invoice,
-  which the next export posts in full.
-- **Fix:** None. To restore it would count the debt twice in the second case, which the message of an unnamed credit itself recommends to dismiss. To
-  open the credit again would break the promise that a decision is final. A further resolution for the debit would be needed.
-- **Test:** `restores_a_dismissed_unnamed_payment_without_any_total`, expected to fail.
+- **Found by:** a model, while it fixed [2110](2110.md), and the [model test](../payment-model.md) (seed 807726).
+- **Symptom:** An import has deducted a credit, which is dismissed before its return is imported. `returned` leaves the debt too low in two cases:
+  the credit names no invoice and no export has had totals, or the deduction is known and the return precedes the import of an older
+  export. The debit's message says so, and a later export is refused as a conflict.
+- **Cause:** The node has the same inputs if the return restores nothing. In the first case, the credit has then paid an invoice that was never
+  posted, and the next export posts that in full. In the second, the export includes the return, and the deduction is other money.
+- **Fix:** None. To restore it would count that debt twice for an owner who confirms a true return, which is worse, because it can be set off. To open
+  the credit again would break the promise that a decision is final. A further resolution for the debit would be needed.
+- **Test:** `restores_a_dismissed_unnamed_payment_without_any_total` and
+  `restores_a_dismissed_payment_whose_return_precedes_the_import_of_an_older_export`, expected to fail.
 - **Cost:** None.

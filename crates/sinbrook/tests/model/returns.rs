@@ -187,3 +187,77 @@ fn pairs_a_return_with_the_later_imported_credit_whose_text_it_repeats() {
         32 {"Invoice":{"id":112,"total":400}}"#;
     assert_history("bug 2112", history);
 }
+
+#[test]
+#[should_panic(expected = "bug 2111: final debt is wrong")]
+fn restores_a_dismissed_payment_whose_return_precedes_the_import_of_an_older_export() {
+    let history = r#"
+        0 {"Invoice":{"id":1,"total":1000}}
+        0 {"CreditNote":{"id":2,"amount":500,"invoice":1}}
+        4 {"Payment":{"id":7,"amount":400,"invoices":[1],"text":"Invoices"}}
+        12 {"Statement":{"format":"Camt","first":-6,"last":10}}
+        26 {"Return":{"id":15,"payment":7}}
+        32 {"Export":{"made":24,"options":["Totals"]}}
+        36 {"Decide":{"index":1,"answer":"Part"}}"#;
+    assert_history("bug 2111", history);
+}
+
+#[test]
+#[should_panic(expected = "bug 2114: hold is left over")]
+fn holds_nothing_after_a_return_that_is_restored_by_hand() {
+    let history = r#"
+        0 {"Invoice":{"id":1,"total":1000}}
+        0 {"Payment":{"id":2,"amount":130,"invoices":[1],"text":"Invoices"}}
+        10 {"Payment":{"id":11,"amount":130,"invoices":[1],"text":"Invoices"}}
+        10 {"Export":{"made":10,"options":["Totals","Complete"]}}
+        10 {"Payment":{"id":13,"amount":200,"invoices":[1],"text":"Invoices"}}
+        14 {"Return":{"id":16,"payment":2}}"#;
+    assert_history("bug 2114", history);
+}
+
+#[test]
+#[should_panic(expected = "bug 2115: hold is left over")]
+fn releases_a_receipt_from_the_return_of_an_unapplied_payment() {
+    let history = r#"
+        0 {"Payment":{"id":3,"amount":200,"invoices":[103],"text":"Invoices"}}
+        8 {"Invoice":{"id":103,"total":400}}
+        8 {"Statement":{"format":"DetailedCsv","first":0,"last":8}}
+        8 {"Decide":{"index":3,"answer":"Defaults"}}
+        10 {"Return":{"id":21,"payment":3}}
+        12 {"Payment":{"id":23,"amount":400,"invoices":[103],"text":"Announcement"}}
+        22 {"DayBook":{"first":10,"last":14}}"#;
+    assert_history("bug 2115", history);
+}
+
+#[test]
+fn decides_a_return_that_is_paired_with_the_dismissed_one_of_two_equal_rows() {
+    let history = r#"
+        0 {"Invoice":{"id":1,"total":1200}}
+        2 {"Payment":{"id":4,"amount":200,"invoices":[1],"text":"Nothing"}}
+        2 {"Payment":{"id":5,"amount":200,"invoices":[1],"text":"Nothing"}}
+        2 {"Statement":{"format":"Camt","first":-14,"last":2}}
+        2 {"Invoice":{"id":8,"total":400}}
+        6 "StopDebtor"
+        6 {"Decide":{"index":0,"answer":"Defaults"}}
+        8 {"Export":{"made":6,"options":["Totals","ClosedItems"]}}
+        8 {"Return":{"id":18,"payment":5}}"#;
+    assert_history("bug 2102", history);
+}
+
+#[test]
+fn restores_by_hand_a_deducted_payment_whose_deduction_a_wrong_decision_has_used() {
+    let history = r#"
+        0 {"Invoice":{"id":2,"total":400}}
+        2 {"Invoice":{"id":4,"total":600}}
+        8 {"Payment":{"id":5,"amount":400,"invoices":[2],"text":"Announcement"}}
+        8 {"Payment":{"id":7,"amount":200,"invoices":[4],"text":"Invoices"}}
+        10 {"Payment":{"id":8,"amount":200,"invoices":[108],"text":"Invoices"}}
+        10 {"Payment":{"id":9,"amount":200,"invoices":[4],"text":"Invoices"}}
+        16 {"Export":{"made":16,"options":["Totals","ClosedItems"]}}
+        18 {"Statement":{"format":"Csv","first":-18,"last":18}}
+        22 {"Invoice":{"id":108,"total":400}}
+        36 {"Export":{"made":36,"options":["Totals","Complete"]}}
+        36 {"Return":{"id":27,"payment":9}}
+        36 {"Decide":{"index":3,"answer":"Reject"}}"#;
+    assert_history("bug 2102", history);
+}

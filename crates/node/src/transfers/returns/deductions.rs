@@ -15,9 +15,6 @@ use crate::transfers::register::Register;
 /// The start of the advice in the message of a credit, and in that of a debit.
 const CREDIT_ADVICE_PREFIX: &str = ", and it may be part of ";
 const DEBIT_ADVICE_PREFIX: &str = "; `";
-/// It follows `DEBIT_ADVICE_PREFIX` if only the total of an invoice could show that a dismissed credit was deducted.
-const TOTALS_ADVICE: &str = "returned` does not restore what was dismissed of that credit, so if an invoice was posted net of \
-                             that, first import an export with totals";
 
 /// Finds the deductions that may include returned credits.
 #[derive(Default)]
@@ -118,6 +115,17 @@ fn format_debit_advice(deduction: &Deduction, credit: &Transfer, debit: &Transfe
     }
 }
 
+/// Returns the advice for a debit whose credit `deduction` may include, although nothing shows that.
+fn format_unproven_advice(deduction: &Deduction) -> String {
+    let remedy = match deduction.amount {
+        None => "first import an export with totals",
+        Some(_) => "and not of this return, issue an invoice for it",
+    };
+    format!(
+        "returned` does not restore what was dismissed of that credit, so if an invoice was posted net of that, {remedy}"
+    )
+}
+
 /// Says in the messages of each open debit and of its credit what a deduction means for their decisions. An import may
 /// have followed their rows.
 pub fn update_deduction_advice(register: &mut Register) -> Result<(), ReportError> {
@@ -139,7 +147,7 @@ pub fn update_deduction_advice(register: &mut Register) -> Result<(), ReportErro
             None if credit.state == TransferState::Dismissed => {
                 let advised = Transfer { has_deduction_advice: true, ..credit.clone() };
                 let deduction = finder.find_deduction(register, &advised, &debit)?;
-                deduction.filter(|deduction| deduction.amount.is_none()).map(|_| TOTALS_ADVICE.into())
+                deduction.as_ref().map(format_unproven_advice)
             }
             None => None,
         };
