@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 
 use sinbrook_protocol::ledger::{Document, DocumentBody, LEDGER_VERSIONS};
 
-use sinbrook_protocol::{LinkId, Time, TrustlineId};
+use sinbrook_protocol::{Amount, LinkId, Time, TrustlineId};
 
 use super::*;
-use crate::report::Trustline;
 use crate::report::receivables::Receivables;
 use crate::report::tests::fixture::{Network, parse_query};
 pub use crate::report::tests::fixture::{build_credit_note, build_hold, build_invoice, build_payment};
+use crate::report::{ReportError, Trustline};
 
 /// The firm `Mill`, whose customers are `Bakery` and `Deli`.
 #[derive(Default)]
@@ -28,7 +28,26 @@ pub struct Mill {
     pub differences: Vec<Difference>,
     /// The invoices and the units for which it suggests a document.
     pub commands: Vec<(String, i64)>,
+    pub credits: BankCredits,
     lift_count: u8,
+}
+
+/// What statements have shown of the credits of every customer.
+#[derive(Default)]
+pub struct BankCredits {
+    pub open_units: Vec<i64>,
+    /// By the number of the payment.
+    pub texts: BTreeMap<String, String>,
+}
+
+impl bank::StoredCredits for BankCredits {
+    fn list_open_amounts(&self, _: TrustlineId) -> Result<Vec<Amount>, ReportError> {
+        Ok(self.open_units.iter().map(|units| Amount(units * 100)).collect())
+    }
+
+    fn list_texts(&self, _: TrustlineId, number: &str) -> Result<Vec<String>, ReportError> {
+        Ok(Vec::from_iter(self.texts.get(number).cloned()))
+    }
 }
 
 impl Mill {
@@ -108,7 +127,7 @@ impl Mill {
         let (ledger, mut snapshot) = self.network.read_books(0);
         Trustline::set_account_codes(&mut snapshot.trustlines, &self.account_codes);
         let firm = Firm::new(&self.view, Receivables { snapshot: &snapshot, ledger: &ledger });
-        let plan = compare_files(&firm, files, &parse_query(query)).unwrap();
+        let plan = compare_files(&firm, &self.credits, files, &parse_query(query)).unwrap();
         self.settlements = plan.report[0].items.iter().filter_map(|row| row.difference?.kind).collect();
         self.differences = plan.report[0].items.iter().filter_map(|row| row.difference).collect();
         let find_command = |row: &ImportedItem| {

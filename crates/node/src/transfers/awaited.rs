@@ -4,17 +4,13 @@
 use std::collections::HashMap;
 
 use sinbrook_books::import::UncoveredCredits;
-use sinbrook_books::import::bank::list_number_keys;
-use sinbrook_books::numbers::get_number_key;
+use sinbrook_books::import::bank::{list_invoice_keys, list_number_keys};
 use sinbrook_books::report::ReportError;
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::{Document, DocumentKind};
 
 use super::holds::build_first_hold;
 use super::register::Register;
-
-/// A shorter number in a text is more likely a count than the end of an invoice's number.
-const MIN_SHORT_NUMBER_BYTES: usize = 3;
 
 /// The ids and the open amounts of some credits.
 type Credits = Vec<(String, Amount)>;
@@ -28,13 +24,6 @@ pub struct AwaitedInvoices {
     uncovered: Credits,
     /// Those that an import has noted.
     noted_credits: UncoveredCredits,
-}
-
-/// Returns the number keys by which a text may name the invoice with `number`: its own, and that of its last part.
-pub(super) fn list_invoice_keys(number: &str) -> [String; 2] {
-    let key = get_number_key(number);
-    let last_part = key.rsplit(' ').next().filter(|part| part.len() >= MIN_SHORT_NUMBER_BYTES).unwrap_or(&key);
-    [key.clone(), last_part.into()]
 }
 
 impl AwaitedInvoices {

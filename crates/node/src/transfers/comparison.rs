@@ -6,6 +6,7 @@ use std::collections::HashSet;
 use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
 use sinbrook_books::import::IMPORT_NUMBER_PREFIX;
+use sinbrook_books::import::bank::{list_invoice_keys as list_text_keys, list_number_keys, names_other_invoice};
 use sinbrook_books::numbers::get_number_key;
 use sinbrook_books::table::normalize_keyword;
 use sinbrook_protocol::Amount;
@@ -204,6 +205,14 @@ pub(super) fn limit_by_return(similarity: Similarity, transfer: &Transfer, payme
     }
 }
 
+/// Returns whether the text of `transfer` names an invoice that the node lacks, and none of those of `payment`.
+pub(super) fn names_only_other_invoices(transfer: &Transfer, payment: &Payment) -> bool {
+    let (text, numbers) = (&transfer.get_transaction().reference, payment.invoices.iter().map(String::as_str));
+    transfer.invoices.is_empty()
+        && names_other_invoice(text, numbers.clone())
+        && list_number_keys(text).is_disjoint(&numbers.flat_map(list_text_keys).collect())
+}
+
 fn compare_content(
     transfer: &Transfer,
     payment: &Payment,
@@ -245,7 +254,8 @@ fn compare_content(
         };
     }
     let is_named = || has_number(&payment.number) || payment.announcement.as_deref().is_some_and(has_number);
-    if is_equal && (has_equal_date || has_bank_reference() || (is_recent && (is_paid || is_named()))) {
+    let has_fitting_date = || has_equal_date && !names_only_other_invoices(transfer, payment);
+    if is_equal && (has_fitting_date() || has_bank_reference() || (is_recent && (is_paid || is_named()))) {
         return Same;
     }
     // A total is typed after its instalments, and has lowered their invoices.

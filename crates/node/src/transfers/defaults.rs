@@ -6,12 +6,14 @@ use sinbrook_books::report::ReportError;
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::{DocumentBody, DocumentKind, DocumentRecord, HoldReason, MAX_NAMED_INVOICES};
 
-use super::comparison::{MAX_TYPING_DELAY_DAYS, Payment, count_days, is_similar_amount, share_invoice};
+use super::comparison::{
+    MAX_TYPING_DELAY_DAYS, Payment, count_days, is_similar_amount, names_only_other_invoices, share_invoice,
+};
 use super::holds::{is_transfer_hold, sum_transfer_holds};
 use super::invoices::add_named_invoices;
 use super::record::{NO_TRUSTLINE, Transfer, TransferState};
 use super::register::Register;
-use super::typed::{PaymentError, PaymentRequest};
+use super::typed::{PaymentDecision, PaymentError, PaymentRequest};
 
 /// A typed payment with its defaults.
 pub(super) struct Draft {
@@ -100,6 +102,10 @@ pub(super) fn fill_defaults(
     let mut payment = Payment { number, amount, invoices, announcement, date, has_value_date, ..Payment::default() };
     if transfer_indexes.is_empty() {
         transfer_indexes = find_open_transfers(register, &payment);
+        if request.decision != Some(PaymentDecision::Record) {
+            transfer_indexes
+                .retain(|index| !has_closer_row(register, &register.get_transfers()[*index], &payment, payments));
+        }
         if let [index] = transfer_indexes[..] {
             row_limit = find_row_limit(register, &register.get_transfers()[index].clone())?;
         }
@@ -243,10 +249,24 @@ pub(super) fn has_equal_content(transfer: &Transfer, payment: &Payment) -> bool 
 /// Returns whether more than the amount connects `payment` with `transfer`, or `payment` has nothing but its amount.
 fn has_evidence(register: &Register, transfer: &Transfer, payment: &Payment) -> bool {
     let is_recent = count_days(transfer.get_transaction().value_date, payment.date) <= MAX_TYPING_DELAY_DAYS;
-    payment.has_value_date
+    (payment.has_value_date && !names_only_other_invoices(transfer, payment))
         || share_invoice(list_known_invoices(register, transfer), &payment.invoices) == Some(true)
         || (transfer.announcement.is_some() && transfer.announcement == payment.announcement)
         || (payment.invoices.is_empty() && is_recent)
+}
+
+/// Returns whether one of `payments` records a row with the amount, the date and an invoice of `payment`, while the open
+/// `transfer` names none.
+fn has_closer_row(register: &Register, transfer: &Transfer, payment: &Payment, payments: &[Payment]) -> bool {
+    let is_closer = |other: &Payment| {
+        other.is_from_row()
+            && other.amount == payment.amount
+            && count_days(other.date, transfer.get_transaction().value_date) == 0
+            && share_invoice(&other.invoices, &payment.invoices) == Some(true)
+    };
+    list_known_invoices(register, transfer).is_empty()
+        && (transfer.announcement.is_none() || transfer.announcement != payment.announcement)
+        && payments.iter().any(is_closer)
 }
 
 /// Returns the index of the open transfer with the content of `payment`, or of those that add up to its announcement.

@@ -28,6 +28,7 @@ mod returns;
 mod rows;
 mod statement;
 mod store;
+mod stored_credits;
 mod typed;
 mod unassigned;
 mod verification;
@@ -42,6 +43,7 @@ pub use store::TransferStoreError;
 pub(crate) use store::{
     FILE_NAME as TRANSFERS_FILE_NAME, TransferStore, back_up_transfers, move_corrupt_transfers, restore_transfers,
 };
+pub(crate) use stored_credits::CreditReader;
 pub use typed::{PaymentDecision, PaymentRequest};
 pub(crate) use typed::{PaymentError, TypedPayment, plan_payments};
 pub(crate) use unassigned::UnassignedCredits;

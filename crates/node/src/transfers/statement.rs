@@ -88,11 +88,13 @@ pub fn import_statement(planner: &mut Planner, mut statement: BankStatement) -> 
     for (link, rows) in rows_by_link {
         let mut register = Register::load(planner, link)?;
         let mut parts = add_rows(&mut register, rows)?;
-        identify_transfers(
-            &mut register,
-            parts.iter_mut().map(|part| &mut part.transfer_index).collect(),
-            &file_contents,
-        )?;
+        let mut indexes: Vec<_> = parts.iter_mut().map(|part| &mut part.transfer_index).collect();
+        // A credit that names no known invoice fits any payment, so it must not take that of a credit which names one.
+        indexes.sort_by_key(|index| {
+            let transfer = &register.get_transfers()[**index];
+            transfer.is_credit() && transfer.invoices.is_empty()
+        });
+        identify_transfers(&mut register, indexes, &file_contents)?;
         for part in &mut parts {
             part.transfer_index =
                 open_changed_status(&mut register, part.transfer_index, &statement.items[part.row_index])?;

@@ -5,12 +5,13 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 
 use jiff::ToSpan;
 use jiff::civil::Date;
-use sinbrook_books::import::bank::{Attribution, BankTransaction, attribute_transactions, list_clear_number_keys};
+use sinbrook_books::import::bank::{
+    Attribution, BankTransaction, attribute_transactions, list_clear_number_keys, list_invoice_keys,
+};
 use sinbrook_books::report::ReportError;
 use sinbrook_protocol::ledger::{Document, DocumentKind};
 use sinbrook_protocol::{Amount, LinkId, TrustlineId};
 
-use super::awaited::list_invoice_keys;
 use super::holds::{build_first_hold, parse_transfer_id};
 use super::identification::identify_transfers;
 use super::record::{Counterpart, NO_TRUSTLINE, OTHER_PARTIES, Part, StatementRow, Transfer, TransferState};

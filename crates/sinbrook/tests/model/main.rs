@@ -23,6 +23,7 @@
 
 mod accounts;
 mod bugs;
+mod double_bookings;
 mod exclusions;
 mod files;
 mod generator;

@@ -1,7 +1,7 @@
-//! Reduced histories of open bugs, and seeds that are not traced yet.
+//! Reduced histories of open bugs.
 //! Each is expected to break one invariant; a fix moves it to `bugs.rs`.
 
-use crate::runner::{assert_history, assert_seed};
+use crate::runner::assert_history;
 
 #[test]
 #[should_panic(expected = "bug 378: money is booked twice")]
@@ -38,10 +38,4 @@ fn keeps_a_hold_beside_a_larger_payment_after_a_set_off() {
         20 {"Payment":{"id":20,"amount":400,"invoices":[2],"text":"Invoices"}}
         20 {"Type":{"id":20,"has_date":true}}"#;
     assert_history("bug 295", history);
-}
-
-#[test]
-#[should_panic(expected = "bug 2102: money is booked twice")]
-fn books_no_money_twice_in_seed_801756() {
-    assert_seed("bug 2102", 801756);
 }

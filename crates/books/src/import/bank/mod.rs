@@ -17,6 +17,7 @@ mod presumed_invoices;
 mod spelling_tests;
 mod statement;
 mod status;
+mod stored_credits;
 #[cfg(test)]
 mod tests;
 mod text;
@@ -25,7 +26,8 @@ mod unknown_columns;
 pub use attribution::{Attribution, attribute_transactions};
 pub use presumed_invoices::is_presumed_invoices_note;
 pub use statement::{BankLayout, BankStatement, BankTransaction, is_iban};
-pub use text::{list_clear_number_keys, list_number_keys};
+pub use stored_credits::StoredCredits;
+pub use text::{list_clear_number_keys, list_invoice_keys, list_number_keys, names_other_invoice};
 
 use super::error::ImportError;
 use super::format::{FormatOptions, decode_file, is_xml};

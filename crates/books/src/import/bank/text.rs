@@ -14,6 +14,8 @@ const MAX_NUMBER_WORD_COUNT: usize = 4;
 const MAX_JOINED_WORD_BYTES: usize = 140;
 /// The longest label, such as `account number`, that is looked for before a number.
 const MAX_LABEL_BYTES: usize = 16;
+/// A shorter number in a text is more likely a count than the end of an invoice's number.
+const MIN_SHORT_NUMBER_BYTES: usize = 3;
 /// The labels with which German banks join the parts of a SEPA text.
 const SEPA_TAGS: [&str; 6] = ["EREF+", "KREF+", "MREF+", "CRED+", "SVWZ+", "ABWA+"];
 
@@ -46,6 +48,13 @@ pub fn list_clear_number_keys(text: &str) -> HashSet<String> {
     keys.extend(text.split(", ").map(get_number_key));
     keys.extend(list_labelled_numbers(text).into_iter().map(get_number_key));
     keys
+}
+
+/// Returns the number keys by which a text may name the invoice with `number`: its own, and that of its last part.
+pub fn list_invoice_keys(number: &str) -> [String; 2] {
+    let key = get_number_key(number);
+    let last_part = key.rsplit(' ').next().filter(|part| part.len() >= MIN_SHORT_NUMBER_BYTES).unwrap_or(&key);
+    [key.clone(), last_part.into()]
 }
 
 /// Returns the numbers that follow a label of a transfer, as in `Ref 17`, but not in `Order ref 17` or `Payment 1 of 3`.
@@ -124,7 +133,7 @@ pub(super) fn find_numbers<T, E>(
 }
 
 /// Returns whether `text` names an invoice besides those with `numbers`: by a label, or by a number of their series.
-pub(super) fn names_other_invoice<'a>(text: &str, numbers: impl Iterator<Item = &'a str>) -> bool {
+pub fn names_other_invoice<'a>(text: &str, numbers: impl Iterator<Item = &'a str>) -> bool {
     let keys: Vec<_> = numbers.map(get_number_key).collect();
     let known_parts: HashSet<_> = keys.iter().flat_map(|key| key.split(' ')).collect();
     let prefixes: HashSet<_> = keys.iter().filter_map(|key| Some(key.rsplit_once(' ')?.0)).collect();

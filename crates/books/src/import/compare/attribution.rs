@@ -4,7 +4,7 @@
 //! elsewhere counts that twice, and one that is posted without a reduction by other money is owed twice. Equal amounts are
 //! common, so they decide only if no other invoice and no other credit fits as well.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use jiff::ToSpan;
 use jiff::civil::Date;
@@ -13,9 +13,14 @@ use sinbrook_protocol::ledger::DocumentKind;
 
 use super::comparison::{Comparison, KnownInvoice};
 use super::credits::{MAX_REFUND_AGE_DAYS, get_reduction, has_unknown_reduction, sum_capped};
+use crate::import::bank::{list_clear_number_keys, list_invoice_keys};
 use crate::import::item::{ImportItem, ItemStatus};
+use crate::numbers::get_number_key;
 use crate::report::ReportError;
 use crate::report::receivables::Reduction;
+
+/// The most sums of open credits that are compared. They keep the time of an import linear.
+const MAX_OPEN_SUM_COUNT: usize = 1024;
 
 /// The kind and the number of a payment or a credit note.
 pub(super) type CreditKey = (DocumentKind, String);
@@ -47,11 +52,18 @@ struct Placements {
     /// The least deduction that may include a credit which lies on an invoice that it does not name, by its kind.
     least_deductions: HashMap<DocumentKind, Amount>,
     /// The credits whose invoices agree with the files. They are elsewhere only if equal other money has replaced them,
-    /// so only a deduction of exactly their amount is doubtful.
+    /// so only a deduction of exactly their amount plus one of `open_sums` is doubtful.
     confirmed_credits: HashSet<(DocumentKind, Amount)>,
+    /// The sums of any of the open credits of bank statements, from zero.
+    open_sums: HashSet<Amount>,
+    /// The number keys of the invoices that a credit or the text of its bank row names, if that lies on another invoice.
+    named_keys: HashSet<String>,
+    /// The amounts of the credits that are unapplied, or that the files lack on their invoices. Shares consist of them.
+    unmatched_amounts: BTreeSet<Amount>,
     /// The kinds of the credits that lie on an invoice which the files show as cancelled.
     kinds_on_void_invoices: HashSet<DocumentKind>,
-    /// The date of the latest credit that names no invoice, and lies where the files show other money.
+    /// The latest date of an invoice that a credit may belong to, which names none and lies where the files show other
+    /// money or nothing.
     last_contradicted_date: Option<Date>,
     /// What set-offs that were never exported have taken from the invoices that the files do not state.
     unstated_set_off_amount: Amount,
@@ -63,12 +75,25 @@ impl Placements {
         let amount = claim.get_other_amount();
         let is_doubtful = if has_unknown_reduction(claim.item) {
             // Nothing shows that it is reduced, so an earlier credit is taken to be no deposit for it.
-            claim.item.issue_date.zip(self.last_contradicted_date).is_some_and(|(date, last_date)| date < last_date)
+            claim.item.issue_date.zip(self.last_contradicted_date).is_some_and(|(date, last_date)| date <= last_date)
         } else {
             self.least_deductions.get(&kind).is_some_and(|least| *least <= amount)
-                || self.confirmed_credits.contains(&(kind, amount))
+                || self.open_sums.iter().any(|sum| self.confirmed_credits.contains(&(kind, amount - *sum)))
         };
         is_doubtful || self.kinds_on_void_invoices.contains(&kind)
+    }
+
+    /// Returns whether one of these credits names the invoice of `claim`, which is reduced by more than its share.
+    fn is_named(&self, claim: &Claim) -> bool {
+        !self.named_keys.is_empty()
+            && claim.may_have_credit
+            && claim.get_other_amount() > Amount::ZERO
+            && list_invoice_keys(&claim.item.number).iter().any(|key| self.named_keys.contains(key))
+    }
+
+    /// Returns the least part of `share` that may be a credit of its own.
+    fn get_least_part(&self, share: Amount) -> Amount {
+        self.unmatched_amounts.first().map_or(share, |amount| share.min(*amount))
     }
 }
 
@@ -97,7 +122,7 @@ impl Comparison<'_> {
             .iter()
             .enumerate()
             .filter(|(_, claim)| claim.share > Amount::ZERO)
-            .map(|(index, claim)| (claim.share, index))
+            .map(|(index, claim)| (placements.get_least_part(claim.share), index))
             .collect();
         rivals.sort_by_key(|(amount, _)| -*amount);
         shares.sort();
@@ -106,14 +131,16 @@ impl Comparison<'_> {
         };
         let is_ambiguous = |(index, claim): (usize, &Claim)| {
             let largest_rival = known_rival.max(find_other(&rivals, index).unwrap_or_default());
-            // A share that is the whole reduction is taken not to be split by chance.
-            let least_rival = if claim.has_deduction() { Amount(1) } else { claim.share };
+            // A credit in a share that is the whole reduction is taken not to be split by chance.
+            let least_rival = if claim.has_deduction() { Amount(1) } else { placements.get_least_part(claim.share) };
             let may_lose_share = claim.share > Amount::ZERO && largest_rival >= least_rival;
-            let may_include_credit = placements.may_be_deducted(DocumentKind::Payment, claim)
-                || (!claim.item.is_prepaid && placements.may_be_deducted(DocumentKind::CreditNote, claim))
-                || (known_share.into_iter().chain(find_other(&shares, index)))
-                    .any(|amount| amount <= claim.get_other_amount());
-            may_lose_share || (claim.has_deduction() && may_include_credit)
+            let may_include_credit = || {
+                placements.may_be_deducted(DocumentKind::Payment, claim)
+                    || (!claim.item.is_prepaid && placements.may_be_deducted(DocumentKind::CreditNote, claim))
+                    || (known_share.into_iter().chain(find_other(&shares, index)))
+                        .any(|amount| amount <= claim.get_other_amount())
+            };
+            may_lose_share || placements.is_named(claim) || (claim.has_deduction() && may_include_credit())
         };
         Ok(claims.iter().enumerate().map(is_ambiguous).collect())
     }
@@ -126,7 +153,9 @@ impl Comparison<'_> {
         listed_as_unapplied: &HashSet<CreditKey>,
     ) -> Result<Placements, ReportError> {
         let (today, mut placements) = (self.firm.view.today, Placements::default());
-        let concerned = claims.iter().filter(|claim| claim.has_deduction() || claim.share > Amount::ZERO);
+        let concerned = claims.iter().filter(|claim| {
+            claim.has_deduction() || claim.share > Amount::ZERO || (claim.may_have_credit && claim.item.is_paid())
+        });
         let Some(first_date) = concerned.map(|claim| claim.item.issue_date.unwrap_or(today).min(today)).min() else {
             return Ok(placements);
         };
@@ -139,7 +168,15 @@ impl Comparison<'_> {
             .collect();
         // An unlisted invoice is closed in the accounting program too, unless it is open or that may lack its set-off.
         let unstated = known_invoices.iter().filter(|invoice| !invoice.is_stated);
-        let mut unconfirmed_invoices: HashSet<_> = unstated.map(|invoice| invoice.saved.number.clone()).collect();
+        let mut unstated_dates: HashMap<_, _> =
+            unstated.map(|known| (known.saved.number.clone(), known.saved.issue_date)).collect();
+        let mut unconfirmed_invoices: HashSet<_> = unstated_dates.keys().cloned().collect();
+        let has_share = claims.iter().any(|claim| claim.share > Amount::ZERO);
+        let mut unapplied = if has_share { self.account.list_open_documents(false)? } else { Vec::new() };
+        unapplied.retain(|saved| {
+            saved.kind != DocumentKind::Invoice && !listed_as_unapplied.contains(&(saved.kind, saved.number.clone()))
+        });
+        placements.unmatched_amounts.extend(unapplied.iter().map(|credit| credit.remainder));
         let mut paid_invoices = BTreeMap::<_, Vec<_>>::new();
         for Reduction { invoice, amount, booked_at, source } in
             saved.into_iter().chain(self.account.list_reductions(&[])?.into_values().flatten())
@@ -152,6 +189,7 @@ impl Comparison<'_> {
                 }
                 None => {
                     placements.unstated_set_off_amount = sum_capped([placements.unstated_set_off_amount, amount]);
+                    unstated_dates.entry(invoice.clone()).or_default();
                     unconfirmed_invoices.insert(invoice);
                 }
             }
@@ -170,11 +208,20 @@ impl Comparison<'_> {
                         .map(|reduction| reduction.amount)
                         .sum()
             };
-            invoices.retain(|invoice| {
-                !named.contains(invoice) && !stated.get(invoice).is_some_and(|known| lacks_credits(known))
-            });
+            invoices.retain(|invoice| !named.contains(invoice));
+            let is_unmatched = |invoice: &mut String| stated.get(invoice).is_some_and(|known| lacks_credits(known));
+            if invoices.extract_if(.., is_unmatched).count() > 0 && has_share {
+                placements
+                    .unmatched_amounts
+                    .extend(self.account.find_exact(kind, &number)?.map(|credit| credit.amount));
+            }
             if invoices.is_empty() {
                 continue;
+            }
+            placements.named_keys.extend(named.iter().map(|invoice| get_number_key(invoice)));
+            if kind == DocumentKind::Payment {
+                let texts = self.credits.list_texts(self.account.id, &number)?;
+                placements.named_keys.extend(texts.iter().flat_map(|text| list_clear_number_keys(text)));
             }
             let mut stated_invoices = invoices.iter().filter_map(|invoice| stated.get(invoice));
             // A credit note for all of a void invoice has passed the credit on to other invoices.
@@ -187,8 +234,12 @@ impl Comparison<'_> {
             // Where the files show other money, any part of the credit may be elsewhere.
             let is_contradicted = stated_invoices.any(|known| known.difference + known.overtaken_amount > Amount::ZERO);
             let credit = self.account.find_exact(kind, &number)?;
-            if is_contradicted && named.is_empty() {
+            let mut issue_dates = invoices.iter().filter_map(|invoice| unstated_dates.get(invoice)).peekable();
+            if (is_contradicted || issue_dates.peek().is_some()) && named.is_empty() {
                 let date = credit.as_ref().and_then(|credit| credit.issue_date.or(credit.booking_date));
+                // A payment that precedes the invoice on which it lies is a deposit, which may be for any later one.
+                let is_deposit = kind == DocumentKind::Payment && issue_dates.any(|issue_date| *issue_date > date);
+                let date = if is_deposit { Some(Date::MAX) } else { date };
                 placements.last_contradicted_date = placements.last_contradicted_date.max(date);
             }
             let amount = credit.filter(|_| !is_contradicted).map_or(Amount(1), |credit| credit.amount);
@@ -198,6 +249,19 @@ impl Comparison<'_> {
             }
             placements.least_deductions.entry(kind).and_modify(|least| *least = amount.min(*least)).or_insert(amount);
         }
+        if !placements.confirmed_credits.is_empty() {
+            placements.open_sums = list_subset_sums(self.credits.list_open_amounts(self.account.id)?);
+        }
         Ok(placements)
     }
+}
+
+/// Returns zero, each of `amounts`, and up to about [`MAX_OPEN_SUM_COUNT`] sums of several of them.
+fn list_subset_sums(amounts: Vec<Amount>) -> HashSet<Amount> {
+    let mut sums = HashSet::from([Amount::ZERO]);
+    for amount in amounts {
+        let bases = if sums.len() < MAX_OPEN_SUM_COUNT { Vec::from_iter(sums.iter().copied()) } else { Vec::new() };
+        sums.extend(bases.into_iter().map(|base| sum_capped([base, amount])).chain([amount]));
+    }
+    sums
 }

@@ -11,6 +11,7 @@ use super::open_amounts::StatedInvoice;
 use super::recorded_receipts::MatchedReceipts;
 use super::report::{CompareOptions, ImportedItem};
 use super::settlements::UnappliedMoney;
+use crate::import::bank::StoredCredits;
 use crate::import::firm::Firm;
 use crate::import::item::{ImportItem, ItemKind, ItemStatus};
 use crate::import::notes::SkippedInvoice;
@@ -21,6 +22,7 @@ use crate::report::receivables::{Receivable, Reduction};
 
 pub(super) struct Comparison<'a> {
     pub firm: &'a Firm<'a>,
+    pub credits: &'a dyn StoredCredits,
     pub options: &'a CompareOptions,
     /// One of the files is no e-invoice. Only those then show what is unpaid.
     pub has_tables: bool,

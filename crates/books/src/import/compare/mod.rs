@@ -38,6 +38,7 @@ use sinbrook_protocol::LinkId;
 use sinbrook_protocol::currency::get_decimal_count;
 use trustline::TrustlineRows;
 
+use super::bank::StoredCredits;
 use super::error::MAX_DOCUMENT_COUNT;
 use super::firm::Firm;
 use super::item::{ImportItem, ItemStatus, ParsedFile};
@@ -49,6 +50,7 @@ use crate::report::ReportError;
 /// Returns one report for each of `files`, which share the trustlines' limits.
 pub fn compare_files(
     firm: &Firm,
+    credits: &dyn StoredCredits,
     files: Vec<ParsedFile>,
     options: &CompareOptions,
 ) -> Result<Plan<Vec<ImportReport>>, ReportError> {
@@ -64,8 +66,16 @@ pub fn compare_files(
     let mut findings = Findings::default();
     let compare_rows = |link, mut rows: TrustlineRows, findings: &mut Findings| {
         let account = firm.load_account(link)?;
-        let mut comparison =
-            Comparison { firm, options, has_tables, listed_numbers: &listed_numbers, queued, account, findings };
+        let mut comparison = Comparison {
+            firm,
+            credits,
+            options,
+            has_tables,
+            listed_numbers: &listed_numbers,
+            queued,
+            account,
+            findings,
+        };
         comparison.check_cumulative_invoices(&mut rows.items)?;
         comparison.compare_rows(rows)
     };

@@ -21,6 +21,7 @@ use utoipa_axum::routes;
 use super::transfers::watch_import_holds;
 use super::{ApiError, AppState, Batch, Json, Query};
 use crate::contacts::Contacts;
+use crate::transfers::CreditReader;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -86,8 +87,8 @@ async fn post_import(
     removed.check_unused()?;
     let file = parse_body(&state, body, format, |bytes, format| Ok(parse_file(bytes, format)?)).await?;
     confirm_layouts(&state, &preview, vec![&file.column_layout]).await?;
-    import_invoices(&state, preview, move |firm| {
-        Ok(compare_files(firm, vec![file], &options)?.map_report(|mut reports| reports.remove(0)))
+    import_invoices(&state, preview, move |firm, credits| {
+        Ok(compare_files(firm, credits, vec![file], &options)?.map_report(|mut reports| reports.remove(0)))
     })
     .await
 }
@@ -113,8 +114,8 @@ async fn post_imports(
     removed.check_unused()?;
     let files = parse_body(&state, body, format, move |bytes, format| parse_files(bytes, &file_sizes, format)).await?;
     confirm_layouts(&state, &preview, files.iter().map(|file| &file.column_layout).collect()).await?;
-    import_invoices(&state, preview, move |firm| {
-        Ok(compare_files(firm, files, &options)?.map_report(|items| Batch { items }))
+    import_invoices(&state, preview, move |firm, credits| {
+        Ok(compare_files(firm, credits, files, &options)?.map_report(|items| Batch { items }))
     })
     .await
 }
@@ -122,10 +123,11 @@ async fn post_imports(
 async fn import_invoices<R: Report>(
     state: &AppState,
     preview: PreviewQuery,
-    plan: impl FnOnce(&Firm) -> Result<Plan<R>, ReportError> + Send + 'static,
+    plan: impl FnOnce(&Firm, &CreditReader) -> Result<Plan<R>, ReportError> + Send + 'static,
 ) -> Result<Response, ApiError> {
     let is_posted = !preview.dry_run;
-    let response = run_import(state, preview, plan).await;
+    let credits = CreditReader::new(state.data_directory.to_path_buf());
+    let response = run_import(state, preview, move |firm| plan(firm, &credits)).await;
     if is_posted {
         watch_import_holds(state).await?;
     }
