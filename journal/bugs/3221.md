@@ -7,3 +7,4 @@
 - **Fix:** Each statement import deletes those older than 270 days. 180 would be too few: a credit waits that long, a debit is
   compared up to 60 days before it, and 30 more allow for a late review.
 - **Test:** `debit_to_another_party_expires_with_its_row_key`.
+- **Cost:** Two deletions by an index in each statement import. Not measured. A debit that is older cannot return a waiting credit.

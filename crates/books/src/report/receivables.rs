@@ -129,6 +129,12 @@ impl Receivables<'_> {
         self.query_receivables(filter, params![number_key, first_id, last_id, limit])
     }
 
+    /// Returns whether the number key of an invoice on any trustline is `prefix` and further parts.
+    pub(crate) fn has_series(self, prefix: &str) -> Result<bool, ReportError> {
+        let filter = "number_key > ?1 || ' ' AND number_key < ?1 || '!' AND +kind = 0 LIMIT 1";
+        Ok(!self.query_receivables(filter, [prefix])?.is_empty())
+    }
+
     /// Returns the number of invoices that have a remainder, on all trustlines.
     pub(crate) fn count_open_invoices(self) -> Result<usize, ReportError> {
         let sql = "SELECT count(*) FROM items WHERE direction = 0 AND kind = 0 AND remainder > 0";

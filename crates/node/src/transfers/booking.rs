@@ -1,5 +1,6 @@
 //! Books a credit whose payer, text and amount prove what it pays. An amount alone is never a match.
 
+use sinbrook_books::import::bank::Attribution;
 use sinbrook_books::report::ReportError;
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::MAX_NAMED_INVOICES;
@@ -20,10 +21,10 @@ pub(super) type Booking = (usize, Option<String>);
 pub(super) fn book_credit(
     register: &mut Register,
     index: usize,
-    certain_invoices: &[String],
+    attribution: &Attribution,
 ) -> Result<Option<Booking>, ReportError> {
     let transfer = &register.get_transfers()[index];
-    let payment = match build_payment(register, transfer, certain_invoices)? {
+    let payment = match build_payment(register, transfer, attribution)? {
         Ok(payment) => payment,
         Err(cause) => {
             register.change_transfer(index).message = cause;
@@ -65,7 +66,7 @@ pub(super) fn book_credit(
 fn build_payment(
     register: &Register,
     transfer: &Transfer,
-    certain_invoices: &[String],
+    attribution: &Attribution,
 ) -> Result<Result<Payment, String>, ReportError> {
     let transaction = transfer.get_transaction();
     let create_payment = |amount, invoices: &[String], announcement| Payment {
@@ -109,12 +110,12 @@ fn build_payment(
     if transfer.invoices.len() > MAX_NAMED_INVOICES {
         return Ok(Err(format!("it names more than {MAX_NAMED_INVOICES} invoices")));
     }
-    for (invoices, is_certain) in [(transfer.invoices.as_slice(), false), (certain_invoices, true)] {
+    for (invoices, is_certain) in [(transfer.invoices.as_slice(), false), (&attribution.certain_invoices, true)] {
         let InvoiceSums { open_amount, total } = register.sum_invoices(invoices)?;
         let is_instalment = is_certain && invoices.len() == 1 && transaction.charge == Amount::ZERO;
         let is_proven = |amount: &Amount| {
             *amount == open_amount
-                || (*amount == total && open_amount > Amount::ZERO)
+                || (*amount == total && open_amount > Amount::ZERO && !attribution.may_pay_unknown_invoice)
                 || (is_instalment && *amount < open_amount)
         };
         if let Some(amount) = [transaction.amount, transfer.amount].into_iter().find(is_proven) {

@@ -287,8 +287,7 @@ fn book_credits(register: &mut Register, parts: &mut [RowPart]) -> Result<(), Re
             register.planner.firm.check_currency(currency).err().or(outcome.error.take()).or_else(|| staleness.clone());
         if let Some(error) = &outcome.error {
             register.change_transfer(*index).message.clone_from(&error.message);
-        } else if let Some((submission_index, message)) = book_credit(register, *index, &attribution.certain_invoices)?
-        {
+        } else if let Some((submission_index, message)) = book_credit(register, *index, attribution)? {
             (outcome.submission_index, outcome.message) = (Some(submission_index), message);
         }
     }

@@ -7,7 +7,7 @@ use sinbrook_protocol::{Amount, LinkId};
 
 use super::payers::{Payer, PayerIndex};
 use super::statement::BankTransaction;
-use super::text::{Confidence, find_numbers, list_number_keys, names_other_invoice};
+use super::text::{Confidence, find_numbers, list_number_keys, names_missing_invoice, names_other_invoice};
 use crate::import::firm::Firm;
 use crate::numbers::get_number_key;
 use crate::report::ReportError;
@@ -32,7 +32,7 @@ pub struct Attribution {
     pub is_from_peer: bool,
     /// What exceeds `invoices` is no money of this trustline: the payer is another firm, and names unknown invoices.
     pub has_unrelated_excess: bool,
-    /// The amount exceeds the named invoices of all trustlines, and the text also names one that the node lacks.
+    /// The amount exceeds what is open of the named invoices of all trustlines, and the text also names one that the node lacks.
     pub may_pay_unknown_invoice: bool,
 }
 
@@ -40,7 +40,7 @@ struct InvoiceFinder<'a> {
     firm: &'a Firm<'a>,
     /// By number key.
     queued_invoices: HashMap<String, Vec<Receivable>>,
-    /// The open invoices whose last digits an unknown payer names, each list by ascending remainder.
+    /// The open invoices whose last digits a credit names, each list by ascending remainder.
     invoices_by_last_digits: HashMap<String, Vec<Receivable>>,
     /// The open invoices of one trustline, by the last part of their number and by the number without punctuation.
     aliases: Option<(LinkId, HashMap<String, Vec<Receivable>>)>,
@@ -63,13 +63,23 @@ pub fn attribute_transactions(
     let payer_index = PayerIndex::new(firm);
     let mut payers: Vec<_> =
         transactions.iter().map(|transaction| payer_index.find_payer(transaction)).zip(0..).collect();
-    let unknown_payers = payers.iter().filter(|(payer, _)| payer.get_link().is_none());
-    finder.load_by_last_digits(unknown_payers.map(|(_, index)| &transactions[*index]))?;
     // In this order the aliases of each trustline are built once.
     payers.sort_unstable();
+    let (mut own_invoices, has_other_customers) = (Vec::new(), firm.iter_links().nth(1).is_some());
+    for (payer, index) in &payers {
+        own_invoices.push(finder.find_own_invoices(
+            &transactions[*index].reference,
+            payer.get_link(),
+            &transactions[*index],
+        )?);
+    }
+    let unexplained = payers.iter().zip(&own_invoices).filter(|((payer, index), invoices)| {
+        payer.get_link().is_none() || (has_other_customers && has_excess(invoices, transactions[*index].amount))
+    });
+    finder.load_by_last_digits(unexplained.map(|((_, index), _)| &transactions[*index]))?;
     let mut attributions = vec![Vec::new(); transactions.len()];
-    for (payer, index) in payers {
-        attributions[index] = finder.attribute_transaction(&transactions[index], &payer)?;
+    for ((payer, index), invoices) in payers.into_iter().zip(own_invoices) {
+        attributions[index] = finder.attribute_transaction(&transactions[index], &payer, invoices)?;
     }
     Ok(attributions)
 }
@@ -104,12 +114,14 @@ impl InvoiceFinder<'_> {
         &mut self,
         transaction: &BankTransaction,
         payer: &Payer,
+        own_invoices: NamedInvoices,
     ) -> Result<Vec<(LinkId, Attribution)>, ReportError> {
         let amount = (transaction.amount.abs() + transaction.charge).min(Amount::MAX);
         let peer = payer.get_link();
-        let mut invoices = self.find_named_invoices(&transaction.reference, peer, transaction)?;
+        let mut invoices = self.add_other_invoices(own_invoices, &transaction.reference, peer, transaction)?;
         if invoices.is_empty() && transaction.amount > Amount::ZERO {
-            invoices = self.find_named_invoices(&transaction.other_text, peer, transaction)?;
+            let own_invoices = self.find_own_invoices(&transaction.other_text, peer, transaction)?;
+            invoices = self.add_other_invoices(own_invoices, &transaction.other_text, peer, transaction)?;
             // Most numbers there are the bank's own.
             invoices.retain(|(invoice, confidence)| {
                 *confidence > Confidence::Low
@@ -117,6 +129,13 @@ impl InvoiceFinder<'_> {
                         || (*confidence == Confidence::High && invoice.number.contains(char::is_alphabetic)))
             });
         }
+        let may_pay_unknown_invoice =
+            has_excess(&invoices, amount) && self.names_missing_invoice(&transaction.reference, &invoices)?;
+        // Another customer's number that is not clear may as well be a reference for the payer's own debt.
+        let is_doubtful = |(invoice, confidence): &(Receivable, Confidence)| {
+            Some(invoice.link) != peer && *confidence < Confidence::High
+        };
+        let unnamed_link = peer.filter(|_| !invoices.is_empty() && invoices.iter().all(is_doubtful));
         // The amount may belong to an invoice that the node lacks, so it proves no instalment of another one.
         let has_unknown_invoice =
             names_other_invoice(&transaction.reference, invoices.iter().map(|(invoice, _)| &*invoice.number));
@@ -144,42 +163,98 @@ impl InvoiceFinder<'_> {
                 certain_invoices: list_numbers(Confidence::High),
                 is_from_peer: peer == Some(link) && !is_split,
                 has_unrelated_excess: has_unknown_invoice && !payer.links.contains(&link),
-                may_pay_unknown_invoice: has_unknown_invoice && excess > Amount::ZERO,
+                may_pay_unknown_invoice,
             };
             (link, attribution)
         };
-        Ok(invoices_by_link.into_iter().map(build_attribution).collect())
+        let unnamed_part = unnamed_link.map(|link| (link, Attribution { amount, ..Attribution::default() }));
+        Ok(invoices_by_link.into_iter().map(build_attribution).chain(unnamed_part).collect())
     }
 
-    /// Returns the invoices that `text` names, those of `peer` first.
-    fn find_named_invoices(
+    /// Returns whether `text` names an invoice besides `invoices`, by a label or in a series of this firm.
+    fn names_missing_invoice(&self, text: &str, invoices: &NamedInvoices) -> Result<bool, ReportError> {
+        let (keys, mut series) = (Vec::from_iter(text.split([' ', ',', ';']).map(get_number_key)), HashSet::new());
+        for prefix in HashSet::<_>::from_iter(keys.iter().filter_map(|key| Some(key.rsplit_once(' ')?.0))) {
+            if prefix.contains(char::is_alphabetic) && self.firm.receivables.has_series(prefix)? {
+                series.insert(prefix.into());
+            }
+        }
+        Ok(names_missing_invoice(text, invoices.iter().map(|(invoice, _)| &*invoice.number), &series))
+    }
+
+    /// Returns the invoices of `peer` that `text` names.
+    fn find_own_invoices(
         &mut self,
         text: &str,
         peer: Option<LinkId>,
         transaction: &BankTransaction,
     ) -> Result<NamedInvoices, ReportError> {
+        let Some(link) = peer else { return Ok(Vec::new()) };
         let mut invoices = find_numbers(text, |phrase| self.find_invoices(phrase, peer))?;
-        let Some(link) = peer else {
-            let amount = transaction.amount.abs() + transaction.charge;
-            invoices.retain(|(invoice, confidence)| match confidence {
+        if sum_invoices(&invoices) < transaction.amount.abs() {
+            invoices.extend(self.find_by_alias(text, link)?);
+        }
+        Ok(invoices)
+    }
+
+    /// Returns `invoices`, which are those of `peer`, and then those of other trustlines that `text` names.
+    fn add_other_invoices(
+        &self,
+        mut invoices: NamedInvoices,
+        text: &str,
+        peer: Option<LinkId>,
+        transaction: &BankTransaction,
+    ) -> Result<NamedInvoices, ReportError> {
+        let (amount, is_credit) = (transaction.amount.abs() + transaction.charge, transaction.amount > Amount::ZERO);
+        let (total, open_amount) = (sum_invoices(&invoices), sum_remainders(&invoices));
+        let exceeds_total = total < transaction.amount.abs();
+        let is_explained = if is_credit { [amount, transaction.amount].contains(&open_amount) } else { !exceeds_total };
+        if is_explained {
+            return Ok(invoices);
+        }
+        let mut others = find_numbers(text, |phrase| self.find_invoices(phrase, None))?;
+        if peer.is_none() {
+            others.retain(|(invoice, confidence)| match confidence {
                 Confidence::Low => invoice.remainder == amount,
                 Confidence::Medium => invoice.remainder > Amount::ZERO || invoice.amount == amount,
                 Confidence::High => true,
             });
-            let is_unnamed_credit = invoices.is_empty() && transaction.amount > Amount::ZERO;
-            return if is_unnamed_credit { self.find_in_series(text, amount) } else { Ok(invoices) };
-        };
-        let is_covered = |invoices: &NamedInvoices| sum_invoices(invoices) >= transaction.amount.abs();
-        if !is_covered(&invoices) {
-            invoices.extend(self.find_by_alias(text, link)?);
+            return if others.is_empty() && is_credit { self.find_in_series(text, amount) } else { Ok(others) };
         }
-        if !is_covered(&invoices) {
-            let keys: HashSet<_> = invoices.iter().map(|(invoice, _)| get_number_key(&invoice.number)).collect();
-            let others = find_numbers(text, |phrase| self.find_invoices(phrase, None))?.into_iter();
-            invoices.extend(others.filter(|(invoice, confidence)| {
-                *confidence == Confidence::High && !keys.contains(&get_number_key(&invoice.number))
-            }));
+        let keys: HashSet<_> = invoices.iter().map(|(invoice, _)| get_number_key(&invoice.number)).collect();
+        others.retain(|(invoice, confidence)| {
+            *confidence > Confidence::Low && !keys.contains(&get_number_key(&invoice.number))
+        });
+        // A customer's own references may look like the numbers of other customers, so digits alone need more evidence.
+        let rests = [amount - open_amount, amount - total].map(|rest| Some(rest).filter(|rest| *rest > Amount::ZERO));
+        let is_rest = |amount: Amount| rests.contains(&Some(amount));
+        let is_exact_sum = is_rest(sum_remainders(&others));
+        others.retain(|(invoice, confidence)| match *confidence {
+            Confidence::High if exceeds_total => true,
+            _ if !is_credit => false,
+            _ if invoice.number.contains(char::is_alphabetic) || is_rest(invoice.amount) => true,
+            _ => {
+                invoice.remainder > Amount::ZERO
+                    && (is_exact_sum || is_rest(invoice.remainder) || (exceeds_total && !invoices.is_empty()))
+            }
+        });
+        if others.is_empty() && is_credit {
+            for rest in rests.into_iter().flatten() {
+                others.extend(
+                    self.find_in_series(text, rest)?.into_iter().filter(|(invoice, _)| invoice.remainder == rest),
+                );
+            }
+            // Digits that end one of the payer's named invoices name no further one.
+            let own_digits: HashSet<_> = keys.iter().filter_map(|key| key.rsplit(' ').next()).collect();
+            others.retain(|(invoice, _)| {
+                Some(invoice.link) != peer
+                    && get_number_key(&invoice.number)
+                        .rsplit(' ')
+                        .next()
+                        .is_some_and(|digits| !own_digits.contains(digits))
+            });
         }
+        invoices.extend(others);
         Ok(invoices)
     }
 
@@ -236,6 +311,21 @@ impl InvoiceFinder<'_> {
 }
 
 fn sum_invoices(invoices: &NamedInvoices) -> Amount {
-    let amounts: HashMap<_, _> = invoices.iter().map(|(invoice, _)| (&invoice.number, invoice.amount)).collect();
+    sum_distinct(invoices, |invoice| invoice.amount)
+}
+
+fn sum_remainders(invoices: &NamedInvoices) -> Amount {
+    sum_distinct(invoices, |invoice| invoice.remainder)
+}
+
+fn sum_distinct(invoices: &NamedInvoices, get_amount: fn(&Receivable) -> Amount) -> Amount {
+    let amounts: HashMap<_, _> = invoices.iter().map(|(invoice, _)| (&invoice.number, get_amount(invoice))).collect();
     Amount::sum_capped(amounts.into_values())
+}
+
+/// Returns whether `amount` exceeds what is open of `invoices`. If they are closed, it may be the payment that has
+/// closed them, so it must exceed their totals.
+fn has_excess(invoices: &NamedInvoices, amount: Amount) -> bool {
+    let open_amount = sum_remainders(invoices);
+    amount > if open_amount > Amount::ZERO { open_amount } else { sum_invoices(invoices) }
 }

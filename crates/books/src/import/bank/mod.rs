@@ -1,6 +1,8 @@
 //! Reads bank statements, and finds the trustlines and invoices that their transactions name.
 
 mod attribution;
+#[cfg(test)]
+mod attribution_tests;
 mod balances;
 mod batches;
 mod camt;

@@ -134,6 +134,16 @@ pub(super) fn find_numbers<T, E>(
 
 /// Returns whether `text` names an invoice besides those with `numbers`: by a label, or by a number of their series.
 pub fn names_other_invoice<'a>(text: &str, numbers: impl Iterator<Item = &'a str>) -> bool {
+    let mut numbers = numbers.peekable();
+    numbers.peek().is_some() && names_missing_invoice(text, numbers, &HashSet::new())
+}
+
+/// Returns the same, also without `numbers`, and also for a number that has one of the prefixes `series`.
+pub(super) fn names_missing_invoice<'a>(
+    text: &str,
+    numbers: impl Iterator<Item = &'a str>,
+    series: &HashSet<String>,
+) -> bool {
     let keys: Vec<_> = numbers.map(get_number_key).collect();
     let known_parts: HashSet<_> = keys.iter().flat_map(|key| key.split(' ')).collect();
     let prefixes: HashSet<_> = keys.iter().filter_map(|key| Some(key.rsplit_once(' ')?.0)).collect();
@@ -149,12 +159,14 @@ pub fn names_other_invoice<'a>(text: &str, numbers: impl Iterator<Item = &'a str
         digits.bytes().all(|byte| byte.is_ascii_digit())
             && !known_parts.contains(digits)
             && !known_parts.contains(key.replace(' ', "").as_str())
-            && (is_labelled || (prefixes.contains(prefix) && prefix.contains(char::is_alphabetic)))
+            && (is_labelled
+                || series.contains(prefix)
+                || (prefixes.contains(prefix) && prefix.contains(char::is_alphabetic)))
             && rate_number(word, "", false) > Confidence::Low
             && !is_informal_date(word)
             && !has_two_decimals(word)
     };
-    !keys.is_empty() && (0..words.len()).any(|index| words[index].contains(char::is_numeric) && is_other_invoice(index))
+    (0..words.len()).any(|index| words[index].contains(char::is_numeric) && is_other_invoice(index))
 }
 
 /// Returns whether `words` end with one of `labels`, which a word such as `no` may follow.

@@ -152,7 +152,6 @@ fn recorded_credit_of_a_customer_does_not_hold_its_own_later_invoice() {
 }
 
 #[test]
-#[should_panic(expected = "bug 3219")]
 fn credit_of_a_customer_that_names_no_known_invoice_holds_the_later_one_of_another_customer() {
     let mill = Mill::launch_with_invoices(&[("INV-1001", 500)]);
     let (_deli, trustline) = mill.launch_deli(20);
