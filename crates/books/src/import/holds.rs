@@ -2,8 +2,7 @@
 //!
 //! What they must cover follows from the log alone: their amount, less the later credits that name their invoice.
 
-use std::cmp::Ordering;
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 
 use jiff::ToSpan;
 use jiff::civil::Date;
@@ -15,7 +14,7 @@ use super::preview::{Account, IMPORT_NUMBER_PREFIX};
 use crate::calendar::to_civil_date;
 use crate::numbers::hash_text;
 use crate::report::ReportError;
-use crate::report::receivables::{AppliedCredit, HeldShare};
+use crate::report::receivables::{AppliedCredit, HeldShare, Reduction};
 
 /// The number of a hold quotes at most this much of the invoice's number, so that it stays valid.
 const MAX_QUOTED_NUMBER_BYTES: usize = 150;
@@ -119,11 +118,23 @@ impl Account<'_> {
                 is_released
             });
         }
-        let mut last_index = None;
-        if new_amount > Amount::ZERO {
-            let body = DocumentBody::Hold { amount: new_amount, reason, invoices: vec![target.invoice.clone()] };
-            let import_date = self.find_import_date(target, u64::MAX)?.filter(|_| amount < held_amount);
-            let number = self.choose_hold_number(target, new_amount, import_date.unwrap_or(self.today))?;
+        let import_date =
+            self.find_import_date(target, u64::MAX)?.filter(|_| amount < held_amount).unwrap_or(self.today);
+        // The parts that credits leave keep the dates of their imports.
+        let mut floors = Vec::new();
+        if has_later_credits && !has_no_room && amount >= self.derive_held_amount(target)? {
+            floors = self.list_dated_floors(target)?;
+            floors.retain(|(date, _)| *date < import_date);
+        }
+        let (mut last_index, mut planned_amount) = (None, Amount::ZERO);
+        for (import_date, floor) in floors.into_iter().chain([(import_date, new_amount)]) {
+            let part = floor.min(new_amount) - planned_amount;
+            if part <= Amount::ZERO {
+                continue;
+            }
+            planned_amount += part;
+            let body = DocumentBody::Hold { amount: part, reason, invoices: vec![target.invoice.clone()] };
+            let number = self.choose_hold_number(target, part, import_date)?;
             let index = self.plan_document(Document { number, body }, submissions)?;
             if submissions[index].document.is_err() {
                 return Ok(Some(index));
@@ -189,42 +200,84 @@ impl Account<'_> {
         Ok(credits)
     }
 
-    /// Returns whether `document` is dated too long after the holds to be what a file has shown. A credit note of exactly
-    /// their amount may have been issued for them, and no larger credit that follows them is the held money.
+    /// Returns whether `document` is too large, or dated too long after the holds, to be what a file has shown. No larger
+    /// credit that follows them is the held money.
     fn is_later_money(
         &self,
         target: &HoldTarget,
         credit: &AppliedCredit,
         document: &Document,
     ) -> Result<bool, ReportError> {
-        let Some(date) = document.get_date().map(to_civil_date) else { return Ok(false) };
         let Some(hold_date) = self.find_import_date(target, credit.sequence)? else { return Ok(false) };
-        let booking_date = self.find_exact(credit.kind, &credit.number)?.and_then(|saved| saved.booking_date);
-        // Money that is recorded has arrived, whatever its date.
-        let day_count = (date.min(booking_date.unwrap_or(self.today)) - hold_date).get_days();
-        Ok(match credit.paid_amount.cmp(&self.sum_original_amounts(target, credit.sequence)?) {
-            Ordering::Greater => day_count > 0 || self.is_only_credit(target, credit, document)?,
-            Ordering::Equal if credit.kind == DocumentKind::CreditNote => false,
-            _ => day_count > MAX_VALUE_DELAY_DAYS,
-        })
+        let held_amount = self.sum_original_amounts(target, credit.sequence)?;
+        let excess = credit.paid_amount - held_amount;
+        let max_day_count = if excess > Amount::ZERO { 0 } else { MAX_VALUE_DELAY_DAYS };
+        match self.find_credit_date(credit)? {
+            Some(date) if (date - hold_date).get_days() > max_day_count => return Ok(true),
+            // It exceeds what the file has shown as open, so it is a sum that includes the held money.
+            None if credit.remainder < held_amount => return Ok(false),
+            _ => {}
+        }
+        // A file that had a credit for this invoice alone would have shown all of it.
+        Ok(excess > Amount::ZERO
+            && document.get_named_invoices().len() == 1
+            && !self.has_earlier_reductions(target, credit, excess)?)
     }
 
-    /// Returns whether `credit` names only the invoice of `target`, which nothing had lowered before its holds. A file that
-    /// had it would have shown all of it as a difference.
-    fn is_only_credit(
+    /// Returns the date of `credit`, unless it has none.
+    fn find_credit_date(&self, credit: &AppliedCredit) -> Result<Option<Date>, ReportError> {
+        let saved = self.find_exact(credit.kind, &credit.number)?;
+        // Money that is recorded has arrived, whatever its date.
+        Ok(saved.and_then(|saved| Some(saved.issue_date?.min(saved.booking_date.unwrap_or(self.today)))))
+    }
+
+    /// Returns whether consecutive set-offs or credits that precede `credit` and the holds of `target` add up to `amount`. A
+    /// file that lacks them shows a difference that is lower by that much.
+    fn has_earlier_reductions(
         &self,
         target: &HoldTarget,
         credit: &AppliedCredit,
-        document: &Document,
+        amount: Amount,
     ) -> Result<bool, ReportError> {
-        let amount = self.find_exact(DocumentKind::Invoice, &target.invoice)?.map(|invoice| invoice.amount);
         let first_sequence = self.list_import_holds(target).iter().map(|share| share.hold_sequence).min();
-        let is_since_hold =
-            |other: &&AppliedCredit| Some(other.sequence) > first_sequence && other.sequence <= credit.sequence;
-        let paid_amounts =
-            self.list_applied_credits(&target.invoice).iter().filter(is_since_hold).map(|other| other.paid_amount);
-        Ok(document.get_named_invoices().len() == 1
-            && amount == Some(Amount::sum_capped(paid_amounts) + credit.remainder))
+        let later =
+            self.list_applied_credits(&target.invoice).iter().filter(|other| Some(other.sequence) > first_sequence);
+        let later_sources: HashSet<_> = later.map(|other| Some((other.kind, other.number.clone()))).collect();
+        let sequence = self.find_exact(DocumentKind::Invoice, &target.invoice)?.and_then(|invoice| invoice.sequence);
+        let reductions = self.list_reductions(sequence.as_slice())?.remove(&target.invoice).unwrap_or_default();
+        let source = Some((credit.kind, credit.number.clone()));
+        let earlier = reductions.iter().take_while(|other| other.source != source);
+        let earlier = earlier.filter(|other| !later_sources.contains(&other.source));
+        let has_run = |is_selected: fn(&&Reduction) -> bool| {
+            let (mut sum, mut prefix_sums) = (Amount::ZERO, HashSet::new());
+            earlier.clone().filter(is_selected).any(|reduction| {
+                prefix_sums.insert(sum);
+                sum += reduction.amount;
+                prefix_sums.contains(&(sum - amount))
+            })
+        };
+        Ok(has_run(|_| true) || has_run(|other| other.source.is_some()) || has_run(|other| other.source.is_none()))
+    }
+
+    /// Returns the date of each import that has raised the holds of `target`, oldest first, with the least that must stay held
+    /// of what it and the earlier ones have shown. A credit that is dated long after an import lowers only the later parts.
+    fn list_dated_floors(&self, target: &HoldTarget) -> Result<Vec<(Date, Amount)>, ReportError> {
+        let mut shares = self.list_import_holds(target);
+        shares.sort_by_key(|share| share.hold_sequence);
+        let mut credits = Vec::new();
+        for credit in if shares.len() > 1 { self.list_later_named_credits(target)? } else { Vec::new() } {
+            credits.push((self.find_credit_date(&credit)?, credit.paid_amount - credit.released_amount));
+        }
+        let (mut floors, mut held_amount) = (Vec::new(), Amount::ZERO);
+        // The floor of the last one is the derived amount.
+        for share in &shares[..shares.len().saturating_sub(1)] {
+            held_amount += share.amount;
+            let Some(import_date) = self.find_import_date(target, share.hold_sequence + 1)? else { continue };
+            let last_date = Some(import_date.saturating_add(MAX_VALUE_DELAY_DAYS.days()));
+            let paid_amounts = credits.iter().filter(|(date, _)| *date <= last_date).map(|(_, amount)| *amount);
+            floors.push((import_date, held_amount - Amount::sum_capped(paid_amounts)));
+        }
+        Ok(floors)
     }
 
     /// Returns the day of the last import that has raised the holds of `target` before entry `sequence`. A hold has it
@@ -267,7 +320,8 @@ impl Account<'_> {
         };
         let cuts = self.list_applied_credits(&target.invoice).iter().filter(is_later_cut);
         let cut_amount = Amount::sum_capped(cuts.map(|other| other.released_amount));
-        Ok((held_amount + cut_amount - paid_amount).clamp(Amount::ZERO, held_amount))
+        let floors = self.list_dated_floors(target)?.into_iter().map(|(_, floor)| floor);
+        Ok(floors.fold(held_amount + cut_amount - paid_amount, Amount::max).clamp(Amount::ZERO, held_amount))
     }
 
     /// Returns whether `credit` and the other named credits add up to the original amount of the holds. Unless it does

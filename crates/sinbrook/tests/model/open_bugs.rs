@@ -25,17 +25,3 @@ fn confirms_no_undated_deducted_money_that_is_announced_a_week_after_an_import_w
         8 {"Type":{"id":4,"has_date":false}}"#;
     assert_history("bug 378", history);
 }
-
-#[test]
-#[should_panic(expected = "bug 295: paid invoice is clearable")]
-fn keeps_a_hold_beside_a_larger_payment_after_a_set_off() {
-    let history = r#"
-        0 {"Invoice":{"id":2,"total":1000}}
-        0 {"Type":{"id":2,"has_date":true}}
-        20 {"Bill":{"amount":150}}
-        20 {"Payment":{"id":18,"amount":200,"invoices":[2],"text":"Invoices"}}
-        20 {"Export":{"made":20,"options":["Complete"]}}
-        20 {"Payment":{"id":20,"amount":400,"invoices":[2],"text":"Invoices"}}
-        20 {"Type":{"id":20,"has_date":true}}"#;
-    assert_history("bug 295", history);
-}

@@ -57,3 +57,112 @@ fn holds_an_announcement_without_invoices_beside_a_larger_open_credit() {
         20 {"Statement":{"format":"Csv","first":-4,"last":12}}"#;
     assert_history("bug 2141", history);
 }
+
+#[test]
+fn holds_a_receipt_beside_a_larger_payment_without_invoices() {
+    let history = r#"
+        0 {"Invoice":{"id":2,"total":1000}}
+        2 {"Payment":{"id":4,"amount":200,"invoices":[2],"text":"Invoices"}}
+        8 {"Invoice":{"id":105,"total":400}}
+        8 {"Payment":{"id":11,"amount":1000,"invoices":[2,105],"text":"Invoices"}}
+        8 {"Statement":{"format":"Csv","first":4,"last":8}}
+        10 {"Decide":{"index":1,"answer":"Defaults"}}
+        12 {"DayBook":{"first":-12,"last":4}}
+        12 {"DayBook":{"first":4,"last":12}}"#;
+    assert_history("bug 2144", history);
+}
+
+#[test]
+fn keeps_a_hold_beside_a_larger_payment_after_a_set_off() {
+    let history = r#"
+        0 {"Invoice":{"id":2,"total":1000}}
+        0 {"Type":{"id":2,"has_date":true}}
+        20 {"Bill":{"amount":150}}
+        20 {"Payment":{"id":18,"amount":200,"invoices":[2],"text":"Invoices"}}
+        20 {"Export":{"made":20,"options":["Complete"]}}
+        20 {"Payment":{"id":20,"amount":400,"invoices":[2],"text":"Invoices"}}
+        20 {"Type":{"id":20,"has_date":true}}"#;
+    assert_history("bug 295", history);
+}
+
+#[test]
+fn keeps_a_hold_beside_a_larger_credit_note_without_a_date() {
+    let history = r#"
+        0 {"Invoice":{"id":9,"total":1200}}
+        4 {"DayBook":{"first":0,"last":4}}
+        12 {"CreditNote":{"id":22,"amount":130,"invoice":9}}
+        12 {"Export":{"made":12,"options":["Totals"]}}
+        14 {"CreditNote":{"id":25,"amount":200,"invoice":9}}
+        18 {"Type":{"id":25,"has_date":false}}"#;
+    assert_history("bug 2142", history);
+}
+
+#[test]
+fn keeps_a_hold_beside_an_equal_credit_note_that_a_file_dates_later() {
+    let history = r#"
+        0 {"Invoice":{"id":2,"total":1200}}
+        0 {"EInvoice":{"id":2,"made":0}}
+        0 {"Payment":{"id":5,"amount":200,"invoices":[2],"text":"Nothing"}}
+        14 {"CreditNote":{"id":8,"amount":200,"invoice":2}}
+        18 {"Payment":{"id":10,"amount":200,"invoices":[2],"text":"Nothing"}}
+        20 {"Export":{"made":20,"options":["Totals","Complete"]}}
+        26 {"CreditNote":{"id":15,"amount":600,"invoice":2}}
+        34 {"EInvoice":{"id":15,"made":26}}"#;
+    assert_history("bug 2143", history);
+}
+
+#[test]
+fn keeps_the_older_part_of_a_raised_hold_beside_a_later_payment() {
+    let history = r#"
+        2 {"Payment":{"id":3,"amount":400,"invoices":[103],"text":"Invoices"}}
+        10 {"Invoice":{"id":103,"total":1000}}
+        10 {"Type":{"id":103,"has_date":true}}
+        28 {"Export":{"made":14,"options":["Totals","ClosedItems"]}}
+        30 {"Payment":{"id":19,"amount":130,"invoices":[103],"text":"Announcement"}}
+        30 {"Announce":{"id":19,"has_invoices":true}}
+        36 {"Payment":{"id":24,"amount":200,"invoices":[103],"text":"Invoices"}}
+        36 {"Export":{"made":34,"options":["ClosedItems"]}}
+        36 {"Statement":{"format":"Camt","first":28,"last":36}}"#;
+    assert_history("bug 2145", history);
+}
+
+#[test]
+fn holds_a_paid_invoice_that_is_issued_by_hand_for_a_payment_on_a_void_one() {
+    let history = r#"
+        0 {"Invoice":{"id":1,"total":1000}}
+        0 {"EInvoice":{"id":1,"made":0}}
+        4 {"Void":{"id":8,"invoice":1}}
+        14 {"Invoice":{"id":21,"total":600}}
+        18 {"Payment":{"id":23,"amount":600,"invoices":[21],"text":"Announcement"}}
+        18 {"Announce":{"id":23,"has_invoices":false}}"#;
+    assert_history("bug 281", history);
+}
+
+#[test]
+fn holds_a_paid_invoice_that_is_issued_by_hand_although_the_export_agrees_on_the_other_one() {
+    let history = r#"
+        0 {"Invoice":{"id":2,"total":400}}
+        2 {"Export":{"made":2,"options":["Totals"]}}
+        10 {"Invoice":{"id":5,"total":400}}
+        14 {"Payment":{"id":11,"amount":130,"invoices":[5],"text":"Announcement"}}
+        16 {"Statement":{"format":"Csv","first":-20,"last":16}}
+        16 {"Decide":{"index":2,"answer":"Defaults"}}
+        24 {"CreditNote":{"id":20,"amount":130,"invoice":2}}
+        24 {"CreditNote":{"id":21,"amount":270,"invoice":5}}"#;
+    assert_history("bug 281", history);
+}
+
+#[test]
+fn holds_a_receipt_beside_an_equal_excess_of_a_larger_payment() {
+    let history = r#"
+        0 {"Invoice":{"id":2,"total":800}}
+        0 {"Type":{"id":2,"has_date":true}}
+        2 {"Payment":{"id":5,"amount":200,"invoices":[105],"text":"Invoices"}}
+        8 {"Invoice":{"id":105,"total":600}}
+        8 {"Payment":{"id":11,"amount":1000,"invoices":[2,105],"text":"Invoices"}}
+        8 {"Statement":{"format":"Csv","first":4,"last":8}}
+        10 {"Decide":{"index":1,"answer":"Defaults"}}
+        12 {"DayBook":{"first":-12,"last":4}}
+        12 {"DayBook":{"first":4,"last":12}}"#;
+    assert_history("bug 2144", history);
+}

@@ -120,8 +120,11 @@ impl Comparison<'_> {
         credit.least_displaced_payment = credit.least_displaced_payment.into_iter().chain(deposit_amount).min();
         let (new_payments, used_numbers) = self.list_missing_receipts(payments, receipts, known_invoices)?;
         // A payment that records one receipt cannot stand for another one too.
-        let used_payments = (credit.payments.iter().chain(&credit.undeducted_payments))
-            .filter(|(number, _)| used_numbers.contains(*number));
+        let free_payments = credit.payments.iter().chain(&credit.undeducted_payments);
+        let other_numbers =
+            self.list_unrelated_payments(free_payments.clone().map(|(number, _)| number), &new_payments)?;
+        let used_payments =
+            free_payments.filter(|(number, _)| used_numbers.contains(*number) || other_numbers.contains(number));
         let used_amount = sum_capped(used_payments.map(|(_, amount)| *amount)).min(credit.unmatched.max(Amount::ZERO));
         let missing_amount =
             sum_capped(new_payments.iter().map(|payment| payment.item.amount)) - (credit.unmatched - used_amount);

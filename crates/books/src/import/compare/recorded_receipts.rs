@@ -14,9 +14,10 @@ use super::trustline::TrustlineRows;
 use crate::import::item::{ImportItem, SettlementKind};
 use crate::import::notes::{DoubtfulCredit, Note, build_receipt_id};
 use crate::import::preview::is_near_date;
-use crate::import::receipts::{MAX_RIVAL_DISTANCE_DAYS, TRANSACTION_SEPARATOR, may_record_receipt};
+use crate::import::receipts::{MAX_RIVAL_DISTANCE_DAYS, TRANSACTION_SEPARATOR, may_record, may_record_receipt};
 use crate::numbers::{get_number_key, hash_text};
 use crate::report::ReportError;
+use crate::report::receivables::Receivable;
 
 /// The most candidate payments that the row of an invoice names.
 const MAX_QUOTED_CANDIDATE_COUNT: usize = 5;
@@ -151,6 +152,32 @@ impl Comparison<'_> {
         }
         missing.extend(receipts.into_iter().filter(|receipt| receipt.item.amount > Amount::ZERO));
         Ok((missing, used_numbers))
+    }
+
+    /// Returns those of `payments` whose value dates or amounts show that they record none of the `missing` receipts. A list
+    /// of transactions lacks the receipts of other periods, so the sum of the node's credit proves nothing.
+    pub(super) fn list_unrelated_payments<'p>(
+        &self,
+        payments: impl Iterator<Item = &'p String>,
+        missing: &[Receipt],
+    ) -> Result<HashSet<&'p String>, ReportError> {
+        let mut numbers = HashSet::new();
+        if missing.is_empty() || missing.iter().any(|receipt| receipt.identity.is_none()) {
+            return Ok(numbers);
+        }
+        let mut sums = HashMap::new();
+        for Receipt { item, .. } in missing {
+            let sum = sums.entry(item.issue_date).or_default();
+            *sum = sum_capped([*sum, get_whole_amount(item)]);
+        }
+        for number in payments {
+            let payment = self.account.find_exact(DocumentKind::Payment, number)?;
+            let Some(Receivable { issue_date: Some(value_date), amount, .. }) = payment else { continue };
+            let near_sums = sums.iter().filter(|(date, _)| may_record(value_date, **date, self.firm.view.today));
+            // A receipt may be net of a charge of up to a tenth.
+            numbers.extend((sum_capped(near_sums.map(|(_, sum)| *sum)).0 < amount.0 - amount.0 / 10).then_some(number));
+        }
+        Ok(numbers)
     }
 
     /// Adds the questions of `matched` to those of `rows` and of the unlisted rows that a receipt may have stopped. They get

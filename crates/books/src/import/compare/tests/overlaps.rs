@@ -211,3 +211,39 @@ fn holds_nothing_for_announcements_whose_sum_one_payment_records() {
     issue_dated_payment(&mut mill, 1000, &["1", "2", "3"], 0);
     assert_eq!(mill.get_debts(), (2000, 2000));
 }
+
+#[test]
+fn holds_a_receipt_unless_a_payment_without_invoices_may_be_its_money() {
+    for (units, age_days, held_units) in [(1000, 0, 200), (150, 30, 200), (200, 0, 0), (205, 0, 0), (190, 0, 10)] {
+        let mut mill = Mill::with_invoices("Bakery,1,3000");
+        issue_dated_payment(&mut mill, units, &[], age_days);
+        mill.import_file(&(build_day_book(&["2026-12-30,R-1,200"]) + "Invoice,Bakery,,1,3000\n"), "");
+        assert_eq!(mill.get_debts(), (3000 - units, 3000 - units - held_units), "{units} {age_days}");
+    }
+}
+
+#[test]
+fn keeps_a_hold_beside_a_larger_payment_unless_the_file_may_lack_an_earlier_one() {
+    for (units, held_units) in [(200, 0), (300, 200), (350, 0), (400, 200)] {
+        let mut mill = Mill::with_invoices("Bakery,1,1000");
+        issue_dated_payment(&mut mill, 150, &["1"], 1);
+        mill.import_file(&build_export(&["1,1000,650"]), "");
+        issue_dated_payment(&mut mill, units, &["1"], 0);
+        assert_eq!(mill.get_debts(), (850 - units, 850 - units - held_units), "{units}");
+    }
+}
+
+#[test]
+fn lowers_each_part_of_a_raised_hold_only_by_payments_of_its_time() {
+    for (payments, held_units) in
+        [(&[(130, 7), (200, 0)][..], 270), (&[(200, 0), (130, 7)], 270), (&[(130, 0), (400, 9)], 0)]
+    {
+        let mut mill = Mill::with_invoices("Bakery,1,1000");
+        mill.import_file(&build_export(&["1,1000,600"]), "");
+        advance_days(&mut mill, 8);
+        mill.import_file(&build_export(&["1,1000,470"]), "");
+        payments.iter().for_each(|&(units, age_days)| issue_dated_payment(&mut mill, units, &["1"], age_days));
+        let debt = 1000 - payments.iter().map(|(units, _)| units).sum::<i64>();
+        assert_eq!(mill.get_debts(), (debt, debt - held_units), "{payments:?}");
+    }
+}

@@ -1,0 +1,12 @@
+# 2144: A payment without invoices hid a receipt that it did not record
+
+- **Status:** fixed.
+- **Found by:** the model test of payments and imports, written by a model (seed 801868).
+- **Symptom:** The node has a payment of 1,000 that names no invoice. A day book has a receipt of 200, and nothing is held. The next
+  day book has the receipt of 1,000, so 200 of paid debt stay clearable.
+- **Cause:** The missing receipts were compared with the sum of the node's free credit. A day book lacks the receipts of other periods.
+- **Fix:** A payment with a value date counts only if the missing receipts within 10 days of it add up to at least nine tenths of it
+  (`list_unrelated_payments`). Files with open amounts still compare the sums.
+- **Test:** `holds_a_receipt_beside_a_larger_payment_without_invoices`, `holds_a_receipt_unless_a_payment_without_invoices_may_be_its_money`.
+- **Cost:** If one payment without invoices records receipts of several day books, or one of over 10 days away, they are held until
+  an import with `--release`.
