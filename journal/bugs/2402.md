@@ -10,5 +10,6 @@
 - **Test:** `posts_an_invoice_and_its_earlier_credit_note_that_are_imported_separately`, which failed before,
   `holds_all_earlier_credit_notes_of_an_invoice_until_they_are_saved`, and four more in `earlier_files.rs`.
 - **Cost:** One more entry for such a credit note, and its hold until it is imported again. If an open amount without a total was net of it,
-  the hold lasts until `--release` or a later export with totals. An invoice that is issued by hand net of the credit note is held for that
+  the hold lasts until `--release` or a later export with totals, because an unapplied credit note gives the same files. The script that found this
+  bug thus ends with 300 of 400 clearable, where it had none. An invoice that is issued by hand net of the credit note is held for that
   amount too. A credit note that an earlier build has refused still blocks its invoice, until it is imported again.

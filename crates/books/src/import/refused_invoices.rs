@@ -23,6 +23,8 @@ pub(super) struct RefusedInvoices {
     notes: HashMap<String, Vec<OpenAmount>>,
     /// That hash, by the number of the document that ends one of its notes.
     hashes: HashMap<String, String>,
+    /// The sum of the refused credit notes that name an invoice and are not saved, by that hash.
+    credited_amounts: HashMap<String, Amount>,
 }
 
 impl OpenAmount {
@@ -50,15 +52,19 @@ impl RefusedInvoices {
         }
         let is_candidate = document.get_kind() == DocumentKind::Invoice && !self.notes.is_empty();
         let Some(amount) = document.get_amount().filter(|_| is_candidate) else { return Vec::new() };
-        let Some(notes) = self.notes.get_mut(&SkippedInvoice::hash_number(&document.number)).filter(|_| is_new())
-        else {
-            return Vec::new();
-        };
+        let hash = SkippedInvoice::hash_number(&document.number);
+        let Some(notes) = self.notes.get_mut(&hash).filter(|_| is_new()) else { return Vec::new() };
+        let uncredited_amount = amount - self.credited_amounts.get(&hash).copied().unwrap_or_default().min(amount);
         let issue_date = document.get_date().map(to_civil_date);
         let notes: Vec<_> = notes.extract_if(.., |note| note.has_year_of(issue_date)).collect();
         let least = notes.iter().min_by_key(|note| note.get_owed_amount(amount));
         let hold = least.filter(|note| note.get_owed_amount(amount) < amount).map(|note| {
-            build_import_hold(&document.number, amount - note.get_owed_amount(amount), note.since, ledger_version)
+            build_import_hold(
+                &document.number,
+                amount - note.get_owed_amount(amount).min(uncredited_amount),
+                note.since,
+                ledger_version,
+            )
         });
         hold.into_iter().chain(notes.iter().map(|note| note.build_end().to_document())).collect()
     }
@@ -77,6 +83,14 @@ impl Account<'_> {
                 invoices.hashes.insert(note.build_end().to_document().number, note.number_hash.clone());
                 invoices.notes.entry(note.number_hash.clone()).or_default().push(note.clone());
             }
+        }
+        for hash in invoices.notes.keys() {
+            let mut amounts = Vec::new();
+            for credit_note in self.notes.early_credit_notes.get(hash).into_iter().flat_map(|noted| noted.values()) {
+                let is_missing = self.find_similar_documents(DocumentKind::CreditNote, &credit_note.number)?.is_empty();
+                amounts.extend(is_missing.then_some(credit_note.amount));
+            }
+            invoices.credited_amounts.insert(hash.clone(), Amount::sum_capped(amounts));
         }
         Ok(invoices)
     }

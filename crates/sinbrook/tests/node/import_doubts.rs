@@ -136,3 +136,25 @@ fn prints_the_command_that_ends_the_hold_of_a_refused_credit_note() {
     let invoices: Vec<Value> = mill.client.list_all("/v1/invoices", &[("number", "1")]).unwrap();
     assert_eq!([&invoices[0]["remainder"], &invoices[0]["held_amount"]], ["400.00", "0.00"]);
 }
+
+#[test]
+fn holds_all_refused_credit_notes_of_an_invoice_that_is_issued_without_a_file() {
+    let [mill, bakery] = ["Mill", "Bakery"].map(TestNode::launch);
+    let trustline = open_trustline(&mill, &bakery);
+    let import_credit_note = |number: &str| {
+        let text = format!("counterparty,number,amount,invoice\nBakery,{number},-100,1\n");
+        mill.client.post_bytes::<Value>("/v1/imports", &[], text.as_bytes()).unwrap();
+    };
+    let has_amounts = |expected: [&str; 2]| {
+        let invoices: Vec<Value> = mill.client.list_all("/v1/invoices", &[]).unwrap();
+        [&invoices[0]["remainder"], &invoices[0]["held_amount"]] == expected
+    };
+    ["C-1", "C-2"].into_iter().for_each(import_credit_note);
+    mill.post_invoice(trustline, "1", "500").unwrap();
+    wait_for_agreement(&mill, &bakery, trustline);
+    assert!(has_amounts(["500.00", "200.00"]), "bug 2404: credited debt is clearable");
+    for (number, expected) in [("C-1", ["400.00", "100.00"]), ("C-2", ["300.00", "0.00"])] {
+        import_credit_note(number);
+        wait_until("the credit note has lowered the hold", || has_amounts(expected));
+    }
+}
