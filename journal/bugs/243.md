@@ -12,4 +12,7 @@
 - **Test:** `takes_a_payment_without_invoices_for_the_one_that_an_export_shows_as_paid`,
   `ends_the_hold_that_keeps_a_payment_without_invoices_unapplied`.
 - **Cost:** If the program lacks that payment and has another one of the same amount, that one is not held until the next export.
+- **Open:** A payment of 980 without invoices lies on an older invoice, and an export shows one of 1,000 as paid. All 1,000 is held, and not only
+  the discount. A program that lacks the 980 and has another payment of 1,000 writes the same file, and no equal amount tells them apart.
+  `holds_only_the_discount_of_an_invoice_that_a_payment_without_invoices_has_paid` is expected to fail.
 - **See also:** [2405](2405.md), the hold that a combined payment had left.

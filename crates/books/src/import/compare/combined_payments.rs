@@ -11,13 +11,6 @@ use super::credits::sum_capped;
 use crate::import::item::{ItemStatus, SettlementKind};
 use crate::report::ReportError;
 
-/// Returns what the files show as open of `invoice` beyond its remainder.
-fn get_excess(invoice: &KnownInvoice) -> Amount {
-    let item = &invoice.row.item;
-    let open_amount = if item.status == ItemStatus::Open { item.amount } else { Amount::ZERO };
-    (open_amount - invoice.saved.remainder).max(Amount::ZERO)
-}
-
 /// Returns whether the files attribute all that has lowered `invoice` to payments.
 fn shows_only_payments(KnownInvoice { row, saved, restored_parts, is_stated, .. }: &KnownInvoice) -> bool {
     *is_stated
@@ -28,21 +21,35 @@ fn shows_only_payments(KnownInvoice { row, saved, restored_parts, is_stated, .. 
         && row.item.total.is_none_or(|total| total >= saved.amount)
 }
 
-/// Returns the number of the payment of which the files have only a part on `invoice`. It must be the last reduction, and
-/// no other one may be what the files lack.
-fn find_divided_payment<'a>(invoice: &'a KnownInvoice) -> Option<&'a str> {
-    let (excess, (last, others)) = (get_excess(invoice), invoice.reductions.split_last()?);
-    let Some((DocumentKind::Payment, number)) = &last.source else { return None };
-    let is_part = invoice.row.item.has_open_amount && (Amount(1)..last.amount).contains(&excess);
-    let has_other_cause = others.iter().any(|other| other.source.is_none() || other.amount == excess);
-    (is_part && !has_other_cause && shows_only_payments(invoice)).then_some(number)
-}
-
 impl Comparison<'_> {
+    /// Returns what the files show as open of `invoice` beyond its remainder and the set-offs that the program cannot have.
+    fn get_excess(&self, KnownInvoice { row, saved, reductions, .. }: &KnownInvoice) -> Amount {
+        let open_amount = if row.item.status == ItemStatus::Open { row.item.amount } else { Amount::ZERO };
+        let unexported = reductions.iter().filter(|other| other.source.is_none() && !self.is_exported(other.booked_at));
+        (open_amount - saved.remainder - unexported.map(|set_off| set_off.amount).sum()).max(Amount::ZERO)
+    }
+
+    /// Returns the number of the payment of which the files have only a part on `invoice`. It must be the last credit, and
+    /// neither another reduction nor the last exported set-offs may be what the files lack.
+    fn find_divided_payment<'a>(&self, invoice: &'a KnownInvoice) -> Option<&'a str> {
+        let last = invoice.reductions.iter().rfind(|reduction| reduction.source.is_some())?;
+        let Some((DocumentKind::Payment, number)) = &last.source else { return None };
+        let (excess, mut set_off_sum) = (self.get_excess(invoice), Amount::ZERO);
+        let is_part = invoice.row.item.has_open_amount && (Amount(1)..last.amount).contains(&excess);
+        let has_other_cause = invoice.reductions.iter().rev().any(|other| {
+            if other.source.is_none() && self.is_exported(other.booked_at) {
+                set_off_sum += other.amount;
+            }
+            other.amount == excess || set_off_sum == excess
+        });
+        (is_part && !has_other_cause && shows_only_payments(invoice)).then_some(number)
+    }
+
     /// Ends the differences of the `invoices` that one payment names, if the files have exactly as much less of it on some
     /// of them as they have more on the others.
     pub(super) fn explain_combined_payments(&self, invoices: &mut [KnownInvoice]) -> Result<(), ReportError> {
-        let payments: BTreeSet<_> = invoices.iter().filter_map(find_divided_payment).map(String::from).collect();
+        let payments: BTreeSet<_> =
+            invoices.iter().filter_map(|invoice| self.find_divided_payment(invoice)).map(String::from).collect();
         if payments.is_empty() {
             return Ok(());
         }
@@ -52,11 +59,12 @@ impl Comparison<'_> {
             let numbers = self.list_named_invoices(DocumentKind::Payment, &payment)?;
             let named: BTreeSet<_> = numbers.iter().filter_map(|number| indexes.get(number).copied()).collect();
             let (higher, mut lower): (Vec<_>, Vec<_>) =
-                named.into_iter().partition(|index| find_divided_payment(&invoices[*index]) == Some(&payment));
+                named.into_iter().partition(|index| self.find_divided_payment(&invoices[*index]) == Some(&payment));
             lower.retain(|index| {
-                get_excess(&invoices[*index]) == Amount::ZERO && shows_only_payments(&invoices[*index])
+                let invoice = &invoices[*index];
+                self.get_excess(invoice) + invoice.overtaken_amount == Amount::ZERO && shows_only_payments(invoice)
             });
-            let excess = sum_capped(higher.iter().map(|index| get_excess(&invoices[*index])));
+            let excess = sum_capped(higher.iter().map(|index| self.get_excess(&invoices[*index])));
             if excess == Amount::ZERO || excess != sum_capped(lower.iter().map(|index| invoices[*index].difference)) {
                 continue;
             }

@@ -396,3 +396,31 @@ fn holds_a_difference_that_the_division_of_a_combined_payment_does_not_explain()
         assert_eq!(mill.get_debts(), (1000 - earlier_units, 1000 - earlier_units - held_units), "{rows:?}");
     }
 }
+
+#[test]
+fn compares_a_combined_payment_beside_the_set_offs_that_the_program_can_have() {
+    // The node has 300 of set-offs and 900 of the payment on invoice 1, and 700 of the payment on invoice 2.
+    for (query, [first_units, second_units], held_units) in [
+        ("", [500, 300], 0),
+        ("set_offs_booked=true", [200, 300], 0),
+        ("", [200, 300], 200),
+        ("", [300, 200], 300),
+        ("set_offs_booked=true", [300, 200], 300),
+        ("set_offs_booked=true", [50, 450], 50),
+    ] {
+        let mut mill = Mill::with_invoices("Bakery,1,1200\nBakery,2,1200");
+        [50, 250].into_iter().for_each(|units| mill.append_lift(units));
+        mill.issue_document("P-1", build_payment(1600, &["1", "2"], None));
+        mill.import_file(&build_export(&[&format!("1,1200,{first_units}"), &format!("2,1200,{second_units}")]), query);
+        assert_eq!(mill.get_debts(), (500, 500 - held_units), "{query} {first_units} {second_units}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 243")]
+fn holds_only_the_discount_of_an_invoice_that_a_payment_without_invoices_has_paid() {
+    let mut mill = Mill::with_invoices("Bakery,1,2000\nBakery,2,1000");
+    mill.issue_document("P-1", build_payment(980, &[], None));
+    mill.import_file(&build_export(&["1,2000,2000", "2,1000,0"]), "");
+    assert_eq!(mill.get_debts(), (2020, 2000), "bug 243: owed debt is held");
+}
