@@ -145,7 +145,7 @@ of five runs with two restarts before that step, which give the review time.
 
 | Seed | Error of the model's owner | Correction |
 |---|---|---|
-| 806052 | Of two equal rows, it recorded the halves of one under the references of both payments, and then recorded only half of the other | It takes the rest of a row for the payment that the message names |
+| 806052 | Of two equal rows, it recorded the halves of one under the references of both payments, and then recorded only half of the other | It takes the rest of a row for the same payment as its first part |
 | 806236 | Of two equal rows, it took both for the payment that was not returned, because `returned` is not offered for a possible duplicate. So it denied a true duplicate | It also reads the return in the message |
 | 800176 | Of two equal rows, it recorded the returned one and dismissed the other. It confirmed a return that named the dismissed one. Nothing in the statement tells the rows apart | It dismisses that return, and restores it by hand |
 | 806018 | It wrongly called a credit a part of a deduction, which then had no room for the returned payment | That is a wrong decision, after which it restores the return by hand |

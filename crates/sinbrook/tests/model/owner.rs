@@ -86,7 +86,7 @@ impl Run {
             .max_by_key(|event| {
                 (
                     self.oracle.bookable_events.contains(&event.id),
-                    message.contains(&format!("{} ", format_event_number(event))) && message.contains(" records "),
+                    self.recorded_transfers.get(get_text(transfer, "id")) == Some(&event.id),
                     self.accounts.find_return(event.id).is_some() == may_be_returned,
                     self.get_uncounted_amount(event),
                 )
@@ -170,6 +170,7 @@ impl Run {
         }
         let is_accepted = self.issue_document("payment", &fields)?.is_ok();
         self.oracle.surplus_amount -= if is_accepted { 0 } else { surplus_amount };
+        self.recorded_transfers.extend(is_accepted.then(|| (get_text(transfer, "id").to_owned(), event.id)));
         Ok(is_accepted)
     }
 

@@ -261,3 +261,17 @@ fn restores_by_hand_a_deducted_payment_whose_deduction_a_wrong_decision_has_used
         36 {"Decide":{"index":3,"answer":"Reject"}}"#;
     assert_history("bug 2102", history);
 }
+
+#[test]
+fn decides_two_equal_rows_whose_statement_is_repeated_after_a_part() {
+    let history = r#"
+        0 {"Invoice":{"id":1,"total":600}}
+        0 {"EInvoice":{"id":1,"made":0}}
+        10 {"Bill":{"amount":5000}}
+        10 {"Payment":{"id":7,"amount":300,"invoices":[1],"text":"Invoices"}}
+        10 {"Payment":{"id":10,"amount":300,"invoices":[1],"text":"Invoices"}}
+        18 {"Statement":{"format":"Csv","first":2,"last":18}}
+        18 {"Decide":{"index":1,"answer":"Part"}}
+        18 {"Statement":{"format":"Csv","first":-20,"last":16}}"#;
+    assert_history("bug 2102", history);
+}

@@ -1,6 +1,6 @@
 //! Runs a history on real nodes, and checks them after each step.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::LazyLock;
 use std::time::Duration;
@@ -49,6 +49,8 @@ pub struct Run {
     pub billed_amount: i64,
     /// The ids of the credits that the owner has dismissed in full.
     pub dismissed_transfers: Vec<String>,
+    /// The payment for which the owner has taken each credit that it has recorded, by the id of that credit.
+    pub recorded_transfers: BTreeMap<String, Id>,
     /// The owner has wrongly called a credit a part of a deduction, which then has no room for its true payment.
     pub has_wrong_deduction: bool,
     fault: Option<Fault>,
@@ -75,6 +77,7 @@ pub fn run_history(steps: &[Step], preload_directory: &Path, is_strict: bool) ->
         is_view_outdated: false,
         billed_amount: 0,
         dismissed_transfers: Vec::new(),
+        recorded_transfers: BTreeMap::new(),
         has_wrong_deduction: false,
         fault: None,
         has_restarted: false,
