@@ -8,6 +8,7 @@ mod identities;
 mod matching;
 mod overlaps;
 mod receipts;
+mod stored_credits;
 mod two_way_trade;
 
 use proptest::prelude::*;
