@@ -10,6 +10,7 @@ use utoipa::ToSchema;
 
 use super::field::Layout;
 use super::layout::ColumnLayout;
+use crate::numbers::get_number_key;
 
 /// The direction in which a document moves the counterparty's debt.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
@@ -77,6 +78,9 @@ pub struct ImportItem {
     pub due_date: Option<Date>,
     /// The number of the invoice that a credit note corrects.
     pub invoice: Option<String>,
+    /// The numbers of the invoices that a credit note corrects, if it has several. The share of each is unknown.
+    #[serde(skip)]
+    pub(super) shared_invoices: Vec<String>,
     /// The amount before payments and credits, if the file has it.
     #[serde(skip)]
     pub(super) total: Option<Amount>,
@@ -171,8 +175,22 @@ impl ImportItem {
             let amount = std::mem::take(&mut self.amount);
             self.total = self.total.or((amount != Amount::ZERO || !self.has_open_amount).then_some(amount));
         }
-        self.invoice.take_if(|_| self.kind == ItemKind::Invoice);
+        if self.kind == ItemKind::Invoice {
+            self.set_references([]);
+        }
         Self { amount: self.amount.abs(), total: self.total.map(Amount::abs), ..self }
+    }
+
+    /// Sets the invoices that it corrects to the distinct ones of `numbers`.
+    pub(super) fn set_references(&mut self, numbers: impl IntoIterator<Item = String>) {
+        let mut keys = HashSet::new();
+        self.shared_invoices = numbers.into_iter().filter(|number| keys.insert(get_number_key(number))).collect();
+        self.invoice = self.shared_invoices.pop_if(|_| keys.len() == 1);
+    }
+
+    /// Returns the numbers of the invoices that it corrects.
+    pub(super) fn list_references(&self) -> impl Iterator<Item = &String> {
+        self.invoice.iter().chain(&self.shared_invoices)
     }
 
     /// Returns whether payments or credits have closed it.

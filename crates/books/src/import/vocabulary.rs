@@ -83,6 +83,7 @@ pub(super) struct Words {
     pub other_parties: WordList,
     pub factor_names: WordList,
     pub offset_methods: WordList,
+    pub general_references: WordList,
     pub transfer_labels: WordList,
     pub remark_columns: WordList,
     pub neutral_parties: WordList,

@@ -210,14 +210,19 @@ impl Comparison<'_> {
         credit_note: &ImportItem,
         evidence: &CreditNoteEvidence,
     ) -> Result<Option<String>, ReportError> {
-        if let Some(number) = &credit_note.invoice {
+        for number in credit_note.list_references() {
             let is_doubtful = !credit_note.has_open_amount || evidence.unpaid_keys.contains(&get_number_key(number));
-            return Ok(is_doubtful.then(|| format!("it corrects invoice {number:?}, which is not on this trustline")));
+            if is_doubtful && !self.has_invoice(number)? {
+                return Ok(Some(format!("it corrects invoice {number:?}, and this trustline has none of that number")));
+            }
+        }
+        if credit_note.list_references().next().is_some() {
+            return Ok(None);
         }
         for number in
             evidence.unpaid_numbers.get(&credit_note.amount).into_iter().flatten().take(MAX_COMPARED_INVOICE_COUNT)
         {
-            if self.account.find_similar_documents(DocumentKind::Invoice, number)?.is_empty() {
+            if !self.has_invoice(number)? {
                 return Ok(Some("it may reverse an invoice of the same amount that is not posted".into()));
             }
         }

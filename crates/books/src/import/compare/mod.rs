@@ -17,6 +17,7 @@ mod open_amounts;
 mod prefixes;
 mod receipts;
 mod recorded_receipts;
+mod references;
 mod report;
 mod returns;
 mod set_offs;

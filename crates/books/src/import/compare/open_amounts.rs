@@ -72,11 +72,11 @@ impl Comparison<'_> {
     }
 
     /// Notes those of `invoices` that are not posted, and may be owed only in part. One of the refused `credit_notes`, for
-    /// which nothing is held, covers the invoice that it names, also an unlisted one, or else those of its amount.
+    /// which nothing is held, covers each invoice that it names, also an unlisted one, or else those of its amount.
     pub(super) fn note_open_amounts(
         &mut self,
         mut invoices: Vec<StatedInvoice>,
-        credit_notes: &[&ImportItem],
+        credit_notes: &[&ImportedItem],
     ) -> Result<(), ReportError> {
         let mut named_amounts = HashMap::<_, Amount>::new();
         let mut unnamed_amounts = HashMap::new();
@@ -85,19 +85,17 @@ impl Comparison<'_> {
             .filter(|_| !credit_notes.is_empty())
             .map(|invoice| get_number_key(&invoice.number))
             .collect();
-        for item in credit_notes {
-            match &item.invoice {
-                Some(number) => {
-                    let amount = named_amounts.entry(get_number_key(number)).or_default();
-                    *amount = sum_capped([*amount, item.amount]);
-                    if listed_keys.insert(get_number_key(number))
-                        && self.account.find_similar_documents(DocumentKind::Invoice, number)?.is_empty()
-                    {
-                        let note = self.build_note(SkippedInvoice::hash_number(number), None, Amount::MAX);
-                        invoices.push(StatedInvoice { number: number.clone(), total: None, note });
-                    }
+        for ImportedItem { item, .. } in credit_notes {
+            if item.list_references().next().is_none() {
+                unnamed_amounts.insert(Some(item.amount), item.amount);
+            }
+            for number in item.list_references() {
+                let amount = named_amounts.entry(get_number_key(number)).or_default();
+                *amount = sum_capped([*amount, item.amount]);
+                if listed_keys.insert(get_number_key(number)) && !self.has_invoice(number)? {
+                    let note = self.build_note(SkippedInvoice::hash_number(number), None, Amount::MAX);
+                    invoices.push(StatedInvoice { number: number.clone(), total: None, note });
                 }
-                None => drop(unnamed_amounts.insert(Some(item.amount), item.amount)),
             }
         }
         for StatedInvoice { number, total, mut note } in invoices {

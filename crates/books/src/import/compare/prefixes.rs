@@ -35,7 +35,7 @@ impl PrefixIndex {
         self.documents.push(document);
     }
 
-    fn list_candidates<'a>(&'a self, key: &'a str) -> impl Iterator<Item = &'a Receivable> {
+    pub fn list_candidates<'a>(&'a self, key: &'a str) -> impl Iterator<Item = &'a Receivable> {
         let groups = list_endings(key).filter_map(|ending| self.by_key.get(ending)).chain(self.by_ending.get(key));
         groups.flat_map(|indexes| indexes.iter().rev().take(MAX_CANDIDATE_COUNT)).map(|index| &self.documents[*index])
     }
@@ -44,7 +44,12 @@ impl PrefixIndex {
 impl Comparison<'_> {
     /// Indexes the trustline's saved and queued documents that have the last digits of one of `rows`.
     pub(super) fn load_prefix_index(&self, rows: &[&mut ImportedItem]) -> Result<PrefixIndex, ReportError> {
-        let digits = rows.iter().map(|row| get_last_digits(&get_number_key(&row.item.number)).to_owned()).collect();
+        self.load_key_index(rows.iter().map(|row| get_number_key(&row.item.number)))
+    }
+
+    /// Indexes those that have the last digits of one of the number `keys`.
+    pub(super) fn load_key_index(&self, keys: impl Iterator<Item = String>) -> Result<PrefixIndex, ReportError> {
+        let digits = keys.map(|key| get_last_digits(&key).to_owned()).collect();
         let mut index = PrefixIndex::default();
         self.account.list_by_last_digits(&digits)?.into_iter().for_each(|document| index.add_document(document));
         Ok(index)

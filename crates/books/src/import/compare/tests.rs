@@ -9,6 +9,7 @@ mod matching;
 mod overlaps;
 mod receipts;
 mod stored_credits;
+mod references;
 mod two_way_trade;
 
 use proptest::prelude::*;
@@ -26,6 +27,23 @@ const BOOKED: &str = "set_offs_booked=true";
 fn build_export(rows: &[&str]) -> String {
     let rows: String = rows.iter().map(|row| format!("Bakery,{row}\n")).collect();
     format!("ContactName,InvoiceNumber,Total,InvoiceAmountDue,Status,Type\n{rows}")
+}
+
+/// Returns a UBL document of the type `code` from the mill to the bakery, which refers to the invoices `references`.
+fn build_ubl(code: u16, number: &str, units: i64, references: &[&str]) -> String {
+    let build_reference = |number| {
+        let reference =
+            format!("<cac:InvoiceDocumentReference><cbc:ID>{number}</cbc:ID></cac:InvoiceDocumentReference>");
+        format!("<cac:BillingReference>{reference}</cac:BillingReference>")
+    };
+    let (references, amount) = (String::from_iter(references.iter().map(build_reference)), format!(">{units}<"));
+    (UBL_INVOICE.replace("Corner Bakery", "Mill").replace("Café Nord", "Bakery").replace("2027-01-04", "2026-12-20"))
+        .replace(">380<", &format!(">{code}<"))
+        .replace(">100.00<", ">0<")
+        .replace(">240.50<", &amount)
+        .replace(">140.50<", &amount)
+        .replace("2027 / 17", number)
+        .replace("<cac:OrderReference>", &format!("{references}<cac:OrderReference>"))
 }
 
 #[test]

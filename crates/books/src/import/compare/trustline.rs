@@ -40,6 +40,7 @@ impl Comparison<'_> {
         let mut identified =
             IdentifiedRows { first_unapplied_set_off, has_receipts, receipts, ..IdentifiedRows::default() };
         self.identify_rows(rows.items, &mut identified)?;
+        self.resolve_references(&mut identified)?;
         self.link_earlier_returns(&mut identified)?;
         // A credit note for a known invoice may explain that invoice's lower open amount.
         let (mut unchecked_rows, mut deferred_rows) = (Vec::new(), Vec::new());
@@ -93,11 +94,12 @@ impl Comparison<'_> {
                 self.plan_credit_note(row, &mut evidence.doubts)?;
             } else if row.is_refused() && evidence.doubts.len() == doubt_count {
                 self.note_early_credit_note(row)?;
-                unheld_credit_notes.push(&row.item);
+                unheld_credit_notes.push(&*row);
             }
         }
         deferred_invoices.into_iter().try_for_each(|row| self.plan_row(row))?;
         evidence.doubts.extend(self.list_undeducted_doubts(undeducted)?);
+        evidence.doubts.extend(self.extract_reference_doubts(&mut unheld_credit_notes)?);
         self.note_open_amounts(stated_invoices, &unheld_credit_notes)?;
         self.hold_doubts(evidence.doubts, evidence.receipt_parts, &awaited_ids, &released_invoices)?;
         self.limit_settlements(&mut known_invoices, first_unlisted_index)?;

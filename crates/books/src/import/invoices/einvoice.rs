@@ -196,9 +196,7 @@ fn read_item(root: Node, syntax: &Syntax) -> Result<ImportItem, String> {
     if payee.first().is_some_and(|payee| seller.iter().any(|seller| is_same_firm(seller, payee))) {
         payee.clear();
     }
-    // With several preceding invoices, the share of each is unknown.
-    let preceding_invoices = <[String; 1]>::try_from(list_texts(settlement, &[syntax.preceding_invoice]));
-    Ok(ImportItem {
+    let mut item = ImportItem {
         number: find_text(header, &[syntax.number]).ok_or_else(|| describe_missing(syntax.number))?,
         counterparty: buyer_names.next().ok_or_else(|| describe_missing(syntax.buyer))?,
         counterparty_aliases: buyer_names.collect(),
@@ -206,9 +204,10 @@ fn read_item(root: Node, syntax: &Syntax) -> Result<ImportItem, String> {
         payee,
         issue_date: read_date(header, &[syntax.issue_date])?,
         due_date: read_date(settlement, syntax.due_date)?,
-        invoice: preceding_invoices.ok().map(|[number]| number),
         ..read_amounts(settlement, syntax)?
-    })
+    };
+    item.set_references(list_texts(settlement, &[syntax.preceding_invoice]));
+    Ok(item)
 }
 
 /// Returns an item that has only the amounts, their currency and the status that they imply. It has a total only if a

@@ -1,0 +1,72 @@
+//! Credit notes that name several invoices, or one in another form than the trustline has.
+
+use super::*;
+
+/// Returns a CSV file with a credit note of 100 whose cell of the invoice is `reference`.
+fn build_csv_credit_note(reference: &str) -> String {
+    format!("counterparty,kind,number,amount,invoice\nBakery,credit_note,CN-1,100,\"{reference}\"")
+}
+
+#[test]
+fn posts_a_credit_note_of_several_invoices_only_if_all_are_posted() {
+    for (references, expected_result, expected_debts) in [
+        (["INV-101", "INV-102"], "CN-1 new", (1000, 1000)),
+        (["INV-101", "INV-103"], "CN-1 unclear", (1100, 1000)),
+        (["INV-103", "INV-104"], "CN-1 unclear", (1100, 1100)),
+        (["INV-103", "inv 103"], "CN-1 unclear", (1100, 1100)),
+    ] {
+        for file in [build_ubl(381, "CN-1", 100, &references), build_csv_credit_note(&references.join(", "))] {
+            let mut mill = Mill::with_invoices("Bakery,INV-101,500\nBakery,INV-102,600");
+            assert_eq!(mill.import_file(&file, "")[0], expected_result, "{references:?}");
+            assert_eq!(mill.get_debts(), expected_debts, "{references:?}");
+        }
+    }
+}
+
+#[test]
+fn clears_no_credited_debt_if_a_credit_note_precedes_its_invoices() {
+    let credit_note = build_ubl(381, "CN-1", 100, &["INV-101", "INV-102"]);
+    let [first, second] =
+        [("INV-101", 500), ("INV-102", 600)].map(|(number, units)| build_ubl(380, number, units, &[]));
+    let mut mill = Mill::new();
+    mill.import_file(&credit_note, "");
+    assert_eq!(mill.import_files(&[&first, &second], ""), ["INV-101 unclear", "INV-102 unclear"]);
+    assert_eq!(mill.import_files(&[&credit_note, &first, &second], ""), ["CN-1 new", "INV-101 new", "INV-102 new"]);
+    assert_eq!(mill.get_debts(), (1000, 1000));
+    let mut mill = Mill::new();
+    mill.import_file(&credit_note, "");
+    mill.import_file(&build_export(&["INV-101,500,460", "INV-102,600,540"]), "");
+    assert_eq!(mill.get_debts(), (1000, 1000));
+}
+
+#[test]
+fn credits_the_invoice_that_a_row_of_the_files_identifies() {
+    let mut mill = Mill::with_invoices("Bakery,100,600\nBakery,101,500");
+    let files = [build_ubl(381, "CN-1", 100, &["INV-101"]), build_ubl(380, "INV-101", 500, &[])];
+    assert_eq!(mill.import_files(&[&files[0], &files[1]], ""), ["CN-1 new", "101 already_saved"]);
+    assert_eq!(mill.documents[0].get_named_invoices(), ["101"]);
+    assert_eq!(mill.get_debts(), (1000, 1000));
+}
+
+#[test]
+fn holds_a_credit_note_whose_reference_may_be_a_posted_invoice() {
+    for (reference, expected_hold) in [
+        ("102", Some("INV-102")),
+        ("Invoice INV-102", Some("INV-102")),
+        ("Invoice no. 102 of 3 Jan", Some("INV-102")),
+        ("2026/INV-102", Some("INV-102")),
+        ("INV-102 and INV-103", Some("INV-102")),
+        ("N/A", Some("INV-101")),
+        ("Various", Some("INV-101")),
+        ("INV-103", None),
+        ("REF-102", None),
+        ("1102", None),
+    ] {
+        let mut mill = Mill::with_invoices("Bakery,INV-101,500\nBakery,INV-102,600");
+        let hold = expected_hold.map(|invoice| format!("{invoice} held 100.00"));
+        let expected = Vec::from_iter(["CN-1 unclear".to_owned()].into_iter().chain(hold));
+        assert_eq!(mill.import_file(&build_csv_credit_note(reference), ""), expected, "{reference}");
+        mill.issue_document("CN-1", build_credit_note(100, Some("INV-102")));
+        assert_eq!(mill.get_debts(), (1000, 1000), "{reference}");
+    }
+}
