@@ -10,6 +10,7 @@ use utoipa::ToSchema;
 
 use super::field::Layout;
 use super::layout::ColumnLayout;
+use super::notes::{Correction, SkipCause};
 use crate::numbers::get_number_key;
 
 /// The direction in which a document moves the counterparty's debt.
@@ -110,6 +111,18 @@ pub struct ImportItem {
     /// It is void or written off.
     #[serde(skip)]
     pub(super) is_cancelled: bool,
+    /// The file has a column for the means of payment, or the user has declared that it has none.
+    #[serde(skip)]
+    pub(super) has_payment_method: bool,
+    /// Why its money may not come by the customer's transfer to this firm.
+    #[serde(skip)]
+    pub(super) skip_cause: Option<SkipCause>,
+    /// The corrected e-invoice that has closed it.
+    #[serde(skip)]
+    pub(super) correction: Option<Correction>,
+    /// What an earlier file says against it. It counts only if the document is new.
+    #[serde(skip)]
+    pub(super) contradiction: Option<String>,
 }
 
 /// A row or document that is not posted.

@@ -72,6 +72,9 @@ pub(super) enum Note {
     Stale(String, u64, Option<String>),
     /// The id of such an import, once the invoices that it could not see are compared with its notes.
     Compared(String),
+    Correction(Correction),
+    /// The latest issue date in a complete export. An earlier invoice that this has not posted may be paid.
+    Complete(Date),
     /// The hash of the number of an invoice that the trustline lacks, as in [`SkippedInvoice`], and a credit note for it.
     EarlyCredit(String, EarlyCreditNote),
 }
@@ -109,6 +112,19 @@ impl EarlyCreditNote {
     pub fn get_identity(&self) -> String {
         DocumentKind::CreditNote.get_identity(&self.number)
     }
+}
+
+/// A corrected e-invoice, and one invoice that it replaces or adds to. The keys are short, because a note has 200 bytes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Correction {
+    #[serde(rename = "no")]
+    pub number: String,
+    /// It may equal `number`.
+    #[serde(rename = "of")]
+    pub original: String,
+    pub amount: Amount,
+    #[serde(rename = "on")]
+    pub date: Option<Date>,
 }
 
 /// What the notes say about an import before the catch-up.
@@ -177,6 +193,14 @@ pub(super) enum SkipCause {
     Unclear = b'u',
     /// An unapplied payment covers it.
     Receipt = b'r',
+    /// Its e-invoice says that it is assigned, collected or paid.
+    Collected = b'd',
+    /// Its row has a means of payment that is no transfer.
+    PaymentMethod = b'm',
+    /// Its row has another payee.
+    Payee = b'p',
+    /// It is a cancelled credit note.
+    VoidCreditNote = b'v',
 }
 
 /// An invoice that a file lists and that is not posted. Hashes keep it short, and hide it from the peer.
@@ -209,7 +233,8 @@ impl SkippedInvoice {
     }
 
     fn parse_text(text: &str) -> Option<Self> {
-        let causes = [SkipCause::Closed, SkipCause::Unclear, SkipCause::Receipt];
+        use SkipCause::*;
+        let causes = [Closed, Unclear, Receipt, Collected, PaymentMethod, Payee, VoidCreditNote];
         let cause = causes.into_iter().find(|cause| text.starts_with(char::from(*cause as u8)))?;
         let (number_hash, rest) = text[1..].split_at_checked(Self::NUMBER_HASH_BYTES)?;
         let (amount_hash, year) = rest.split_at_checked(Self::AMOUNT_HASH_BYTES)?;
@@ -331,6 +356,10 @@ pub(super) struct NoteIndex {
     pub open_amounts: HashMap<String, Vec<OpenAmount>>,
     /// Those that are not compared yet, by id.
     pub stale_imports: BTreeMap<String, StaleImport>,
+    /// By the number key of the correction, and by that of its original.
+    pub corrections: HashMap<String, Vec<Correction>>,
+    /// The latest date of any [`Note::Complete`].
+    pub complete_export_date: Option<Date>,
     /// The last note of each, by the hash of the number of the invoice and then by its own identity.
     pub early_credit_notes: HashMap<String, BTreeMap<String, EarlyCreditNote>>,
 }
@@ -448,6 +477,12 @@ impl NoteIndex {
             Note::EarlyCredit(invoice_hash, note) => {
                 self.early_credit_notes.entry(invoice_hash).or_default().insert(note.get_identity(), note);
             }
+            Note::Correction(note) => {
+                for key in HashSet::from([&note.number, &note.original].map(|number| get_number_key(number))) {
+                    self.corrections.entry(key).or_default().push(note.clone());
+                }
+            }
+            Note::Complete(date) => self.complete_export_date = self.complete_export_date.max(Some(date)),
             Note::Compared(id) => drop(self.stale_imports.remove(&id)),
             Note::HoldFloor(holds_hash, amount) => {
                 let floor = self.hold_floors.entry(holds_hash).or_default();

@@ -26,6 +26,7 @@ mod skipped;
 #[cfg(test)]
 mod tests;
 mod trustline;
+mod verdicts;
 
 use std::collections::BTreeMap;
 
@@ -44,6 +45,7 @@ use super::error::MAX_DOCUMENT_COUNT;
 use super::firm::Firm;
 use super::item::{ImportItem, ItemStatus, ParsedFile};
 use super::matching::is_same_firm;
+use super::notes::SkipCause;
 use super::outcome::{Plan, RowError};
 use crate::numbers::get_number_key;
 use crate::report::ReportError;
@@ -62,6 +64,9 @@ pub fn compare_files(
     }
     let (mut payments, has_tables) = (Vec::new(), files.iter().any(|file| !file.is_e_invoice()));
     let mut reports: Vec<_> = files.into_iter().map(|file| ImportReport::new(file, &mut payments)).collect();
+    let exported_rows = reports.iter().flat_map(|report| &report.items).filter(|row| !row.is_e_invoice);
+    let issue_dates = exported_rows.filter_map(|row| row.item.issue_date).filter(|date| *date <= firm.view.today);
+    let complete_export_date = issue_dates.max().filter(|_| options.complete);
     let queued = &index_queued_documents(firm);
     let (groups, listed_numbers) = group_rows(firm, queued, &mut reports, payments, options)?;
     let mut findings = Findings::default();
@@ -78,6 +83,8 @@ pub fn compare_files(
             findings,
         };
         comparison.check_cumulative_invoices(&mut rows.items)?;
+        comparison.exchange_verdicts(&mut rows.items)?;
+        comparison.note_complete_export(complete_export_date)?;
         comparison.compare_rows(rows)
     };
     groups.into_iter().try_for_each(|(link, rows)| compare_rows(link, rows, &mut findings))?;
@@ -165,7 +172,9 @@ fn check_item(firm: &Firm, item: &mut ImportItem, options: &CompareOptions) -> R
     let has_invalid_fraction = item.amount.0 % 100 != 0 && get_decimal_count(currency) == 0;
     let fraction_ambiguity =
         has_invalid_fraction.then(|| format!("its amount {} has decimals, which {currency} lacks", item.amount));
-    if let Some(ambiguity) = describe_other_firm("payee", &item.payee).or(fraction_ambiguity)
+    let payee_ambiguity = describe_other_firm("payee", &item.payee);
+    item.skip_cause = item.skip_cause.or(payee_ambiguity.as_ref().map(|_| SkipCause::Payee));
+    if let Some(ambiguity) = payee_ambiguity.or(fraction_ambiguity)
         && item.status == ItemStatus::Open
     {
         (item.status, item.settlement) = (ItemStatus::Unclear(ambiguity), None);

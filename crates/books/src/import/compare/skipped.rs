@@ -9,15 +9,19 @@ use super::report::ImportedItem;
 use crate::import::item::{ImportItem, ItemKind, ItemStatus};
 use crate::import::notes::{Note, SkipCause, SkippedInvoice};
 use crate::import::preview::is_near_date;
-use crate::numbers::hash_text;
+use crate::numbers::{get_number_key, hash_text};
 use crate::report::ReportError;
 
 /// As many as fit into a note.
 const MAX_INVOICES_PER_NOTE: usize = 8;
 pub(super) const RELEASE_ADVICE: &str = "if it is open, import the latest export with --release";
 
+/// A credit note may have the number of an invoice, so it gets another hash.
 pub(super) fn hash_number(item: &ImportItem) -> String {
-    SkippedInvoice::hash_number(&item.number)
+    match item.kind {
+        ItemKind::Invoice => SkippedInvoice::hash_number(&item.number),
+        ItemKind::CreditNote => SkippedInvoice::hash_number(&format!("credit note {}", get_number_key(&item.number))),
+    }
 }
 
 fn hash_amount(amount: Amount) -> String {
@@ -38,8 +42,12 @@ pub(super) fn describe_skipped(row: &ImportedItem) -> Option<SkippedInvoice> {
         _ if outcome.error.as_ref().is_some_and(|error| error.code == "unapplied_payment") => SkipCause::Receipt,
         _ => return None,
     };
+    Some(build_skipped_invoice(item, cause))
+}
+
+pub(super) fn build_skipped_invoice(item: &ImportItem, cause: SkipCause) -> SkippedInvoice {
     let (year, amount_hash) = (get_year(item), hash_amount(item.total.unwrap_or(item.amount)));
-    Some(SkippedInvoice { cause, number_hash: hash_number(item), year, amount_hash })
+    SkippedInvoice { cause, number_hash: hash_number(item), year, amount_hash }
 }
 
 pub(super) fn get_year(item: &ImportItem) -> Option<u8> {
@@ -58,25 +66,33 @@ impl Comparison<'_> {
         Ok(())
     }
 
+    /// Returns the notes of the skipped documents that may be `item`.
+    pub(super) fn list_skipped_invoices(&self, item: &ImportItem) -> impl Iterator<Item = &SkippedInvoice> + use<'_> {
+        let notes = &self.account.notes.skipped_invoices;
+        let noted = (!notes.is_empty()).then(|| notes.get(&hash_number(item))).flatten();
+        let (year, total, has_total) =
+            (get_year(item), item.total.unwrap_or(item.amount), !has_unknown_reduction(item));
+        // A paid row of a file without totals is noted with a total of zero.
+        let may_have_total = move |other: &SkippedInvoice| {
+            !has_total || [total, Amount::ZERO].map(hash_amount).contains(&other.amount_hash)
+        };
+        let is_same_document = move |other: &&SkippedInvoice| {
+            other.year.zip(year).map_or_else(|| may_have_total(other), |(noted, year)| noted == year)
+        };
+        noted.into_iter().flatten().filter(is_same_document)
+    }
+
     /// Returns why an earlier file contradicts `row`, which shows a new invoice as open. If the files `have_receipts`
     /// of its customer, they decide whether those cover it.
     pub(super) fn find_earlier_contradiction(&self, row: &ImportedItem, have_receipts: bool) -> Option<String> {
-        let (item, year) = (&row.item, get_year(&row.item));
-        // A paid row of a file without totals is noted with a total of zero.
-        let amount_hashes = [item.total.unwrap_or(item.amount), Amount::ZERO].map(hash_amount);
-        let may_have_total =
-            |other: &SkippedInvoice| has_unknown_reduction(item) || amount_hashes.contains(&other.amount_hash);
-        let noted = self.account.notes.skipped_invoices.get(&hash_number(item)).filter(|_| !self.may_release(row))?;
-        let same_invoices = noted
-            .iter()
-            .filter(|other| other.year.zip(year).map_or(may_have_total(other), |(noted, year)| noted == year));
+        let item = &row.item;
         let find_cause = |other: &SkippedInvoice| match other.cause {
             SkipCause::Closed => Some("shows it as paid or cancelled"),
             SkipCause::Unclear if row.is_e_invoice => Some("does not prove that it is owed"),
             SkipCause::Receipt if !item.has_open_amount && !have_receipts => Some("has a payment that may cover it"),
             _ => None,
         };
-        let cause = same_invoices.filter_map(find_cause).next()?;
+        let cause = self.list_skipped_invoices(item).find_map(find_cause).filter(|_| !self.may_release(row))?;
         Some(format!("an earlier file {cause}; {RELEASE_ADVICE}"))
     }
 

@@ -11,6 +11,7 @@ mod receipts;
 mod stored_credits;
 mod references;
 mod two_way_trade;
+mod verdicts;
 
 use proptest::prelude::*;
 use sinbrook_protocol::ledger::{Document, DocumentBody, HoldReason, ReleaseTarget, Terms};

@@ -191,6 +191,9 @@ impl Comparison<'_> {
                 };
                 row.item.status = contradiction.map_or(ItemStatus::Open, ItemStatus::Unclear);
             }
+            if let (DocumentMatch::New(_), ItemStatus::Open) = (&identity, &row.item.status) {
+                row.item.status = row.item.contradiction.take().map_or(ItemStatus::Open, ItemStatus::Unclear);
+            }
             if let ItemStatus::Unclear(reason) = &row.item.status {
                 row.outcome.set_error(RowError::new("unclear", reason));
             }

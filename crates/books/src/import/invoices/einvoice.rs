@@ -9,6 +9,7 @@ use crate::import::columns::ColumnMapping;
 use crate::import::field::{Field, Layout};
 use crate::import::item::{ImportItem, ItemKind, ItemStatus, ParsedFile, SettlementKind};
 use crate::import::matching::is_same_firm;
+use crate::import::notes::{Correction, SkipCause};
 use crate::import::vocabulary::VOCABULARY;
 use crate::import::xml::{
     describe_missing, find_elements, find_text, get_element, list_multiline_texts, list_texts, parse_document,
@@ -17,6 +18,8 @@ use crate::import::xml::{
 
 /// A party has no more names and identifiers that matter. It bounds the comparison of two parties.
 const MAX_PARTY_NAME_COUNT: usize = 32;
+/// The most invoices that one correction may replace. Each gets a row.
+const MAX_CORRECTED_COUNT: usize = 100;
 /// The types of the partial and final invoices of construction work, whose totals may be those of all work so far.
 const CUMULATIVE_TYPE_CODES: [&str; 3] = ["875", "876", "877"];
 /// The types of other partial invoices and of prepayment invoices, which those may include.
@@ -89,6 +92,7 @@ fn add_document(file: &mut ParsedFile, root: Node, syntax: &Syntax, mapping: &Co
         let reason = "it is a credit note with a negative amount, which may lower or raise the debt; issue it by hand";
         (item.amount, item.total, item.status) = (-item.amount, None, ItemStatus::Unclear(reason.into()));
     }
+    let references: Vec<_> = item.list_references().cloned().collect();
     item = item.normalize_sign();
     let is_test = matches!(find_text(root, syntax.test_indicator).as_deref(), Some("true" | "1"));
     if is_test || document_type == DocumentType::Informational {
@@ -100,27 +104,25 @@ fn add_document(file: &mut ParsedFile, root: Node, syntax: &Syntax, mapping: &Co
     item.is_separate = mapping.is_given(Field::Kind);
     item.is_advance = has_type(&ADVANCE_TYPE_CODES) || has_type(&CUMULATIVE_TYPE_CODES);
     item.may_be_cumulative = has_type(&CUMULATIVE_TYPE_CODES) && !item.is_separate;
-    let is_cumulative = item.may_be_cumulative
-        && item.total.is_none()
-        && find_text(get_element(root, syntax.settlement)?, &[syntax.preceding_invoice]).is_some();
+    let is_cumulative = item.may_be_cumulative && item.total.is_none() && !references.is_empty();
+    let may_be_collected = item.amount > Amount::ZERO && !mapping.is_given(Field::PaymentMethod);
+    let payment_ambiguity = if may_be_collected { find_payment_ambiguity(root, syntax, &item, mapping)? } else { None };
+    let is_collected = payment_ambiguity.is_some() || document_type == DocumentType::Factored;
+    item.skip_cause = is_collected.then_some(SkipCause::Collected);
     let ambiguity = match document_type {
         DocumentType::Factored => Some(format!("its type {code} says that it is assigned to a factor")),
         DocumentType::Unknown => Some(format!("its type code {code:?} is not that of an invoice or a credit note")),
         // A negative correction can only be a difference, and is a credit note like any negative invoice.
         DocumentType::Correction if item.kind == ItemKind::Invoice => {
-            item = build_corrected_item(
-                item,
-                find_text(get_element(root, syntax.settlement)?, &[syntax.preceding_invoice]),
-            );
-            None
+            file.items.extend(list_corrected_items(&item, references)?);
+            return Ok(());
         }
         _ if item.status != ItemStatus::Open => None,
         _ if is_cumulative => Some(format!(
             "its type {code} may include the preceding invoices, but it deducts none as prepaid; \
              issue the amount that it adds by hand, or set --columns kind= if it includes none"
         )),
-        _ if mapping.is_given(Field::PaymentMethod) => None,
-        _ => find_payment_ambiguity(root, syntax, &item, mapping)?,
+        _ => payment_ambiguity,
     };
     if let Some(ambiguity) = ambiguity {
         (item.status, item.settlement) = (ItemStatus::Unclear(ambiguity), None);
@@ -167,16 +169,34 @@ fn find_payment_ambiguity(
     })
 }
 
-/// Returns the invoice that `correction` replaces, as one that is no longer owed as it was.
-fn build_corrected_item(correction: ImportItem, corrected_number: Option<String>) -> ImportItem {
+/// Returns the invoices that `correction` replaces, as ones that are no longer owed as they were. Without `references`,
+/// that is the one of its own number.
+fn list_corrected_items(correction: &ImportItem, mut references: Vec<String>) -> Result<Vec<ImportItem>, String> {
+    if references.len() > MAX_CORRECTED_COUNT {
+        return Err(format!("the corrected invoice refers to more than {MAX_CORRECTED_COUNT} invoices"));
+    }
     let reason = format!(
         "the corrected invoice {:?} of {} may replace or add to the original; \
          issue the difference as an invoice or a credit note",
         correction.number, correction.amount
     );
-    let number = corrected_number.unwrap_or_else(|| correction.number.clone());
-    let status = ItemStatus::Closed(reason);
-    ImportItem { number, amount: Amount::ZERO, total: None, status, settlement: None, issue_date: None, ..correction }
+    references.extend(references.is_empty().then(|| correction.number.clone()));
+    let build_item = |original: String| ImportItem {
+        number: original.clone(),
+        amount: Amount::ZERO,
+        total: None,
+        status: ItemStatus::Closed(reason.clone()),
+        settlement: None,
+        issue_date: None,
+        correction: Some(Correction {
+            number: correction.number.clone(),
+            original,
+            amount: correction.amount,
+            date: correction.issue_date,
+        }),
+        ..correction.clone()
+    };
+    Ok(references.into_iter().map(build_item).collect())
 }
 
 fn read_item(root: Node, syntax: &Syntax) -> Result<ImportItem, String> {

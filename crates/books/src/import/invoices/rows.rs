@@ -6,7 +6,7 @@ use super::amounts::{AmountReader, RowAmounts, list_converted_columns};
 use super::bank_layout::check_no_bank_statement;
 use super::headings::HeadingReader;
 use super::plausibility::unassign_implausible_columns;
-use super::status::{find_text_ambiguity, read_status};
+use super::status::{find_payment_method_ambiguity, find_text_ambiguity, read_status};
 use super::totals::TotalTracker;
 use crate::import::cells::CellReader;
 use crate::import::columns::ColumnMapping;
@@ -14,6 +14,7 @@ use crate::import::error::ImportError;
 use crate::import::field::{Field, Layout};
 use crate::import::item::{ImportItem, ItemKind, ItemStatus, SettlementKind, SkippedItem};
 use crate::import::matching::MAX_JOB_DEPTH;
+use crate::import::notes::SkipCause;
 use crate::import::vocabulary::{RowStatus, RowType, VOCABULARY, fold_word};
 use crate::table::{Column, Row, TableError, is_blank, to_nfc};
 
@@ -58,6 +59,8 @@ pub(super) struct RowReader<'a> {
     layout: Layout,
     /// The user has named the column of the type, or declared that there is none.
     is_kind_given: bool,
+    /// The same for the means of payment.
+    is_payment_method_given: bool,
     /// The customers are headings, and have no column.
     is_grouped: bool,
     /// The customer groups whose totals have not come yet, the outermost first.
@@ -79,12 +82,24 @@ impl<'a> RowReader<'a> {
         check_no_bank_statement(&cells, mapping)?;
         amounts.classify_unread_columns(&mut cells, mapping, layout);
         let headings = HeadingReader::new(&cells, &mapping.options.own_name);
-        let is_kind_given = mapping.is_given(Field::Kind);
+        let [is_kind_given, is_payment_method_given] =
+            [Field::Kind, Field::PaymentMethod].map(|field| mapping.is_given(field));
         let mut converted_columns = list_converted_columns(&cells);
         let given_columns = mapping.list_given_columns(cells.table);
         converted_columns.retain(|pair| !pair.iter().any(|column| given_columns.contains(column)));
         let (totals, groups) = Default::default();
-        Ok(Self { cells, amounts, converted_columns, layout, is_kind_given, is_grouped, headings, totals, groups })
+        Ok(Self {
+            cells,
+            amounts,
+            converted_columns,
+            layout,
+            is_kind_given,
+            is_payment_method_given,
+            is_grouped,
+            headings,
+            totals,
+            groups,
+        })
     }
 
     pub fn read_row(&mut self, row: &Row) -> Result<RowContent, TableError> {
@@ -145,6 +160,9 @@ impl<'a> RowReader<'a> {
         let ambiguity = self.find_ambiguity(row, &item, &amounts, status, &cause);
         item.is_cancelled = status == RowStatus::Cancelled;
         (item.status, item.settlement) = resolve_status(status, cause, ambiguity, &amounts);
+        let method =
+            self.cells.find_text(row, Field::PaymentMethod).filter(|_| matches!(item.status, ItemStatus::Unclear(_)));
+        item.skip_cause = method.and_then(find_payment_method_ambiguity).map(|_| SkipCause::PaymentMethod);
         Ok(RowContent::Document(item))
     }
 
@@ -269,6 +287,7 @@ impl<'a> RowReader<'a> {
             issue_date: self.cells.read_date(row, Field::IssueDate)?,
             due_date: self.cells.read_date(row, Field::DueDate)?,
             invoice: find_text(Field::Invoice),
+            has_payment_method: self.is_payment_method_given || self.cells.has_field(Field::PaymentMethod),
             ..ImportItem::default()
         })
     }
