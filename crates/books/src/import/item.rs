@@ -120,6 +120,9 @@ pub struct ImportItem {
     /// The corrected e-invoice that has closed it.
     #[serde(skip)]
     pub(super) correction: Option<Correction>,
+    /// It is closed only as a precaution, so no document is suggested for its hold.
+    #[serde(skip)]
+    pub(super) may_be_owed: bool,
     /// What an earlier file says against it. It counts only if the document is new.
     #[serde(skip)]
     pub(super) contradiction: Option<String>,

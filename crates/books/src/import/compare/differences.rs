@@ -136,9 +136,8 @@ impl Comparison<'_> {
         let has_unnoted_credit = payments.iter().all(|item| item.has_open_amount)
             || payments.iter().chain(invoices.iter().map(|invoice| &invoice.row.item)).any(|item| item.has_open_amount);
         for (mut invoice, mut stated_amount) in invoices.into_iter().zip(stated_amounts) {
-            let needs_no_document = self.check_due_date(&mut invoice)?
-                || check_reallocation(&mut invoice)
-                || invoice.row.item.correction.is_some();
+            let needs_no_document =
+                self.check_due_date(&mut invoice)? || check_reallocation(&mut invoice) || invoice.row.item.may_be_owed;
             let remedy = if needs_no_document { Remedy::Release } else { find_remedy(&invoice) };
             invoice.row.stated_amount = (stated_amount - invoice.explained_amount)
                 .clamp(Amount::ZERO, invoice.difference.min(invoice.saved.remainder));

@@ -2,6 +2,7 @@
 
 mod allocations;
 mod attribution;
+mod changed_rows;
 mod combined_payments;
 mod comparison;
 mod counterparties;
@@ -68,8 +69,8 @@ pub fn compare_files(
     let issue_dates = exported_rows.filter_map(|row| row.item.issue_date).filter(|date| *date <= firm.view.today);
     let complete_export_date = issue_dates.max().filter(|_| options.complete);
     let queued = &index_queued_documents(firm);
-    let (groups, listed_numbers) = group_rows(firm, queued, &mut reports, payments, options)?;
     let mut findings = Findings::default();
+    let (groups, listed_numbers) = group_rows(firm, queued, &mut reports, payments, options, &mut findings)?;
     let compare_rows = |link, mut rows: TrustlineRows, findings: &mut Findings| {
         let account = firm.load_account(link)?;
         let mut comparison = Comparison {
@@ -107,6 +108,7 @@ fn group_rows<'r>(
     reports: &'r mut [ImportReport],
     payments: Vec<ImportItem>,
     options: &CompareOptions,
+    findings: &mut Findings,
 ) -> Result<(BTreeMap<LinkId, TrustlineRows<'r>>, ListedNumbers), ReportError> {
     let mut groups: BTreeMap<_, TrustlineRows> = firm
         .receivables
@@ -117,6 +119,7 @@ fn group_rows<'r>(
         .map(|trustline| (trustline.link, <_>::default()))
         .collect();
     let (mut listed_numbers, mut unassigned_rows) = (ListedNumbers::new(), Vec::new());
+    let mut assigned_numbers = ListedNumbers::new();
     let rows: Vec<_> = reports.iter_mut().flat_map(|report| &mut report.items).collect();
     let find_link =
         |item: &ImportItem| firm.counterparties.find_customer_link(&item.counterparty, &item.counterparty_aliases);
@@ -126,13 +129,21 @@ fn group_rows<'r>(
     for (row, link) in rows.into_iter().zip(links) {
         let link = link
             .and_then(|link| contested_names.get(&(link, get_counterparty(&row.item))).cloned().map_or(Ok(link), Err));
-        listed_numbers.insert((link.as_ref().ok().copied(), get_number_key(&row.item.number)));
+        let matched_link = link.as_ref().ok().copied();
+        listed_numbers.insert((matched_link, get_number_key(&row.item.number)));
         match check_item(firm, &mut row.item, options).and(link) {
-            Ok(link) => groups.entry(link).or_default().items.push(row),
-            Err(error) => unassigned_rows.push((row, error)),
+            Ok(link) => {
+                assigned_numbers.insert((matched_link, get_number_key(&row.item.number)));
+                groups.entry(link).or_default().items.push(row);
+            }
+            Err(error) => unassigned_rows.push((row, error, matched_link)),
         }
     }
-    for (row, error) in unassigned_rows {
+    for (row, error, matched_link) in unassigned_rows {
+        // A complete export lacks such an invoice, which holds it.
+        if !options.complete {
+            findings.add_refused_row(firm, queued, &assigned_numbers, &row.item, &error, matched_link)?;
+        }
         // The customer of a closed invoice may have been renamed since it was imported.
         let may_be_saved = matches!(row.item.status, ItemStatus::Closed(_)) && error.code.ends_with("counterparty");
         match may_be_saved

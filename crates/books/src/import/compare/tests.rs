@@ -1,3 +1,4 @@
+mod changed_rows;
 mod corrections;
 mod credit_notes;
 mod displaced_credit;
@@ -8,8 +9,8 @@ mod identities;
 mod matching;
 mod overlaps;
 mod receipts;
-mod stored_credits;
 mod references;
+mod stored_credits;
 mod two_way_trade;
 mod verdicts;
 

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind};
 
+use super::changed_rows::OTHER_CUSTOMER_REASON;
 use super::comparison::{Comparison, IdentifiedRows};
 use super::credits::sum_capped;
 use super::doubts::Doubt;
@@ -333,7 +334,14 @@ impl Comparison<'_> {
     }
 
     fn add_new_row<'r>(&mut self, rows: &mut IdentifiedRows<'r>, row: &'r mut ImportedItem) -> Result<(), ReportError> {
-        if row.item.status != ItemStatus::Open {
+        let is_open = row.item.status == ItemStatus::Open;
+        // A complete export lacks the invoice on the other trustline, which holds it.
+        let may_hold_other = row.item.kind == ItemKind::Invoice && !self.options.complete;
+        let other = if is_open || may_hold_other { self.find_on_other_trustline(&row.item)? } else { None };
+        if let Some(saved) = other.as_ref().filter(|_| may_hold_other) {
+            self.findings.add_changed_invoice(self.firm, saved, OTHER_CUSTOMER_REASON, false);
+        }
+        if !is_open {
             match (row.item.kind, &row.item.status) {
                 (ItemKind::Invoice, _) if row.item.is_paid() => rows.new_invoices.push(row),
                 (ItemKind::CreditNote, ItemStatus::Unclear(_)) => rows.new_credit_notes.push(row),
@@ -344,7 +352,7 @@ impl Comparison<'_> {
             }
             return Ok(());
         }
-        match (self.find_on_other_trustline(&row.item)?, row.item.kind) {
+        match (other, row.item.kind) {
             (Some(saved), _) => {
                 let message = format!(
                     "the same number, amount and date are saved on the trustline with {:?}; check the account code, \
@@ -352,11 +360,6 @@ impl Comparison<'_> {
                     self.firm.get_trustline(saved.link).get_peer_name()
                 );
                 row.outcome.set_error(RowError::new("saved_elsewhere", message));
-                if saved.kind == DocumentKind::Invoice && !self.options.complete {
-                    let (link, old_row) =
-                        (saved.link, self.build_row(saved, Some("a file gives it to another customer")));
-                    self.findings.readdressed_rows.entry(link).or_default().push(old_row);
-                }
             }
             (None, ItemKind::Invoice) => rows.new_invoices.push(row),
             (None, ItemKind::CreditNote) => rows.new_credit_notes.push(row),

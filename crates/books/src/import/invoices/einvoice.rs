@@ -188,6 +188,7 @@ fn list_corrected_items(correction: &ImportItem, mut references: Vec<String>) ->
         status: ItemStatus::Closed(reason.clone()),
         settlement: None,
         issue_date: None,
+        may_be_owed: true,
         correction: Some(Correction {
             number: correction.number.clone(),
             original,

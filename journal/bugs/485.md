@@ -1,0 +1,13 @@
+# 485: An invoice was not held when its row had another customer or currency
+
+- **Status:** fixed. [488](488.md) has the case in which the date changes too.
+- **Found by:** a model that tested imports on real nodes.
+- **Symptom:** `INV-101` of 1,000 is posted for Bakery. The next export has its number, total and date for Cafe as paid, for a name without a
+  trustline with 400 open, or in USD. Nothing was held, and 1,000 was set off.
+- **Cause:** Only an open row with a trustline, or a closed one without, was looked up on the other trustlines.
+- **Fix:** Every row of an invoice is looked up, and the saved copy is held in full. An open row without a trustline needs a date or a reduction for that,
+  and one with an ambiguous name a reduction. A row in another currency counts only on its own trustline, and only with the same amount, because
+  the owner may have converted it.
+- **Test:** `holds_an_invoice_whose_row_has_another_customer_or_currency`, which failed before, and `holds_no_invoice_for_the_row_of_another_one`.
+- **Cost:** One more query for each such row. After a customer is renamed, its invoices are held until it has an account code and the export is
+  imported with `--release`.
