@@ -11,6 +11,7 @@ use crate::import::holds::HoldTarget;
 use crate::import::item::{ImportItem, describe_unapplied_amount};
 use crate::import::notes::{DoubtfulCredit, Note};
 use crate::import::outcome::RowError;
+use crate::numbers::hash_text;
 use crate::report::ReportError;
 
 /// A payment of a file that the node lacks.
@@ -83,7 +84,7 @@ impl Comparison<'_> {
             if let Some(note) = note
                 && !self.account.has_note(note)?
             {
-                new_receipts.push(item);
+                new_receipts.push((id.as_str(), item));
                 notes.push(note.clone());
             }
         }
@@ -93,8 +94,12 @@ impl Comparison<'_> {
                 let target = HoldTarget::new(&invoice.saved.number, &invoice.saved.number);
                 excesses.push(self.account.derive_held_amount(&target)? - invoice.difference);
             }
-            let new_amount = sum_capped(new_receipts.iter().map(|receipt| receipt.amount));
-            let covered_amount = self.find_covered_amount(&new_receipts, sum_capped(excesses.iter().copied()))?;
+            let new_amount = sum_capped(new_receipts.iter().map(|(_, receipt)| receipt.amount));
+            let covered_receipts = self.list_covered_receipts(new_receipts, sum_capped(excesses.iter().copied()))?;
+            let covered_amount = sum_capped(covered_receipts.iter().map(|(_, receipt)| receipt.amount));
+            let covered_ids: HashSet<_> = covered_receipts.iter().map(|(id, _)| *id).collect();
+            unplaced_receipts.retain(|(id, _)| !covered_ids.contains(id));
+            self.note_covered_receipts(covered_receipts, known_invoices, &excesses)?;
             let least_amount = amount.min(new_amount - covered_amount);
             for (invoice, excess) in known_invoices.iter_mut().zip(excesses) {
                 // Missing credit stays where an earlier import holds it.
@@ -147,23 +152,57 @@ impl Comparison<'_> {
         parts
     }
 
-    /// Returns how much of `receipts` release 0.3.0, which wrote no notes, has held. Of the `held_amount`, the part
+    /// Returns those of `receipts` that release 0.3.0, which wrote no notes, has held. Of the `held_amount`, the part
     /// without notes must equal one receipt, or the sum of the oldest ones, and none of them may follow the hold.
-    fn find_covered_amount(&self, receipts: &[&ImportItem], held_amount: Amount) -> Result<Amount, ReportError> {
+    fn list_covered_receipts<'r>(
+        &self,
+        mut receipts: Vec<(&'r str, &'r ImportItem)>,
+        held_amount: Amount,
+    ) -> Result<Vec<(&'r str, &'r ImportItem)>, ReportError> {
         let unnoted_amount = held_amount - self.account.notes.receipt_amount;
         if unnoted_amount <= Amount::ZERO {
-            return Ok(Amount::ZERO);
+            return Ok(Vec::new());
         }
-        let Some(hold_date) = self.account.find_legacy_hold_date()? else { return Ok(Amount::ZERO) };
-        let dated_amounts = receipts.iter().filter_map(|receipt| Some((receipt.issue_date?, receipt.amount)));
-        let mut dated_amounts: Vec<_> = dated_amounts.filter(|(date, _)| *date <= hold_date).collect();
-        dated_amounts.sort_by_key(|(date, _)| *date);
+        let Some(hold_date) = self.account.find_legacy_hold_date()? else { return Ok(Vec::new()) };
+        receipts.retain(|(_, receipt)| receipt.issue_date.is_some_and(|date| date <= hold_date));
+        receipts.sort_by_key(|(_, receipt)| receipt.issue_date);
         let mut sum = Amount::ZERO;
-        let is_covered = dated_amounts.into_iter().any(|(_, amount)| {
-            sum = sum_capped([sum, amount]);
-            [amount, sum].contains(&unnoted_amount)
-        });
-        Ok(if is_covered { unnoted_amount } else { Amount::ZERO })
+        for (index, (_, receipt)) in receipts.iter().enumerate() {
+            sum = sum_capped([sum, receipt.amount]);
+            if [sum, receipt.amount].contains(&unnoted_amount) {
+                return Ok(receipts[if sum == unnoted_amount { 0 } else { index }..=index].to_vec());
+            }
+        }
+        Ok(Vec::new())
+    }
+
+    /// Notes the parts of those `receipts` on the `invoices` whose holds exceed their differences by `excesses`, so that
+    /// they move and end like any others.
+    fn note_covered_receipts(
+        &mut self,
+        receipts: Vec<(&str, &ImportItem)>,
+        invoices: &[KnownInvoice],
+        excesses: &[Amount],
+    ) -> Result<(), ReportError> {
+        if receipts.is_empty() {
+            return Ok(());
+        }
+        let (numbers, noted_amounts) =
+            (invoices.iter().map(|known| &known.saved.number), self.account.sum_open_parts()?);
+        let subtract_noted = |(number, excess): (&String, &Amount)| {
+            (*excess - noted_amounts.get(&hash_text(number)).copied().unwrap_or_default()).max(Amount::ZERO)
+        };
+        let free_amounts: Vec<_> = numbers.clone().zip(excesses).map(subtract_noted).collect();
+        let amounts: Vec<_> = receipts.iter().map(|(_, receipt)| receipt.amount).collect();
+        let shares = spread_amount(sum_capped(amounts.iter().copied()), &free_amounts, &amounts);
+        let shares: Vec<_> = shares.into_iter().zip(numbers).filter(|(share, _)| *share > Amount::ZERO).collect();
+        let placements = shares.iter().map(|&(share, number)| (share, Some(Some(number.clone())))).collect();
+        for part in self.split_receipts(receipts, placements) {
+            self.account.plan_doubtful_credit(part, false, &mut self.findings.submissions)?;
+        }
+        // A lower floor without the parts would release the holds.
+        let submissions = &mut self.findings.submissions;
+        shares.into_iter().try_for_each(|(share, number)| self.account.lower_hold_floor(number, share, submissions))
     }
 
     /// Spreads `amount` over the customer's invoices: a known one is held, and a new one is not posted, because it

@@ -65,6 +65,55 @@ fn holds_no_undated_receipt_again_that_an_earlier_release_has_held() {
     assert_eq!(mill.get_debts(), (1000, 600), "bug 229: the receipt is held twice");
 }
 
+/// Returns a mill with invoices of 500, 300 and 2,000. Release 0.3.0 has held `units` of the first two for the receipts
+/// of `rows`, which are then imported again.
+fn import_held_receipts(units: [i64; 2], rows: &[&str]) -> Mill {
+    let mut mill = Mill::with_invoices("Bakery,1,500\nBakery,2,300\nBakery,3,2000");
+    for (invoice, units) in ["1", "2"].into_iter().zip(units).filter(|(_, units)| *units > 0) {
+        let number = format!("{}{invoice} #4 {units}.00", crate::import::IMPORT_NUMBER_PREFIX);
+        mill.issue_document(&number, build_hold(units, HoldReason::Receivable, &[invoice]));
+    }
+    for _ in 0..2 {
+        mill.import_file(&build_day_book(rows), "");
+        mill.reconcile_holds();
+        assert_eq!(mill.get_debts(), (2800, 2800 - units[0] - units[1]), "{rows:?}");
+    }
+    mill
+}
+
+#[test]
+fn moves_the_hold_of_an_earlier_release_when_other_credit_pays_its_invoice() {
+    for (units, rows) in
+        [([400, 0], &["2026-12-13,R-1,400"][..]), ([450, 150], &["2026-12-13,R-1,250", "2026-12-14,R-2,350"])]
+    {
+        for (credit, debt) in [(build_payment(500, &["1"], None), 2300), (build_credit_note(150, Some("1")), 2650)] {
+            let mut mill = import_held_receipts(units, rows);
+            mill.issue_document("X-1", credit);
+            mill.reconcile_holds();
+            assert_eq!(mill.get_debts(), (debt, debt - units[0] - units[1]), "{rows:?}");
+        }
+    }
+}
+
+#[test]
+fn ends_the_hold_of_an_earlier_release_when_its_receipt_is_recorded() {
+    for invoice in ["1", "3"] {
+        let mut mill = import_held_receipts([400, 0], &["2026-12-13,R-1,400"]);
+        mill.issue_document("P-1", build_payment(400, &[invoice], None));
+        mill.reconcile_holds();
+        assert_eq!(mill.get_debts(), (2400, 2400), "{invoice}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 669")]
+fn holds_a_second_receipt_that_equals_one_that_an_earlier_release_has_held() {
+    // The hold is for a receipt R-1, whose day book is not imported again.
+    let mut mill = create_upgraded_mill(400);
+    mill.import_file(&build_day_book(&["2026-12-14,R-2,400"]), "");
+    assert_eq!(mill.get_debts(), (1000, 200), "bug 669: the receipts share one hold");
+}
+
 #[test]
 fn ends_a_hold_whose_amount_the_payments_add_up_to() {
     for (total, open_units, units, expected_debts) in [

@@ -1,0 +1,10 @@
+# 663: A receipt that release 0.3.0 had held lost its hold after the upgrade
+
+- **Status:** fixed once its day book is imported again. Until then the hold is the difference of its invoice: that release noted no receipt.
+- **Found by:** the independent test of the operator's tools (a model).
+- **Symptom:** 0.3.0 held a receipt of 400, and the day book was imported again after the upgrade. Other money then paid the held invoice, and 2,300
+  was set off of a true 1,900. A credit note of 100 lowered the hold to 300.
+- **Cause:** The fix of bug 229 took the receipt as covered by the old hold, but noted no part for it, so nothing could move.
+- **Fix:** A covered receipt gets its parts on the invoices that the old holds cover.
+- **Test:** `moves_the_hold_of_an_earlier_release_when_other_credit_pays_its_invoice`, which failed before.
+- **Cost:** One note for each part, and one for each held invoice.
