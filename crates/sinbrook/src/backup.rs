@@ -15,8 +15,8 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::testnet::block_on;
 
 /// What the owner of a restored data directory must do.
-pub const CONFIRMATION_NOTE: &str = "Clearing is off, and earlier queued documents wait. Repeat the write-offs, blocks, \
-    withdrawals and settings that this directory lacks, then confirm with `sinbrook clearing on` or `off`.";
+pub const CONFIRMATION_NOTE: &str = "Clearing is off, and earlier queued documents wait. Import the bank statements \
+    and repeat the write-offs, blocks, withdrawals and settings that this directory lacks, then confirm with `sinbrook clearing on` or `off`.";
 
 #[derive(Subcommand)]
 pub enum Command {

@@ -25,6 +25,8 @@ pub struct NodeView {
     pub queued_documents: BTreeMap<LinkId, Vec<Document>>,
     /// The trustlines that may still show an old disk.
     pub stale_links: BTreeSet<LinkId>,
+    /// The number of entries that each of the others had when it caught up. The later ones are of this run.
+    pub caught_up_counts: BTreeMap<LinkId, u64>,
     /// The times whose set-offs were exported for the accounting program, by trustline.
     pub export_times: BTreeMap<TrustlineId, ExportedTimes>,
     /// The current date.

@@ -26,9 +26,9 @@ const DUPLICATE_MAX_AGE: Duration = Duration::from_hours(24);
 /// A log that is further ahead of this node's clock needs attention, and so does a peer's clock that differs by more.
 const MAX_CLOCK_ERROR: Duration = Duration::from_hours(24);
 
-const RESTORED_MESSAGE: &str = "This node was restored, so clearing is off and earlier queued documents wait. Repeat your \
-    later write-offs, blocks, withdrawals and settings, and check which set-offs you have exported already. Then confirm \
-    by setting clearing to on or off.";
+const RESTORED_MESSAGE: &str = "This node was restored, so clearing is off and earlier queued documents wait. Import the \
+    bank statements since the backup again. Repeat your later write-offs, blocks, withdrawals and settings, and check \
+    which set-offs you have exported already. Then confirm by setting clearing to on or off.";
 
 const DEFAULT_MAX_AGE_DAYS: u16 = 30;
 
@@ -310,11 +310,18 @@ impl Collector<'_> {
             };
             add_problem(AttentionKind::DuplicateNode, message);
         }
-        if let count @ 1.. = status.open_transfer_count {
-            add_problem(
-                AttentionKind::OpenTransfer,
-                format!("Bank transfers of {name} that need a decision: {count}."),
-            );
+        let (count, lost_amount, mut sentences) = (status.open_transfer_count, status.lost_credit_amount, Vec::new());
+        if count > 0 {
+            sentences.push(format!("Bank transfers of {name} that need a decision: {count}."));
+        }
+        if lost_amount > Amount::ZERO {
+            sentences.push(format!(
+                "{lost_amount} of the debt of {name} stays held for bank credits that this node no longer has. Import \
+                 their statements again, or else release those holds, whose numbers start with \"unmatched transfer\"."
+            ));
+        }
+        if !sentences.is_empty() {
+            add_problem(AttentionKind::OpenTransfer, sentences.join(" "));
         }
         if status.has_log_conflict {
             let message = format!(

@@ -232,6 +232,11 @@ pub(super) async fn count_open_transfers(state: &AppState) -> BTreeMap<Trustline
     read_store(state, TransferStore::count_open).await.into_iter().flatten().collect()
 }
 
+/// Returns what is held for open credits that the store lacks, for each trustline that has any.
+pub(super) async fn list_lost_amounts(state: &AppState) -> BTreeMap<TrustlineId, Amount> {
+    read_store(state, TransferStore::list_lost_amounts).await.into_iter().flatten().collect()
+}
+
 async fn read_store<T: Default + Send + 'static>(
     state: &AppState,
     query: impl FnOnce(&TransferStore) -> Result<T, TransferStoreError> + Send + 'static,

@@ -9,7 +9,7 @@ use sinbrook_books::report::ReportError;
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::{Document, DocumentKind};
 
-use super::holds::build_first_hold;
+use super::holds::{LOST_CREDIT_ID, build_first_hold};
 use super::register::Register;
 
 /// The ids and the open amounts of some credits.
@@ -30,6 +30,9 @@ impl AwaitedInvoices {
     /// `uncovered_amounts` has the index of each open credit, and what it would hold of any new invoice.
     pub(super) fn collect(register: &Register, uncovered_amounts: Vec<(usize, Amount)>) -> Result<Self, ReportError> {
         let mut awaited = Self { noted_credits: register.account.list_uncovered_credits()?, ..Self::default() };
+        let lost_credits = register.planner.store.find_lost_credits(register.account.id)?;
+        let lost_amount = lost_credits.map(|credits| credits.uncovered_amount).filter(|rest| *rest > Amount::ZERO);
+        awaited.uncovered.extend(lost_amount.map(|rest| (LOST_CREDIT_ID.into(), rest)));
         for (index, rest) in uncovered_amounts {
             let transfer = &register.get_transfers()[index];
             awaited.uncovered.extend((rest > Amount::ZERO).then(|| (transfer.id.clone(), rest)));

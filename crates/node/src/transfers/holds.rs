@@ -3,7 +3,7 @@
 //! The holds are derived. Those of an invoice count together, and are compared with the sum of its open transfers after
 //! every change. A hold is released only on the evidence of saved documents, so the held amount never dips.
 
-use std::cell::LazyCell;
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use sinbrook_books::import::Account;
@@ -19,6 +19,8 @@ use super::verification::LOST_MESSAGE_END;
 
 const HOLD_NUMBER_PREFIX: &str = "unmatched transfer ";
 const DEDUCTION_HOLD_PREFIX: &str = "remainder ";
+/// It replaces the id in the numbers of the further holds of credits that the store lacks.
+pub(super) const LOST_CREDIT_ID: &str = "lost";
 
 /// What an open transfer holds, and the index of the submission of its new hold.
 pub(super) type HeldAmount = (Amount, Option<usize>);
@@ -33,6 +35,8 @@ struct Demand {
     remainder: Amount,
     /// For each of them, its index, the index of the invoice among its own, and its part of `amount`.
     claims: Vec<(usize, usize, Amount)>,
+    /// A part of `amount` is for credits that the store lacks.
+    has_lost_claim: bool,
     /// The holds of this store's transfers.
     shares: Vec<HeldShare>,
 }
@@ -95,7 +99,32 @@ pub(super) fn build_deduction_hold(account: &Account, transfer: &Transfer) -> Op
 
 /// Plans the holds and releases that the transfers need, and returns what each open one holds by its id.
 pub(super) fn update_holds(register: &mut Register, claims: Vec<Claims>) -> Result<HeldAmounts, ReportError> {
-    let (demands, mut held_amounts) = collect_demands(register, claims)?;
+    let (mut demands, held_amounts) = collect_demands(register, claims)?;
+    let (store, id) = (register.planner.store, register.account.id);
+    let Some(stored) = store.find_lost_credits(id)? else { return meet_demands(register, demands, held_amounts) };
+    let mut lost_credits = stored.clone();
+    lost_credits.subtract_resolved_amounts(register)?;
+    let get_claimed_amount = |invoice: &str| demands.get(invoice).map_or(Amount::ZERO, |demand| demand.amount);
+    let lost_claims = lost_credits.assign_invoices(register, get_claimed_amount)?;
+    for claim in &lost_claims {
+        let demand = demands.entry(claim.invoice.clone()).or_default();
+        demand.remainder = register.sum_invoices(std::slice::from_ref(&claim.invoice))?.open_amount;
+        (demand.amount, demand.has_lost_claim) = (demand.amount + claim.amount, true);
+    }
+    let held_amounts = meet_demands(register, demands, held_amounts)?;
+    lost_credits.note_holds(register, lost_claims);
+    if lost_credits != stored {
+        store.write_lost_credits(id, &lost_credits)?;
+    }
+    Ok(held_amounts)
+}
+
+/// Plans the holds that `demands` lack, or else the releases of those that exceed them.
+fn meet_demands(
+    register: &mut Register,
+    demands: BTreeMap<String, Demand>,
+    mut held_amounts: HeldAmounts,
+) -> Result<HeldAmounts, ReportError> {
     let first_index = register.planner.submissions.len();
     for (invoice, demand) in demands.iter().filter(|(_, demand)| demand.get_excess() < Amount::ZERO) {
         let amount = (-demand.get_excess()).min(find_holdable_amount(&register.account, invoice, demand.remainder));
@@ -143,16 +172,10 @@ fn collect_demands(
             demand.claims.push((index, invoice_indexes[&invoice], amount));
         }
     }
-    // After a restore, a row that had a transfer of its own may have joined another one.
-    let row_ids = LazyCell::new(|| -> HashSet<_> {
-        let own_transfers =
-            register.get_transfers().iter().filter(|transfer| transfer.trustline_id == register.account.id);
-        let joined_rows = own_transfers.flat_map(|transfer| transfer.rows.iter().skip(1));
-        joined_rows.map(|row| Transfer::compute_id(register.account.id, &row.key)).collect()
-    });
+    let owners = HoldOwners::new(register);
     for share in register.account.list_held_shares().filter(|share| !share.is_announced) {
         if let Some(id) = parse_transfer_id(&share.hold)
-            && (is_accounted_for(register, id)? || row_ids.contains(id))
+            && owners.is_accounted_for(id)?
         {
             demands.entry(share.invoice.clone()).or_default().shares.push(share.clone());
         }
@@ -160,13 +183,41 @@ fn collect_demands(
     Ok((demands, held_amounts))
 }
 
-/// Returns whether the register tells what the transfer with `id` must hold. It does not for a transfer that an old or a
-/// lost store lacks, nor for one whose payment on another trustline is not saved yet. Their holds stay as they are.
-fn is_accounted_for(register: &Register, id: &str) -> Result<bool, ReportError> {
-    Ok(match register.read_transfer(id)? {
-        Some(transfer) => transfer.former_trustline_id != Some(register.account.id),
-        None => register.has_transfer(id) || register.planner.store.has_known_id(id)?,
-    })
+/// Looks up the transfers after which holds are named.
+pub(super) struct HoldOwners<'r, 'p, 'a> {
+    register: &'r Register<'p, 'a>,
+    /// After a restore, a row that had a transfer of its own may have joined another one.
+    joined_ids: OnceCell<HashSet<String>>,
+}
+
+impl<'r, 'p, 'a> HoldOwners<'r, 'p, 'a> {
+    pub fn new(register: &'r Register<'p, 'a>) -> Self {
+        Self { register, joined_ids: OnceCell::new() }
+    }
+
+    /// Returns whether the store has or had the transfer with `id`. An old or a lost one may lack it.
+    pub fn is_known(&self, id: &str) -> Result<bool, ReportError> {
+        let (register, trustline_id) = (self.register, self.register.account.id);
+        let list_joined_ids = || {
+            let own_transfers =
+                register.get_transfers().iter().filter(|transfer| transfer.trustline_id == trustline_id);
+            let joined_rows = own_transfers.flat_map(|transfer| transfer.rows.iter().skip(1));
+            joined_rows.map(|row| Transfer::compute_id(trustline_id, &row.key)).collect()
+        };
+        Ok(id == LOST_CREDIT_ID
+            || register.has_transfer(id)
+            || register.planner.store.has_known_id(id)?
+            || self.joined_ids.get_or_init(list_joined_ids).contains(id))
+    }
+
+    /// Returns whether the register tells what the transfer with `id` must hold. It does not for an unknown one, nor for one
+    /// whose payment on another trustline is not saved yet. Their holds stay as they are.
+    fn is_accounted_for(&self, id: &str) -> Result<bool, ReportError> {
+        match self.register.read_transfer(id)? {
+            Some(transfer) => Ok(transfer.former_trustline_id != Some(self.register.account.id)),
+            None => self.is_known(id),
+        }
+    }
 }
 
 /// Returns whether the demands rest on saved documents alone. An unsaved one may still be lost.
@@ -200,7 +251,7 @@ fn plan_release(register: &mut Register, number: &str) -> Result<(), ReportError
 }
 
 /// Plans a hold of up to `amount` for the claims of `demand` whose holds the owner has not released. It is named after
-/// the newest of their transfers, so a store that knows this transfer knows them all.
+/// the newest of their transfers.
 fn plan_hold(
     register: &mut Register,
     invoice: &str,
@@ -221,11 +272,25 @@ fn plan_hold(
             }
         }
     }
+    if last_claim.is_none() && demand.has_lost_claim {
+        last_claim = Some((LOST_CREDIT_ID.into(), choose_lost_number(&register.account, invoice)?));
+    }
     if let Some((id, number)) = last_claim.filter(|_| amount > Amount::ZERO) {
         let hold = build_hold(number, amount, invoice, register.account.get_ledger_version());
         held_amounts.entry(id).or_default().1 = Some(register.plan_document(hold, &[])?);
     }
     Ok(())
+}
+
+/// Returns an unused number for a hold on `invoice` of credits that the store lacks.
+fn choose_lost_number(account: &Account, invoice: &str) -> Result<String, ReportError> {
+    for count in 1.. {
+        let number = format!("{}.{count}", format_stem(LOST_CREDIT_ID, invoice));
+        if account.find_document(DocumentKind::Hold, &number)?.is_none() {
+            return Ok(number);
+        }
+    }
+    unreachable!("a log has fewer holds than there are counts")
 }
 
 /// Returns the invoices of `transfer` on which the owner has released its hold, each with the amount of that.

@@ -2,6 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 
+use sinbrook_books::import::Account;
 use sinbrook_books::import::bank::attribute_transactions;
 use sinbrook_books::report::ReportError;
 use sinbrook_books::report::receivables::Receivable;
@@ -38,6 +39,16 @@ struct Allocation {
     announced_amounts: HashMap<String, Amount>,
 }
 
+/// Returns what other holds than those of transfers cover of each invoice.
+pub(super) fn sum_other_holds(account: &Account) -> Result<HashMap<String, Amount>, ReportError> {
+    let shares = account.list_held_shares().filter(|share| share.is_announced || !is_transfer_hold(&share.hold));
+    let mut amounts = HashMap::new();
+    for share in shares.chain(&account.list_disputed_shares()?) {
+        *amounts.entry(share.invoice.clone()).or_default() += share.amount;
+    }
+    Ok(amounts)
+}
+
 impl Allocation {
     /// `indexes` are those of the open credits.
     fn load(register: &Register, indexes: &[usize]) -> Result<Self, ReportError> {
@@ -59,10 +70,7 @@ impl Allocation {
                 *allocation.announced_amounts.entry(share.invoice.clone()).or_default() += share.amount;
             }
         }
-        let shares = account.list_held_shares().filter(|share| share.is_announced || !is_transfer_hold(&share.hold));
-        for share in shares.chain(&account.list_disputed_shares()?) {
-            *allocation.held_amounts.entry(share.invoice.clone()).or_default() += share.amount;
-        }
+        allocation.held_amounts = sum_other_holds(account)?;
         Ok(allocation)
     }
 

@@ -19,6 +19,7 @@ mod holds;
 mod identification;
 mod index;
 mod invoices;
+mod lost_credits;
 mod payments;
 mod questions;
 mod record;

@@ -12,6 +12,7 @@ use super::awaited::AwaitedInvoices;
 use super::comparison::{InvoiceSums, Payment};
 use super::holds::{HeldAmount, has_transfer_holds, update_holds};
 use super::invoices::assign_invoices;
+use super::lost_credits::detect_lost_credits;
 use super::record::{Transfer, TransferState};
 use super::returns::note_refunds;
 use super::store::TransferStore;
@@ -97,6 +98,7 @@ impl<'p, 'a> Register<'p, 'a> {
         adopt_credits(&mut register)?;
         lower_shares(&mut register)?;
         register.verify_pairings()?;
+        detect_lost_credits(&register, is_restored)?;
         Ok(register)
     }
 
@@ -257,6 +259,7 @@ impl<'p, 'a> Register<'p, 'a> {
         let needs_review = self.is_restored
             || !self.has_caught_up()
             || has_transfer_holds(self)
+            || self.planner.store.find_lost_credits(id)?.is_some_and(|credits| credits.get_amount() > Amount::ZERO)
             || self.account.has_import_holds()
             || self
                 .transfers

@@ -11,6 +11,7 @@ use sinbrook_protocol::{Amount, TrustlineId};
 use sinbrook_sqlite::sql::{execute_statement, query_row, query_rows};
 
 use super::comparison::Payment;
+use super::lost_credits::LostCredits;
 use super::record::{NO_TRUSTLINE, OTHER_PARTIES, Transfer, TransferState};
 use crate::files::{FileError, attach_path, create_private_file};
 
@@ -39,6 +40,9 @@ const TABLES: &str = "
     CREATE TABLE IF NOT EXISTS transfer_parts (payment TEXT, id TEXT, PRIMARY KEY (payment, id)) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS typed_payments (trustline, number TEXT, date, record, PRIMARY KEY (trustline, number));
     CREATE TABLE IF NOT EXISTS restored_trustlines (trustline UNIQUE);";
+
+/// A `record` is a [`LostCredits`] in JSON. Earlier releases of format 2 lack this table, and ignore it.
+const LOST_CREDITS_TABLE: &str = "CREATE TABLE IF NOT EXISTS lost_credits (trustline PRIMARY KEY, amount, record)";
 
 /// Why the transfers cannot be read or written.
 #[derive(Debug, thiserror::Error)]
@@ -93,13 +97,29 @@ impl TransferStore {
         Ok(query_rows(&self.0, sql, [], |row| Ok((TrustlineId(row.get(0)?), row.get(1)?)))?)
     }
 
-    /// Returns the trustlines that have an open or an issued transfer.
+    /// Returns the trustlines that have an open or an issued transfer, or a lost credit.
     pub fn list_unfinished_trustlines(&self) -> Result<Vec<TrustlineId>> {
-        let sql = "SELECT DISTINCT trustline FROM transfers INDEXED BY unfinished_transfers WHERE state < 2";
+        let sql = "SELECT DISTINCT trustline FROM transfers INDEXED BY unfinished_transfers WHERE state < 2
+                   UNION SELECT trustline FROM lost_credits WHERE amount > 0";
         Ok(query_rows(&self.0, sql, [], |row| Ok(TrustlineId(row.get(0)?)))?)
     }
 
-    /// Returns those of `ids`, the node's trustlines at its start, that have a transfer or come from a backup.
+    /// Returns the amount of the open credits that this store lacks, for each trustline that has any.
+    pub fn list_lost_amounts(&self) -> Result<Vec<(TrustlineId, Amount)>> {
+        let sql = "SELECT trustline, amount FROM lost_credits WHERE amount > 0";
+        Ok(query_rows(&self.0, sql, [], |row| Ok((TrustlineId(row.get(0)?), Amount(row.get(1)?))))?)
+    }
+
+    pub(super) fn find_lost_credits(&self, trustline: TrustlineId) -> Result<Option<LostCredits>> {
+        Ok(self.query_records("lost_credits WHERE trustline = ?", [trustline.0])?.pop())
+    }
+
+    pub(super) fn write_lost_credits(&self, trustline: TrustlineId, credits: &LostCredits) -> Result<()> {
+        let values = params![trustline.0, credits.get_amount().0, serde_json::to_string(credits)?];
+        Ok(execute_statement(&self.0, "INSERT OR REPLACE INTO lost_credits VALUES (?, ?, ?)", values)?)
+    }
+
+    /// Returns those of `ids`, the node's trustlines at its start, that have a transfer or a lost credit, or come from a backup.
     pub fn select_used_trustlines(&self, ids: Vec<TrustlineId>) -> Result<Vec<TrustlineId>> {
         let is_restored = self.0.execute("DELETE FROM restored_trustlines WHERE trustline IS NULL", [])? > 0;
         let mut used_ids = Vec::new();
@@ -107,7 +127,10 @@ impl TransferStore {
             if is_restored {
                 execute_statement(&self.0, "INSERT OR IGNORE INTO restored_trustlines VALUES (?)", [id.0])?;
             }
-            if self.is_restored(id)? || self.has_row("transfers WHERE trustline = ?", [id.0])? {
+            if self.is_restored(id)?
+                || self.has_row("transfers WHERE trustline = ?", [id.0])?
+                || self.has_row("lost_credits WHERE trustline = ? AND amount > 0", [id.0])?
+            {
                 used_ids.push(id);
             }
         }
@@ -329,6 +352,7 @@ fn open_connection(data_directory: &Path) -> Result<Connection> {
         FORMAT_VERSION => {}
         version => return Err(TransferStoreError::NewerFormat(version)),
     }
+    connection.execute_batch(LOST_CREDITS_TABLE)?;
     Ok(connection)
 }
 

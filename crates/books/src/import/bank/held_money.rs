@@ -22,6 +22,12 @@ impl Account<'_> {
         Ok(holds.flat_map(Document::get_named_invoices).cloned().collect())
     }
 
+    /// Returns the numbers of this firm's saved holds, also of those that have ended.
+    pub fn list_saved_hold_numbers(&self) -> Result<Vec<String>, ReportError> {
+        let saved = self.receivables.list_own_documents(self.link, DocumentKind::Hold)?;
+        Ok(saved.into_iter().map(|record| record.document.number).collect())
+    }
+
     /// Returns the date and the amount of each receipt for which an import has held debt.
     pub fn list_held_receipts(&self) -> impl Iterator<Item = (Option<Date>, Amount)> {
         let receipts = self.notes.doubtful_credits.values().filter_map(|credit| credit.receipt);

@@ -103,10 +103,15 @@ async fn read_node_view(state: &AppState, links: Option<BTreeSet<LinkId>>) -> No
             list_links(node).map(|link| (link, node.get_pending_documents(link).cloned().collect())).collect()
         }
     };
-    let list_stale =
-        move |node: &Node| list_links(node).filter(|link| !node.get_trustline(*link).has_caught_up).collect();
+    let read_catch_ups = move |node: &Node| {
+        let stale_links = list_links(node).filter(|link| !node.get_trustline(*link).has_caught_up).collect();
+        let counts = list_links(node).filter_map(|link| Some((link, node.get_trustline(link).caught_up_count?)));
+        (stale_links, counts.collect())
+    };
+    let (stale_links, caught_up_counts) = state.engine.look_up(read_catch_ups).await;
     NodeView {
-        stale_links: state.engine.look_up(list_stale).await,
+        stale_links,
+        caught_up_counts,
         names: [Some(&state.config.name), state.config.registration_number.as_ref()]
             .into_iter()
             .flatten()

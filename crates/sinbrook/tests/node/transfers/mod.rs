@@ -14,6 +14,7 @@ mod other_payers;
 mod presumed_invoices;
 mod property;
 mod recovery;
+mod restores;
 mod returns;
 mod reviews;
 mod statements;

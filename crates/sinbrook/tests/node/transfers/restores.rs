@@ -1,0 +1,145 @@
+//! Credits and decisions that the log has, and that a restored or a lost store lacks.
+
+use rustix::process::Signal;
+use serde_json::json;
+
+use super::files::get_date;
+use super::fixture::{Mill, parse_units};
+use crate::support::wait_until;
+
+/// The bakery owes 2,800.
+fn launch_mill() -> Mill {
+    Mill::launch_with_invoices(&[("INV-1001", 500), ("INV-1002", 300), ("INV-1003", 2000)])
+}
+
+/// Waits for the item that asks about credits of `amount` which the store lacks, or for its end.
+#[track_caller]
+fn wait_for_question(mill: &Mill, amount: Option<&str>) {
+    wait_until("the attention list has the expected amount", || {
+        let items = mill.list_items("/v1/attention");
+        let mut messages = items.iter().filter_map(|item| item["message"].as_str());
+        let message = messages.find(|message| message.contains("no longer has"));
+        message.and_then(|message| message.split(' ').find(|word| word.ends_with(".00"))) == amount
+    });
+}
+
+#[track_caller]
+fn wait_for_debts(mill: &Mill, expected: (i64, i64)) {
+    wait_until(&format!("the debts are {expected:?}"), || mill.get_debts() == expected);
+}
+
+/// Returns a mill whose store lacks an open credit of 450, for which `INV-1001` is held.
+fn launch_with_lost_credit(has_backup: bool) -> Mill {
+    let mut mill = launch_mill();
+    let backup = mill.write_backup();
+    assert_eq!(mill.import_rows(&[(3, 450, "thanks")]), "unmatched");
+    if has_backup {
+        mill.restore_backup(&backup, "");
+    } else {
+        mill.delete_files("transfers.sqlite");
+        mill.node.start();
+    }
+    assert_eq!(mill.get_debts(), (2800, 2350));
+    mill
+}
+
+#[test]
+fn restore_keeps_the_holds_of_a_later_credit_that_has_displaced_a_known_one() {
+    // The second credit of 400 gets no hold under its own id.
+    for amount in [600, 400] {
+        let mut mill = launch_mill();
+        mill.import_rows(&[(3, 450, "thanks")]);
+        let backup = mill.write_backup();
+        let header = "value_date,counterparty,amount,reference,status";
+        let date = get_date(6);
+        let statement = format!("{header}\n{date},Corner Bakery,{amount},INV-1001,unclear");
+        assert_eq!(mill.import_file(&statement), "unmatched");
+        assert_eq!(mill.get_debts(), (2800, 2350 - amount));
+        for _ in 0..2 {
+            mill.restore_backup(&backup, "");
+            mill.get_debts();
+            // The answer to an import follows a review.
+            mill.import_rows(&[(3, 450, "thanks")]);
+            assert_eq!(mill.get_debts(), (2800, 2350 - amount));
+        }
+        wait_for_question(&mill, Some(&format!("{amount}.00")));
+        assert_eq!(mill.import_file(&statement), "unmatched");
+        assert_eq!(mill.get_debts(), (2800, 2350 - amount));
+        wait_for_question(&mill, None);
+        mill.list_transfers().iter().for_each(|transfer| drop(mill.resolve_transfer(transfer, "dismiss")));
+        wait_for_debts(&mill, (2800, 2800));
+    }
+}
+
+#[test]
+fn lost_credit_stays_held_when_other_money_pays_its_invoice() {
+    for has_backup in [true, false] {
+        let mut mill = launch_with_lost_credit(has_backup);
+        assert_eq!(mill.import_rows(&[(12, 500, "INV-1001")]), "saved");
+        assert_eq!(mill.get_debts(), (2300, 1850));
+        mill.node.stop(Signal::KILL);
+        mill.node.start();
+        assert_eq!(mill.get_debts(), (2300, 1850));
+        assert_eq!(mill.import_rows(&[(19, 300, "INV-1002")]), "saved");
+        assert_eq!(mill.get_debts(), (2000, 1550));
+        wait_for_question(&mill, Some("450.00"));
+
+        assert_eq!(mill.import_rows(&[(3, 450, "thanks")]), "unmatched");
+        assert_eq!(mill.get_debts(), (2000, 1550));
+        wait_for_question(&mill, None);
+        assert_eq!(mill.record_transfer(&mill.list_transfers()[0], None), "new");
+        wait_for_debts(&mill, (1550, 1550));
+    }
+}
+
+#[test]
+fn lost_credit_does_not_share_its_hold_with_a_new_one() {
+    let mill = launch_with_lost_credit(true);
+    assert_eq!(mill.import_rows(&[(19, 700, "flour")]), "unmatched");
+    assert_eq!(mill.get_debts(), (2800, 1650));
+    assert_eq!(mill.resolve_transfer(&mill.list_transfers()[0], "dismiss"), "new");
+    wait_for_debts(&mill, (2800, 2350));
+}
+
+#[test]
+fn owner_ends_a_lost_credit_by_releasing_its_holds() {
+    for is_moved in [false, true] {
+        let mill = launch_with_lost_credit(true);
+        wait_for_question(&mill, Some("450.00"));
+        let debt = if is_moved { 2300 } else { 2800 };
+        is_moved.then(|| mill.import_rows(&[(19, 500, "INV-1001")]));
+        for hold in mill.list_items("/v1/holds") {
+            mill.issue_document(&mill.node, "release", hold["number"].as_str().unwrap(), json!({}));
+        }
+        wait_for_question(&mill, None);
+        assert_eq!(mill.get_debts(), (debt, debt));
+    }
+}
+
+#[test]
+fn new_invoice_enters_the_log_with_the_hold_of_a_lost_credit() {
+    let mut mill = launch_with_lost_credit(true);
+    assert_eq!(mill.import_rows(&[(19, 2800, "INV-1001 INV-1002 INV-1003")]), "saved");
+    mill.node.run_json(&["clearing", "on"]);
+    mill.node.stop(Signal::KILL);
+    mill.node.start();
+    mill.post_bill(1000);
+    mill.node.post_invoice(mill.trustline, "INV-1004", "600").unwrap();
+    let get_remainder = || {
+        let invoices = mill.list_items("/v1/invoices");
+        let invoice = invoices.iter().find(|invoice| invoice["number"] == "INV-1004");
+        invoice.map_or(600, |invoice| parse_units(&invoice["remainder"]))
+    };
+    wait_until("the unpaid part is set off", || get_remainder() < 600);
+    assert_eq!(get_remainder(), 450);
+}
+
+#[test]
+fn restore_asks_for_the_later_bank_statements() {
+    let mut mill = launch_mill();
+    let backup = mill.write_backup();
+    mill.restore_backup(&backup, "");
+    let items = mill.list_items("/v1/attention");
+    let item = items.iter().find(|item| item["kind"] == "restored").unwrap();
+    assert!(item["message"].as_str().unwrap().contains("bank statements"), "{item}");
+}
