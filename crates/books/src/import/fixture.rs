@@ -48,6 +48,10 @@ impl bank::StoredCredits for BankCredits {
     fn list_texts(&self, _: TrustlineId, number: &str) -> Result<Vec<String>, ReportError> {
         Ok(Vec::from_iter(self.texts.get(number).cloned()))
     }
+
+    fn is_restored(&self, _: TrustlineId) -> Result<bool, ReportError> {
+        Ok(false)
+    }
 }
 
 impl Mill {

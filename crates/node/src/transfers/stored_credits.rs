@@ -21,16 +21,21 @@ impl CreditReader {
         Self { data_directory, store: OnceCell::new() }
     }
 
-    /// Returns the credits among the results of `query`. A node without a store has none.
-    fn query_credits(
-        &self,
-        query: impl FnOnce(&TransferStore) -> Result<Vec<Transfer>, TransferStoreError>,
-    ) -> Result<impl Iterator<Item = Transfer>, TransferStoreError> {
+    /// Returns the store, unless the node has none.
+    fn open_store(&self) -> Result<Option<&TransferStore>, TransferStoreError> {
         if self.store.get().is_none() && TransferStore::has_file(&self.data_directory) {
             let store = TransferStore::open(&self.data_directory)?;
             self.store.get_or_init(|| store);
         }
-        Ok(self.store.get().map(query).transpose()?.into_iter().flatten().filter(Transfer::is_credit))
+        Ok(self.store.get())
+    }
+
+    /// Returns the credits among the results of `query`.
+    fn query_credits(
+        &self,
+        query: impl FnOnce(&TransferStore) -> Result<Vec<Transfer>, TransferStoreError>,
+    ) -> Result<impl Iterator<Item = Transfer>, TransferStoreError> {
+        Ok(self.open_store()?.map(query).transpose()?.into_iter().flatten().filter(Transfer::is_credit))
     }
 }
 
@@ -46,5 +51,9 @@ impl StoredCredits for CreditReader {
     fn list_texts(&self, trustline: TrustlineId, number: &str) -> Result<Vec<String>, ReportError> {
         let credits = self.query_credits(|store| store.list_by_document(trustline, number))?;
         Ok(credits.flat_map(|credit| credit.rows).map(|row| row.transaction.reference).collect())
+    }
+
+    fn is_restored(&self, trustline: TrustlineId) -> Result<bool, ReportError> {
+        Ok(self.open_store()?.map(|store| store.is_restored(trustline)).transpose()?.unwrap_or(false))
     }
 }

@@ -1,4 +1,4 @@
-//! Reduced histories in which a payment is returned.
+//! Reduced histories that ended with a wrong debt or a left-over hold. In most of them a payment is returned.
 
 use crate::runner::assert_history;
 
@@ -274,4 +274,51 @@ fn decides_two_equal_rows_whose_statement_is_repeated_after_a_part() {
         18 {"Decide":{"index":1,"answer":"Part"}}
         18 {"Statement":{"format":"Csv","first":-20,"last":16}}"#;
     assert_history("bug 2102", history);
+}
+
+#[test]
+fn counts_a_prepayment_once_that_a_restored_log_lacks() {
+    let history = r#"
+        0 {"Payment":{"id":2,"amount":300,"invoices":[102],"text":"Invoices"}}
+        2 "Backup"
+        10 {"Statement":{"format":"Camt","first":-2,"last":2}}
+        10 {"Decide":{"index":0,"answer":"Defaults"}}
+        10 "StopDebtor"
+        12 "Restore"
+        20 {"Invoice":{"id":102,"total":1200}}
+        20 {"EInvoice":{"id":102,"made":20}}"#;
+    assert_history("bug 2116", history);
+}
+
+#[test]
+fn counts_a_prepayment_once_that_a_restored_log_lacks_without_totals() {
+    let history = r#"
+        0 {"Payment":{"id":2,"amount":300,"invoices":[102],"text":"Invoices"}}
+        2 "Backup"
+        10 {"Statement":{"format":"Camt","first":-2,"last":2}}
+        10 {"Decide":{"index":0,"answer":"Defaults"}}
+        10 "StopDebtor"
+        12 "Restore"
+        20 {"Invoice":{"id":102,"total":1200}}
+        20 {"Export":{"made":20,"options":[]}}"#;
+    assert_history("bug 2116", history);
+}
+
+#[test]
+fn holds_nothing_if_one_payment_has_the_excess_of_two_overpayments() {
+    let history = r#"
+        0 {"Invoice":{"id":1,"total":1200}}
+        0 {"EInvoice":{"id":1,"made":0}}
+        0 {"Payment":{"id":4,"amount":1270,"invoices":[1],"text":"Nothing"}}
+        2 {"Invoice":{"id":6,"total":600}}
+        8 {"Payment":{"id":8,"amount":670,"invoices":[6],"text":"Invoices"}}
+        16 {"Invoice":{"id":18,"total":1000}}
+        16 {"Statement":{"format":"Csv","first":-2,"last":14}}
+        18 {"Decide":{"index":0,"answer":"Reject"}}
+        18 {"Payment":{"id":23,"amount":500,"invoices":[18],"text":"Announcement"}}
+        20 {"Payment":{"id":25,"amount":130,"invoices":[18],"text":"Nothing"}}
+        20 {"Payment":{"id":26,"amount":130,"invoices":[18],"text":"Nothing"}}
+        26 {"Payment":{"id":31,"amount":200,"invoices":[18],"text":"Invoices"}}
+        26 {"Export":{"made":26,"options":[]}}"#;
+    assert_history("bug 2117", history);
 }

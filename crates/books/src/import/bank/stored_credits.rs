@@ -11,4 +11,7 @@ pub trait StoredCredits {
 
     /// Returns the texts of the rows that the payment with `number` records.
     fn list_texts(&self, trustline: TrustlineId, number: &str) -> Result<Vec<String>, ReportError>;
+
+    /// Returns whether `trustline` comes from a backup and has not caught up since, so that credits may be missing.
+    fn is_restored(&self, trustline: TrustlineId) -> Result<bool, ReportError>;
 }

@@ -125,9 +125,14 @@ impl Comparison<'_> {
             self.list_unrelated_payments(free_payments.clone().map(|(number, _)| number), &new_payments)?;
         let used_payments =
             free_payments.filter(|(number, _)| used_numbers.contains(*number) || other_numbers.contains(number));
-        let used_amount = sum_capped(used_payments.map(|(_, amount)| *amount)).min(credit.unmatched.max(Amount::ZERO));
-        let missing_amount =
-            sum_capped(new_payments.iter().map(|payment| payment.item.amount)) - (credit.unmatched - used_amount);
+        let mut used_amount =
+            sum_capped(used_payments.map(|(_, amount)| *amount)).min(credit.unmatched.max(Amount::ZERO));
+        let new_amount = sum_capped(new_payments.iter().map(|payment| payment.item.amount));
+        if payments.iter().chain(new_payments.iter().map(|payment| &payment.item)).all(|item| item.has_open_amount) {
+            // What the node has unapplied of a payment beyond its row has paid no invoice on the node, whose debt is that much lower.
+            used_amount = used_amount.min(sum_capped(payments.iter().map(|payment| payment.amount)) - new_amount);
+        }
+        let missing_amount = new_amount - (credit.unmatched - used_amount);
         credit.unmatched =
             (credit.unmatched - sum_capped(payments.iter().map(|payment| payment.amount))).max(Amount::ZERO);
         let unapplied_notes = credit_notes.iter().filter(|(saved, open_amount)| saved.amount == *open_amount);

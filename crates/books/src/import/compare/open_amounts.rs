@@ -120,6 +120,21 @@ impl Comparison<'_> {
         self.firm.check_caught_up(self.account.link).is_err()
     }
 
+    /// Refuses each of `new_invoices` that may be net of credit which a restored log gets only with the catch-up.
+    pub(super) fn refuse_reduced_invoices(&self, new_invoices: &mut [&mut ImportedItem]) -> Result<(), ReportError> {
+        if !self.is_stale() || !self.credits.is_restored(self.account.id)? {
+            return Ok(());
+        }
+        for row in new_invoices.iter_mut().filter(|row| row.item.status == ItemStatus::Open && !row.is_refused()) {
+            if get_reduction(&row.item) > Amount::ZERO || has_unknown_reduction(&row.item) {
+                let message = "its open amount may be net of a payment or a credit note that this restored node lacks; \
+                               import it again once the trustline has caught up";
+                row.outcome.set_error(RowError::new("catching_up", message));
+            }
+        }
+        Ok(())
+    }
+
     /// Notes that the log [`is_stale`](Self::is_stale), if `rows` may show an invoice that it lacks as reduced.
     pub(super) fn note_stale_import(&mut self, rows: &TrustlineRows) -> Result<(), ReportError> {
         if !self.is_stale() {

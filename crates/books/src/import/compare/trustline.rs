@@ -70,6 +70,7 @@ impl Comparison<'_> {
         stated_invoices.extend(new_invoices.iter().filter_map(|row| self.describe_open_amount(row)));
         let open_rows = known_invoices.iter().chain(&new_invoices).filter(|row| self.may_release(row));
         let released_invoices: HashSet<_> = open_rows.map(|row| row.get_saved_number().to_owned()).collect();
+        self.refuse_reduced_invoices(&mut new_invoices)?;
         let refused_invoices: Vec<_> = new_invoices.extract_if(.., |row| row.is_refused()).collect();
         new_invoices.retain(|row| row.item.status == ItemStatus::Open);
         self.note_totals(new_invoices.iter_mut().map(|row| &mut **row), true)?;
