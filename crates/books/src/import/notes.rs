@@ -72,6 +72,8 @@ pub(super) enum Note {
     Stale(String, u64, Option<String>),
     /// The id of such an import, once the invoices that it could not see are compared with its notes.
     Compared(String),
+    /// An invoice that a file shows as paid, and whose credit the node has on another one.
+    Explained(String),
     Correction(Correction),
     /// The latest issue date in a complete export. An earlier invoice that this has not posted may be paid.
     Complete(Date),
@@ -356,6 +358,8 @@ pub(super) struct NoteIndex {
     pub open_amounts: HashMap<String, Vec<OpenAmount>>,
     /// Those that are not compared yet, by id.
     pub stale_imports: BTreeMap<String, StaleImport>,
+    /// The content of each [`Note::Explained`].
+    pub explained_invoices: Vec<String>,
     /// By the number key of the correction, and by that of its original.
     pub corrections: HashMap<String, Vec<Correction>>,
     /// The latest date of any [`Note::Complete`].
@@ -483,6 +487,7 @@ impl NoteIndex {
                 }
             }
             Note::Complete(date) => self.complete_export_date = self.complete_export_date.max(Some(date)),
+            Note::Explained(invoice) => self.explained_invoices.push(invoice),
             Note::Compared(id) => drop(self.stale_imports.remove(&id)),
             Note::HoldFloor(holds_hash, amount) => {
                 let floor = self.hold_floors.entry(holds_hash).or_default();

@@ -166,3 +166,21 @@ fn holds_a_receipt_beside_an_equal_excess_of_a_larger_payment() {
         12 {"DayBook":{"first":4,"last":12}}"#;
     assert_history("bug 2144", history);
 }
+
+#[test]
+fn posts_no_paid_debt_for_a_credit_note_that_replaces_a_returned_payment() {
+    let history = r#"
+        0 {"Invoice":{"id":1,"total":400}}
+        0 {"EInvoice":{"id":1,"made":0}}
+        2 {"Payment":{"id":3,"amount":300,"invoices":[103],"text":"Invoices"}}
+        8 {"Payment":{"id":7,"amount":200,"invoices":[1],"text":"Announcement"}}
+        8 {"Announce":{"id":7,"has_invoices":true}}
+        8 {"CreditNote":{"id":9,"amount":200,"invoice":1}}
+        10 {"Statement":{"format":"Csv","first":-6,"last":10}}
+        10 {"Return":{"id":12,"payment":7}}
+        18 {"CreditNote":{"id":23,"amount":200,"invoice":1}}
+        18 {"Type":{"id":9,"has_date":false}}
+        18 {"EInvoice":{"id":23,"made":18}}
+        20 {"Invoice":{"id":103,"total":1200}}"#;
+    assert_history("bug 2146", history);
+}

@@ -64,7 +64,6 @@ fn holds_a_skipped_paid_invoice_that_is_issued_by_hand() {
 }
 
 #[test]
-#[should_panic(expected = "bug 282: paid debt is clearable")]
 fn counts_credit_once_over_two_exports() {
     let history = r#"
         0 {"Invoice":{"id":2,"total":600}}

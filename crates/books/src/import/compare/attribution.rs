@@ -133,7 +133,9 @@ impl Comparison<'_> {
             let largest_rival = known_rival.max(find_other(&rivals, index).unwrap_or_default());
             // A credit in a share that is the whole reduction is taken not to be split by chance.
             let least_rival = if claim.has_deduction() { Amount(1) } else { placements.get_least_part(claim.share) };
-            let may_lose_share = claim.share > Amount::ZERO && largest_rival >= least_rival;
+            // Open credits of exactly the reduction explain it better than a share and other money do.
+            let has_open_rival = claim.has_deduction() && placements.open_sums.contains(&get_reduction(claim.item));
+            let may_lose_share = claim.share > Amount::ZERO && (largest_rival >= least_rival || has_open_rival);
             let may_include_credit = || {
                 placements.may_be_deducted(DocumentKind::Payment, claim)
                     || (!claim.item.is_prepaid && placements.may_be_deducted(DocumentKind::CreditNote, claim))
@@ -249,7 +251,7 @@ impl Comparison<'_> {
             }
             placements.least_deductions.entry(kind).and_modify(|least| *least = amount.min(*least)).or_insert(amount);
         }
-        if !placements.confirmed_credits.is_empty() {
+        if !placements.confirmed_credits.is_empty() || claims.iter().any(|claim| claim.share > Amount::ZERO) {
             placements.open_sums = list_subset_sums(self.credits.list_open_amounts(self.account.id)?);
         }
         Ok(placements)

@@ -48,8 +48,15 @@ impl Comparison<'_> {
         // An invoice that nothing has paid matters only if it may get a hold.
         let may_hold = self.options.complete
             || !(rows.known_credit_notes.is_empty() && payments.is_empty() && rows.ambiguous_invoices.is_empty());
-        let documents =
-            if may_involve_credit || may_hold { self.account.list_open_documents(may_hold)? } else { Vec::new() };
+        let listed_numbers: HashSet<_> = listed.iter().map(|(_, saved, _)| &saved.number).collect();
+        let explained_numbers =
+            if may_involve_credit { self.list_explained_invoices(&listed_numbers)? } else { HashSet::new() };
+        let includes_unreduced = may_hold || !explained_numbers.is_empty();
+        let documents = if may_involve_credit || may_hold {
+            self.account.list_open_documents(includes_unreduced)?
+        } else {
+            Vec::new()
+        };
         let (mut unlisted, credits): (Vec<_>, Vec<_>) =
             documents.into_iter().partition(|saved| saved.kind == DocumentKind::Invoice);
         // The files know restored debt by the numbers of the original invoices.
@@ -60,9 +67,10 @@ impl Comparison<'_> {
                 unlisted.extend(self.account.find_exact(DocumentKind::Invoice, number)?);
             }
         }
-        let listed_numbers: HashSet<_> = listed.iter().map(|(_, saved, _)| &saved.number).collect();
-        unlisted
-            .retain(|saved| !listed_numbers.contains(&saved.number) && (may_hold || saved.remainder < saved.amount));
+        unlisted.retain(|saved| {
+            let is_relevant = may_hold || saved.remainder < saved.amount || explained_numbers.contains(&saved.number);
+            is_relevant && !listed_numbers.contains(&saved.number)
+        });
         let closing_reason = self.options.complete.then_some("the complete export lacks it");
         let mut unlisted_rows: Vec<_> =
             unlisted.iter().map(|saved| self.build_row(saved.clone(), closing_reason)).collect();
@@ -105,6 +113,7 @@ impl Comparison<'_> {
             }
             invoices.push(invoice);
         }
+        self.restate_explained_invoices(&mut invoices, &explained_numbers)?;
         self.compute_differences(&mut invoices, rows.first_unapplied_set_off, payments)?;
         self.explain_combined_payments(&mut invoices)?;
         for invoice in &mut invoices {
@@ -126,6 +135,7 @@ impl Comparison<'_> {
             };
             (receipt_notes, rows.evidence.receipt_parts) =
                 self.reconcile_credits(&mut invoices, unmatched_rows, payments, &credits)?;
+            self.note_explained_invoices(&invoices)?;
         }
         self.refuse_covered_invoices(&mut rows.new_invoices, shown_credit)?;
         let mut receipt_amounts = HashMap::<_, Amount>::new();

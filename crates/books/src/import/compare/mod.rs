@@ -12,6 +12,7 @@ mod cumulative;
 mod differences;
 mod doubts;
 mod early_credit_notes;
+mod explained_invoices;
 mod identity;
 mod missing_credit;
 mod open_amounts;

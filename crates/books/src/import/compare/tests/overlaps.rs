@@ -247,3 +247,18 @@ fn lowers_each_part_of_a_raised_hold_only_by_payments_of_its_time() {
         assert_eq!(mill.get_debts(), (debt, debt - held_units), "{payments:?}");
     }
 }
+
+#[test]
+fn counts_a_payment_once_if_a_later_export_lacks_the_invoice_that_it_has_paid() {
+    for (row, clearable_units) in [("1,1000,1000", 1000), ("1,1000,700", 700), ("3,500,400", 1400)] {
+        let mut mill = Mill::with_invoices("Bakery,1,1000\nBakery,2,300");
+        mill.issue_document("P-1", build_payment(300, &[], None));
+        mill.import_file(&build_export(&["1,1000,1000", "2,300,0"]), "");
+        assert_eq!(mill.get_debts(), (1000, 1000));
+        if row.starts_with('3') {
+            mill.issue_document("3", build_invoice(500, 0));
+        }
+        mill.import_file(&build_export(&[row]), "");
+        assert_eq!(mill.get_debts().1, clearable_units, "{row}");
+    }
+}
