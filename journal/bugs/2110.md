@@ -13,6 +13,9 @@
 - **Test:** the seven tests of this bug in `tests/model/returns.rs`, `return_restores_an_unnamed_credit_only_if_the_owner_says_that_it_was_deducted` and
   `returns_of_two_dismissed_credits_restore_one_deduction_once`, which failed before. `return_restores_nothing_for_a_dismissed_credit_whose_invoice_was_never_posted`
   checks the opposite error.
+- **Regression:** An independent test by a model found that a credit which names only an unposted invoice counted as naming none, so that its return
+  restored another invoice's deduction. One that also names a posted invoice was restored in full, as before. Both now restore nothing:
+  `return_restores_no_deduction_for_a_credit_that_names_an_unposted_invoice` and `return_restores_no_part_of_a_credit_that_the_next_export_posts`.
 - **Cost:** After an import without totals, a returned credit that names no invoice is decided before its debit. Among several
   invoices of that import, the question names the first. An owner who confirms the return of a credit that was dismissed for another
   reason, although the message says otherwise, raises the debt too far until the next export holds that.

@@ -5,10 +5,12 @@
 - **Symptom:** An import has deducted a credit, which is dismissed before its return is imported. `returned` leaves the debt too low in two cases:
   the credit names no invoice and no export has had totals, or the deduction is known and the return precedes the import of an older
   export. The debit's message says so, and a later export is refused as a conflict.
+  It also restores nothing, and without a message, if the credit has paid both an unposted invoice and a part of a posted one, because nothing shows those parts.
 - **Cause:** The node has the same inputs if the return restores nothing. In the first case, the credit has then paid an invoice that was never
   posted, and the next export posts that in full. In the second, the export includes the return, and the deduction is other money.
 - **Fix:** None. To restore it would count that debt twice for an owner who confirms a true return, which is worse, because it can be set off. To open
   the credit again would break the promise that a decision is final. A further resolution for the debit would be needed.
-- **Test:** `restores_a_dismissed_unnamed_payment_without_any_total` and
+- **Test:** `restores_a_dismissed_unnamed_payment_without_any_total`,
+  `return_restores_the_deducted_part_of_a_credit_that_also_names_an_unposted_invoice` and
   `restores_a_dismissed_payment_whose_return_precedes_the_import_of_an_older_export`, expected to fail.
 - **Cost:** None.

@@ -3,6 +3,7 @@
 //! The owner says that it was deducted by `dismiss`. That also closes a credit whose invoice was never posted, and whose
 //! return restores nothing. So a dismissal counts only as the answer to that question, or with further evidence.
 
+use sinbrook_books::import::bank::names_other_invoice;
 use sinbrook_books::import::{DEDUCTION_NUMBER_PREFIX, Deduction};
 use sinbrook_books::report::ReportError;
 
@@ -62,7 +63,9 @@ fn may_include_credit(
 ) -> Result<bool, ReportError> {
     let (amount, is_named, is_open) =
         (credit.get_open_amount(), !credit.invoices.is_empty(), credit.state == TransferState::Open);
-    if count_days(deduction.date, credit.get_transaction().value_date) > MAX_BANK_DELAY_DAYS {
+    if count_days(deduction.date, credit.get_transaction().value_date) > MAX_BANK_DELAY_DAYS
+        || names_unposted_invoice(credit, deduction)
+    {
         return Ok(false);
     }
     let Some(deducted_amount) = deduction.amount else {
@@ -80,6 +83,13 @@ fn may_include_credit(
     let payment = Payment { number, invoices, amount: deducted_amount, date: deduction.date, ..Payment::default() };
     Ok(register.find_unclaimed_amount(&payment.number)? >= Some(amount)
         && register.compare_with_deduction(credit, &payment, &RowSums::new())? != Similarity::Different)
+}
+
+/// Returns whether `credit` names an invoice besides its posted ones and that of `deduction`. Its return reopens that
+/// invoice, which the next export posts.
+fn names_unposted_invoice(credit: &Transfer, deduction: &Deduction) -> bool {
+    let numbers = credit.invoices.iter().chain([&deduction.invoice.number]).map(String::as_str);
+    credit.rows.iter().any(|row| names_other_invoice(&row.transaction.reference, numbers.clone()))
 }
 
 /// Returns the number of the payment that stands for `deduction`.

@@ -19,3 +19,4 @@ mod returns;
 mod reviews;
 mod statements;
 mod typed;
+mod unposted_invoices;
