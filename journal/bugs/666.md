@@ -1,7 +1,7 @@
 # 666: A restore forgot an open credit, and its hold ended with the invoice
 
 - **Status:** fixed for a credit that holds debt when the trustline catches up. One that held nothing, such as another payer's credit that
-  waits for its invoice, is in no log, so only its statement brings it back. Nor is one whose held invoice a payment ends that was typed before the catch-up.
+  waits for its invoice, is in no log, so only its statement brings it back. That is bug 670. A payment before the catch-up is bug 671.
 - **Found by:** the independent test of the operator's tools (a model).
 - **Symptom:** A credit of 450 was open, and the backup lacked it. After the documented restore, other money paid the held invoice.
   Nothing was listed, and 2,300 was set off of a true 1,850. A new credit also shared that hold: 700 was held for 450 and 700.

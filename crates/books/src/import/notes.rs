@@ -64,6 +64,10 @@ pub(super) enum Note {
     Unapplied(Option<Date>, Amount),
     /// The hash of the number and the invoices of a payment, and how many of those are named. The others are presumed.
     Presumed(String, usize),
+    /// The id of a transfer, and a payment that records it although it lacks its amount or its date.
+    Transfer(String, TransferPayment),
+    /// The id of a transfer of this trustline that a payment on another one records.
+    Moved(String),
     /// The hash of the numbers of the holds of one difference, and how much of them is not for receipts.
     HoldFloor(String, Amount),
     OpenAmount(OpenAmount),
@@ -128,6 +132,9 @@ pub(super) struct Correction {
     #[serde(rename = "on")]
     pub date: Option<Date>,
 }
+
+/// The hash of the number of a payment, its amount and its value date. A withdrawn payment's number may be used again.
+pub(super) type TransferPayment = (String, Amount, Date);
 
 /// What the notes say about an import before the catch-up.
 #[derive(Clone, Debug)]
@@ -352,6 +359,10 @@ pub(super) struct NoteIndex {
     pub unapplied_payments: Vec<(Option<Date>, Amount)>,
     /// The content of each [`Note::Presumed`].
     pub named_invoice_counts: HashMap<String, usize>,
+    /// The payments of each [`Note::Transfer`], by the id of the transfer.
+    pub transfer_payments: HashMap<String, Vec<TransferPayment>>,
+    /// The content of each [`Note::Moved`].
+    pub moved_transfers: HashSet<String>,
     /// The highest amount of each [`Note::HoldFloor`].
     pub hold_floors: HashMap<String, Amount>,
     /// By the hash of the number.
@@ -470,6 +481,8 @@ impl NoteIndex {
             Note::Presumed(payment_hash, named_count) => {
                 self.named_invoice_counts.insert(payment_hash, named_count);
             }
+            Note::Transfer(id, payment) => self.transfer_payments.entry(id).or_default().push(payment),
+            Note::Moved(id) => drop(self.moved_transfers.insert(id)),
             Note::OpenAmount(note) => self.open_amounts.entry(note.number_hash.clone()).or_default().push(note),
             Note::Stale(id, entry_count, hashes) => {
                 let import =

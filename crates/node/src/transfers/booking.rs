@@ -76,6 +76,9 @@ fn build_payment(
     if !transfer.parts.is_empty() {
         return Ok(Err(format!("{} of it is not recorded yet", transfer.get_open_amount())));
     }
+    if let Some(cause) = register.find_lost_move(transfer) {
+        return Ok(Err(cause.into()));
+    }
     if let Some(cause) = &transaction.ambiguity {
         return Ok(Err(cause.clone()));
     }

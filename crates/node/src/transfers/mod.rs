@@ -20,6 +20,7 @@ mod identification;
 mod index;
 mod invoices;
 mod lost_credits;
+mod lost_links;
 mod payments;
 mod questions;
 mod record;

@@ -177,6 +177,7 @@ fn find_transfer_doubt(
     let total = register.sum_invoices(&transfer.invoices)?.total;
     Ok(match (transfers.iter().find(|transfer| !transfer.is_unpaired()), &transaction.ambiguity) {
         (Some(paired), _) => Some(describe_unresolved(paired)),
+        _ if let Some(cause) = register.find_lost_move(transfer) => Some(format!("{label} is unresolved: {cause}")),
         // Neither is its value in this firm's currency, but a form may have offered them.
         _ if transfer.is_foreign => [transaction.amount, transfer.amount].contains(&amount).then(|| {
             let currency = transaction.currency.as_deref().unwrap_or_default();

@@ -253,6 +253,7 @@ impl<'p, 'a> Register<'p, 'a> {
         let uncovered_amounts = claims.iter().map(|claims| (claims.index, claims.uncovered_amount)).collect();
         let held_amounts = update_holds(self, claims)?;
         if self.has_caught_up() {
+            self.note_moves()?;
             self.account.reconcile_import_holds(&mut self.planner.submissions)?;
         }
         self.write_transfers(|_| true)?;

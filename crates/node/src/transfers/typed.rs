@@ -418,6 +418,7 @@ fn link_transfers(register: &mut Register, draft: &Draft) -> Result<Vec<String>,
     let (Draft { payment, transfer_indexes, row_limit, .. }, mut labels) = (draft, Vec::new());
     let mut rest = payment.amount;
     for &index in transfer_indexes {
+        register.note_link(index, payment)?;
         move_transfer(register, index);
         let Transfer { duplicate_of, message, .. } = register.get_transfers()[index].clone();
         let duplicate_amount = match &duplicate_of {

@@ -62,6 +62,9 @@ impl Register<'_, '_> {
     /// Makes the state of the transfer at `index` agree with the log and the outbox.
     pub fn verify_documents(&mut self, index: usize) -> Result<(), ReportError> {
         self.link_own_numbers(index)?;
+        while self.link_noted_payment(index)? {
+            self.link_own_numbers(index)?;
+        }
         let transfer = &self.get_transfers()[index];
         let (kind, mut is_saved, mut lost_numbers) = (get_document_kind(transfer), true, Vec::new());
         let return_invoice = transfer.document.iter().filter(|_| !transfer.is_credit());

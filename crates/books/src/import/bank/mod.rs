@@ -13,6 +13,7 @@ mod direction;
 mod evidence_tests;
 mod held_money;
 mod history;
+mod noted_transfers;
 mod payers;
 mod presumed_invoices;
 #[cfg(test)]

@@ -143,3 +143,94 @@ fn restore_asks_for_the_later_bank_statements() {
     let item = items.iter().find(|item| item["kind"] == "restored").unwrap();
     assert!(item["message"].as_str().unwrap().contains("bank statements"), "{item}");
 }
+
+/// The row of a credit whose invoice is posted after the owner's decision.
+const EARLY_ROW: [(i64, i64, &str); 1] = [(3, 700, "INV-1004")];
+
+#[test]
+fn restore_books_no_row_again_that_was_recorded_in_parts() {
+    for (parts, is_row_in_backup, state, open_amounts) in [
+        (&[(500, "INV-1001"), (200, "INV-1002")][..], false, "already_saved", &[][..]),
+        (&[(500, "INV-1001"), (200, "INV-1002")], true, "already_saved", &[]),
+        (&[(500, "INV-1001")], false, "unmatched", &[200]),
+    ] {
+        let mut mill = launch_mill();
+        is_row_in_backup.then(|| mill.import_rows(&EARLY_ROW));
+        let backup = mill.write_backup();
+        assert_eq!(mill.import_rows(&EARLY_ROW), "unmatched");
+        let id = mill.list_transfers()[0]["id"].take();
+        for (amount, invoice) in parts {
+            let fields = json!({"transfer": id, "amount": amount.to_string(), "invoices": [invoice]});
+            assert_eq!(mill.type_payment(&format!("P-{amount}"), fields), "new");
+        }
+        mill.node.post_invoice(mill.trustline, "INV-1004", "700").unwrap();
+        let debt = mill.get_debts().0;
+        mill.restore_backup(&backup, "");
+        mill.get_debts();
+        assert_eq!(mill.import_rows(&EARLY_ROW), state);
+        assert_eq!(mill.list_open_amounts(), open_amounts);
+        wait_for_debts(&mill, (debt, 2800));
+    }
+}
+
+#[test]
+fn note_of_a_withdrawn_part_links_no_other_payment() {
+    let mut mill = launch_mill();
+    mill.import_rows(&EARLY_ROW);
+    mill.stop_bakery();
+    let fields = json!({"transfer": mill.list_transfers()[0]["id"], "amount": "500", "invoices": ["INV-1001"]});
+    assert_eq!(mill.type_payment("P-1", fields), "new");
+    mill.node.run_json(&["withdraw", "Corner Bakery", "P-1"]);
+    mill.bakery.start();
+    wait_until("all of the transfer is open again", || mill.list_open_amounts() == [700]);
+    let fields = json!({"amount": "300", "invoices": ["INV-1002"], "value_date": get_date(19), "decision": "record"});
+    assert_eq!(mill.type_payment("P-1", fields), "new");
+    assert_eq!((mill.import_rows(&EARLY_ROW).as_str(), mill.list_open_amounts()), ("unmatched", vec![700]));
+}
+
+#[test]
+fn restore_books_no_row_again_that_was_recorded_at_another_firm() {
+    let mut mill = launch_mill();
+    let (_deli, deli_trustline) = mill.launch_deli(900);
+    let backup = mill.write_backup();
+    mill.import_rows(&EARLY_ROW);
+    mill.record_at_deli();
+    wait_for_debts(&mill, (2800, 2800));
+    mill.node.post_invoice(mill.trustline, "INV-1004", "700").unwrap();
+    mill.restore_backup(&backup, "");
+    mill.get_debts();
+    wait_until("the deli has caught up", || mill.node.get_trustline(deli_trustline).unwrap().synced);
+    assert_eq!(mill.import_rows(&EARLY_ROW), "unmatched");
+    assert_eq!(mill.record_transfer(&mill.list_transfers()[0], None), "needs_confirmation");
+    mill.record_at_deli();
+    wait_for_debts(&mill, (3500, 3500));
+    assert_eq!(mill.node.get_trustline(deli_trustline).unwrap().balance.to_string(), "200.00");
+}
+
+#[test]
+#[should_panic(expected = "bug 670")]
+fn restore_holds_the_later_invoice_of_a_credit_that_has_waited_for_it() {
+    let mut mill = launch_mill();
+    let backup = mill.write_backup();
+    mill.import_file(&format!("value_date,counterparty,amount,reference\n{},Factor Bank,700,INV-1004", get_date(3)));
+    mill.restore_backup(&backup, "");
+    mill.node.post_invoice(mill.trustline, "INV-1004", "700").unwrap();
+    assert_eq!(mill.get_debts(), (3500, 2800), "bug 670: the paid invoice is clearable");
+}
+
+#[test]
+#[should_panic(expected = "bug 671")]
+fn lost_credit_stays_held_when_a_payment_before_the_catch_up_pays_its_invoice() {
+    let mut mill = launch_mill();
+    let backup = mill.write_backup();
+    mill.import_rows(&[(3, 450, "thanks")]);
+    mill.stop_bakery();
+    mill.restore_backup(&backup, "");
+    let fields = json!({"amount": "500", "invoices": ["INV-1001"], "value_date": get_date(19), "decision": "record"});
+    assert_eq!(mill.type_payment("P-1", fields), "new");
+    mill.bakery.start();
+    mill.get_debts();
+    // The answer to an import follows a review.
+    assert_eq!(mill.import_rows(&[(12, 300, "INV-1002")]), "saved");
+    assert_eq!(mill.get_debts(), (2000, 1550), "bug 671: the lost credit is not held");
+}
