@@ -1,6 +1,6 @@
 # 3215: A refund is skipped if its payer has no larger credit in the last 60 days
 
-- **Status:** fixed for a refund to a peer. One to another payer is bug 3220.
+- **Status:** fixed for a refund to a peer. 3220, 2177 and 276 have widened the rule, and let `returned` issue the invoice.
 - **Found by:** a model, while it fixed bugs 3201 to 3207.
 - **Symptom:** An overpayment of 100 is refunded after 70 days. The debit is skipped, so the debt stays 100 too low.
 - **Cause:** A debit is listed only with a credit that it may return, and those are compared for 60 days.

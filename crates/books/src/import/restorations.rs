@@ -4,16 +4,21 @@
 
 use std::collections::{BTreeMap, HashMap};
 
+use jiff::ToSpan;
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::{Document, DocumentKind, MAX_NAMED_INVOICES, Side};
 
+use super::bank::{BankTransaction, list_clear_number_keys};
 use super::deductions::DEDUCTION_NUMBER_PREFIX;
 use super::notes::{Note, NoteIndex};
 use super::outcome::Submission;
 use super::preview::Account;
-use crate::numbers::hash_text;
+use crate::numbers::{get_number_key, hash_text};
 use crate::report::receivables::Receivable;
 use crate::report::{LedgerReader, ReportError, Trustline};
+
+/// A refund is compared with the credit that has lowered invoices in these days before it.
+const MAX_CREDIT_AGE_DAYS: i64 = 366;
 
 impl Account<'_> {
     /// Returns the original invoices and their amounts, by the number of each invoice of `creditor` that restores them.
@@ -74,6 +79,55 @@ impl Account<'_> {
         }
         for (original, share) in parts {
             self.plan_note(&Note::Restores(restoring.into(), original, share), submissions)?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether this firm has saved a credit note.
+    pub fn has_credit_note(&self) -> Result<bool, ReportError> {
+        Ok(!self.receivables.list_own_documents(self.link, DocumentKind::CreditNote)?.is_empty())
+    }
+
+    /// Notes which invoices the invoice `restoring` of `amount` restores: those that the credit note in the text of
+    /// `refund` has lowered, or else those that the latest credit has lowered by `amount` without naming them.
+    pub fn plan_refund_restoration(
+        &mut self,
+        restoring: &str,
+        refund: &BankTransaction,
+        amount: Amount,
+        submissions: &mut Vec<Submission>,
+    ) -> Result<(), ReportError> {
+        let first_date = refund.value_date.saturating_sub(MAX_CREDIT_AGE_DAYS.days());
+        let (mut credits, mut indexes) = (Vec::new(), HashMap::new());
+        for reduction in self.receivables.list_recent_reductions(self.link, first_date)? {
+            let Some(source) = reduction.source else { continue };
+            let index = *indexes.entry(source.clone()).or_insert(credits.len());
+            credits.extend((index == credits.len()).then(|| (source, Vec::new())));
+            credits[index].1.push((reduction.invoice, reduction.amount));
+        }
+        let keys = list_clear_number_keys(&refund.reference);
+        let named = credits
+            .iter()
+            .rfind(|((kind, number), _)| *kind == DocumentKind::CreditNote && keys.contains(&get_number_key(number)));
+        let mut parts = named.map(|(_, parts)| parts.clone());
+        while let Some(((kind, number), mut paid)) = credits.pop().filter(|_| parts.is_none()) {
+            let Some(credit) = self.find_document(kind, &number)? else { continue };
+            paid.retain(|(invoice, _)| !credit.get_named_invoices().contains(invoice));
+            parts = (Amount::sum_capped(paid.iter().map(|(_, share)| *share)) == amount).then_some(paid);
+        }
+        let (mut rest, mut shares) = (amount, BTreeMap::<_, Amount>::new());
+        for (invoice, share) in parts.into_iter().flatten().rev() {
+            // A restoring invoice is in no file, so a link to it would compare nothing.
+            if rest > Amount::ZERO && !self.notes.restored_parts.contains_key(&invoice) {
+                *shares.entry(invoice).or_default() += share.min(rest);
+            }
+            rest -= share.min(rest);
+        }
+        // A lost invoice has left its notes.
+        if !self.notes.restored_parts.contains_key(restoring) {
+            for (original, share) in shares {
+                self.plan_note(&Note::Restores(restoring.into(), original, share), submissions)?;
+            }
         }
         Ok(())
     }

@@ -60,6 +60,7 @@ pub(super) struct Words {
     pub debit_returns: WordList,
     pub return_columns: WordList,
     pub refunds: WordList,
+    pub overpayments: WordList,
     pub banks: WordList,
     pub german_bank_dates: WordList,
     pub bank_details: WordList,

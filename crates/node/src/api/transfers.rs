@@ -163,7 +163,8 @@ fn describe_transfer(node: &Node, transfer: Transfer) -> OpenTransfer {
     let transaction = transfer.get_transaction().clone();
     let resolutions = [
         transfer.duplicate_of.as_ref().map(|_| Resolution::Duplicate),
-        transfer.reversal.as_ref().filter(|_| !transfer.may_be_recorded()).map(|_| Resolution::Returned),
+        ((transfer.reversal.is_some() && !transfer.may_be_recorded()) || transfer.is_unpaired_refund())
+            .then_some(Resolution::Returned),
         Some(Resolution::Dismiss),
     ];
     let peer_name =

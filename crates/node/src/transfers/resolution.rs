@@ -13,7 +13,7 @@ use super::identification::identify_transfers;
 use super::invoices::add_named_invoices;
 use super::record::{Counterpart, Transfer, TransferState};
 use super::register::{Planner, Register};
-use super::returns::{link_return_invoice, resolve_return};
+use super::returns::{link_return_invoice, resolve_refund, resolve_return};
 use super::typed::PaymentError;
 use super::verification::Progress;
 
@@ -91,6 +91,7 @@ fn apply_resolution(
             merge_duplicate(register, index, target_index)?
         }
         (Resolution::Returned, _, Some(counterpart)) => return resolve_return(register, index, counterpart),
+        (Resolution::Returned, ..) if transfer.is_unpaired_refund() => resolve_refund(register, index)?,
         _ => {
             let message = format!("transfer {} is paired with no such transfer or payment", transfer.id);
             return Err(PaymentError::Invalid(message));

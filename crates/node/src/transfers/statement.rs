@@ -17,14 +17,12 @@ use super::identification::identify_transfers;
 use super::record::{Counterpart, NO_TRUSTLINE, StatementRow, Transfer, TransferState, describe_content, hash_text};
 use super::register::{Planner, Register, get_document_kind};
 use super::returns::{
-    UNPAIRED_RETURN_MESSAGE, add_cancelled_credits, attribute_returns, find_open_rest, may_refund_old_receipt,
-    names_payable, open_changed_status,
+    UNPAIRED_REFUND_MESSAGE, UNPAIRED_RETURN_MESSAGE, add_cancelled_credits, attribute_returns, find_open_rest,
+    may_refund_credit, names_payable, open_changed_status,
 };
 use super::unassigned::{UnassignedCredits, expire_debits, store_unassigned_row};
 
 const OUTGOING_MESSAGE: &str = "it is no incoming payment";
-const UNPAIRED_REFUND_MESSAGE: &str =
-    "it may refund a payment that no recent credit shows; post an invoice if it raises the debt, and then dismiss it";
 const OWN_RETURN_MESSAGE: &str = "it returns a payment of this firm";
 
 /// A transaction that concerns a trustline, with its result.
@@ -226,12 +224,12 @@ pub(super) fn add_rows(register: &mut Register, mut rows: TrustlineRows) -> Resu
             let is_outgoing = !transfer.is_credit() && !is_marked && transfer.is_unpaired();
             let may_be_own_return =
                 transfer.is_credit() && is_marked && attribution.invoices.is_empty() && transfer.parts.is_empty();
-            let is_own_payment =
-                (is_outgoing || may_be_own_return) && names_payable(&register.account, &transaction.reference)?;
-            let is_old_refund = is_outgoing
-                && !is_own_payment
-                && attribution.is_from_peer
-                && may_refund_old_receipt(register, transaction)?;
+            // Both firms may have used one number.
+            let is_named_refund = is_outgoing && transaction.is_refund() && !attribution.invoices.is_empty();
+            let is_own_payment = (is_outgoing || may_be_own_return)
+                && !is_named_refund
+                && names_payable(&register.account, &transaction.reference)?;
+            let is_refund = is_outgoing && !is_own_payment && may_refund_credit(register, transaction, attribution)?;
             let mut amount = if transfer.is_credit() { attribution.amount } else { -attribution.amount };
             if let (Err(error), true) =
                 (register.planner.firm.check_currency(transaction.currency.as_deref()), transfer.is_credit())
@@ -252,7 +250,7 @@ pub(super) fn add_rows(register: &mut Register, mut rows: TrustlineRows) -> Resu
             if is_only_row || !attribution.invoices.is_empty() {
                 transfer.invoices = invoices;
             }
-            if is_old_refund {
+            if is_refund {
                 transfer.message = UNPAIRED_REFUND_MESSAGE.into();
             } else if is_outgoing {
                 transfer.set_state(TransferState::Outgoing, OUTGOING_MESSAGE);

@@ -197,6 +197,12 @@ impl TransferStore {
         self.query_transfers(filter, params![amounts.start().0, amounts.end().0, first_date, last_date, NO_TRUSTLINE.0])
     }
 
+    /// Returns the credits of any age that others than the peers have paid, on all trustlines.
+    pub(super) fn list_other_payers_credits(&self) -> Result<Vec<Transfer>> {
+        let filter = r#"WHERE +trustline != ? AND +amount > 0 AND instr(record, '"is_from_peer":false') > 0"#;
+        self.query_transfers(filter, [NO_TRUSTLINE.0])
+    }
+
     /// Returns up to `limit` credits that belong to no trustline, newest first. None precedes `first_date`.
     pub(super) fn list_unassigned_credits(&self, first_date: Option<Date>, limit: usize) -> Result<Vec<Transfer>> {
         let filter = "WHERE trustline = ? AND value_date >= ? AND +amount > 0 ORDER BY value_date DESC LIMIT ?";
@@ -280,6 +286,14 @@ impl TransferStore {
             "typed_payments WHERE trustline = ? AND date >= ?",
             params![trustline.0, first_date.to_string()],
         )
+    }
+
+    /// Returns the last `limit` typed payments of all trustlines, in the order of typing.
+    pub(super) fn list_last_typed_payments(&self, limit: usize) -> Result<Vec<(TrustlineId, Payment)>> {
+        let sql = "SELECT trustline, record FROM typed_payments ORDER BY rowid DESC LIMIT ?";
+        let rows =
+            query_rows(&self.0, sql, [limit as i64], |row| Ok((TrustlineId(row.get(0)?), row.get::<_, String>(1)?)))?;
+        rows.into_iter().rev().map(|(id, record)| Ok((id, serde_json::from_str(&record)?))).collect()
     }
 
     /// Inserts or replaces `transfer`, or deletes it if it has no rows.

@@ -20,7 +20,7 @@ use super::questions::{check_plausibility, find_recorded_payment};
 use super::record::{Counterpart, RETURN_NUMBER_PREFIX, Transfer, TransferState, hash_text};
 use super::register::{Planner, Register};
 use super::resolution::link_duplicate;
-use super::returns::{list_unassigned_returns, note_returns, pair_returns};
+use super::returns::{list_unassigned_returns, note_returns, pair_returns, share_returns};
 use crate::calendar::to_civil_date;
 
 /// A bank payment that this firm has received.
@@ -156,7 +156,8 @@ fn pair_earlier_returns(register: &mut Register, first_date: Date, payments: &[P
     }
     let mut unclaimed: Vec<_> = payments.iter().filter_map(Payment::to_unclaimed).collect();
     note_returns(register, &mut unclaimed)?;
-    pair_returns(register, &unclaimed, unassigned)
+    pair_returns(register, &unclaimed, unassigned.clone())?;
+    share_returns(register, &unassigned)
 }
 
 /// `payments` are the trustline's recent ones, and gain this one. `part_numbers` gains the numbers of the further payments

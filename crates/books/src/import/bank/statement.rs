@@ -135,6 +135,7 @@ impl BankTransaction {
     /// Returns whether its text has a word for a refund.
     pub fn is_refund(&self) -> bool {
         VOCABULARY.words.refunds.has_phrase_of(&self.reference)
+            || (self.amount < Amount::ZERO && VOCABULARY.words.overpayments.has_phrase_of(&self.reference))
     }
 
     /// Returns it as a row that is not posted because of `reason`.

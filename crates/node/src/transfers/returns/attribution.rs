@@ -7,10 +7,12 @@ use jiff::civil::Date;
 use sinbrook_books::import::bank::{Attribution, BankTransaction, list_clear_number_keys};
 use sinbrook_books::report::ReportError;
 use sinbrook_books::report::receivables::Receivable;
+use sinbrook_books::table::normalize_keyword;
 use sinbrook_protocol::{Amount, LinkId};
 
 use super::amounts::{get_returned_amounts, has_returned_amount, list_runs};
-use super::{get_max_delay, has_same_party, may_have_payer};
+use super::refunds::is_other_payers_credit;
+use super::{get_max_delay, has_same_party, is_refund_of, may_have_payer};
 use crate::transfers::record::{BANK_NUMBER_PREFIX, Transfer};
 use crate::transfers::register::Planner;
 
@@ -62,6 +64,7 @@ pub fn attribute_returns(
         receipts.add_payments(planner, first_date)?;
     }
     let moved = planner.store.list_moved(first_date)?;
+    let other_payers = list_other_payers(planner, transactions, attributions)?;
     for (index, debit) in debits() {
         let parts = &mut attributions[index];
         let ids: Vec<_> = parts.iter().map(|(link, _)| planner.firm.get_trustline_id(*link)).collect();
@@ -87,14 +90,45 @@ pub fn attribute_returns(
         } else if parts.is_empty() && (debit.is_reversal || !debit.is_anonymous()) {
             (shares, are_vague[index]) = receipts.find_shares(planner, debit, None)?;
             are_vague[index] &= debit.is_reversal;
+            if shares.is_empty() {
+                let credits = other_payers.get(&normalize_keyword(&debit.counterparty)).into_iter().flatten();
+                let refunded = credits.filter(|(credit, _)| is_refund_of(debit, credit));
+                shares.extend(refunded.map(|(_, link)| (*link, debit.amount.abs())));
+            }
         }
         parts.extend(shares.into_iter().map(|(link, amount)| (link, Attribution { amount, ..Attribution::default() })));
     }
     Ok(are_vague)
 }
 
+/// Returns the credits of other payers than the peers, by the payer's name, if one of `transactions` is a refund that
+/// concerns no trustline.
+fn list_other_payers(
+    planner: &Planner,
+    transactions: &[BankTransaction],
+    attributions: &[Vec<(LinkId, Attribution)>],
+) -> Result<HashMap<String, Vec<(BankTransaction, LinkId)>>, ReportError> {
+    let (rows, mut payers) = (transactions.iter().zip(attributions), HashMap::<_, Vec<_>>::new());
+    if !rows.clone().any(|(debit, parts)| debit.amount < Amount::ZERO && parts.is_empty() && debit.is_refund()) {
+        return Ok(payers);
+    }
+    let mut add_credit = |credit: &BankTransaction, link: Option<LinkId>| {
+        payers
+            .entry(normalize_keyword(&credit.counterparty))
+            .or_default()
+            .extend(link.map(|link| (credit.clone(), link)))
+    };
+    for (credit, parts) in rows.filter(|(credit, _)| credit.amount > Amount::ZERO) {
+        parts.iter().filter(|(_, part)| !part.is_from_peer).for_each(|(link, _)| add_credit(credit, Some(*link)));
+    }
+    for credit in planner.store.list_other_payers_credits()?.into_iter().filter(is_other_payers_credit) {
+        add_credit(credit.get_transaction(), planner.firm.find_link(credit.trustline_id));
+    }
+    Ok(payers)
+}
+
 /// Returns the dates of the credits that `debit` may return.
-fn get_return_dates(debit: &BankTransaction) -> RangeInclusive<Date> {
+pub(super) fn get_return_dates(debit: &BankTransaction) -> RangeInclusive<Date> {
     let date = debit.booking_date.max(debit.value_date);
     date.saturating_sub(get_max_delay())..=date
 }

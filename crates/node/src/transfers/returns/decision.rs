@@ -216,7 +216,16 @@ fn plan_invoice(
         &mut register.planner.submissions,
     )?;
     let body = DocumentBody::Invoice { amount, issue_date, due_date: None };
-    let submission_index = register.plan_document(Document { number, body }, &[index])?;
+    plan_return_invoice(register, index, Document { number, body })
+}
+
+/// Plans `invoice` for the debit at `index`, and fails if the ledger would refuse it.
+pub(super) fn plan_return_invoice(
+    register: &mut Register,
+    index: usize,
+    invoice: Document,
+) -> Result<(), PaymentError> {
+    let submission_index = register.plan_document(invoice, &[index])?;
     match &register.planner.submissions[submission_index].document {
         Ok(_) => Ok(()),
         Err(cause) => Err(PaymentError::Invalid(format!("the invoice that restores the debt is refused: {cause}"))),

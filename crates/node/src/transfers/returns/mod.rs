@@ -5,7 +5,9 @@ mod attribution;
 mod decision;
 mod deductions;
 mod pairing;
+mod refunds;
 mod rests;
+mod shared_runs;
 mod statuses;
 
 use std::collections::HashMap;
@@ -18,7 +20,9 @@ use jiff::civil::Date;
 use jiff::{Span, ToSpan};
 use pairing::may_return;
 pub(super) use pairing::pair_returns;
+pub(super) use refunds::{UNPAIRED_REFUND_MESSAGE, may_refund_credit, resolve_refund};
 pub(super) use rests::{find_open_rest, link_return_invoice};
+pub(super) use shared_runs::share_returns;
 use sinbrook_books::import::Account;
 use sinbrook_books::import::bank::BankTransaction;
 use sinbrook_books::report::ReportError;
@@ -66,13 +70,12 @@ pub(super) fn names_payable(account: &Account, text: &str) -> Result<bool, Repor
     Ok(false)
 }
 
-/// Returns whether `debit` is a refund, and the trustline has a credit or a typed payment that is too old for a pairing.
-pub(super) fn may_refund_old_receipt(register: &Register, debit: &BankTransaction) -> Result<bool, ReportError> {
-    let date = debit.booking_date.max(debit.value_date).saturating_sub(get_max_delay());
-    let is_old_credit = |credit: &Transfer| credit.is_credit() && credit.get_transaction().value_date < date;
-    Ok(debit.is_refund()
-        && (register.planner.store.has_receipt_before(register.account.id, date)?
-            || register.get_transfers().iter().any(is_old_credit)))
+/// Returns whether `debit` may refund `credit` of any age, by its text and its party.
+fn is_refund_of(debit: &BankTransaction, credit: &BankTransaction) -> bool {
+    debit.is_refund()
+        && !debit.is_anonymous()
+        && has_same_party(debit, credit)
+        && credit.value_date <= debit.booking_date.max(debit.value_date)
 }
 
 /// Notes in each of `payments` the date of a debit or a return invoice that may have undone it.

@@ -522,7 +522,6 @@ fn refund_of_an_old_overpayment_is_listed() {
 }
 
 #[test]
-#[should_panic(expected = "bug 3220")]
 fn refund_of_an_old_overpayment_of_another_payer_is_listed() {
     let mill = Mill::launch_with_invoices(&[("INV-1", 500), ("INV-2", 2000)]);
     import_party_row(&mill, "Holding AG", (-60, 600, "INV-1"));
@@ -541,6 +540,76 @@ fn refund_to_a_peer_that_has_never_paid_or_to_another_party_is_skipped() {
     assert_eq!(mill.list_transfers().len(), 0);
 }
 
+#[test]
+fn refund_to_another_payer_is_listed_without_an_invoice_in_its_text() {
+    for day in [-60, 5] {
+        let mill = Mill::launch_with_invoices(&[("INV-1", 500), ("INV-2", 2000)]);
+        import_party_row(&mill, "Holding AG", (day, 600, "INV-1"));
+        record_credits(&mill);
+        assert_eq!(import_party_row(&mill, "Holding AG", (9, -40, "Rent")), "");
+        assert_eq!(import_party_row(&mill, "J Smith", (9, -100, "Refund INV-1")), "");
+        import_party_row(&mill, "Holding AG", (10, -100, "Refund"));
+        assert_eq!((confirm_returns(&mill), mill.get_debts()), (1, (2000, 2000)), "bug 3220: {day}");
+    }
+}
+
+#[test]
+fn refund_of_several_payments_restores_their_sum_once() {
+    for text in ["Refund of duplicate payments", "Ueberzahlung"] {
+        let mut mill = Mill::launch_with_invoices(&[("INV-1", 100), ("INV-2", 150), ("INV-3", 1000)]);
+        mill.import_rows(&[(1, 100, "INV-1"), (1, 150, "INV-2"), (8, 100, "INV-1"), (9, 150, "INV-2")]);
+        for credit in mill.list_transfers() {
+            assert_eq!(mill.record_transfer(&credit, Some("record")), "new");
+        }
+        assert_eq!(mill.get_debts(), (750, 750));
+        assert_eq!(mill.import_rows(&[(20, -250, text)]), "unmatched", "bug 2177: {text}");
+        assert_eq!((confirm_returns(&mill), mill.get_debts()), (1, (1000, 1000)));
+        assert_eq!(mill.import_rows(&[(20, -250, text)]), "already_saved");
+        mill.delete_files("transfers.sqlite");
+        mill.node.start();
+        mill.get_debts();
+        mill.import_rows(&[(1, 100, "INV-1"), (20, -250, text)]);
+        assert_eq!((mill.list_open_amounts(), mill.get_debts()), (vec![], (1000, 1000)));
+    }
+}
+
+#[test]
+fn refund_is_listed_although_both_firms_have_used_its_number() {
+    let mill = Mill::launch_with_invoices(&[("INV-101", 100), ("INV-102", 1000)]);
+    mill.issue_document(&mill.bakery, "invoice", "INV-101", json!({"amount": "50"}));
+    wait_until("the invoice is set off", || mill.get_debts() == (1050, 1050));
+    mill.import_rows(&[(1, 50, "INV-101"), (8, 100, "INV-101")]);
+    record_credits(&mill);
+    assert_eq!(mill.import_rows(&[(9, -50, "INV-101")]), "");
+    assert_eq!(mill.import_rows(&[(20, -100, "Refund INV-101")]), "unmatched", "bug 2178");
+    assert_eq!((confirm_returns(&mill), mill.get_debts()), (1, (1000, 1000)));
+}
+
+#[test]
+fn export_holds_the_debt_that_the_refund_of_a_credit_note_has_restored() {
+    for text in ["Refund CN-1", "Refund"] {
+        let mill = Mill::launch_with_invoices(&[("INV-1", 500)]);
+        mill.issue_document(&mill.node, "credit_note", "CN-1", json!({"amount": "100"}));
+        mill.import_rows(&[(3, -100, text)]);
+        assert_eq!((confirm_returns(&mill), mill.get_debts()), (1, (500, 500)), "bug 276: {text}");
+        assert_eq!(import_export(&mill, "total,open_amount", &[("INV-1", "500,500")]), ["already_saved"]);
+        assert_eq!(mill.get_debts(), (500, 500));
+        import_export(&mill, "total,open_amount", &[("INV-1", "500,0")]);
+        assert_eq!(mill.get_debts(), (500, 0));
+    }
+}
+
+#[test]
+fn return_of_the_later_typed_payments_of_two_customers_restores_both_debts_once() {
+    let mill = Mill::launch();
+    let (_deli, trustline) = mill.launch_deli(300);
+    type_two_payments_after_their_return(&mill);
+    assert_eq!(confirm_returns(&mill), 2, "bug 3216");
+    mill.import_file(&write_anonymous_return(4, 800));
+    assert_eq!((mill.list_open_amounts(), mill.get_debts()), (vec![], (1700, 1700)));
+    assert_eq!(mill.node.get_trustline(trustline).unwrap().balance.0, 30_000);
+}
+
 fn type_two_payments_after_their_return(mill: &Mill) {
     mill.import_file(&write_anonymous_return(4, 800));
     assert_eq!(type_cheque(mill), "new");
@@ -549,7 +618,6 @@ fn type_two_payments_after_their_return(mill: &Mill) {
 }
 
 #[test]
-#[should_panic(expected = "bug 3216")]
 fn return_without_a_party_finds_the_later_typed_payments_of_two_customers() {
     let mill = Mill::launch();
     let (_deli, _) = mill.launch_deli(300);

@@ -231,7 +231,6 @@ fn restores_the_debt_of_a_return_in_a_later_file_and_ignores_other_debits() {
 }
 
 #[test]
-#[should_panic(expected = "bug 276")]
 fn restores_the_debt_that_a_refunded_credit_note_has_lowered() {
     let mill = Mill::launch();
     mill.issue_document(&mill.node, "credit_note", "CN-1", json!({"amount": "100"}));

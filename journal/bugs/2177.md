@@ -1,0 +1,13 @@
+# 2177: A refund of several recent payments is skipped
+
+- **Status:** fixed.
+- **Found by:** the ninth independent test of payments and imports, by a model.
+- **Symptom:** A customer pays two invoices twice, and one debit of 250 refunds both. It is skipped, and the debt stays 250 too low. So
+  is a refund whose text has only a word such as `Overpayment`.
+- **Cause:** A refund needed one larger credit, or any receipt that was over 60 days old (3215).
+- **Fix:** A refund to a peer is listed if that peer has paid at any earlier time. `returned` restores its amount. In a debit, the
+  words for an overpayment mean a refund.
+  A refund that names only unpaid invoices still needs an old receipt or a credit note, as two cases of
+  `gives_the_right_debt_for_the_files_of_many_banks` require.
+- **Test:** `refund_of_several_payments_restores_their_sum_once`.
+- **Cost:** A question for each such debit.
