@@ -1,6 +1,6 @@
 # 481: A credit note that names a posted invoice in another form held nothing
 
-- **Status:** fixed.
+- **Status:** fixed for a posted invoice. [490](490.md) has the other order.
 - **Found by:** a model that tested imports on real nodes.
 - **Symptom:** An invoice is saved as `101`, and its e-invoice and credit note say `INV-101`. The credit note was refused without a hold,
   so the credited debt was set off. The same happened for the cells `101`, `Invoice INV-101`, `INV-101, INV-102` and `N/A`.
@@ -9,5 +9,4 @@
   its reference is a posted invoice, also with another prefix, or if the reference is a word such as `N/A`. A prefix alone proves too little to post it.
 - **Test:** `credits_the_invoice_that_a_row_of_the_files_identifies` and `holds_a_credit_note_whose_reference_may_be_a_posted_invoice`.
   Both failed before the fix.
-- **Cost:** One query for each trustline with such a credit note. A credit note for `101` that is imported before the invoice `INV-101`
-  is not tied to that until it is imported again.
+- **Cost:** One query for each trustline with such a credit note.

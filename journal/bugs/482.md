@@ -8,9 +8,9 @@
 - **Cause:** No note was written for an e-invoice or a credit note, and that of an unclear CSV row stopped only an e-invoice.
 - **Fix:** `verdicts.rs` notes these causes before the rows are merged. Each stops a later row whose file cannot show that cause.
   A file that can show it decides by itself, so the options that the messages name still work. Other refusals of an e-invoice are not noted,
-  because an export's open amount resolves them.
+  because an export's open amount resolves them. A column named just `Payee` was read as the French flag `payée`, and is now the payee unless it has flags.
 - **Test:** `posts_no_row_whose_e_invoice_is_collected_assigned_or_paid`, `posts_no_row_that_an_earlier_column_has_given_to_a_bank_or_a_factor`
   and `posts_no_credit_note_that_an_earlier_file_has_shown_as_void`, which failed before. `posts_a_refused_e_invoice_with_the_option_that_its_message_names`
   and `posts_the_row_of_an_e_invoice_that_only_lacks_its_open_amount` have the inputs that must pass.
-- **Cost:** One entry for each 8 such documents. Earlier releases ignore the new causes. A remark in a CSV row still stops only its e-invoice,
-  as does a column named just `Payee`, which is read as the French flag `payée`. The note does not match a number with another prefix.
+- **Cost:** One entry for each 8 such documents. Earlier releases ignore the new causes. A remark in a CSV row still stops only its e-invoice.
+  The note does not match a number with another prefix.

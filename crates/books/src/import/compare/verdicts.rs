@@ -16,6 +16,8 @@ use crate::report::ReportError;
 
 /// The longest chain of corrections of corrections that is followed.
 const MAX_CORRECTION_COUNT: usize = 100;
+/// The most corrections with one number or one original that a row is compared with. They are the latest.
+const MAX_COMPARED_COUNT: usize = 200;
 
 /// The number keys of the invoices of one request.
 struct ListedKeys {
@@ -91,7 +93,7 @@ impl Comparison<'_> {
     }
 
     fn list_corrections(&self, key: &str) -> impl Iterator<Item = &Correction> + use<'_> {
-        self.account.notes.corrections.get(key).into_iter().flatten()
+        self.account.notes.corrections.get(key).into_iter().flatten().rev().take(MAX_COMPARED_COUNT)
     }
 
     /// Returns which correction may have replaced the invoice of `row`. An export may have the corrected amount under the

@@ -5,11 +5,12 @@ use std::ops::Range;
 
 use sinbrook_protocol::Amount;
 
+use super::status::read_flag;
 use crate::import::cells::CellReader;
 use crate::import::columns::{ColumnMapping, split_header};
 use crate::import::field::{Field, Layout};
-use crate::import::vocabulary::{RowType, VOCABULARY, fold_word};
-use crate::table::{Column, Row, find_currency, has_two_decimals};
+use crate::import::vocabulary::{RowStatus, RowType, VOCABULARY, fold_word};
+use crate::table::{Column, Row, find_currency, has_two_decimals, is_blank};
 
 const UNIT: i64 = 100;
 /// A larger value is no code of a status.
@@ -33,6 +34,13 @@ pub(super) fn unassign_implausible_columns(cells: &mut CellReader, mapping: &Col
             cells.unassign_column(column);
         }
     }
+    let payee_column = cells.list_columns(Field::PaidFlag).find(|column| has_payee_names(cells, *column));
+    if let Some(column) = payee_column.filter(|_| !mapping.is_given(Field::PaidFlag) && !mapping.is_given(Field::Payee))
+        && !cells.has_field(Field::Payee)
+    {
+        cells.columns.retain(|(_, used)| *used != column);
+        cells.columns.push((Field::Payee, column));
+    }
     let number_column = cells.list_columns(Field::Number).next();
     if let Some(column) = number_column.filter(|_| layout == Layout::Plain && !mapping.is_given(Field::Number))
         && let Some(other) = find_likelier_number_column(cells, mapping, column)
@@ -41,6 +49,13 @@ pub(super) fn unassign_implausible_columns(cells: &mut CellReader, mapping: &Col
         cells.columns.retain(|(_, used)| *used != other);
         cells.columns.push((Field::Number, other));
     }
+}
+
+/// Returns whether `column` is the English `Payee`, and not the French flag `Payée` without its accent.
+fn has_payee_names(cells: &CellReader, column: Column) -> bool {
+    let is_name = |row: Row| read_flag(row.get_text(column), RowStatus::Paid, RowStatus::Open) == RowStatus::Unknown;
+    let mut rows = cells.read_transaction_rows().filter(|row| !is_blank(row.get_text(column))).peekable();
+    column.name.trim().eq_ignore_ascii_case("payee") && rows.peek().is_some() && rows.all(is_name)
 }
 
 fn is_named_as_amount(name: &str) -> bool {

@@ -155,7 +155,7 @@ pub(super) fn find_payment_method_ambiguity(method: &str) -> Option<String> {
     })
 }
 
-fn read_flag(text: &str, if_set: RowStatus, if_unset: RowStatus) -> RowStatus {
+pub(super) fn read_flag(text: &str, if_set: RowStatus, if_unset: RowStatus) -> RowStatus {
     match parse_numeric_flag(text) {
         Some(true) => if_set,
         Some(false) => if_unset,

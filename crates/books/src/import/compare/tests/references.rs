@@ -70,3 +70,12 @@ fn holds_a_credit_note_whose_reference_may_be_a_posted_invoice() {
         assert_eq!(mill.get_debts(), (1000, 1000), "{reference}");
     }
 }
+
+#[test]
+#[should_panic(expected = "bug 490")]
+fn holds_an_earlier_credit_note_whose_reference_may_be_a_new_invoice() {
+    let mut mill = Mill::new();
+    mill.import_file(&build_csv_credit_note("101"), "");
+    mill.import_file(&build_ubl(380, "INV-101", 500, &[]), "");
+    assert_eq!(mill.get_debts(), (500, 400), "bug 490: credited debt is clearable");
+}

@@ -79,6 +79,7 @@ fn posts_no_row_that_an_earlier_column_has_given_to_a_bank_or_a_factor() {
     for (column, value, harmless_value, query) in [
         ("payment method", "Direct debit", "Bank transfer", "columns=payment_method="),
         ("payee name", "River Finance", "Mill", "seller=River Finance"),
+        ("Payee", "River Finance", "Mill", "seller=River Finance"),
     ] {
         let build_file = |value| format!("{ITEM_HEADER},{column}\nBakery,INV-101,2026-12-20,1000,1000,{value}");
         for (file, query) in [(build_file(value), query), (build_file(harmless_value), "")] {
@@ -170,5 +171,13 @@ fn posts_no_e_invoice_that_an_earlier_complete_export_has_omitted() {
         assert_eq!(mill.import_file(&e_invoice, ""), [expected], "{last_row} {query}");
         let results = mill.import_files(&[&e_invoice, &build_dated_export(&["INV-101,2026-12-20,500,500"])], "");
         assert!(matches!(&*results[0], "INV-101 new" | "INV-101 already_saved"), "{results:?}");
+    }
+}
+
+#[test]
+fn reads_a_column_payee_with_flags_as_the_french_paid_flag() {
+    for (column, value, expected) in [("Payee", "Oui", "INV-102 new"), ("Payée", "Mill", "INV-101 unclear")] {
+        let rows = format!("Bakery,INV-101,1000,{value}\nBakery,INV-102,50,Non");
+        assert_eq!(Mill::new().import_file(&format!("customer,number,total,{column}\n{rows}"), "")[0], expected);
     }
 }
