@@ -65,7 +65,7 @@ fn is_significant(context: &Context, weight: Magnitude) -> bool {
 }
 
 impl WaitFlood {
-    /// Takes a push of `amount` and `age` that the node has sent on `link`.
+    /// Takes a push of `amount` and `age` that the node has sent on `link`, or the withdrawal of that much pruning.
     pub fn handle_push(&mut self, context: &Context, link: LinkId, amount: Amount, age: u16) {
         self.await_answer(context, link, get_weight(amount, age));
     }
@@ -146,6 +146,12 @@ impl WaitFlood {
         }
     }
 
+    /// Takes a `link` with `debt` that has `failed_at` a time at which it was in no epoch.
+    pub fn handle_earlier_outage(&mut self, now: Time, link: LinkId, failed_at: Time, debt: Amount) {
+        self.failed_links.insert(link, (failed_at + ABSENCE_WAIT, get_weight(debt, 0)));
+        self.start_plan(now);
+    }
+
     /// Takes a link that has come up, whose peer has to plan its debt of `receivable`. A restarted one moves no excess at first.
     pub fn handle_link_up(&mut self, context: &Context, link: LinkId, receivable: Amount) {
         let now = context.now;
@@ -192,6 +198,10 @@ impl WaitFlood {
     /// about to end. `batch_time` is the end of the lease, or `None` in steady trade, in which no lift waits.
     pub fn poll_wait(&mut self, context: &mut Context, batch_time: Option<Time>) -> Option<Wait> {
         let now = context.now;
+        let restoring_excess = context.planner.get_restoring_excess().filter(|_| batch_time.is_some());
+        if restoring_excess.is_some() {
+            self.check_at.get_or_insert(now);
+        }
         self.check_at.take_if(|time| *time <= now)?;
         self.unanswered_links.retain(|_, link| {
             batch_time.is_some()
@@ -217,7 +227,9 @@ impl WaitFlood {
         let missing_links =
             self.missing_links.values().filter(|_| batch_time.is_some() && missing_period.contains(&now));
         let absent_weight = failed_links.map(|(_, weight)| weight).chain(missing_links).max().copied();
-        let weight = self.unanswered_links.values().map(|link| link.weight).max().max(absent_weight)?;
+        let own_weight = restoring_excess.map(|excess| get_weight(excess, 0));
+        let weight =
+            self.unanswered_links.values().map(|link| link.weight).chain(own_weight).max().max(absent_weight)?;
         if !is_significant(context, weight) {
             return None;
         }
@@ -261,7 +273,7 @@ impl WaitFlood {
 
     fn await_answer(&mut self, context: &Context, link: LinkId, weight: Magnitude) {
         // In the first seconds of a backlog, every push seems significant, and on a busy host every peer seems silent.
-        let is_busy_start = context.planner.is_starting(context.now) && context.congestion.is_busy();
+        let is_busy_start = context.may_have_large_backlog() && context.congestion.is_busy();
         if context.planner.is_up(link) && !is_busy_start && is_significant(context, weight) {
             // A saturated host takes any frame for an answer, which spares it most requests.
             let delay = match context.is_saturated() {
@@ -272,6 +284,33 @@ impl WaitFlood {
             unanswered.request_at.get_or_insert(context.now + delay);
             unanswered.weight = unanswered.weight.max(weight);
             self.check_at = Some(context.now);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sinbrook_ledger::Debts;
+
+    use super::*;
+    use crate::RunQueue;
+
+    #[test]
+    fn node_that_has_just_started_on_a_busy_host_awaits_a_push_after_a_batch_of_a_small_network() {
+        for has_had_batch in [false, true] {
+            let (mut context, mut waits, link) = (Context::new(1, 1), WaitFlood::default(), LinkId(0));
+            let started_at = Time::default() + BATCH_PERIOD;
+            context.planner.set_link_count(1, 0);
+            context.planner.add_link(started_at, link, Debts::default());
+            context.now = started_at + RESTART_WAIT / 2;
+            let run_queue = RunQueue { delay: MAX_QUEUEING_DELAY, length: 1.0 };
+            context.congestion.handle_wakeup(context.now, MAX_SAMPLE, run_queue);
+            assert!(context.congestion.is_busy());
+            if has_had_batch {
+                context.planning_end = context.now;
+            }
+            waits.handle_push(&context, link, Amount(100), 0);
+            assert_eq!(waits.poll_wait(&mut context, Some(started_at)).is_some(), has_had_batch, "bug 539");
         }
     }
 }

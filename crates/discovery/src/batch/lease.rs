@@ -213,6 +213,14 @@ impl Lease {
 }
 
 impl Heartbeat {
+    /// Returns the heartbeat as of its arrival, if its `queueing_delay` shows a pause or a stall. The lease would otherwise end
+    /// that much later at the receiver, whose debt would miss the batch.
+    pub(crate) fn deduct_stall(self, queueing_delay: Duration) -> Self {
+        let stall_ms = if queueing_delay > MIN_FLOOD_TIME { queueing_delay.as_millis() as u32 } else { 0 };
+        let (age_ms, remaining_ms) = (self.age_ms.saturating_add(stall_ms), self.remaining_ms.saturating_sub(stall_ms));
+        Self { age_ms, remaining_ms, ..self }
+    }
+
     /// Describes the lease over `period` to a node that receives the heartbeat at `arrival`.
     fn new(context: &Context, arrival: Time, period: std::ops::Range<Time>, issued_at: Time) -> Self {
         let [age_ms, remaining_ms] =

@@ -46,6 +46,8 @@ pub struct BatchScheduler {
     /// When that last happened, and whether the node has learned just afterwards that trade is steady.
     admitted_at: Time,
     has_partial_plan: bool,
+    /// Whether a firm that has missed the last batch has revived its lease while the lifts of that batch were waiting.
+    has_revived_lease: bool,
     /// The time of each link's last document, and its change of the payable.
     last_documents: BTreeMap<LinkId, (Time, Amount)>,
     last_flush_at: Time,
@@ -238,6 +240,9 @@ impl BatchScheduler {
         context.planner.merge_size_sketch(heartbeat.size_sketch);
         if self.lease.adopt_heartbeat(context.now, source, heartbeat) {
             if has_expired {
+                self.has_revived_lease = self.lease.start + 2 * MIN_FLOOD_TIME < self.period_start
+                    && context.now < context.flooded_wait_end.max(context.absence.end)
+                    && !context.planner.is_lifting();
                 (self.period_start, self.is_period_start_unknown) = (context.now, self.lease.is_steady(context.now));
                 self.has_partial_plan =
                     self.lease.is_steady(context.now) && context.now - self.admitted_at < context.get_flood_time();
@@ -337,6 +342,9 @@ impl BatchScheduler {
         // The plan lacks the other nodes' deferred debt until the next batch.
         if self.has_partial_plan {
             context.planning_end = self.lease.end;
+        } else if let Some(time) = self.idle_check_at.filter(|_| self.has_revived_lease) {
+            // A false lease thus ends its delay no later than with the idle check.
+            context.planning_end = self.lease.end.min(time);
         }
         context.remainder.period.end = self.lease.end;
     }
@@ -407,6 +415,7 @@ impl BatchScheduler {
         context.remainder.handle_batch(is_periodic);
         let wait = if is_periodic { Duration::ZERO } else { self.lease.get_end_tolerance(context) };
         (context.planning_end, self.has_partial_plan) = (self.period_start + wait, false);
+        self.has_revived_lease = false;
         let was_steady = self.lease.is_steady(self.period_start.shift(-1));
         context.absence.handle_batch(self.period_start, self.lease.get_duration().min(MAX_LEASE));
         context.start_batch(match was_steady {

@@ -57,13 +57,11 @@ impl PeerTable {
             relays: Vec::new(),
             is_relay: config.relay,
         };
+        let mut list = PeerList::load(data_directory);
+        list.start_run(read_wall_clock());
         let table = Self {
             own_key,
-            peers: Mutex::new(Peers {
-                list: PeerList::load(data_directory),
-                states: BTreeMap::new(),
-                moved_relays: Vec::new(),
-            }),
+            peers: Mutex::new(Peers { list, states: BTreeMap::new(), moved_relays: Vec::new() }),
             own_announcement: watch::Sender::new(announcement),
             address_signal: watch::Sender::new(()),
         };
@@ -96,10 +94,9 @@ impl PeerTable {
         }
     }
 
-    /// Returns for how long earlier runs have seen the outage of `peer_key`. The time since they stopped does not count.
+    /// Returns for how long earlier runs have seen the outage of `peer_key`. The time between them does not count.
     pub(crate) fn find_outage_duration(&self, peer_key: PublicKey) -> Option<Duration> {
-        let list = &self.lock_peers().list;
-        Some(list.earlier_change_time? - list.get_records().get(&peer_key)?.disconnected_at?)
+        self.lock_peers().list.find_outage_duration(peer_key)
     }
 
     /// Returns the relay that carries the trustline with `peer_key`, if neither end has another one.
@@ -210,7 +207,9 @@ impl PeerTable {
     pub(crate) fn set_connected(&self, peer_key: PublicKey, relay_address: Option<String>) {
         let now = read_wall_clock();
         let state = PeerState::Connected { since: now, active_at: now, relay_address };
-        self.update_peer(peer_key, Some(state), |record| record.disconnected_at = None);
+        self.update_peer(peer_key, Some(state), |record| {
+            (record.disconnected_at, record.stopped_duration) = (None, Duration::ZERO);
+        });
     }
 
     /// Records that the connection to `peer_key` has had input after `time`.

@@ -6,7 +6,7 @@ use sinbrook_protocol::Amount;
 use sinbrook_protocol::discovery::{DiscoveryMessage, Magnitude, Wait};
 use sinbrook_protocol::ledger::{Document, DocumentBody, HoldReason};
 use sinbrook_protocol::wire::Message;
-use sinbrook_testnet::simulator::{CrashKind, Fault, FaultKind, Simulation};
+use sinbrook_testnet::simulator::{CrashKind, Fault, FaultKind, Simulation, build_invoice};
 
 use crate::debt_graph::*;
 use crate::invariants::REST_TIMEOUT;
@@ -72,6 +72,87 @@ fn lifts_wait_for_a_debtor_that_is_paused_after_its_invoice() {
         post_invoices(&mut simulation, &[(0, 1), (5, 6)]);
         simulation.start_fault(FaultKind::Pause(5), 5 * SECOND);
         measure_score(&mut simulation)
+    });
+}
+
+#[test]
+fn lifts_wait_for_a_paused_firm_whose_debt_is_pruned() {
+    let cases = Vec::from_iter((3..RING_LENGTH).flat_map(|firm| [(firm, 4), (firm, 30)]));
+    assert_scores(&cases, 3, |(firm, seconds), seed| {
+        let edges = [list_ring_edges(0..RING_LENGTH), vec![SHORTCUT]].concat();
+        let mut simulation = build_network(seed, LOOPBACK, &edges);
+        post_invoices(&mut simulation, &edges[1..]);
+        (0..RING_LENGTH).for_each(|firm| simulation.start_fault(FaultKind::Crash(firm, CrashKind::Shutdown), SECOND));
+        simulation.run_for(REST_TIMEOUT);
+        simulation.start_fault(FaultKind::Pause(firm), seconds * SECOND);
+        post_invoice(&mut simulation, edges[0], DEBT);
+        measure_score(&mut simulation)
+    });
+}
+
+#[test]
+fn lifts_wait_for_a_firm_that_is_paused_when_the_lease_is_renewed() {
+    assert_scores(&[(3, 6), (5, 5), (5, 6), (7, 6)], 3, |(firm, seconds), seed| {
+        let edges = [list_ring_edges(0..RING_LENGTH), vec![SHORTCUT]].concat();
+        let mut simulation = build_network(seed, LOOPBACK, &edges);
+        let start = simulation.get_time();
+        post_invoice(&mut simulation, SHORTCUT, DEBT);
+        // Each invoice is in the second half of the lease, and doubles it.
+        for lease_ms in [500, 1_000, 2_000, 4_000, 8_000, 16_000] {
+            simulation.run_until(start + Duration::from_millis(lease_ms * 56 / 100));
+            if lease_ms == 16_000 {
+                simulation.start_fault(FaultKind::Pause(firm), seconds * SECOND);
+            }
+            post_invoice(&mut simulation, SHORTCUT, Amount(1));
+            if lease_ms == 8_000 {
+                post_invoices(&mut simulation, &list_ring_edges(0..RING_LENGTH));
+            }
+        }
+        measure_score(&mut simulation)
+    });
+}
+
+#[test]
+fn lifts_wait_for_a_firm_that_starts_and_invoices_at_once() {
+    let cases = [CrashKind::Shutdown, CrashKind::Kill].map(|kind| [0, 100, 300].map(|delay_ms| (kind, delay_ms)));
+    assert_scores(cases.as_flattened(), 3, |(kind, delay_ms), seed| {
+        let edges = [list_ring_edges(0..RING_LENGTH), vec![SHORTCUT]].concat();
+        let mut simulation = build_network(seed, LOOPBACK, &edges);
+        simulation.run_for(MINUTE);
+        let start = simulation.get_time() + 20 * SECOND + Duration::from_millis(delay_ms);
+        simulation.start_fault(FaultKind::Crash(0, kind), 20 * SECOND);
+        simulation.run_for(SECOND);
+        post_invoices(&mut simulation, &edges[1..7]);
+        simulation.submit(simulation.get_time(), 1, 0, build_invoice("queued", DEBT));
+        for debtor in [7, 2] {
+            simulation.submit(start, 0, debtor, build_invoice("first", DEBT));
+        }
+        let total_debt = Amount(9 * DEBT.0);
+        assert!(simulation.run_until_condition(MINUTE, |simulation| simulation.get_total_debt() == total_debt));
+        measure_score(&mut simulation)
+    });
+}
+
+/// Returns the score if firm 5 has a `fault` of 10 s, which starts `offset_ms` after clearing is switched on at the others.
+pub fn measure_fault_at_switch(seed: u64, fault: FaultKind, offset_ms: i64) -> f64 {
+    let edges = [list_ring_edges(0..RING_LENGTH), vec![SHORTCUT]].concat();
+    let mut simulation = build_network(seed, LOOPBACK, &edges);
+    simulation.switch_clearing(false);
+    post_invoices(&mut simulation, &edges);
+    simulation.run_for(REST_TIMEOUT);
+    let start = (simulation.get_time() + MINUTE).shift(1000 * offset_ms);
+    simulation.add_fault(Fault { start, duration: 10 * SECOND, kind: fault });
+    simulation.run_for(MINUTE);
+    simulation.switch_clearing(true);
+    measure_score(&mut simulation)
+}
+
+#[test]
+fn lifts_wait_for_a_firm_that_is_down_when_clearing_starts() {
+    let cases =
+        [CrashKind::Shutdown, CrashKind::Kill].map(|kind| [-8_000, -2_000, 0].map(|offset_ms| (kind, offset_ms)));
+    assert_scores(cases.as_flattened(), 3, |(kind, offset_ms), seed| {
+        measure_fault_at_switch(seed, FaultKind::Crash(5, kind), offset_ms)
     });
 }
 

@@ -15,6 +15,7 @@ use crate::debt_graph::*;
 use crate::dishonest_discovery::rewrite_messages;
 use crate::dishonest_minority::{Scenario, measure_score_under_attack};
 use crate::dishonest_planning::measure_score_with_returned_pushes;
+use crate::early_lifts::measure_fault_at_switch;
 use crate::invariants::REST_TIMEOUT;
 use crate::support::{MINUTE, SECOND, SimulationExt};
 use crate::workloads::build_options;
@@ -130,4 +131,11 @@ fn lifts_wait_for_a_killed_firm_whose_neighbours_have_version_3() {
         measure_score(&mut simulation)
     });
     assert!(percent >= 90.0, "bug 526: {percent:.1}%");
+}
+
+#[test]
+#[should_panic(expected = "bug 537")]
+fn lifts_wait_for_a_firm_that_is_silent_when_clearing_starts() {
+    let percent = find_min_score(3, |seed| measure_fault_at_switch(seed, FaultKind::Pause(5), -2_000));
+    assert!(percent >= 90.0, "bug 537: {percent:.1}%");
 }

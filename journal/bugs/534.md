@@ -1,0 +1,9 @@
+# 534: Nobody waited for a paused firm whose debt was pruned
+
+- **Status:** fixed.
+- **Found by:** an independent test of the core on real processes, by a model.
+- **Symptom:** After a start of all firms, an invoice closed a ring while one firm paused for 4 s. A triangle took its edges: 37.5%.
+- **Cause:** The withdrawal of a pruning passes from firm to firm without a push, and only a push was awaited. So it stopped at the paused firm, and the plan looked converged.
+- **Fix:** A message that withdraws a pruning or a separation is awaited as a push of that amount is.
+- **Test:** `lifts_wait_for_a_paused_firm_whose_debt_is_pruned`, which failed in 26 of 30 runs before.
+- **Cost:** At most one request and one acknowledgement for each withdrawal.
