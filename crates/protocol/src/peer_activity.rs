@@ -10,7 +10,7 @@ use crate::connection::DRIFT_DIVISOR;
 use crate::wire::{Frame, Message};
 
 /// A frame that is dated at most this long ago is recent, and an answer within this time is prompt. A hold is answered as
-/// queued only after twice this time.
+/// queued only after twice this time, counted from its submission or from the last frame of a connection that has ended.
 pub(crate) const MAX_RECENT_AGE: Duration = Duration::from_secs(1);
 /// This many late pongs in a row show a slow link instead of a stall. The last one then dates the frames.
 const MAX_LATE_PONG_COUNT: u8 = 2;

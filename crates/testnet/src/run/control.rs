@@ -24,8 +24,8 @@ const HEARTBEAT_INTERVAL_PER_HOST: Duration = Duration::from_millis(2);
 const MIN_OUTAGE: Duration = Duration::from_secs(5);
 /// A network without timers is silent after this long without a message, which rules out one in transit.
 const IDLE_SILENCE: Duration = Duration::from_secs(1);
-/// Any other network is silent after this long, which exceeds the pauses of loop detection.
-const TIMER_SILENCE: Duration = Duration::from_secs(150);
+/// Any other network is silent after this long, which exceeds a lease of 300 s and the wait that follows its expiry.
+const TIMER_SILENCE: Duration = Duration::from_secs(345);
 
 /// What a host tells the coordinator.
 #[derive(Serialize, Deserialize)]
@@ -256,7 +256,7 @@ mod tests {
     #[test]
     fn silence_needs_polls_after_the_last_invoice_and_waits_longer_for_timers() {
         for (done_seconds, poll_seconds, is_idle, expected) in
-            [(0, 2, true, true), (9, 8, true, false), (0, 120, false, false), (0, 150, false, true)]
+            [(0, 2, true, true), (9, 8, true, false), (0, 338, false, false), (0, 345, false, true)]
         {
             let heartbeat = Heartbeat {
                 sample: HostSample::default(),

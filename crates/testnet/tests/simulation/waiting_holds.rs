@@ -164,6 +164,33 @@ fn hold_that_is_queued_behind_a_cut_link_precedes_the_set_off_of_a_sequencer_tha
 }
 
 #[test]
+fn no_set_off_passes_a_hold_that_is_queued_after_a_disconnection_that_the_sequencer_has_not_noticed() {
+    for (is_restarted, tenth_count) in
+        [false, true].into_iter().flat_map(|flag| (0..12).map(move |count| (flag, count)))
+    {
+        let (mut simulation, follower, sequencer) = build_pair(Side::Follower);
+        assert_eq!(simulation.post_document(follower, sequencer, build_invoice("A", DEBT)), SAVED);
+        simulation.run_for(SECOND / 50);
+        simulation.start_fault(FaultKind::CutLink(follower, sequencer), MINUTE);
+        if is_restarted {
+            simulation.start_fault(FaultKind::Crash(follower, CrashKind::PowerLoss), SECOND / 50);
+        } else {
+            let (now, link) = (simulation.get_time(), simulation.get_link(follower, sequencer).unwrap());
+            simulation.update_node(follower, |node| node.handle_disconnected(now, link));
+        }
+        simulation.run_for((1 + tenth_count) * SECOND / 10);
+        queue_hold(&mut simulation, [follower, sequencer], HoldReason::Receivable, "A", DEBT);
+        assert_eq!(simulation.post_document(sequencer, follower, build_invoice("X", DEBT)), QUEUED);
+        simulation.assert_promises(&[]);
+        assert_eq!(
+            get_state(&simulation, [follower, sequencer]),
+            (DEBT, false),
+            "bug 148: {is_restarted} {tenth_count}"
+        );
+    }
+}
+
+#[test]
 fn hold_that_is_queued_behind_a_delayed_proposal_precedes_its_set_off() {
     for (is_paused, seconds, idle_hours) in [(true, 30., 0), (true, 5., 0), (false, 5., 0), (false, 4.3, 11)] {
         let (mut simulation, debtor, creditor) = build_pair(Side::Follower);

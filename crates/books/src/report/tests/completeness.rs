@@ -237,3 +237,12 @@ fn late_entry_of_a_resumed_sequencer_is_in_one_of_two_consecutive_journals() {
     let posting_count = count_late_postings(get_noon(1) - Duration::from_hours(24));
     assert!(posting_count == 1, "bug 701: the journals have {posting_count} postings of the invoice");
 }
+
+#[test]
+#[should_panic(expected = "bug 150")]
+fn journal_waits_for_the_sequencer_of_a_closed_trustline_that_left_in_its_period() {
+    let options = CompletenessOptions { kind: FileKind::Journal, ..CompletenessOptions::default() };
+    assert_eq!(check_first_day(build_absent_status(get_noon(1)), options, |_| ()), None);
+    let closed = LinkStatus { is_offline: false, ..build_absent_status(get_noon(1)) };
+    assert_eq!(check_first_day(closed, options, |_| ()), None, "bug 150");
+}

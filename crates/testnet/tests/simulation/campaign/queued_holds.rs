@@ -10,7 +10,7 @@ use sinbrook_testnet::checker::{LogEnd, QueuedHold, check_queued_holds};
 use sinbrook_testnet::simulator::{Direction, Simulation, Submission};
 
 use super::recorder::trace_frame;
-use crate::support::{SECOND, SimulationExt};
+use crate::support::SimulationExt;
 
 /// A proposal of the follower `firm`.
 struct Proposal {
@@ -77,8 +77,7 @@ impl ProposalRecorder {
             Some(QueuedHold {
                 key: document.get_key(view.side),
                 creditor: reason.get_creditor(view.side),
-                // A sequencer relies on what it has heard for a second, in which the connection may have ended.
-                effective_at: queued_at.max(submission.requested_at + SECOND + 2 * simulation.get_options().link_delay),
+                effective_at: queued_at,
                 refused_at: refusal_times.chain(refusals.map(|refusal| refusal.refused_at)).min(),
                 earlier_lifts: list_proposals().filter_map(get_earlier_lift).collect(),
             })
