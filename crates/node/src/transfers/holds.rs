@@ -137,7 +137,8 @@ fn meet_demands(
     }
     for (invoice, mut demand) in demands {
         let mut excess = demand.get_excess();
-        demand.shares.sort_by_key(|share| (-share.amount, share.hold_sequence));
+        // A hold of exactly the demand stays, or each replacement would be replaced again.
+        demand.shares.sort_by_key(|share| (share.amount == demand.amount, -share.amount, share.hold_sequence));
         for share in &demand.shares {
             if share.amount <= excess {
                 excess -= share.amount;

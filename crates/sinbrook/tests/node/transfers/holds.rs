@@ -153,3 +153,13 @@ fn credit_whose_hold_is_released_takes_no_room_from_a_later_one() {
     assert_eq!(mill.import_rows(&[(15, 340, "Invoice INV-1041")]), "unmatched");
     assert_eq!(mill.get_debts(), (270, 0));
 }
+
+#[test]
+fn one_hold_replaces_those_of_two_credits_after_a_credit_note() {
+    let mill = Mill::launch_with_invoices(&[("INV-1", 1000)]);
+    mill.import_rows(&[(1, 600, "thanks")]);
+    mill.import_rows(&[(9, 400, "flour")]);
+    mill.node.run_json(&["credit-note", "Corner Bakery", "C-1", "100", "--invoice", "INV-1"]);
+    wait_until("bug 149: one hold is left", || mill.list_items("/v1/holds").len() == 1);
+    assert_eq!(mill.get_debts(), (900, 0));
+}
