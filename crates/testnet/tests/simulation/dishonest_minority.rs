@@ -209,6 +209,26 @@ fn assert_trade_clears(seeds: Range<u64>, direction: Direction, forge: Forgery) 
     assert!(misses.is_empty(), "(seed, percent): {misses:?}");
 }
 
+/// The attackers start a batch every 30 s, so few loops are left at the last invoice, and one wrong lift costs over 10%.
+#[test]
+#[should_panic(expected = "bug 516")]
+fn attacks_in_trade_that_leave_few_loops_do_not_stop_the_others() {
+    let forgeries: [(Direction, Forgery); 3] = [
+        (Direction::Outgoing, |message, _| message.get_kind() != "claim"),
+        (Direction::Incoming, |message, _| message.get_kind() != "probe"),
+        (Direction::Outgoing, |message, _| {
+            if let DiscoveryMessage::Claim(claim) = message {
+                claim.vote = Vote::Postpone;
+            }
+            true
+        }),
+    ];
+    for (direction, forge) in forgeries {
+        let percent = measure_honest_score(9, Scenario::Trade, direction, forge);
+        assert!(percent >= 90.0, "bug 516: {percent:.1}%");
+    }
+}
+
 #[test]
 fn highest_levels_in_trade() {
     assert_trade_clears(1..3, Direction::Outgoing, |message, _| {
