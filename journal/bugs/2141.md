@@ -7,7 +7,7 @@
 - **Cause:** A credit may overlap other holds of its own invoices, because those may be about the same money. The ledger had only
   guessed the invoice of this announcement.
 - **Fix:** The credit also holds that overlap of other invoices (`transfers/invoices.rs`). It does not if an open credit names the announcement,
-  or if one or all of those that refer to it have its amount within 10%.
+  or if one or all of those that refer to it have its amount within 10%, or the sum of all such announcements.
 - **Test:** `holds_an_announcement_without_invoices_beside_a_larger_open_credit`,
   `open_credit_of_another_amount_adds_to_an_announcement_without_invoices`.
 - **Cost:** If the credit includes the announced money after all, that much too much is held until it is decided.

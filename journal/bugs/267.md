@@ -8,7 +8,7 @@
   of exactly the missing part, still counted as the announced money.
 - **Fix:** The creditor's node notes the missing part of an announcement without invoices as a doubtful credit
   (`import/announcements.rs`), whether a credit note or a payment has cut it. The hold ends with the announcement's confirmation or
-  release, with payments that [add up to it](298.md) within 10%, or with one payment of the sum of consecutive announcements. Holding
+  release, or with payments that [add up to it](298.md) or to [several announcements](2147.md), within 10%. Holding
   regardless of payments was tried, and caused 298. An announcement that is cut over 45 days after it was saved, or that names its
   invoices, gets no such hold.
 - **Test:** `holds_an_announcement_in_full_after_a_credit_note_on_its_presumed_invoice`,

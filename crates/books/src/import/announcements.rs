@@ -93,12 +93,12 @@ impl Account<'_> {
         Ok(sum)
     }
 
-    /// Finds the payments that record the money of `announcement` without naming it: one of its amount, recent ones that
-    /// add up to about that, or a recent one for several announcements. Returns whether they are saved.
+    /// Finds the payments that record the money of `announcement` without naming it: one of its amount, or recent ones that
+    /// add up to about that or to about the sum of several announcements. Returns whether they are saved.
     fn find_recording_payments(&self, announcement: &DocumentRecord) -> Result<Option<bool>, ReportError> {
         let amount = announcement.document.get_amount().unwrap_or_default();
         let (date, tolerance) = (to_civil_date(announcement.booked_at.get_date()), Amount(amount.0 / 10));
-        let (mut sum, mut totals) = (Amount::ZERO, None);
+        let (mut part_sum, mut sum, mut totals) = (Amount::ZERO, Amount::ZERO, None);
         for (payment, payment_date) in self.list_recorded_payments(date, self.today)? {
             let is_recent = (date - payment_date).get_days() <= MAX_VALUE_DELAY_DAYS;
             let is_later = payment.sequence.is_none_or(|sequence| sequence > announcement.sequence);
@@ -112,14 +112,19 @@ impl Account<'_> {
             let confirmed_amount = confirmed.flatten().and_then(|record| record.document.get_amount());
             let rest = (payment.amount - confirmed_amount.unwrap_or_default()).max(Amount::ZERO);
             let mut is_recording = rest == amount;
-            if is_recent && is_later && rest <= amount + tolerance {
+            if is_recent && is_later {
                 sum = Amount::sum_capped([sum, rest]);
-                is_recording |= sum >= amount - tolerance;
-            } else if is_recent && is_later {
+                part_sum = Amount::sum_capped([part_sum, if rest <= amount + tolerance { rest } else { Amount::ZERO }]);
+                is_recording |= part_sum >= amount - tolerance;
+            }
+            if is_recent && is_later && !is_recording && sum > amount {
                 if totals.is_none() {
                     totals = Some(self.list_combined_amounts(announcement)?);
                 }
-                is_recording = totals.iter().any(|totals| totals.contains(&payment.amount) || totals.contains(&rest));
+                // A gap of its whole amount leaves this announcement unpaid.
+                let is_near =
+                    |total: &Amount, paid: Amount| (*total - paid).abs().0 <= (total.0 / 10).min(amount.0 - 1);
+                is_recording = totals.iter().flatten().any(|total| is_near(total, rest) || is_near(total, sum));
             }
             if is_recording {
                 // The unsaved payments follow the saved ones.
@@ -129,10 +134,18 @@ impl Account<'_> {
         Ok(None)
     }
 
-    /// Returns the sums of the runs of the peer's announcements that include `announcement`.
+    /// Returns the sums of the runs of the peer's announcements that include `announcement`. Those that are released or
+    /// confirmed do not count.
     fn list_combined_amounts(&self, announcement: &DocumentRecord) -> Result<HashSet<Amount>, ReportError> {
-        let mut records = self.list_peer_documents(DocumentKind::Hold)?;
-        records.retain(|record| matches!(record.document.body, DocumentBody::Hold { reason: HoldReason::Payment, .. }));
+        let (date, mut records) = (to_civil_date(announcement.booked_at.get_date()), Vec::new());
+        for record in self.list_peer_documents(DocumentKind::Hold)? {
+            if matches!(record.document.body, DocumentBody::Hold { reason: HoldReason::Payment, .. })
+                && is_near_date(to_civil_date(record.booked_at.get_date()), date)
+                && !self.has_peer_document(DocumentKind::Release, &record.document.number)?
+            {
+                records.push(record);
+            }
+        }
         let amounts: Vec<_> = records.iter().map(|record| record.document.get_amount().unwrap_or_default()).collect();
         let index = records.partition_point(|record| record.sequence < announcement.sequence);
         let mut totals = HashSet::new();

@@ -65,6 +65,11 @@ impl Allocation {
                 sums.remove(&open.number);
             }
         }
+        // One transfer may pay several announcements.
+        let announced_amounts = sums.keys().map(|number| register.announcements.by_number[*number].amount);
+        if is_similar_amount(Amount::sum_capped(announced_amounts), Amount::sum_capped(sums.values().copied())) {
+            sums.clear();
+        }
         for share in account.list_held_shares().filter(|share| share.is_announced) {
             if sums.contains_key(&share.hold) {
                 *allocation.announced_amounts.entry(share.invoice.clone()).or_default() += share.amount;

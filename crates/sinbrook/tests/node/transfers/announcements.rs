@@ -61,3 +61,13 @@ fn open_credit_of_another_amount_adds_to_an_announcement_without_invoices() {
         assert_eq!(mill.get_debts(), (3000, 2400), "{rows:?}");
     }
 }
+
+#[test]
+fn open_credit_for_two_announcements_holds_no_further_invoice() {
+    let mill = Mill::launch_with_invoices(&[("INV-1041", 500), ("INV-1042", 300), ("INV-1043", 2000)]);
+    for (number, amount) in [("T-1", "500"), ("T-2", "300")] {
+        assert_eq!(mill.issue_document(&mill.bakery, "announcement", number, json!({"amount": amount})), "new");
+    }
+    assert_eq!(mill.import_rows(&[(19, 800, "INV-1041 INV-1042")]), "unmatched");
+    assert_eq!(mill.get_debts(), (2800, 2000));
+}

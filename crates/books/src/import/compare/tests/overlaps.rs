@@ -262,3 +262,22 @@ fn counts_a_payment_once_if_a_later_export_lacks_the_invoice_that_it_has_paid() 
         assert_eq!(mill.get_debts().1, clearable_units, "{row}");
     }
 }
+
+#[test]
+fn holds_nothing_for_announcements_that_are_paid_in_another_division() {
+    for (announced_units, payments) in [
+        (&[400, 400][..], &[(500, &["1"][..]), (300, &["2"])][..]),
+        (&[500, 300], &[(795, &["1", "2"][..])]),
+        (&[500, 130, 300], &[(800, &["1", "2"][..])]),
+    ] {
+        let mut mill = Mill::with_invoices("Bakery,1,500\nBakery,2,300\nBakery,3,2000");
+        for (index, units) in announced_units.iter().enumerate() {
+            issue_peer_document(&mut mill, &format!("T-{index}"), build_hold(*units, HoldReason::Payment, &[]));
+            if *units == 130 {
+                issue_peer_document(&mut mill, "T-1", DocumentBody::Release(ReleaseTarget::Hold));
+            }
+        }
+        payments.iter().for_each(|&(units, invoices)| issue_dated_payment(&mut mill, units, invoices, 0));
+        assert_eq!(mill.get_debts().1, 2000, "{announced_units:?}");
+    }
+}
