@@ -6,9 +6,10 @@ use sinbrook_books::report::ReportError;
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::DocumentKind;
 
-use super::comparison::{MAX_TYPING_DELAY_DAYS, Payment};
-use super::record::Transfer;
+use super::comparison::{MAX_BANK_DELAY_DAYS, MAX_TYPING_DELAY_DAYS, Payment, count_days};
+use super::record::{RETURN_NUMBER_PREFIX, Transfer};
 use super::register::Register;
+use super::typed::PaymentError;
 
 impl Register<'_, '_> {
     /// Returns the transfers that the payment with `number` records, in full or in part. Each must have been written.
@@ -53,6 +54,37 @@ impl Register<'_, '_> {
             }
         }
         Ok(payments)
+    }
+
+    /// Fails if the peer may have recorded the debit of `amount` and `date` as a payment, which has raised its debt already.
+    pub fn check_peer_payments(&self, amount: Amount, date: Date) -> Result<(), PaymentError> {
+        let mut documents = self.account.list_peer_amounts(amount)?.into_iter();
+        let payment = documents.find(|(kind, _, other_date)| {
+            *kind == DocumentKind::Payment && count_days(date, *other_date).abs() <= MAX_BANK_DELAY_DAYS
+        });
+        let Some((_, number, date)) = payment else { return Ok(()) };
+        Err(PaymentError::Invalid(format!(
+            "the other firm's payment {number:?} of {amount} on {date} may record this debit already; dismiss it, and \
+             issue an invoice if that payment is other money"
+        )))
+    }
+
+    /// Fails if `payment` names nothing, and may be a refund for which the peer has restored this firm's debt already.
+    pub fn check_peer_returns(&self, payment: &Payment) -> Result<(), PaymentError> {
+        if !payment.invoices.is_empty() || payment.announcement.is_some() {
+            return Ok(());
+        }
+        let day_count = if payment.has_value_date { MAX_BANK_DELAY_DAYS } else { MAX_TYPING_DELAY_DAYS };
+        let mut documents = self.account.list_peer_amounts(payment.amount)?.into_iter();
+        let invoice = documents.find(|(kind, number, date)| {
+            *kind == DocumentKind::Invoice
+                && number.starts_with(RETURN_NUMBER_PREFIX)
+                && count_days(*date, payment.date).abs() <= day_count
+        });
+        let Some((_, number, _)) = invoice else { return Ok(()) };
+        Err(PaymentError::NeedsConfirmation(format!(
+            "the other firm's invoice {number:?} may record this money already, as a refund; dismiss the transfer if it does"
+        )))
     }
 
     /// Returns the payments that this node has issued and that the account lacks, but may get with the catch-up.

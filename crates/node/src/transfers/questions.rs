@@ -108,6 +108,7 @@ pub(super) fn check_plausibility(register: &Register, draft: &Draft, names_trans
                        whether this money is recorded already";
         return Err(PaymentError::NeedsConfirmation(message.into()));
     }
+    register.check_peer_returns(payment)?;
     // To record a transfer by its id answers the question in its message.
     if let Some(message) = register.find_unknown_deduction(payment)?
         && !(names_transfer && transfers.iter().all(|transfer| transfer.message.starts_with(&message)))

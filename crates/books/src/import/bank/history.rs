@@ -1,9 +1,12 @@
 //! The saved documents that a transaction is compared with, apart from the invoices that it names.
 
 use jiff::civil::Date;
-use rusqlite::params;
+use rusqlite::{Row, params};
+use sinbrook_protocol::Amount;
+use sinbrook_protocol::ledger::DocumentKind;
 
 use super::statement::BankTransaction;
+use crate::calendar::to_civil_date;
 use crate::import::firm::Firm;
 use crate::import::preview::Account;
 use crate::numbers::get_number_key;
@@ -11,6 +14,9 @@ use crate::report::ReportError;
 use crate::report::notices::format_number_prefix;
 use crate::report::receivables::Receivable;
 use crate::sql::query_rows;
+
+/// The latest documents and lifts of a trustline among which the peer's record of a transfer is searched.
+const MAX_SEARCHED_ITEM_COUNT: usize = 5000;
 
 impl Firm<'_> {
     /// Returns the payments of all trustlines that were saved on `first_date` or later.
@@ -27,6 +33,22 @@ impl Account<'_> {
         let prefix = format_number_prefix(self.id);
         let mut cells = transaction.reference.split(", ").chain(transaction.other_text.split(' '));
         cells.any(|cell| cell.strip_prefix(&prefix).is_some_and(|rest| !rest.contains(' ')))
+    }
+
+    /// Returns the number and the date of each recent invoice and payment of the peer that has `amount`, with its kind.
+    pub fn list_peer_amounts(&self, amount: Amount) -> Result<Vec<(DocumentKind, String, Date)>, ReportError> {
+        let sql = &format!(
+            "SELECT kind, number, issue_date, booked_at FROM
+             (SELECT * FROM items WHERE id >= ?1 << 40 AND id < (?1 + 1) << 40 ORDER BY id DESC LIMIT {MAX_SEARCHED_ITEM_COUNT})
+             WHERE direction = 1 AND kind IN (0, 2) AND amount = ?2"
+        );
+        let decode_row = |row: &Row<'_>| {
+            let kind = if row.get::<_, i64>(0)? == 0 { DocumentKind::Invoice } else { DocumentKind::Payment };
+            let booking_date = sinbrook_protocol::Time(row.get(3)?).get_date();
+            let date = row.get::<_, Option<i32>>(2)?.map_or(booking_date, sinbrook_protocol::Date);
+            Ok((kind, row.get(1)?, to_civil_date(date)))
+        };
+        Ok(query_rows(&self.receivables.snapshot.connection, sql, params![self.link.0, amount.0], decode_row)?)
     }
 
     /// Returns the saved invoices whose number starts with `prefix`, which is a word and a space.

@@ -202,6 +202,7 @@ fn plan_invoice(
         return Ok(());
     }
     let debit = register.get_transfers()[index].clone();
+    register.check_peer_payments(debit.amount.abs(), debit.get_transaction().value_date)?;
     let is_earlier = |other: &&Transfer| other.is_confirmed_return() && other.reversal == debit.reversal;
     let earlier = register.get_transfers().iter().filter(is_earlier);
     let earlier_returns: Vec<_> = earlier.filter_map(|other| other.document.clone()).collect();

@@ -75,6 +75,7 @@ pub fn resolve_refund(register: &mut Register, index: usize) -> Result<(), Payme
             error.message
         )));
     }
+    register.check_peer_payments(amount, transaction.value_date)?;
     register.account.plan_refund_restoration(&number, transaction, amount, &mut register.planner.submissions)?;
     let body =
         DocumentBody::Invoice { amount, issue_date: Some(to_protocol_date(transaction.value_date)), due_date: None };

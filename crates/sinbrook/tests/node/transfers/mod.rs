@@ -14,6 +14,7 @@ mod other_payers;
 mod presumed_invoices;
 mod property;
 mod recovery;
+mod refunds_at_both_ends;
 mod restores;
 mod returns;
 mod reviews;
