@@ -10,8 +10,8 @@
   renews those messages. The transfer remembers that the owner was asked. Without that question, a dismissal counts only for a named
   invoice or an exact amount. A known deduction then records the credit, so that it is restored once. A row that is refused for
   having more open than a file without totals now gives its total. What a deduction exceeds a credit by is no longer restored as its charge.
-- **Test:** the seven tests of this bug in `tests/model/returns.rs`, `return_restores_an_unnamed_credit_only_if_the_owner_says_that_it_was_deducted` and
-  `returns_of_two_dismissed_credits_restore_one_deduction_once`, which failed before. `return_restores_nothing_for_a_dismissed_credit_whose_invoice_was_never_posted`
+- **Test:** the seven tests of this bug in `tests/model/returns.rs`, which failed before, `return_restores_an_unnamed_credit_only_if_the_owner_says_that_it_was_deducted` and
+  `returns_of_two_dismissed_credits_restore_one_deduction_once`. `return_restores_nothing_for_a_dismissed_credit_whose_invoice_was_never_posted`
   checks the opposite error.
 - **Regression:** An independent test by a model found that a credit which names only an unposted invoice counted as naming none, so that its return
   restored another invoice's deduction. One that also names a posted invoice was restored in full, as before. Both now restore nothing:
