@@ -12,4 +12,4 @@
 - **Cost:** One more entry for such a credit note, and its hold until it is imported again. If an open amount without a total was net of it,
   the hold lasts until `--release` or a later export with totals, because an unapplied credit note gives the same files. The script that found this
   bug thus ends with 300 of 400 clearable, where it had none. An invoice that is issued by hand net of the credit note is held for that
-  amount too. A credit note that an earlier build has refused still blocks its invoice, until it is imported again.
+  amount too. A credit note that an earlier build has refused still blocks its invoice, until one command has both files.

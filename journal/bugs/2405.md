@@ -1,6 +1,7 @@
 # 2405: A part payment of several invoices left a hold that no import ended
 
-- **Status:** fixed, unless one of the invoices has restored debt. It was a part of [243](243.md).
+- **Status:** fixed, unless one of the invoices has restored debt, or the files have none of the payment on an invoice that the ledger has paid with it.
+  Those may as well lack the payment, and have another one of its amount. It was a part of [243](243.md).
 - **Found by:** the model test of payments and imports, written by a model.
 - **Symptom:** A payment of 1,900 names two invoices of 1,200. The ledger pays the first in full, and the program divides it into 1,000 and 900.
   Each import held 200 of the second invoice, also with `--release`, and printed a command that books 200 again.

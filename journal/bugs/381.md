@@ -5,7 +5,7 @@
 - **Symptom:** The import printed `credit-note NUMBER`. With any other number than the one in the row's message, the hold stays
   until `--release`.
 - **Cause:** The hold ends by the number, and the report had no field from which the command could take it.
-- **Fix:** The report, the command and the page's form have the number, if one invoice holds all of one credit note. For another number there is
+- **Fix:** The report, the command and the page's form have the number, if one invoice holds all of one credit note that it cannot be net of. For another number there is
   none, by argument. A credit note of the same amount may be a second one, and ending the hold would then set off credited debt.
 - **Test:** `prints_the_command_that_ends_the_hold_of_a_refused_credit_note`.
   `ends_the_hold_of_a_refused_credit_note_that_is_issued_under_another_number` is expected to fail.

@@ -5,6 +5,7 @@
 use std::collections::HashMap;
 
 use jiff::civil::Date;
+use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::{Document, DocumentKind};
 
 use super::holds::build_import_hold;
@@ -12,23 +13,49 @@ use super::notes::{Note, SkipCause, SkippedInvoice, find_note_text};
 use super::preview::is_near_date;
 use crate::calendar::to_civil_date;
 
-/// The invoices of one trustline that recent imports have skipped as closed.
+/// The invoices of one trustline that imports have skipped as closed. They do not expire, because a further import that skips
+/// one writes no note.
 #[derive(Default)]
 pub struct ClosedInvoices {
-    /// The date of the last such import, by the hash of the number and then the year of the invoice.
-    import_dates: HashMap<String, HashMap<Option<u8>, Date>>,
+    /// By the hash of the number.
+    invoices: HashMap<String, Vec<ClosedInvoice>>,
+}
+
+/// See [`SkippedInvoice`].
+#[derive(PartialEq)]
+struct ClosedInvoice {
+    year: Option<u8>,
+    amount_hash: String,
+    import_date: Date,
+}
+
+impl ClosedInvoice {
+    /// Returns whether it may be an invoice with its number, `amount` and `issue_date`. Numbers may restart each year.
+    fn may_be_invoice(&self, amount: Amount, issue_date: Option<Date>, today: Date) -> bool {
+        let (is_recent, year) = (is_near_date(self.import_date, today), SkippedInvoice::get_year(issue_date));
+        let has_total = |total| self.amount_hash == SkippedInvoice::hash_amount(total);
+        match (self.year, year) {
+            (Some(_), Some(_)) => self.year == year,
+            _ if has_total(amount) => true,
+            // A paid row of a file without totals is noted with a total of zero.
+            (Some(_), None) => {
+                self.year == SkippedInvoice::get_year(Some(today)) || (is_recent && has_total(Amount::ZERO))
+            }
+            (None, _) => is_recent || has_total(Amount::ZERO),
+        }
+    }
 }
 
 impl ClosedInvoices {
-    /// Adds the invoices of this firm's `document`, if it is such a note and recent on `today`.
-    pub fn add_document(&mut self, document: &Document, today: Date) {
+    /// Adds the invoices of this firm's `document`, if it is such a note.
+    pub fn add_document(&mut self, document: &Document) {
         let note = find_note_text(document).and_then(|text| serde_json::from_str(text).ok());
         let Some(Note::Skipped(import_date, text)) = note else { return };
-        for invoice in SkippedInvoice::parse_list(&text).filter(|_| is_near_date(import_date, today)) {
-            if invoice.cause == SkipCause::Closed {
-                let dates = self.import_dates.entry(invoice.number_hash).or_default();
-                let last_date = dates.entry(invoice.year).or_insert(import_date);
-                *last_date = import_date.max(*last_date);
+        for skipped in SkippedInvoice::parse_list(&text).filter(|skipped| skipped.cause == SkipCause::Closed) {
+            let invoice = ClosedInvoice { year: skipped.year, amount_hash: skipped.amount_hash, import_date };
+            let invoices = self.invoices.entry(skipped.number_hash).or_insert_with(|| Vec::with_capacity(1));
+            if !invoices.contains(&invoice) {
+                invoices.push(invoice);
             }
         }
     }
@@ -41,12 +68,12 @@ impl ClosedInvoices {
         entry_count: u64,
         today: Date,
     ) -> Option<Document> {
-        let is_candidate = document.get_kind() == DocumentKind::Invoice && !self.import_dates.is_empty();
+        let is_candidate = document.get_kind() == DocumentKind::Invoice && !self.invoices.is_empty();
         let amount = document.get_amount().filter(|_| is_candidate)?;
-        let year = SkippedInvoice::get_year(document.get_date().map(to_civil_date));
-        let dates = self.import_dates.get(&SkippedInvoice::hash_number(&document.number))?.iter();
-        let dates = dates.filter(|(other, _)| other.zip(year).is_none_or(|(other, year)| other == year));
-        let import_date = dates.map(|(_, date)| *date).filter(|date| is_near_date(*date, today)).max()?;
+        let invoices = self.invoices.get(&SkippedInvoice::hash_number(&document.number))?.iter();
+        let invoices =
+            invoices.filter(|other| other.may_be_invoice(amount, document.get_date().map(to_civil_date), today));
+        let import_date = invoices.map(|invoice| invoice.import_date).max()?;
         Some(build_import_hold(&document.number, amount, (import_date, entry_count), ledger_version))
     }
 }

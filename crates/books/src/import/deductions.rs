@@ -4,7 +4,7 @@ use jiff::civil::Date;
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind, EntryRules};
 
-use super::notes::{InvoiceNotes, Note};
+use super::notes::{DoubtfulCredit, InvoiceNotes, Note};
 use super::outcome::Submission;
 use super::preview::{Account, is_near_date};
 use crate::numbers::get_number_key;
@@ -138,8 +138,10 @@ impl Account<'_> {
             Some(invoice) => Vec::from_iter(self.find_deduction(invoice)?),
             None => self.list_all_deductions()?,
         };
-        // Without a date it is issued today, unless it has exactly the deducted amount.
+        let is_early = self.list_early_credit_ids().contains(&DoubtfulCredit::hash_number(number));
+        // Without a date it is issued today, unless it has exactly the deducted amount, or has preceded its invoice.
         let is_in_doubt = |deduction: &&Deduction| match issue_date {
+            None if is_early && invoice.is_some() => true,
             Some(date) => invoice.is_some() || deduction.is_near_credit_note(date),
             None => deduction.amount == Some(amount) && is_near_date(deduction.date, self.today),
         };

@@ -111,9 +111,27 @@ pub(super) struct EarlyCreditNote {
     pub amount: Amount,
     #[serde(rename = "on")]
     pub import_date: Date,
+    #[serde(rename = "of", default)]
+    pub issue_date: Option<Date>,
+    /// The number of entries before its first note.
+    #[serde(rename = "at", default)]
+    pub entry_count: u64,
 }
 
 impl EarlyCreditNote {
+    /// Adds its date to its number if the other credit notes with that number have `other_dates` that all differ from it.
+    pub fn distinguish_number(&mut self, other_dates: &[Option<Date>]) {
+        let is_distinct = |date: &Date| other_dates.iter().all(|other| other.is_some_and(|other| other != *date));
+        if !other_dates.is_empty() && self.issue_date.as_ref().is_some_and(is_distinct) {
+            self.number = self.list_numbers().last().unwrap_or_default();
+        }
+    }
+
+    /// Returns its number without and with its date.
+    pub fn list_numbers(&self) -> impl Iterator<Item = String> {
+        std::iter::once(self.number.clone()).chain(self.issue_date.map(|date| format!("{} {date}", self.number)))
+    }
+
     /// Returns what the spellings of its number share.
     pub fn get_identity(&self) -> String {
         DocumentKind::CreditNote.get_identity(&self.number)
@@ -231,6 +249,10 @@ impl SkippedInvoice {
         hash_text(&get_number_key(number))[..Self::NUMBER_HASH_BYTES].into()
     }
 
+    pub fn hash_amount(amount: Amount) -> String {
+        hash_text(&amount.to_string())[..Self::AMOUNT_HASH_BYTES].into()
+    }
+
     /// Returns the `year` of an invoice with `issue_date`.
     pub fn get_year(issue_date: Option<Date>) -> Option<u8> {
         issue_date.map(|date| date.year().rem_euclid(100) as u8)
@@ -292,7 +314,12 @@ impl DoubtfulCredit {
 
     /// Returns the hash that the spellings of its number share.
     pub fn get_id(&self) -> String {
-        hash_text(&DocumentKind::CreditNote.get_identity(&self.number))
+        Self::hash_number(&self.number)
+    }
+
+    /// Returns the id of the credit with `number`.
+    pub fn hash_number(number: &str) -> String {
+        hash_text(&DocumentKind::CreditNote.get_identity(number))
     }
 }
 

@@ -3,14 +3,14 @@
 //! The owner adds the credit that the node has elsewhere. Only the next import can tell whether the other invoices are
 //! held for that, and it ends the hold if they are.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use jiff::civil::Date;
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::{Document, DocumentKind};
 
 use super::holds::build_import_hold;
-use super::notes::{Note, OpenAmount, SkippedInvoice};
+use super::notes::{DoubtfulCredit, Note, OpenAmount, SkippedInvoice};
 use super::preview::{Account, is_near_date};
 use crate::calendar::to_civil_date;
 use crate::numbers::hash_text;
@@ -75,6 +75,12 @@ impl RefusedInvoices {
 }
 
 impl Account<'_> {
+    /// Returns the ids that the credit notes which were imported before their invoices can have as doubtful credits.
+    pub(super) fn list_early_credit_ids(&self) -> HashSet<String> {
+        let credit_notes = self.notes.early_credit_notes.values().flat_map(|noted| noted.values());
+        credit_notes.flat_map(|noted| noted.list_numbers()).map(|number| DoubtfulCredit::hash_number(&number)).collect()
+    }
+
     /// Returns the invoices that an import has recently refused with less open than their totals.
     pub(super) fn list_refused_invoices(&self) -> Result<RefusedInvoices, ReportError> {
         let mut invoices = RefusedInvoices::default();

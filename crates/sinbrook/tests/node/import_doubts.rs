@@ -125,11 +125,11 @@ fn prints_the_command_that_ends_the_hold_of_a_refused_credit_note() {
     let [mill, bakery] = ["Mill", "Bakery"].map(TestNode::launch);
     let (trustline, path) = (open_trustline(&mill, &bakery), mill.data_directory.join("sales.csv"));
     let import_row = |row: &str| {
-        std::fs::write(&path, format!("counterparty,number,amount,invoice\n{row}\n")).unwrap();
+        std::fs::write(&path, format!("counterparty,number,amount,invoice,payment_method\n{row}\n")).unwrap();
         String::from_utf8(mill.build_command(&["import", path.to_str().unwrap()]).output().unwrap().stdout).unwrap()
     };
-    import_row("Bakery,Return 7,-100,1");
-    let output = import_row("Bakery,1,500,");
+    import_row("Bakery,1,500,,");
+    let output = import_row("Bakery,Return 7,-100,1,Voucher");
     let command = format!("sinbrook credit-note {trustline} 'Return 7' 100.00 --invoice='1'\n");
     assert!(output.contains(&command), "{output}");
     mill.run_json(&["credit-note", &trustline.to_string(), "Return 7", "100.00", "--invoice=1"]);
@@ -157,4 +157,16 @@ fn holds_all_refused_credit_notes_of_an_invoice_that_is_issued_without_a_file() 
         import_credit_note(number);
         wait_until("the credit note has lowered the hold", || has_amounts(expected));
     }
+}
+
+#[test]
+fn asks_before_it_issues_an_earlier_credit_note_that_an_open_amount_may_be_net_of() {
+    let [mill, bakery] = ["Mill", "Bakery"].map(TestNode::launch);
+    open_trustline(&mill, &bakery);
+    let import_file = |text: &str| mill.client.post_bytes::<Value>("/v1/imports", &[], text.as_bytes()).unwrap();
+    import_file("counterparty,number,amount,invoice\nBakery,C-1,-100,1\n");
+    let report = import_file("counterparty,number,open_amount\nBakery,1,400\n");
+    assert_eq!(report["items"][1]["difference"]["remedy"], "release", "{report}");
+    let message = mill.run_failing(&["credit-note", "Bakery", "C-1", "100", "--invoice=1"]);
+    assert!(message.contains("was deducted"), "{message}");
 }

@@ -142,6 +142,8 @@ impl Comparison<'_> {
         let (mut invoices, mut credit_amounts) = (BTreeMap::<_, (Amount, Vec<_>, _)>::new(), HashMap::new());
         // The numbers of the credit notes that have one hold, by its invoice and its amount.
         let mut whole_credits = HashMap::new();
+        // A credit note that has preceded its invoice may be deducted from that, or void since.
+        let (early_ids, mut unproven_invoices) = (self.account.list_early_credit_ids(), HashSet::new());
         for (id, shares) in self.account.group_imported_credit_shares() {
             for share in
                 shares.into_iter().filter(|share| listed_ids.contains(&id) || indexes.contains_key(&share.hold))
@@ -151,7 +153,9 @@ impl Comparison<'_> {
                 *amount = Amount::sum_capped([*amount, share.amount]);
                 let credit = &self.account.notes.doubtful_credits[&id];
                 credit_amounts.extend(credit.receipt.is_none().then(|| (id.clone(), credit.amount)));
-                if credit.receipt.is_none() && share.amount == credit.amount {
+                if early_ids.contains(&id) {
+                    unproven_invoices.insert(invoice);
+                } else if credit.receipt.is_none() && share.amount == credit.amount {
                     whole_credits.insert((invoice, share.amount), credit.number.clone());
                 }
                 numbers.push(match credit.receipt {
@@ -170,18 +174,24 @@ impl Comparison<'_> {
             if kind == Some(SettlementKind::Payment) && held_amount - amount >= invoice.remainder {
                 continue;
             }
-            let credit_note_number = whole_credits.remove(&(number, amount)).filter(|_| amount <= invoice.remainder);
+            let is_unproven = unproven_invoices.contains(&number);
+            let may_be_deducted = self.account.find_deduction(&number)?.is_some_and(|deduction| !deduction.is_prepaid);
+            let credit_note_number =
+                whole_credits.remove(&(number, amount)).filter(|_| amount <= invoice.remainder && !may_be_deducted);
             let (amount, mut row) = (amount.min(invoice.remainder), self.build_row(invoice, None));
             row.credit_note_number = credit_note_number;
             numbers.dedup();
             let labels: Vec<_> = numbers.into_iter().take(MAX_QUOTED_NUMBER_COUNT).map(|(_, label)| label).collect();
-            let end = if kind == Some(SettlementKind::Payment) { "recorded" } else { "saved under its own number" };
+            let (end, remedy) = match kind {
+                Some(SettlementKind::Payment) => ("recorded", Remedy::Document),
+                _ if is_unproven => ("saved or shown as deducted by another import of its file", Remedy::Release),
+                _ => ("saved under its own number", Remedy::Document),
+            };
             let message = format!(
                 "the {} may lower it, so {amount} is held until that is {end}, or until an import with --release lacks it",
                 labels.join(" or ")
             );
-            (row.difference, row.outcome.submission_index) =
-                (Some(Difference { amount, kind, remedy: Remedy::Document }), index);
+            (row.difference, row.outcome.submission_index) = (Some(Difference { amount, kind, remedy }), index);
             row.outcome.set_state(ImportState::Held, message);
             self.findings.unlisted_rows.push(row);
         }

@@ -1,6 +1,6 @@
 //! Remembers the credit notes that are imported before their invoices, and holds their amounts once those are posted.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::DocumentKind;
@@ -10,28 +10,33 @@ use super::credits::{get_reduction, has_unknown_reduction, sum_capped};
 use super::doubts::Doubt;
 use super::report::ImportedItem;
 use super::skipped::hash_number;
-use crate::import::notes::{DoubtfulCredit, EarlyCreditNote, Note, SkippedInvoice};
+use crate::import::notes::{DoubtfulCredit, EarlyCreditNote, Note, OpenAmount, SkippedInvoice};
+use crate::numbers::get_number_key;
 use crate::report::ReportError;
 
-/// A credit note that an earlier import has refused, and that the amount of a new invoice is not proven to be net of.
-pub(super) struct UndeductedCreditNote {
+/// A credit note that an earlier import has refused, and that its new invoice is not proven to be net of.
+pub(super) struct EarlyCredit {
     credit_note: EarlyCreditNote,
     /// The saved number of that invoice.
     invoice: String,
-    /// Its row has an open amount without a total, which a later export may show.
-    may_be_deducted: bool,
+    /// The row has an open amount without a total, which a later export may show.
+    has_unknown_reduction: bool,
 }
 
 impl Comparison<'_> {
     /// Notes the refused credit note of `row`, if it names an invoice. The trustline must lack that.
     pub(super) fn note_early_credit_note(&mut self, row: &ImportedItem) -> Result<(), ReportError> {
-        let (number, amount) = (row.get_saved_number().to_owned(), row.item.amount);
+        let (number, amount, issue_date) = (row.get_saved_number().to_owned(), row.item.amount, row.item.issue_date);
         let Some(invoice) = row.item.invoice.as_ref().filter(|_| !number.is_empty()) else { return Ok(()) };
         let (invoice_hash, import_date) = (SkippedInvoice::hash_number(invoice), self.firm.view.today);
-        let credit_note = EarlyCreditNote { number, amount, import_date };
-        let noted = self.account.notes.early_credit_notes.get(&invoice_hash);
-        let noted_amount = noted.and_then(|noted| noted.get(&credit_note.get_identity())).map(|noted| noted.amount);
-        if amount > noted_amount.unwrap_or_default() {
+        let entry_count = self.account.count_entries();
+        let mut credit_note = EarlyCreditNote { number, amount, import_date, issue_date, entry_count };
+        let (notes, identity) = (&self.account.notes.early_credit_notes, credit_note.get_identity());
+        let others = notes.values().filter_map(|noted| noted.get(&identity));
+        credit_note.distinguish_number(&Vec::from_iter(others.map(|other| other.issue_date)));
+        let noted = notes.get(&invoice_hash).and_then(|noted| noted.get(&credit_note.get_identity()));
+        if noted.is_none_or(|noted| amount > noted.amount) {
+            credit_note.entry_count = noted.map_or(entry_count, |noted| noted.entry_count);
             self.account.plan_note(&Note::EarlyCredit(invoice_hash, credit_note), &mut self.findings.submissions)?;
         }
         Ok(())
@@ -44,64 +49,76 @@ impl Comparison<'_> {
         noted.flatten().into_iter().flat_map(|noted| noted.values())
     }
 
-    /// Returns whether the invoice of `row` is posted with a hold of the `credited_amount` of such credit notes. An export with
-    /// totals and open amounts is refused instead, because a later one has the right amount.
-    pub(super) fn can_hold_early_credit(&self, row: &ImportedItem, credited_amount: Amount) -> bool {
+    /// Returns whether the invoice of `row` is posted with a hold of the credit notes that cover it in `note`. Their own notes
+    /// precede that, unless an earlier build has written it. An export with totals and open amounts is refused instead, because
+    /// a later one has the right amount.
+    pub(super) fn can_hold_early_credit(&self, row: &ImportedItem, note: &OpenAmount) -> bool {
+        let earlier = self.list_early_credit_notes(row).filter(|noted| noted.entry_count < note.since.1);
         (!row.item.has_open_amount || has_unknown_reduction(&row.item))
-            && sum_capped(self.list_early_credit_notes(row).map(|noted| noted.amount)) >= credited_amount
+            && sum_capped(earlier.map(|noted| noted.amount)) >= note.covered_amount
     }
 
     /// Returns the noted credit notes of the new `invoices` that need a hold. The files decide about their own `credit_notes`.
-    pub(super) fn list_undeducted_credit_notes(
+    pub(super) fn match_early_credit_notes(
         &self,
         invoices: &[&mut ImportedItem],
         credit_notes: &[&mut ImportedItem],
-    ) -> Vec<UndeductedCreditNote> {
-        let get_identity = |row: &&mut ImportedItem| DocumentKind::CreditNote.get_identity(row.get_saved_number());
-        let listed_identities: HashSet<_> = credit_notes.iter().map(get_identity).collect();
-        let mut undeducted = Vec::new();
-        for row in invoices.iter().filter(|row| !row.is_refused() && !self.may_release(row)) {
-            let may_be_deducted = has_unknown_reduction(&row.item);
-            let reduction = if row.item.is_prepaid { Amount::ZERO } else { get_reduction(&row.item) };
-            let mut noted: Vec<_> = self.list_early_credit_notes(row).collect();
-            noted.retain(|noted| !listed_identities.contains(&noted.get_identity()));
-            // An open amount without a total proves nothing, because the program may not have applied them.
-            if sum_capped(noted.iter().map(|noted| noted.amount)) != reduction {
-                undeducted.extend(noted.into_iter().map(|noted| UndeductedCreditNote {
-                    credit_note: noted.clone(),
-                    invoice: row.get_saved_number().into(),
-                    may_be_deducted,
-                }));
+    ) -> Result<Vec<EarlyCredit>, ReportError> {
+        let (kind, mut credits) = (DocumentKind::CreditNote, Vec::new());
+        let (mut listed_dates, mut listed_amounts) = (HashMap::<_, Vec<_>>::new(), HashMap::<_, Vec<_>>::new());
+        for row in credit_notes.iter().filter(|_| !self.account.notes.early_credit_notes.is_empty()) {
+            listed_dates.entry(kind.get_identity(row.get_saved_number())).or_default().push(row.item.issue_date);
+            // An open amount shows that no invoice has deducted it.
+            for invoice in row.item.list_references().filter(|_| !row.item.has_open_amount) {
+                listed_amounts.entry(get_number_key(invoice)).or_default().push(row.item.amount);
             }
         }
-        undeducted
+        for row in invoices.iter().filter(|row| !row.is_refused() && !self.may_release(row)) {
+            let mut unlisted = Vec::new();
+            for mut noted in self.list_early_credit_notes(row).cloned() {
+                let saved = self.account.find_similar_documents(kind, &noted.number)?;
+                let listed = listed_dates.get(&noted.get_identity()).into_iter().flatten().copied();
+                noted.distinguish_number(&Vec::from_iter(saved.iter().map(|saved| saved.issue_date).chain(listed)));
+                unlisted.extend((!listed_dates.contains_key(&noted.get_identity())).then_some(noted));
+            }
+            if unlisted.is_empty() {
+                continue;
+            }
+            // An open amount without a total proves nothing, because the program may not have applied them.
+            let reduction = if row.item.is_prepaid { Amount::ZERO } else { get_reduction(&row.item) };
+            let listed = listed_amounts.get(&get_number_key(&row.item.number)).into_iter().flatten().copied();
+            if sum_capped(unlisted.iter().map(|noted| noted.amount).chain(listed)) == reduction {
+                continue;
+            }
+            credits.extend(unlisted.into_iter().map(|credit_note| EarlyCredit {
+                credit_note,
+                invoice: row.get_saved_number().into(),
+                has_unknown_reduction: has_unknown_reduction(&row.item),
+            }));
+        }
+        Ok(credits)
     }
 
-    /// Notes `credit_notes` as doubtful credits, and returns their ids. It must precede their invoices, so that no crash
-    /// leaves one without its hold.
-    pub(super) fn plan_undeducted_credits(
-        &mut self,
-        credit_notes: &[UndeductedCreditNote],
-    ) -> Result<HashSet<String>, ReportError> {
+    /// Notes `credits` as doubtful, and returns their ids. It must precede their invoices, so
+    /// that no crash leaves one without its hold.
+    pub(super) fn plan_undeducted_credits(&mut self, credits: &[EarlyCredit]) -> Result<HashSet<String>, ReportError> {
         let (mut ids, submissions) = (HashSet::new(), &mut self.findings.submissions);
-        for UndeductedCreditNote { credit_note, invoice, may_be_deducted } in credit_notes {
-            let EarlyCreditNote { number, amount, import_date } = credit_note.clone();
-            let credit = DoubtfulCredit::new(&number, amount, Some(invoice));
-            ids.insert(self.account.plan_doubtful_credit(credit, false, submissions)?);
-            if *may_be_deducted {
-                self.account.plan_note(&Note::MayInclude(invoice.clone(), number, amount, import_date), submissions)?;
+        for credit in credits {
+            let EarlyCreditNote { number, amount, import_date, .. } = credit.credit_note.clone();
+            let doubt = DoubtfulCredit::new(&number, amount, Some(&credit.invoice));
+            ids.insert(self.account.plan_doubtful_credit(doubt, false, submissions)?);
+            if credit.has_unknown_reduction {
+                let note = Note::MayInclude(credit.invoice.clone(), number, amount, import_date);
+                self.account.plan_note(&note, submissions)?;
             }
         }
         Ok(ids)
     }
 
-    /// Returns the doubts of those of `credit_notes` whose invoices are planned.
-    pub(super) fn list_undeducted_doubts(
-        &self,
-        credit_notes: Vec<UndeductedCreditNote>,
-    ) -> Result<Vec<Doubt>, ReportError> {
+    /// Returns the doubts of those of `credits` whose invoices are planned.
+    pub(super) fn list_undeducted_doubts(&self, credits: Vec<EarlyCredit>) -> Result<Vec<Doubt>, ReportError> {
         let mut doubts = Vec::new();
-        for UndeductedCreditNote { credit_note, invoice, .. } in credit_notes {
+        for EarlyCredit { credit_note, invoice, .. } in credits {
             if self.account.find_exact(DocumentKind::Invoice, &invoice)?.is_some() {
                 doubts.push(Doubt::from_early_credit_note(credit_note, invoice));
             }

@@ -191,7 +191,7 @@ impl Comparison<'_> {
             for note in
                 notes.iter().filter(|note| note.get_owed_amount(total) < row.item.amount && !self.may_release(row))
             {
-                if note.amount == Amount::MAX && self.can_hold_early_credit(row, note.covered_amount) {
+                if note.amount == Amount::MAX && self.can_hold_early_credit(row, note) {
                     continue;
                 }
                 if let Entry::Vacant(entry) = recorded_amounts.entry(note.since) {

@@ -9,7 +9,7 @@ use super::report::ImportedItem;
 use crate::import::item::{ImportItem, ItemKind, ItemStatus};
 use crate::import::notes::{Note, SkipCause, SkippedInvoice};
 use crate::import::preview::is_near_date;
-use crate::numbers::{get_number_key, hash_text};
+use crate::numbers::get_number_key;
 use crate::report::ReportError;
 
 /// As many as fit into a note.
@@ -22,10 +22,6 @@ pub(super) fn hash_number(item: &ImportItem) -> String {
         ItemKind::Invoice => SkippedInvoice::hash_number(&item.number),
         ItemKind::CreditNote => SkippedInvoice::hash_number(&format!("credit note {}", get_number_key(&item.number))),
     }
-}
-
-fn hash_amount(amount: Amount) -> String {
-    hash_text(&amount.to_string())[..SkippedInvoice::AMOUNT_HASH_BYTES].into()
 }
 
 /// Returns what a note would say about the new invoice of `row`, if it is not posted and may not be owed.
@@ -46,7 +42,7 @@ pub(super) fn describe_skipped(row: &ImportedItem) -> Option<SkippedInvoice> {
 }
 
 pub(super) fn build_skipped_invoice(item: &ImportItem, cause: SkipCause) -> SkippedInvoice {
-    let (year, amount_hash) = (get_year(item), hash_amount(item.total.unwrap_or(item.amount)));
+    let (year, amount_hash) = (get_year(item), SkippedInvoice::hash_amount(item.total.unwrap_or(item.amount)));
     SkippedInvoice { cause, number_hash: hash_number(item), year, amount_hash }
 }
 
@@ -74,7 +70,7 @@ impl Comparison<'_> {
             (get_year(item), item.total.unwrap_or(item.amount), !has_unknown_reduction(item));
         // A paid row of a file without totals is noted with a total of zero.
         let may_have_total = move |other: &SkippedInvoice| {
-            !has_total || [total, Amount::ZERO].map(hash_amount).contains(&other.amount_hash)
+            !has_total || [total, Amount::ZERO].map(SkippedInvoice::hash_amount).contains(&other.amount_hash)
         };
         let is_same_document = move |other: &&SkippedInvoice| {
             other.year.zip(year).map_or_else(|| may_have_total(other), |(noted, year)| noted == year)
@@ -99,7 +95,8 @@ impl Comparison<'_> {
     /// Returns whether a credit note of `amount` and `date` may be what has closed an invoice that was never posted.
     pub(super) fn may_have_closed_invoice(&self, amount: Amount, date: Option<Date>) -> bool {
         let date = date.unwrap_or(self.firm.view.today);
-        let mut import_dates = self.account.notes.closing_dates.get(&hash_amount(amount)).into_iter().flatten();
+        let mut import_dates =
+            self.account.notes.closing_dates.get(&SkippedInvoice::hash_amount(amount)).into_iter().flatten();
         import_dates.any(|import_date| date <= *import_date && is_near_date(*import_date, date))
     }
 }

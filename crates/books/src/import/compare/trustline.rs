@@ -75,8 +75,8 @@ impl Comparison<'_> {
         new_invoices.retain(|row| row.item.status == ItemStatus::Open);
         self.note_totals(new_invoices.iter_mut().map(|row| &mut **row), true)?;
         self.note_export_date(&new_invoices, &evidence)?;
-        let undeducted = self.list_undeducted_credit_notes(&new_invoices, &unchecked_rows);
-        let mut awaited_ids = self.plan_undeducted_credits(&undeducted)?;
+        let early_credits = self.match_early_credit_notes(&new_invoices, &unchecked_rows)?;
+        let mut awaited_ids = self.plan_undeducted_credits(&early_credits)?;
         let may_be_set_off = !new_invoices.is_empty() && self.account.has_clearable_payables();
         // An invoice that is over the limit may fit after the credit notes.
         let mut deferred_invoices = Vec::new();
@@ -100,7 +100,7 @@ impl Comparison<'_> {
             }
         }
         deferred_invoices.into_iter().try_for_each(|row| self.plan_row(row))?;
-        evidence.doubts.extend(self.list_undeducted_doubts(undeducted)?);
+        evidence.doubts.extend(self.list_undeducted_doubts(early_credits)?);
         evidence.doubts.extend(self.extract_reference_doubts(&mut unheld_credit_notes)?);
         self.note_open_amounts(stated_invoices, &unheld_credit_notes)?;
         self.hold_doubts(evidence.doubts, evidence.receipt_parts, &awaited_ids, &released_invoices)?;

@@ -24,8 +24,7 @@ impl ClosedInvoiceIndex {
     /// Adds this firm's `document` on the trustline `id`, if it is a note of closed invoices.
     pub fn add_document(&self, id: TrustlineId, document: &Document) {
         if document.get_kind() == DocumentKind::Limit {
-            let today = to_civil_date(read_wall_clock().get_date());
-            self.lock_trustlines().entry(id).or_default().add_document(document, today);
+            self.lock_trustlines().entry(id).or_default().add_document(document);
         }
     }
 

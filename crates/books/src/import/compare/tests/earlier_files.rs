@@ -314,3 +314,82 @@ fn holds_an_earlier_credit_note_beside_a_larger_deduction() {
     mill.import_file(&build_export(&["1,500,200"]), "");
     assert_eq!(mill.get_debts(), (200, 100), "bug 2404: credited debt is clearable");
 }
+
+/// Returns a file with a credit note of 100 for invoice 1, which is dated on that `day` of December 2026.
+fn build_early_credit_note(number: &str, day: u8) -> String {
+    format!("counterparty,number,amount,invoice,issue_date\nBakery,{number},-100,1,2026-12-{day}")
+}
+
+#[test]
+fn takes_one_deduction_for_only_one_of_an_earlier_and_a_further_credit_note() {
+    let (export, second) = (build_export(&["1,500,400"]), build_early_credit_note("C-2", 30));
+    for is_same_command in [true, false] {
+        let mut mill = Mill::new();
+        mill.import_file(EARLY_CREDIT_NOTE, "");
+        mill.import_files(&[export.as_str(), &second][..1 + usize::from(is_same_command)], "");
+        mill.import_file(&second, "");
+        assert_eq!(mill.get_debts().1, 300, "{is_same_command}");
+    }
+}
+
+#[test]
+fn holds_both_of_two_credit_notes_with_one_number_of_which_one_precedes_the_invoice() {
+    let [first, second] = [20, 21].map(|day| build_early_credit_note("Returns", day));
+    let (second, invoice) = (second.as_str(), "counterparty,number,amount\nBakery,1,500");
+    for commands in [vec![vec![second], vec![second], vec![invoice]], vec![vec![invoice, second]]] {
+        let mut mill = Mill::new();
+        mill.import_file(&first, "");
+        commands.iter().for_each(|files| drop(mill.import_files(files, "")));
+        assert_eq!((mill.get_debts().1, &*mill.commands), (300, &[][..]), "{commands:?}");
+    }
+}
+
+#[test]
+fn posts_no_invoice_for_which_only_an_earlier_build_has_noted_a_credit_note() {
+    let mut mill = Mill::new();
+    for submission in mill.plan_files(&[EARLY_CREDIT_NOTE], "").0 {
+        let Document { number, body } = submission.document.unwrap();
+        if !number.contains("early_credit") {
+            mill.issue_document(&number, body);
+        }
+    }
+    mill.import_file(&EARLY_CREDIT_NOTE.replace("C-1", "C-2"), "");
+    let invoice = "counterparty,number,amount\nBakery,1,500";
+    assert_eq!(mill.import_file(invoice, ""), ["1 unclear"]);
+    mill.import_files(&[invoice, EARLY_CREDIT_NOTE], "");
+    assert_eq!(mill.get_debts(), (400, 300));
+}
+
+#[test]
+#[should_panic(expected = "bug 2408")]
+fn holds_an_earlier_credit_note_whose_note_a_restored_disk_has_lacked() {
+    let mut mill = Mill::new();
+    mill.view.stale_links.insert(LinkId(0));
+    let submissions = mill.plan_files(&["counterparty,number,amount\nBakery,1,500"], "").0;
+    mill.view.stale_links.clear();
+    mill.import_file(EARLY_CREDIT_NOTE, "");
+    for Document { number, body } in submissions.into_iter().map(|submission| submission.document.unwrap()) {
+        mill.issue_document(&number, body);
+    }
+    assert_eq!(mill.get_debts(), (500, 400), "bug 2408: credited debt is clearable");
+}
+
+#[test]
+fn holds_a_skipped_paid_invoice_of_any_age_but_not_that_of_the_next_year() {
+    let (mut mill, mut closed_invoices) = (Mill::new(), crate::import::ClosedInvoices::default());
+    mill.import_file("Customer,Number,Date,Total,Open Balance\nBakery,7,2026-01-20,300,0", "");
+    mill.documents.iter().for_each(|document| closed_invoices.add_document(document));
+    for (units, issue_date, month, is_held) in [
+        (300, Some("2026-01-20"), 6, true),
+        (200, Some("2026-01-20"), 6, true),
+        (300, None, 6, true),
+        (500, None, 1, false),
+        (300, Some("2027-01-20"), 1, false),
+    ] {
+        let issue_date = issue_date.map(|date| crate::calendar::to_protocol_date(date.parse().unwrap()));
+        let body = DocumentBody::Invoice { amount: Amount(units * 100), issue_date, due_date: None };
+        let hold =
+            closed_invoices.find_hold(&Document { number: "7".into(), body }, 5, 1, jiff::civil::date(2027, month, 20));
+        assert_eq!(hold.is_some(), is_held, "{units} {issue_date:?}");
+    }
+}
