@@ -208,6 +208,23 @@ fn restore_books_no_row_again_that_was_recorded_at_another_firm() {
 }
 
 #[test]
+fn transfer_replaces_the_hold_that_release_0_2_0_has_issued_for_its_credit() {
+    for text in ["thanks", "INV-1001 INV-1002"] {
+        let mill = launch_mill();
+        for (day, amount, invoice) in [(4, 500, "INV-1001"), (9, 100, "INV-1003")] {
+            let fields = json!({"amount": amount.to_string(), "invoices": [invoice], "direction": "receivable"});
+            let number = format!("bank {} {amount}.00 #5", get_date(day));
+            assert_eq!(mill.issue_document(&mill.node, "dispute", &number, fields), "new");
+        }
+        // The file has the date of day 4.
+        assert_eq!(mill.import_rows(&[(3, 500, text)]), "unmatched");
+        wait_for_debts(&mill, (2800, 2200));
+        assert_eq!(mill.record_transfer(&mill.list_transfers()[0], None), "new");
+        wait_for_debts(&mill, (2300, 2200));
+    }
+}
+
+#[test]
 #[should_panic(expected = "bug 670")]
 fn restore_holds_the_later_invoice_of_a_credit_that_has_waited_for_it() {
     let mut mill = launch_mill();
