@@ -7,4 +7,4 @@
 - **Cause:** The fix of bug 229 took the receipt as covered by the old hold, but noted no part for it, so nothing could move.
 - **Fix:** A covered receipt gets its parts on the invoices that the old holds cover.
 - **Test:** `moves_the_hold_of_an_earlier_release_when_other_credit_pays_its_invoice`, which failed before.
-- **Cost:** One note for each part, and one for each held invoice.
+- **Cost:** One note for each part.

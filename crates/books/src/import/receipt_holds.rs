@@ -57,18 +57,6 @@ impl Account<'_> {
         Ok(())
     }
 
-    /// Notes that `receipt_amount` of the holds on `invoice`, which an earlier release has issued, is for receipts.
-    pub(super) fn lower_hold_floor(
-        &mut self,
-        invoice: &str,
-        receipt_amount: Amount,
-        submissions: &mut Vec<Submission>,
-    ) -> Result<(), ReportError> {
-        let held = self.read_held_difference(invoice)?;
-        let previous = HeldDifference { floor: held.floor - receipt_amount, ..held };
-        self.note_hold_floor(invoice, previous, (Amount::ZERO, Amount::ZERO), submissions)
-    }
-
     /// Lowers the holds of each invoice to their floor and the open parts of receipts.
     pub(super) fn release_receipt_holds(&mut self, submissions: &mut Vec<Submission>) -> Result<(), ReportError> {
         if self.notes.hold_floors.is_empty() {

@@ -177,7 +177,7 @@ impl Comparison<'_> {
     }
 
     /// Notes the parts of those `receipts` on the `invoices` whose holds exceed their differences by `excesses`, so that
-    /// they move and end like any others.
+    /// they move like any others. Those holds keep their floor, because they may also stand for what an export has shown.
     fn note_covered_receipts(
         &mut self,
         receipts: Vec<(&str, &ImportItem)>,
@@ -195,14 +195,12 @@ impl Comparison<'_> {
         let free_amounts: Vec<_> = numbers.clone().zip(excesses).map(subtract_noted).collect();
         let amounts: Vec<_> = receipts.iter().map(|(_, receipt)| receipt.amount).collect();
         let shares = spread_amount(sum_capped(amounts.iter().copied()), &free_amounts, &amounts);
-        let shares: Vec<_> = shares.into_iter().zip(numbers).filter(|(share, _)| *share > Amount::ZERO).collect();
-        let placements = shares.iter().map(|&(share, number)| (share, Some(Some(number.clone())))).collect();
+        let shares = shares.into_iter().zip(numbers).filter(|(share, _)| *share > Amount::ZERO);
+        let placements = shares.map(|(share, number)| (share, Some(Some(number.clone())))).collect();
         for part in self.split_receipts(receipts, placements) {
             self.account.plan_doubtful_credit(part, false, &mut self.findings.submissions)?;
         }
-        // A lower floor without the parts would release the holds.
-        let submissions = &mut self.findings.submissions;
-        shares.into_iter().try_for_each(|(share, number)| self.account.lower_hold_floor(number, share, submissions))
+        Ok(())
     }
 
     /// Spreads `amount` over the customer's invoices: a known one is held, and a new one is not posted, because it
