@@ -10,13 +10,13 @@ use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
 use sinbrook_books::report::ReportError;
 use sinbrook_books::report::receivables::HeldShare;
-use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::DocumentKind;
+use sinbrook_protocol::{Amount, LinkId, TrustlineId};
 
 use super::holds::{HoldOwners, LOST_CREDIT_ID, is_transfer_hold, parse_transfer_id};
 use super::invoices::sum_other_holds;
 use super::record::{Transfer, TransferState};
-use super::register::Register;
+use super::register::{Planner, Register};
 
 /// The lost credits of one trustline.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -43,6 +43,26 @@ pub(super) struct LostClaim {
     pub invoice: String,
     /// The part that the holds of unknown transfers do not cover.
     pub amount: Amount,
+}
+
+/// Finds the trustline on which a row is a lost credit.
+pub(super) struct LostCreditIndex(Vec<(TrustlineId, LinkId, LostCredits)>);
+
+impl LostCreditIndex {
+    pub fn load(planner: &Planner) -> Result<Self, ReportError> {
+        let mut trustlines = Vec::new();
+        for (id, _) in planner.store.list_lost_amounts()? {
+            let found = planner.firm.find_link(id).zip(planner.store.find_lost_credits(id)?);
+            trustlines.extend(found.map(|(link, credits)| (id, link, credits)));
+        }
+        Ok(Self(trustlines))
+    }
+
+    pub fn find_link(&self, row_key: &str) -> Option<LinkId> {
+        self.0.iter().find_map(|(id, link, credits)| {
+            (*credits.amounts.get(&Transfer::compute_id(*id, row_key))? > Amount::ZERO).then_some(*link)
+        })
+    }
 }
 
 fn list_transfer_holds<'r>(register: &'r Register) -> impl Iterator<Item = (&'r str, &'r HeldShare)> {

@@ -14,6 +14,7 @@ use super::booking::book_credit;
 use super::context::RowContext;
 use super::holds::HeldAmount;
 use super::identification::identify_transfers;
+use super::lost_credits::LostCreditIndex;
 use super::record::{Counterpart, NO_TRUSTLINE, StatementRow, Transfer, TransferState, describe_content, hash_text};
 use super::register::{Planner, Register, get_document_kind};
 use super::returns::{
@@ -132,6 +133,7 @@ fn group_rows(
     let are_vague = attribute_returns(planner, &statement.items, &mut attributions)?;
     let (contexts, mut has_unassigned_credit) = (RowContext::list_contexts(&statement.items), false);
     let (mut rows_by_link, mut skipped, mut counts) = (BTreeMap::<_, TrustlineRows>::new(), Vec::new(), HashMap::new());
+    let lost_credits = LostCreditIndex::load(planner)?;
     for ((row_index, transaction), mut attributions) in statement.items.iter().enumerate().zip(attributions) {
         let (ordinal, context) = (counts.entry(&content_hashes[row_index]).or_insert(0), contexts[row_index]);
         let mut lookalike = None;
@@ -181,7 +183,9 @@ fn group_rows(
             }
         }
         attributions.retain(|_| !is_known);
-        if attributions.is_empty() && !is_known {
+        // The text of a lost credit may no longer lead to its trustline, as once its invoice is paid.
+        let lost_link = lost_credits.find_link(&key).filter(|_| attributions.is_empty() && !is_known);
+        if attributions.is_empty() && !is_known && lost_link.is_none() {
             skipped.push(transaction.to_skipped(match (transaction.amount > Amount::ZERO, transaction.is_reversal) {
                 (true, true) => OWN_RETURN_MESSAGE,
                 (true, false) => "its payer has no trustline",
@@ -196,6 +200,8 @@ fn group_rows(
             let transfer = Transfer::new(NO_TRUSTLINE, build_row());
             planner.store.write_transfer(&Transfer { state: TransferState::Outgoing, ..transfer })?;
         }
+        let amount = transaction.amount + transaction.charge;
+        attributions.extend(lost_link.map(|link| (link, Attribution { amount, ..Attribution::default() })));
         for (link, attribution) in attributions {
             let mut transfer = Transfer::new(planner.firm.get_trustline_id(link), build_row());
             if let Some((counterpart, label)) = lookalike.clone() {

@@ -102,6 +102,24 @@ fn lost_credit_does_not_share_its_hold_with_a_new_one() {
 }
 
 #[test]
+fn statement_ends_a_lost_credit_of_another_payer_whose_invoice_is_paid() {
+    let statement = format!("value_date,counterparty,amount,reference\n{},Parent Ltd,500,1001", get_date(6));
+    // The first payment is that credit, and the second one may be other money.
+    for (day, state, clearable) in [(6, "already_saved", 2300), (19, "unmatched", 1800)] {
+        let mut mill = launch_mill();
+        let backup = mill.write_backup();
+        assert_eq!(mill.import_file(&statement), "unmatched");
+        mill.restore_backup(&backup, "");
+        wait_for_question(&mill, Some("500.00"));
+        let fields = json!({"amount": "500", "invoices": ["INV-1001"], "value_date": get_date(day)});
+        assert_eq!(mill.type_payment("P-1", fields), "new");
+        assert_eq!([mill.import_file(&statement), mill.import_file(&statement)], [state; 2]);
+        wait_for_question(&mill, None);
+        wait_for_debts(&mill, (2300, clearable));
+    }
+}
+
+#[test]
 fn owner_ends_a_lost_credit_by_releasing_its_holds() {
     for is_moved in [false, true] {
         let mill = launch_with_lost_credit(true);
