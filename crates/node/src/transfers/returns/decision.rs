@@ -256,7 +256,7 @@ fn list_other_shares(register: &Register, credit: Option<&Transfer>) -> Result<V
 
 /// Dismisses `debit` on the other trustlines on which it is listed because it fitted there too. It stays listed where it
 /// returns one of `other_shares`, or where the amounts of both listings fit into its row.
-fn dismiss_other_listings(
+pub(super) fn dismiss_other_listings(
     register: &mut Register,
     debit: &Transfer,
     other_shares: &[Transfer],

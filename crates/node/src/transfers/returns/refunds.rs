@@ -6,7 +6,7 @@ use sinbrook_books::import::bank::{Attribution, BankTransaction};
 use sinbrook_books::report::ReportError;
 use sinbrook_protocol::ledger::{Document, DocumentBody};
 
-use super::decision::plan_return_invoice;
+use super::decision::{dismiss_other_listings, plan_return_invoice};
 use super::{get_max_delay, is_refund_of};
 use crate::calendar::to_protocol_date;
 use crate::transfers::record::{Transfer, TransferState};
@@ -79,5 +79,6 @@ pub fn resolve_refund(register: &mut Register, index: usize) -> Result<(), Payme
     register.account.plan_refund_restoration(&number, transaction, amount, &mut register.planner.submissions)?;
     let body =
         DocumentBody::Invoice { amount, issue_date: Some(to_protocol_date(transaction.value_date)), due_date: None };
-    plan_return_invoice(register, index, Document { number, body })
+    plan_return_invoice(register, index, Document { number, body })?;
+    dismiss_other_listings(register, &debit, &[])
 }

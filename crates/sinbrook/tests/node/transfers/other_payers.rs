@@ -183,3 +183,16 @@ fn later_invoice_takes_nothing_that_the_first_one_needs_of_a_short_credit() {
     wait_for_amounts(&mill, &[300, 500]);
     assert_eq!(mill.get_debts(), (500, 0));
 }
+
+#[test]
+fn refund_to_the_payer_of_two_customers_restores_one_debt() {
+    let mill = Mill::launch_with_invoices(&[("INV-1001", 500), ("INV-1002", 1000)]);
+    let (_deli, _) = mill.launch_deli(300);
+    import_party_row(&mill, "Holding AG", (-70, 300, "INV-7"));
+    import_party_row(&mill, "Holding AG", (-60, 600, "INV-1001"));
+    record_credits(&mill);
+    import_party_row(&mill, "Holding AG", (10, -100, "Refund"));
+    assert_eq!(mill.list_open_amounts(), [-100, -100]);
+    assert_eq!(confirm_returns(&mill), 1);
+    assert_eq!(mill.list_transfers().len(), 0);
+}
