@@ -1,7 +1,7 @@
 # 2101: An invoice without a total is posted net of a deposit that other money hides
 
-- **Status:** partly fixed. It is open for credit that is dated before the invoice, and for rows without a date, unless the text of
-  its bank row names the invoice (2172).
+- **Status:** partly fixed. It is open for credit that is dated before the invoice, and for rows without a date, unless the text of its bank row names
+  the invoice (2172).
 - **Found by:** the model test of payments and imports, written by a model (seed: 311604).
 - **Symptom:** A payment of 200 that names no invoice lowers the oldest one. An export without totals shows that one as paid by money
   which the node lacks, and a new invoice as net of the 200. The debt is 200 too low. No paid debt becomes clearable.
@@ -11,3 +11,6 @@
 - **Test:** `counts_a_later_payment_once_for_an_invoice_without_a_total`, which failed before.
   `counts_a_deposit_once_for_an_invoice_without_a_total` is expected to fail.
 - **Cost:** That question, until the other money is recorded.
+- **Open:** An export has neither totals nor dates, and its new invoice is net of a recorded payment that lies on one which other money has paid. The
+  debt is too low by that payment. To refuse each such row was bug 283. Expected to fail:
+  `counts_a_payment_once_for_an_invoice_without_a_total_or_a_date`.

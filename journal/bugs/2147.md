@@ -1,6 +1,6 @@
 # 2147: Several announcements that were paid in full held other invoices
 
-- **Status:** fixed. It was a regression of the second fix of [267](267.md).
+- **Status:** partly fixed: see the open case below. It was a regression of the second fix of [267](267.md).
 - **Found by:** the tenth independent test of payments and imports, by a model.
 - **Symptom:** 400 and 400 are announced without invoices, and recorded as 500 and 300. 800 of another invoice stay held. The same happens
   after one payment of 795 for 500 and 300, and beside a released announcement. An open credit of 800 for 500 and 300 held 1,600.
@@ -9,3 +9,5 @@
   Open credits with the sum of all open announcements without invoices add no hold.
 - **Test:** `holds_nothing_for_announcements_that_are_paid_in_another_division`, `open_credit_for_two_announcements_holds_no_further_invoice`.
 - **Cost:** The more unconfirmed announcements a customer has within 45 days, the more amounts of other payments fit such a sum, and end the hold early.
+- **Open:** Other payments add up to about the sum of several announcements without invoices. Their holds end, so the announced money is clearable.
+  The announced money in another division has the same inputs. Expected to fail: `holds_two_announcements_beside_another_payment_of_about_their_sum`.

@@ -1,6 +1,6 @@
 # 2172: An invoice is posted net of a recorded payment whose text names it
 
-- **Status:** fixed by a question.
+- **Status:** partly fixed: see the open case below. It is fixed by a question.
 - **Found by:** the [model test](../payment-model.md) of payments and imports, written by a model (seeds: 801756, 802886, 804514,
   809487).
 - **Symptom:** A credit names an invoice that the node lacks. The owner records it, and it lowers another invoice, which other money
@@ -15,3 +15,5 @@
   `refuses_only_the_reduced_invoice_that_the_text_of_a_payment_names` has the ordinary cases.
 - **Cost:** That question, and one query of `transfers.sqlite` for each recent payment that lies on an invoice which it does not name.
   Not measured. A store that is lost with its disk has no texts.
+- **Open:** A restored store lacks the bank row of a recorded deposit, and an export posts the invoice that this row names net of it. The debt is too
+  low by the deposit. Only the lost store had the text. Expected to fail: `counts_a_deposit_once_whose_text_a_restored_store_lacks`.

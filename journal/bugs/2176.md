@@ -1,6 +1,6 @@
 # 2176: A customer's credit does not hold another customer's invoice that it names
 
-- **Status:** fixed.
+- **Status:** partly fixed: see the open case below.
 - **Found by:** the ninth independent test of payments and imports, by a model.
 - **Symptom:** A customer pays its own invoice and that of another customer in one transfer. The other invoice is neither listed nor
   held, and is set off. That happens if the own invoice is partly set off, or if the text is `Invoices 1041 1042`, `INV-1041/INV-1042`
@@ -17,3 +17,6 @@
 - **Cost:** A question for such a credit. A statement in which a customer's credit exceeds its invoices reads all open invoices once,
   as one with an unknown payer did. Not measured. Digits alone still miss another customer's invoice that is paid in part by a credit
   below the payer's own totals.
+- **Open:** A customer's credit is below the totals of its own named invoices, and pays a part of another customer's invoice whose number has only
+  digits. That invoice stays clearable. The payer's own reference looks the same. Expected to fail:
+  `holds_the_partly_paid_invoice_of_another_customer_whose_number_has_only_digits`.

@@ -1,6 +1,6 @@
 # 243: A payment without invoices never ended the hold of the invoice that it had paid
 
-- **Status:** fixed for equal amounts. After a discount the hold stays.
+- **Status:** partly fixed. After a discount the hold stays, and other money of an equal amount is not held.
 - **Found by:** the model test of payments and imports, written by a model. The fourth independent test found the same with a
   payment run.
 - **Symptom:** The node had the payment on the oldest invoice or unapplied, and the export showed another one as paid. That stayed
@@ -16,3 +16,6 @@
   the discount. A program that lacks the 980 and has another payment of 1,000 writes the same file, and no equal amount tells them apart.
   `holds_only_the_discount_of_an_invoice_that_a_payment_without_invoices_has_paid` is expected to fail.
 - **See also:** [2405](2405.md), the hold that a combined payment had left.
+- **Also open:** The accounting program lacks a payment without invoices, and shows another invoice as paid by an equal amount. That invoice is
+  clearable until the next export. A program that has the payment writes the same file. Expected to fail:
+  `holds_an_invoice_that_other_money_than_an_equal_payment_without_invoices_has_paid`.

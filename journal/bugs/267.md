@@ -1,6 +1,6 @@
 # 267: A credit note shrinks an announcement without invoices
 
-- **Status:** fixed. Other payments that happen to have about the announced amount still count as its money.
+- **Status:** partly fixed: see the open cases below.
 - **Found by:** the model test of payments and imports, written by a model (seeds: 201896, 801377, 807524).
 - **Symptom:** An announcement of 400 without invoices holds the oldest invoice. A credit note of 200 lowers that invoice. Only
   200 stay held, although another invoice has 400 open. A payment of another amount had the same effect.
@@ -18,3 +18,7 @@
   `holds_an_announcement_unless_the_payment_that_cuts_it_has_about_its_amount`.
 - **Cost:** The payer cannot release an announcement of which nothing is left. If its money never comes, or is part of a larger payment
   that does not confirm it, the hold stays until an import with `--release` or a manual release. Each review reads the peer's holds.
+- **Open:** An announcement loses its hold if other recent payments add up to about its amount, if a credit cuts it after 45 days, or if a credit note
+  cuts an invoice that it names. The announced money is then clearable on other invoices. To hold it in the first case caused 298. No fix was tried
+  for the other two. Expected to fail: `holds_an_announcement_beside_another_payment_of_about_its_amount`,
+  `holds_an_announcement_that_a_credit_note_cuts_after_45_days`, `holds_the_excess_of_an_announcement_after_a_credit_note_on_its_named_invoice`.

@@ -1,6 +1,7 @@
 # 276: Debt that an export has and the node lacks is not reported
 
-- **Status:** fixed. The import reports it, and the refund of a payment (3205) or a credit note is booked after a decision.
+- **Status:** partly fixed. The import reports it, and a marked refund of a payment (3205) or a credit note is booked after a decision. An unmarked
+  one is open.
 - **Found by:** an independent test of payments and imports, by a model.
 - **Symptom:** An overpayment of 100 has lowered another invoice, and is refunded. The bank's debit is skipped. The export shows that
   invoice in full, and the import answers `already_saved`. The node's debt stays 100 too low.
@@ -14,3 +15,5 @@
 - **Cost:** An export that shows more of an invoice as open than the node reads that customer's credits. Not measured. Each such refund
   is a question. If no credit fits, its invoice is linked to none, like one that is issued by hand. A debit without a word such as
   `Refund` is still skipped, because the firm's own payments look the same.
+- **Open:** The debit that refunds a credit note has no word such as `Refund`. It is skipped, and the debt stays too low. The firm's own payments look
+  the same. Expected to fail: `restores_a_refunded_credit_note_whose_debit_has_no_word_for_a_refund`.

@@ -7,4 +7,4 @@
 - **Fix:** So do the later payments that are dated at most 5 days before it, once they add up to about its
   amount ([267](267.md)), and a later one of its amount with any date. A payment that confirms another announcement counts with its excess.
 - **Test:** `holds_nothing_for_announcements_that_other_payments_record`.
-- **Cost:** Other money that fits this rule ends the hold early, as if 267 were not fixed.
+- **Cost:** Other money that fits this rule ends the hold early, which is an open case of [267](267.md).

@@ -1,6 +1,6 @@
 # 3219: A customer's credit that names no known invoice does not hold the later one of another customer
 
-- **Status:** fixed.
+- **Status:** partly fixed: see the open case below.
 - **Found by:** a model, while it fixed bug 3218.
 - **Symptom:** A customer pays 300 and names only another customer's invoice, which is posted later. The credit is open at the payer,
   and that invoice can be set off. The same holds for an unlabelled number of another series beside a known invoice.
@@ -13,3 +13,6 @@
   `waits_only_for_a_number_that_is_like_an_invoice`.
 - **Cost:** Such a credit is stored a second time, and is listed at both customers once the invoice arrives, so one listing needs a
   dismissal. An unlabelled number of a series that the node has never had still waits for nothing.
+- **Open:** A customer's credit has only an unlabelled number of a new series, which is later posted for another customer. That invoice is clearable.
+  The reference of an order looks the same. Expected to fail:
+  `holds_the_later_invoice_of_another_customer_whose_number_is_unlabelled_and_of_a_new_series`.

@@ -1,6 +1,6 @@
 # 482: A later export posted an invoice that was refused as collected, assigned or paid
 
-- **Status:** fixed.
+- **Status:** partly fixed: see the open cases below.
 - **Found by:** a model that tested imports on real nodes.
 - **Symptom:** An e-invoice of 1,000 with a direct debit is refused. The next export has no column for the means of payment, and posted
   it. 1,000 was set off. The same happened for a factored, card-paid or fully prepaid e-invoice, and after a CSV row with a direct debit or a payee.
@@ -14,3 +14,6 @@
   and `posts_the_row_of_an_e_invoice_that_only_lacks_its_open_amount` have the inputs that must pass.
 - **Cost:** One entry for each 8 such documents. Earlier releases ignore the new causes. A remark in a CSV row still stops only its e-invoice.
   The note does not match a number with another prefix.
+- **Open:** An invoice was refused for a remark in its CSV row, or its e-invoice has the number with another prefix. A later export without that
+  evidence posts it, so collected or assigned debt is clearable. No fix was tried. Expected to fail:
+  `posts_no_row_whose_remark_in_an_earlier_export_has_shown_a_direct_debit`, `posts_no_row_whose_assigned_e_invoice_has_another_prefix`.

@@ -1,6 +1,6 @@
 # 485: An invoice was not held when its row had another customer or currency
 
-- **Status:** fixed. [488](488.md) has the case in which the date changes too.
+- **Status:** partly fixed: see the open cases below. [488](488.md) has the case in which the date changes too.
 - **Found by:** a model that tested imports on real nodes.
 - **Symptom:** `INV-101` of 1,000 is posted for Bakery. The next export has its number, total and date for Cafe as paid, for a name without a
   trustline with 400 open, or in USD. Nothing was held, and 1,000 was set off.
@@ -11,3 +11,6 @@
 - **Test:** `holds_an_invoice_whose_row_has_another_customer_or_currency`, which failed before, and `holds_no_invoice_for_the_row_of_another_one`.
 - **Cost:** One more query for each such row. After a customer is renamed, its invoices are held until it has an account code and the export is
   imported with `--release`.
+- **Open:** An invoice's row is paid but has another currency and amount, or is open and undated under a customer without a trustline. The saved
+  invoice stays clearable. No fix was tried. Another invoice with that number has the same row. Expected to fail:
+  `holds_a_converted_invoice_whose_row_in_another_currency_is_paid`, `holds_an_invoice_whose_undated_open_row_has_a_customer_without_a_trustline`.

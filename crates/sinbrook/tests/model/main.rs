@@ -34,6 +34,7 @@ mod oracle;
 mod owner;
 mod paid_debt;
 mod refusals;
+mod remainders;
 mod returns;
 mod run;
 mod runner;

@@ -7,6 +7,7 @@ mod earlier_files;
 mod holds;
 mod identities;
 mod matching;
+mod open_bugs;
 mod overlaps;
 mod receipts;
 mod references;

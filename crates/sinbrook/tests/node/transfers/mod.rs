@@ -10,6 +10,7 @@ mod fixture;
 mod guesses;
 mod holds;
 mod memory;
+mod open_bugs;
 mod other_payers;
 mod presumed_invoices;
 mod property;
