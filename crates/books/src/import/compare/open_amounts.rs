@@ -125,10 +125,12 @@ impl Comparison<'_> {
         if !self.is_stale() || !self.credits.is_restored(self.account.id)? {
             return Ok(());
         }
-        for row in new_invoices.iter_mut().filter(|row| row.item.status == ItemStatus::Open && !row.is_refused()) {
+        for row in new_invoices.iter_mut().filter(|row| !row.is_refused()) {
             if get_reduction(&row.item) > Amount::ZERO || has_unknown_reduction(&row.item) {
                 let message = "its open amount may be net of a payment or a credit note that this restored node lacks; \
                                import it again once the trustline has caught up";
+                // The report lists a closed row as skipped.
+                row.item.status = ItemStatus::Unclear(message.into());
                 row.outcome.set_error(RowError::new("catching_up", message));
             }
         }

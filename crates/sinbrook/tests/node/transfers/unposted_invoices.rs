@@ -1,16 +1,16 @@
-//! The return of a credit for an invoice that was never posted restores nothing, because the next export posts that.
+//! Credits for invoices that were never posted. Their return restores nothing, because the next export posts those.
 
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use super::files::get_date;
 use super::fixture::Mill;
 use super::returns::confirm_returns;
 
 /// Imports an export with the further `columns`, whose `rows` have a number and those cells.
-fn import_export(mill: &Mill, columns: &str, rows: &[(&str, &str)]) {
+fn import_export(mill: &Mill, columns: &str, rows: &[(&str, &str)]) -> Value {
     let rows = rows.iter().map(|(number, cells)| format!("Corner Bakery,{number},{},{cells}\n", get_date(0)));
     let text = format!("customer,number,date,{columns}\n{}", rows.collect::<String>());
-    mill.node.client.post_bytes::<Value>("/v1/imports", &[], text.as_bytes()).unwrap();
+    mill.node.client.post_bytes("/v1/imports", &[], text.as_bytes()).unwrap()
 }
 
 #[test]
@@ -50,4 +50,20 @@ fn return_restores_no_part_of_a_credit_that_the_next_export_posts() {
 #[should_panic(expected = "bug 2111")]
 fn return_restores_the_deducted_part_of_a_credit_that_also_names_an_unposted_invoice() {
     assert_eq!(return_credit_for_an_unposted_and_a_posted_invoice(), 1501, "bug 2111");
+}
+
+#[test]
+fn refuses_a_paid_invoice_until_a_restored_log_has_its_payment() {
+    let mut mill = Mill::launch();
+    let backup = mill.write_backup();
+    assert_eq!(mill.type_payment("P-1", json!({"amount": "450", "value_date": get_date(1)})), "new");
+    mill.stop_bakery();
+    mill.restore_backup(&backup, "");
+    let rows = [("INV-1041", "500,500"), ("INV-1042", "300,300"), ("INV-1044", "0,450")];
+    let report = import_export(&mill, "open_amount,total", &rows);
+    assert_eq!(report["items"][2]["error"]["code"], "catching_up", "bug 2116: {report}");
+    mill.bakery.start();
+    assert_eq!(mill.get_debts().0, 1250);
+    import_export(&mill, "open_amount,total", &rows);
+    assert_eq!(mill.get_debts().0, 1700);
 }
