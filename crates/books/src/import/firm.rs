@@ -1,16 +1,17 @@
 //! What an import knows about the firm that runs it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use jiff::civil::Date;
 use sinbrook_protocol::ledger::Document;
-use sinbrook_protocol::{LinkId, TrustlineId};
+use sinbrook_protocol::{Amount, LinkId, TrustlineId};
 
 use super::exported_times::ExportedTimes;
 use super::matching::CounterpartyIndex;
 use super::outcome::RowError;
 use super::preview::Account;
-use crate::report::receivables::Receivables;
+use crate::report::receivables::{Receivable, Receivables};
 use crate::report::{ReportError, Trustline};
 use crate::table::denotes_currency;
 
@@ -40,6 +41,8 @@ pub struct Firm<'a> {
     pub(super) counterparties: CounterpartyIndex,
     pub(super) receivables: Receivables<'a>,
     links: BTreeMap<TrustlineId, LinkId>,
+    /// The noted totals by invoice number, of each trustline that [`Self::find_noted_total`] has loaded.
+    noted_totals: RefCell<BTreeMap<LinkId, HashMap<String, Amount>>>,
 }
 
 impl<'a> Firm<'a> {
@@ -50,7 +53,7 @@ impl<'a> Firm<'a> {
             counterparties.add_trustline(trustline.link, trustline.get_peer_name(), trustline.account_code.as_deref());
         }
         let links = trustlines.iter().map(|trustline| (trustline.id, trustline.link)).collect();
-        Self { view, counterparties, receivables, links }
+        Self { view, counterparties, receivables, links, noted_totals: RefCell::default() }
     }
 
     /// Returns the link of the trustline with `id`.
@@ -76,6 +79,17 @@ impl<'a> Firm<'a> {
     pub fn load_account(&self, link: LinkId) -> Result<Account<'a>, ReportError> {
         let queued_documents = self.view.queued_documents.get(&link).map_or(&[][..], Vec::as_slice);
         Account::load(self.receivables, self.get_trustline(link), queued_documents, self.view.today)
+    }
+
+    /// Returns the total that an import has noted for `invoice`, which it has posted with less.
+    pub(super) fn find_noted_total(&self, invoice: &Receivable) -> Result<Option<Amount>, ReportError> {
+        if !self.noted_totals.borrow().contains_key(&invoice.link) {
+            let account = self.load_account(invoice.link)?;
+            let totals =
+                account.notes.invoices.iter().filter_map(|(number, notes)| Some((number.clone(), notes.total?)));
+            self.noted_totals.borrow_mut().insert(invoice.link, totals.collect());
+        }
+        Ok(self.noted_totals.borrow()[&invoice.link].get(&invoice.number).copied())
     }
 
     /// Fails if the books of `link` may lack a payment, which would then be booked twice.

@@ -28,16 +28,17 @@ impl Findings {
         self.readdressed_rows.entry(invoice.link).or_default().push(ImportedItem::new(item, RowOutcome::default()));
     }
 
-    /// Adds such a row for the invoice that equals `item`, which is refused with `error`. Its customer has `link`.
+    /// Adds such a row for the invoice that equals `row`, which is refused with `error`. Its customer has `link`.
     pub fn add_refused_row(
         &mut self,
         firm: &Firm,
         queued: &QueuedDocuments,
         assigned_numbers: &ListedNumbers,
-        item: &ImportItem,
+        row: &ImportedItem,
         error: &RowError,
         link: Option<LinkId>,
     ) -> Result<(), ReportError> {
+        let item = &row.item;
         let is_reduced = item.status != ItemStatus::Open || get_reduction(item) > Amount::ZERO;
         let reason = match &*error.code {
             _ if item.kind != ItemKind::Invoice => return Ok(()),
@@ -49,6 +50,9 @@ impl Findings {
             _ => return Ok(()),
         };
         let saved = find_unlisted_document(firm, queued, item, assigned_numbers)?;
+        // An e-invoice has the legal name of its buyer, which an export need not use.
+        let may_have_legal_name = row.is_e_invoice && link.is_none() && item.status == ItemStatus::Open;
+        let saved = saved.filter(|saved| !may_have_legal_name || item.amount < saved.amount);
         if let Some(saved) = saved.filter(|saved| link.is_none_or(|link| link == saved.link)) {
             self.add_changed_invoice(firm, &saved, reason, true);
         }

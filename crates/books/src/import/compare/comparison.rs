@@ -30,6 +30,8 @@ pub(super) struct Comparison<'a> {
     pub queued: &'a QueuedDocuments,
     pub account: Account<'a>,
     pub findings: &'a mut Findings,
+    /// By the saved number of an invoice: the number of its correction, under which a row has less of it open.
+    pub renumbered_invoices: HashMap<String, String>,
 }
 
 /// The results that belong to no row of a file.

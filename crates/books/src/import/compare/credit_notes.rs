@@ -109,6 +109,10 @@ impl Comparison<'_> {
             row.outcome.set_error(RowError::new("unclear", message));
             return Ok(false);
         }
+        let deductions = self.list_shared_deductions(item)?;
+        if !deductions.is_empty() {
+            return self.compare_with_shared_deductions(row, &deductions, evidence);
+        }
         let mut numbers: Vec<_> = invoices.into_iter().map(|invoice| invoice.number).collect();
         if item.invoice.is_none() {
             if evidence.deductions.is_none() {
@@ -132,8 +136,79 @@ impl Comparison<'_> {
         };
         match deductions.into_iter().min_by_key(rank_deduction) {
             Some(deduction) => self.compare_with_deduction(row, &deduction, evidence),
+            None if item.list_references().next().is_none()
+                && !self.options.complete
+                && self.precedes_complete_export(row) =>
+            {
+                let message = "it may reverse an invoice that a complete export with later invoices has not posted; \
+                               issue it by hand if it lowers the customer's other debt";
+                evidence.doubts.push(Doubt::new(row, None));
+                row.outcome.set_error(RowError::new("unclear", message));
+                Ok(false)
+            }
             None => Ok(true),
         }
+    }
+
+    /// Returns the deductions that may include a part of `credit_note`, if it names several invoices and all amounts are known.
+    fn list_shared_deductions(&self, credit_note: &ImportItem) -> Result<Vec<Deduction>, ReportError> {
+        let mut deductions = Vec::new();
+        for number in credit_note.list_references().filter(|_| credit_note.invoice.is_none()) {
+            for invoice in self.account.find_similar_documents(DocumentKind::Invoice, number)? {
+                deductions.extend(self.account.find_deduction(&invoice.number)?);
+            }
+        }
+        deductions.retain(|deduction| deduction.may_include_credit_note(Amount(1), credit_note.issue_date));
+        Ok(if deductions.iter().all(|deduction| deduction.amount.is_some()) { deductions } else { Vec::new() })
+    }
+
+    /// Returns whether the credit note of `row` is further credit than the `deductions` of its invoices, among which the
+    /// accounting program may have divided it.
+    fn compare_with_shared_deductions(
+        &mut self,
+        row: &mut ImportedItem,
+        deductions: &[Deduction],
+        evidence: &mut CreditNoteEvidence,
+    ) -> Result<bool, ReportError> {
+        let (amount, mut reductions) = (row.item.amount, Vec::new());
+        for number in row.item.list_references() {
+            for invoice in self.account.find_similar_documents(DocumentKind::Invoice, number)? {
+                let open_amount = evidence.open_amounts.get(&get_number_key(&invoice.number));
+                reductions.push(open_amount.map(|open_amount| (invoice.remainder - *open_amount).max(Amount::ZERO)));
+            }
+        }
+        let further_reduction = reductions.into_iter().collect::<Option<Vec<_>>>().map(Amount::sum_capped);
+        let get_room =
+            |deduction: &Deduction| (deduction.amount.unwrap_or_default() - deduction.paid_amount).max(Amount::ZERO);
+        let room = Amount::sum_capped(deductions.iter().map(get_room));
+        let is_new = |deduction: &Deduction| {
+            self.account.get_state(DocumentKind::Invoice, &deduction.invoice.number) == ImportState::New
+        };
+        if (room == amount && deductions.iter().all(is_new))
+            || (room >= amount && self.options.release && further_reduction == Some(Amount::ZERO))
+        {
+            let mut remaining_amount = amount;
+            for deduction in deductions {
+                let share = get_room(deduction).min(remaining_amount);
+                remaining_amount -= share;
+                if share > Amount::ZERO {
+                    let note = Note::Includes(deduction.invoice.number.clone(), row.item.number.clone(), share);
+                    self.account.plan_note(&note, &mut self.findings.submissions)?;
+                }
+            }
+            row.outcome.set_state(ImportState::AlreadySaved, "its invoices were posted net of it".into());
+        } else if further_reduction == Some(amount) {
+            return Ok(true);
+        } else {
+            let message = format!(
+                "a part of it may be in {}; import it together with the latest export of open amounts and --release, \
+                 or issue by hand with --yes what is further credit",
+                deductions[0].format_label()
+            );
+            row.outcome.set_error(RowError::new("unclear", message));
+            evidence.doubts.push(Doubt::new(row, Some(deductions[0].invoice.number.clone())));
+        }
+        Ok(false)
     }
 
     /// Notes how old the export can be, if that may prove a credit note to be deducted from one of the new `invoices`.

@@ -47,6 +47,7 @@ impl Comparison<'_> {
             || rows.new_invoices.iter().any(|row| row.item.amount < row.item.total.unwrap_or_default());
         // An invoice that nothing has paid matters only if it may get a hold.
         let may_hold = self.options.complete
+            || !self.renumbered_invoices.is_empty()
             || !(rows.known_credit_notes.is_empty() && payments.is_empty() && rows.ambiguous_invoices.is_empty());
         let listed_numbers: HashSet<_> = listed.iter().map(|(_, saved, _)| &saved.number).collect();
         let explained_numbers =
@@ -121,6 +122,10 @@ impl Comparison<'_> {
             if let Some(open_amount) = open_amount.filter(|amount| **amount < invoice.saved.remainder) {
                 invoice.difference = invoice.saved.remainder - *open_amount;
                 invoice.cause = Some(format!("a row that may stand for it has {open_amount} open"));
+            }
+            if let Some(number) = self.renumbered_invoices.get(&invoice.saved.number) {
+                (invoice.difference, invoice.row.item.may_be_owed) = (invoice.saved.remainder, true);
+                invoice.cause = Some(format!("a file has less open of its correction {number:?}"));
             }
         }
         let shown_credit = sum_shown_credit(&invoices, &rows.new_invoices, payments) + rows.new_credit_amount;

@@ -4,6 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use jiff::civil::Date;
 use sinbrook_protocol::LinkId;
+use sinbrook_protocol::ledger::DocumentKind;
 
 use crate::calendar::to_civil_date;
 use crate::import::dates::is_date;
@@ -122,12 +123,20 @@ pub(super) fn find_unlisted_document(
     let mut documents = firm.receivables.find_by_number(&key, None, SHARED_NUMBER_COUNT)?;
     documents.extend(queued.get(&key).into_iter().flatten().take(SHARED_NUMBER_COUNT as usize).cloned());
     let is_shared = documents.len() >= SHARED_NUMBER_COUNT as usize;
-    let is_same_document = |saved: &Receivable| {
-        has_equal_content(item, saved)
-            && saved.credited_amount < saved.amount
-            && !listed_numbers.contains(&(Some(saved.link), key.clone()))
-    };
-    Ok(documents.into_iter().find(is_same_document).filter(|_| !is_shared))
+    documents.retain(|saved| {
+        !is_shared && saved.credited_amount < saved.amount && !listed_numbers.contains(&(Some(saved.link), key.clone()))
+    });
+    for saved in documents {
+        let may_be_reduced = (saved.kind, saved.issue_date) == (item.get_document_kind(), item.issue_date)
+            && saved.kind == DocumentKind::Invoice
+            && item.total.unwrap_or(item.amount) > saved.amount;
+        if has_equal_content(item, &saved)
+            || (may_be_reduced && firm.find_noted_total(&saved)? == Some(item.total.unwrap_or(item.amount)))
+        {
+            return Ok(Some(saved));
+        }
+    }
+    Ok(None)
 }
 
 /// Returns whether `item` has the kind, the date and the amount of `saved`.

@@ -5,6 +5,7 @@ mod attribution;
 mod changed_rows;
 mod combined_payments;
 mod comparison;
+mod corrections;
 mod counterparties;
 mod credit_notes;
 mod credits;
@@ -83,6 +84,7 @@ pub fn compare_files(
             queued,
             account,
             findings,
+            renumbered_invoices: <_>::default(),
         };
         comparison.check_cumulative_invoices(&mut rows.items)?;
         comparison.exchange_verdicts(&mut rows.items)?;
@@ -143,7 +145,7 @@ fn group_rows<'r>(
     for (row, error, matched_link) in unassigned_rows {
         // A complete export lacks such an invoice, which holds it.
         if !options.complete {
-            findings.add_refused_row(firm, queued, &assigned_numbers, &row.item, &error, matched_link)?;
+            findings.add_refused_row(firm, queued, &assigned_numbers, row, &error, matched_link)?;
         }
         // The customer of a closed invoice may have been renamed since it was imported.
         let may_be_saved = matches!(row.item.status, ItemStatus::Closed(_)) && error.code.ends_with("counterparty");

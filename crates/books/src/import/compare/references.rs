@@ -76,14 +76,17 @@ impl Comparison<'_> {
         Ok(doubts)
     }
 
-    /// Returns the saved number of an invoice that `credit_note` may name: beside others, in a text, or with another prefix.
+    /// Returns the saved number of an invoice that `credit_note` may name: beside others, in a text, with another prefix,
+    /// or by the number that it has before or after a correction.
     fn find_possible_invoice(
         &self,
         credit_note: &ImportItem,
         index: &PrefixIndex,
     ) -> Result<Option<String>, ReportError> {
         let keys = list_reference_keys(credit_note);
-        for number in credit_note.list_references().chain(&keys) {
+        let other_numbers: Vec<_> =
+            credit_note.list_references().flat_map(|text| self.list_other_numbers(text)).collect();
+        for number in credit_note.list_references().chain(&keys).chain(&other_numbers) {
             if let Some(invoice) = self.account.find_similar_documents(DocumentKind::Invoice, number)?.pop() {
                 return Ok(Some(invoice.number));
             }

@@ -51,3 +51,26 @@ fn holds_an_invoice_whose_row_has_another_customer_and_date() {
         "bug 488: moved debt is clearable"
     );
 }
+
+#[test]
+fn holds_a_reduced_invoice_whose_row_has_another_customer() {
+    for (row, expected_units) in [
+        ("Deli,INV-101,2026-12-20,1000,0", 0),
+        ("Stranger,INV-101,2026-12-20,1000,100", 0),
+        ("Stranger,INV-101,2026-12-20,1000,0", 0),
+        ("Deli,INV-101,2026-12-20,900,0", 600),
+    ] {
+        let mut mill = Mill::new();
+        mill.import_file(&format!("{HEADER}\nBakery,INV-101,2026-12-20,1000,600,EUR"), "");
+        mill.import_file(&format!("{HEADER}\n{row},EUR"), "");
+        assert_eq!(mill.get_debts(), (600, expected_units), "{row}");
+    }
+}
+
+#[test]
+fn holds_no_invoice_whose_e_invoice_has_the_legal_name_of_its_customer() {
+    let mut mill = Mill::new();
+    mill.import_file(&format!("{HEADER}\nBakery,INV-101,2026-12-20,500,500,EUR"), "");
+    mill.import_file(&build_ubl(380, "INV-101", 500, &[]).replace("Bakery", "J. Smith and Sons Limited"), "");
+    assert_eq!(mill.get_debts(), (500, 500));
+}

@@ -79,3 +79,29 @@ fn holds_an_earlier_credit_note_whose_reference_may_be_a_new_invoice() {
     mill.import_file(&build_ubl(380, "INV-101", 500, &[]), "");
     assert_eq!(mill.get_debts(), (500, 400), "bug 490: credited debt is clearable");
 }
+
+#[test]
+fn deducts_no_credit_note_again_that_an_export_has_divided_among_its_invoices() {
+    let credit_note = build_ubl(381, "CN-1", 100, &["INV-101", "INV-102"]);
+    let export = build_export(&["INV-101,500,450", "INV-102,500,450"]);
+    let mut mill = Mill::new();
+    assert_eq!(mill.import_files(&[&credit_note, &export], "")[0], "CN-1 already_saved");
+    assert_eq!(mill.import_file(&credit_note, ""), ["CN-1 already_saved"]);
+    assert_eq!(mill.get_debts(), (900, 900));
+    let further_export = build_export(&["INV-101,500,400", "INV-102,500,400"]);
+    for (later_export, expected_units) in [(&export, 900), (&further_export, 800)] {
+        let mut mill = Mill::new();
+        mill.import_file(&export, "");
+        assert_eq!(mill.import_file(&credit_note, "")[0], "CN-1 unclear");
+        assert_eq!(mill.get_debts(), (900, 800));
+        mill.import_files(&[&credit_note, later_export], "release=true");
+        assert_eq!(mill.get_debts().0, expected_units);
+        mill.import_file(later_export, "release=true");
+        assert_eq!(mill.get_debts(), (expected_units, expected_units));
+    }
+    // Only one of the invoices is posted net of its part.
+    let mut mill = Mill::new();
+    mill.import_file(&build_export(&["INV-101,500,450", "INV-102,500,500"]), "");
+    mill.import_file(&credit_note, "");
+    assert_eq!(mill.get_debts(), (950, 850));
+}

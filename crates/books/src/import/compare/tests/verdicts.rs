@@ -181,3 +181,131 @@ fn reads_a_column_payee_with_flags_as_the_french_paid_flag() {
         assert_eq!(Mill::new().import_file(&format!("customer,number,total,{column}\n{rows}"), "")[0], expected);
     }
 }
+
+#[test]
+fn holds_an_unnamed_credit_note_that_an_earlier_complete_export_has_omitted() {
+    let credit_note = build_ubl(381, "CN-1", 300, &[]);
+    for (date, expected_debts) in [("2026-12-21", (450, 150)), ("2026-12-20", (150, 150))] {
+        let mut mill = Mill::new();
+        mill.import_file(&build_dated_export(&[&format!("INV-102,{date},450,450")]), "complete=true");
+        for _ in 0..2 {
+            mill.import_file(&credit_note, "");
+            assert_eq!(mill.get_debts(), expected_debts, "{date}");
+        }
+        if expected_debts.0 == 450 {
+            mill.issue_document("CN-1", build_credit_note(300, None));
+        }
+        assert_eq!(mill.get_debts(), (150, 150), "{date}");
+    }
+    let (mut mill, export) = (Mill::new(), build_dated_export(&["INV-102,2026-12-21,450,450"]));
+    mill.import_file(&export, "complete=true");
+    assert_eq!(mill.import_file(&build_ubl(381, "CN-2", 50, &["INV-102"]), ""), ["CN-2 new"]);
+    assert_eq!(Mill::new().import_files(&[&export, &credit_note], "complete=true"), ["INV-102 new", "CN-1 new"]);
+}
+
+#[test]
+fn holds_an_unnamed_credit_note_that_may_lower_an_assigned_invoice() {
+    for (credit_note, expected_debts) in
+        [("2026-12-22,100", (2000, 1900)), ("2026-12-19,100", (1900, 1900)), ("2026-12-22,1100", (900, 900))]
+    {
+        let mut mill = Mill::with_invoices("Bakery,INV-102,2000");
+        mill.import_file(&build_ubl(393, "INV-101", 1000, &[]), "");
+        let rows = format!("Invoice,Bakery,INV-101,2026-12-20,1000\nCredit note,Bakery,CN-1,{credit_note}");
+        mill.import_file(&format!("type,customer,number,date,amount\n{rows}"), "");
+        assert_eq!(mill.get_debts(), expected_debts, "{credit_note}");
+    }
+}
+
+/// Returns a mill that has the 700 of the correction `INV-102` under the number of its original `INV-101`.
+fn create_corrected_mill() -> Mill {
+    let mut mill = Mill::new();
+    mill.import_file(&build_ubl(380, "INV-101", 1000, &[]), "");
+    mill.import_file(&build_ubl(384, "INV-102", 700, &["INV-101"]), "");
+    mill.issue_document("D-1", build_credit_note(300, Some("INV-101")));
+    mill.import_file(&build_dated_export(&["INV-101,2026-12-20,1000,700"]), "release=true");
+    assert_eq!(mill.get_debts(), (700, 700));
+    mill
+}
+
+#[test]
+fn holds_an_original_that_a_document_names_by_the_number_of_its_correction() {
+    for (file, expected_units) in [
+        (build_ubl(381, "CN-1", 200, &["INV-102"]), 500),
+        (build_ubl(384, "INV-103", 400, &["INV-102"]), 0),
+        (build_dated_export(&["INV-102,2026-12-20,700,0"]), 0),
+        (build_dated_export(&["INV-102,2026-12-20,700,500"]), 0),
+        (build_dated_export(&["INV-102,2026-12-20,700,700"]), 700),
+        (build_dated_export(&["INV-102,2025-12-20,700,0"]), 700),
+        (build_dated_export(&["INV-101,2026-12-20,1000,700", "INV-102,2026-12-20,700,0"]), 700),
+    ] {
+        let mut mill = create_corrected_mill();
+        mill.import_file(&file, "");
+        assert_eq!(mill.get_debts(), (700, expected_units), "{file}");
+        assert!(expected_units > 0 || mill.commands.is_empty(), "{file}");
+        let mut mill = create_corrected_mill();
+        mill.import_files(&[&build_ubl(380, "INV-101", 1000, &[]), &file], "");
+        assert_eq!(mill.get_debts(), (700, expected_units), "{file}");
+    }
+}
+
+#[test]
+fn resolves_the_number_of_an_original_to_its_posted_correction() {
+    let mut mill = Mill::new();
+    mill.import_file(&build_ubl(384, "INV-102", 700, &["INV-101"]), "");
+    mill.import_file(&build_ubl(384, "INV-103", 400, &["INV-102"]), "");
+    mill.import_file(&build_dated_export(&["INV-103,2026-12-20,400,400"]), "");
+    for row in ["INV-101,2026-12-20,700,700", "INV-101,2026-12-20,700,300", "INV-101,2026-12-20,700,0"] {
+        mill.import_file(&build_dated_export(&[row]), "");
+        assert_eq!(mill.get_debts(), (400, 400), "{row}");
+    }
+    mill.import_file(&build_ubl(381, "CN-1", 150, &["INV-101"]), "");
+    assert_eq!(mill.get_debts(), (400, 250));
+}
+
+#[test]
+fn holds_no_settled_original_again_and_suggests_no_payment_for_one() {
+    let (original, correction) = (build_ubl(380, "INV-101", 1000, &[]), build_ubl(384, "INV-102", 700, &["INV-101"]));
+    for files in [&[original.as_str(), &correction][..], &[&correction, &original], &[&correction]] {
+        let mut mill = Mill::new();
+        mill.import_file(&original, "");
+        for _ in 0..2 {
+            mill.import_files(files, "");
+            assert_eq!((mill.get_debts(), &mill.commands), ((1000, 0), &vec![]));
+        }
+        let mut mill = create_corrected_mill();
+        mill.import_files(files, "");
+        assert_eq!(mill.get_debts(), (700, 700));
+    }
+}
+
+#[test]
+fn posts_no_invoice_of_a_correction_whose_numbers_exceed_a_note() {
+    let (mut mill, [original, number]) = (Mill::new(), [1, 2].map(|index| format!("{}-{index}", "A".repeat(69))));
+    mill.import_file(&build_ubl(384, &number, 700, &[&original]), "");
+    mill.import_file(&build_ubl(380, &original, 1000, &[]), "");
+    assert_eq!(mill.get_debts(), (0, 0));
+    let mut mill = Mill::with_invoices(&format!("Bakery,{original},1000"));
+    mill.import_file(&build_ubl(384, &number, 700, &[&original]), "");
+    mill.import_file(&build_dated_export(&[&format!("{number},2026-12-20,700,700")]), "");
+    assert_eq!(mill.get_debts(), (1000, 0));
+}
+
+#[test]
+#[should_panic(expected = "bug 499")]
+fn posts_no_e_invoice_that_a_complete_export_without_dates_has_omitted() {
+    let mut mill = Mill::new();
+    mill.import_file(&build_export(&["INV-102,450,450"]), "complete=true");
+    let e_invoice = build_ubl(380, "INV-101", 500, &[]);
+    assert_eq!(mill.import_file(&e_invoice, ""), ["INV-101 unclear"], "bug 499: debt that may be paid is posted");
+    assert_eq!(mill.import_file(&e_invoice.replace("2026-12-20", "2027-01-01"), ""), ["INV-101 new"]);
+}
+
+#[test]
+#[should_panic(expected = "bug 497")]
+fn posts_no_long_correction_beside_its_original_with_release() {
+    let [original, number] = [1, 2].map(|index| format!("{}-{index}", "A".repeat(69)));
+    let mut mill = Mill::with_invoices(&format!("Bakery,{original},1000"));
+    mill.import_file(&build_ubl(384, &number, 700, &[&original]), "");
+    mill.import_file(&build_dated_export(&[&format!("{number},2026-12-20,700,700")]), "release=true");
+    assert_eq!(mill.get_debts().0, 1000, "bug 497: the debt is posted twice");
+}
