@@ -14,3 +14,14 @@
 - **Later finds in this fix:** the sequencer of a link that was cut but not yet timed out still passed the hold, which the ping ends. Three of
   2,000 campaign seeds kept a timer, because a deferred set-off waited for a clock that had stepped back behind the log. Each has a test
   that failed first.
+- **With a peer of 0.3.0:** a queued dispute or announcement now passes its issuer's own unsent invoices, which had set its debt off:
+  `queued_hold_precedes_the_earlier_invoices_of_its_issuer_with_a_peer_of_ledger_version_3`. It passes at most 1,024 invoices and holds, and no other document.
+  A dispute without a direction was checked only on real processes, against the binary of 0.3.0 on each side.
+  The rest stays open:
+
+  | Case | Why |
+  |---|---|
+  | The old node is the sequencer, and has the opposite invoice | No complete fix exists. It appends that invoice even on a link that is cut, so no message can stop it. Only a term that disables set-offs in advance could, and that ends all clearing on the trustline. A proposal in the frame of the follower's head would come first at a reconnection, but is a violation whenever the old node has a write in flight |
+  | A hold waits for a reservation, and an opposite invoice arrives | A new sequencer could keep such invoices waiting, but for up to a week, against the promise that invoices continue beside a reservation. Not built |
+
+  The expected failure had lowered the version after an entry of version 4, which ends the connection. It now starts with version 3, and fails by the set-off.

@@ -12,3 +12,6 @@
   `holds_beside_another_hold_with_a_peer_of_ledger_version_3`, which failed before. Expected to fail:
   `holds_without_a_gap_after_the_owners_release_with_a_peer_of_ledger_version_3`.
 - **Cost:** If an open transfer and a difference are the same money, both amounts are held until the transfer is decided.
+- **Why the gap stays:** the old rules refuse the second hold until the first has ended, and set off with the release itself. So no order of the two entries works. The node could refuse the
+  owner's release, which leaves that hold for as long as the firm owes anything. Or it could disable set-offs around the two entries, which changes the terms at the other firm, and
+  leaves them off after a crash with a lost outbox. Neither was built.

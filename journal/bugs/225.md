@@ -17,3 +17,6 @@ the `mature` entry is not enough, because a credit or an approval frees its invo
 **Cost:** A field in the trustline's record of format 4. The trustline's other invoices wait too, for up to the delay. Differences of up to 15 minutes are ignored.
 With a follower of 0.3.0, bilateral set-offs cannot be deferred, so a credit or an approval still frees its invoice early:
 `credit_ends_no_delay_early_with_a_follower_of_ledger_version_3` is expected to fail. A sequencer of 0.3.0 keeps the whole bug.
+
+That follower computes each entry's set-offs itself, so the sequencer can only withhold the entry. It would have to keep the firm's payments and credit notes out of the log for up to the delay,
+which can be a year, and the balance would be wrong meanwhile. That was not built. An old sequencer chooses the booking times and appends `mature` alone, so a follower could only refuse its log.

@@ -17,3 +17,7 @@ A firm that also returns every push now loses each link on which it does so from
 **Test:** `dishonest_minority::highest_levels_in_trade` and `positive_false_levels_in_trade`. I did not run them before the fix; the figures of the symptom are from the same scenario. The three tests of `dishonest_planning` have 21 seeds each; without the rule, the first missed in 9 of 12. `open_clearing_bugs::firms_that_return_every_push_from_just_above_their_creditors_do_not_stop_the_others` is expected to fail.
 
 **Cost:** Two messages for each such return. See [flooded waits](../flooded-waits.md) for the suite.
+
+**A traced miss with a fixed level:** among 50 firms, the attacker's links left one by one, each after 32 returns and about 80 s. A loop of the distorted plan was lifted between two of those, apparently at the 100 s limit of
+planning: 70% of an optimum of three loops. Limits of 32, 16 and 8 returns missed in 1, 3 and 1 of 160 fresh runs, so the limit stays. At that rate, a change of timing fails the 42 runs of
+`firms_that_return_every_push_without_rising_` about once in four.

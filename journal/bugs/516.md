@@ -13,3 +13,8 @@
 **Test:** `dishonest_minority::dropped_postponements` and `dropped_claims_in_trade` each failed during this work without the confirmation. `dishonest_minority::firms_that_answer_every_probe_with_a_release_do_not_stop_the_others` failed before its rule. `open_clearing_bugs::firms_that_answer_every_probe_with_a_backtrack_do_not_stop_the_others` is expected to fail.
 
 **Cost:** One more release for each hop of a timed-out claim. A node of release 0.3.0 confirms nothing, so its links are reset as before.
+
+**Misses on fresh seeds:** on 78c2f84, the 58 attack tests missed in 8 of 348 runs with seeds 2 to 6 and 9. Seven were in seed 9. All were in trade, ended with no cycle left, and had an optimum of 10,000 to 17,000.
+Without the attackers' invented messages that seed has an optimum of 327,000, and passes. Those messages start batches so often that few loops are left, and one wrong lift then costs over 10%. An unrelated
+change of timing left 1 miss in six of those seven tests, so which of them fail is a matter of the draw. The rate was not compared with that of 9b7804b, and no fix was found.
+`attacks_in_trade_that_leave_few_loops_do_not_stop_the_others` is expected to fail.

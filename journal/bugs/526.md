@@ -13,3 +13,5 @@
 **Test:** `early_lifts::lifts_wait_for_a_restart_or_a_pause_beside_nodes_with_version_3`, which I ran only after the fix. Its nodes run today's code with version 3, so it cannot show the open part. `open_clearing_bugs::lifts_wait_for_a_killed_firm_whose_neighbours_have_version_3` also removes the renewals that release 0.3.0 does not send, and is expected to fail (37.5%). With the binary of 0.3.0 on every second node, restarts and pauses of an old and of a new node reach 100%.
 
 **Cost:** A node of 0.3.0 that switches clearing off can delay lifts by 120 s.
+
+**No fix at the new node:** only a firm's neighbours see its crash, and a new node is by definition none of them. It could only delay every lift by 120 s in any network with an old node, for a failure that it cannot see.

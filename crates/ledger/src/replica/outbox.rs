@@ -66,6 +66,13 @@ impl Outbox {
         self.possible_holds.range((scope, 0)..=(scope, u64::MAX)).map(|(_, position)| &self.documents[position])
     }
 
+    /// Returns the unsent documents of `scope` that are not paused, with their positions, in order.
+    pub fn list_unsent_holds(&self, scope: HoldScope) -> impl Iterator<Item = (u64, &PendingDocument)> {
+        let positions = self.possible_holds.range((scope, 0)..=(scope, u64::MAX)).map(|&(_, position)| position);
+        let unsent = positions.filter(|position| self.unsent.contains(position));
+        unsent.map(|position| (position, &self.documents[&position])).filter(|(_, pending)| !pending.is_paused)
+    }
+
     pub fn get(&self, position: u64) -> Option<&PendingDocument> {
         self.documents.get(&position)
     }

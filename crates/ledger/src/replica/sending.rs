@@ -49,6 +49,7 @@ impl Replica {
     pub fn send_documents(&mut self, clocks: Clocks, effects: &mut dyn Effects) {
         while self.can_send_documents() {
             let Some(position) = self.outbox.find_unsent() else { return };
+            let position = self.find_passing_hold(position).unwrap_or(position);
             let Some(submission) = self.outbox.get(position).map(|pending| pending.record.submission.clone()) else {
                 return;
             };

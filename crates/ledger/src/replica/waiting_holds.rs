@@ -6,7 +6,7 @@
 
 use super::outbox::PendingDocument;
 use super::sending::depends_on_log;
-use super::{Phase, Replica};
+use super::{Phase, Replica, WINDOW_ENTRIES};
 use crate::{
     Amount, DocumentBody, DocumentKind, Effects, EntryRules, LedgerMessage, SetOffTerms, Setting, Side, Sides,
     Submission,
@@ -91,6 +91,30 @@ impl Replica {
     /// has not got the report yet.
     pub fn has_queued_hold_on_own_debt(&self) -> bool {
         self.side == Side::Follower && self.list_own_holds(self.side).any(|pending| pending.is_stored)
+    }
+
+    /// Returns a queued hold on this node's debt that must pass its own unsent invoices from `first_position` on. Under the
+    /// rules of version 3 they would set that debt off at once. It passes at most one window, and nothing that may change its result.
+    pub(super) fn find_passing_hold(&self, first_position: u64) -> Option<u64> {
+        if EntryRules::from_ledger_version(self.record.ledger_version) != EntryRules::Version3 {
+            return None;
+        }
+        let is_on_own_debt = |(_, pending): &(u64, &PendingDocument)| {
+            let Submission { document, options } = &pending.record.submission;
+            // Without invoices or a direction, a dispute may be about one of those that it would pass.
+            matches!(&document.body, DocumentBody::Hold { reason, invoices, .. }
+                if !(reason.is_of_creditor() || options.has_default_direction && invoices.is_empty()))
+        };
+        let find_hold = |scope| self.outbox.list_unsent_holds(scope).take(WINDOW_ENTRIES).find(is_on_own_debt);
+        let holds = [HoldScope::OwnDebt, HoldScope::Either].into_iter().filter_map(find_hold);
+        let (position, hold) = holds.min_by_key(|(position, _)| *position)?;
+        let mut passed = self.outbox.list_range(first_position..position.max(first_position));
+        let is_independent = |(_, pending): (u64, &PendingDocument)| {
+            matches!(pending.get_document().get_kind(), DocumentKind::Invoice | DocumentKind::Hold)
+                && find_hold_scope(&pending.record.submission) != Some(HoldScope::Either)
+        };
+        let can_pass = hold.is_stored && passed.by_ref().take(WINDOW_ENTRIES).all(is_independent);
+        (can_pass && passed.next().is_none()).then_some(position)
     }
 
     /// Returns whether a hold on the debt of `debtor` is on its way into the log. A new reservation would keep it

@@ -38,7 +38,20 @@ fn get_state(simulation: &Simulation, [creditor, debtor]: [u32; 2]) -> (Amount, 
 
 /// Returns a pair that is disconnected for two more minutes, with the invoice "A" and a queued opposite one.
 fn build_absent_pair(side: Side) -> (Simulation, [u32; 2]) {
+    disconnect_pair(build_pair(side))
+}
+
+/// Does the same with the rules of ledger version 3.
+fn build_absent_pair_of_version_3(side: Side) -> (Simulation, [u32; 2]) {
     let (mut simulation, creditor, debtor) = build_pair(side);
+    offer_ledger_version_3(&mut simulation, creditor);
+    simulation.start_fault(FaultKind::ResetConnection(creditor, debtor), Duration::ZERO);
+    simulation.run_for(MINUTE);
+    assert_eq!(simulation.get_view(debtor, creditor).record.ledger_version, 3);
+    disconnect_pair((simulation, creditor, debtor))
+}
+
+fn disconnect_pair((mut simulation, creditor, debtor): (Simulation, u32, u32)) -> (Simulation, [u32; 2]) {
     assert_eq!(simulation.post_document(creditor, debtor, build_invoice("A", DEBT)), SAVED);
     simulation.start_fault(FaultKind::CutLink(creditor, debtor), 5 * MINUTE);
     simulation.run_for(3 * MINUTE);
@@ -64,12 +77,29 @@ fn queued_hold_is_saved_in_full_although_an_opposite_invoice_was_queued_first() 
 #[test]
 #[should_panic(expected = "bug 204")]
 fn queued_hold_is_saved_in_full_with_a_sequencer_of_ledger_version_3() {
-    let (mut simulation, pair) = build_absent_pair(Side::Follower);
-    offer_ledger_version_3(&mut simulation, pair[1]);
+    let (mut simulation, pair) = build_absent_pair_of_version_3(Side::Follower);
     queue_hold(&mut simulation, pair, HoldReason::Receivable, "A", DEBT);
-    simulation.run_for(10 * MINUTE);
+    simulation.assert_promises(&[]);
     assert_eq!(simulation.get_view(pair[0], pair[1]).record.ledger_version, 3);
     assert_eq!(get_state(&simulation, pair), (DEBT, false), "bug 204: the opposite invoice has paid the held one");
+}
+
+#[test]
+fn queued_hold_precedes_the_earlier_invoices_of_its_issuer_with_a_peer_of_ledger_version_3() {
+    for (side, reason) in
+        Side::ALL.into_iter().flat_map(|side| [HoldReason::Dispute, HoldReason::Payment].map(|reason| (side, reason)))
+    {
+        for (invoice, expected_amount) in [("A", Amount(7_000)), ("unknown", Amount::ZERO)] {
+            let (mut simulation, pair @ [creditor, debtor]) = build_absent_pair_of_version_3(side);
+            simulation.start_fault(FaultKind::Crash(debtor, CrashKind::Kill), SECOND);
+            simulation.run_for(10 * SECOND);
+            assert_eq!(simulation.post_document(debtor, creditor, build_invoice("Y", Amount(100))), QUEUED);
+            queue_hold(&mut simulation, pair, reason, invoice, Amount(7_000));
+            simulation.assert_promises(&[]);
+            assert_eq!(simulation.get_debt(creditor, debtor), Amount(100));
+            assert_eq!(get_state(&simulation, pair).0, expected_amount, "bug 204: {side:?} {reason:?}");
+        }
+    }
 }
 
 #[test]
