@@ -191,7 +191,10 @@ impl Comparison<'_> {
                 }
                 None => {
                     placements.unstated_set_off_amount = sum_capped([placements.unstated_set_off_amount, amount]);
-                    unstated_dates.entry(invoice.clone()).or_default();
+                    // With both options, the owner confirms that the accounting program has closed it too.
+                    if !(self.options.complete && self.options.release) {
+                        unstated_dates.entry(invoice.clone()).or_default();
+                    }
                     unconfirmed_invoices.insert(invoice);
                 }
             }

@@ -470,10 +470,15 @@ impl Comparison<'_> {
                 } else {
                     format!("the {reduction} that")
                 };
+                let set_off_advice = if has_unknown_reduction(&row.item) && !self.options.set_offs_booked {
+                    "; if the accounting program has set-offs that were never exported, set --set-offs-booked"
+                } else {
+                    ""
+                };
                 let message = format!(
                     "{subject} it shows as paid may include credit that the node has deducted already; \
                      export all open invoices and credit notes of this customer and record what is held as paid, or issue \
-                     it by hand without that credit"
+                     it by hand without that credit{set_off_advice}"
                 );
                 row.item.status = ItemStatus::Unclear(message.clone());
                 row.outcome.set_error(RowError::new("unclear", message));

@@ -52,3 +52,68 @@ fn posts_an_invoice_without_a_total_that_follows_a_payment_on_an_omitted_invoice
         assert_eq!(mill.import_file(&export, "")[0], expected, "{issue_date} {rows}");
     }
 }
+
+/// Imports open items without totals, after a set-off that was never exported and a payment have closed `INV-101`.
+/// Returns the result of the new invoice, and the messages.
+fn import_after_unexported_set_off(query: &str) -> (String, String) {
+    let mut mill = Mill::with_invoices("Bakery,INV-101,500");
+    mill.append_lift(200);
+    mill.issue_document("P-1", build_payment(300, &[], None));
+    let export = "counterparty,number,issue_date,open_amount\nBakery,INV-102,2026-12-01,450";
+    (mill.import_file(export, query).remove(0), mill.messages)
+}
+
+#[test]
+fn posts_an_invoice_without_a_total_once_the_owner_confirms_that_a_set_off_invoice_is_closed() {
+    for query in ["complete=true&release=true", BOOKED] {
+        assert_eq!(import_after_unexported_set_off(query).0, "INV-102 new", "{query}");
+    }
+    for query in ["", "complete=true", "release=true"] {
+        let (result, messages) = import_after_unexported_set_off(query);
+        assert!(result == "INV-102 unclear" && messages.contains("--set-offs-booked"), "{query}: {result} {messages}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 2180")]
+fn posts_an_invoice_without_a_total_beside_an_omitted_invoice_with_an_unexported_set_off() {
+    assert_eq!(import_after_unexported_set_off("").0, "INV-102 new", "bug 2180");
+}
+
+/// Returns a document of the type `code`, of which all `units` are prepaid.
+fn build_prepaid_ubl(code: u16, number: &str, units: i64) -> String {
+    build_ubl(code, number, units, &[])
+        .replace(">0</cbc:PrepaidAmount", &format!(">{units}</cbc:PrepaidAmount"))
+        .replace(&format!(">{units}</cbc:PayableAmount"), ">0</cbc:PayableAmount")
+}
+
+#[test]
+fn refuses_only_the_fully_prepaid_e_invoice_that_the_text_of_a_payment_names() {
+    for (text, code, expected) in [
+        ("Invoice INV-102", 380, &["INV-102 unclear"][..]),
+        ("Invoice INV-102", 381, &[]),
+        ("Invoice INV-103", 380, &[]),
+        ("Standing order", 380, &[]),
+    ] {
+        let mut mill = create_mill_with_unnamed_payment();
+        mill.credits.texts.insert("P-1".into(), text.into());
+        for _ in 0..2 {
+            assert_eq!(mill.import_file(&build_prepaid_ubl(code, "INV-102", 200), ""), expected, "{text} {code}");
+            assert_eq!(mill.get_debts(), (300, 300));
+        }
+        if code == 380 {
+            let day_book = "counterparty,number,amount,date\nBakery,INV-102,200,2026-12-20";
+            assert_eq!(mill.import_file(day_book, ""), ["INV-102 unclear"], "{text}");
+        }
+    }
+}
+
+#[test]
+fn counts_an_unapplied_deposit_once_that_has_prepaid_all_of_an_e_invoice() {
+    let mut mill = Mill::new();
+    mill.issue_document("P-1", build_payment(200, &[], None));
+    for _ in 0..2 {
+        mill.import_file(&build_prepaid_ubl(380, "INV-102", 200), "");
+        assert_eq!(mill.get_debts(), (0, 0));
+    }
+}
