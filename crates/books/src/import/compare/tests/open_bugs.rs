@@ -233,3 +233,31 @@ fn counts_a_payment_once_for_an_invoice_without_a_total_or_a_date() {
     let expected_debt = if results.contains(&"2 unclear".into()) { -200 } else { 800 };
     assert_eq!(mill.get_debts().0, expected_debt, "bug 2101: money is booked twice");
 }
+
+#[test]
+#[should_panic(expected = "bug 491")]
+fn posts_no_unnamed_credit_note_of_an_assigned_invoice_in_a_later_command() {
+    let mut mill = Mill::with_invoices("Bakery,INV-100,450");
+    assert_eq!(mill.import_file(&build_ubl(393, "INV-101", 1000, &[]), ""), ["INV-101 unclear"]);
+    mill.import_file(&build_ubl(381, "CN-1", 300, &[]), "");
+    assert_eq!(mill.get_debts().0, 450, "bug 491: other debt is lowered");
+}
+
+#[test]
+#[should_panic(expected = "bug 494")]
+fn holds_an_invoice_whose_e_invoice_is_reissued_to_a_customer_without_a_trustline() {
+    let (mut mill, e_invoice) = (Mill::new(), build_ubl(380, "INV-101", 500, &[]));
+    assert_eq!(mill.import_file(&e_invoice, ""), ["INV-101 new"]);
+    mill.import_file(&e_invoice.replace("Bakery", "Stranger"), "");
+    assert_eq!(mill.get_debts(), (500, 0), "bug 494: moved debt is clearable");
+}
+
+#[test]
+#[should_panic(expected = "bug 495")]
+fn holds_a_posted_correction_that_is_paid_under_the_number_of_its_original() {
+    let mut mill = Mill::new();
+    mill.import_file(&build_ubl(384, "INV-102", 700, &["INV-101"]), "");
+    assert_eq!(mill.import_file(&build_export(&["INV-102,700,700"]), ""), ["INV-102 new"]);
+    mill.import_file(&build_export(&["INV-101,700,0,Paid"]), "");
+    assert_eq!(mill.get_debts(), (700, 0), "bug 495: paid debt is clearable");
+}
