@@ -9,7 +9,7 @@ use jiff::civil::Date;
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::{Document, DocumentKind};
 
-use super::holds::build_import_hold;
+use super::holds::{HoldTarget, build_import_hold};
 use super::notes::{DoubtfulCredit, Note, OpenAmount, SkippedInvoice};
 use super::preview::{Account, is_near_date};
 use crate::calendar::to_civil_date;
@@ -23,8 +23,10 @@ pub(super) struct RefusedInvoices {
     notes: HashMap<String, Vec<OpenAmount>>,
     /// That hash, by the number of the document that ends one of its notes.
     hashes: HashMap<String, String>,
-    /// The sum of the refused credit notes that name an invoice and are not saved, by that hash.
-    credited_amounts: HashMap<String, Amount>,
+    /// The identity and the amount of each refused credit note that names an invoice and is not saved, by that hash.
+    credit_notes: HashMap<String, Vec<(String, Amount)>>,
+    /// What the issued invoices hold of each, by its identity. A credit note may name several invoices.
+    held_amounts: HashMap<String, Amount>,
 }
 
 impl OpenAmount {
@@ -54,17 +56,25 @@ impl RefusedInvoices {
         let Some(amount) = document.get_amount().filter(|_| is_candidate) else { return Vec::new() };
         let hash = SkippedInvoice::hash_number(&document.number);
         let Some(notes) = self.notes.get_mut(&hash).filter(|_| is_new()) else { return Vec::new() };
-        let uncredited_amount = amount - self.credited_amounts.get(&hash).copied().unwrap_or_default().min(amount);
+        let credit_notes = self.credit_notes.get(&hash).map_or(&[][..], Vec::as_slice);
+        let credited_amount = Amount::sum_capped(credit_notes.iter().map(|(_, amount)| *amount));
         let issue_date = document.get_date().map(to_civil_date);
         let notes: Vec<_> = notes.extract_if(.., |note| note.has_year_of(issue_date)).collect();
         let least = notes.iter().min_by_key(|note| note.get_owed_amount(amount));
-        let hold = least.filter(|note| note.get_owed_amount(amount) < amount).map(|note| {
-            build_import_hold(
-                &document.number,
-                amount - note.get_owed_amount(amount).min(uncredited_amount),
-                note.since,
-                ledger_version,
-            )
+        let hold = least.filter(|note| note.get_owed_amount(amount) < amount).and_then(|note| {
+            let held_elsewhere =
+                Amount::sum_capped(credit_notes.iter().filter_map(|(id, _)| self.held_amounts.get(id).copied()));
+            let covered_amount = (note.covered_amount - held_elsewhere).max(Amount::ZERO);
+            let unheld_credit = (credited_amount - held_elsewhere).clamp(Amount::ZERO, amount);
+            let owed_amount = OpenAmount { covered_amount, ..note.clone() }.get_owed_amount(amount);
+            let (held_amount, mut rest) = (amount - owed_amount.min(amount - unheld_credit), unheld_credit);
+            for (identity, credit_amount) in credit_notes {
+                let held = self.held_amounts.entry(identity.clone()).or_default();
+                let share = rest.min(*credit_amount - *held).max(Amount::ZERO);
+                (*held, rest) = (*held + share, rest - share);
+            }
+            (held_amount > Amount::ZERO)
+                .then(|| build_import_hold(&document.number, held_amount, note.since, ledger_version))
         });
         hold.into_iter().chain(notes.iter().map(|note| note.build_end().to_document())).collect()
     }
@@ -91,12 +101,27 @@ impl Account<'_> {
             }
         }
         for hash in invoices.notes.keys() {
-            let mut amounts = Vec::new();
+            let mut credit_notes = Vec::new();
             for credit_note in self.notes.early_credit_notes.get(hash).into_iter().flat_map(|noted| noted.values()) {
                 let is_missing = self.find_similar_documents(DocumentKind::CreditNote, &credit_note.number)?.is_empty();
-                amounts.extend(is_missing.then_some(credit_note.amount));
+                credit_notes.extend(is_missing.then(|| (credit_note.get_identity(), credit_note.amount)));
             }
-            invoices.credited_amounts.insert(hash.clone(), Amount::sum_capped(amounts));
+            invoices.credit_notes.insert(hash.clone(), credit_notes);
+        }
+        if invoices.credit_notes.values().all(Vec::is_empty) {
+            return Ok(invoices);
+        }
+        for invoice in self.list_open_invoices()? {
+            let noted = self.notes.early_credit_notes.get(&SkippedInvoice::hash_number(&invoice.number));
+            let Some(noted) = noted.filter(|noted| noted.len() == 1) else { continue };
+            let held_amount = self.derive_held_amount(&HoldTarget::new(&invoice.number, &invoice.number))?;
+            // Any other amount may be held for other credit.
+            for (identity, credit_note) in noted {
+                let held = invoices.held_amounts.entry(identity.clone()).or_default();
+                if held_amount == invoice.amount.min(credit_note.amount - *held) {
+                    *held += held_amount;
+                }
+            }
         }
         Ok(invoices)
     }

@@ -23,7 +23,7 @@ pub(super) struct PrefixIndex {
 }
 
 /// Returns `2027 5` and `5` for the number key `re 2027 5`.
-fn list_endings(key: &str) -> impl Iterator<Item = &str> {
+pub(super) fn list_endings(key: &str) -> impl Iterator<Item = &str> {
     key.match_indices(' ').map(|(index, _)| &key[index + 1..])
 }
 

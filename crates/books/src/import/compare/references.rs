@@ -15,7 +15,7 @@ use crate::numbers::get_number_key;
 use crate::report::ReportError;
 
 /// Returns the number keys that the references of `credit_note` may stand for.
-fn list_reference_keys(credit_note: &ImportItem) -> BTreeSet<String> {
+pub(super) fn list_reference_keys(credit_note: &ImportItem) -> BTreeSet<String> {
     let list_keys = |text: &String| list_clear_number_keys(text).into_iter().chain([get_number_key(text)]);
     credit_note.list_references().flat_map(list_keys).filter(|key| key.contains(char::is_numeric)).collect()
 }
