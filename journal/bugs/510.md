@@ -13,3 +13,5 @@
 **Test:** `histories_of_regression_seeds_keep_every_promise` and `regression_seeds_of_p5_and_of_endless_traffic_break_no_promise` have the seeds, which failed before. A change of timing redraws them. `chains` was checked only with `testnet suite`. `early_lifts::step_of_a_large_network_keeps_the_longer_of_two_loops` ended at 87.5% before the discount. `long_loops_on_very_slow_links_converge_in_time` is expected to fail.
 
 **Cost:** Lifts can start after 330 s instead of 100 s. [Acknowledged pushes](../acknowledged-pushes.md#cost) has the messages.
+
+**An untraced miss:** of 10,000 fresh seeds of `histories`, seed 16,004,317 ends at 73.5% after a burst, without a fault. It passed before the changes of timing for 533 to 539. `burst_among_400_firms_of_an_open_seed_keeps_p5` is expected to fail.
