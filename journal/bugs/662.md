@@ -9,7 +9,10 @@
 - **Fix:** When a restored trustline has caught up, what its holds have beyond the open credits is stored as a *surplus*, and is held
   like the credits of bug 666. It ends with the import of an open credit that had a hold in the log, or that names an invoice and is not dated after the restore, or with the owner's release.
   The holds of the current run do not count: with them, model seeds such as 800022 kept a hold for good.
+  A known credit explains no hold if the log has a release of one of its holds that the store lacks, because it may have been decided after the backup.
+  Otherwise the repeated decision released too much. To subtract only the released amounts failed: a part of them is named after the later credit.
   To release nothing beside an unknown hold was rejected: it misses the credit of 400, and keeps the holds of dismissed credits.
-- **Test:** `transfers::restores::restore_keeps_the_holds_of_a_later_credit_that_has_displaced_a_known_one`, which failed before.
+- **Test:** `transfers::restores::restore_keeps_the_holds_of_a_later_credit_that_has_displaced_a_known_one`, `repeated_decision_keeps_the_holds_of_a_later_credit` and
+  `restore_keeps_the_hold_of_a_later_credit_after_the_known_one_is_dismissed_again`, which failed before.
 - **Cost:** A hold whose release was lost with the disk, or that a peer before 0.4.0 keeps from shrinking, now waits for the owner.
-  If the known credit was itself decided after the backup, the surplus is too small by its amount once the owner repeats that decision, until the statement is imported again.
+  So does the amount of a known credit that is still open, if a review has released one of its holds after the backup.

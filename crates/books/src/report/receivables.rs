@@ -334,6 +334,29 @@ impl Receivables<'_> {
         self.query_held_shares(link, "is_payment OR is_own")
     }
 
+    /// Returns the parts of the holds on this firm's invoices on `link` that credits after entry `sequence` have ended.
+    /// None is marked as announced.
+    pub(crate) fn list_ended_shares(self, link: LinkId, sequence: u64) -> Result<Vec<HeldShare>, ReportError> {
+        let sql = "SELECT ended.number, invoice.number, ended.amount, held.entry_id
+                   FROM allocations CROSS JOIN invoice_events AS ended USING (item_id, entry_id)
+                   CROSS JOIN invoice_events AS held ON held.item_id = ended.item_id AND held.number = ended.number
+                   CROSS JOIN items AS invoice ON invoice.id = ended.item_id
+                   WHERE allocations.entry_id > ? AND allocations.entry_id <= ? AND +source_id = allocations.entry_id
+                   AND ended.kind = ? AND held.kind = ? AND invoice.direction = 0";
+        let decode_row = |row: &Row<'_>| {
+            Ok(HeldShare {
+                hold: row.get(0)?,
+                hold_sequence: EntryId(row.get(3)?).get_sequence(),
+                invoice: row.get(1)?,
+                amount: Amount(row.get(2)?),
+                is_announced: false,
+            })
+        };
+        let (first_id, last_id) = (EntryId::new(link, sequence).0, EntryId::get_range(Some(link)).1);
+        let parameters = (first_id, last_id, HistoryEventKind::Release, HistoryEventKind::Hold);
+        Ok(query_rows(&self.snapshot.connection, sql, parameters, decode_row)?)
+    }
+
     /// Returns what the peer's disputes cover on `link`.
     pub(crate) fn list_disputed_shares(self, link: LinkId) -> Result<Vec<HeldShare>, ReportError> {
         self.query_held_shares(link, "NOT is_payment AND NOT is_own")

@@ -78,18 +78,64 @@ fn list_unfinished_credits<'r>(register: &'r Register) -> impl Iterator<Item = &
     })
 }
 
+/// Returns what the holds covered at entry `entry_count`, less what is released since or belongs to a recorded transfer.
+/// A credit that was queued before the catch-up is saved before the first review, and may have ended one.
+fn list_caught_up_shares(register: &Register, entry_count: u64) -> Result<Vec<HeldShare>, ReportError> {
+    let mut shares = register.account.list_saved_shares()?;
+    for share in register.account.list_ended_shares(entry_count)? {
+        let Some(id) = parse_transfer_id(&share.hold) else { continue };
+        let is_unrecorded = |credit: Transfer| credit.state == TransferState::Open && credit.parts.is_empty();
+        if register.read_transfer(id)?.is_none_or(is_unrecorded) {
+            shares.push(share);
+        }
+    }
+    Ok(shares)
+}
+
+/// Returns what the unfinished credits explain of the holds. A release that the store lacks may stand for a lost decision
+/// about one of them, after which its other holds have covered one of `lost_credits`.
+fn sum_explained_amounts(register: &Register, lost_credits: &LostCredits) -> Result<Amount, ReportError> {
+    let mut amount = Amount::sum_capped(list_unfinished_credits(register).map(Transfer::get_holdable_amount));
+    let mut credits: BTreeMap<_, _> = list_unfinished_credits(register).map(|credit| (&*credit.id, credit)).collect();
+    for number in register.account.list_saved_hold_numbers()? {
+        let Some(id) = parse_transfer_id(&number) else { continue };
+        let may_be_lost = match credits.get(id) {
+            Some(credit) => !credit.released_holds.contains(&number),
+            None => lost_credits.amounts.contains_key(id),
+        };
+        if may_be_lost
+            && register.account.find_document(DocumentKind::Release, &number)?.is_some()
+            && let Some(hold) = register.account.find_document(DocumentKind::Hold, &number)?
+        {
+            let whole_amount = credits.remove(id).map(Transfer::get_holdable_amount);
+            amount -= whole_amount.or(hold.get_amount()).unwrap_or_default().min(amount);
+        }
+    }
+    Ok(amount)
+}
+
 /// Stores what the log holds for credits that the store lacks. `was_restored` says that this is the first call since a
 /// restore. It must precede the request's payments, which may end such a hold.
 pub(super) fn detect_lost_credits(register: &Register, was_restored: bool) -> Result<(), ReportError> {
-    if !register.has_caught_up() || list_transfer_holds(register).next().is_none() {
-        return Ok(());
-    }
-    // This run's holds may also exceed the open credits, until its next review.
-    let entry_count = register.planner.firm.view.caught_up_counts.get(&register.account.link).copied();
-    let list_earlier_holds =
-        || list_transfer_holds(register).filter(|(_, share)| Some(share.hold_sequence) <= entry_count);
     let (store, owners) = (register.planner.store, HoldOwners::new(register));
     let stored = store.find_lost_credits(register.account.id)?;
+    let entry_count = register.planner.firm.view.caught_up_counts.get(&register.account.link).copied();
+    let Some(entry_count) = entry_count.filter(|_| register.has_caught_up()) else {
+        // An empty record makes the first review look for the holds that this request may end.
+        for (id, _) in list_transfer_holds(register).filter(|_| stored.is_none()) {
+            if !owners.is_known(id)? {
+                return Ok(store.write_lost_credits(register.account.id, &LostCredits::default())?);
+            }
+        }
+        return Ok(());
+    };
+    let mut shares = match was_restored || stored.is_some() {
+        true => list_caught_up_shares(register, entry_count)?,
+        false => list_transfer_holds(register).map(|(_, share)| share.clone()).collect(),
+    };
+    // This run's holds may also exceed the open credits, until its next review.
+    shares.retain(|share| !share.is_announced && share.hold_sequence <= entry_count);
+    let list_earlier_holds = || shares.iter().filter_map(|share| Some((parse_transfer_id(&share.hold)?, share)));
     let (mut credits, mut new_amounts) = (stored.clone().unwrap_or_default(), BTreeMap::<_, Amount>::new());
     let mut may_have_surplus = was_restored;
     for (id, share) in list_earlier_holds() {
@@ -102,9 +148,11 @@ pub(super) fn detect_lost_credits(register: &Register, was_restored: bool) -> Re
     may_have_surplus |= !new_amounts.is_empty();
     credits.amounts.append(&mut new_amounts);
     let held_amount = Amount::sum_capped(list_earlier_holds().map(|(_, share)| share.amount));
-    let open_amounts = list_unfinished_credits(register).map(Transfer::get_holdable_amount);
-    let surplus_amount = held_amount - Amount::sum_capped(open_amounts.chain([credits.get_amount()]));
-    if may_have_surplus && surplus_amount > Amount::ZERO {
+    let mut surplus_amount = if may_have_surplus { held_amount - credits.get_amount() } else { Amount::ZERO };
+    if surplus_amount > Amount::ZERO {
+        surplus_amount -= sum_explained_amounts(register, &credits)?;
+    }
+    if surplus_amount > Amount::ZERO {
         credits.surplus_amount += surplus_amount;
         credits.surplus_date = register.planner.firm.view.today;
         credits.counted_ids.extend(list_unfinished_credits(register).map(|credit| credit.id.clone()));

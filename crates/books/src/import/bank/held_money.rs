@@ -8,6 +8,7 @@ use sinbrook_protocol::ledger::{Document, DocumentKind};
 
 use crate::import::preview::Account;
 use crate::report::ReportError;
+use crate::report::receivables::HeldShare;
 
 impl Account<'_> {
     /// Returns the invoices that a saved or `queued` hold of this firm has ever covered, if that hold `is_selected`.
@@ -26,6 +27,16 @@ impl Account<'_> {
     pub fn list_saved_hold_numbers(&self) -> Result<Vec<String>, ReportError> {
         let saved = self.receivables.list_own_documents(self.link, DocumentKind::Hold)?;
         Ok(saved.into_iter().map(|record| record.document.number).collect())
+    }
+
+    /// Returns what the holds cover without the queued and the planned documents.
+    pub fn list_saved_shares(&self) -> Result<Vec<HeldShare>, ReportError> {
+        self.receivables.list_held_shares(self.link)
+    }
+
+    /// Returns the parts of holds that the saved credits after entry `sequence` have ended.
+    pub fn list_ended_shares(&self, sequence: u64) -> Result<Vec<HeldShare>, ReportError> {
+        self.receivables.list_ended_shares(self.link, sequence)
     }
 
     /// Returns the date and the amount of each receipt for which an import has held debt.

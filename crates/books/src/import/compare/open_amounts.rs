@@ -120,14 +120,16 @@ impl Comparison<'_> {
         self.firm.check_caught_up(self.account.link).is_err()
     }
 
-    /// Refuses each of `new_invoices` that may be net of credit which a restored log gets only with the catch-up.
+    /// Refuses each of `new_invoices` that is open or reduced, because a restored log gets the later credits and the notes of
+    /// later imports only with the catch-up.
     pub(super) fn refuse_reduced_invoices(&self, new_invoices: &mut [&mut ImportedItem]) -> Result<(), ReportError> {
         if !self.is_stale() || !self.credits.is_restored(self.account.id)? {
             return Ok(());
         }
         for row in new_invoices.iter_mut().filter(|row| !row.is_refused()) {
-            if get_reduction(&row.item) > Amount::ZERO || has_unknown_reduction(&row.item) {
-                let message = "its open amount may be net of a payment or a credit note that this restored node lacks; \
+            let is_open = row.item.status == ItemStatus::Open;
+            if is_open || get_reduction(&row.item) > Amount::ZERO || has_unknown_reduction(&row.item) {
+                let message = "a payment or a credit note that this restored node lacks may concern it; \
                                import it again once the trustline has caught up";
                 // The report lists a closed row as skipped.
                 row.item.status = ItemStatus::Unclear(message.into());

@@ -68,7 +68,6 @@ fn holds_the_later_invoice_of_another_customer_whose_number_is_unlabelled_and_of
 }
 
 #[test]
-#[should_panic(expected = "bug 662")]
 fn restore_keeps_the_hold_of_a_later_credit_after_the_known_one_is_dismissed_again() {
     let mut mill = Mill::launch_with_invoices(&[("INV-1001", 500), ("INV-1002", 300), ("INV-1003", 2000)]);
     assert_eq!(mill.import_rows(&[(3, 450, "thanks")]), "unmatched");

@@ -1,15 +1,18 @@
 //! Credits and decisions that the log has, and that a restored or a lost store lacks.
 
 use rustix::process::Signal;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::files::get_date;
 use super::fixture::{Mill, parse_units};
+use super::reviews::check_both_sides;
 use crate::support::wait_until;
+
+const INVOICES: [(&str, i64); 3] = [("INV-1001", 500), ("INV-1002", 300), ("INV-1003", 2000)];
 
 /// The bakery owes 2,800.
 fn launch_mill() -> Mill {
-    Mill::launch_with_invoices(&[("INV-1001", 500), ("INV-1002", 300), ("INV-1003", 2000)])
+    Mill::launch_with_invoices(&INVOICES)
 }
 
 /// Waits for the item that asks about credits of `amount` which the store lacks, or for its end.
@@ -254,7 +257,6 @@ fn restore_holds_the_later_invoice_of_a_credit_that_has_waited_for_it() {
 }
 
 #[test]
-#[should_panic(expected = "bug 671")]
 fn lost_credit_stays_held_when_a_payment_before_the_catch_up_pays_its_invoice() {
     let mut mill = launch_mill();
     let backup = mill.write_backup();
@@ -268,4 +270,100 @@ fn lost_credit_stays_held_when_a_payment_before_the_catch_up_pays_its_invoice() 
     // The answer to an import follows a review.
     assert_eq!(mill.import_rows(&[(12, 300, "INV-1002")]), "saved");
     assert_eq!(mill.get_debts(), (2000, 1550), "bug 671: the lost credit is not held");
+}
+
+#[test]
+fn lost_credit_stays_held_after_any_credit_before_the_catch_up() {
+    for (kind, units, has_backup) in [("payment", 200, true), ("credit_note", 500, true), ("payment", 500, false)] {
+        check_both_sides(&INVOICES, |mut mill| {
+            let backup = mill.write_backup();
+            mill.import_rows(&[(3, 450, "thanks")]);
+            mill.stop_bakery();
+            if has_backup {
+                mill.restore_backup(&backup, "");
+            } else {
+                mill.delete_files("transfers.sqlite");
+                mill.node.start();
+            }
+            let amount = units.to_string();
+            let fields = match kind {
+                "payment" => json!({"amount": amount, "invoices": ["INV-1001"], "decision": "record"}),
+                _ => json!({"amount": amount, "invoice": "INV-1001"}),
+            };
+            assert_eq!(mill.issue_document(&mill.node, kind, "P-1", fields), "new");
+            mill.bakery.start();
+            wait_for_question(&mill, Some("450.00"));
+            wait_for_debts(&mill, (2800 - units, 2350 - units));
+            assert_eq!(mill.import_rows(&[(3, 450, "thanks")]), "unmatched");
+            assert_eq!(mill.resolve_transfer(&mill.list_transfers()[0], "dismiss"), "new");
+            wait_for_debts(&mill, (2800 - units, 2800 - units));
+        });
+    }
+}
+
+#[test]
+fn known_credit_is_not_lost_when_a_payment_before_the_catch_up_ends_its_hold() {
+    for is_recorded in [true, false] {
+        let mut mill = launch_mill();
+        mill.import_rows(&[(3, 500, "thanks")]);
+        let backup = mill.write_backup();
+        mill.stop_bakery();
+        mill.restore_backup(&backup, "");
+        let mut fields = json!({"amount": "500", "invoices": ["INV-1001"], "decision": "record"});
+        fields["value_date"] = json!(get_date(if is_recorded { 3 } else { 19 }));
+        if is_recorded {
+            fields["transfer"] = mill.list_transfers()[0]["id"].clone();
+        }
+        assert_eq!(mill.type_payment("P-1", fields), "new");
+        mill.bakery.start();
+        mill.get_debts();
+        // The answer to an import follows a review.
+        assert_eq!(mill.import_rows(&[(12, 300, "INV-1002")]), "saved");
+        wait_for_question(&mill, None);
+        wait_for_debts(&mill, (2000, if is_recorded { 2000 } else { 1500 }));
+    }
+}
+
+#[test]
+fn repeated_decision_keeps_the_holds_of_a_later_credit() {
+    for amount in [600, 450, 400] {
+        let mut mill = launch_mill();
+        mill.import_rows(&[(3, 450, "thanks")]);
+        let (backup, known) = (mill.write_backup(), mill.list_transfers().remove(0));
+        let header = "value_date,counterparty,amount,reference,status";
+        let statement = format!("{header}\n{},Corner Bakery,{amount},INV-1001,unclear", get_date(6));
+        assert_eq!(mill.import_file(&statement), "unmatched");
+        assert_eq!(mill.resolve_transfer(&known, "dismiss"), "new");
+        wait_for_debts(&mill, (2800, 2800 - amount));
+        mill.restore_backup(&backup, "");
+        mill.get_debts();
+        assert_eq!(mill.resolve_transfer(&known, "dismiss"), "new");
+        assert_eq!(mill.get_debts(), (2800, 2800 - amount));
+        assert_eq!(mill.import_file(&statement), "unmatched");
+        wait_for_question(&mill, None);
+        assert_eq!(mill.resolve_transfer(&mill.list_transfers()[0], "dismiss"), "new");
+        wait_for_debts(&mill, (2800, 2800));
+    }
+}
+
+#[test]
+fn import_before_the_catch_up_posts_no_invoice_whose_credit_note_the_backup_lacks() {
+    let mut mill = launch_mill();
+    let backup = mill.write_backup();
+    let import_row = |mill: &Mill, row: &str| {
+        let text = format!("type,counterparty,number,amount,invoice\n{row}\n");
+        let report: Value = mill.node.client.post_bytes("/v1/imports", &[], text.as_bytes()).unwrap();
+        report["items"][0]["error"]["code"].clone()
+    };
+    assert_ne!(import_row(&mill, "credit note,Corner Bakery,C-1,100,INV-1004"), Value::Null);
+    assert_eq!(mill.get_debts(), (2800, 2800));
+    mill.stop_bakery();
+    mill.restore_backup(&backup, "");
+    let invoice = "invoice,Corner Bakery,INV-1004,500,";
+    let code = import_row(&mill, invoice);
+    mill.bakery.start();
+    mill.get_debts();
+    assert_eq!(import_row(&mill, invoice), Value::Null);
+    assert_eq!(mill.get_debts(), (3300, 3200), "bug 2408: credited debt is clearable");
+    assert_eq!(code, "catching_up");
 }

@@ -7,7 +7,7 @@ use super::fixture::Mill;
 use crate::support::wait_until;
 
 /// Runs `check` once with the mill as the sequencer, and once as the follower.
-fn check_both_sides(invoices: &[(&str, i64)], check: impl Fn(Mill)) {
+pub(super) fn check_both_sides(invoices: &[(&str, i64)], check: impl Fn(Mill)) {
     for is_sequencer in [true, false] {
         let mut mills = std::iter::repeat_with(|| Mill::launch_with_invoices(invoices));
         let has_side = |mill: &Mill| (mill.node.public_key < mill.bakery.public_key) == is_sequencer;

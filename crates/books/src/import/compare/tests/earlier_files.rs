@@ -361,7 +361,7 @@ fn posts_no_invoice_for_which_only_an_earlier_build_has_noted_a_credit_note() {
 }
 
 #[test]
-#[should_panic(expected = "bug 2408")]
+#[should_panic(expected = "bug 674")]
 fn holds_an_earlier_credit_note_whose_note_a_restored_disk_has_lacked() {
     let mut mill = Mill::new();
     mill.view.stale_links.insert(LinkId(0));
@@ -371,7 +371,7 @@ fn holds_an_earlier_credit_note_whose_note_a_restored_disk_has_lacked() {
     for Document { number, body } in submissions.into_iter().map(|submission| submission.document.unwrap()) {
         mill.issue_document(&number, body);
     }
-    assert_eq!(mill.get_debts(), (500, 400), "bug 2408: credited debt is clearable");
+    assert_eq!(mill.get_debts(), (500, 400), "bug 674: credited debt is clearable");
 }
 
 #[test]
