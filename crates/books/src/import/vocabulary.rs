@@ -61,6 +61,7 @@ pub(super) struct Words {
     pub return_columns: WordList,
     pub refunds: WordList,
     pub overpayments: WordList,
+    pub subtractions: WordList,
     pub banks: WordList,
     pub german_bank_dates: WordList,
     pub bank_details: WordList,

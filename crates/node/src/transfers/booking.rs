@@ -33,7 +33,9 @@ pub(super) fn book_credit(
     };
     let deduction_doubt = register.find_unknown_deduction(&payment)?;
     let deduction_doubt = deduction_doubt.map(|cause| format!("{cause}; dismiss it if it is, and otherwise record it"));
-    if let Some(cause) = deduction_doubt.or(find_erasure(register, &payment)?) {
+    let is_refund = transfer.get_transaction().is_refund_at_sender();
+    let refund_doubt = if is_refund { register.find_peer_return(&payment, true)? } else { None };
+    if let Some(cause) = refund_doubt.or(deduction_doubt).or(find_erasure(register, &payment)?) {
         register.change_transfer(index).message = cause;
         return Ok(None);
     }

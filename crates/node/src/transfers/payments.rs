@@ -2,6 +2,7 @@
 
 use jiff::ToSpan;
 use jiff::civil::Date;
+use sinbrook_books::numbers::get_number_key;
 use sinbrook_books::report::ReportError;
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::DocumentKind;
@@ -10,6 +11,9 @@ use super::comparison::{MAX_BANK_DELAY_DAYS, MAX_TYPING_DELAY_DAYS, Payment, cou
 use super::record::{RETURN_NUMBER_PREFIX, Transfer};
 use super::register::Register;
 use super::typed::PaymentError;
+
+/// What the owner does instead of a decision that would restore debt.
+pub(super) const INVOICE_REMEDY: &str = "dismiss it, and issue an invoice if that payment is other money";
 
 impl Register<'_, '_> {
     /// Returns the transfers that the payment with `number` records, in full or in part. Each must have been written.
@@ -56,23 +60,34 @@ impl Register<'_, '_> {
         Ok(payments)
     }
 
-    /// Fails if the peer may have recorded the debit of `amount` and `date` as a payment, which has raised its debt already.
-    pub fn check_peer_payments(&self, amount: Amount, date: Date) -> Result<(), PaymentError> {
-        let mut documents = self.account.list_peer_amounts(amount)?.into_iter();
-        let payment = documents.find(|(kind, _, other_date)| {
-            *kind == DocumentKind::Payment && count_days(date, *other_date).abs() <= MAX_BANK_DELAY_DAYS
-        });
-        let Some((_, number, date)) = payment else { return Ok(()) };
-        Err(PaymentError::Invalid(format!(
-            "the other firm's payment {number:?} of {amount} on {date} may record this debit already; dismiss it, and \
-             issue an invoice if that payment is other money"
-        )))
+    /// Fails if the peer may have recorded `debit` as a payment, which has raised its debt already. `invoices` are those of
+    /// the money that it returns, and `remedy` ends the message.
+    pub fn check_peer_payments(&self, debit: &Transfer, invoices: &[String], remedy: &str) -> Result<(), PaymentError> {
+        let (amount, date) = (debit.amount.abs(), debit.get_transaction().value_date);
+        let is_marked = debit.rows.iter().any(|row| row.transaction.is_reversal);
+        let own_keys: Vec<_> = invoices.iter().map(|invoice| get_number_key(invoice)).collect();
+        for (kind, number, other_date) in self.account.list_peer_amounts(amount)? {
+            if kind != DocumentKind::Payment || count_days(date, other_date).abs() > MAX_BANK_DELAY_DAYS {
+                continue;
+            }
+            let record = self.account.find_peer_document(kind, &number)?;
+            let named = record.as_ref().map_or(&[][..], |record| record.document.get_named_invoices());
+            // Money that a bank has returned pays no invoice of the peer, but both firms may have used one number.
+            if is_marked && !named.is_empty() && named.iter().all(|other| !own_keys.contains(&get_number_key(other))) {
+                continue;
+            }
+            return Err(PaymentError::Invalid(format!(
+                "the other firm's payment {number:?} of {amount} on {other_date} may record this debit already; {remedy}"
+            )));
+        }
+        Ok(())
     }
 
-    /// Fails if `payment` names nothing, and may be a refund for which the peer has restored this firm's debt already.
-    pub fn check_peer_returns(&self, payment: &Payment) -> Result<(), PaymentError> {
-        if !payment.invoices.is_empty() || payment.announcement.is_some() {
-            return Ok(());
+    /// Returns why `payment` may be a refund for which the peer has restored this firm's debt already. One that names an
+    /// invoice or an announcement is other money, unless its row `is_refund`.
+    pub fn find_peer_return(&self, payment: &Payment, is_refund: bool) -> Result<Option<String>, ReportError> {
+        if !is_refund && (!payment.invoices.is_empty() || payment.announcement.is_some()) {
+            return Ok(None);
         }
         let day_count = if payment.has_value_date { MAX_BANK_DELAY_DAYS } else { MAX_TYPING_DELAY_DAYS };
         let mut documents = self.account.list_peer_amounts(payment.amount)?.into_iter();
@@ -81,10 +96,11 @@ impl Register<'_, '_> {
                 && number.starts_with(RETURN_NUMBER_PREFIX)
                 && count_days(*date, payment.date).abs() <= day_count
         });
-        let Some((_, number, _)) = invoice else { return Ok(()) };
-        Err(PaymentError::NeedsConfirmation(format!(
-            "the other firm's invoice {number:?} may record this money already, as a refund; dismiss the transfer if it does"
-        )))
+        Ok(invoice.map(|(_, number, _)| {
+            format!(
+                "the other firm's invoice {number:?} may record this money already, as a refund; dismiss the transfer if it does"
+            )
+        }))
     }
 
     /// Returns the payments that this node has issued and that the account lacks, but may get with the catch-up.

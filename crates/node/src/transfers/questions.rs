@@ -108,7 +108,15 @@ pub(super) fn check_plausibility(register: &Register, draft: &Draft, names_trans
                        whether this money is recorded already";
         return Err(PaymentError::NeedsConfirmation(message.into()));
     }
-    register.check_peer_returns(payment)?;
+    let is_refund = transfers.iter().any(|transfer| transfer.get_transaction().is_refund_at_sender());
+    if let Some(message) = register.find_peer_return(payment, is_refund)? {
+        return Err(PaymentError::NeedsConfirmation(message));
+    }
+    if is_refund && payment.invoices.is_empty() && payment.amount > register.account.get_balance() {
+        let message = "it is a refund of more than the other firm owes, so it may return money that was never recorded; \
+                       dismiss the transfer unless the other firm has recorded that money and dismisses its debit";
+        return Err(PaymentError::NeedsConfirmation(message.into()));
+    }
     // To record a transfer by its id answers the question in its message.
     if let Some(message) = register.find_unknown_deduction(payment)?
         && !(names_transfer && transfers.iter().all(|transfer| transfer.message.starts_with(&message)))

@@ -135,7 +135,19 @@ impl BankTransaction {
     /// Returns whether its text has a word for a refund.
     pub fn is_refund(&self) -> bool {
         VOCABULARY.words.refunds.has_phrase_of(&self.reference)
-            || (self.amount < Amount::ZERO && VOCABULARY.words.overpayments.has_phrase_of(&self.reference))
+            || (self.amount < Amount::ZERO && self.has_undeducted_overpayment())
+    }
+
+    /// Returns whether its text is that of a refund in the statement of the firm that has sent it.
+    pub fn is_refund_at_sender(&self) -> bool {
+        self.is_refund() || self.has_undeducted_overpayment()
+    }
+
+    /// Returns whether its text has a word for an overpayment that follows no word such as `less`.
+    fn has_undeducted_overpayment(&self) -> bool {
+        let (lists, words) = (&VOCABULARY.words, Vec::from_iter(self.reference.split_whitespace()));
+        let index = words.iter().position(|word| lists.overpayments.has_phrase_of(word));
+        index.is_some_and(|index| !lists.subtractions.has_phrase_of(&words[..index].join(" ")))
     }
 
     /// Returns it as a row that is not posted because of `reason`.

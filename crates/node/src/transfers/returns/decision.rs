@@ -10,6 +10,7 @@ use super::amounts::{RETURNED_MESSAGE, ReturnedAmounts, is_charge};
 use super::deductions::{DeductionFinder, format_credit_advice, format_deduction_number, link_deduction};
 use super::rests::split_debit;
 use crate::calendar::to_protocol_date;
+use crate::transfers::payments::INVOICE_REMEDY;
 use crate::transfers::record::{Counterpart, NO_TRUSTLINE, Transfer, TransferState};
 use crate::transfers::register::Register;
 use crate::transfers::resolution::check_saved;
@@ -198,15 +199,16 @@ fn plan_invoice(
     reversal: &Reversal,
 ) -> Result<(), PaymentError> {
     let amount = Amount::sum_capped(reversal.payments.iter().map(|(_, amount)| *amount));
-    if amount == Amount::ZERO {
-        return Ok(());
-    }
     let debit = register.get_transfers()[index].clone();
-    register.check_peer_payments(debit.amount.abs(), debit.get_transaction().value_date)?;
+    let invoices = credit.filter(|_| debit.invoices.is_empty()).map_or(&debit.invoices, |credit| &credit.invoices);
+    if amount == Amount::ZERO {
+        let remedy = "dismiss it and record the credit, or dismiss both if that payment is other money";
+        return register.check_peer_payments(&debit, invoices, remedy);
+    }
+    register.check_peer_payments(&debit, invoices, INVOICE_REMEDY)?;
     let is_earlier = |other: &&Transfer| other.is_confirmed_return() && other.reversal == debit.reversal;
     let earlier = register.get_transfers().iter().filter(is_earlier);
     let earlier_returns: Vec<_> = earlier.filter_map(|other| other.document.clone()).collect();
-    let invoices = credit.filter(|_| debit.invoices.is_empty()).map_or(&debit.invoices, |credit| &credit.invoices);
     let payments: Vec<_> = reversal.payments.iter().map(|(number, amount)| (&**number, *amount)).collect();
     let (number, issue_date) = (debit.format_number(), Some(to_protocol_date(debit.get_transaction().value_date)));
     register.account.plan_restoration(

@@ -9,6 +9,7 @@ use sinbrook_protocol::ledger::{Document, DocumentBody};
 use super::decision::{dismiss_other_listings, plan_return_invoice};
 use super::{get_max_delay, is_refund_of};
 use crate::calendar::to_protocol_date;
+use crate::transfers::payments::INVOICE_REMEDY;
 use crate::transfers::record::{Transfer, TransferState};
 use crate::transfers::register::Register;
 use crate::transfers::typed::PaymentError;
@@ -75,7 +76,7 @@ pub fn resolve_refund(register: &mut Register, index: usize) -> Result<(), Payme
             error.message
         )));
     }
-    register.check_peer_payments(amount, transaction.value_date)?;
+    register.check_peer_payments(&debit, &debit.invoices, INVOICE_REMEDY)?;
     register.account.plan_refund_restoration(&number, transaction, amount, &mut register.planner.submissions)?;
     let body =
         DocumentBody::Invoice { amount, issue_date: Some(to_protocol_date(transaction.value_date)), due_date: None };
