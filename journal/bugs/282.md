@@ -10,4 +10,4 @@
   lacks it, and lists an invoice on which such credit lies, is compared as if it showed the noted one as paid.
 - **Test:** `counts_credit_once_over_two_exports`, `counts_a_payment_once_if_a_later_export_lacks_the_invoice_that_it_has_paid`.
 - **Cost:** One note for each such invoice, which earlier builds ignore. If the credit lies on several invoices and a file lists only some of
-  them, the rest of the paid invoice is held until a file lists all.
+  them, the rest of the paid invoice is held until a file lists all ([2123](2123.md)). See also [2119](2119.md).

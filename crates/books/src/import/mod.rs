@@ -58,3 +58,4 @@ pub use layout::ColumnLayout;
 pub use notes::find_note_text;
 pub use outcome::{ImportState, Plan, RowError, RowOutcome, Submission};
 pub use preview::{Account, IMPORT_NUMBER_PREFIX};
+pub(crate) use restorations::pay_restored_parts;

@@ -78,6 +78,8 @@ pub(super) enum Note {
     Compared(String),
     /// An invoice that a file shows as paid, and whose credit the node has on another one.
     Explained(String),
+    /// Such an invoice, whether it still counts as paid, and a revision that keeps its notes distinct.
+    ExplainedRevision(String, bool, u32),
     Correction(Correction),
     /// The latest issue date in a complete export. An earlier invoice that this has not posted may be paid.
     Complete(Date),
@@ -396,8 +398,8 @@ pub(super) struct NoteIndex {
     pub open_amounts: HashMap<String, Vec<OpenAmount>>,
     /// Those that are not compared yet, by id.
     pub stale_imports: BTreeMap<String, StaleImport>,
-    /// The content of each [`Note::Explained`].
-    pub explained_invoices: Vec<String>,
+    /// Whether the invoice of each [`Note::Explained`] still counts as paid, and the last revision of that.
+    pub explained_invoices: HashMap<String, (bool, u32)>,
     /// By the number key of the correction, and by that of its original.
     pub corrections: HashMap<String, Vec<Correction>>,
     /// The latest date of any [`Note::Complete`].
@@ -527,7 +529,10 @@ impl NoteIndex {
                 }
             }
             Note::Complete(date) => self.complete_export_date = self.complete_export_date.max(Some(date)),
-            Note::Explained(invoice) => self.explained_invoices.push(invoice),
+            Note::Explained(invoice) => drop(self.explained_invoices.insert(invoice, (true, 0))),
+            Note::ExplainedRevision(invoice, is_paid, revision) => {
+                self.explained_invoices.insert(invoice, (is_paid, revision));
+            }
             Note::Compared(id) => drop(self.stale_imports.remove(&id)),
             Note::HoldFloor(holds_hash, amount) => {
                 let floor = self.hold_floors.entry(holds_hash).or_default();

@@ -14,11 +14,29 @@ use super::notes::{Note, NoteIndex};
 use super::outcome::Submission;
 use super::preview::Account;
 use crate::numbers::{get_number_key, hash_text};
-use crate::report::receivables::Receivable;
+use crate::report::receivables::{Receivable, Reduction};
 use crate::report::{LedgerReader, ReportError, Trustline};
 
 /// A refund is compared with the credit that has lowered invoices in these days before it.
 const MAX_CREDIT_AGE_DAYS: i64 = 366;
+
+/// Divides `amount` among the `open_parts` of a restoring invoice, and lowers them. The parts of `named_invoices` are paid
+/// first, in that order, and then the first parts. Returns the share of each part.
+pub(crate) fn pay_restored_parts(
+    open_parts: &mut [(String, Amount)],
+    mut amount: Amount,
+    named_invoices: &[String],
+) -> Vec<Amount> {
+    let (mut indexes, mut shares) = (Vec::from_iter(0..open_parts.len()), vec![Amount::ZERO; open_parts.len()]);
+    let find_position = |index: &usize| named_invoices.iter().position(|named| *named == open_parts[*index].0);
+    indexes.sort_by_cached_key(|index| find_position(index).unwrap_or(usize::MAX));
+    for index in indexes {
+        shares[index] = amount.min(open_parts[index].1).max(Amount::ZERO);
+        open_parts[index].1 -= shares[index];
+        amount -= shares[index];
+    }
+    shares
+}
 
 impl Account<'_> {
     /// Returns the original invoices and their amounts, by the number of each invoice of `creditor` that restores them.
@@ -187,21 +205,36 @@ impl Account<'_> {
     }
 
     /// Returns the invoices that restore debt of `original`, each with only that part as its amount and its remainder.
-    /// Their first parts count as paid first.
     pub(super) fn list_restored_parts(&self, original: &str) -> Result<Vec<Receivable>, ReportError> {
+        Ok(self.list_restored_reductions(original)?.into_iter().map(|(part, _)| part).collect())
+    }
+
+    /// Returns the results of [`Self::list_restored_parts`], each with what has paid it.
+    pub(super) fn list_restored_reductions(
+        &self,
+        original: &str,
+    ) -> Result<Vec<(Receivable, Vec<Reduction>)>, ReportError> {
         let mut invoices = Vec::new();
         for number in self.notes.restoring_invoices.get(original).into_iter().flatten() {
             let Some(invoice) = self.find_exact(DocumentKind::Invoice, number)? else { continue };
+            let parts = &self.notes.restored_parts[number];
+            let Some(index) = parts.iter().position(|(other, _)| other == original) else { continue };
+            let (mut open_parts, mut reductions) = (parts.clone(), Vec::new());
             let mut paid_amount = invoice.amount - invoice.remainder;
-            for (other, amount) in &self.notes.restored_parts[number] {
-                let remainder = *amount - paid_amount.min(*amount);
-                paid_amount -= *amount - remainder;
-                invoices.extend((other == original).then(|| Receivable {
-                    amount: *amount,
-                    remainder,
-                    ..invoice.clone()
-                }));
+            let sequence = invoice.sequence.filter(|_| paid_amount > Amount::ZERO);
+            for reduction in self.list_reductions(sequence.as_slice())?.remove(number).unwrap_or_default() {
+                let source = reduction.source.as_ref().filter(|_| parts.len() > 1);
+                let credit =
+                    source.map(|(kind, number)| self.find_issued_document(*kind, number)).transpose()?.flatten();
+                let named_invoices = credit.as_ref().map_or(&[][..], Document::get_named_invoices);
+                let amount = reduction.amount.min(paid_amount);
+                paid_amount -= amount;
+                let amount = pay_restored_parts(&mut open_parts, amount, named_invoices)[index];
+                reductions.extend((amount > Amount::ZERO).then_some(Reduction { amount, ..reduction }));
             }
+            pay_restored_parts(&mut open_parts, paid_amount, &[]);
+            invoices
+                .push((Receivable { amount: parts[index].1, remainder: open_parts[index].1, ..invoice }, reductions));
         }
         Ok(invoices)
     }

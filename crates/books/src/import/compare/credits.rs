@@ -526,17 +526,20 @@ fn explain_paid_invoices(credit: &mut NodeCredit, invoices: &mut [KnownInvoice])
 }
 
 /// Takes each credit note of `credit` as the cause of a difference of exactly its amount on a paid invoice, unless it is
-/// `listed_as_unapplied`, and all the rest of `credit` as that of all other such differences if the sums are equal.
-/// Returns the used amounts by the numbers of the credit notes.
+/// `listed_as_unapplied`, and all the rest of `credit` as that of all other such differences, without or with those of
+/// the partly paid invoices, if the sums are equal. Returns the used amounts by the numbers of the credit notes.
 fn explain_credited_invoices(
     credit: &mut NodeCredit,
     listed_as_unapplied: &HashSet<CreditKey>,
     invoices: &mut [KnownInvoice],
 ) -> HashMap<String, Amount> {
-    let mut by_amount = HashMap::<_, Vec<_>>::new();
-    for invoice in invoices.iter_mut().rev().filter(|invoice| invoice.difference > Amount::ZERO) {
-        if invoice.row.item.is_paid() && invoice.cause.is_none() {
+    let (mut by_amount, mut partly_paid) = (HashMap::<_, Vec<_>>::new(), Vec::new());
+    for invoice in invoices.iter_mut().rev().filter(|known| known.difference > Amount::ZERO && known.cause.is_none()) {
+        let item = &invoice.row.item;
+        if item.is_paid() {
             by_amount.entry(invoice.difference).or_default().push(invoice);
+        } else if item.status == ItemStatus::Open && item.settlement.is_some() && !item.is_cancelled {
+            partly_paid.push(invoice);
         }
     }
     let mut used_amounts = HashMap::new();
@@ -553,8 +556,13 @@ fn explain_credited_invoices(
         !used_amounts.contains_key(number) && !listed_as_unapplied.contains(&(DocumentKind::CreditNote, number.clone()))
     };
     let free_notes: Vec<_> = credit.credit_notes.clone().into_iter().filter(|(number, _)| is_free(number)).collect();
-    let invoices: Vec<_> = by_amount.into_values().flatten().collect();
-    let amount = sum_capped(invoices.iter().map(|invoice| invoice.difference));
+    let mut invoices: Vec<_> = by_amount.into_values().flatten().collect();
+    let mut amount = sum_capped(invoices.iter().map(|invoice| invoice.difference));
+    // `explain_reductions` compares the partly paid invoices if no paid one has a difference.
+    if (Amount(1)..credit.unmatched).contains(&amount) {
+        invoices.extend(partly_paid);
+        amount = sum_capped(invoices.iter().map(|invoice| invoice.difference));
+    }
     if amount == credit.unmatched
         && amount == credit.sum_payments() + sum_capped(free_notes.iter().map(|(_, amount)| *amount))
         && invoices.iter().all(|invoice| credit.sum_later_payments(invoice) == Amount::ZERO)

@@ -17,7 +17,7 @@ use crate::import::outcome::{ImportState, RowError};
 use crate::import::preview::Account;
 use crate::numbers::{get_number_key, hash_text};
 use crate::report::ReportError;
-use crate::report::receivables::{Receivable, Reduction};
+use crate::report::receivables::Receivable;
 
 impl Comparison<'_> {
     /// Holds the differences of the known invoices, also of those that are in no file.
@@ -140,6 +140,8 @@ impl Comparison<'_> {
             };
             (receipt_notes, rows.evidence.receipt_parts) =
                 self.reconcile_credits(&mut invoices, unmatched_rows, payments, &credits)?;
+        }
+        if may_involve_credit || self.options.release {
             self.note_explained_invoices(&invoices)?;
         }
         self.refuse_covered_invoices(&mut rows.new_invoices, shown_credit)?;
@@ -302,17 +304,13 @@ impl Comparison<'_> {
 
     /// Makes `invoice` what it would be if its returned payments had never been booked.
     fn add_restored_parts(&self, invoice: &mut KnownInvoice) -> Result<(), ReportError> {
-        invoice.restored_parts = self.account.list_restored_parts(&invoice.saved.number)?;
-        for part in &invoice.restored_parts {
+        for (part, later_reductions) in self.account.list_restored_reductions(&invoice.saved.number)? {
             // Without a deducted payment, the invoice would have been posted with that much more.
             let deductions = self.account.notes.restored_deductions.get(&invoice.saved.number);
             let deducted_amount = deductions.and_then(|amounts| amounts.get(&part.number)).copied().unwrap_or_default();
             let booked_amount = part.amount - deducted_amount;
             invoice.saved.amount += deducted_amount;
             invoice.saved.remainder += part.remainder;
-            let mut paid_amount = part.amount - part.remainder;
-            let later =
-                self.account.list_reductions(part.sequence.as_slice())?.remove(&part.number).unwrap_or_default();
             // The latest payment of exactly that amount is the returned one, or else the latest ones are.
             let mut payments: Vec<_> = (invoice.reductions.iter_mut().rev())
                 .filter(|reduction| matches!(reduction.source, Some((DocumentKind::Payment, _))))
@@ -320,11 +318,8 @@ impl Comparison<'_> {
             let amounts: Vec<_> = payments.iter().map(|payment| payment.amount).collect();
             let shares = spread_amount(booked_amount, &amounts, &[booked_amount]);
             payments.iter_mut().zip(shares).for_each(|(payment, share)| payment.amount -= share);
-            for reduction in later {
-                let amount = reduction.amount.min(paid_amount);
-                paid_amount -= amount;
-                invoice.reductions.push(Reduction { amount, ..reduction });
-            }
+            invoice.reductions.extend(later_reductions);
+            invoice.restored_parts.push(part);
             invoice.reductions.retain(|reduction| reduction.amount > Amount::ZERO);
         }
         Ok(())

@@ -8,20 +8,50 @@ use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::DocumentKind;
 
 use super::comparison::{Comparison, KnownInvoice};
+use super::credits::sum_capped;
 use crate::import::item::{ItemStatus, SettlementKind};
 use crate::import::notes::Note;
 use crate::report::ReportError;
 
 impl Comparison<'_> {
     /// Notes those of `invoices` that a row shows as paid, and that are not held in full because of credit elsewhere.
+    /// Revokes the notes of those that a row shows as open again.
     pub(super) fn note_explained_invoices(&mut self, invoices: &[KnownInvoice]) -> Result<(), ReportError> {
-        for KnownInvoice { row, saved, explained_amount, .. } in invoices {
-            // A complete export may lack an invoice only because it is older than that.
-            if *explained_amount > Amount::ZERO && row.item.is_paid() && row.item.row.is_some() {
-                self.account.plan_note(&Note::Explained(saved.number.clone()), &mut self.findings.submissions)?;
-            }
+        let mut has_all_credit = None;
+        // A complete export may lack an invoice only because it is older than that.
+        for KnownInvoice { row, saved, explained_amount, .. } in
+            invoices.iter().filter(|known| known.row.item.row.is_some())
+        {
+            let (item, noted) = (&row.item, self.account.notes.explained_invoices.get(&saved.number).copied());
+            let is_explained = *explained_amount > Amount::ZERO && item.is_paid();
+            let is_open =
+                item.status == ItemStatus::Open && item.has_open_amount && !row.is_refused() && !row.is_e_invoice;
+            let note = match noted {
+                None if is_explained => Note::Explained(saved.number.clone()),
+                Some((false, revision)) if is_explained => {
+                    Note::ExplainedRevision(saved.number.clone(), true, revision + 1)
+                }
+                Some((true, revision)) if is_open => {
+                    if has_all_credit.is_none() {
+                        has_all_credit = Some(self.has_all_unnamed_credit(invoices)?);
+                    }
+                    if !(self.options.release || (has_all_credit == Some(true) && *explained_amount == Amount::ZERO)) {
+                        continue;
+                    }
+                    Note::ExplainedRevision(saved.number.clone(), false, revision + 1)
+                }
+                _ => continue,
+            };
+            self.account.plan_note(&note, &mut self.findings.submissions)?;
         }
         Ok(())
+    }
+
+    /// Returns whether the files show all credit that has lowered `invoices`. Otherwise they may be older than that.
+    fn has_all_unnamed_credit(&self, invoices: &[KnownInvoice]) -> Result<bool, ReportError> {
+        let surplus = sum_capped(invoices.iter().map(|invoice| invoice.surplus));
+        Ok(surplus <= sum_capped(invoices.iter().map(|invoice| invoice.explained_amount))
+            && !self.has_unnamed_credit(invoices.iter().filter(|invoice| !invoice.is_stated))?)
     }
 
     /// Returns the numbers of the noted invoices that are still open, apart from `listed_numbers`.
@@ -30,7 +60,8 @@ impl Comparison<'_> {
         listed_numbers: &HashSet<&String>,
     ) -> Result<HashSet<String>, ReportError> {
         let mut numbers = HashSet::new();
-        for number in self.account.notes.explained_invoices.iter().filter(|number| !listed_numbers.contains(number)) {
+        let noted = self.account.notes.explained_invoices.iter();
+        for (number, _) in noted.filter(|(number, (is_paid, _))| *is_paid && !listed_numbers.contains(number)) {
             let saved = self.account.find_exact(DocumentKind::Invoice, number)?;
             numbers.extend(saved.filter(|saved| saved.remainder > Amount::ZERO).map(|saved| saved.number));
         }
@@ -43,7 +74,8 @@ impl Comparison<'_> {
         invoices: &mut [KnownInvoice],
         numbers: &HashSet<String>,
     ) -> Result<(), ReportError> {
-        if numbers.is_empty() || !self.has_stated_unnamed_credit(invoices)? {
+        let stated = invoices.iter().filter(|invoice| invoice.is_stated && invoice.row.item.has_open_amount);
+        if numbers.is_empty() || !self.has_unnamed_credit(stated)? {
             return Ok(());
         }
         for invoice in invoices.iter_mut().filter(|known| !known.is_stated && numbers.contains(&known.saved.number)) {
@@ -54,10 +86,12 @@ impl Comparison<'_> {
         Ok(())
     }
 
-    /// Returns whether a credit that does not name it has lowered one of `invoices` whose open amount the files have.
-    fn has_stated_unnamed_credit(&self, invoices: &[KnownInvoice]) -> Result<bool, ReportError> {
-        let stated = invoices.iter().filter(|invoice| invoice.is_stated && invoice.row.item.has_open_amount);
-        for reduction in stated.flat_map(|invoice| &invoice.reductions) {
+    /// Returns whether a credit that does not name it has lowered one of `invoices`.
+    fn has_unnamed_credit<'i, 'r: 'i>(
+        &self,
+        invoices: impl Iterator<Item = &'i KnownInvoice<'r>>,
+    ) -> Result<bool, ReportError> {
+        for reduction in invoices.flat_map(|invoice| &invoice.reductions) {
             if let Some((kind, number)) = &reduction.source
                 && !self.list_named_invoices(*kind, number)?.contains(&reduction.invoice)
             {

@@ -9,19 +9,20 @@ use std::io::Write;
 
 use jiff::civil;
 use serde::Deserialize;
-use sinbrook_protocol::ledger::{DocumentKey, DocumentKind};
-use sinbrook_protocol::{Amount, Date};
+use sinbrook_protocol::ledger::{DocumentKey, DocumentKind, Side};
+use sinbrook_protocol::{Amount, Date, LinkId};
 use utoipa::{IntoParams, ToSchema};
 
 use super::NoticeRow;
 use super::content::{NoticeLine, read_settled_claims};
 use super::parts::visit_notice_parts;
 use crate::calendar::to_civil_date;
-use crate::import::Account;
+use crate::import::{Account, pay_restored_parts};
 use crate::numbers::{append_year, remove_year};
 use crate::report::closings::{Closings, ExportScope};
 use crate::report::database::{Direction, MovementKind};
 use crate::report::movement::AppliedAmounts;
+use crate::report::receivables::Receivables;
 use crate::report::{LedgerReader, ReportError, Snapshot, Trustline, escape_formula};
 
 /// The longest account reference and nominal code of Sage 50.
@@ -144,18 +145,37 @@ fn find_original_number<'a>(
 }
 
 /// Divides what is applied to `line` among the invoices whose debt it restores, which the accounting system has reopened.
-/// The first of `restored_parts` are paid first, and `line` keeps the rest.
-fn split_line<'a>(line: &'a NoticeLine, restored_parts: &'a [(String, Amount)]) -> Vec<(&'a str, Amount)> {
-    let AppliedAmounts { amount, mut applied, remainder } = line.amounts;
-    let (mut paid_amount, mut shares) = (amount - remainder - applied, Vec::new());
-    for (number, part) in restored_parts {
-        let paid_share = paid_amount.min(*part).max(Amount::ZERO);
-        let share = (*part - paid_share).min(applied).max(Amount::ZERO);
-        (paid_amount, applied) = (paid_amount - paid_share, applied - share);
-        shares.extend((share > Amount::ZERO).then_some((number.as_str(), share)));
+/// `line` keeps the rest.
+fn split_line<'a>(
+    receivables: Receivables,
+    (link, issuer): (LinkId, Side),
+    line: &'a NoticeLine,
+    restored_parts: &'a [(String, Amount)],
+) -> Result<Vec<(&'a str, Amount)>, ReportError> {
+    let AppliedAmounts { amount, applied, remainder } = line.amounts;
+    let trustline = &receivables.snapshot.trustlines[link.get_index()];
+    let find_record = |kind, number: &str| {
+        trustline.find_document(receivables.ledger, &DocumentKey { issuer, kind, number: number.into() })
+    };
+    let (mut open_parts, mut paid_amount) = (restored_parts.to_vec(), amount - remainder - applied);
+    if restored_parts.len() > 1
+        && let Some(invoice) = find_record(DocumentKind::Invoice, &line.number)?
+    {
+        for reduction in receivables.list_reductions(link, &[invoice.sequence])? {
+            let credit = reduction.source.map(|(kind, number)| find_record(kind, &number)).transpose()?.flatten();
+            let named_invoices = credit.as_ref().map_or(&[][..], |credit| credit.document.get_named_invoices());
+            let share = reduction.amount.min(paid_amount);
+            paid_amount -= share;
+            pay_restored_parts(&mut open_parts, share, named_invoices);
+        }
     }
-    shares.extend((applied != Amount::ZERO || shares.is_empty()).then_some((line.number.as_str(), applied)));
-    shares
+    pay_restored_parts(&mut open_parts, paid_amount, &[]);
+    let numbers = restored_parts.iter().map(|(number, _)| number.as_str());
+    let mut shares: Vec<_> = numbers.zip(pay_restored_parts(&mut open_parts, applied, &[])).collect();
+    shares.retain(|(_, share)| *share > Amount::ZERO);
+    let rest = applied - shares.iter().map(|(_, share)| *share).sum();
+    shares.extend((rest != Amount::ZERO || shares.is_empty()).then_some((line.number.as_str(), rest)));
+    Ok(shares)
 }
 
 fn visit_payments(
@@ -180,7 +200,9 @@ fn visit_payments(
             // A refund belongs to the account that had the credit.
             let direction = if is_invoice { claim_direction } else { claim_direction.get_opposite() };
             let parts = restored_parts[direction as usize].get(&line.number).filter(|_| is_invoice);
-            for (number, amount) in split_line(line, parts.map_or(&[], Vec::as_slice)) {
+            let (receivables, account) =
+                (Receivables { snapshot, ledger }, (notice.link, trustline.get_creditor_side(direction)));
+            for (number, amount) in split_line(receivables, account, line, parts.map_or(&[], Vec::as_slice))? {
                 lines.push((direction, find_original_number(ledger, trustline, direction, line.kind, number)?, amount));
             }
         }

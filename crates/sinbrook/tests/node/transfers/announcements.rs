@@ -71,3 +71,27 @@ fn open_credit_for_two_announcements_holds_no_further_invoice() {
     assert_eq!(mill.import_rows(&[(19, 800, "INV-1041 INV-1042")]), "unmatched");
     assert_eq!(mill.get_debts(), (2800, 2000));
 }
+
+/// Returns a mill with an announcement of 600 without invoices, and a booked row of 600 for an invoice that this does not hold.
+fn launch_mill_with_unconfirmed_announcement() -> Mill {
+    let mill = Mill::launch_with_invoices(&[("INV-1041", 1000), ("INV-1042", 600)]);
+    assert_eq!(mill.issue_document(&mill.bakery, "announcement", "T-1", json!({"amount": "600"})), "new");
+    assert_eq!(mill.import_rows(&[(19, 600, "INV-1042")]), "saved");
+    mill
+}
+
+#[test]
+#[should_panic(expected = "bug 2122")]
+fn row_that_is_the_announced_money_ends_an_announcement_without_invoices() {
+    assert_eq!(launch_mill_with_unconfirmed_announcement().get_debts(), (1000, 1000), "bug 2122: owed debt is held");
+}
+
+#[test]
+fn announcement_outlasts_a_row_of_its_amount_until_the_owner_decides() {
+    let mill = launch_mill_with_unconfirmed_announcement();
+    assert_eq!(mill.get_debts(), (1000, 400));
+    let fields = json!({"amount": "600", "announcement": "T-1"});
+    assert_eq!(mill.type_payment("T-1", fields), "possible_duplicate");
+    mill.type_payment("T-1", json!({"amount": "600", "announcement": "T-1", "decision": "duplicate"}));
+    assert_eq!(mill.get_debts(), (1000, 1000));
+}
