@@ -1,7 +1,6 @@
 # 671: A payment before the catch-up ends the hold of a credit that a restored store lacks
 
-- **Status:** fixed, unless the node is killed between the catch-up and its first review. The next run then takes the payment for an earlier one.
-  That remainder follows from the code and has no test, because no fault stops the node at that point.
+- **Status:** fixed. A kill between the catch-up and the first review is bug 675.
 - **Found by:** the review of the fix of bug 666 (a model).
 - **Symptom:** The backup lacks an open credit of 450. While the peer is away, the owner confirms a payment of other money for the invoice that this holds.
   After the catch-up nothing is held for the credit, until its statement is imported again.

@@ -1,5 +1,7 @@
 //! Credits and decisions that the log has, and that a restored or a lost store lacks.
 
+use std::fs;
+
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -366,4 +368,32 @@ fn import_before_the_catch_up_posts_no_invoice_whose_credit_note_the_backup_lack
     assert_eq!(import_row(&mill, invoice), Value::Null);
     assert_eq!(mill.get_debts(), (3300, 3200), "bug 2408: credited debt is clearable");
     assert_eq!(code, "catching_up");
+}
+
+#[test]
+#[should_panic(expected = "bug 675")]
+fn lost_credit_stays_held_when_a_kill_precedes_the_first_review_of_a_queued_payment() {
+    let mut mill = launch_mill();
+    let backup = mill.write_backup();
+    mill.import_rows(&[(3, 450, "thanks")]);
+    mill.stop_bakery();
+    mill.restore_backup(&backup, "");
+    let fields = json!({"amount": "500", "invoices": ["INV-1001"], "value_date": get_date(19), "decision": "record"});
+    assert_eq!(mill.type_payment("P-1", fields), "new");
+    // No review succeeds while a directory replaces the store.
+    mill.node.stop(Signal::TERM);
+    let [path, moved_path] = ["transfers.sqlite", "moved.sqlite"].map(|name| mill.node.data_directory.join(name));
+    fs::rename(&path, &moved_path).unwrap();
+    fs::create_dir(&path).unwrap();
+    mill.bakery.start();
+    mill.node.start();
+    assert_eq!(mill.get_debts().0, 2300);
+    mill.node.stop(Signal::KILL);
+    fs::remove_dir(&path).unwrap();
+    fs::rename(&moved_path, &path).unwrap();
+    mill.node.start();
+    mill.get_debts();
+    // The answer to an import follows a review.
+    assert_eq!(mill.import_rows(&[(12, 300, "INV-1002")]), "saved");
+    assert_eq!(mill.get_debts(), (2000, 1550), "bug 675: the lost credit is not held");
 }
