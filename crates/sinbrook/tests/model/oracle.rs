@@ -14,6 +14,8 @@ use crate::view::{View, parse_units};
 const MAX_BANK_DELAY_DAYS: Day = 5;
 /// It may date a receipt this many days from the value date.
 const MAX_RECEIPT_DELAY_DAYS: Day = 10;
+/// A payment without a value date may be booked this many days after its receipt.
+const MAX_BOOKING_DELAY_DAYS: Day = 45;
 
 /// A broken invariant: its name, and the values.
 pub type Violation = (&'static str, String);
@@ -44,6 +46,8 @@ pub struct Oracle {
     /// What the node has acknowledged.
     pub messages: BTreeSet<(Route, Id)>,
     pub open_amounts: Vec<OpenAmount>,
+    /// The day on which each payment without a value date has reached the log.
+    pub booking_days: BTreeMap<Id, Day>,
     /// The events that were sent by a route that may book them, even if the request has no answer.
     pub bookable_events: BTreeSet<Id>,
     /// The events that each invoice is net of in the file that has posted it.
@@ -111,8 +115,10 @@ impl Oracle {
     /// Returns whether the dates that the node knows allow `payment` to be the money of `receipt`.
     fn may_record_receipt(&self, payment: &Event, receipt: &Event) -> bool {
         let mut messages = self.messages.iter().filter(|(_, id)| *id == payment.id);
+        let is_near_booking = (self.booking_days.get(&payment.id))
+            .is_some_and(|day| (day - MAX_BOOKING_DELAY_DAYS..=day + MAX_RECEIPT_DELAY_DAYS).contains(&receipt.day));
         (payment.day - receipt.day).abs() <= MAX_RECEIPT_DELAY_DAYS
-            || messages.all(|(route, _)| *route == Route::UndatedPayment)
+            || (is_near_booking && messages.all(|(route, _)| *route == Route::UndatedPayment))
     }
 
     /// Returns the events that the messages prove to be distinct, and for each whether they name its only invoice.

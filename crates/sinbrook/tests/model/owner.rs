@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde_json::{Value, json};
 
 use crate::accounts::{Event, EventKind};
-use crate::files::{format_date, format_event_number, list_invoice_numbers};
+use crate::files::{format_date, format_event_number, format_remittance, list_invoice_numbers};
 use crate::history::{Action, Answer, ExportOption, Id, Remittance, Step};
 use crate::nodes::poll_with_timeout;
 use crate::oracle::{Route, Violation};
@@ -110,8 +110,13 @@ impl Run {
             // The node may have paired it with the other of two equal rows, which must stay booked.
             let is_neutral = has_equal_row && self.get_uncounted_amount(payment_event) == payment_event.amount;
             // Or with the one that the owner has dismissed, after recording the other.
+            let has_identical_row = self.accounts.iter_payments().any(|other| {
+                other.id != payment
+                    && (other.day, other.amount) == (payment_event.day, payment_event.amount)
+                    && format_remittance(&self.accounts, other) == format_remittance(&self.accounts, payment_event)
+            });
             let is_paired = is_paired
-                && !(has_equal_row
+                && !(has_identical_row
                     && self.view.sum_booked_amounts(&self.accounts)[&payment] > 0
                     && self.dismissed_transfers.iter().any(|id| message.contains(id)));
             return match () {
@@ -320,7 +325,10 @@ impl Run {
         self.check_node(Duration::ZERO)?;
         let Some(debit) = self.accounts.events.values().find(|event| event.amount < 0).cloned() else { return Ok(()) };
         let amount = self.accounts.get_balance() - self.oracle.surplus_amount - self.view.debt;
-        if (self.oracle.is_return_dismissed || self.has_wrong_deduction || !self.oracle.rejected_payments.is_empty())
+        let is_returned_deduction =
+            |event: &Event| debit.kind == EventKind::Return(event.id) && self.oracle.get_deducted_amount(event) > 0;
+        let is_displaced = self.has_wrong_deduction && self.accounts.iter_payments().any(is_returned_deduction);
+        if (self.oracle.is_return_dismissed || is_displaced || !self.oracle.rejected_payments.is_empty())
             && (1..=-debit.amount).contains(&amount)
         {
             self.force_document("invoice", json!({"number": MANUAL_INVOICE_NUMBER, "amount": amount.to_string()}))?;

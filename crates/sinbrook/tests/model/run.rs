@@ -151,6 +151,9 @@ impl Run {
             self.view.read_transfers(&self.nodes);
             return Ok(());
         }
+        for &(_, id) in self.oracle.messages.iter().filter(|(route, _)| *route == Route::UndatedPayment) {
+            self.oracle.booking_days.entry(id).or_insert(self.day);
+        }
         let mut result = Ok(());
         let view = poll_with_timeout(timeout, || {
             let view = self.view.read_next(&self.nodes, self.billed_amount);
