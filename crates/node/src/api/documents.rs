@@ -118,8 +118,9 @@ impl DocumentRequest {
     }
 }
 
-/// Returns the error for a refusal on `trustline`. One that is over a limit says who must raise which.
-pub(super) fn explain_refusal(trustline: &TrustlineView<'_>, error: SubmitError) -> ApiError {
+/// Returns the error for a refusal on `trustline`. One that is over a limit says who must raise which. With
+/// `has_raised_limit`, the request has raised this firm's `accepted_limit` by an entry that may be unconfirmed.
+pub(super) fn explain_refusal(trustline: &TrustlineView<'_>, error: SubmitError, has_raised_limit: bool) -> ApiError {
     if let (SubmitError::Rejected(Rejection::NotOpen), Some(closed_by)) = (&error, ClosedBy::from_view(trustline)) {
         let mut error = ApiError::from(error);
         error.detail.message += match closed_by {
@@ -138,7 +139,9 @@ pub(super) fn explain_refusal(trustline: &TrustlineView<'_>, error: SubmitError)
         (debtor, "accepted_limit", parties[debtor].terms.accepted_limit),
         (creditor, "granted_limit", parties[creditor].terms.granted_limit),
     ];
-    let low_limits: Vec<_> = limits.into_iter().filter(|(_, _, limit)| *limit < exposure).collect();
+    let is_raised = |side| has_raised_limit && side == debtor && side == trustline.side;
+    let low_limits: Vec<_> =
+        limits.into_iter().filter(|&(side, _, limit)| limit < exposure && !is_raised(side)).collect();
     for (side, field, limit) in &low_limits {
         error.detail.message += &format!("; {} must raise its {field} from {limit} to {exposure}", get_name(*side));
     }

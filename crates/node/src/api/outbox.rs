@@ -287,6 +287,6 @@ fn describe_refusal(node: &Node, contacts: &Contacts, id: i64, refusal: Refusal)
     RefusedDocument {
         document: UnsavedDocument::new(id, &trustline, contacts, &refusal.document),
         refused_at: to_timestamp(refusal.refused_at),
-        error: explain_refusal(&trustline, refusal.rejection.into()).detail,
+        error: explain_refusal(&trustline, refusal.rejection.into(), false).detail,
     }
 }

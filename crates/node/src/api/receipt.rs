@@ -132,6 +132,7 @@ struct Submission {
     document: Document,
     /// The outbox had its identity already.
     was_pending: bool,
+    raises_limit: bool,
 }
 
 fn build_release_error(cause: &str) -> ApiError {
@@ -148,7 +149,7 @@ impl Submission {
             Ok(DocumentState::Queued) => Ok(self.describe_queued(node)),
             Ok(state) => self.describe_saved(node, state.into()),
             Err(SubmitError::Rejected(cause @ Rejection::NoEffect)) => Ok(Receipt::without_effect(cause)),
-            Err(error) => Err(explain_refusal(&node.get_trustline(self.link), error)),
+            Err(error) => Err(explain_refusal(&node.get_trustline(self.link), error, self.raises_limit)),
         }
     }
 
@@ -229,10 +230,10 @@ impl AppState {
             let mut documents = Vec::new();
             let mut add_document = |(link, submission): (LinkId, D)| {
                 let submission = submission.into();
-                let document = submission.document.clone();
+                let (document, raises_limit) = (submission.document.clone(), submission.options.raises_limit);
                 documents.push(Ok((link, submission)));
                 let was_pending = node.find_pending_match(link, &document).is_some();
-                Submission { link, document, was_pending }
+                Submission { link, document, was_pending, raises_limit }
             };
             let submissions: Vec<_> = build(node).into_iter().map(|item| item.map(&mut add_document)).collect();
             let issued = submissions.iter().flatten().map(|submission| (submission.link, &submission.document));

@@ -163,7 +163,7 @@ async fn explain_refusals(
     for chunk in results.chunks(32 * CHUNK_DOCUMENT_COUNT).map(<[_]>::to_vec) {
         let explain_chunk = |node: &Node| -> Vec<_> {
             let explain_result = |(link, result): (_, Result<_, _>)| {
-                result.map_err(|error| explain_refusal(&node.get_trustline(link), error))
+                result.map_err(|error| explain_refusal(&node.get_trustline(link), error, false))
             };
             chunk.into_iter().map(explain_result).collect()
         };
