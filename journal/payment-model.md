@@ -151,3 +151,10 @@ of five runs with two restarts before that step, which give the review time.
 | 806018 | It wrongly called a credit a part of a deduction, which then had no room for the returned payment | That is a wrong decision, after which it restores the return by hand |
 | 800911, 801342 | It expected `--release` to end the hold of a receipt on the invoice that it had issued by hand for a return. The export lacks that invoice, as it would if the receipt had paid it | It releases such a hold by hand |
 | 800553 | It recorded a payment twice, and dismissed an equal one for another invoice to make up for that. The export rightly holds that invoice | That invoice may keep an import's hold of exactly the surplus |
+
+## Errors of the model that remain
+
+| Seed | Error | Correction, which is not made |
+|---|---|---|
+| 803364, in about one run of four | The race of 200013. A background review releases an excess hold while `set_day` waits, and the set-off follows. The next statement already finds nothing open of that invoice, but the oracle counts the set-off as later than its rows | Read the view again after `set_day`. That narrows the race, and does not end it |
+| 901161 | The owner records a row twice, and dismisses an equal row of another invoice to make up for that. The debt is right, but the bound of that invoice still counts the dismissed row, whose money the ledger has applied to a third one | Add such a payment to `unnamed_events`. The seed passed with that, in one run |

@@ -19,6 +19,7 @@
 - **Cost:** The payer cannot release an announcement of which nothing is left. If its money never comes, or is part of a larger payment
   that does not confirm it, the hold stays until an import with `--release` or a manual release. Each review reads the peer's holds.
 - **Open:** An announcement loses its hold if other recent payments add up to about its amount, if a credit cuts it after 45 days, or if a credit note
-  cuts an invoice that it names. The announced money is then clearable on other invoices. To hold it in the first case caused 298. No fix was tried
+  or another payment cuts an invoice that it names (model seeds 902127 and 900481). The announced money is then clearable on other invoices. To hold it in the first case caused 298. No fix was tried
   for the other two. Expected to fail: `holds_an_announcement_beside_another_payment_of_about_its_amount`,
-  `holds_an_announcement_that_a_credit_note_cuts_after_45_days`, `holds_the_excess_of_an_announcement_after_a_credit_note_on_its_named_invoice`.
+  `holds_an_announcement_that_a_credit_note_cuts_after_45_days`, `holds_the_excess_of_an_announcement_after_a_credit_note_on_its_named_invoice`,
+  `holds_an_announcement_that_another_payment_cuts_on_its_named_invoice`.

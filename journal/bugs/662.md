@@ -15,4 +15,4 @@
 - **Test:** `transfers::restores::restore_keeps_the_holds_of_a_later_credit_that_has_displaced_a_known_one`, `repeated_decision_keeps_the_holds_of_a_later_credit` and
   `restore_keeps_the_hold_of_a_later_credit_after_the_known_one_is_dismissed_again`, which failed before.
 - **Cost:** A hold whose release was lost with the disk, or that a peer before 0.4.0 keeps from shrinking, now waits for the owner.
-  So does the amount of a known credit that is still open, if a review has released one of its holds after the backup.
+  So does the amount of a known credit that is still open, if a review has released one of its holds after the backup. That is [bug 2149](2149.md).

@@ -19,7 +19,7 @@ use crate::report::ReportError;
 pub(super) struct HeldDifference {
     amount: Amount,
     /// The part that no receipt accounts for.
-    floor: Amount,
+    pub floor: Amount,
 }
 
 impl Account<'_> {

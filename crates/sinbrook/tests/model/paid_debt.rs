@@ -184,3 +184,19 @@ fn posts_no_paid_debt_for_a_credit_note_that_replaces_a_returned_payment() {
         20 {"Invoice":{"id":103,"total":1200}}"#;
     assert_history("bug 2146", history);
 }
+
+#[test]
+fn posts_no_paid_invoice_of_an_older_export_for_credit_on_a_held_invoice() {
+    let history = r#"
+        0 {"Invoice":{"id":1,"total":400}}
+        4 {"Payment":{"id":5,"amount":470,"invoices":[1],"text":"Nothing"}}
+        10 {"Invoice":{"id":19,"total":1000}}
+        10 {"EInvoice":{"id":19,"made":10}}
+        12 {"Invoice":{"id":22,"total":600}}
+        12 {"Statement":{"format":"DetailedCsv","first":4,"last":12}}
+        14 {"Payment":{"id":25,"amount":1400,"invoices":[19,21],"text":"Nothing"}}
+        14 {"Decide":{"index":2,"answer":"Defaults"}}
+        18 {"Export":{"made":18,"options":["Totals","Complete"]}}
+        18 {"Export":{"made":10,"options":["Totals","ClosedItems"]}}"#;
+    assert_history("bug 2148", history);
+}

@@ -109,6 +109,8 @@ impl Comparison<'_> {
         let placements = self.find_placements(claims, known_invoices, listed_as_unapplied)?;
         let known_rival = known_invoices.iter().map(|invoice| invoice.difference + invoice.overtaken_amount).max();
         let known_rival = known_rival.unwrap_or_default().max(placements.unstated_set_off_amount);
+        let has_held_rival = claims.iter().any(|claim| claim.share > Amount::ZERO)
+            && self.has_surplus_on_held_invoice(known_invoices)?;
         let known_share =
             known_invoices.iter().map(|invoice| invoice.explained_amount).filter(|share| *share > Amount::ZERO).min();
         // Only the first two of each order can be the extreme one among the others.
@@ -135,7 +137,8 @@ impl Comparison<'_> {
             let least_rival = if claim.has_deduction() { Amount(1) } else { placements.get_least_part(claim.share) };
             // Open credits of exactly the reduction explain it better than a share and other money do.
             let has_open_rival = claim.has_deduction() && placements.open_sums.contains(&get_reduction(claim.item));
-            let may_lose_share = claim.share > Amount::ZERO && (largest_rival >= least_rival || has_open_rival);
+            let may_lose_share =
+                claim.share > Amount::ZERO && (largest_rival >= least_rival || has_open_rival || has_held_rival);
             let may_include_credit = || {
                 placements.may_be_deducted(DocumentKind::Payment, claim)
                     || (!claim.item.is_prepaid && placements.may_be_deducted(DocumentKind::CreditNote, claim))
@@ -145,6 +148,19 @@ impl Comparison<'_> {
             may_lose_share || placements.is_named(claim) || (claim.has_deduction() && may_include_credit())
         };
         Ok(claims.iter().enumerate().map(is_ambiguous).collect())
+    }
+
+    /// Returns whether the files lack credit on one of `known_invoices` that an earlier import has shown as further reduced.
+    /// The files may be the older ones, and the hold of that import does not cover what the credit has closed.
+    fn has_surplus_on_held_invoice(&self, known_invoices: &[KnownInvoice]) -> Result<bool, ReportError> {
+        for known in known_invoices.iter().filter(|known| known.surplus > Amount::ZERO && !self.may_release(known.row))
+        {
+            if self.account.read_held_difference(&known.saved.number)?.floor > known.difference + known.explained_amount
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Reads the reductions of the node's invoices that are recent enough to concern one of `claims`.

@@ -424,3 +424,21 @@ fn holds_only_the_discount_of_an_invoice_that_a_payment_without_invoices_has_pai
     mill.import_file(&build_export(&["1,2000,2000", "2,1000,0"]), "");
     assert_eq!(mill.get_debts(), (2020, 2000), "bug 243: owed debt is held");
 }
+
+#[test]
+fn refuses_a_new_invoice_whose_credit_lies_on_one_that_an_earlier_import_holds() {
+    for (earlier_row, row, query, expected) in [
+        ("1,1000,0", "2,400,0", "", "2 unclear"),
+        ("1,1000,500", "2,900,500", "", "2 unclear"),
+        ("1,1000,0", "2,400,0", "release=true", "2 new"),
+        ("1,1000,1000", "2,400,0", "", "2 new"),
+        ("1,1000,1000", "2,900,500", "", "2 new"),
+        ("1,1000,0", "2,400,400", "", "2 new"),
+    ] {
+        let mut mill = Mill::with_invoices("Bakery,1,1000");
+        mill.issue_document("P-1", build_payment(400, &[], None));
+        mill.import_file(&build_export(&[earlier_row]), "");
+        let outcomes = mill.import_file(&build_export(&[row, "1,1000,1000"]), query);
+        assert_eq!(outcomes[0], expected, "{earlier_row} {row} {query}");
+    }
+}
