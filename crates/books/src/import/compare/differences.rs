@@ -8,6 +8,7 @@ use sinbrook_protocol::ledger::{DocumentBody, DocumentKind};
 
 use super::comparison::{Comparison, IdentifiedRows, KnownInvoice};
 use super::credits::{UnmatchedRows, has_unknown_reduction, spread_amount};
+use super::explained_invoices::mark_unproven_differences;
 use super::open_amounts::sum_shown_credit;
 use super::report::{Difference, ImportedItem, Remedy};
 use crate::calendar::to_protocol_date;
@@ -141,6 +142,7 @@ impl Comparison<'_> {
             (receipt_notes, rows.evidence.receipt_parts) =
                 self.reconcile_credits(&mut invoices, unmatched_rows, payments, &credits)?;
         }
+        mark_unproven_differences(&mut invoices, &explained_numbers);
         if may_involve_credit || self.options.release {
             self.note_explained_invoices(&invoices)?;
         }

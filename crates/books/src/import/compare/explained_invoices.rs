@@ -13,6 +13,8 @@ use crate::import::item::{ItemStatus, SettlementKind};
 use crate::import::notes::Note;
 use crate::report::ReportError;
 
+const PAID_REASON: &str = "an earlier file shows it as paid";
+
 impl Comparison<'_> {
     /// Notes those of `invoices` that a row shows as paid, and that are not held in full because of credit elsewhere.
     /// Revokes the notes of those that a row shows as open again.
@@ -80,7 +82,7 @@ impl Comparison<'_> {
         }
         for invoice in invoices.iter_mut().filter(|known| !known.is_stated && numbers.contains(&known.saved.number)) {
             let item = &mut invoice.row.item;
-            item.status = ItemStatus::Closed("an earlier file shows it as paid".into());
+            item.status = ItemStatus::Closed(PAID_REASON.into());
             (item.amount, item.settlement, invoice.is_stated) = (Amount::ZERO, Some(SettlementKind::Payment), true);
         }
         Ok(())
@@ -99,5 +101,22 @@ impl Comparison<'_> {
             }
         }
         Ok(false)
+    }
+}
+
+/// Suggests no document for the restated `invoices` with `numbers`, because their credit may lie on an omitted invoice.
+pub(super) fn mark_unproven_differences(invoices: &mut [KnownInvoice], numbers: &HashSet<String>) {
+    let restated = invoices.iter_mut().filter(|known| known.is_stated && numbers.contains(&known.saved.number));
+    // A complete export states by itself that the invoice is paid.
+    for invoice in
+        restated.filter(|known| matches!(&known.row.item.status, ItemStatus::Closed(reason) if reason == PAID_REASON))
+    {
+        invoice.row.item.may_be_owed = true;
+        invoice.cause.get_or_insert_with(|| {
+            format!(
+                "{PAID_REASON}, by credit that these files omit or show on another invoice (record any missing \
+                 payment, and import an export that also has the paid invoices with --release)"
+            )
+        });
     }
 }

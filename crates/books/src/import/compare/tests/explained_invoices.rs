@@ -79,13 +79,26 @@ fn holds_a_further_payment_beside_payments_and_a_credit_note_without_invoices() 
     }
 }
 
-#[test]
-#[should_panic(expected = "bug 2123")]
-fn holds_nothing_of_an_explained_invoice_whose_credit_lies_on_an_omitted_invoice() {
+/// Returns a mill after an export that omits invoice 1, which has a part of the payment that explains invoice 3.
+fn import_without_credited_invoice() -> Mill {
     let mut mill = Mill::with_invoices("Bakery,1,300\nBakery,2,1000\nBakery,3,500");
     mill.issue_document("P-1", build_payment(500, &[], None));
     mill.import_file(&build_export(&["1,300,300", "2,1000,1000", "3,500,0"]), "");
     assert_eq!(mill.get_debts(), (1300, 1300));
     mill.import_file(&build_export(&["2,1000,1000"]), "");
-    assert_eq!(mill.get_debts(), (1300, 1300), "bug 2123: owed debt is held");
+    mill
+}
+
+#[test]
+#[should_panic(expected = "bug 2123")]
+fn holds_nothing_of_an_explained_invoice_whose_credit_lies_on_an_omitted_invoice() {
+    assert_eq!(import_without_credited_invoice().get_debts(), (1300, 1300), "bug 2123: owed debt is held");
+}
+
+#[test]
+fn suggests_no_payment_for_an_explained_invoice_whose_credit_may_lie_on_an_omitted_invoice() {
+    let mut mill = import_without_credited_invoice();
+    assert_eq!((&mill.commands, &mill.settlements), (&vec![], &vec![]));
+    mill.import_file(&build_export(&["1,300,300", "2,1000,1000", "3,500,0"]), "release=true");
+    assert_eq!(mill.get_debts(), (1300, 1300));
 }
