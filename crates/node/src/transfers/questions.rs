@@ -97,7 +97,12 @@ fn find_look_alike(register: &Register, payment: &Payment) -> Result<Option<Paym
 }
 
 /// Fails if the owner must confirm `draft` for another cause than a recorded payment.
-pub(super) fn check_plausibility(register: &Register, draft: &Draft, names_transfer: bool) -> Result<(), PaymentError> {
+pub(super) fn check_plausibility(
+    register: &Register,
+    draft: &Draft,
+    names_transfer: bool,
+    payments: &[Payment],
+) -> Result<(), PaymentError> {
     let Draft { payment, announced_amount, transfer_indexes, .. } = draft;
     let transfers: Vec<_> = transfer_indexes.iter().map(|index| &register.get_transfers()[*index]).collect();
     if let Some(message) = find_transfer_doubt(register, draft, &transfers)? {
@@ -116,6 +121,11 @@ pub(super) fn check_plausibility(register: &Register, draft: &Draft, names_trans
         let message = "it is a refund of more than the other firm owes, so it may return money that was never recorded; \
                        dismiss the transfer unless the other firm has recorded that money and dismisses its debit";
         return Err(PaymentError::NeedsConfirmation(message.into()));
+    }
+    if transfers.is_empty()
+        && let Some(message) = find_exchanged_announcement(register, payment, payments)?
+    {
+        return Err(PaymentError::NeedsConfirmation(message));
     }
     // To record a transfer by its id answers the question in its message.
     if let Some(message) = register.find_unknown_deduction(payment)?
@@ -143,6 +153,36 @@ pub(super) fn check_plausibility(register: &Register, draft: &Draft, names_trans
         }
     }
     find_erasure(register, payment)?.map_or(Ok(()), |message| Err(PaymentError::NeedsConfirmation(message)))
+}
+
+/// Returns the question about `typed` if one of `payments` is a bank row that fits its announcement, but has confirmed
+/// another one. It is no `possible_duplicate`, because `duplicate` would end the only hold of the other money.
+fn find_exchanged_announcement(
+    register: &Register,
+    typed: &Payment,
+    payments: &[Payment],
+) -> Result<Option<String>, ReportError> {
+    let Some(open) = typed.announcement.as_ref().and_then(|number| register.announcements.by_number.get(number)) else {
+        return Ok(None);
+    };
+    let invoices = if typed.invoices.is_empty() { &open.invoices } else { &typed.invoices };
+    for row in payments.iter().filter(|row| row.is_from_statement() && row.amount == typed.amount) {
+        if let Some(other) = row.announcement.as_ref().filter(|other| **other != open.number)
+            && row.is_near(typed)
+            && count_days(row.date, open.date) <= MAX_BANK_DELAY_DAYS
+            && share_invoice(&row.invoices, invoices) == Some(true)
+            && let Some(saved) = register.account.find_exact(DocumentKind::Payment, &row.number)?
+            && saved.sequence.is_none_or(|sequence| sequence > open.sequence)
+        {
+            return Ok(Some(format!(
+                "{} has confirmed announcement {other:?}, but may be this money; if it is, confirm {:?} only when the \
+                 money of {other:?} has arrived",
+                row.format_label(),
+                open.number
+            )));
+        }
+    }
+    Ok(None)
 }
 
 /// Returns the question about `payment` if the entry rules of the peer's older release would let it erase a hold.

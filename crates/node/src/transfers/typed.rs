@@ -199,7 +199,7 @@ fn plan_payment(
         if request.decision.is_some() {
             return Err(PaymentError::Invalid("no recorded payment can be the same money".into()));
         }
-        check_plausibility(register, &draft, request.transfer.is_some())?;
+        check_plausibility(register, &draft, request.transfer.is_some(), payments)?;
     }
     let (mut rest, mut first_document) = (draft.payment.amount, None);
     loop {

@@ -188,3 +188,34 @@ fn counts_two_credit_notes_once_whose_sum_equals_the_reduction_of_one_new_invoic
 fn books_no_money_twice_in_seed_801756() {
     assert_seed("bug 2172", 801756);
 }
+
+#[test]
+fn asks_about_an_announced_payment_whose_row_has_confirmed_an_equal_announcement() {
+    for has_date in [true, false] {
+        let history = format!(
+            r#"
+            0 {{"Invoice":{{"id":2,"total":600}}}}
+            0 {{"Type":{{"id":2,"has_date":true}}}}
+            6 {{"Payment":{{"id":4,"amount":200,"invoices":[2],"text":"Announcement"}}}}
+            6 {{"Announce":{{"id":4,"has_invoices":true}}}}
+            10 {{"Payment":{{"id":8,"amount":200,"invoices":[2],"text":"Invoices"}}}}
+            10 {{"Announce":{{"id":8,"has_invoices":false}}}}
+            10 {{"Statement":{{"format":"DetailedCsv","first":10,"last":10}}}}
+            12 {{"Type":{{"id":8,"has_date":{has_date}}}}}"#
+        );
+        assert_history("bug 4101", &history);
+    }
+}
+
+#[test]
+fn asks_about_a_credit_note_whose_deduction_a_restored_disk_lacks() {
+    let history = r#"
+        0 {"Invoice":{"id":1,"total":400}}
+        0 {"CreditNote":{"id":2,"amount":130,"invoice":1}}
+        0 "StopDebtor"
+        2 "Backup"
+        4 {"Export":{"made":4,"options":["Totals"]}}
+        8 "Restore"
+        24 {"Type":{"id":2,"has_date":true}}"#;
+    assert_history("bug 4102", history);
+}

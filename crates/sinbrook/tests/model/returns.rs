@@ -322,3 +322,34 @@ fn holds_nothing_if_one_payment_has_the_excess_of_two_overpayments() {
         26 {"Export":{"made":26,"options":[]}}"#;
     assert_history("bug 2117", history);
 }
+
+#[test]
+#[should_panic(expected = "bug 2111: final debt is wrong")]
+fn restores_a_dismissed_unnamed_payment_that_is_a_part_of_a_deduction() {
+    let history = r#"
+        0 {"Invoice":{"id":1,"total":1000}}
+        0 {"Payment":{"id":2,"amount":200,"invoices":[1],"text":"Nothing"}}
+        0 {"Payment":{"id":3,"amount":200,"invoices":[1],"text":"Nothing"}}
+        14 {"Statement":{"format":"Csv","first":-10,"last":6}}
+        14 {"Export":{"made":14,"options":["Totals","ClosedItems"]}}
+        18 {"Decide":{"index":1,"answer":"Truth"}}
+        20 {"Return":{"id":18,"payment":2}}"#;
+    assert_history("bug 2111", history);
+}
+
+#[test]
+#[should_panic(expected = "bug 4103: final debt is wrong")]
+fn restores_a_dismissed_payment_whose_question_has_named_another_deduction() {
+    let history = r#"
+        0 {"Invoice":{"id":2,"total":1200}}
+        6 {"Payment":{"id":4,"amount":200,"invoices":[2],"text":"Nothing"}}
+        6 {"Payment":{"id":5,"amount":400,"invoices":[2],"text":"Nothing"}}
+        8 {"Export":{"made":6,"options":["Totals"]}}
+        8 {"Payment":{"id":10,"amount":300,"invoices":[110],"text":"Nothing"}}
+        16 {"Invoice":{"id":110,"total":1200}}
+        18 {"Statement":{"format":"Camt","first":-26,"last":10}}
+        24 {"Export":{"made":16,"options":["Totals"]}}
+        24 {"Decide":{"index":2,"answer":"Part"}}
+        28 {"Return":{"id":32,"payment":10}}"#;
+    assert_history("bug 4103", history);
+}

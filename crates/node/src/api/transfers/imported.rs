@@ -2,16 +2,17 @@
 
 use std::collections::BTreeSet;
 
-use sinbrook_books::import::{Firm, find_note_text};
+use sinbrook_books::import::bank::StoredCredits;
+use sinbrook_books::import::{Account, Firm, find_note_text};
 use sinbrook_books::report::ReportError;
 use sinbrook_protocol::ledger::{Document, DocumentKind};
-use sinbrook_protocol::{LinkId, Node};
+use sinbrook_protocol::{LinkId, Node, TrustlineId};
 
 use crate::api::documents::{CreditNoteRequest, DocumentRequest};
 use crate::api::imports::build_plan;
 use crate::api::{ApiError, AppState};
 use crate::store::Reader;
-use crate::transfers::{PaymentDecision, PaymentError};
+use crate::transfers::{CreditReader, PaymentDecision, PaymentError};
 
 /// Returns those of `links` whose log or outbox has a document of `kind` that `is_selected`. It needs no books.
 pub(super) async fn select_links(
@@ -43,6 +44,27 @@ pub(super) async fn select_links(
     state.read_ledger(search_logs).await
 }
 
+/// Returns the links of those of the trustlines `ids` that have not caught up since a restore.
+async fn select_restored_links(state: &AppState, ids: BTreeSet<TrustlineId>) -> Result<BTreeSet<LinkId>, ApiError> {
+    let list_stale = move |node: &Node| -> Vec<_> {
+        let links = ids.iter().filter_map(|id| Some((*id, node.find_link(*id)?)));
+        links.filter(|(_, link)| !node.get_trustline(*link).has_caught_up).collect()
+    };
+    let stale_links = state.engine.look_up(list_stale).await;
+    if stale_links.is_empty() {
+        return Ok(BTreeSet::new());
+    }
+    let credits = CreditReader::new(state.data_directory.to_path_buf());
+    let select_restored = move || {
+        let mut links = BTreeSet::new();
+        for (id, link) in stale_links {
+            links.extend(credits.is_restored(id)?.then_some(link));
+        }
+        Ok::<_, ReportError>(links)
+    };
+    Ok(state.limits.run_blocking(select_restored).await??)
+}
+
 /// Replaces each credit note of `requests` that an import may have deducted from its invoice by that question.
 pub async fn check_credit_notes(
     state: &AppState,
@@ -59,8 +81,16 @@ pub async fn check_credit_notes(
     if ids.is_empty() {
         return Ok(());
     }
+    let restored_links = select_restored_links(state, ids.clone()).await?;
+    let get_invoice = |request: &_| match request {
+        DocumentRequest::Invoice(invoice) => Some((invoice.trustline_id, invoice.number.clone())),
+        _ => None,
+    };
+    let new_invoices: BTreeSet<_> =
+        requests.iter().flatten().filter(|_| !restored_links.is_empty()).filter_map(get_invoice).collect();
     let links = state.engine.look_up(|node| ids.into_iter().filter_map(|id| node.find_link(id)).collect()).await;
     let links = select_links(state, links, DocumentKind::Limit, |document| find_note_text(document).is_some()).await?;
+    let links = &links | &restored_links;
     if links.is_empty() {
         return Ok(());
     }
@@ -76,13 +106,33 @@ pub async fn check_credit_notes(
                     note.invoice.as_deref(),
                     note.issue_date,
                 )?;
-                doubts.extend(deduction.map(|label| (*index, label)));
+                if let Some(label) = deduction {
+                    doubts.push((*index, PaymentError::PossibleDuplicate(label)));
+                } else if restored_links.contains(&link) && may_concern_lost_invoice(&account, note, &new_invoices)? {
+                    let message = "this node was restored, and has not heard from the other firm's node since, so it \
+                                   does not know whether a later import has deducted this credit note";
+                    doubts.push((*index, PaymentError::NeedsConfirmation(message.into())));
+                }
             }
         }
         Ok::<_, ReportError>(doubts)
     };
-    for (index, label) in build_plan(state, scope, list_doubts).await?.0 {
-        requests[index] = Err(PaymentError::PossibleDuplicate(label).into());
+    for (index, error) in build_plan(state, scope, list_doubts).await?.0 {
+        requests[index] = Err(error.into());
     }
     Ok(())
+}
+
+/// Returns whether `note` is new, and names no invoice of `account` and none of the `new_invoices` of its batch.
+fn may_concern_lost_invoice(
+    account: &Account,
+    note: &CreditNoteRequest,
+    new_invoices: &BTreeSet<(TrustlineId, String)>,
+) -> Result<bool, ReportError> {
+    if account.find_exact(DocumentKind::CreditNote, &note.number)?.is_some() {
+        return Ok(false);
+    }
+    let Some(invoice) = &note.invoice else { return Ok(true) };
+    Ok(!new_invoices.contains(&(account.id, invoice.clone()))
+        && account.find_exact(DocumentKind::Invoice, invoice)?.is_none())
 }

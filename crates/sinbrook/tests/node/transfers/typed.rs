@@ -199,3 +199,39 @@ fn asks_about_the_whole_amount_of_a_transfer_of_which_a_part_is_recorded() {
     assert_eq!(mill.type_payment("P-2", build_fields(10)), "needs_confirmation");
     assert_eq!(mill.type_payment("P-2", build_fields(19)), "new");
 }
+
+#[test]
+fn asks_about_an_announcement_only_if_a_booked_row_may_be_its_money() {
+    for (invoice, is_announced_first, expected_result) in
+        [("2027", true, "needs_confirmation"), ("2027", false, "new"), ("INV-1041", true, "new")]
+    {
+        let mill = Mill::launch();
+        mill.announce_payment("TX-71", 200, "2027");
+        if is_announced_first {
+            mill.announce_payment("TX-72", 200, invoice);
+        }
+        assert_eq!(mill.import_rows(&[(19, 200, "TX-71 Invoice 2027")]), "saved");
+        if !is_announced_first {
+            mill.announce_payment("TX-72", 200, invoice);
+        }
+        assert_eq!(mill.type_payment("TX-72", json!({"announcement": "TX-72"})), expected_result, "{invoice}");
+    }
+}
+
+#[test]
+fn asks_about_a_credit_note_after_a_restore_only_if_it_names_no_known_invoice() {
+    let mut mill = Mill::launch();
+    let backup = mill.write_backup();
+    mill.stop_bakery();
+    mill.restore_backup(&backup, "");
+    for (number, fields, is_question_expected) in [
+        ("CN-1", json!({"amount": "50", "invoice": "INV-1041"}), false),
+        ("CN-2", json!({"amount": "50", "invoice": "INV-9"}), true),
+        ("CN-3", json!({"amount": "50"}), true),
+        ("CN-3", json!({"amount": "50", "decision": "record"}), false),
+        ("CN-3", json!({"amount": "50"}), false),
+    ] {
+        let result = mill.issue_document(&mill.node, "credit_note", number, fields);
+        assert_eq!(result == "needs_confirmation", is_question_expected, "{number}: {result}");
+    }
+}
