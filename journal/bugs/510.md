@@ -14,4 +14,6 @@
 
 **Cost:** Lifts can start after 330 s instead of 100 s. [Acknowledged pushes](../acknowledged-pushes.md#cost) has the messages.
 
-**An untraced miss:** of 10,000 fresh seeds of `histories`, seed 16,004,317 ends at 73.5% after a burst, without a fault. It passed before the changes of timing for 533 to 539. `burst_among_400_firms_of_an_open_seed_keeps_p5` is expected to fail.
+**A miss in `histories`:** of 10,000 fresh seeds, seed 16,004,317 ends at 73.5% after a burst, without a fault. `burst_among_400_firms_of_an_open_seed_keeps_p5` is expected to fail. It is the open part above. One group of 11 firms clears its optimum. In the other, of 265 firms with long loops, excess moves back and forth over slow links, and its level rises by 8 in about 2 s. The waits end after 330 s, and that group clears 70,708 of 169,023.
+
+The seed passes on 78c2f84, but no later fix causes the miss. The debts at the seed's last step were posted as one burst on the same links, in 23 runs with different timing. All 23 miss on both builds: 73.5 to 87.9% on 78c2f84, and 73.5 to 79.8% after the fixes of 533 to 539.

@@ -1,15 +1,19 @@
 //! A lift is final, so a short loop must not start while a slow, silent or absent firm can still plan a longer one.
 
+use std::ops::Range;
 use std::time::Duration;
 
+use rand::rngs::Xoshiro256PlusPlus as Random;
+use rand::{RngExt, SeedableRng};
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::discovery::{DiscoveryMessage, Magnitude, Wait};
 use sinbrook_protocol::ledger::{Document, DocumentBody, HoldReason};
 use sinbrook_protocol::wire::Message;
+use sinbrook_testnet::report::compute_percent;
 use sinbrook_testnet::simulator::{CrashKind, Fault, FaultKind, Simulation, build_invoice};
 
 use crate::debt_graph::*;
-use crate::invariants::REST_TIMEOUT;
+use crate::invariants::{REST_TIMEOUT, has_resolved_all};
 use crate::support::{DEBT, MINUTE, SECOND, SimulationExt};
 
 const LOOPBACK: Duration = Duration::from_micros(200);
@@ -110,6 +114,59 @@ fn lifts_wait_for_a_firm_that_is_paused_when_the_lease_is_renewed() {
         }
         measure_score(&mut simulation)
     });
+}
+
+/// Returns the score of a ring with [`SHORTCUT`] whose edges have one invoice of [`DEBT`] each, and `extra_debt` in all.
+pub fn measure_ring_score(simulation: &mut Simulation, extra_debt: Amount) -> f64 {
+    simulation.run_for(REST_TIMEOUT);
+    assert!(has_resolved_all(simulation));
+    let ring_debt = Amount(i64::from(RING_LENGTH) * DEBT.0);
+    compute_percent(ring_debt + DEBT + extra_debt - simulation.get_total_debt(), ring_debt)
+}
+
+/// Returns the score if the firm `offset` edges after the initiator of the ring's lift is cut off at its first reservation.
+pub fn measure_outage_during_lift(seed: u64, offset: u32, duration: Duration) -> f64 {
+    let edges = [list_ring_edges(0..RING_LENGTH), vec![SHORTCUT]].concat();
+    let mut simulation = build_network(seed, Duration::from_millis(10), &edges);
+    post_invoices(&mut simulation, &edges);
+    let find_initiator = |simulation: &Simulation| {
+        let is_reserved =
+            |&&(debtor, creditor): &&Edge| !simulation.get_view(debtor, creditor).record.state.reservations.is_empty();
+        edges.iter().find(is_reserved).map(|&(_, creditor)| creditor)
+    };
+    assert!(simulation.run_until_condition(MINUTE, |simulation| find_initiator(simulation).is_some()));
+    let firm = (find_initiator(&simulation).unwrap() + offset) % RING_LENGTH;
+    simulation.start_fault(FaultKind::Partition([firm].into()), duration);
+    measure_ring_score(&mut simulation, Amount::ZERO)
+}
+
+/// Returns the score of a ring with [`SHORTCUT`] that saves a small invoice each second for `trade_seconds`.
+///
+/// Firm 5 has a `fault` during `fault_ms`, and issues the invoice that closes the ring at `last_invoice_ms`.
+pub fn measure_fault_in_trade(
+    seed: u64,
+    trade_seconds: u32,
+    fault: FaultKind,
+    fault_ms: Range<u64>,
+    [other_invoices_ms, last_invoice_ms]: [u64; 2],
+) -> f64 {
+    let edges = [list_ring_edges(0..RING_LENGTH), vec![SHORTCUT]].concat();
+    let mut simulation = build_network(seed, LOOPBACK, &edges);
+    let start = simulation.get_time();
+    let get_time = |milliseconds| start + Duration::from_millis(milliseconds);
+    let duration = Duration::from_millis(fault_ms.end - fault_ms.start);
+    simulation.add_fault(Fault { start: get_time(fault_ms.start), duration, kind: fault });
+    for &(debtor, creditor) in &edges {
+        let time = get_time(if creditor == 5 { last_invoice_ms } else { other_invoices_ms });
+        simulation.submit(time, creditor, debtor, build_invoice("large", DEBT));
+    }
+    let mut random = Random::seed_from_u64(seed);
+    for second in 1..=trade_seconds {
+        let (debtor, creditor) = edges[random.random_range(0..edges.len())];
+        simulation.submit(start + second * SECOND, creditor, debtor, build_invoice(second, Amount(1)));
+    }
+    simulation.run_for(trade_seconds * SECOND);
+    measure_ring_score(&mut simulation, Amount(trade_seconds.into()))
 }
 
 #[test]

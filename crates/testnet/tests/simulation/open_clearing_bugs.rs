@@ -9,15 +9,17 @@ use sinbrook_protocol::Amount;
 use sinbrook_protocol::discovery::{DiscoveryMessage, RouteId};
 use sinbrook_protocol::wire::Message;
 use sinbrook_testnet::generate::{GenerateOptions, Shape, generate_workload};
-use sinbrook_testnet::simulator::{CrashKind, Direction, FaultKind, Options, Simulation, load_workload};
+use sinbrook_testnet::simulator::{CrashKind, Direction, FaultKind, Options, Simulation, build_invoice, load_workload};
 
 use crate::debt_graph::*;
 use crate::dishonest_discovery::rewrite_messages;
 use crate::dishonest_minority::{Scenario, measure_score_under_attack};
 use crate::dishonest_planning::measure_score_with_returned_pushes;
-use crate::early_lifts::measure_fault_at_switch;
-use crate::invariants::REST_TIMEOUT;
-use crate::support::{MINUTE, SECOND, SimulationExt};
+use crate::early_lifts::{
+    measure_fault_at_switch, measure_fault_in_trade, measure_outage_during_lift, measure_ring_score,
+};
+use crate::invariants::{REST_TIMEOUT, has_resolved_all};
+use crate::support::{DEBT, MINUTE, SECOND, SimulationExt};
 use crate::workloads::build_options;
 
 /// Returns a network with the backlog of `options`, and with clearing off.
@@ -138,4 +140,69 @@ fn lifts_wait_for_a_killed_firm_whose_neighbours_have_version_3() {
 fn lifts_wait_for_a_firm_that_is_silent_when_clearing_starts() {
     let percent = find_min_score(3, |seed| measure_fault_at_switch(seed, FaultKind::Pause(5), -2_000));
     assert!(percent >= 90.0, "bug 537: {percent:.1}%");
+}
+
+#[test]
+#[should_panic(expected = "bug 541")]
+fn lift_that_an_outage_aborts_excludes_no_link_of_its_loop() {
+    let percent = find_min_score(48, |seed| measure_outage_during_lift(seed / 8, seed as u32 % 8, 45 * SECOND));
+    assert!(percent >= 90.0, "bug 541: {percent:.1}%");
+}
+
+#[test]
+#[should_panic(expected = "bug 542")]
+fn lifts_wait_for_a_revived_lease_that_extends_a_new_one() {
+    let percent = find_min_score(23, |seed| {
+        let measure =
+            |fault_ms| measure_fault_in_trade(seed, 99, FaultKind::Partition([5].into()), fault_ms, [0, 98_500]);
+        // With some seeds, a short lease of the first seconds clears the triangle before the ring exists.
+        if measure(200_000..200_001) < 90.0 { 100.0 } else { measure(77_000..117_000) }
+    });
+    assert!(percent >= 90.0, "bug 542: {percent:.1}%");
+}
+
+#[test]
+#[should_panic(expected = "bug 543")]
+fn lifts_wait_for_the_invoice_that_a_paused_firm_saves_when_it_resumes() {
+    let percent = find_min_score(8, |seed| {
+        let edges = [list_ring_edges(0..8), vec![(2, 0)]].concat();
+        let mut simulation = build_network(seed, SECOND / 5_000, &edges);
+        post_invoices(&mut simulation, &[&edges[..4], &edges[5..8]].concat());
+        // Each of these lengthens the next lease by 0.5 s.
+        for _ in 0..6 {
+            simulation.run_for(10 * SECOND);
+            post_invoice(&mut simulation, (2, 3), Amount(1));
+        }
+        simulation.run_for(10 * SECOND);
+        post_invoice(&mut simulation, (2, 0), DEBT);
+        simulation.run_for(3 * SECOND);
+        simulation.start_fault(FaultKind::Pause(5), 4 * SECOND);
+        simulation.submit(simulation.get_time() + SECOND / 2, 5, 4, build_invoice("last", DEBT));
+        measure_ring_score(&mut simulation, Amount(6))
+    });
+    assert!(percent >= 90.0, "bug 543: {percent:.1}%");
+}
+
+#[test]
+#[should_panic(expected = "bug 544")]
+fn periodic_batch_after_the_last_invoice_waits_for_a_firm_that_is_down() {
+    let percent = find_min_score(8, |seed| {
+        measure_fault_in_trade(seed, 495, FaultKind::Crash(5, CrashKind::Kill), 496_000..526_000, [40_000, 490_000])
+    });
+    assert!(percent >= 90.0, "bug 544: {percent:.1}%");
+}
+
+#[test]
+#[should_panic(expected = "bug 151")]
+fn invoice_is_saved_on_a_link_with_a_round_trip_of_eight_seconds() {
+    let edges = list_ring_edges(0..4);
+    let mut simulation = build_network(1, Duration::from_millis(10), &edges);
+    simulation.set_extra_delay([0, 1], 4 * SECOND);
+    simulation.start_fault(FaultKind::ResetConnection(0, 1), Duration::ZERO);
+    for (debtor, creditor) in edges {
+        simulation.submit(simulation.get_time(), creditor, debtor, build_invoice("A", DEBT));
+    }
+    simulation.run_for(REST_TIMEOUT);
+    assert!(has_resolved_all(&simulation), "bug 151: an invoice is still queued");
+    assert_eq!(simulation.get_total_debt(), Amount::ZERO);
 }
