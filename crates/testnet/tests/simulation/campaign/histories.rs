@@ -273,3 +273,9 @@ fn histories_of_regression_seeds_keep_every_promise() {
 fn burst_among_400_firms_of_an_open_seed_keeps_p5() {
     History::new(16_004_317).run().expect("bug 510");
 }
+
+#[test]
+#[should_panic(expected = "bug 545: silence")]
+fn network_that_plans_for_minutes_is_idle_after_ten_minutes() {
+    History::new(17_001_001).run().expect("bug 545");
+}
