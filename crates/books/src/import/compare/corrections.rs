@@ -60,7 +60,7 @@ impl Comparison<'_> {
             invoices = self.list_posted_originals(item, &HashSet::new())?;
         }
         let is_lowered = |saved: &Receivable| {
-            saved.credited_amount > Amount::ZERO && saved.amount - saved.credited_amount <= correction.amount
+            saved.credited_amount > Amount::ZERO && saved.amount - saved.credited_amount == correction.amount
         };
         Ok(!invoices.is_empty() && invoices.iter().all(is_lowered))
     }

@@ -181,12 +181,7 @@ impl Comparison<'_> {
         let get_room =
             |deduction: &Deduction| (deduction.amount.unwrap_or_default() - deduction.paid_amount).max(Amount::ZERO);
         let room = Amount::sum_capped(deductions.iter().map(get_room));
-        let is_new = |deduction: &Deduction| {
-            self.account.get_state(DocumentKind::Invoice, &deduction.invoice.number) == ImportState::New
-        };
-        if (room == amount && deductions.iter().all(is_new))
-            || (room >= amount && self.options.release && further_reduction == Some(Amount::ZERO))
-        {
+        if room >= amount && self.options.release && further_reduction == Some(Amount::ZERO) {
             let mut remaining_amount = amount;
             for deduction in deductions {
                 let share = get_room(deduction).min(remaining_amount);

@@ -40,6 +40,7 @@ impl Comparison<'_> {
         };
         let may_involve_credit = !(rows.known_credit_notes.is_empty() && payments.is_empty())
             || self.options.complete
+            || self.account.notes.explained_invoices.values().any(|(is_paid, _)| *is_paid)
             || rows.new_invoices.iter().any(|row| has_unknown_reduction(&row.item))
             || self.account.get_balance() < Amount::ZERO
             || listed.iter().any(|(row, saved, _)| is_partly_open(&row.item, saved.amount))

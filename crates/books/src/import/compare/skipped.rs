@@ -42,9 +42,7 @@ pub(super) fn describe_skipped(row: &ImportedItem) -> Option<SkippedInvoice> {
 }
 
 pub(super) fn build_skipped_invoice(item: &ImportItem, cause: SkipCause) -> SkippedInvoice {
-    // No credit note has closed a fully prepaid e-invoice, so its note has no total that one could match.
-    let total = item.total.filter(|_| !(item.is_prepaid && item.is_paid())).unwrap_or(item.amount);
-    let (year, amount_hash) = (get_year(item), SkippedInvoice::hash_amount(total));
+    let (year, amount_hash) = (get_year(item), SkippedInvoice::hash_amount(item.total.unwrap_or(item.amount)));
     SkippedInvoice { cause, number_hash: hash_number(item), year, amount_hash }
 }
 

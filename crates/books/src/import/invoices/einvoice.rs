@@ -92,10 +92,6 @@ fn add_document(file: &mut ParsedFile, root: Node, syntax: &Syntax, mapping: &Co
         let reason = "it is a credit note with a negative amount, which may lower or raise the debt; issue it by hand";
         (item.amount, item.total, item.status) = (-item.amount, None, ItemStatus::Unclear(reason.into()));
     }
-    if item.amount == Amount::ZERO && (is_credit_note || document_type != DocumentType::Invoice) {
-        // Only the prepaid amount of a plain invoice can be a payment that the node has.
-        (item.total, item.is_prepaid) = (None, false);
-    }
     let references: Vec<_> = item.list_references().cloned().collect();
     item = item.normalize_sign();
     let is_test = matches!(find_text(root, syntax.test_indicator).as_deref(), Some("true" | "1"));
@@ -235,8 +231,8 @@ fn read_item(root: Node, syntax: &Syntax) -> Result<ImportItem, String> {
     Ok(item)
 }
 
-/// Returns an item that has only the amounts, their currency and the status that they imply. It has a total only if
-/// something is prepaid, because an e-invoice does not show what was paid after it was issued.
+/// Returns an item that has only the amounts, their currency and the status that they imply. It has a total only if a
+/// part is prepaid, because an e-invoice does not show what was paid after it was issued.
 fn read_amounts(settlement: Node, syntax: &Syntax) -> Result<ImportItem, String> {
     let totals = get_element(settlement, syntax.totals)?;
     let find_amount = |path| get_element(totals, path).ok().map(read_amount).transpose();
@@ -269,7 +265,7 @@ fn read_amounts(settlement: Node, syntax: &Syntax) -> Result<ImportItem, String>
         }
         None => (ItemStatus::Open, Some(SettlementKind::Payment)),
     };
-    let total = (prepaid > Amount::ZERO && amount >= Amount::ZERO).then(|| (amount + prepaid).min(Amount::MAX));
+    let total = (prepaid > Amount::ZERO && amount > Amount::ZERO).then(|| (amount + prepaid).min(Amount::MAX));
     let (currency, is_prepaid) = (Some(currency.to_uppercase()), total.is_some());
     Ok(ImportItem { amount, total, is_prepaid, currency, status, settlement, ..ImportItem::default() })
 }

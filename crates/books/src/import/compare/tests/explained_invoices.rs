@@ -102,3 +102,14 @@ fn suggests_no_payment_for_an_explained_invoice_whose_credit_may_lie_on_an_omitt
     mill.import_file(&build_export(&["1,300,300", "2,1000,1000", "3,500,0"]), "release=true");
     assert_eq!(mill.get_debts(), (1300, 1300));
 }
+
+#[test]
+fn counts_credit_once_that_has_closed_its_invoice() {
+    for (rows, expected_units) in [(["1,300,0", "3,2000,2000"], 2000), (["1,300,300", "3,2000,2000"], 2300)] {
+        let mut mill = Mill::with_invoices("Bakery,1,300\nBakery,2,300\nBakery,3,2000");
+        mill.issue_document("P-1", build_payment(300, &[], None));
+        mill.import_file(&build_export(&["1,300,300", "2,300,0", "3,2000,2000"]), "");
+        mill.import_file(&build_export(&rows), "");
+        assert_eq!(mill.get_debts(), (2300, expected_units), "{rows:?}");
+    }
+}

@@ -134,7 +134,10 @@ fn deducts_no_credit_note_again_that_an_export_has_divided_among_its_invoices() 
     let credit_note = build_ubl(381, "CN-1", 100, &["INV-101", "INV-102"]);
     let export = build_export(&["INV-101,500,450", "INV-102,500,450"]);
     let mut mill = Mill::new();
-    assert_eq!(mill.import_files(&[&credit_note, &export], "")[0], "CN-1 already_saved");
+    // Two payments of 50 give the same export.
+    assert_eq!(mill.import_files(&[&credit_note, &export], "")[0], "CN-1 unclear");
+    assert_eq!(mill.get_debts(), (900, 800));
+    assert_eq!(mill.import_files(&[&credit_note, &export], "release=true")[0], "CN-1 already_saved");
     assert_eq!(mill.import_file(&credit_note, ""), ["CN-1 already_saved"]);
     assert_eq!(mill.get_debts(), (900, 900));
     let further_export = build_export(&["INV-101,500,400", "INV-102,500,400"]);
@@ -172,4 +175,11 @@ fn ends_the_hold_of_a_shared_credit_note_on_an_invoice_that_is_issued_without_a_
     issue_invoices(&mut mill, &[("INV-101", 500), ("INV-102", 600)], false);
     assert_eq!(mill.import_file(&credit_note, "")[0], "CN-1 new");
     assert_eq!(mill.get_debts(), (1000, 1000), "bug 493: the hold stays");
+}
+
+#[test]
+fn holds_a_shared_credit_note_that_only_equals_the_payments_of_its_new_invoices() {
+    let (mut mill, credit_note) = (Mill::new(), build_ubl(381, "CN-1", 100, &["INV-101", "INV-102"]));
+    mill.import_files(&[&credit_note, &build_export(&["INV-101,500,400", "INV-102,500,500"])], "");
+    assert_eq!(mill.get_debts(), (900, 800));
 }

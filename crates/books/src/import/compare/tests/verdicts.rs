@@ -309,3 +309,24 @@ fn posts_no_long_correction_beside_its_original_with_release() {
     mill.import_file(&build_dated_export(&[&format!("{number},2026-12-20,700,700")]), "release=true");
     assert_eq!(mill.get_debts().0, 1000, "bug 497: the debt is posted twice");
 }
+
+/// Returns the clearable units after a rebate of 100 on an invoice of 1,000, and two imports of its correction to `units`.
+fn get_clearable_units_after_rebate(units: i64) -> i64 {
+    let (mut mill, correction) = (Mill::new(), build_ubl(384, "INV-102", units, &["INV-101"]));
+    mill.import_file(&build_ubl(380, "INV-101", 1000, &[]), "");
+    mill.issue_document("R-1", build_credit_note(100, Some("INV-101")));
+    mill.import_file(&correction, "");
+    mill.import_files(&[&correction, &build_ubl(380, "INV-101", 1000, &[])], "release=true");
+    mill.get_debts().1
+}
+
+#[test]
+fn takes_no_rebate_for_the_difference_of_a_correction() {
+    assert_eq!([950, 1200].map(get_clearable_units_after_rebate), [0, 0]);
+}
+
+#[test]
+#[should_panic(expected = "bug 498")]
+fn holds_a_corrected_invoice_whose_rebate_equals_the_difference() {
+    assert_eq!(get_clearable_units_after_rebate(900), 0, "bug 498");
+}
