@@ -12,7 +12,11 @@
     precedes the import of its statement, and adds up both (902143, 903708).
 
   Seed 901431 is one of the first two, by the timing of a review.
+
+  The eleventh independent test of the core, by a model, found a fourth case: a credit that the backup has is dismissed or recorded between
+  the restore and the catch-up. Its hold is still in the log, and no open credit explains it.
 - **Fix:** Not tried. In the first two cases, a credit that the backup lacks leaves the same holds, and 662 released its debt. The third
-  needs a note in the log of what a hold for lost credits stands for.
-- **Test:** `ends_the_hold_of_a_credit_whose_hold_has_moved_after_the_backup` and `ends_the_hold_of_a_lost_credit_after_a_second_restore`, expected to fail.
+  needs a note in the log of what a hold for lost credits stands for. The fourth needs a record of the credits that were open at the restore.
+- **Test:** `ends_the_hold_of_a_credit_whose_hold_has_moved_after_the_backup`, `ends_the_hold_of_a_lost_credit_after_a_second_restore` and
+  `ends_the_hold_of_a_credit_that_is_dismissed_before_the_catch_up`, expected to fail.
 - **Cost:** None.

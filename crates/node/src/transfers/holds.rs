@@ -4,9 +4,8 @@
 //! every change. A hold is released only on the evidence of saved documents, so the held amount never dips.
 
 use std::cell::OnceCell;
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
-use jiff::civil::Date;
 use sinbrook_books::import::Account;
 use sinbrook_books::report::ReportError;
 use sinbrook_books::report::receivables::HeldShare;
@@ -14,7 +13,7 @@ use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::{Document, DocumentBody, DocumentKind, HoldReason, ReleaseTarget};
 
 use super::invoices::Claims;
-use super::record::{BANK_NUMBER_PREFIX, Transfer, TransferState, hash_text};
+use super::record::{Transfer, TransferState, hash_text};
 use super::register::Register;
 use super::verification::LOST_MESSAGE_END;
 
@@ -136,7 +135,6 @@ fn meet_demands(
     if has_new_hold || !can_release_holds(register) {
         return Ok(held_amounts);
     }
-    release_legacy_holds(register)?;
     for (invoice, mut demand) in demands {
         let mut excess = demand.get_excess();
         // A hold of exactly the demand stays, or each replacement would be replaced again.
@@ -154,35 +152,6 @@ fn meet_demands(
         }
     }
     Ok(held_amounts)
-}
-
-/// Returns the value date and the amount of the credit for which release 0.2.0 has issued the hold with `number`.
-fn parse_legacy_number(number: &str) -> Option<(Date, Amount)> {
-    let (date, amount) = number.strip_prefix(BANK_NUMBER_PREFIX)?.split_once(" #")?.0.split_once(' ')?;
-    Some((date.parse().ok()?, amount.parse().ok()?))
-}
-
-/// Releases the holds of that release whose credits the store has, since those hold what they need.
-fn release_legacy_holds(register: &mut Register) -> Result<(), ReportError> {
-    let mut numbers_by_credit = BTreeMap::<_, BTreeSet<_>>::new();
-    for share in register.account.list_held_shares().filter(|share| !share.is_announced) {
-        if let Some(key) = parse_legacy_number(&share.hold) {
-            numbers_by_credit.entry(key).or_default().insert(share.hold.clone());
-        }
-    }
-    // Before ledger version 4, the old hold may leave no room for the new one.
-    let can_overlap = HoldReason::get_derived(register.account.get_ledger_version()) == HoldReason::Unreconciled;
-    for ((date, amount), numbers) in numbers_by_credit {
-        register.write_transfers(|_| true)?;
-        let mut credits = register.planner.store.list_period(register.account.id, date..=date, date)?;
-        credits.retain(|credit| {
-            credit.get_transaction().amount == amount && (can_overlap || credit.state != TransferState::Open)
-        });
-        if credits.len() >= numbers.len() {
-            numbers.iter().try_for_each(|number| plan_release(register, number))?;
-        }
-    }
-    Ok(())
 }
 
 /// Returns the demand of each invoice that one of `credits` claims or a transfer's hold covers, and the sum of the

@@ -2,7 +2,6 @@
 
 use jiff::ToSpan;
 use jiff::civil::Date;
-use sinbrook_books::numbers::get_number_key;
 use sinbrook_books::report::ReportError;
 use sinbrook_protocol::Amount;
 use sinbrook_protocol::ledger::DocumentKind;
@@ -60,27 +59,17 @@ impl Register<'_, '_> {
         Ok(payments)
     }
 
-    /// Fails if the peer may have recorded `debit` as a payment, which has raised its debt already. `invoices` are those of
-    /// the money that it returns, and `remedy` ends the message.
-    pub fn check_peer_payments(&self, debit: &Transfer, invoices: &[String], remedy: &str) -> Result<(), PaymentError> {
+    /// Fails if the peer may have recorded `debit` as a payment, which has raised its debt already. `remedy` ends the
+    /// message. The invoices of that payment prove nothing, because the peer's node may have guessed them.
+    pub fn check_peer_payments(&self, debit: &Transfer, remedy: &str) -> Result<(), PaymentError> {
         let (amount, date) = (debit.amount.abs(), debit.get_transaction().value_date);
-        let is_marked = debit.rows.iter().any(|row| row.transaction.is_reversal);
-        let own_keys: Vec<_> = invoices.iter().map(|invoice| get_number_key(invoice)).collect();
-        for (kind, number, other_date) in self.account.list_peer_amounts(amount)? {
-            if kind != DocumentKind::Payment || count_days(date, other_date).abs() > MAX_BANK_DELAY_DAYS {
-                continue;
-            }
-            let record = self.account.find_peer_document(kind, &number)?;
-            let named = record.as_ref().map_or(&[][..], |record| record.document.get_named_invoices());
-            // Money that a bank has returned pays no invoice of the peer, but both firms may have used one number.
-            if is_marked && !named.is_empty() && named.iter().all(|other| !own_keys.contains(&get_number_key(other))) {
-                continue;
-            }
-            return Err(PaymentError::Invalid(format!(
-                "the other firm's payment {number:?} of {amount} on {other_date} may record this debit already; {remedy}"
-            )));
-        }
-        Ok(())
+        let payment = self.account.list_peer_amounts(amount)?.into_iter().find(|(kind, _, other_date)| {
+            *kind == DocumentKind::Payment && count_days(date, *other_date).abs() <= MAX_BANK_DELAY_DAYS
+        });
+        let Some((_, number, date)) = payment else { return Ok(()) };
+        Err(PaymentError::Invalid(format!(
+            "the other firm's payment {number:?} of {amount} on {date} may record this debit already; {remedy}"
+        )))
     }
 
     /// Returns why `payment` may be a refund for which the peer has restored this firm's debt already. One that names an

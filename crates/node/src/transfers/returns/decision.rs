@@ -68,12 +68,13 @@ pub fn resolve_return(
     if reversal.amount == Amount::ZERO {
         return Err(PaymentError::Invalid("another debit has returned all of that money already".into()));
     }
+    let other_shares = list_other_shares(register, credit.as_ref())?;
+    check_shared_refund(register, &debit, &other_shares)?;
     plan_invoice(register, debit_index, credit.as_ref(), &reversal)?;
     if register.get_transfers()[debit_index].state == TransferState::Open {
         register.change_transfer(debit_index).set_state(TransferState::Dismissed, RETURNED_MESSAGE);
     }
     credit_index.into_iter().for_each(|index| reduce_credit(register.change_transfer(index), &debit, &reversal));
-    let other_shares = list_other_shares(register, credit.as_ref())?;
     dismiss_other_listings(register, &debit, &other_shares)?;
     let unreturned_share = other_shares.iter().find(|share| share.reversal.is_none());
     let trustline_id = unreturned_share.map_or(debit.trustline_id, |share| share.trustline_id);
@@ -203,9 +204,9 @@ fn plan_invoice(
     let invoices = credit.filter(|_| debit.invoices.is_empty()).map_or(&debit.invoices, |credit| &credit.invoices);
     if amount == Amount::ZERO {
         let remedy = "dismiss it and record the credit, or dismiss both if that payment is other money";
-        return register.check_peer_payments(&debit, invoices, remedy);
+        return register.check_peer_payments(&debit, remedy);
     }
-    register.check_peer_payments(&debit, invoices, INVOICE_REMEDY)?;
+    register.check_peer_payments(&debit, INVOICE_REMEDY)?;
     let is_earlier = |other: &&Transfer| other.is_confirmed_return() && other.reversal == debit.reversal;
     let earlier = register.get_transfers().iter().filter(is_earlier);
     let earlier_returns: Vec<_> = earlier.filter_map(|other| other.document.clone()).collect();
@@ -256,22 +257,56 @@ fn list_other_shares(register: &Register, credit: Option<&Transfer>) -> Result<V
     Ok(shares)
 }
 
-/// Dismisses `debit` on the other trustlines on which it is listed because it fitted there too. It stays listed where it
-/// returns one of `other_shares`, or where the amounts of both listings fit into its row.
+/// Returns the undecided listings of `debit` on the other trustlines that it has fitted too. One that returns one of
+/// `other_shares` is not among them, nor one whose amount fits into the row together with that of `debit`.
+fn list_other_listings(
+    register: &Register,
+    debit: &Transfer,
+    other_shares: &[Transfer],
+) -> Result<Vec<Transfer>, ReportError> {
+    let mut listings = register.planner.store.find_by_row(&debit.rows[0].key)?;
+    listings.retain(|other| {
+        let is_undecided = matches!(other.state, TransferState::Open | TransferState::Outgoing);
+        let is_share = other.amount + debit.amount >= debit.get_transaction().amount
+            || other_shares.iter().any(|share| other.reversal == Some(Counterpart::Transfer(share.id.clone())));
+        other.id != debit.id && is_undecided && !is_share
+    });
+    Ok(listings)
+}
+
+/// Fails if `debit` is a refund that is also open on another trustline, of which it names a further invoice.
+pub(super) fn check_shared_refund(
+    register: &Register,
+    debit: &Transfer,
+    other_shares: &[Transfer],
+) -> Result<(), PaymentError> {
+    if !debit.get_transaction().is_refund() || debit.invoices.is_empty() {
+        return Ok(());
+    }
+    for other in list_other_listings(register, debit, other_shares)? {
+        if other.state == TransferState::Open
+            && let Some(number) = other.invoices.iter().find(|number| !debit.invoices.contains(number))
+        {
+            return Err(PaymentError::Invalid(format!(
+                "this refund also names invoice {number:?} of another firm; issue an invoice for each firm's part and \
+                 dismiss both transfers, or first dismiss transfer {} if no part is that firm's",
+                other.id
+            )));
+        }
+    }
+    Ok(())
+}
+
+/// Dismisses the other listings of `debit`.
 pub(super) fn dismiss_other_listings(
     register: &mut Register,
     debit: &Transfer,
     other_shares: &[Transfer],
 ) -> Result<(), PaymentError> {
-    for mut other in register.planner.store.find_by_row(&debit.rows[0].key)? {
-        let is_undecided = matches!(other.state, TransferState::Open | TransferState::Outgoing);
-        let is_share = other.amount + debit.amount >= debit.get_transaction().amount
-            || other_shares.iter().any(|share| other.reversal == Some(Counterpart::Transfer(share.id.clone())));
-        if other.id != debit.id && is_undecided && !is_share {
-            other.set_state(TransferState::Dismissed, "it has returned a payment of another firm");
-            register.planner.store.write_transfer(&other)?;
-            register.planner.affected_trustlines.extend(Some(other.trustline_id).filter(|id| *id != NO_TRUSTLINE));
-        }
+    for mut other in list_other_listings(register, debit, other_shares)? {
+        other.set_state(TransferState::Dismissed, "it has returned a payment of another firm");
+        register.planner.store.write_transfer(&other)?;
+        register.planner.affected_trustlines.extend(Some(other.trustline_id).filter(|id| *id != NO_TRUSTLINE));
     }
     Ok(())
 }

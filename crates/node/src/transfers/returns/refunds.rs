@@ -6,7 +6,7 @@ use sinbrook_books::import::bank::{Attribution, BankTransaction};
 use sinbrook_books::report::ReportError;
 use sinbrook_protocol::ledger::{Document, DocumentBody};
 
-use super::decision::{dismiss_other_listings, plan_return_invoice};
+use super::decision::{check_shared_refund, dismiss_other_listings, plan_return_invoice};
 use super::{get_max_delay, is_refund_of};
 use crate::calendar::to_protocol_date;
 use crate::transfers::payments::INVOICE_REMEDY;
@@ -76,7 +76,8 @@ pub fn resolve_refund(register: &mut Register, index: usize) -> Result<(), Payme
             error.message
         )));
     }
-    register.check_peer_payments(&debit, &debit.invoices, INVOICE_REMEDY)?;
+    check_shared_refund(register, &debit, &[])?;
+    register.check_peer_payments(&debit, INVOICE_REMEDY)?;
     register.account.plan_refund_restoration(&number, transaction, amount, &mut register.planner.submissions)?;
     let body =
         DocumentBody::Invoice { amount, issue_date: Some(to_protocol_date(transaction.value_date)), due_date: None };

@@ -185,6 +185,28 @@ fn later_invoice_takes_nothing_that_the_first_one_needs_of_a_short_credit() {
 }
 
 #[test]
+fn asks_about_a_refund_that_names_invoices_of_two_customers() {
+    for day in [-60, 2] {
+        let mill = Mill::launch_with_invoices(&[("INV-1001", 500)]);
+        let (_deli, _) = mill.launch_deli(300);
+        import_party_row(&mill, "Holding AG", (day, 400, "INV-7"));
+        import_party_row(&mill, "Holding AG", (day + 1, 600, "INV-1001"));
+        record_credits(&mill);
+        import_party_row(&mill, "Holding AG", (10, -200, "Refund overpayment INV-1001 INV-7"));
+        assert_eq!(mill.get_debts().0, -100);
+        let mut debits = mill.list_transfers();
+        debits.retain(|transfer| transfer["amount"] == "-200.00");
+        assert_eq!(debits.len(), 2);
+        for debit in &debits {
+            assert_eq!(mill.resolve_transfer(debit, "returned"), "invalid", "bug 2187: day {day}");
+        }
+        assert_eq!(mill.get_debts().0, -100);
+        assert_eq!(mill.resolve_transfer(&debits[0], "dismiss"), "new");
+        assert_eq!(mill.resolve_transfer(&debits[1], "returned"), "new");
+    }
+}
+
+#[test]
 fn refund_to_the_payer_of_two_customers_restores_one_debt() {
     let mill = Mill::launch_with_invoices(&[("INV-1001", 500), ("INV-1002", 1000)]);
     let (_deli, _) = mill.launch_deli(300);

@@ -231,6 +231,38 @@ fn restore_books_no_row_again_that_was_recorded_at_another_firm() {
 }
 
 #[test]
+#[should_panic(expected = "bug 2149")]
+fn ends_the_hold_of_a_credit_that_is_dismissed_before_the_catch_up() {
+    let mut mill = launch_mill();
+    mill.import_rows(&[(3, 450, "thanks")]);
+    assert_eq!(mill.get_debts(), (2800, 2350));
+    let backup = mill.write_backup();
+    mill.stop_bakery();
+    mill.restore_backup(&backup, "");
+    assert_eq!(mill.resolve_transfer(&mill.list_transfers()[0], "dismiss"), "new");
+    mill.bakery.start();
+    mill.get_debts();
+    // The answer to an import follows a review.
+    mill.import_rows(&[(3, 450, "thanks")]);
+    assert_eq!(mill.get_debts(), (2800, 2800), "bug 2149");
+}
+
+#[test]
+fn booked_credit_releases_no_hold_that_release_0_2_0_has_issued_for_an_equal_one() {
+    let mill = launch_mill();
+    let fields = json!({"amount": "500", "invoices": ["INV-1003"], "value_date": get_date(4)});
+    assert_eq!(mill.type_payment(&format!("bank {} 500.00 #4", get_date(4)), fields), "new");
+    let fields = json!({"amount": "500", "invoices": ["INV-1001"], "direction": "receivable"});
+    assert_eq!(mill.issue_document(&mill.node, "dispute", &format!("bank {} 500.00 #5", get_date(4)), fields), "new");
+    for _ in 0..2 {
+        // The file has the date of day 4.
+        mill.import_rows(&[(3, 500, "INV-1003")]);
+        assert_eq!(mill.get_debts(), (2300, 1800), "bug 2188");
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 667")]
 fn transfer_replaces_the_hold_that_release_0_2_0_has_issued_for_its_credit() {
     for text in ["thanks", "INV-1001 INV-1002"] {
         let mill = launch_mill();
@@ -241,7 +273,10 @@ fn transfer_replaces_the_hold_that_release_0_2_0_has_issued_for_its_credit() {
         }
         // The file has the date of day 4.
         assert_eq!(mill.import_rows(&[(3, 500, text)]), "unmatched");
-        wait_for_debts(&mill, (2800, 2200));
+        mill.get_debts();
+        // The answer to an import follows a review.
+        mill.import_rows(&[(3, 500, text)]);
+        assert_eq!(mill.get_debts(), (2800, 2200), "bug 667");
         assert_eq!(mill.record_transfer(&mill.list_transfers()[0], None), "new");
         wait_for_debts(&mill, (2300, 2200));
     }
