@@ -1,6 +1,6 @@
 # 538: A returning firm revived a lease, and the old plan was lifted without its debts
 
-- **Status:** partly fixed. [542](542.md) is the open case.
+- **Status:** fixed, together with [542](542.md).
 - **Found by:** an independent test of the core on real processes, by a model.
 - **Symptom:** A firm was cut off for 95 s across the end of trade. After its return the network cleared 76 to 87%.
 - **Cause:** It had missed the release of the lease, and its heartbeat started that lease again at all firms. The lease was then old enough to count as steady trade, in which no lift waits, while that firm's debts stayed deferred.

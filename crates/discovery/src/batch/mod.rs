@@ -237,12 +237,15 @@ impl BatchScheduler {
     /// Adopts and forwards a `heartbeat` that is new, and corrects one that is outdated.
     pub fn handle_heartbeat(&mut self, context: &mut Context, source: Option<LinkId>, heartbeat: Heartbeat) {
         let has_expired = self.lease.end <= context.now;
+        // The documents that were queued for a returning firm can take a new lease, which its old one then extends.
+        let known_start = if has_expired { self.period_start } else { self.lease.start };
         context.planner.merge_size_sketch(heartbeat.size_sketch);
         if self.lease.adopt_heartbeat(context.now, source, heartbeat) {
+            let is_revived = self.lease.start + 2 * MIN_FLOOD_TIME < known_start
+                && context.now < context.flooded_wait_end.max(context.absence.end)
+                && !context.planner.is_lifting();
+            self.has_revived_lease = is_revived || (self.has_revived_lease && !has_expired);
             if has_expired {
-                self.has_revived_lease = self.lease.start + 2 * MIN_FLOOD_TIME < self.period_start
-                    && context.now < context.flooded_wait_end.max(context.absence.end)
-                    && !context.planner.is_lifting();
                 (self.period_start, self.is_period_start_unknown) = (context.now, self.lease.is_steady(context.now));
                 self.has_partial_plan =
                     self.lease.is_steady(context.now) && context.now - self.admitted_at < context.get_flood_time();

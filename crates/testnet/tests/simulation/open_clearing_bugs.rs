@@ -150,18 +150,6 @@ fn lift_that_an_outage_aborts_excludes_no_link_of_its_loop() {
 }
 
 #[test]
-#[should_panic(expected = "bug 542")]
-fn lifts_wait_for_a_revived_lease_that_extends_a_new_one() {
-    let percent = find_min_score(23, |seed| {
-        let measure =
-            |fault_ms| measure_fault_in_trade(seed, 99, FaultKind::Partition([5].into()), fault_ms, [0, 98_500]);
-        // With some seeds, a short lease of the first seconds clears the triangle before the ring exists.
-        if measure(200_000..200_001) < 90.0 { 100.0 } else { measure(77_000..117_000) }
-    });
-    assert!(percent >= 90.0, "bug 542: {percent:.1}%");
-}
-
-#[test]
 #[should_panic(expected = "bug 543")]
 fn lifts_wait_for_the_invoice_that_a_paused_firm_saves_when_it_resumes() {
     let percent = find_min_score(8, |seed| {
