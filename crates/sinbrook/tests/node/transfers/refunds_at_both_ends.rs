@@ -158,6 +158,7 @@ fn takes_no_payment_that_deducts_an_overpayment_for_a_refund() {
         ("Invoice 502 less overpayment", vec![]),
         ("Rechnung 502 abzgl. Ueberzahlung", vec![]),
         ("Overpayment less bank fee", vec![-300, 1000]),
+        ("INV-101 abzgl. Skonto Ueberzahlung zurueck", vec![-300, 1000]),
     ] {
         let mill = Mill::launch_with_invoices(&[("INV-101", 1000)]);
         mill.import_rows(&[(5, 1000, "INV-101"), (11, -300, text)]);
