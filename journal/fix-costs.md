@@ -21,9 +21,14 @@ Release builds on an idle 32-core AMD EPYC VM, alternately, three runs each. `te
 | | To 99% (s) | 21.3, 18.0, 19.2 | 22.2, 23.9, 23.2 |
 | | Messages (millions) | 2.02, 2.09, 2.05 | 2.17, 1.99, 2.18 |
 | | CPU of the nodes (s) | 432, 385, 398 | 466, 510, 505 |
+| The same; at 95aa2145 | To 90% (s) | 12.2, 14.6, 10.6 | 14.0, 13.2, 12.8 |
+| | To 99% (s) | 20.3, 19.2, 17.3 | 23.6, 20.2, 20.1 |
+| | Messages (millions) | 2.13, 2.05, 2.15 | 2.09, 2.06, 2.11 |
+| | CPU of the nodes (s) | 444, 431, 394 | 491, 439, 434 |
 | 1,000 firms, seed 11; at 68a4ca1 | To 90% (s) | 4.5, 5.3, 5.2 | 6.1, 4.6, 4.6 |
 
-At 5a138b4, the median time to 90% is 1.2 s longer than before, and the nodes use about a quarter more CPU.
+At 95aa2145, the median time to 90% is 1.0 s longer than before, which is within the range of 992c475. The medians of the CPU time
+differ by 2%, and at 5a138b4 by a quarter. After one outage, clearing can take minutes longer ([538](bugs/538.md)).
 
 ## Invoices and imports
 
@@ -54,13 +59,21 @@ All were made by models that had written none of the code, on real processes.
 | 182bec2, 8b9b580 | The fixes of payments, of the core and reports, and of clearing | 19 finds, of which 14 were regressions. The fix of 518 was undone. A port of the load's checker passed 9 of 10 seeds once it knew the derived holds; the tenth reported deferred set-offs beside such holds |
 | 1d4f61c | The repairs of payments and of the review of holds | Two regressions that hold or refuse owed debt (2401, 2402), and none that books money wrongly. No tester has tried the fixes after that commit |
 | 1f908b0 | That port of the load, which knows the derived holds | Ten fresh seeds were clean. It bounds no deferral of a set-off |
+| 1f908b0 | Core, clients, operator | 31 finds, nearly all of them also in 9b7804b |
+| 5067791, 7496a5d, 50c0fe99, c4e40ec8 | The fixes of those finds and of [2102](bugs/2102.md), in six tests | 33 finds, over half of them regressions. The fixes of 664, 667, 2181 and 2184 were undone. No set-off passed a queued hold in 400 pairs with slow links and faults |
+| 95aa2145 | The last repairs | Nothing to undo in 23 directed and 144 random histories. Directories of all three releases and of three earlier builds of 0.4.0 opened whole, and a network with half of its nodes on 992c475 kept its checks |
+| 95aa2145 | The load, with a checker that bounds deferrals | Nine of ten fresh seeds were clean, one of them in a second run after a collision of ports. The tenth reported a set-off that the node's own derived hold had deferred for 36 ms, which the checker does not model |
 
 A second reader, a model, judged 51 changes of existing tests from 36c208b to cd65aaa: 36 as strict, 11 weaker with a reason, and 4
 weaker without one. Those four have its replacements. Two reasons matter to users: the Odoo month with its original dates raises two
 questions, and a cheque that clears after over 10 days raises one.
 
+Two further readers judged the 29 changes from cd65aaa to 95aa2145: 19 as strict, 7 weaker with a reason, and 3 of the model test weaker
+than their reason. Those three have the reader's replacements.
+
 The lesson of the second and third row: every fix that added a guess (an equal amount is the deduction; a download closes its period; a link that fails
 often is left out) caused a new bug in plain use.
 
-All 124 reproductions of the known list passed once at 1f908b0. That of [704](bugs/704.md) now passes only with one of its random choices of sides.
-`cargo install --locked` from a git URL of e9b94ff gave a program whose demo kept all five promises.
+123 of the 124 reproductions of the known list passed at 95aa2145, three of them in a second run after a collision of ports. That of
+[704](bugs/704.md) gets the 409 of the fix of 701 with most of its random choices of sides; its corrected copy passed.
+`cargo install --locked` from a git URL of 95aa2145 gave a program whose demo kept all five promises.

@@ -12,4 +12,6 @@
 - **Test:** `counts_credit_once_over_two_exports`, `counts_a_payment_once_if_a_later_export_lacks_the_invoice_that_it_has_paid`,
   `counts_credit_once_that_has_closed_its_invoice`.
 - **Cost:** One note for each such invoice, which earlier builds ignore. If the credit lies on several invoices and a file lists only some of
-  them, the rest of the paid invoice is held until a file lists all ([2123](2123.md)). See also [2119](2119.md).
+  them, the rest of the paid invoice is held until a file lists all ([2123](2123.md)). If the credit has closed
+  an omitted invoice whose real payment is an open transfer, both amounts are held, and one of them until the next export. An export that
+  shows the noted invoice as open ends the note with `--release`, even if it is an older one; see [2119](2119.md).
