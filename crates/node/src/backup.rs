@@ -136,11 +136,14 @@ fn write_backup(data_directory: &Path, file: &NamedTempFile) -> Result<(), Backu
 /// Fails if the backup in `file` could fill the disk of `data_directory`, since a node stops when a commit fails.
 fn check_free_space(data_directory: &Path, file: &NamedTempFile) -> Result<(), BackupError> {
     let measure_space = || {
-        if data_directory.metadata()?.dev() != file.as_file().metadata()?.dev() {
+        let device = file.as_file().metadata()?.dev();
+        let paths = [data_directory.into(), data_directory.join(LEDGER_FILE_NAME)];
+        if !paths.iter().any(|path: &PathBuf| path.metadata().is_ok_and(|metadata| metadata.dev() == device)) {
             return Ok(None);
         }
-        let paths = [LEDGER_FILE_NAME, TRANSFERS_FILE_NAME].into_iter().flat_map(list_database_files);
-        let sizes = paths.filter_map(|name| Some(data_directory.join(name).metadata().ok()?.len()));
+        let names = list_database_files(TRANSFERS_FILE_NAME).into_iter().chain([LEDGER_FILE_NAME.into()]);
+        let paths = names.map(|name| data_directory.join(name)).chain([store::get_wal_path(data_directory)]);
+        let sizes = paths.filter_map(|path| Some(path.metadata().ok()?.len()));
         let disk = rustix::fs::fstatvfs(file)?;
         // Some file systems report no size.
         let free_bytes = (disk.f_blocks > 0).then(|| disk.f_bavail.saturating_mul(disk.f_frsize));

@@ -41,7 +41,7 @@ pub fn restore_backup(path: &Path, data_directory: &Path) -> Result<Restoration,
     let directory = store::lock_directory(data_directory)?;
     let [marker_path, ledger_path] = [RESTORE_MARKER_FILE_NAME, LEDGER_FILE_NAME].map(|name| data_directory.join(name));
     // Beside the marker, a ledger without a WAL is the copy of an interrupted restore.
-    let wal_path = data_directory.join(format!("{LEDGER_FILE_NAME}-wal"));
+    let wal_path = store::get_wal_path(data_directory);
     if ledger_path.exists() && !marker_path.exists() {
         return Err(BackupError::LedgerExists(ledger_path));
     } else if wal_path.exists() {

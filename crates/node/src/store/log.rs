@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, BufReader, Read, Seek, SeekFrom};
 use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use serde::de::DeserializeOwned;
 use sinbrook_protocol::identity::LiftId;
@@ -18,9 +18,10 @@ use sinbrook_protocol::lift::LiftRecord;
 use sinbrook_protocol::storage::{StoredEntry, TrustlineRecord, Write, WriteBatch};
 use sinbrook_protocol::{Digest, LinkId, wire};
 
+use super::StoreError;
+use super::paths::get_log_path;
 use super::schema::decode_bytes;
 use super::wal::{open_if_present, preallocate_file};
-use super::{LEDGER_FILE_NAME, StoreError};
 
 /// About 70 commits of an ordinary node.
 const CAPACITY_BYTES: usize = 64 << 10;
@@ -41,7 +42,7 @@ pub(super) struct Log {
 impl Log {
     /// Starts an empty log in `data_directory`. The database must durably have `salt`, which voids earlier records.
     pub(super) fn create(data_directory: &Path, salt: Salt) -> io::Result<Self> {
-        let path = get_path(data_directory);
+        let path = get_log_path(data_directory);
         preallocate_file(&path, CAPACITY_BYTES as u64)?;
         Ok(Self { file: File::options().read(true).write(true).open(path)?, salt, length: 0 })
     }
@@ -166,26 +167,22 @@ fn read_content(input: &mut impl Read, salt: Salt, offset: usize) -> io::Result<
 
 /// Opens the log in `data_directory` for reading. The writer never replaces that file.
 pub(super) fn open_log(data_directory: &Path) -> io::Result<Option<File>> {
-    open_if_present(&get_path(data_directory))
+    open_if_present(&get_log_path(data_directory))
 }
 
 /// Returns the bytes of the log in `data_directory`, which are none if it is absent.
 pub(super) fn read_log(data_directory: &Path) -> io::Result<Vec<u8>> {
     let mut bytes = Vec::new();
-    open_if_present(&get_path(data_directory))?.map(|mut file| file.read_to_end(&mut bytes)).transpose()?;
+    open_if_present(&get_log_path(data_directory))?.map(|mut file| file.read_to_end(&mut bytes)).transpose()?;
     Ok(bytes)
 }
 
 /// Makes the appends of the writer in `data_directory` durable.
 pub(super) fn sync_log(data_directory: &Path) -> io::Result<()> {
-    open_if_present(&get_path(data_directory))?.iter().try_for_each(File::sync_data)
+    open_if_present(&get_log_path(data_directory))?.iter().try_for_each(File::sync_data)
 }
 
 fn compute_checksum(salt: Salt, offset: usize, content: &[u8]) -> [u8; CHECKSUM_BYTES] {
     let digest = Digest::compute(&[&salt, &(offset as u64).to_le_bytes(), content]);
     std::array::from_fn(|index| digest.0[index])
-}
-
-fn get_path(data_directory: &Path) -> PathBuf {
-    data_directory.join(format!("{LEDGER_FILE_NAME}-log"))
 }

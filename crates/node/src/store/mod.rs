@@ -4,6 +4,7 @@
 mod inspection;
 mod log;
 mod migration;
+mod paths;
 mod reader;
 mod schema;
 #[cfg(test)]
@@ -16,6 +17,7 @@ use std::path::PathBuf;
 
 pub(crate) use inspection::{find_outbox_end, is_ledger_owner, verify_logs};
 pub use migration::check_conversion;
+pub(crate) use paths::get_wal_path;
 pub use reader::{Reader, copy_ledger};
 pub use schema::{FORMAT_VERSION, LEDGER_FILE_NAME};
 pub(crate) use schema::{check_ledger, read_outbox_end};
@@ -40,6 +42,17 @@ pub enum StoreError {
     /// There is no ledger to read.
     #[error("{0} does not exist; a node creates it at its first start")]
     Missing(PathBuf),
+    /// The link to the database has no target, as when its disk is not mounted.
+    #[error("{0} is a symbolic link whose target does not exist; mount its disk, or delete the link")]
+    DanglingLink(PathBuf),
+    /// The database was moved without its WAL, which can have its latest commits.
+    #[error("{path} belongs beside the target of {LEDGER_FILE_NAME}; move it to {expected_path}")]
+    SeparatedWal {
+        /// Where the WAL is.
+        path: PathBuf,
+        /// Where SQLite looks for it.
+        expected_path: PathBuf,
+    },
     /// The file is not a ledger.
     #[error("{0} is not a Sinbrook ledger")]
     NotLedger(PathBuf),

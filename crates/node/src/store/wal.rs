@@ -7,9 +7,9 @@
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
-use super::LEDGER_FILE_NAME;
+use super::paths::get_wal_path;
 use crate::files::build_private_options;
 
 const PREALLOCATED_BYTES: u64 = 1 << 20;
@@ -23,14 +23,14 @@ pub(super) struct Wal(File);
 impl Wal {
     /// Opens the WAL of the ledger in `data_directory`.
     pub(super) fn open(data_directory: &Path) -> io::Result<Option<Self>> {
-        Ok(open_if_present(&get_path(data_directory))?.map(Self))
+        Ok(open_if_present(&get_wal_path(data_directory))?.map(Self))
     }
 
     /// Opens the WAL and extends it to its usual size. Only the writer may call it, between transactions.
     ///
     /// Recovery stops at the first invalid frame, so it ignores the zeros.
     pub(super) fn open_preallocated(data_directory: &Path) -> io::Result<Self> {
-        preallocate_file(&get_path(data_directory), PREALLOCATED_BYTES).map(Self)
+        preallocate_file(&get_wal_path(data_directory), PREALLOCATED_BYTES).map(Self)
     }
 
     /// Writes the WAL of a previous run again, and syncs it. It must precede the first transaction.
@@ -38,8 +38,8 @@ impl Wal {
     /// After a failed sync, Linux keeps the unwritten pages in its cache as if they were written. Recovery would stop at
     /// them after a power loss, and so lose every later commit.
     pub(super) fn rewrite(data_directory: &Path) -> io::Result<()> {
-        let Some(mut source) = open_if_present(&get_path(data_directory))? else { return Ok(()) };
-        let target = File::options().write(true).open(get_path(data_directory))?;
+        let Some(mut source) = open_if_present(&get_wal_path(data_directory))? else { return Ok(()) };
+        let target = File::options().write(true).open(get_wal_path(data_directory))?;
         let (mut buffer, mut offset) = (ZEROS, 0);
         while let byte_count @ 1.. = source.read(&mut buffer)? {
             target.write_all_at(&buffer[..byte_count], offset)?;
@@ -69,8 +69,4 @@ pub(super) fn preallocate_file(path: &Path, byte_count: u64) -> io::Result<File>
         file.write_all(&ZEROS)?;
     }
     Ok(file)
-}
-
-fn get_path(data_directory: &Path) -> PathBuf {
-    data_directory.join(format!("{LEDGER_FILE_NAME}-wal"))
 }

@@ -9,6 +9,7 @@ use rusqlite::config::DbConfig;
 use sinbrook_protocol::storage::{Archive, StoredState, Write, WriteBatch};
 
 use super::log::{Log, read_log};
+use super::paths::{check_link, sync_database_directory};
 use super::schema::{self, FORMAT_VERSION, LEDGER_FILE_NAME};
 use super::transaction::{apply_writes, recover_database, run_transaction};
 use super::wal::Wal;
@@ -65,6 +66,7 @@ impl Store {
     /// Does the same as [`Store::open`] for a caller that has the `directory_lock`.
     pub(crate) fn open_locked(data_directory: &Path, directory_lock: File) -> Result<Self, StoreError> {
         let path = data_directory.join(LEDGER_FILE_NAME);
+        check_link(data_directory)?;
         Wal::rewrite(data_directory)?;
         let connection = open_private_database(&path)?;
         // The WAL then exists in every copy of the files, so an older copy never meets a newer WAL.
@@ -81,6 +83,7 @@ impl Store {
         // A killed process may have left a commit unsynced, and the node is about to rely on it.
         wal.sync()?;
         let log = Log::create(data_directory, salt)?;
+        sync_database_directory(data_directory)?;
         directory_lock.sync_all()?;
         let data_directory = data_directory.into();
         Ok(Self {

@@ -126,6 +126,24 @@ fn commits_survive_across_checkpoints() {
 }
 
 #[test]
+fn commits_survive_if_the_ledger_is_a_symbolic_link() {
+    for commit in COMMITS {
+        let (directory, target_directory) = (start_recording(), tempdir().unwrap());
+        let [link, target] = [&directory, &target_directory].map(|parent| parent.path().join(LEDGER_FILE_NAME));
+        std::os::unix::fs::symlink(&target, link).unwrap();
+        assert!(matches!(Store::open(directory.path()), Err(StoreError::DanglingLink(_))));
+        fs::write(target, "").unwrap();
+        let stray_wal_path = directory.path().join("ledger.sqlite-wal");
+        fs::write(&stray_wal_path, "").unwrap();
+        assert!(matches!(Store::open(directory.path()), Err(StoreError::SeparatedWal { .. })));
+        fs::remove_file(stray_wal_path).unwrap();
+        let mut store = Store::open(directory.path()).unwrap();
+        (1..=3).for_each(|sequence| commit(&mut store, sequence));
+        check_restart(simulate_power_loss(&target_directory).path(), 3);
+    }
+}
+
+#[test]
 fn commit_survives_although_a_sync_of_the_previous_process_has_failed() {
     let (directory, crash_image) = (start_recording(), tempdir().unwrap());
     let mut store = Store::open(directory.path()).unwrap();
